@@ -1,0 +1,34 @@
+cmake_minimum_required(VERSION 3.25)
+project(farheap VERSION 0.1.0 LANGUAGES C CXX)
+
+option(FARHEAP_BUILD_APPS "Build the servers and tools" ${PROJECT_IS_TOP_LEVEL})
+option(FARHEAP_BUILD_TESTS "Build the tests and examples" ${PROJECT_IS_TOP_LEVEL})
+
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# The library that programs link.
+farheap_sources(sources src/base src/transport src/protocol src/agents src/client src/runtime
+                src/containers)
+add_library(farheap STATIC ${sources})
+add_library(farheap::farheap ALIAS farheap)
+target_include_directories(farheap PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_compile_features(farheap PUBLIC cxx_std_20)
+farheap_internal(farheap)
+
+if(FARHEAP_BUILD_APPS)
+  farheap_add_folders(src/server src/coordinator apps/*)
+endif()
+if(FARHEAP_BUILD_TESTS)
+  enable_testing()
+  farheap_add_folders(tests/* examples)
+endif()

@@ -1,0 +1,80 @@
+// The exceptions that farheap throws. Each message says what happened and what to do.
+#pragma once
+
+#include <stdexcept>
+
+namespace farheap {
+
+/// The base of every farheap exception.
+class Error : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// The pool, or the tenant's quota, has no room for this allocation. Nothing was changed.
+class PoolFull : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The pool did not answer before the deadline. Nothing was lost, and the call may be repeated.
+class Unavailable : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Every copy of the object is gone or corrupt.
+class DataLost : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Another process has taken the heap over, or it was removed. This handle is of no further use.
+class Fenced : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The heap has an owner that still answers.
+class HeapInUse : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The named heap, root or object does not exist.
+class NotFound : public Error {
+ public:
+  using Error::Error;
+};
+
+/// A root or object was opened as a different type from the one that it was made with.
+class TypeMismatch : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Guards pin the whole local budget, or one object is larger than it.
+class BudgetExceeded : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The key is wrong, or does not open this heap.
+class AccessDenied : public Error {
+ public:
+  using Error::Error;
+};
+
+/// A setting, address, version or input file is wrong.
+class InvalidArgument : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The call breaks a rule of the API, such as flushing while holding a write guard.
+class UsageError : public Error {
+ public:
+  using Error::Error;
+};
+
+}  // namespace farheap

@@ -1,0 +1,126 @@
+// One heap's view of the pool: everything that the runtime asks of it, except datagram reads.
+//
+// Every method is thread-safe and returns at once. Each callback runs exactly once, on the event
+// loop's thread, and must not block. A request fails with `Unavailable` after the timeout; a write
+// never does, and is resent until it is saved or the heap is fenced.
+#pragma once
+
+#include <cstdint>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "protocol/object.hpp"
+
+namespace farheap::transport {
+class EventLoop;
+}
+
+namespace farheap::client {
+
+class WriteBatch;
+struct ReadRoutes;
+
+/// `error` is null on success, and otherwise holds one of the exceptions in errors.hpp.
+using Done = std::function<void(std::exception_ptr error)>;
+template <class Result>
+using Reply = std::function<void(std::exception_ptr error, Result result)>;
+
+struct SessionOptions {
+  std::string pool;      // Coordinator addresses, separated by commas.
+  std::string key_file;  // The tenant's key.
+  std::string heap_name;
+  bool create = true;
+  bool take_over = false;
+  Duration timeout = std::chrono::seconds(30);
+  /// Called before the open completes, and whenever the copies to read from change.
+  std::function<void(const ReadRoutes&)> on_routes;
+};
+
+struct ScannedObject {
+  std::string_view key;
+  std::string_view value;  // Empty in a scan of keys only.
+};
+
+struct ScanRequest {
+  protocol::ContainerId container = 0;
+  protocol::ShardIndex shard = 0;
+  std::uint64_t from_hash = 0;  // A cursor that holds on either copy.
+  bool keys_only = false;
+};
+
+struct ScanPage {
+  std::shared_ptr<const std::string> storage;  // What `objects` points into.
+  std::vector<ScannedObject> objects;          // Checksums verified.
+  std::optional<std::uint64_t> next_hash;      // Empty at the end of the shard.
+};
+
+/// Runs an agent over `keys`, which all belong to `shard`, or with no keys over the shard's part of
+/// the container from `from_hash`.
+struct AgentRequest {
+  protocol::ContainerId container = 0;
+  protocol::ShardIndex shard = 0;
+  std::string agent;
+  std::string arguments;
+  std::vector<std::string> keys;
+  std::uint64_t from_hash = 0;
+};
+
+struct AgentPage {
+  std::string result;
+  std::optional<std::uint64_t> next_hash;  // Set when a whole-shard call has more to do.
+};
+
+struct SessionStats {
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+  std::uint64_t sends = 0;       // System calls that wrote to a stream.
+  std::uint64_t pool_bytes = 0;  // The footprint of all copies, as last reported.
+};
+
+class HeapSession {
+ public:
+  /// Attaches: takes ownership, then fences and levels the copies.
+  static void open(transport::EventLoop& loop, SessionOptions options,
+                   Reply<std::shared_ptr<HeapSession>> opened);
+
+  virtual ~HeapSession() = default;
+
+  virtual protocol::HeapId heap_id() const = 0;
+  virtual std::uint32_t shard_count() const = 0;
+
+  /// Spends prepaid credit on every copy of the shard, without waiting. The charge is settled when
+  /// the batch that names it is saved.
+  virtual bool try_charge(protocol::ShardIndex shard, std::uint64_t bytes) = 0;
+  virtual void refund(protocol::ShardIndex shard, std::uint64_t bytes) = 0;
+  /// Like `try_charge`, but asks for more credit. Fails with `PoolFull` when there is none.
+  virtual void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done) = 0;
+
+  /// Writes to one object apply in the order of these calls. Batches may be saved in any order.
+  virtual void write(WriteBatch batch, Done saved) = 0;
+
+  /// Reads one object of any size from whichever copy can answer, and mends a corrupt copy.
+  virtual void read(protocol::ContainerId container, std::string key,
+                    Reply<std::optional<std::string>> reply) = 0;
+  /// Says that a datagram from this server failed its checksum, or never came.
+  virtual void report_corrupt(protocol::ServerId server, protocol::ContainerId container,
+                              std::string key) = 0;
+  virtual void report_silent(protocol::ServerId server) = 0;
+
+  virtual void scan(ScanRequest request, Reply<ScanPage> reply) = 0;
+  virtual void count(protocol::ContainerId container, Reply<std::uint64_t> reply) = 0;
+  virtual void call_agent(AgentRequest request, Reply<AgentPage> reply) = 0;
+
+  virtual SessionStats stats() const = 0;
+
+  /// Both fail every outstanding request and write, and make no callback after `done`.
+  virtual void close(Done done) = 0;
+  virtual void destroy(Done done) = 0;
+};
+
+}  // namespace farheap::client

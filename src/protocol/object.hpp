@@ -1,0 +1,42 @@
+// What identifies a stored object, and where it goes. Clients and servers must agree on all of it.
+#pragma once
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+namespace farheap::protocol {
+
+/// Random, never zero and never reused.
+using HeapId = std::uint64_t;
+/// Random for each start of a server process, so a restarted server is a different one.
+using ServerId = std::uint64_t;
+using ContainerId = std::uint64_t;
+using ShardIndex = std::uint32_t;
+
+inline constexpr std::size_t kMaxKeyBytes = 1024;
+inline constexpr std::size_t kMaxValueBytes = std::size_t{64} << 20;
+
+/// The seed under which one container's keys are hashed.
+constexpr std::uint64_t container_seed(HeapId heap, ContainerId container) {
+  return heap ^ (container * 0x9E3779B97F4A7C15ULL);
+}
+
+inline std::uint64_t key_hash(std::uint64_t seed, std::string_view key) {
+  return XXH3_64bits_withSeed(key.data(), key.size(), seed);
+}
+
+/// A shard is a range of hashes: the top bits choose it.
+constexpr ShardIndex shard_of(std::uint64_t hash, std::uint32_t shard_count) {
+  return static_cast<ShardIndex>(((hash >> 32) * shard_count) >> 32);
+}
+
+/// The bytes of credit that one copy of an object costs, index and header included.
+constexpr std::uint64_t footprint(std::size_t key_bytes, std::size_t value_bytes) {
+  return key_bytes + value_bytes + 48;
+}
+
+}  // namespace farheap::protocol
