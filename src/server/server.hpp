@@ -1,0 +1,46 @@
+// A memory server: its workers, its listener and its link to the coordinators.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/object.hpp"
+
+namespace farheap::server {
+
+struct ServerOptions {
+  std::string listen = "127.0.0.1:0";  // Port 0 picks a free one.
+  std::string advertise;               // Where peers reach it. Empty: the listening address.
+  std::string coordinators;            // Addresses, separated by commas.
+  std::string key_file;                // The pool's secret.
+  std::uint64_t capacity_bytes = 0;    // The sum of footprints that it promises to hold.
+  std::uint32_t workers = 1;
+  std::string failure_domain;  // Empty: the server is a domain of its own.
+  std::string faults;          // What the transport injects into everything that it sends.
+  std::string metrics_listen;  // Where Prometheus scrapes it. Empty: nowhere.
+  std::vector<std::string> plugins;
+};
+
+/// Serves from construction to destruction, on threads of its own.
+class Server {
+ public:
+  /// Throws `InvalidArgument` for a setting that cannot work. Joins the pool in the background.
+  explicit Server(const ServerOptions& options);
+  ~Server();
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+
+  protocol::ServerId id() const;
+  /// The advertised address, with its real port.
+  std::string address() const;
+  /// Empty when metrics are off.
+  std::string metrics_address() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace farheap::server
