@@ -1,0 +1,144 @@
+// A whole pool on this machine: real etcd members, coordinators and servers as child processes on
+// free loopback ports, with fresh keys.
+//
+// Any number may run at once. The processes and the folder go when the object does, or when this
+// process dies, however it dies. Methods may be called from any thread, one at a time, and throw
+// `farheap::Error` on failure.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+
+namespace farheap::cluster {
+
+enum class NodeKind : std::uint8_t { kEtcd, kCoordinator, kServer };
+
+/// What one node is started with. Restarts use it again.
+struct Launch {
+  NodeKind kind = NodeKind::kServer;
+  std::size_t index = 0;
+  std::string address;                   // Where it listens.
+  std::vector<std::string> command;      // The program, then "--flag=value" for each setting.
+  std::vector<std::string> environment;  // "NAME=value", on top of this process's.
+  std::vector<int> cpus;                 // Empty: this thread's.
+};
+
+struct ServerOptions {
+  std::uint64_t capacity_bytes = std::uint64_t{256} << 20;
+  unsigned workers = 1;
+  std::vector<int> cpus;
+  std::string failure_domain;  // Empty: one of its own.
+  std::vector<std::string> flags;
+};
+
+struct ClusterOptions {
+  std::size_t etcd_members = 1;
+  std::size_t coordinators = 1;
+  std::size_t servers = 3;
+  /// For every server. Its CPUs are dealt out in order, one for each worker, wrapping round.
+  ServerOptions server;
+  /// When not empty, one server for each entry in place of the two settings above.
+  std::vector<ServerOptions> uneven_servers;
+  /// Added by servers to each round trip.
+  Duration injected_delay{};
+  std::vector<int> control_cpus;  // For etcd and coordinators.
+  std::vector<std::string> coordinator_flags;
+  std::vector<std::string> environment;  // For coordinators and servers.
+  bool etcd_tls = false;
+  /// For keys, logs and etcd's data; it must not exist. Empty: a temporary one.
+  std::filesystem::path folder;
+  /// Empty: `farheap` beside the running program.
+  std::filesystem::path program;
+  /// Sees and may change each launch, to put a proxy or a namespace in the way.
+  std::function<void(Launch&)> before_launch;
+};
+
+struct ServerSummary {
+  std::uint64_t id = 0;
+  std::string address;
+  bool up = false;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t shards = 0;
+};
+
+struct ClusterStatus {
+  /// Every shard has two complete copies on servers that are up.
+  bool healthy = false;
+  std::size_t servers_up = 0;
+  std::size_t heaps = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t degraded_shards = 0;
+  std::uint64_t moving_shards = 0;
+  std::uint64_t lost_shards = 0;
+  std::vector<ServerSummary> servers;
+  std::string json;  // All that `farheap status --json` prints.
+};
+
+class LocalCluster {
+ public:
+  /// Returns once every server has joined and heaps can be opened.
+  explicit LocalCluster(ClusterOptions options = {});
+  ~LocalCluster();
+  LocalCluster(const LocalCluster&) = delete;
+  LocalCluster& operator=(const LocalCluster&) = delete;
+
+  /// The values for FARHEAP_POOL and FARHEAP_KEY_FILE, the key being the tenant "default"'s.
+  std::string pool() const;
+  std::string key_file() const;
+  /// Both as "NAME=value", for a child process.
+  std::vector<std::string> client_environment() const;
+  /// Writes another tenant's key, and returns its path.
+  std::string tenant_key_file(const std::string& tenant) const;
+  std::string secret_file() const;
+  const std::filesystem::path& folder() const;
+
+  /// Nodes keep their index for good, dead or alive.
+  std::size_t count(NodeKind kind) const;
+  pid_t pid(NodeKind kind, std::size_t index) const;  // Zero once killed.
+  std::string address(NodeKind kind, std::size_t index) const;
+  std::filesystem::path log_file(NodeKind kind, std::size_t index) const;
+  /// The last lines that each node of the kind has logged.
+  std::string log_tails(NodeKind kind) const;
+  /// etcd's state, to be copied or removed while the member is dead.
+  std::filesystem::path etcd_data(std::size_t index) const;
+
+  /// SIGKILL; returns once the process has gone.
+  void kill(NodeKind kind, std::size_t index);
+  void pause(NodeKind kind, std::size_t index);
+  void resume(NodeKind kind, std::size_t index);
+  /// Kills the node if need be and starts it at the same address, without waiting for it. A server
+  /// comes back empty; etcd keeps its data.
+  void restart(NodeKind kind, std::size_t index);
+  /// These return the new node's index without waiting for it.
+  std::size_t add_server();
+  std::size_t add_server(const ServerOptions& options);
+
+  /// Asks the leading coordinator. Throws `Unavailable` if there is none for `timeout`.
+  ClusterStatus status(Duration timeout = std::chrono::seconds(20)) const;
+  /// Polls until the status passes `test`. Throws `Unavailable`, quoting the last, at the timeout.
+  ClusterStatus wait_until(const std::function<bool(const ClusterStatus&)>& test,
+                           Duration timeout = std::chrono::seconds(60)) const;
+  /// Waits until exactly the running servers are up, and every shard has two copies on them.
+  ClusterStatus wait_until_healthy(Duration timeout = std::chrono::seconds(60)) const;
+  /// Moves every shard off a server, and returns when it holds none.
+  void drain(std::size_t server, Duration timeout = std::chrono::seconds(60)) const;
+  /// Makes any operator call (see docs/control-protocol.md), with JSON in and out.
+  std::string call(const std::string& command, const std::string& arguments = "{}",
+                   Duration timeout = std::chrono::seconds(20)) const;
+
+ private:
+  class Nodes;
+  std::unique_ptr<Nodes> nodes_;
+};
+
+}  // namespace farheap::cluster

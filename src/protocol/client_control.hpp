@@ -1,0 +1,115 @@
+// What a heap's owner and a coordinator say to each other, one message to a frame.
+//
+// One coordinator leads, and the others answer `kNotLeader`. A client keeps one link, which any
+// number of its heaps may share, proving its tenant's key. It moves to the next address when the
+// link breaks, on `kNotLeader`, or when a request has had no answer for a second, pausing 50 ms
+// after each full round. Every request gets one prompt `HeapReply` and may safely be repeated.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "protocol/heap_record.hpp"
+
+namespace farheap::protocol {
+
+enum class Verdict : std::uint8_t {
+  kOk,
+  kRetry,      // Not yet: ask this coordinator again in about 50 ms.
+  kNotLeader,  // Ask another coordinator.
+  kNotFound,
+  kInUse,
+  kFenced,  // The heap has a later owner, or was removed.
+  kPoolFull,
+  kDenied,
+  kInvalid,
+  kLast = kInvalid,
+};
+
+/// Names the caller in every request after the open.
+struct Ownership {
+  HeapId heap = 0;
+  Epoch owner_epoch = 0;
+  FARHEAP_FIELDS(heap, owner_epoch)
+};
+
+/// Takes ownership of the link's tenant's heap, and starts a `Watch`. The answer is `kRetry` while
+/// the last owner is being given time to answer, or while the pool has too few servers.
+struct OpenHeap {
+  std::uint64_t request = 0;
+  std::string name;
+  bool create = true;
+  bool take_over = false;
+  std::uint64_t token = 0;  // Random, not zero, and the same in each repeat of one open.
+  std::string label;        // Such as "host:pid", for operators.
+  FARHEAP_FIELDS(request, name, create, take_over, token, label)
+};
+
+/// Fetches the record. From then on this link gets a `RecordUpdate` for each change, and any
+/// `OwnerPing`. Send it for each open heap on every new link, and when a server says "stale".
+struct Watch {
+  std::uint64_t request = 0;
+  Ownership owner;
+  FARHEAP_FIELDS(request, owner)
+};
+
+/// A member has owed an answer, or refused to connect, for 250 ms. Repeat it every 250 ms while
+/// that lasts. A server that the coordinator cannot hear either is soon replaced everywhere. One
+/// that it can hear is replaced in this heap alone, after two seconds of reports. Also a `Watch`.
+struct ReportUnreachable {
+  std::uint64_t request = 0;
+  Ownership owner;
+  ServerId server = 0;
+  FARHEAP_FIELDS(request, owner, server)
+};
+
+/// A member has refused `bytes` of credit that an allocation in `shard` is waiting for. `kRetry`:
+/// room is being made, by a larger allowance or a move, so ask the shard's members again and report
+/// again if refused. `kPoolFull`: throw, with the reply's message. Also a `Watch`.
+struct ReportFull {
+  std::uint64_t request = 0;
+  Ownership owner;
+  ServerId server = 0;
+  ShardIndex shard = 0;
+  std::uint64_t bytes = 0;
+  FARHEAP_FIELDS(request, owner, server, shard, bytes)
+};
+
+/// Gives the heap up, or with `destroy` removes it and frees its space.
+struct CloseHeap {
+  std::uint64_t request = 0;
+  Ownership owner;
+  bool destroy = false;
+  FARHEAP_FIELDS(request, owner, destroy)
+};
+
+struct HeapReply {
+  std::uint64_t request = 0;
+  Verdict verdict = Verdict::kOk;
+  std::string message;               // For a person, unless `kOk`.
+  std::optional<HeapRecord> record;  // With `kOk`, except after a close.
+  FARHEAP_FIELDS(request, verdict, message, record)
+};
+
+/// Someone else wants the heap. An owner that still has it open sends the same message back.
+struct OwnerPing {
+  Ownership owner;
+  FARHEAP_FIELDS(owner)
+};
+
+/// From the command line, on a link that proves the pool secret. Both bodies are JSON, so that
+/// tools outlive changes to what is reported.
+struct OperatorCall {
+  std::string command;
+  std::string arguments;
+  FARHEAP_FIELDS(command, arguments)
+};
+
+struct OperatorReply {
+  Verdict verdict = Verdict::kOk;
+  std::string body;  // A message for a person, unless `kOk`.
+  FARHEAP_FIELDS(verdict, body)
+};
+
+}  // namespace farheap::protocol

@@ -1,0 +1,25 @@
+// Every message on a link to a coordinator, and its encoding.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "protocol/client_control.hpp"
+#include "protocol/server_control.hpp"
+
+namespace farheap::protocol {
+
+/// The position in this list is the tag on the wire, so new messages go last.
+using ControlMessage =
+    std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
+                 Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
+                 OperatorCall, OperatorReply>;
+
+std::string encode_control(const ControlMessage& message);
+
+/// Empty when the frame is malformed.
+std::optional<ControlMessage> decode_control(std::string_view frame);
+
+}  // namespace farheap::protocol

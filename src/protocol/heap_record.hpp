@@ -1,0 +1,122 @@
+// Where one heap's shards live and who owns it. Coordinators write it; everyone else obeys it.
+//
+// A copy of a shard holds the writes saved during a span of epochs: a member's span is
+// [since, now], and an ousted copy's is [since, until). A copy whose span starts at zero and is
+// still open is complete. Merging two copies whose spans touch gives the union of the spans, and
+// that is all that a repair does.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/object.hpp"
+#include "protocol/wire.hpp"
+
+namespace farheap::protocol {
+
+using Epoch = std::uint64_t;
+/// Random for each version of a record, so that two histories never share one.
+using RecordId = std::uint64_t;
+
+inline constexpr std::uint32_t kDefaultShardCount = 64;
+inline constexpr std::size_t kMaxAncestors = 64;
+inline constexpr std::size_t kMaxNameBytes = 255;
+
+/// A copy that takes the shard's writes.
+struct Member {
+  ServerId server = 0;
+  /// Zero when complete. Otherwise the member is filling, and answers no read.
+  Epoch since = 0;
+  /// The member or ousted copy to pull from while filling; zero while there is none. A fill starts
+  /// over when `since` or `source` changes, and only once the source holds the shard's epoch.
+  ServerId source = 0;
+
+  bool complete() const { return since == 0; }
+  bool operator==(const Member&) const = default;
+  FARHEAP_FIELDS(server, since, source)
+};
+
+/// A former member. It takes no write and serves no read, but may be a repair's source.
+struct OustedCopy {
+  ServerId server = 0;
+  Epoch since = 0;
+  Epoch until = 0;
+
+  bool operator==(const OustedCopy&) const = default;
+  FARHEAP_FIELDS(server, since, until)
+};
+
+struct Shard {
+  /// The record's epoch when the set of members last changed. A member that becomes complete, or a
+  /// change of order, source or ousted copies, leaves it alone and so stalls no write.
+  Epoch epoch = 0;
+  /// Two, or three during a planned move. Reads prefer the first complete one.
+  std::vector<Member> members;
+  /// A server keeps its data when it moves between the two lists, and drops it when in neither.
+  std::vector<OustedCopy> ousted;
+  /// The copies that could complete the shard are known to be gone. Reads throw `DataLost`; writes
+  /// are still saved.
+  bool lost = false;
+
+  const Member* find_member(ServerId server) const;
+  const OustedCopy* find_ousted(ServerId server) const;
+  bool holds(ServerId server) const;
+  /// No member is filling and no copy is ousted, so saved tombstones may go.
+  bool settled() const;
+
+  bool operator==(const Shard&) const = default;
+  FARHEAP_FIELDS(epoch, members, ousted, lost)
+};
+
+struct ServerAddress {
+  ServerId server = 0;
+  std::string address;  // host:port of its stream listener.
+
+  bool operator==(const ServerAddress&) const = default;
+  FARHEAP_FIELDS(server, address)
+};
+
+struct HeapRecord {
+  HeapId heap = 0;
+  std::string tenant;
+  std::string name;
+  /// Starts at one, and rises with every change.
+  Epoch epoch = 0;
+  RecordId id = 0;
+  /// The IDs at epoch - 1, epoch - 2 and so on, at most `kMaxAncestors`.
+  std::vector<RecordId> ancestors;
+  /// Starts at one, and rises with every open.
+  Epoch owner_epoch = 0;
+  /// From the `OpenHeap` that made the owner. Zero once it has closed the heap.
+  std::uint64_t owner_token = 0;
+  std::string owner_label;
+  /// The heap was destroyed. It has no shards: servers drop everything, and its owner is fenced.
+  bool removed = false;
+  std::vector<Shard> shards;
+  /// Every server that `shards` names.
+  std::vector<ServerAddress> servers;
+
+  /// Null when the record does not name the server.
+  const std::string* address_of(ServerId server) const;
+
+  bool operator==(const HeapRecord&) const = default;
+  FARHEAP_FIELDS(heap, tenant, name, epoch, id, ancestors, owner_epoch, owner_token, owner_label,
+                 removed, shards, servers)
+};
+
+enum class Lineage : std::uint8_t {
+  kSame,
+  kAncestor,    // Merely late: ignore it.
+  kDescendant,  // Adopt it.
+  kFork,        // From another history, as after a restore of etcd: refuse it.
+};
+
+/// What the version (`epoch`, `id`) is to `held`, by `held`'s ancestors alone: any later epoch
+/// counts as a fork. Versions too far apart for the ancestry to say are taken to be related.
+Lineage lineage_of(Epoch epoch, RecordId id, const HeapRecord& held);
+
+/// What `offered` is to `held`. A node replaces its record only with a descendant.
+Lineage lineage_of(const HeapRecord& offered, const HeapRecord& held);
+
+}  // namespace farheap::protocol

@@ -1,0 +1,147 @@
+// What servers and coordinators say to each other, one message to a frame.
+//
+// A server keeps a link to every coordinator that it was told of, proving the pool secret, and
+// redials a broken one every 200 ms. It opens each link with `Join`, heartbeats on all of them, and
+// obeys whichever speaks. It never stops serving for want of a coordinator.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/heap_record.hpp"
+
+namespace farheap::protocol {
+
+inline constexpr std::uint32_t kHeartbeatIntervalMs = 250;
+
+/// The first message on a link. A heartbeat that lists every heap held follows at once.
+struct Join {
+  ServerId server = 0;
+  std::string address;  // Where clients and other servers dial it.
+  /// Copies of a shard go to different domains while the pool has two. Empty: the address's host.
+  std::string failure_domain;
+  std::uint64_t capacity_bytes = 0;  // In footprint bytes.
+  std::uint32_t workers = 0;
+  FARHEAP_FIELDS(server, address, failure_domain, capacity_bytes, workers)
+};
+
+struct ShardUsage {
+  ShardIndex shard = 0;
+  std::uint64_t bytes = 0;
+
+  bool operator==(const ShardUsage&) const = default;
+  FARHEAP_FIELDS(shard, bytes)
+};
+
+/// One heap as one server holds it.
+struct HeapReport {
+  HeapId heap = 0;
+  Epoch epoch = 0;  // Of the record that the server holds, as is the ID.
+  RecordId record = 0;
+  std::uint64_t credit_bytes = 0;  // Granted and not yet spent.
+  /// The footprint of each shard held. Empty once the server has dropped the heap, which it says
+  /// once.
+  std::vector<ShardUsage> shards;
+  bool owner_connected = false;  // A stream of the record's owner epoch is open.
+  bool owner_active = false;     // The owner has sent something in the last second.
+
+  bool operator==(const HeapReport&) const = default;
+  FARHEAP_FIELDS(heap, epoch, record, credit_bytes, shards, owner_connected, owner_active)
+};
+
+enum class FillState : std::uint8_t {
+  kRunning,  // Or waiting for its turn.
+  kDone,     // Everything in the source has been merged.
+  kStalled,  // The source has been out of reach for two seconds, or there is no room.
+  kLast = kStalled,
+};
+
+/// A shard for which the server is a filling member with a source. Both epoch and source are copied
+/// from the `Member`, so that a late report cannot complete a later fill.
+struct FillReport {
+  HeapId heap = 0;
+  ShardIndex shard = 0;
+  Epoch since = 0;
+  ServerId source = 0;
+  FillState state = FillState::kRunning;
+  FARHEAP_FIELDS(heap, shard, since, source, state)
+};
+
+/// Sent every interval, and early (within about 10 ms) when a fill ends, an owner's last stream
+/// closes, or credit is refused. Nothing answers it.
+struct Heartbeat {
+  std::uint64_t used_bytes = 0;    // The footprint of everything stored.
+  std::uint64_t credit_bytes = 0;  // Granted and not yet spent.
+  // Totals since the start.
+  std::uint64_t objects_read = 0;
+  std::uint64_t objects_written = 0;
+  std::uint64_t repaired_bytes = 0;
+  std::uint32_t busy_percent = 0;  // Of the workers' time in the last interval.
+  /// Only the heaps whose report differs from the last one sent on this link.
+  std::vector<HeapReport> heaps;
+  /// Every fill, each time, until a record ends it.
+  std::vector<FillReport> fills;
+  FARHEAP_FIELDS(used_bytes, credit_bytes, objects_read, objects_written, repaired_bytes,
+                 busy_percent, heaps, fills)
+};
+
+/// Either way. From a server: a peer has named a heap or an epoch that it does not know. A
+/// coordinator with a record answers `RecordUpdate`; ask again if none does. From a coordinator:
+/// the server answers `RecordUpdate` with the record that it holds.
+struct WantRecord {
+  HeapId heap = 0;
+  FARHEAP_FIELDS(heap)
+};
+
+/// To a server: adopt it if it is the heap's first or a descendant, and drop the shards in which it
+/// is neither a member nor ousted. On an ancestor or a fork, keep everything and answer with the
+/// record held. For that a server remembers the last records of the latest 1,000 heaps that it
+/// dropped. To an owner: see `Watch`.
+struct RecordUpdate {
+  HeapRecord record;
+  FARHEAP_FIELDS(record)
+};
+
+struct TenantAllowance {
+  std::string tenant;
+  std::uint64_t limit_bytes = 0;
+
+  bool operator==(const TenantAllowance&) const = default;
+  FARHEAP_FIELDS(tenant, limit_bytes)
+};
+
+/// A server grants credit only while used bytes plus credit stay within `limit_bytes`, and the same
+/// sum for a listed tenant within that tenant's. What lies between the limit and the capacity is
+/// for repair. It replaces the last allowance. Before the first, the limit is the capacity.
+struct Allowance {
+  std::uint64_t limit_bytes = 0;
+  std::vector<TenantAllowance> tenants;
+
+  bool operator==(const Allowance&) const = default;
+  FARHEAP_FIELDS(limit_bytes, tenants)
+};
+
+/// Asks for a walk, in slices, of a server's copy of one shard. `Digest` answers it.
+struct WantDigest {
+  HeapId heap = 0;
+  ShardIndex shard = 0;
+  FARHEAP_FIELDS(heap, shard)
+};
+
+struct Digest {
+  HeapId heap = 0;
+  ShardIndex shard = 0;
+  /// The copy is complete, took no write during the walk, and has no write that is not known to be
+  /// saved. Only two such digests can be compared.
+  bool steady = false;
+  /// The newest version applied, which tells whether two walks saw the same writes.
+  Epoch owner_epoch = 0;
+  std::uint64_t write_number = 0;
+  std::uint64_t objects = 0;  // Tombstones are left out of all three.
+  std::uint64_t sum = 0;      // The wrapping sum of each object's key hash times (checksum | 2^32).
+  std::uint64_t corrupt = 0;  // Objects that fail their checksum.
+  FARHEAP_FIELDS(heap, shard, steady, owner_epoch, write_number, objects, sum, corrupt)
+};
+
+}  // namespace farheap::protocol
