@@ -1,0 +1,12 @@
+// CRC32C (Castagnoli), computed by ISA-L with the best instructions that the processor has.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace farheap {
+
+/// Checksums chain: crc32c(b, crc32c(a)) is the checksum of a followed by b.
+std::uint32_t crc32c(std::string_view bytes, std::uint32_t previous = 0) noexcept;
+
+}  // namespace farheap

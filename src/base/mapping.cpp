@@ -1,0 +1,58 @@
+#include "base/mapping.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/check.hpp"
+#include "base/system_error.hpp"
+#include "base/units.hpp"
+
+namespace farheap {
+namespace {
+
+std::size_t page_bytes() { return static_cast<std::size_t>(sysconf(_SC_PAGESIZE)); }
+std::size_t round_down(std::size_t value, std::size_t step) { return value / step * step; }
+std::size_t round_up(std::size_t value, std::size_t step) {
+  return round_down(value + step - 1, step);
+}
+
+}  // namespace
+
+Mapping::Mapping(std::size_t bytes, Pages pages) {
+  if (bytes == 0) return;
+  const std::size_t length = round_up(bytes, page_bytes());
+  const std::size_t slack = bytes >= kHugePageBytes ? kHugePageBytes : 0;
+  void* start = mmap(nullptr, length + slack, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) throw_errno("cannot map " + format_bytes(bytes) + " of memory");
+  data_ = static_cast<char*>(start);
+  bytes_ = bytes;
+  if (slack != 0) {
+    const auto address = reinterpret_cast<std::uintptr_t>(start);
+    const std::size_t head = round_up(address, kHugePageBytes) - address;
+    data_ += head;
+    if (head != 0) munmap(start, head);
+    munmap(data_ + length, slack - head);
+  }
+  // Only advice: the memory works the same on a kernel without huge pages.
+  madvise(data_, length, pages == Pages::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+}
+
+Mapping::~Mapping() {
+  if (data_ != nullptr) munmap(data_, bytes_);
+}
+
+void Mapping::populate(std::size_t offset, std::size_t bytes) const {
+  FARHEAP_CHECK(offset + bytes <= bytes_);
+  const std::size_t first = round_down(offset, page_bytes());
+  madvise(data_ + first, offset + bytes - first, MADV_POPULATE_WRITE);
+}
+
+void Mapping::release(std::size_t offset, std::size_t bytes) const {
+  FARHEAP_CHECK(offset + bytes <= bytes_);
+  const std::size_t first = round_up(offset, page_bytes());
+  const std::size_t end = round_down(offset + bytes, page_bytes());
+  if (first < end) madvise(data_ + first, end - first, MADV_DONTNEED);
+}
+
+}  // namespace farheap

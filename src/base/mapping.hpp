@@ -1,0 +1,41 @@
+// Zeroed anonymous memory straight from the kernel. It costs nothing until it is touched.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+namespace farheap {
+
+inline constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
+
+class Mapping {
+ public:
+  /// Huge pages spare TLB misses, but the first touch of each one costs its whole 2 MiB.
+  enum class Pages : std::uint8_t { kHuge, kSmall };
+
+  Mapping() = default;
+  /// A mapping of a huge page or more starts on a huge page's boundary. Throws Error.
+  explicit Mapping(std::size_t bytes, Pages pages = Pages::kHuge);
+  Mapping(Mapping&& other) noexcept { *this = std::move(other); }
+  Mapping& operator=(Mapping&& other) noexcept {
+    std::swap(data_, other.data_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  char* data() const { return data_; }
+  std::size_t size() const { return bytes_; }
+
+  /// Faults a range in now, so that a hot path never has to. Its contents are unchanged.
+  void populate(std::size_t offset, std::size_t bytes) const;
+  /// Gives the whole pages within a range back to the kernel. They read as zero afterwards.
+  void release(std::size_t offset, std::size_t bytes) const;
+
+ private:
+  char* data_ = nullptr;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace farheap

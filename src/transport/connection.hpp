@@ -1,0 +1,106 @@
+// An ordered stream of frames over TCP and TLS 1.3, on which both ends have proved a key.
+//
+// A connection belongs to its loop's thread. Handlers run only inside EventLoop::run_once(), never
+// inside a call on the connection, and may destroy it. Destroying it closes it, and calls nothing.
+// Each turn of the loop moves a bounded slice of bytes each way. An idle connection holds no
+// buffer.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/clock.hpp"
+#include "base/units.hpp"
+#include "transport/credentials.hpp"
+#include "transport/endpoint.hpp"
+#include "transport/event_loop.hpp"
+#include "transport/shared_bytes.hpp"
+
+namespace farheap::transport {
+
+/// Room for the largest object with its key and headers.
+inline constexpr std::size_t kMaxFrameBytes = 65 * kMiB;
+
+struct StreamOptions {
+  Duration handshake_timeout = std::chrono::seconds(10);
+  /// How long the peer may leave a frame unfinished, or our output unread, with no progress.
+  Duration stall_timeout = std::chrono::seconds(30);
+  std::size_t max_frame_bytes = kMaxFrameBytes;
+  /// An accepted connection delivers no frame while more than this waits to be sent, so a peer
+  /// that asks and never reads costs bounded memory. The end that connects always reads.
+  std::size_t pause_reading_bytes = 4 * kMiB;
+  /// Queueing more than this closes the connection.
+  std::size_t max_queued_bytes = 512 * kMiB;
+  /// The most that one turn of the loop reads, and writes.
+  std::size_t slice_bytes = 64 * kKiB;
+};
+
+struct CloseReason {
+  enum class Kind : std::uint8_t {
+    kUnreachable,  ///< No connection was made.
+    kClosed,       ///< The peer closed or reset it.
+    kTimedOut,     ///< The handshake or the peer stalled.
+    kWrongKey,
+    kWrongVersion,
+    kMalformed,  ///< The peer is not farheap, or broke the framing.
+  };
+  Kind kind;
+  std::string message;  ///< Names the peer, and says what to check.
+};
+
+class Stream;
+
+class Connection {
+ public:
+  /// Any handler may be left empty.
+  struct Handlers {
+    /// The handshake ended well. Only the end that connects gets this.
+    std::function<void()> on_open;
+    /// The view lasts until the handler returns.
+    std::function<void(std::string_view frame)> on_frame;
+    /// Everything queued has gone to the kernel: the time for a bulk sender to queue more.
+    std::function<void()> on_drained;
+    /// The last call. Sends after it are dropped.
+    std::function<void(const CloseReason&)> on_close;
+  };
+
+  /// Starts connecting. Frames may be sent at once. Every failure arrives through on_close.
+  static std::unique_ptr<Connection> connect(EventLoop& loop, const Endpoint& peer,
+                                             const Credentials& credentials, Handlers handlers,
+                                             const StreamOptions& options = {});
+
+  explicit Connection(std::shared_ptr<Stream> stream);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  void set_handlers(Handlers handlers);
+
+  /// Queues one frame. Frames queued together share a system call, made before the loop sleeps.
+  void send(std::string frame);
+  /// Queues the concatenation of `parts` as one frame. They are held, not copied, until encrypted.
+  void send(std::span<const SharedBytes> parts);
+  /// Writes one slice now, instead of in the loop's next turn.
+  void flush();
+  std::size_t queued_bytes() const;
+
+  /// While paused, no frame is delivered, and TCP pushes back on the peer.
+  void pause_reading(bool paused);
+
+  bool is_open() const;
+  /// The identity whose key the connecting end proved.
+  const Identity& identity() const;
+  /// What the connecting process calls itself. Unproven: for logs and fault rules only.
+  const std::string& client_name() const;
+  const Endpoint& peer() const;
+  /// Fills `secret` with bytes that only the two ends can derive. The connection must have opened.
+  void export_secret(std::string_view context, std::span<unsigned char> secret) const;
+
+ private:
+  std::shared_ptr<Stream> stream_;
+};
+
+}  // namespace farheap::transport

@@ -1,0 +1,57 @@
+// The client's end of one sealed datagram channel, on a connected socket of its own.
+//
+// One thread may send while another receives. The caller keeps two senders, or two receivers,
+// apart. Messages may be lost or reordered, but are never altered or delivered twice.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <string_view>
+
+#include "base/file_descriptor.hpp"
+#include "base/mapping.hpp"
+#include "transport/channel.hpp"
+#include "transport/endpoint.hpp"
+
+namespace farheap::transport {
+
+/// Scratch space for receiving. Keep one for each thread, and use it with any number of channels.
+class ReceiveBuffer {
+ public:
+  ReceiveBuffer();
+
+ private:
+  friend class DatagramClient;
+  Mapping memory_;
+};
+
+class DatagramClient {
+ public:
+  /// Throws Unavailable if no socket can be made.
+  DatagramClient(const Endpoint& server, const ChannelKeys& keys);
+  DatagramClient(const DatagramClient&) = delete;
+  DatagramClient& operator=(const DatagramClient&) = delete;
+  ~DatagramClient();
+
+  /// Seals and sends at most kMaxRequestBytes. Never blocks. False means that it surely was lost.
+  bool send(std::string_view request);
+
+  /// Makes one non-blocking system call, passes each whole reply to `on_reply`, and returns their
+  /// number. A view lasts until `on_reply` returns.
+  std::size_t receive(ReceiveBuffer& buffer, absl::FunctionRef<void(std::string_view)> on_reply);
+
+  /// How many times the server's host has said that nothing listens on the port. Only a hint.
+  std::uint64_t refusals() const;
+  /// How many bytes of replies may be outstanding without overflowing the socket's buffer.
+  std::size_t receive_capacity_bytes() const;
+  /// For poll(), when a thread would rather sleep.
+  int fd() const { return socket_.get(); }
+
+ private:
+  struct Halves;
+  FileDescriptor socket_;
+  std::unique_ptr<Halves> halves_;
+};
+
+}  // namespace farheap::transport

@@ -1,0 +1,119 @@
+// A thin layer over epoll: descriptors, timers, and work handed in by other threads.
+//
+// One thread at a time runs a loop. Only post(), wake() and stop() may be called from others, and
+// they make no system call unless the loop is asleep. Timers, watchers and connections belong to
+// the loop's thread, may be destroyed from any callback (their own too), and must not outlive it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "base/file_descriptor.hpp"
+
+namespace farheap::transport {
+
+class Timer;
+class Watcher;
+
+class EventLoop {
+ public:
+  static constexpr Duration kForever = Duration::max();
+
+  EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  /// Waits up to `timeout` for work, does one bounded slice of it, and says whether there was any.
+  /// A zero timeout polls, at the cost of one system call.
+  bool run_once(Duration timeout);
+  /// Runs until stop().
+  void run();
+
+  void stop();
+  /// Runs `task` on the loop's thread, in the order of posting.
+  void post(std::function<void()> task);
+  /// Makes the current or the next run_once() return without sleeping.
+  void wake();
+
+ private:
+  friend class Timer;
+  friend class Watcher;
+  using TimerQueue = std::multimap<Instant, Timer*>;
+  struct Watch;
+  enum class State : std::uint8_t { kAwake, kAsleep, kWoken };
+
+  bool run_timers();
+  bool run_watchers(Duration timeout);
+  bool run_posted();
+
+  FileDescriptor epoll_;
+  FileDescriptor wake_event_;
+  TimerQueue timers_;
+  /// Watches that ended in this turn. Events already fetched may still name them.
+  std::vector<std::unique_ptr<Watch>> ended_watches_;
+
+  std::atomic<State> state_{State::kAwake};
+  std::atomic<bool> stopping_{false};
+  std::atomic<bool> has_posted_{false};
+  std::mutex posted_mutex_;
+  std::vector<std::function<void()>> posted_;
+};
+
+/// Calls back on the loop at a set time. Starting it again replaces the earlier time.
+class Timer {
+ public:
+  Timer(EventLoop& loop, std::function<void()> callback);
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { cancel(); }
+
+  void start_at(Instant when);
+  void start_after(Duration delay) { start_at(Clock::now() + delay); }
+  /// Repeats until cancelled. Ticks that a stall swallowed are not made up.
+  void start_every(Duration period);
+  void cancel();
+  bool pending() const { return position_ != loop_.timers_.end(); }
+
+ private:
+  friend class EventLoop;
+  void fire();
+
+  EventLoop& loop_;
+  std::shared_ptr<std::function<void()>> callback_;
+  EventLoop::TimerQueue::iterator position_;
+  EventLoop::TimerQueue::node_type spare_node_;  // So that restarting allocates nothing.
+  Duration period_{};
+};
+
+/// Calls back in each turn while a descriptor is ready. Destroy it before closing the descriptor.
+class Watcher {
+ public:
+  struct Events {
+    bool readable = false;
+    bool writable = false;
+    bool operator==(const Events&) const = default;
+  };
+
+  /// Starts by watching for input. An error or a hang-up counts as both readable and writable.
+  Watcher(EventLoop& loop, int fd, std::function<void(Events)> callback);
+  Watcher(const Watcher&) = delete;
+  Watcher& operator=(const Watcher&) = delete;
+  ~Watcher();
+
+  /// Watching for nothing takes the descriptor out of epoll, which makes each arriving packet
+  /// cheaper for a thread that polls the socket itself.
+  void watch(Events wanted);
+
+ private:
+  EventLoop& loop_;
+  std::unique_ptr<EventLoop::Watch> watch_;
+};
+
+}  // namespace farheap::transport
