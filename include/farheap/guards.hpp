@@ -1,0 +1,123 @@
+// Typed guards. Each pins one object, under the rules in pin.hpp.
+//
+// What `*guard` gives depends on how the type is stored:
+//
+//   type             ReadGuard              WriteGuard
+//   flat T           const T&               T&
+//   std::string      std::string_view       std::span<char>
+//   std::vector<E>   std::span<const E>     std::span<E>
+//   with a Codec     const T& (a copy)      none: call `update` or `store`
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "farheap/codec.hpp"
+#include "farheap/pin.hpp"
+
+namespace farheap {
+
+template <class T>
+class ReadGuard {
+ public:
+  ReadGuard() = default;
+  explicit ReadGuard(ReadPin pin) : pin_(std::move(pin)) {
+    if (!pin_) return;
+    Stored<T>::check(pin_.bytes());
+    if constexpr (!Flat<T>) view_.emplace(Stored<T>::view(pin_.bytes()));
+  }
+
+  /// False when the object does not exist.
+  explicit operator bool() const { return static_cast<bool>(pin_); }
+  const auto& operator*() const {
+    if constexpr (Flat<T>) {
+      return Stored<T>::view(pin_.bytes());
+    } else {
+      return *view_;  // NOLINT(bugprone-unchecked-optional-access)
+    }
+  }
+  const auto* operator->() const { return std::addressof(**this); }
+
+  void reset() { pin_.reset(); }
+
+ private:
+  struct Nothing {};
+  using View = std::remove_cvref_t<typename Stored<T>::View>;
+
+  ReadPin pin_;
+  [[no_unique_address]] std::conditional_t<Flat<T>, Nothing, std::optional<View>> view_;
+};
+
+template <class T>
+class WriteGuard {
+  static_assert(Flat<T> || Sequence<T>, "a type with a Codec changes through update() or store()");
+
+ public:
+  WriteGuard() = default;
+  explicit WriteGuard(WritePin pin) : pin_(std::move(pin)) {
+    if (pin_.exists()) Stored<T>::check(pin_.view());
+  }
+
+  /// False when the object does not exist. `assign` then creates it.
+  explicit operator bool() const { return pin_.exists(); }
+  decltype(auto) operator*() {
+    const std::span<char> bytes = pin_.bytes();
+    if constexpr (Flat<T>) {
+      return *reinterpret_cast<T*>(bytes.data());
+    } else {
+      using Element = typename T::value_type;
+      return std::span(reinterpret_cast<Element*>(bytes.data()), bytes.size() / sizeof(Element));
+    }
+  }
+  T* operator->()
+    requires Flat<T>
+  {
+    return std::addressof(**this);
+  }
+
+  /// These invalidate what `*guard` gave. If one throws, the object keeps its old value.
+  void assign(typename Stored<T>::In value) {
+    std::string scratch;
+    pin_.assign(Stored<T>::bytes(value, scratch));
+  }
+  void resize(std::size_t elements)
+    requires Sequence<T>
+  {
+    constexpr std::size_t kElementBytes = sizeof(typename T::value_type);
+    pin_.resize(elements > SIZE_MAX / kElementBytes ? SIZE_MAX : elements * kElementBytes);
+  }
+
+  void reset() { pin_.reset(); }
+
+ private:
+  WritePin pin_;
+};
+
+namespace detail {
+
+/// Calls `change` on a copy of the pinned value, or on a new one, and stores the result. If
+/// `change` throws, the object keeps its old value.
+template <class T, class Change>
+auto update_pinned(WritePin& pin, Change&& change) {
+  T value = [&] {
+    if constexpr (std::is_default_constructible_v<T>) {
+      if (!pin.exists()) return T{};
+    }
+    return Stored<T>::load(pin.view());
+  }();
+  std::string scratch;
+  if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
+    std::forward<Change>(change)(value);
+    pin.assign(Stored<T>::bytes(value, scratch));
+  } else {
+    auto result = std::forward<Change>(change)(value);
+    pin.assign(Stored<T>::bytes(value, scratch));
+    return result;
+  }
+}
+
+}  // namespace detail
+}  // namespace farheap

@@ -1,0 +1,205 @@
+// A concurrent far hash map. It has no size limit, and a remote entry costs no local memory.
+//
+// A handle is cheap to copy, and every call is thread-safe and atomic for its key. Batch calls
+// overlap their misses, hold one guard at a time, and are not atomic as a group.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "farheap/guards.hpp"
+#include "farheap/object_space.hpp"
+#include "farheap/ref.hpp"
+
+namespace farheap {
+
+template <class K, class V>
+class HashMap {
+ public:
+  using key_type = K;
+  using mapped_type = V;
+  using value_type = std::pair<K, V>;
+  /// `const K&`, or a view for strings and vectors. `Value` likewise.
+  using Key = typename Stored<K>::In;
+  using Value = typename Stored<V>::In;
+  class iterator;
+
+  /// Get one from `Heap::root` or `Heap::temporary`.
+  explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
+    static_assert(StorableKey<K>, "a key needs a Codec unless equal keys have equal bytes");
+  }
+  static std::string type_tag() {
+    return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
+  }
+
+  std::optional<V> get(Key key, Access access = Access::kNormal) const {
+    const ReadPin pin = space_.read(KeyBytes(key), access);
+    if (!pin) return std::nullopt;
+    return Stored<V>::load(pin.bytes());
+  }
+  bool contains(Key key) const { return static_cast<bool>(space_.read(KeyBytes(key))); }
+  /// Guards on the value in place. Each is false if the key is absent.
+  ReadGuard<V> find(Key key, Access access = Access::kNormal) const {
+    return ReadGuard<V>(space_.read(KeyBytes(key), access));
+  }
+  auto find_for_write(Key key, Access access = Access::kNormal) {
+    return WriteGuard<V>(space_.write(KeyBytes(key), access));
+  }
+  /// A reference with the interface of a `Ptr`, including `is_local()` and `evict()`.
+  Ref<V> ref(Key key) const { return Ref<V>(space_, KeyBytes(key)); }
+
+  /// Inserts or overwrites, with no round trip.
+  void put(Key key, Value value, Access access = Access::kNormal) {
+    std::string scratch;
+    space_.put(KeyBytes(key), Stored<V>::bytes(value, scratch), access);
+  }
+  /// Returns false, and changes nothing, if the key is present.
+  bool insert(Key key, Value value) {
+    WritePin pin = space_.write(KeyBytes(key));
+    if (pin.exists()) return false;
+    std::string scratch;
+    pin.assign(Stored<V>::bytes(value, scratch));
+    return true;
+  }
+  /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result.
+  /// If anything throws, the entry is as it was.
+  template <class Change>
+  auto update(Key key, Change&& change) {
+    static_assert(std::is_default_constructible_v<V>, "use ref(key).update() for this type");
+    WritePin pin = space_.write(KeyBytes(key));
+    return detail::update_pinned<V>(pin, std::forward<Change>(change));
+  }
+  /// Returns whether the key was present.
+  bool erase(Key key) {
+    WritePin pin = space_.write(KeyBytes(key));
+    if (!pin.exists()) return false;
+    pin.erase();
+    return true;
+  }
+  /// Erases with no round trip.
+  void discard(Key key) { space_.erase(KeyBytes(key)); }
+
+  /// Starts fetching the remote keys in shared packets, and returns without waiting.
+  void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
+    std::array<std::string_view, kBatchKeys> views;
+    std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
+    for (; !keys.empty(); keys = keys.subspan(std::min(keys.size(), kBatchKeys))) {
+      const std::size_t count = std::min(keys.size(), kBatchKeys);
+      for (std::size_t i = 0; i < count; ++i) {
+        views[i] = Stored<K>::bytes(keys[i], scratch[i % scratch.size()]);
+      }
+      space_.prefetch({views.data(), count}, access);
+    }
+  }
+  std::vector<std::optional<V>> get_many(std::span<const K> keys,
+                                         Access access = Access::kNormal) const {
+    std::vector<std::optional<V>> values(keys.size());
+    for_each_prefetched(keys, access, [&](std::size_t i) { values[i] = get(keys[i], access); });
+    return values;
+  }
+  /// Calls `visit(index, const ReadGuard<V>&)` for each key in order.
+  template <class Visit>
+  void find_many(std::span<const K> keys, Visit visit, Access access = Access::kNormal) const {
+    for_each_prefetched(keys, access, [&](std::size_t i) { visit(i, find(keys[i], access)); });
+  }
+  /// Calls `change(index, V&)` for each key in order, as `update` does.
+  template <class Change>
+  void update_many(std::span<const K> keys, Change change) {
+    for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) {
+      update(keys[i], [&](V& value) { change(i, value); });
+    });
+  }
+  void put_many(std::span<const value_type> entries) {
+    for (const auto& [key, value] : entries) put(key, value);
+  }
+  /// Returns how many were present.
+  std::size_t erase_many(std::span<const K> keys) {
+    std::size_t erased = 0;
+    for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) { erased += erase(keys[i]); });
+    return erased;
+  }
+
+  /// These flush the heap first if the map has unsaved writes, so keep them out of tight loops.
+  std::uint64_t size() const { return space_.count(); }
+  bool empty() const { return size() == 0; }
+  void clear() { space_.clear(); }
+  /// Gives a copy of each entry that exists throughout, once, in no order. It holds no guard, so
+  /// the loop may change the map.
+  iterator begin() const { return iterator(space_.scan()); }
+  std::default_sentinel_t end() const { return {}; }
+
+  const ObjectSpace& space() const { return space_; }
+
+ private:
+  static constexpr std::size_t kBatchKeys = 64;
+
+  class KeyBytes {
+   public:
+    explicit KeyBytes(Key key) : bytes_(Stored<K>::bytes(key, scratch_)) {}
+    operator std::string_view() const { return bytes_; }  // NOLINT(google-explicit-constructor)
+
+   private:
+    std::string scratch_;
+    std::string_view bytes_;
+  };
+
+  // Keeps one to two batches of fetches ahead of the visits.
+  template <class Visit>
+  void for_each_prefetched(std::span<const K> keys, Access access, Visit visit) const {
+    std::size_t asked = 0;
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      if (asked < keys.size() && asked <= i + kBatchKeys) {
+        const std::size_t count = std::min(keys.size() - asked, kBatchKeys);
+        prefetch(keys.subspan(asked, count), access);
+        asked += count;
+      }
+      visit(i);
+    }
+  }
+
+  ObjectSpace space_;
+};
+
+template <class K, class V>
+class HashMap<K, V>::iterator {
+ public:
+  using iterator_category = std::input_iterator_tag;
+  using value_type = std::pair<K, V>;
+  using difference_type = std::ptrdiff_t;
+  using reference = const value_type&;
+  using pointer = const value_type*;
+
+  iterator() = default;
+  explicit iterator(ObjectScan scan) : scan_(std::make_shared<ObjectScan>(std::move(scan))) {
+    ++*this;
+  }
+
+  reference operator*() const { return *entry_; }  // NOLINT(bugprone-unchecked-optional-access)
+  pointer operator->() const { return std::addressof(**this); }
+  iterator& operator++() {
+    if (scan_->next()) {
+      entry_.emplace(Stored<K>::load(scan_->key()), Stored<V>::load(scan_->value()));
+    } else {
+      entry_.reset();
+    }
+    return *this;
+  }
+  void operator++(int) { ++*this; }
+  bool operator==(std::default_sentinel_t /*end*/) const { return !entry_; }
+
+ private:
+  std::shared_ptr<ObjectScan> scan_;
+  std::optional<value_type> entry_;
+};
+
+}  // namespace farheap

@@ -1,0 +1,129 @@
+// A named heap in the pool, which one process owns at a time.
+//
+// Every call is thread-safe, except that `close()` and `destroy()` must not overlap other use of
+// the heap or its containers. errors.hpp lists what calls may throw.
+#pragma once
+
+#include <chrono>
+#include <concepts>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "farheap/object_space.hpp"
+#include "farheap/ptr.hpp"
+#include "farheap/runtime.hpp"
+#include "farheap/stats.hpp"
+
+namespace farheap {
+
+namespace runtime {
+class OpenHeap;
+}
+
+struct HeapOptions {
+  /// Coordinator addresses, separated by commas. Empty means `FARHEAP_POOL`.
+  std::string pool;
+  /// The tenant's key. Empty means `FARHEAP_KEY_FILE`.
+  std::string key_file;
+  /// Whether to make the heap if it does not exist, or throw `NotFound`.
+  bool create = true;
+  /// Whether to fence an owner that still answers, or throw `HeapInUse`.
+  bool take_over = false;
+  /// How long a call waits for the pool before it throws `Unavailable`.
+  std::chrono::milliseconds timeout = std::chrono::seconds(30);
+  std::optional<Runtime> runtime;
+};
+
+/// A handle to objects in an `ObjectSpace`, which can therefore be a root.
+template <class C>
+concept Container = requires {
+  { C::type_tag() } -> std::convertible_to<std::string>;
+};
+
+/// Makes a far object in the heap that `space` belongs to.
+ObjectId make_object(const ObjectSpace& space, std::string_view bytes);
+
+class Heap {
+ public:
+  static Heap open(std::string_view name, const HeapOptions& options = {});
+
+  Heap(Heap&& other) noexcept;
+  Heap& operator=(Heap&& other) noexcept;
+  Heap(const Heap&) = delete;
+  Heap& operator=(const Heap&) = delete;
+  /// Closes the heap. Call `close()` first to learn whether the last writes were saved.
+  ~Heap();
+
+  /// The named container, made empty on first use. `arguments` go to its constructor.
+  /// Throws `TypeMismatch` if the name belongs to another type.
+  template <Container C, class... Arguments>
+  C root(std::string_view name, Arguments&&... arguments) {
+    return C(root_space(name, C::type_tag()), std::forward<Arguments>(arguments)...);
+  }
+  /// The named single object, value-initialised on first use.
+  template <class T>
+    requires(!Container<T> && Storable<T>)
+  Ptr<T> root(std::string_view name) {
+    std::string scratch;
+    return Ptr<T>(root_object(name, type_tag<T>(), Stored<T>::bytes(T{}, scratch)));
+  }
+  /// An unnamed container, which is freed with its last handle, or after a crash.
+  template <Container C, class... Arguments>
+  C temporary(Arguments&&... arguments) {
+    return C(temporary_space(), std::forward<Arguments>(arguments)...);
+  }
+  std::vector<std::string> root_names() const;
+  /// Frees a root and its entries, but not the objects that they point to. Its handles then throw.
+  void remove_root(std::string_view name);
+
+  template <Storable T, class... Arguments>
+  Ptr<T> make(Arguments&&... arguments) {
+    std::string scratch;
+    const T value = construct<T>(std::forward<Arguments>(arguments)...);
+    return Ptr<T>(make_object(objects(), Stored<T>::bytes(value, scratch)));
+  }
+  /// Visits every object from `make` that has not been freed, whether or not a root reaches it.
+  void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);
+
+  /// Returns when every write that ended before the call is on two servers. Other threads keep
+  /// running. Throws `UsageError` if the caller holds a write guard.
+  void flush();
+  /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
+  void close();
+  /// Closes the heap, and frees it and everything in it.
+  void destroy();
+
+  const std::string& name() const;
+  HeapStats stats() const;
+  /// Takes time in proportion to what is resident.
+  Residency residency() const;
+
+  /// What typed roots and pointers are built on.
+  ObjectSpace root_space(std::string_view name, std::string_view tag);
+  ObjectSpace temporary_space();
+  ObjectSpace objects() const;
+
+ private:
+  explicit Heap(std::shared_ptr<runtime::OpenHeap> heap);
+  runtime::OpenHeap& opened() const;
+  void close_quietly() noexcept;
+  ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
+
+  template <class T, class... Arguments>
+  static T construct(Arguments&&... arguments) {
+    if constexpr (std::is_aggregate_v<T>) {
+      return T{std::forward<Arguments>(arguments)...};
+    } else {
+      return T(std::forward<Arguments>(arguments)...);
+    }
+  }
+
+  std::shared_ptr<runtime::OpenHeap> heap_;
+};
+
+}  // namespace farheap

@@ -1,0 +1,121 @@
+// One container's objects, as keys and bytes. Every far container is built on this, and yours can
+// be too.
+//
+// A handle is cheap to copy and thread-safe. After its heap closes, calls throw `UsageError`.
+// Any call that reaches the pool may throw `Unavailable`, `Fenced` or `DataLost`, and any call that
+// adds bytes may throw `PoolFull` or `BudgetExceeded`. In a task, a call that waits yields.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/pin.hpp"
+
+namespace farheap {
+
+namespace runtime {
+class Scan;
+}
+
+inline constexpr std::size_t kMaxKeyBytes = 1024;
+inline constexpr std::size_t kMaxObjectBytes = std::size_t{64} << 20;
+/// Objects up to this size move fastest, so containers cut their data into chunks no larger.
+inline constexpr std::size_t kMaxChunkBytes = std::size_t{32} << 10;
+
+enum class Access : std::uint8_t {
+  kNormal,
+  /// Non-temporal: the object is not wanted again soon, and leaves before any other does.
+  kOnce,
+};
+
+/// Visits each object that exists throughout the scan exactly once, in no order, without disturbing
+/// what is resident. Objects added or erased meanwhile may or may not appear. Not thread-safe.
+class ObjectScan {
+ public:
+  explicit ObjectScan(std::unique_ptr<runtime::Scan> scan);
+  ObjectScan(ObjectScan&& other) noexcept;
+  ObjectScan& operator=(ObjectScan&& other) noexcept;
+  ObjectScan(const ObjectScan&) = delete;
+  ObjectScan& operator=(const ObjectScan&) = delete;
+  ~ObjectScan();
+
+  /// Moves to the next object, and invalidates the views of the last. No pin is held in between.
+  bool next();
+  std::string_view key() const;
+  std::string_view value() const;
+
+ private:
+  std::unique_ptr<runtime::Scan> scan_;
+};
+
+/// Local state that all handles of one container share. It lasts until the container is removed or
+/// its heap closes, so any handle that it keeps must come from `ObjectSpace::borrow()`.
+class SpaceAttachment {
+ public:
+  SpaceAttachment() = default;
+  SpaceAttachment(const SpaceAttachment&) = delete;
+  SpaceAttachment& operator=(const SpaceAttachment&) = delete;
+  virtual ~SpaceAttachment() = default;
+
+  /// Runs in a background task at the start of each barrier. Its writes are part of that barrier.
+  virtual void before_flush() {}
+};
+
+class ObjectSpace {
+ public:
+  ObjectSpace() = default;
+  explicit ObjectSpace(std::shared_ptr<runtime::Space> space) : space_(std::move(space)) {}
+
+  ReadPin read(std::string_view key, Access access = Access::kNormal) const;
+  WritePin write(std::string_view key, Access access = Access::kNormal) const;
+
+  /// These four do not fetch the old value. See `WritePin` for the order that the last two keep.
+  void put(std::string_view key, std::string_view value, Access access = Access::kNormal) const;
+  void erase(std::string_view key) const;
+  void put_first(std::string_view key, std::string_view value,
+                 Access access = Access::kNormal) const;
+  void erase_last(std::string_view key) const;
+
+  /// Starts fetching those that are remote, in shared packets, and returns without waiting.
+  void prefetch(std::span<const std::string_view> keys, Access access = Access::kNormal) const;
+
+  /// An object that is not local is saved.
+  bool is_local(std::string_view key) const;
+  /// Saves the object on two servers and drops it. Waits for other holders of its pins.
+  void evict(std::string_view key) const;
+
+  /// These flush the heap if this container has unsaved writes.
+  std::uint64_t count() const;
+  ObjectScan scan(bool keys_only = false) const;
+  void clear() const;
+
+  /// Never the same twice in the life of the heap, and never zero.
+  std::uint64_t new_id() const;
+  /// Another container of the same heap, which is not flushed, and is freed with its last handle.
+  ObjectSpace make_temporary() const;
+  std::size_t local_budget_bytes() const;
+  std::chrono::nanoseconds round_trip() const;
+
+  /// The container's shared state, which `make` creates on the first call.
+  std::shared_ptr<SpaceAttachment> attachment(
+      FunctionRef<std::shared_ptr<SpaceAttachment>()> make) const;
+  /// A handle that keeps nothing alive.
+  ObjectSpace borrow() const {
+    return ObjectSpace(std::shared_ptr<runtime::Space>(std::shared_ptr<void>(), space_.get()));
+  }
+
+  /// For the library's own use.
+  runtime::Space& internal() const { return *space_; }
+
+ private:
+  std::shared_ptr<runtime::Space> space_;
+};
+
+}  // namespace farheap

@@ -1,0 +1,115 @@
+// Untyped guards. A pin keeps one object resident and in place.
+//
+// Like a lock, a pin is released by the thread or task that took it, and before its heap closes.
+// Any number of read pins may share an object. A write pin excludes the pins of other threads and
+// tasks, but not its holder's own read pins.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <utility>
+
+namespace farheap {
+
+namespace runtime {
+class Entry;
+class PinTable;
+class Space;
+}  // namespace runtime
+
+/// Every object's bytes start on this boundary.
+inline constexpr std::size_t kObjectAlignment = 16;
+
+class ReadPin {
+ public:
+  ReadPin() = default;
+  ReadPin(ReadPin&& other) noexcept { *this = std::move(other); }
+  ReadPin& operator=(ReadPin&& other) noexcept {
+    reset();
+    table_ = std::exchange(other.table_, nullptr);
+    data_ = other.data_;
+    size_ = other.size_;
+    slot_ = other.slot_;
+    return *this;
+  }
+  ReadPin(const ReadPin&) = delete;
+  ReadPin& operator=(const ReadPin&) = delete;
+  ~ReadPin() { reset(); }
+
+  /// False when the object does not exist.
+  explicit operator bool() const { return table_ != nullptr; }
+  std::string_view bytes() const { return {data_, size_}; }
+
+  void reset() noexcept {
+    if (table_ != nullptr) release();
+  }
+
+ private:
+  friend class runtime::Space;
+  void release() noexcept;
+
+  runtime::PinTable* table_ = nullptr;
+  const char* data_ = nullptr;
+  std::uint32_t size_ = 0;
+  std::uint32_t slot_ = 0;
+};
+
+/// Holds a key exclusively, whether or not its object exists. The write ends with the pin.
+/// A change of size invalidates `bytes()`. If it throws, the object keeps its old value.
+class WritePin {
+ public:
+  WritePin() = default;
+  WritePin(WritePin&& other) noexcept { *this = std::move(other); }
+  WritePin& operator=(WritePin&& other) noexcept {
+    reset();
+    table_ = std::exchange(other.table_, nullptr);
+    space_ = other.space_;
+    bytes_ = other.bytes_;
+    slot_ = other.slot_;
+    changed_ = other.changed_;
+    exists_ = other.exists_;
+    return *this;
+  }
+  WritePin(const WritePin&) = delete;
+  WritePin& operator=(const WritePin&) = delete;
+  ~WritePin() { reset(); }
+
+  bool exists() const { return table_ != nullptr && exists_; }
+  std::string_view view() const { return {bytes_.data(), bytes_.size()}; }
+  /// Marks the object as changed.
+  std::span<char> bytes() {
+    changed_ = changed_ || exists_;
+    return bytes_;
+  }
+
+  /// Each creates the object if it does not exist. `resize` keeps the prefix and zeroes the rest.
+  void assign(std::string_view value);
+  void resize(std::size_t size_bytes);
+  void erase();
+
+  /// Queues the object's present bytes now. No write that ends later reaches the pool before they
+  /// are saved, so a later write may refer to them and survive a crash.
+  void save_first();
+  /// Erases at once for this process. The pool hears of it only when every write that ended
+  /// earlier, or that the caller has open, is saved.
+  void erase_last();
+
+  void reset() noexcept {
+    if (table_ != nullptr) release();
+  }
+
+ private:
+  friend class runtime::Space;
+  void release() noexcept;
+
+  runtime::PinTable* table_ = nullptr;
+  runtime::Space* space_ = nullptr;
+  std::span<char> bytes_;
+  std::uint32_t slot_ = 0;
+  bool changed_ = false;
+  bool exists_ = false;
+};
+
+}  // namespace farheap

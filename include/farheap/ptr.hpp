@@ -1,0 +1,80 @@
+// A pointer to a far object.
+//
+// A `Ptr` is 16 bytes and trivially copyable. It can be stored in far objects, and stays valid
+// across restarts. Like a raw pointer it owns nothing: the object lasts until `free()`. Its heap
+// must be open in this process. ref.hpp has the calls that reach the object.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <ranges>
+#include <string_view>
+
+#include "farheap/ref.hpp"
+
+namespace farheap {
+
+/// Names an object, whatever its type.
+struct ObjectId {
+  std::uint64_t heap = 0;
+  std::uint64_t number = 0;
+
+  friend auto operator<=>(const ObjectId&, const ObjectId&) = default;
+  std::string_view key() const { return {reinterpret_cast<const char*>(&number), sizeof number}; }
+};
+
+namespace detail {
+/// A borrowed handle to the heap's objects. Throws `UsageError` if it is zero or not open.
+ObjectSpace objects_of(std::uint64_t heap);
+void prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access);
+}  // namespace detail
+
+template <class T>
+class Ptr : public Reference<Ptr<T>, T> {
+ public:
+  Ptr() = default;
+  Ptr(std::nullptr_t) {}  // NOLINT(google-explicit-constructor)
+  explicit Ptr(ObjectId id) : id_(id) {}
+
+  explicit operator bool() const { return id_.number != 0; }
+  ObjectId id() const { return id_; }
+  friend bool operator==(const Ptr& a, const Ptr& b) { return a.id_ == b.id_; }
+  friend auto operator<=>(const Ptr& a, const Ptr& b) { return a.id_ <=> b.id_; }
+
+  /// Frees the object without fetching it. Remove stored pointers to it first, or under a write
+  /// guard that is still open, and no crash can leave them dangling. Freeing twice is harmless.
+  void free() const {
+    if (*this) space().erase_last(key());
+  }
+
+  ObjectSpace space() const { return detail::objects_of(id_.heap); }
+  std::string_view key() const { return id_.key(); }
+
+ private:
+  ObjectId id_;
+};
+
+/// Starts fetching a range of pointers' objects, in shared packets. Null pointers are skipped.
+template <std::ranges::input_range Pointers>
+void prefetch(const Pointers& pointers, Access access = Access::kNormal) {
+  auto at = std::ranges::begin(pointers);
+  detail::prefetch_objects(
+      [&](ObjectId& id) {
+        if (at == std::ranges::end(pointers)) return false;
+        id = (*at).id();
+        ++at;
+        return true;
+      },
+      access);
+}
+
+}  // namespace farheap
+
+template <class T>
+struct std::hash<farheap::Ptr<T>> {
+  std::size_t operator()(const farheap::Ptr<T>& pointer) const noexcept {
+    return pointer.id().heap ^ pointer.id().number;
+  }
+};

@@ -1,0 +1,81 @@
+// The interface that `Ptr` shares with the references that containers hand out.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/guards.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap {
+
+namespace detail {
+[[noreturn]] void throw_no_object();
+}
+
+/// Calls that need the object throw `NotFound` if it has been freed or erased. All are thread-safe.
+/// `Self` supplies `space()` and `key()`.
+template <class Self, class T>
+class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
+ public:
+  ReadGuard<T> read(Access access = Access::kNormal) const {
+    ReadPin pin = self().space().read(self().key(), access);
+    if (!pin) detail::throw_no_object();
+    return ReadGuard<T>(std::move(pin));
+  }
+  /// Reads, with the object pinned until the end of the full expression.
+  ReadGuard<T> operator->() const { return read(); }
+  auto write(Access access = Access::kNormal) const { return WriteGuard<T>(pin_existing(access)); }
+
+  T load(Access access = Access::kNormal) const {
+    const ReadPin pin = self().space().read(self().key(), access);
+    if (!pin) detail::throw_no_object();
+    return Stored<T>::load(pin.bytes());
+  }
+  template <class Value = T>
+  void store(const Value& value) const {
+    std::string scratch;
+    pin_existing(Access::kNormal).assign(Stored<T>::bytes(value, scratch));
+  }
+  /// Calls `change(T&)` atomically, and returns its result. The value may change size.
+  template <class Change>
+  auto update(Change&& change) const {
+    WritePin pin = pin_existing(Access::kNormal);
+    return detail::update_pinned<T>(pin, std::forward<Change>(change));
+  }
+
+  bool exists() const { return static_cast<bool>(self().space().read(self().key())); }
+  /// An object that is not local is saved.
+  bool is_local() const { return self().space().is_local(self().key()); }
+  /// Saves the object on two servers and drops it.
+  void evict() const { self().space().evict(self().key()); }
+  void prefetch(Access access = Access::kNormal) const {
+    const std::string_view key = self().key();
+    self().space().prefetch({&key, 1}, access);
+  }
+
+ private:
+  const Self& self() const { return static_cast<const Self&>(*this); }
+  WritePin pin_existing(Access access) const {
+    WritePin pin = self().space().write(self().key(), access);
+    if (!pin.exists()) detail::throw_no_object();
+    return pin;
+  }
+};
+
+/// A reference to one entry of a container. Unlike a `Ptr`, it cannot be stored in a far object.
+template <class T>
+class Ref : public Reference<Ref<T>, T> {
+ public:
+  Ref(ObjectSpace space, std::string_view key) : space_(std::move(space)), key_(key) {}
+
+  const ObjectSpace& space() const { return space_; }
+  std::string_view key() const { return key_; }
+
+ private:
+  ObjectSpace space_;
+  std::string key_;
+};
+
+}  // namespace farheap

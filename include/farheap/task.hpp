@@ -1,0 +1,74 @@
+// Tasks: ordinary blocking code that gives its thread to another task whenever farheap waits.
+//
+// A task stays on the thread that spawned it, and runs only while that thread is inside a farheap
+// call that waits, or `TaskGroup::poll()`. Tasks of one thread share its `thread_local` variables.
+// A task that holds a lock across a farheap call needs `farheap::Mutex`.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstddef>
+#include <exception>
+#include <functional>
+
+#include "farheap/function_ref.hpp"
+
+namespace farheap {
+
+namespace runtime {
+class Scheduler;
+}
+
+/// Tasks that are waited for together. Only the thread that made a group may use it.
+class TaskGroup {
+ public:
+  static constexpr std::size_t kDefaultStackBytes = std::size_t{256} << 10;
+
+  /// A stack uses memory only as deep as it is touched, and ends in a guard page.
+  explicit TaskGroup(std::size_t stack_bytes = kDefaultStackBytes) : stack_bytes_(stack_bytes) {}
+  TaskGroup(const TaskGroup&) = delete;
+  TaskGroup& operator=(const TaskGroup&) = delete;
+  /// Waits for the tasks, and discards any exception that `wait()` has not thrown.
+  ~TaskGroup();
+
+  /// Runs `body` at once, and returns when it ends or first waits.
+  void spawn(std::function<void()> body);
+  /// Takes in replies, and runs this thread's tasks that can go on. Never waits. Call it in the
+  /// loop that accepts new work. Returns whether any task ran.
+  bool poll();
+  /// Runs tasks until at most `running` of this group's remain. Rethrows the first exception that
+  /// one of them ended with.
+  void wait(std::size_t running = 0);
+  std::size_t running() const { return running_; }
+
+ private:
+  friend class runtime::Scheduler;
+
+  std::size_t stack_bytes_;
+  std::size_t running_ = 0;
+  std::exception_ptr error_;
+};
+
+/// These work on ordinary threads too.
+void yield();
+void sleep_until(std::chrono::steady_clock::time_point time);
+inline void sleep_for(std::chrono::steady_clock::duration time) {
+  sleep_until(std::chrono::steady_clock::now() + time);
+}
+/// Waits by polling. `ready` must be quick, must not throw and must not call farheap.
+void wait_until(FunctionRef<bool()> ready);
+
+/// A lock for threads and tasks alike. A task that waits for it yields.
+class Mutex {
+ public:
+  void lock() {
+    while (!try_lock()) wait_until([this] { return !locked_.load(std::memory_order_relaxed); });
+  }
+  bool try_lock() { return !locked_.exchange(true, std::memory_order_acquire); }
+  void unlock() { locked_.store(false, std::memory_order_release); }
+
+ private:
+  std::atomic<bool> locked_{false};
+};
+
+}  // namespace farheap
