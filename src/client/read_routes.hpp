@@ -1,0 +1,43 @@
+// Where a heap's datagram reads may go, as of one moment.
+//
+// The session publishes new routes before it reports any write as saved without a server that the
+// old routes named. A read that starts after that must use the new ones.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/object.hpp"
+#include "transport/channel.hpp"
+#include "transport/endpoint.hpp"
+
+namespace farheap::client {
+
+struct ReadChannel {
+  transport::Endpoint endpoint;
+  /// A channel appears in successive routes for as long as its connection lasts, and never again
+  /// once it has been left out. Keep one DatagramClient for each `keys.id`, or nonces would repeat.
+  transport::ChannelKeys keys;
+};
+
+struct ReadServer {
+  protocol::ServerId id = 0;
+  std::vector<ReadChannel> channels;  // One for each worker, the preferred first. Never empty.
+};
+
+/// The complete copies of one shard. With none, read it through `HeapSession::read`.
+struct ShardRoute {
+  std::uint32_t count = 0;
+  std::array<std::uint32_t, 2> servers{};  // Indices into `ReadRoutes::servers`, preferred first.
+
+  bool operator==(const ShardRoute&) const = default;
+};
+
+struct ReadRoutes {
+  protocol::HeapId heap = 0;
+  std::vector<ReadServer> servers;
+  std::vector<ShardRoute> shards;
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,136 @@
+#include "client/write_batch.hpp"
+
+#include <algorithm>
+#include <mutex>
+#include <string>
+#include <utility>
+
+#include "protocol/checksum.hpp"
+
+namespace farheap::client {
+namespace {
+
+constexpr std::size_t kPooledBytes = WriteBatch::kUsualBytes + (std::size_t{32} << 10);
+constexpr std::size_t kMaxPooledBuffers = 16;
+/// A batch starts this small, so that many batches of a few records do not each hold a full buffer.
+constexpr std::size_t kSmallBytes = 4096;
+
+struct Link {
+  std::size_t offset = 0;
+  std::uint32_t bytes = 0;
+  std::uint32_t next = 0;  // The same shard's next record.
+};
+
+// NOLINTNEXTLINE(*-avoid-c-arrays): a vector would zero it first.
+using Bytes = std::unique_ptr<char[]>;
+
+class BufferPool {
+ public:
+  static BufferPool& instance() {
+    // Never destroyed, because a batch may outlive the static objects.
+    static auto* pool = new BufferPool;
+    return *pool;
+  }
+
+  Bytes take() {
+    const std::lock_guard lock(mutex_);
+    if (spare_.empty()) return Bytes(new char[kPooledBytes]);
+    Bytes buffer = std::move(spare_.back());
+    spare_.pop_back();
+    return buffer;
+  }
+
+  void give(Bytes buffer) {
+    const std::lock_guard lock(mutex_);
+    if (spare_.size() < kMaxPooledBuffers) spare_.push_back(std::move(buffer));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<Bytes> spare_;
+};
+
+}  // namespace
+
+struct WriteBatch::Storage {
+  explicit Storage(std::uint32_t shard_count) : parts(shard_count) {}
+  Storage(const Storage&) = delete;
+  Storage& operator=(const Storage&) = delete;
+  ~Storage() { replace(nullptr, 0); }
+
+  void grow(std::size_t needed) {
+    std::size_t bytes = std::max(needed + needed / 16, 2 * capacity);
+    if (needed <= kPooledBytes) bytes = needed <= kSmallBytes ? kSmallBytes : kPooledBytes;
+    Bytes larger = bytes == kPooledBytes ? BufferPool::instance().take() : Bytes(new char[bytes]);
+    protocol::store_bytes(larger.get(), {data.get(), size});
+    replace(std::move(larger), bytes);
+    if (bytes == kPooledBytes) links.reserve(1024);
+  }
+
+  void replace(Bytes other, std::size_t other_capacity) {
+    if (capacity == kPooledBytes) BufferPool::instance().give(std::move(data));
+    data = std::move(other);
+    capacity = other_capacity;
+  }
+
+  Bytes data;
+  std::size_t size = 0;
+  std::size_t capacity = 0;
+  std::vector<Link> links;
+  std::vector<Part> parts;
+};
+
+WriteBatch::WriteBatch(protocol::HeapId heap, std::uint32_t shard_count)
+    : heap_(heap), shard_count_(shard_count) {}
+WriteBatch::WriteBatch(WriteBatch&& other) noexcept = default;
+WriteBatch& WriteBatch::operator=(WriteBatch&& other) noexcept = default;
+WriteBatch::~WriteBatch() = default;
+
+void WriteBatch::put(protocol::ShardIndex shard, protocol::ContainerId container,
+                     std::string_view key, std::string_view value, std::uint64_t charged_bytes) {
+  const std::uint32_t checksum = protocol::object_checksum(heap_, container, key, value);
+  add(shard, {.container = container, .checksum = checksum, .key = key, .value = value},
+      charged_bytes);
+}
+
+void WriteBatch::erase(protocol::ShardIndex shard, protocol::ContainerId container,
+                       std::string_view key) {
+  add(shard, {.container = container, .erased = true, .key = key}, 0);
+}
+
+void WriteBatch::add(protocol::ShardIndex shard, const protocol::WriteRecord& record,
+                     std::uint64_t charged_bytes) {
+  if (!storage_) storage_ = std::make_unique<Storage>(shard_count_);
+  Storage& storage = *storage_;
+  const std::size_t bytes = record.encoded_bytes();
+  if (storage.size + bytes > storage.capacity) storage.grow(storage.size + bytes);
+  record.encode(storage.data.get() + storage.size);
+
+  const auto index = static_cast<std::uint32_t>(storage.links.size());
+  storage.links.push_back({.offset = storage.size, .bytes = static_cast<std::uint32_t>(bytes)});
+  storage.size += bytes;
+  Part& part = storage.parts[shard];
+  (part.record_count++ == 0 ? part.first : storage.links[part.last].next) = index;
+  part.last = index;
+  part.encoded_bytes += bytes;
+  part.charged_bytes += charged_bytes;
+}
+
+std::size_t WriteBatch::bytes() const { return storage_ ? storage_->size : 0; }
+
+const std::vector<WriteBatch::Part>& WriteBatch::parts() const {
+  static const std::vector<Part> kNone;
+  return storage_ ? storage_->parts : kNone;
+}
+
+void WriteBatch::copy_records(std::uint32_t& index, std::uint32_t& count, std::size_t limit_bytes,
+                              std::string& out) const {
+  for (std::size_t copied = 0; count > 0 && copied < limit_bytes; --count) {
+    const Link& link = storage_->links[index];
+    out.append(storage_->data.get() + link.offset, link.bytes);
+    copied += link.bytes;
+    index = link.next;
+  }
+}
+
+}  // namespace farheap::client

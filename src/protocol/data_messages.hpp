@@ -1,0 +1,277 @@
+// What clients and other servers say to a memory server over a stream.
+//
+// Each frame is one `DataRequest` or one `DataReply`. A reply repeats its request's ID.
+// `Write` and `AskCredit` are run and answered in the order of their arrival; other
+// replies may overtake. Any request may be repeated. Views borrow the frame that they came from.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "protocol/object.hpp"
+#include "protocol/wire.hpp"
+
+namespace farheap::protocol {
+
+inline constexpr std::uint32_t kDataProtocolVersion = 1;
+/// A page of objects ends once it is this large, so it may exceed this by its last object.
+inline constexpr std::size_t kPageBytes = std::size_t{256} << 10;
+inline constexpr std::size_t kMaxDataFrameBytes = kMaxValueBytes + (std::size_t{1} << 20);
+
+/// Orders the writes to one shard. Each owner numbers them from 1.
+struct Version {
+  std::uint64_t owner_epoch = 0;
+  std::uint64_t number = 0;
+  FARHEAP_FIELDS(owner_epoch, number)
+  auto operator<=>(const Version&) const = default;
+};
+
+enum class DataStatus : std::uint8_t {
+  kOk,
+  kBehind,       // The server lacks that record or epoch, and is fetching it. Ask again soon.
+  kStale,        // The server has a newer epoch of the shard. Fetch the record.
+  kFenced,       // The heap has a newer owner, or was removed.
+  kNotServed,    // The server holds no complete copy of the shard.
+  kNoSpace,      // The server is out of memory. Send it again later.
+  kWrongServer,  // Another server used to listen at this address.
+  kDenied,       // The key does not open this heap, or allow this request.
+  kBadRequest,   // Repeating it will not help: an unknown agent, say.
+  kBadVersion,
+  kLast = kBadVersion,
+};
+
+/// The answer to any request that fails as a whole.
+struct Refusal {
+  DataStatus status = DataStatus::kBadRequest;
+  std::string_view reason;
+  FARHEAP_FIELDS(status, reason)
+};
+
+/// The answer to a request that has nothing to return.
+struct Acknowledged {
+  FARHEAP_FIELDS()
+};
+
+// ---- Greeting and liveness ----
+
+/// Comes first, and again after `kBehind`. With an owner epoch, it binds the connection to that
+/// owner of the heap, whose epoch and token must be those in the server's record: a higher epoch is
+/// `kBehind`, and anything else `kFenced`. With epoch 0 the peer is another server, which must
+/// hold the pool's secret, and sends only `Ping` and `Pull`.
+struct Hello {
+  std::uint32_t version = kDataProtocolVersion;
+  ServerId server = 0;
+  HeapId heap = 0;
+  std::uint64_t owner_epoch = 0;
+  std::uint64_t owner_token = 0;
+  FARHEAP_FIELDS(version, server, heap, owner_epoch, owner_token)
+};
+
+struct ChannelOffer {
+  std::uint64_t id = 0;
+  std::uint16_t port = 0;
+  FARHEAP_FIELDS(id, port)
+};
+
+struct Welcome {
+  std::vector<ChannelOffer> channels;  // For an owner: one for each worker, the preferred first.
+  FARHEAP_FIELDS(channels)
+};
+
+/// Answered by `Acknowledged`.
+struct Ping {
+  FARHEAP_FIELDS()
+};
+
+// ---- Writes and credit ----
+
+/// A run of one shard's stream. A member, complete or filling, takes it only at exactly its own
+/// shard epoch. It applies each record that is newer than both the stored object (or tombstone) and
+/// its watermark, and acknowledges the others unchanged. It need not check for gaps.
+struct WriteSection {
+  ShardIndex shard = 0;
+  std::uint64_t shard_epoch = 0;
+  /// The watermark: every member has all writes up to here, earlier owners' included. It only rises
+  /// at a server. Objects and tombstones above it form the *tail*. Those at or below it leave the
+  /// tail, and a member of a settled shard then forgets such tombstones.
+  Version saved;
+  std::uint64_t first_number = 0;  // The records are numbered upwards from here.
+  std::string_view records;        // `WriteRecord`s. With none, only the watermark moves.
+  FARHEAP_FIELDS(shard, shard_epoch, saved, first_number, records)
+};
+
+struct Write {
+  std::vector<WriteSection> sections;
+  FARHEAP_FIELDS(sections)
+};
+
+/// The space that a server holds back for one owner. The owner's writes lower it by the footprint
+/// that they add and raise it by what they free, within 0 and the last `wanted_bytes`. Repairs
+/// leave it alone. It lapses when the owner's last connection closes. A write is never refused for
+/// want of credit.
+struct Balance {
+  std::uint64_t credit_bytes = 0;
+  std::uint64_t used_bytes = 0;  // The footprint of all that the server holds of this heap.
+  FARHEAP_FIELDS(credit_bytes, used_bytes)
+};
+
+struct Written {
+  std::vector<DataStatus> sections;  // One for each section, in order.
+  Balance balance;                   // After these writes.
+  FARHEAP_FIELDS(sections, balance)
+};
+
+/// Sets the credit to `wanted_bytes`. A server short of room gives less, but gives `needed_bytes`
+/// if it can at all, and takes back only what is over `wanted_bytes`.
+struct AskCredit {
+  std::uint64_t needed_bytes = 0;
+  std::uint64_t wanted_bytes = 0;
+  FARHEAP_FIELDS(needed_bytes, wanted_bytes)
+};
+
+struct CreditGrant {
+  Balance balance;
+  bool over_quota = false;  // The tenant's quota, not the server's memory, limited it.
+  FARHEAP_FIELDS(balance, over_quota)
+};
+
+// ---- Reads. Only a complete member answers them; any other says `kNotServed`. ----
+
+struct StoredObject {
+  ContainerId container = 0;
+  Version version;
+  std::uint32_t checksum = 0;
+  bool erased = false;
+  std::string_view key;
+  std::string_view value;
+  FARHEAP_FIELDS(container, version, checksum, erased, key, value)
+};
+
+struct Read {
+  ShardIndex shard = 0;
+  ContainerId container = 0;
+  std::string_view key;
+  FARHEAP_FIELDS(shard, container, key)
+};
+
+struct ReadResult {
+  std::optional<StoredObject> object;  // Empty if absent or erased. Sent unverified.
+  FARHEAP_FIELDS(object)
+};
+
+/// Replaces a stored object that fails its checksum, version included, with the other copy's state
+/// (`erased` if that has none). It does nothing if the stored object is sound, or was written by
+/// the present owner after `as_of`. Answered by `Acknowledged`.
+struct Mend {
+  ShardIndex shard = 0;
+  Version as_of;
+  StoredObject object;
+  FARHEAP_FIELDS(shard, as_of, object)
+};
+
+/// Lists a container's live objects in the shard whose `key_hash` is in [from_hash, next_hash).
+/// The server chooses `next_hash`. A page may be empty and unordered.
+struct Scan {
+  ShardIndex shard = 0;
+  ContainerId container = 0;
+  std::uint64_t from_hash = 0;
+  bool keys_only = false;
+  FARHEAP_FIELDS(shard, container, from_hash, keys_only)
+};
+
+struct ScanItem {
+  std::uint32_t checksum = 0;
+  std::string_view key;
+  std::string_view value;
+  FARHEAP_FIELDS(checksum, key, value)
+};
+
+struct ScanResult {
+  std::vector<ScanItem> items;
+  std::optional<std::uint64_t> next_hash;  // Empty at the end of the shard.
+  FARHEAP_FIELDS(items, next_hash)
+};
+
+struct Count {
+  ShardIndex shard = 0;
+  ContainerId container = 0;
+  FARHEAP_FIELDS(shard, container)
+};
+
+struct CountResult {
+  std::uint64_t objects = 0;
+  FARHEAP_FIELDS(objects)
+};
+
+/// Runs an agent over `keys`, or with none over one page of a scan from `from_hash`.
+struct CallAgent {
+  ShardIndex shard = 0;
+  ContainerId container = 0;
+  std::string_view agent;
+  std::string_view arguments;
+  std::vector<std::string_view> keys;
+  std::uint64_t from_hash = 0;
+  FARHEAP_FIELDS(shard, container, agent, arguments, keys, from_hash)
+};
+
+struct AgentResult {
+  std::string_view result;
+  std::optional<std::uint64_t> next_hash;
+  std::optional<std::string_view>
+      corrupt_key;  // If set, this object failed, and there is no result.
+  FARHEAP_FIELDS(result, next_hash, corrupt_key)
+};
+
+// ---- Levelling and repair ----
+
+/// Reads a member's tail, complete or filling, at exactly this shard epoch. The `Hello` has already
+/// fenced earlier owners, so none of their writes can follow it. Answered by an `ObjectPage` with
+/// the present state of each object in the tail. The cursor starts at 0 and is the server's own.
+struct ReadTail {
+  ShardIndex shard = 0;
+  std::uint64_t shard_epoch = 0;
+  std::uint64_t cursor = 0;
+  FARHEAP_FIELDS(shard, shard_epoch, cursor)
+};
+
+/// A filling member copies all objects and tombstones with a hash in [from_hash, next). The source
+/// must have reached `shard_epoch` (else `kBehind`), so that it refuses older writes, and must hold
+/// the shard, as a member or ousted. The puller merges by version, keeps every tombstone
+/// until it is complete, and puts in its tail what is above both its own watermark and the page's.
+struct Pull {
+  HeapId heap = 0;
+  ShardIndex shard = 0;
+  std::uint64_t shard_epoch = 0;
+  std::uint64_t from_hash = 0;
+  FARHEAP_FIELDS(heap, shard, shard_epoch, from_hash)
+};
+
+struct ObjectPage {
+  Version saved;  // The sender's watermark.
+  std::vector<StoredObject> objects;
+  std::optional<std::uint64_t> next;  // Empty after the last page.
+  FARHEAP_FIELDS(saved, objects, next)
+};
+
+struct DataRequest {
+  using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
+                            ReadTail, Pull>;
+  std::uint64_t id = 0;
+  Body body;
+  FARHEAP_FIELDS(id, body)
+};
+
+struct DataReply {
+  using Body = std::variant<Refusal, Welcome, Acknowledged, Written, CreditGrant, ReadResult,
+                            ScanResult, CountResult, AgentResult, ObjectPage>;
+  std::uint64_t id = 0;
+  Body body;
+  FARHEAP_FIELDS(id, body)
+};
+
+}  // namespace farheap::protocol
