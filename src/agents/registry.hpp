@@ -1,0 +1,40 @@
+// The agents that a server can run, by name: the built-in ones and those of its plug-ins.
+//
+// Fill it before serving. `start` is then thread-safe. Plug-ins stay loaded until the process ends.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "farheap/agent.hpp"
+
+namespace farheap::agents {
+
+inline constexpr std::size_t kMaxArgumentBytes = std::size_t{1} << 20;
+/// A call over a whole shard ends its page once `Agent::result_bytes()` reaches this.
+inline constexpr std::size_t kPageResultBytes = std::size_t{256} << 10;
+
+class Registry final : public AgentRegistrar {
+ public:
+  /// Holds the built-in agents.
+  Registry();
+
+  void add(std::string_view name, AgentFactory factory) override;
+  /// Throws `InvalidArgument`, naming the file and the cause.
+  void load_plugin(const std::string& path);
+
+  /// Throws `InvalidArgument` for an unknown name or bad arguments. The instance's methods may
+  /// throw any `std::exception`, which fails that one call.
+  std::unique_ptr<Agent> start(std::string_view name, std::string_view arguments) const;
+  std::vector<std::string> names() const;
+
+ private:
+  std::map<std::string, AgentFactory, std::less<>> factories_;
+};
+
+}  // namespace farheap::agents
