@@ -1,0 +1,51 @@
+// A memory cgroup with no swap, beneath this process's own, for the measured process to enter.
+//
+// Where none may be made, or a sanitizer's shadow memory would overflow it, the cap says so and
+// becomes a budget that the runtime keeps to by itself. Make it before any thread or pool. The
+// group is removed however this process ends.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+
+#include "base/file_descriptor.hpp"
+#include "harness/report.hpp"
+
+namespace farheap::bench {
+
+/// A field of /proc/PID/status, such as "VmRSS". Zero if there is no such process.
+std::uint64_t process_memory_bytes(pid_t pid, const char* field);
+
+class MemoryCap {
+ public:
+  /// `bookkeeping_bytes` are the benchmark's own, and come on top. A cap of zero is no cap.
+  explicit MemoryCap(std::uint64_t cap_bytes, std::uint64_t bookkeeping_bytes = 0);
+  MemoryCap(const MemoryCap&) = delete;
+  MemoryCap& operator=(const MemoryCap&) = delete;
+  ~MemoryCap();
+
+  /// The measured process calls these: the first while it has one thread, the second at its end.
+  void enter() const;
+  /// `capped_by`, `limit_mib` and `peak_memory_mib` (the group's peak, or else the peak RSS).
+  Report report() const;
+
+ private:
+  void make_group();
+  void delegate_memory();
+  void start_janitor();
+  void remove_group() const;
+
+  std::uint64_t cap_bytes_;
+  std::uint64_t limit_bytes_;
+  pid_t owner_;
+  bool enforced_ = false;
+  int version_ = 0;
+  std::filesystem::path group_;
+  std::filesystem::path refuge_;  // Under v2, where this process waits if it had to move.
+  pid_t janitor_ = 0;
+  FileDescriptor janitor_pipe_;
+};
+
+}  // namespace farheap::bench

@@ -1,0 +1,66 @@
+#include "harness/rig.hpp"
+
+#include <algorithm>
+
+#include "farheap/errors.hpp"
+#include "harness/memory_cap.hpp"
+
+namespace farheap::bench {
+
+using cluster::NodeKind;
+
+void Rig::declare(Flags& flags) {
+  flags.add_bytes("--cap", cap_bytes, "The measured process's memory limit");
+  flags.add_bytes("--data", data_bytes, "Bytes of values");
+  flags.add("--cores", cores, "Cores for the measured process");
+  flags.add("--servers", servers, "Memory servers, with one core each");
+  flags.add("--delay", delay, "Injected into each round trip");
+}
+
+cluster::ClusterOptions Rig::pool_options() const {
+  if (servers < 2) throw InvalidArgument("two copies need --servers of at least 2");
+  const CpuPlan plan = cpus();
+  cluster::ClusterOptions options;
+  options.servers = servers;
+  options.server.capacity_bytes = (4 * data_bytes / (servers - 1)) + (128 * kMiB);
+  options.server.cpus = plan.servers;
+  options.control_cpus = plan.control;
+  options.injected_delay = delay;
+  return options;
+}
+
+Report Rig::run(const Experiment& experiment) const {
+  const CpuPlan plan = cpus();
+  cluster::ClusterOptions options = pool_options();
+  if (experiment.shape_pool) experiment.shape_pool(options);
+  const MemoryCap cap(cap_bytes, experiment.bookkeeping_bytes);
+  ChildProcess child([&](Parent& parent) {
+    cap.enter();
+    pin_thread(plan.process);
+    Report report = experiment.measure(parent);
+    return report.merge(cap.report()).set("cores", plan.process.size());
+  });
+  cluster::LocalCluster pool(options);
+  const Cpus allowed = allowed_cpus();
+  pin_process(plan.control);
+  try {
+    Report report = child.run(pool.client_environment(), [&](const std::string& request) {
+      return experiment.answer(pool, request);
+    });
+    pin_process(allowed);
+    return report;
+  } catch (const Error&) {
+    note(pool.log_tails(NodeKind::kCoordinator) + pool.log_tails(NodeKind::kServer));
+    throw;
+  }
+}
+
+std::uint64_t pool_memory_bytes(const cluster::LocalCluster& pool) {
+  std::uint64_t bytes = 0;
+  for (std::size_t i = 0; i < pool.count(NodeKind::kServer); ++i) {
+    bytes += process_memory_bytes(pool.pid(NodeKind::kServer, i), "VmRSS");
+  }
+  return bytes;
+}
+
+}  // namespace farheap::bench

@@ -1,0 +1,54 @@
+// The usual set-up: a pool on its own cores, and a capped process on others.
+//
+//   void declare(Flags& flags) override { rig_.declare(flags); }
+//   Report run() override {
+//     return rig_.run({.measure = [&](Parent&) { auto heap = Heap::open("x"); ... }});
+//   }
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/units.hpp"
+#include "cluster/local_cluster.hpp"
+#include "harness/child_process.hpp"
+#include "harness/cpus.hpp"
+#include "harness/scenario.hpp"
+
+namespace farheap::bench {
+
+/// The defaults are the main job's.
+struct Rig {
+  struct Experiment {
+    /// Runs in the capped process, on its cores, with the pool in its environment.
+    ChildProcess::Body measure;
+    /// Runs in this process for each `Parent::ask`.
+    std::function<Report(cluster::LocalCluster&, const std::string& request)> answer;
+    /// May change the pool's options before it starts.
+    std::function<void(cluster::ClusterOptions&)> shape_pool;
+    /// Added to the cap.
+    std::uint64_t bookkeeping_bytes = 0;
+  };
+
+  /// Adds --cap, --data, --cores, --servers and --delay.
+  void declare(Flags& flags);
+  CpuPlan cpus() const { return CpuPlan::share_out(cores, servers); }
+  /// Has room for two copies of the data after the loss of a server.
+  cluster::ClusterOptions pool_options() const;
+  /// Returns `measure`'s report, with the memory that its process used. Call it with no other
+  /// thread running.
+  Report run(const Experiment& experiment) const;
+
+  std::uint64_t cap_bytes = 512 * kMiB;  // Zero is no cap.
+  std::uint64_t data_bytes = 6400 * kMiB;
+  unsigned cores = 8;
+  unsigned servers = 8;
+  Duration delay = std::chrono::microseconds(10);
+};
+
+/// The resident memory of all servers that are running.
+std::uint64_t pool_memory_bytes(const cluster::LocalCluster& pool);
+
+}  // namespace farheap::bench
