@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <string>
 #include <utility>
 
 #include "protocol/checksum.hpp"
@@ -14,12 +13,6 @@ constexpr std::size_t kPooledBytes = WriteBatch::kUsualBytes + (std::size_t{32} 
 constexpr std::size_t kMaxPooledBuffers = 16;
 /// A batch starts this small, so that many batches of a few records do not each hold a full buffer.
 constexpr std::size_t kSmallBytes = 4096;
-
-struct Link {
-  std::size_t offset = 0;
-  std::uint32_t bytes = 0;
-  std::uint32_t next = 0;  // The same shard's next record.
-};
 
 // NOLINTNEXTLINE(*-avoid-c-arrays): a vector would zero it first.
 using Bytes = std::unique_ptr<char[]>;
@@ -53,6 +46,12 @@ class BufferPool {
 }  // namespace
 
 struct WriteBatch::Storage {
+  struct Link {
+    std::size_t offset = 0;
+    std::uint32_t bytes = 0;
+    std::uint32_t next = 0;  // The same shard's next record.
+  };
+
   explicit Storage(std::uint32_t shard_count) : parts(shard_count) {}
   Storage(const Storage&) = delete;
   Storage& operator=(const Storage&) = delete;
@@ -123,14 +122,10 @@ const std::vector<WriteBatch::Part>& WriteBatch::parts() const {
   return storage_ ? storage_->parts : kNone;
 }
 
-void WriteBatch::copy_records(std::uint32_t& index, std::uint32_t& count, std::size_t limit_bytes,
-                              std::string& out) const {
-  for (std::size_t copied = 0; count > 0 && copied < limit_bytes; --count) {
-    const Link& link = storage_->links[index];
-    out.append(storage_->data.get() + link.offset, link.bytes);
-    copied += link.bytes;
-    index = link.next;
-  }
+std::string_view WriteBatch::next_record(std::uint32_t& index) const {
+  const Storage::Link& link = storage_->links[index];
+  index = link.next;
+  return {storage_->data.get() + link.offset, link.bytes};
 }
 
 }  // namespace farheap::client

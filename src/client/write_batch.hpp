@@ -7,7 +7,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <string>
 #include <string_view>
 #include <vector>
 
@@ -48,10 +47,8 @@ class WriteBatch {
   /// Indexed by shard. Empty in an empty batch.
   const std::vector<Part>& parts() const;
 
-  /// Copies whole records of a part, from the one at `index` on, for as long as fewer than
-  /// `limit_bytes` have been copied and `count` is not zero. Advances `index` and lowers `count`.
-  void copy_records(std::uint32_t& index, std::uint32_t& count, std::size_t limit_bytes,
-                    std::string& out) const;
+  /// The encoded record at `index`, which it moves on to the same shard's next record.
+  std::string_view next_record(std::uint32_t& index) const;
 
  private:
   struct Storage;
