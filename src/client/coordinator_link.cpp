@@ -1,0 +1,138 @@
+#include "client/coordinator_link.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Verdict;
+
+constexpr Duration kRetryPause = 50ms;
+constexpr Duration kLongestPause = 400ms;
+constexpr Duration kPatience = 1s;
+constexpr Duration kWatchInterval = 20ms;
+
+}  // namespace
+
+CoordinatorLink::CoordinatorLink(SessionContext& context, std::vector<std::string> addresses,
+                                 OnRecord on_record)
+    : context_(context),
+      addresses_(std::move(addresses)),
+      on_record_(std::move(on_record)),
+      trouble_("the coordinator at " + addresses_.front() + " does not answer") {}
+
+protocol::Ownership CoordinatorLink::ownership() const {
+  return {context_.record.heap, context_.record.owner_epoch};
+}
+
+std::exception_ptr CoordinatorLink::unavailable(const std::string& what) const {
+  return make_error<Unavailable>(what + " within " + format_duration(context_.timeout) + ": " +
+                                 trouble_);
+}
+
+void CoordinatorLink::on_frame(std::string_view frame) {
+  const auto message = protocol::decode_control(frame);
+  if (!message) {
+    on_end({LinkEnd::Kind::kIncompatible,
+            addresses_[address_] + " is not a coordinator of this version; check FARHEAP_POOL"});
+  } else if (const auto* reply = std::get_if<protocol::HeapReply>(&*message)) {
+    on_reply(*reply);
+  } else if (const auto* update = std::get_if<protocol::RecordUpdate>(&*message)) {
+    on_record_(update->record);
+  } else if (std::holds_alternative<protocol::OwnerPing>(*message)) {
+    context_.send(link_, std::string(frame));
+  }
+}
+
+void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
+  const auto found = pending_.find(reply.request);
+  if (found == pending_.end()) return;
+  if (reply.verdict == Verdict::kNotLeader) {
+    move_on("no coordinator leads; check that they can reach etcd");
+    return;
+  }
+  failures_ = 0;
+  timeouts_ = 0;
+  if (reply.verdict == Verdict::kRetry) trouble_ = reply.message;
+  if (reply.verdict == Verdict::kRetry && found->second.insistent) {
+    found->second.sent = false;
+    found->second.when = context_.now + kRetryPause;
+    return;
+  }
+  const OnReply callback = std::move(found->second.on_reply);
+  pending_.erase(found);
+  if (reply.verdict == Verdict::kFenced) context_.fence();
+  if (reply.record) on_record_(*reply.record);
+  callback(reply);
+}
+
+void CoordinatorLink::on_end(const LinkEnd& end) {
+  context_.heed(end);
+  move_on(end.message);
+}
+
+void CoordinatorLink::move_on(std::string trouble) {
+  trouble_ = std::move(trouble);
+  hang_up();
+  address_ = (address_ + 1) % addresses_.size();
+  // Pauses grow, so that thousands of heaps with no coordinator to talk to stay quiet.
+  const bool round_ended = ++failures_ % addresses_.size() == 0;
+  const auto rounds = static_cast<int>(failures_ / addresses_.size());
+  dial_at_ = context_.now + (round_ended ? std::min(kRetryPause * rounds, kLongestPause) : 0ms);
+  for (auto& [id, pending] : pending_) pending.sent = false;
+  context_.record_is_stale = true;
+}
+
+void CoordinatorLink::watch_if_needed() {
+  if (context_.record.heap == 0 || context_.failure || !context_.record_is_stale ||
+      watch_pending_ || !context_.due(watch_at_)) {
+    return;
+  }
+  context_.record_is_stale = false;
+  watch_pending_ = true;
+  insist(protocol::Watch{.owner = ownership()}, [this](const protocol::HeapReply& reply) {
+    watch_pending_ = false;
+    // A coordinator whose etcd was wiped knows nothing of the heap until it has rebuilt the record.
+    const bool watching = reply.verdict == Verdict::kOk;
+    watch_at_ = context_.now + (watching ? kWatchInterval : kLongestPause);
+    if (!watching) context_.record_is_stale = true;
+  });
+}
+
+void CoordinatorLink::advance() {
+  watch_if_needed();
+  // Patience grows, so that a crowd of clients does not keep redialling a leader that is only busy.
+  const Duration patience =
+      kPatience * (1 + std::min<std::size_t>(timeouts_ / addresses_.size(), 3));
+  const bool overdue = std::ranges::any_of(pending_, [&](const auto& entry) {
+    return entry.second.sent && context_.due(entry.second.when + patience);
+  });
+  if (overdue) {
+    ++timeouts_;
+    move_on("the coordinator at " + addresses_[address_] + " does not answer");
+  }
+  if (link_ == 0) {
+    if (pending_.empty() || !context_.due(dial_at_)) return;
+    link_ = context_.dial(addresses_[address_]);
+  }
+  for (auto& [id, pending] : pending_) {
+    if (pending.sent || !context_.due(pending.when)) continue;
+    context_.send(link_, pending.frame);
+    pending.sent = true;
+    pending.when = context_.now;
+    context_.due(context_.now + patience);
+  }
+}
+
+void CoordinatorLink::forget_requests() { pending_.clear(); }
+
+void CoordinatorLink::hang_up() {
+  if (link_ != 0) context_.io.hang_up(std::exchange(link_, 0));
+}
+
+}  // namespace farheap::client

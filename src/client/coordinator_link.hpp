@@ -1,0 +1,81 @@
+// A session's link to whichever coordinator leads.
+//
+// Requests outlive links: each is repeated, here or at the next address, until it has an answer.
+// Once the heap is ours, every new link starts with a `Watch`, so records and pings keep coming.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/session_context.hpp"
+#include "protocol/control.hpp"
+
+namespace farheap::client {
+
+class CoordinatorLink {
+ public:
+  using OnReply = std::function<void(const protocol::HeapReply&)>;
+  using OnRecord = std::function<void(const protocol::HeapRecord&)>;
+
+  CoordinatorLink(SessionContext& context, std::vector<std::string> addresses, OnRecord on_record);
+
+  /// Repeats the request through `kRetry` too.
+  template <class Request>
+  void insist(Request request, OnReply on_reply) {
+    request.request = ++last_request_;
+    pending_[last_request_] = {protocol::encode_control(request), std::move(on_reply), true};
+  }
+
+  /// Passes `kRetry` on.
+  template <class Request>
+  void ask(Request request, OnReply on_reply) {
+    insist(std::move(request), std::move(on_reply));
+    pending_[last_request_].insistent = false;
+  }
+
+  protocol::Ownership ownership() const;
+  /// The error for a request that timed out. It says why the last attempt got nowhere.
+  std::exception_ptr unavailable(const std::string& what) const;
+
+  bool owns(LinkId link) const { return link == link_; }
+  void on_frame(std::string_view frame);
+  void on_end(const LinkEnd& end);
+  void advance();
+  /// Forgets every request, without calling back.
+  void forget_requests();
+  void hang_up();
+
+ private:
+  struct Pending {
+    std::string frame;
+    OnReply on_reply;
+    bool insistent = false;
+    bool sent = false;
+    Instant when;  // It was sent, or may be.
+  };
+
+  void on_reply(const protocol::HeapReply& reply);
+  void watch_if_needed();
+  void move_on(std::string trouble);
+
+  SessionContext& context_;
+  std::vector<std::string> addresses_;
+  OnRecord on_record_;
+
+  std::size_t address_ = 0;
+  LinkId link_ = 0;
+  Instant dial_at_;
+  unsigned failures_ = 0;  // Since a leader last answered, as is the next.
+  unsigned timeouts_ = 0;
+  std::string trouble_;
+
+  std::map<std::uint64_t, Pending> pending_;
+  std::uint64_t last_request_ = 0;
+  bool watch_pending_ = false;
+  Instant watch_at_;
+};
+
+}  // namespace farheap::client

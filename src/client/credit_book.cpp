@@ -1,0 +1,191 @@
+#include "client/credit_book.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::ServerId;
+using protocol::ShardIndex;
+
+/// With 64 shards, two copies and a reserve as large again, an idle heap holds 512 KiB.
+constexpr std::uint64_t kLeastTargetBytes = std::uint64_t{2} << 10;
+constexpr std::uint64_t kMostTargetBytes = std::uint64_t{1} << 20;
+constexpr Duration kShrinkInterval = 500ms;
+/// After a server has given less than was wanted, only a waiting allocation asks again sooner.
+constexpr Duration kPauseWhenShort = 20ms;
+
+}  // namespace
+
+void CreditBook::follow_record() {
+  const bool first = purse_ == nullptr;
+  if (first) {
+    purse_ = std::make_unique<Purse>(context_.shard_count(), on_low_);
+    budgets_.resize(context_.shard_count());
+  }
+  std::map<ServerId, Account> former = std::exchange(accounts_, {});
+  for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
+    if (first) set_target(shard, kLeastTargetBytes);
+    budgets_[shard].accounts.clear();
+    for (const protocol::Member& member : context_.record.shards[shard].members) {
+      accounts_.insert(former.extract(member.server));
+      budgets_[shard].accounts.emplace_back(member.server, &accounts_[member.server]);
+    }
+  }
+}
+
+void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done) {
+  set_target(shard, std::max(budgets_[shard].target, std::min(4 * bytes, kMostTargetBytes)));
+  budgets_[shard].busy = true;
+  waiters_.push_back(
+      {shard, bytes, std::move(done), context_.now, context_.deadline(), context_.now});
+}
+
+void CreditBook::settle(ShardIndex shard, std::uint64_t charged_bytes) {
+  budgets_[shard].issued -= std::min(budgets_[shard].issued, charged_bytes);
+}
+
+void CreditBook::on_balance(ServerId server, const protocol::Balance& balance) {
+  const auto found = accounts_.find(server);
+  if (found == accounts_.end()) return;
+  // A request to lower the credit may still be on its way.
+  found->second.balance = std::min(balance.credit_bytes, found->second.wanted);
+  found->second.used = balance.used_bytes;
+  std::uint64_t used = 0;
+  for (const auto& [id, account] : accounts_) used += account.used;
+  pool_bytes_.store(used, std::memory_order_relaxed);
+}
+
+void CreditBook::advance(bool settled) {
+  purse_->rearm();
+  if (context_.due(shrink_at_)) shrink_idle_targets();
+  tally();
+  waiters_.remove_if([&](Waiter& waiter) { return try_finish(waiter, settled); });
+  for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) refill(shard);
+  for (auto& [server, account] : accounts_) ask_if_needed(server, account);
+  context_.due(shrink_at_);
+}
+
+void CreditBook::tally() {
+  for (auto& [server, account] : accounts_) {
+    // Its writes will go to its replacement, which the pool's repair headroom pays for.
+    account.waived = links_.unreachable(server);
+    account.issued = 0;
+    account.reserve = 0;
+    account.awaited = 0;
+  }
+  for (const Budget& budget : budgets_) {
+    for (const auto& [server, account] : budget.accounts) {
+      account->issued += budget.issued;
+      account->reserve += budget.target;
+    }
+  }
+}
+
+std::uint64_t CreditBook::available(const Budget& budget) {
+  constexpr auto kUnbacked = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t least = kUnbacked;
+  for (const auto& [server, account] : budget.accounts) {
+    if (!account->waived) least = std::min(least, account->spare());
+  }
+  return least == kUnbacked ? 0 : least;
+}
+
+void CreditBook::issue(Budget& budget, std::uint64_t bytes) {
+  budget.issued += bytes;
+  for (const auto& [server, account] : budget.accounts) account->issued += bytes;
+}
+
+void CreditBook::reclaim(ShardIndex shard) {
+  Budget& budget = budgets_[shard];
+  const std::uint64_t bytes = std::min(purse_->take_all(shard), budget.issued);
+  budget.issued -= bytes;
+  budget.filled = false;
+  for (const auto& [server, account] : budget.accounts) {
+    account->issued -= std::min(account->issued, bytes);
+  }
+}
+
+void CreditBook::set_target(ShardIndex shard, std::uint64_t bytes) {
+  budgets_[shard].target = std::clamp(bytes, kLeastTargetBytes, kMostTargetBytes);
+  purse_->set_low_mark(shard, budgets_[shard].target / 2);
+  if (bytes > kLeastTargetBytes) shrink_at_ = std::min(shrink_at_, context_.now + kShrinkInterval);
+}
+
+void CreditBook::refill(ShardIndex shard) {
+  Budget& budget = budgets_[shard];
+  const std::uint64_t balance = purse_->balance(shard);
+  if (balance > 2 * budget.target) {
+    reclaim(shard);
+    refill_to_target(shard, 0);
+  } else if (balance < budget.target / 2) {
+    if (budget.filled) {
+      set_target(shard, 2 * budget.target);
+      budget.busy = true;
+    }
+    refill_to_target(shard, balance);
+  }
+}
+
+void CreditBook::refill_to_target(ShardIndex shard, std::uint64_t balance) {
+  Budget& budget = budgets_[shard];
+  const bool awaited = std::ranges::any_of(
+      budget.accounts, [](const auto& entry) { return entry.second->awaited > 0; });
+  const std::uint64_t bytes = awaited ? 0 : std::min(budget.target - balance, available(budget));
+  budget.filled = balance + bytes == budget.target;
+  if (bytes == 0) return;
+  issue(budget, bytes);
+  purse_->add(shard, bytes);
+}
+
+void CreditBook::shrink_idle_targets() {
+  shrink_at_ = Instant::max();
+  for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
+    Budget& budget = budgets_[shard];
+    set_target(shard, std::exchange(budget.busy, false) ? budget.target : budget.target / 8);
+  }
+}
+
+void CreditBook::ask_if_needed(ServerId server, Account& account) {
+  if (!links_.ready(server)) account.lapsed = true;
+  if (account.asking || !links_.ready(server)) return;
+  const std::uint64_t needed = account.issued + account.awaited;
+  const std::uint64_t wanted = needed + account.reserve;
+  const bool awaited = account.awaited > 0 && context_.due(account.plead_at);
+  const bool low = account.balance < needed + account.reserve / 2 && account.ask_at <= context_.now;
+  const bool surplus = account.wanted > wanted + account.reserve;
+  if (!account.lapsed && !awaited && !low && !surplus) return;
+
+  account.asking = true;
+  account.lapsed = false;
+  account.wanted = wanted;
+  account.balance = std::min(account.balance, wanted);
+  const protocol::AskCredit request{needed, wanted};
+  links_.request(server, request, [this, server, request, asked = context_.now](const auto* reply) {
+    on_grant(server, request, asked, answer_in<protocol::CreditGrant>(reply));
+  });
+}
+
+void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, Instant asked,
+                          const protocol::CreditGrant* grant) {
+  const auto found = accounts_.find(server);
+  if (found == accounts_.end()) return;
+  Account& account = found->second;
+  account.asking = false;
+  const std::uint64_t granted = grant == nullptr ? 0 : grant->balance.credit_bytes;
+  if (granted < request.wanted_bytes) account.ask_at = context_.now + kPauseWhenShort;
+  if (granted < request.needed_bytes) account.plead_at = account.ask_at;
+  if (grant == nullptr) return;
+  account.refused_ask = granted < request.needed_bytes ? asked : Instant::min();
+  on_balance(server, grant->balance);
+}
+
+void CreditBook::fail_all(const std::exception_ptr& error) {
+  for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) reclaim(shard);
+  for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.done(error);
+}
+
+}  // namespace farheap::client

@@ -1,0 +1,118 @@
+// Keeps the purse filled from the credit that servers grant, and serves allocations that must wait.
+//
+// Credit *issued* to a shard is either in the purse or spent on writes that are not yet saved. The
+// invariant: a server's balance covers all that is issued to its shards. Servers state their
+// balance outright in every answer, so lost messages, resends and overcharges leave no lasting
+// error.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <exception>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/heap_session.hpp"
+#include "client/purse.hpp"
+#include "client/server_links.hpp"
+
+namespace farheap::client {
+
+class CreditBook {
+ public:
+  CreditBook(SessionContext& context, ServerLinks& links, CoordinatorLink& coordinator,
+             std::function<void()> on_low)
+      : context_(context), links_(links), coordinator_(coordinator), on_low_(std::move(on_low)) {}
+
+  /// Both are for any thread, once the session has a record.
+  Purse& purse() { return *purse_; }
+  std::uint64_t pool_bytes() const { return pool_bytes_.load(std::memory_order_relaxed); }
+
+  void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done);
+  /// Writes that were charged this much are saved, so the servers' balances now reflect them.
+  void settle(protocol::ShardIndex shard, std::uint64_t charged_bytes);
+  void on_balance(protocol::ServerId server, const protocol::Balance& balance);
+  void on_no_space(protocol::ServerId server, protocol::ShardIndex shard);
+
+  void follow_record();
+  /// `settled` says that no write is in flight, so that no overcharge is about to come back.
+  void advance(bool settled);
+  void fail_all(const std::exception_ptr& error);
+
+ private:
+  struct Account {
+    std::uint64_t balance = 0;
+    std::uint64_t used = 0;
+    std::uint64_t wanted = 0;  // As last asked.
+    bool asking = false;
+    bool lapsed = true;  // Nothing has been asked on the present link.
+    Instant ask_at;      // The earliest time to ask in the background,
+    Instant plead_at;    // and on behalf of a waiter.
+    /// When the last request was sent, if it was given less than it needed.
+    Instant refused_ask = Instant::min();
+
+    // Worked out afresh in each `advance()`.
+    bool waived = false;
+    std::uint64_t issued = 0;
+    std::uint64_t reserve = 0;  // The sum of its shards' targets.
+    std::uint64_t awaited = 0;
+
+    std::uint64_t spare() const { return balance > issued ? balance - issued : 0; }
+  };
+
+  struct Budget {
+    std::uint64_t issued = 0;
+    std::uint64_t target = 0;  // What the purse is filled to. It follows the rate of spending.
+    bool filled = false;
+    bool reporting = false;
+    bool busy = false;  // It has run low since targets last shrank.
+    std::vector<std::pair<protocol::ServerId, Account*>> accounts;
+  };
+
+  struct Waiter {
+    protocol::ShardIndex shard = 0;
+    std::uint64_t bytes = 0;
+    Done done;
+    Instant since;
+    Instant deadline;
+    /// Only a refusal of a request sent after this counts against it.
+    Instant fresh_from;
+    std::string refusal;  // Why the pool has no room yet, if a server has said so.
+    bool hopeless = false;
+  };
+
+  void tally();
+  static std::uint64_t available(const Budget& budget);
+  static void issue(Budget& budget, std::uint64_t bytes);
+  void reclaim(protocol::ShardIndex shard);
+  void set_target(protocol::ShardIndex shard, std::uint64_t bytes);
+  void refill(protocol::ShardIndex shard);
+  void refill_to_target(protocol::ShardIndex shard, std::uint64_t balance);
+  void shrink_idle_targets();
+  void ask_if_needed(protocol::ServerId server, Account& account);
+  void on_grant(protocol::ServerId server, const protocol::AskCredit& request, Instant asked,
+                const protocol::CreditGrant* grant);
+
+  // In credit_waiters.cpp.
+  bool try_cover(const Waiter& waiter);
+  bool try_finish(Waiter& waiter, bool settled);
+  void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
+  std::exception_ptr explain(const Waiter& waiter) const;
+
+  SessionContext& context_;
+  ServerLinks& links_;
+  CoordinatorLink& coordinator_;
+  std::function<void()> on_low_;
+
+  std::unique_ptr<Purse> purse_;
+  std::vector<Budget> budgets_;
+  std::map<protocol::ServerId, Account> accounts_;
+  std::list<Waiter> waiters_;
+  Instant shrink_at_ = Instant::max();
+  std::atomic<std::uint64_t> pool_bytes_{0};
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,146 @@
+// The thread-safe face of a session: each call crosses to the loop's thread, where the core runs.
+#include "client/heap_session.hpp"
+
+#include <unistd.h>
+
+#include <array>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/random_id.hpp"
+#include "client/session_driver.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::client {
+namespace {
+
+using protocol::ContainerId;
+using protocol::ServerId;
+using protocol::ShardIndex;
+
+class PostingSession final : public HeapSession {
+ public:
+  explicit PostingSession(std::shared_ptr<SessionDriver> driver)
+      : driver_(std::move(driver)),
+        purse_(driver_->core().purse()),
+        heap_(driver_->core().record().heap),
+        shard_count_(static_cast<std::uint32_t>(driver_->core().record().shards.size())) {}
+  PostingSession(const PostingSession&) = delete;
+  PostingSession& operator=(const PostingSession&) = delete;
+  ~PostingSession() override {
+    if (!driver_->ended()) end(false, [](const std::exception_ptr&) {});
+  }
+
+  protocol::HeapId heap_id() const override { return heap_; }
+  std::uint32_t shard_count() const override { return shard_count_; }
+
+  bool try_charge(ShardIndex shard, std::uint64_t bytes) override {
+    return purse_.try_spend(shard, bytes);
+  }
+  void refund(ShardIndex shard, std::uint64_t bytes) override { purse_.add(shard, bytes); }
+  void charge(ShardIndex shard, std::uint64_t bytes, Done done) override {
+    call(&SessionCore::charge, shard, bytes, std::move(done));
+  }
+
+  void write(WriteBatch batch, Done saved) override {
+    // A posted task has to be copyable.
+    driver_->post([batch = std::make_shared<WriteBatch>(std::move(batch)),
+                   saved = std::move(saved)](SessionCore& core) mutable {
+      core.write(std::move(*batch), std::move(saved));
+    });
+  }
+
+  void read(ContainerId container, std::string key,
+            Reply<std::optional<std::string>> reply) override {
+    call(&SessionCore::read, container, std::move(key), std::move(reply));
+  }
+  void report_corrupt(ServerId server, ContainerId container, std::string key) override {
+    call(&SessionCore::report_corrupt, server, container, std::move(key));
+  }
+  void report_silent(ServerId server) override { call(&SessionCore::report_silent, server); }
+
+  void scan(ScanRequest request, Reply<ScanPage> reply) override {
+    FARHEAP_CHECK(request.shard < shard_count_);
+    call(&SessionCore::scan, request, std::move(reply));
+  }
+  void count(ContainerId container, Reply<std::uint64_t> reply) override {
+    call(&SessionCore::count, container, std::move(reply));
+  }
+  void call_agent(AgentRequest request, Reply<AgentPage> reply) override {
+    FARHEAP_CHECK(request.shard < shard_count_);
+    call(&SessionCore::call_agent, std::move(request), std::move(reply));
+  }
+
+  SessionStats stats() const override { return driver_->stats(); }
+
+  void close(Done done) override { end(false, std::move(done)); }
+  void destroy(Done done) override { end(true, std::move(done)); }
+
+ private:
+  template <class Method, class... Argument>
+  void call(Method method, Argument... arguments) {
+    driver_->post([method, ... arguments = std::move(arguments)](SessionCore& core) mutable {
+      (core.*method)(std::move(arguments)...);
+    });
+  }
+
+  void end(bool destroy, Done done) { call(&SessionCore::close, destroy, std::move(done)); }
+
+  std::shared_ptr<SessionDriver> driver_;
+  Purse& purse_;
+  protocol::HeapId heap_;
+  std::uint32_t shard_count_;
+};
+
+std::string owner_label() {
+  std::array<char, 256> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  return std::string(host.data()) + ":" + std::to_string(::getpid());
+}
+
+CoreOptions to_core_options(const SessionOptions& options) {
+  if (options.pool.empty()) {
+    throw InvalidArgument(
+        "no pool was named; set FARHEAP_POOL to the coordinators' addresses, which `farheap "
+        "cluster up` prints");
+  }
+  if (options.heap_name.empty() || options.heap_name.size() > protocol::kMaxNameBytes) {
+    throw InvalidArgument("a heap's name must have 1 to 255 bytes");
+  }
+  CoreOptions core{.open = {.name = options.heap_name,
+                            .create = options.create,
+                            .take_over = options.take_over,
+                            .token = random_id(),
+                            .label = owner_label()},
+                   .timeout = options.timeout};
+  // Names are resolved here and once, because the loop's thread must never block on a lookup.
+  for (const transport::Endpoint& endpoint : transport::Endpoint::parse_list(options.pool)) {
+    core.coordinators.push_back(endpoint.to_string());
+  }
+  return core;
+}
+
+transport::Credentials load_credentials(const std::string& key_file) {
+  return key_file.empty() ? transport::Credentials::from_environment()
+                          : transport::Credentials::load(key_file);
+}
+
+}  // namespace
+
+void HeapSession::open(transport::EventLoop& loop, SessionOptions options,
+                       Reply<std::shared_ptr<HeapSession>> opened) {
+  try {
+    CoreOptions core = to_core_options(options);
+    auto driver = std::make_shared<SessionDriver>(loop, load_credentials(options.key_file),
+                                                  std::move(options.on_routes));
+    loop.post([driver, core = std::move(core), opened]() mutable {
+      driver->start(std::move(core), [driver, opened](const std::exception_ptr& error) {
+        opened(error, error ? nullptr : std::make_shared<PostingSession>(driver));
+      });
+    });
+  } catch (const Error&) {
+    loop.post([opened, error = std::current_exception()] { opened(error, nullptr); });
+  }
+}
+
+}  // namespace farheap::client

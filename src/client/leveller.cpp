@@ -1,0 +1,87 @@
+#include "client/leveller.hpp"
+
+#include <algorithm>
+
+#include "client/soundness.hpp"
+#include "protocol/safety_rules.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::ShardIndex;
+
+constexpr Duration kRetryPause = 10ms;
+
+}  // namespace
+
+void Leveller::follow_record() {
+  for (ShardIndex index = 0; index < context_.shard_count(); ++index) {
+    if (replicator_.stream(index).started()) continue;
+    const protocol::Shard& shard = context_.record.shards[index];
+    std::shared_ptr<Survey>& survey = surveys_[index];
+    if (!shard.ousted.empty() && !shard.lost) {
+      survey = nullptr;
+    } else if (survey == nullptr || survey->epoch != shard.epoch) {
+      survey = std::make_shared<Survey>(Survey{.epoch = shard.epoch});
+      for (const protocol::Member& member : shard.members) survey->tails.push_back({member.server});
+    }
+  }
+}
+
+void Leveller::advance() {
+  std::erase_if(surveys_, [this](const auto& entry) {
+    const auto& [shard, survey] = entry;
+    if (survey == nullptr) return false;
+    for (Tail& tail : survey->tails) {
+      if (tail.cursor && !tail.asked && links_.ready(tail.server) && context_.due(tail.ask_at)) {
+        ask(shard, survey, tail);
+      }
+    }
+    const bool done = std::ranges::none_of(
+        survey->tails, [](const Tail& tail) { return tail.cursor.has_value(); });
+    if (done) replicator_.start(shard, rewrite(shard, *survey));
+    return done;
+  });
+}
+
+void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail) {
+  tail.asked = true;
+  links_.request(tail.server, protocol::ReadTail{shard, survey->epoch, tail.cursor.value_or(0)},
+                 [this, survey, &tail](const protocol::DataReply::Body* reply) {
+                   tail.asked = false;
+                   if (const auto* page = answer_in<protocol::ObjectPage>(reply)) {
+                     merge(*survey, *page);
+                     tail.cursor = page->next;
+                   } else {
+                     tail.ask_at = context_.now + kRetryPause;
+                   }
+                 });
+}
+
+void Leveller::merge(Survey& survey, const protocol::ObjectPage& page) const {
+  survey.saved = std::max(survey.saved, page.saved);
+  for (const protocol::StoredObject& object : page.objects) {
+    // A corrupt copy can never be read, so it needs no levelling. The first read of it mends it.
+    if (!object.erased && !is_sound(context_.record.heap, object)) continue;
+    Newest& newest = survey.objects[{object.container, std::string(object.key)}];
+    if (object.version > newest.version) {
+      newest = {object.version, object.erased, std::string(object.value)};
+    }
+  }
+}
+
+WriteBatch Leveller::rewrite(ShardIndex shard, const Survey& survey) const {
+  WriteBatch batch(context_.record.heap, context_.shard_count());
+  for (const auto& [name, newest] : survey.objects) {
+    if (!protocol::needs_levelling(newest.version, survey.saved)) continue;
+    if (newest.erased) {
+      batch.erase(shard, name.first, name.second);
+    } else {
+      batch.put(shard, name.first, name.second, newest.value, 0);
+    }
+  }
+  return batch;
+}
+
+}  // namespace farheap::client

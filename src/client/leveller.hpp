@@ -1,0 +1,62 @@
+// Makes each shard's copies agree before a new owner reads from it.
+//
+// A crashed owner may have left a write on some members only. Every such write is in that member's
+// tail. So this reads all the members' tails within one shard epoch, and starts the new stream by
+// rewriting the newest state of each object named.
+//
+// An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. A shard that has
+// one therefore waits until the repair has ended and the copy is dropped.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "client/replicator.hpp"
+#include "client/server_links.hpp"
+
+namespace farheap::client {
+
+class Leveller {
+ public:
+  Leveller(SessionContext& context, ServerLinks& links, Replicator& replicator)
+      : context_(context), links_(links), replicator_(replicator) {}
+
+  void follow_record();
+  void advance();
+
+ private:
+  struct Newest {
+    protocol::Version version;
+    bool erased = false;
+    std::string value;
+  };
+
+  struct Tail {
+    protocol::ServerId server = 0;
+    std::optional<std::uint64_t> cursor = 0;  // Empty once it has all been read.
+    bool asked = false;
+    Instant ask_at;
+  };
+
+  struct Survey {
+    protocol::Epoch epoch = 0;
+    std::vector<Tail> tails;
+    protocol::Version saved;
+    std::map<std::pair<protocol::ContainerId, std::string>, Newest> objects;
+  };
+
+  void ask(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail);
+  void merge(Survey& survey, const protocol::ObjectPage& page) const;
+  WriteBatch rewrite(protocol::ShardIndex shard, const Survey& survey) const;
+
+  SessionContext& context_;
+  ServerLinks& links_;
+  Replicator& replicator_;
+  /// The shards whose streams have not started. Replies keep a replaced survey alive.
+  std::map<protocol::ShardIndex, std::shared_ptr<Survey>> surveys_;
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,193 @@
+#include "client/replicator.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/write_frame.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::DataStatus;
+using protocol::ServerId;
+using protocol::ShardIndex;
+
+constexpr std::size_t kWindowBytes = std::size_t{2} << 20;
+constexpr std::size_t kFrameBytes = std::size_t{72} << 10;
+constexpr std::size_t kMaxSections = 512;
+/// How long a watermark waits for a write to travel with.
+constexpr Duration kWatermarkDelay = 20ms;
+constexpr Duration kFirstBackoff = 2ms;
+constexpr Duration kLongestBackoff = 100ms;
+
+}  // namespace
+
+void Replicator::write(WriteBatch batch, Done saved) {
+  if (batch.empty()) {
+    saved(nullptr);
+    return;
+  }
+  const auto pending =
+      std::make_shared<PendingBatch>(PendingBatch{std::move(batch), std::move(saved)});
+  ++unsaved_batches_;
+  const auto& parts = pending->records.parts();
+  for (ShardIndex shard = 0; shard < parts.size(); ++shard) {
+    if (parts[shard].record_count > 0) streams_[shard].append(pending, shard);
+  }
+}
+
+void Replicator::start(ShardIndex shard, WriteBatch levelling) {
+  std::vector<Run> runs;
+  if (!levelling.empty()) {
+    ++unsaved_batches_;
+    const auto on_saved = [this](const std::exception_ptr&) { context_.routes_changed = true; };
+    cut_into_runs(std::make_shared<PendingBatch>(PendingBatch{std::move(levelling), on_saved}),
+                  shard, runs);
+  }
+  streams_[shard].start(std::move(runs));
+  context_.routes_changed = true;
+}
+
+protocol::Version Replicator::watermark(ShardIndex shard) const {
+  if (!streams_[shard].levelled()) return {};
+  return {context_.record.owner_epoch, streams_[shard].saved_number()};
+}
+
+void Replicator::follow_record() {
+  streams_.resize(context_.shard_count());
+  targets_.clear();
+  for (ShardIndex shard = 0; shard < streams_.size(); ++shard) {
+    streams_[shard].follow(context_.record.shards[shard]);
+    for (const protocol::Member& member : context_.record.shards[shard].members) {
+      targets_[member.server].shards.push_back(shard);
+    }
+  }
+  plan_watermarks();
+}
+
+void Replicator::plan_watermarks() {
+  watermarks_at_ = std::min(watermarks_at_, context_.now + kWatermarkDelay);
+}
+
+void Replicator::advance() {
+  if (context_.due(watermarks_at_)) {
+    send_watermarks();
+    context_.due(watermarks_at_);
+  } else if (!idle()) {
+    send_frames(false);
+  }
+}
+
+void Replicator::send_watermarks() {
+  watermarks_at_ = Instant::max();
+  send_frames(true);
+}
+
+void Replicator::send_frames(bool with_bare_watermarks) {
+  for (auto& [server, target] : targets_) {
+    const auto has_room = [&, id = server] {
+      return links_.ready(id) && links_.unanswered_bytes(id) < kWindowBytes;
+    };
+    while (has_room() && send_frame(server, target, with_bare_watermarks)) {
+    }
+    if (with_bare_watermarks && !has_room()) plan_watermarks();
+  }
+}
+
+bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_watermarks) {
+  std::vector<PlannedSection> plan;
+  std::vector<SentSection> sent;
+  std::size_t bytes = 0;
+  // One run from each shard in turn, so that the oldest batch is the first to be whole.
+  for (std::size_t passed = 0;
+       passed < target.shards.size() && bytes < kFrameBytes && plan.size() < kMaxSections;) {
+    const ShardIndex shard = target.shards[target.turn];
+    target.turn = target.turn + 1 == target.shards.size() ? 0 : target.turn + 1;
+    ++passed;
+    ShardStream& stream = streams_[shard];
+    ShardStream::Copy* copy = stream.find_copy(server);
+    if (copy == nullptr) continue;
+    const Run* run = stream.next_run(*copy);
+    const protocol::Version saved = watermark(shard);
+    if (run == nullptr && !(with_bare_watermarks && copy->told_saved < saved.number)) continue;
+    if (!context_.due(copy->resume_at)) {
+      if (with_bare_watermarks) plan_watermarks();
+      continue;
+    }
+    if (plan.empty()) {
+      plan.reserve(target.shards.size());
+      sent.reserve(target.shards.size());
+    }
+    const auto first_number = run == nullptr ? stream.next_number() : run->first_number;
+    plan.push_back({{shard, stream.epoch(), saved, first_number}, run});
+    copy->told_saved = saved.number;
+    if (run != nullptr) {
+      ++copy->sent;
+      bytes += run->encoded_bytes;
+      passed = 0;
+    }
+    sent.push_back({shard, copy->attempt, copy->sent});
+  }
+  if (plan.empty()) return false;
+
+  const std::uint64_t id = links_.next_request_id();
+  links_.request(server, id, encode_write(id, plan),
+                 [this, server, sent = std::move(sent)](const protocol::DataReply::Body* reply) {
+                   on_written(server, sent, reply);
+                 });
+  return true;
+}
+
+void Replicator::on_written(ServerId server, const std::vector<SentSection>& sections,
+                            const protocol::DataReply::Body* reply) {
+  const auto* written = answer_in<protocol::Written>(reply);
+  if (written != nullptr && written->sections.size() != sections.size()) written = nullptr;
+  if (written != nullptr) credit_.on_balance(server, written->balance);
+
+  for (std::size_t index = 0; index < sections.size(); ++index) {
+    const SentSection& section = sections[index];
+    ShardStream::Copy* copy = streams_[section.shard].find_copy(server);
+    if (copy == nullptr || copy->attempt != section.attempt) continue;
+    const DataStatus status = written == nullptr ? DataStatus::kBehind : written->sections[index];
+    if (status == DataStatus::kOk) {
+      copy->acknowledged = section.position;
+      copy->backoff = {};
+      report_saved(section.shard);
+    } else {
+      on_refused(section.shard, *copy, status);
+    }
+  }
+}
+
+void Replicator::on_refused(ShardIndex shard, ShardStream::Copy& copy, DataStatus status) {
+  context_.heed(status);
+  if (status == DataStatus::kNoSpace) credit_.on_no_space(copy.server, shard);
+  streams_[shard].rewind(copy);
+  copy.backoff = std::clamp(2 * copy.backoff, kFirstBackoff, kLongestBackoff);
+  copy.resume_at = context_.now + copy.backoff;
+  plan_watermarks();
+}
+
+void Replicator::report_saved(ShardIndex shard) {
+  streams_[shard].take_saved(just_saved_);
+  for (const Run& run : just_saved_) {
+    credit_.settle(shard, run.charged_bytes);
+    plan_watermarks();
+    if (--run.batch->unsaved_runs > 0) continue;
+    --unsaved_batches_;
+    std::exchange(run.batch->saved, nullptr)(nullptr);
+  }
+  just_saved_.clear();
+}
+
+void Replicator::fail_all(const std::exception_ptr& error) {
+  unsaved_batches_ = 0;
+  for (ShardStream& stream : streams_) {
+    for (const Run& run : stream.take_all()) {
+      if (run.batch->saved) std::exchange(run.batch->saved, nullptr)(error);
+    }
+  }
+}
+
+}  // namespace farheap::client

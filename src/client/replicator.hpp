@@ -1,0 +1,69 @@
+// Sends every shard's stream to its members, and reports each batch once all of it is saved.
+//
+// One frame carries runs of many shards. Each server has a window of its own, so a slow one holds
+// back only the saves that need it. The only copies made of a batch are the frames in those
+// windows.
+#pragma once
+
+#include <exception>
+#include <map>
+#include <vector>
+
+#include "client/credit_book.hpp"
+#include "client/server_links.hpp"
+#include "client/shard_stream.hpp"
+
+namespace farheap::client {
+
+class Replicator {
+ public:
+  Replicator(SessionContext& context, ServerLinks& links, CreditBook& credit)
+      : context_(context), links_(links), credit_(credit) {}
+
+  void write(WriteBatch batch, Done saved);
+  /// Lets the shard's writes go, after those in `levelling`.
+  void start(protocol::ShardIndex shard, WriteBatch levelling);
+
+  const ShardStream& stream(protocol::ShardIndex shard) const { return streams_[shard]; }
+  bool idle() const { return unsaved_batches_ == 0; }
+  /// All up to this version are saved. It stays out of this owner's epoch until the shard is level:
+  /// the tails that it would trim are the only evidence of what a crashed owner left uneven.
+  protocol::Version watermark(protocol::ShardIndex shard) const;
+
+  void follow_record();
+  void advance();
+  /// Tells the members what is saved now, rather than shortly.
+  void send_watermarks();
+  void fail_all(const std::exception_ptr& error);
+
+ private:
+  struct SentSection {
+    protocol::ShardIndex shard = 0;
+    std::uint64_t attempt = 0;
+    std::uint64_t position = 0;  // What the member will have acknowledged.
+  };
+
+  struct Target {
+    std::vector<protocol::ShardIndex> shards;
+    std::size_t turn = 0;  // The shard that the next frame starts with.
+  };
+
+  void send_frames(bool with_bare_watermarks);
+  bool send_frame(protocol::ServerId server, Target& target, bool with_bare_watermarks);
+  void on_written(protocol::ServerId server, const std::vector<SentSection>& sections,
+                  const protocol::DataReply::Body* reply);
+  void on_refused(protocol::ShardIndex shard, ShardStream::Copy& copy, protocol::DataStatus status);
+  void report_saved(protocol::ShardIndex shard);
+  void plan_watermarks();
+
+  SessionContext& context_;
+  ServerLinks& links_;
+  CreditBook& credit_;
+  std::vector<ShardStream> streams_;
+  std::map<protocol::ServerId, Target> targets_;
+  std::size_t unsaved_batches_ = 0;
+  Instant watermarks_at_ = Instant::max();
+  std::vector<Run> just_saved_;  // Kept for its capacity.
+};
+
+}  // namespace farheap::client

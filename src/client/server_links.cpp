@@ -1,0 +1,238 @@
+#include "client/server_links.hpp"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::DataReply;
+using protocol::DataStatus;
+using protocol::ServerId;
+
+constexpr Duration kSuspectAfter = 50ms;
+constexpr Duration kReportAfter = 250ms;
+constexpr Duration kRedialAfter = 10s;
+constexpr Duration kFirstBackoff = 2ms;
+constexpr Duration kLongestBackoff = 200ms;
+/// A server cannot answer a large request before it has all of it. This allows for 50 MB/s.
+constexpr Duration kTimePerByte = 20ns;
+
+}  // namespace
+
+const ServerLinks::Peer* ServerLinks::find(ServerId server) const {
+  const auto found = peers_.find(server);
+  return found == peers_.end() ? nullptr : &found->second;
+}
+
+ServerLinks::Peer* ServerLinks::find_link(LinkId link) {
+  const auto found =
+      std::ranges::find_if(peers_, [&](const auto& entry) { return entry.second.link == link; });
+  return found == peers_.end() ? nullptr : &found->second;
+}
+
+Instant ServerLinks::overdue_at(const Peer& peer, Duration limit) {
+  const std::size_t bytes = peer.pending.empty() ? 0 : peer.pending.begin()->second.bytes;
+  return peer.owing_since + limit + kTimePerByte * bytes;
+}
+
+bool ServerLinks::ready(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && peer->welcomed;
+}
+
+bool ServerLinks::responsive(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && peer->welcomed &&
+         !(owes(*peer) && context_.due(overdue_at(*peer, kSuspectAfter)));
+}
+
+bool ServerLinks::unreachable(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && owes(*peer) && overdue_at(*peer, kReportAfter) <= context_.now;
+}
+
+std::size_t ServerLinks::unanswered_bytes(ServerId server) const {
+  return peers_.at(server).unanswered_bytes;
+}
+
+void ServerLinks::request(ServerId server, protocol::DataRequest::Body body, OnReply on_reply) {
+  const std::uint64_t id = next_request_id();
+  const auto frame =
+      transport::SharedBytes::from(protocol::encode(protocol::DataRequest{id, std::move(body)}));
+  request(server, id, {&frame, 1}, std::move(on_reply));
+}
+
+void ServerLinks::request(ServerId server, std::uint64_t id,
+                          std::span<const transport::SharedBytes> frame, OnReply on_reply) {
+  Peer& peer = peers_.at(server);
+  if (!owes(peer)) peer.owing_since = context_.now;
+  std::size_t bytes = 0;
+  for (const transport::SharedBytes& part : frame) bytes += part.bytes.size();
+  peer.pending.emplace_hint(peer.pending.end(), id, Pending{std::move(on_reply), bytes});
+  peer.unanswered_bytes += bytes;
+  context_.io.send(peer.link, frame);
+}
+
+void ServerLinks::probe(ServerId server) {
+  const Peer* peer = find(server);
+  if (peer != nullptr && !owes(*peer)) request(server, protocol::Ping{}, [](const auto*) {});
+}
+
+std::vector<RouteTable::Server> ServerLinks::ready_servers() const {
+  std::vector<RouteTable::Server> servers;
+  for (const auto& [server, peer] : peers_) {
+    if (peer.welcomed && !peer.channels.empty()) {
+      servers.push_back({server, peer.link, peer.channels});
+    }
+  }
+  return servers;
+}
+
+std::exception_ptr ServerLinks::unavailable(const std::string& what) const {
+  std::string cause = "the pool is busy or under repair";
+  for (const auto& [server, peer] : peers_) {
+    if (unreachable(server)) cause = "the server at " + peer.address + " does not answer";
+  }
+  return make_error<Unavailable>(what + " within " + format_duration(context_.timeout) + ": " +
+                                 cause +
+                                 "; nothing is lost, so see `farheap status` and try again");
+}
+
+void ServerLinks::follow_record() {
+  std::set<ServerId> members;
+  for (const protocol::Shard& shard : context_.record.shards) {
+    for (const protocol::Member& member : shard.members) members.insert(member.server);
+  }
+  for (auto entry = peers_.begin(); entry != peers_.end();) {
+    const bool stays = members.contains(entry->first);
+    if (!stays) disconnect(entry->second);
+    entry = stays ? std::next(entry) : peers_.erase(entry);
+  }
+  for (const ServerId server : members) {
+    const std::string* address = context_.record.address_of(server);
+    peers_.try_emplace(
+        server, Peer{.address = address == nullptr ? "" : *address, .owing_since = context_.now});
+  }
+}
+
+void ServerLinks::on_frame(LinkId link, std::string_view frame) {
+  Peer* peer = find_link(link);
+  if (peer == nullptr) return;
+  const auto reply = protocol::decode<DataReply>(frame);
+  if (!reply) {
+    on_end(link, {LinkEnd::Kind::kIncompatible,
+                  "the server at " + peer->address + " speaks another version of the protocol"});
+    return;
+  }
+  if (peer->welcomed) peer->owing_since = context_.now;
+  if (const auto* refusal = answer_in<protocol::Refusal>(&reply->body)) {
+    context_.heed(refusal->status);
+  }
+  auto pending = peer->pending.extract(reply->id);
+  if (pending.empty()) return;
+  peer->unanswered_bytes -= pending.mapped().bytes;
+  pending.mapped().on_reply(&reply->body);
+}
+
+void ServerLinks::on_end(LinkId link, const LinkEnd& end) {
+  if (Peer* peer = find_link(link)) {
+    context_.heed(end);
+    disconnect(*peer);
+  }
+}
+
+void ServerLinks::greet(ServerId server, Peer& peer) {
+  if (peer.link == 0) {
+    peer.link = context_.dial(peer.address);
+    peer.dialled_at = context_.now;
+  }
+  const protocol::HeapRecord& record = context_.record;
+  const protocol::Hello hello{.server = server,
+                              .heap = record.heap,
+                              .owner_epoch = record.owner_epoch,
+                              .owner_token = record.owner_token};
+  request(server, hello, [this, &peer](const DataReply::Body* reply) {
+    if (reply != nullptr) on_greeted(peer, *reply);
+  });
+}
+
+void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
+  if (const auto* welcome = answer_in<protocol::Welcome>(&reply)) {
+    peer.welcomed = true;
+    peer.channels = welcome->channels;
+    peer.backoff = {};
+    context_.routes_changed = true;
+    return;
+  }
+  const auto* refusal = answer_in<protocol::Refusal>(&reply);
+  const DataStatus status = refusal == nullptr ? DataStatus::kBadVersion : refusal->status;
+  if (status == DataStatus::kBehind) {
+    back_off(peer);
+    return;
+  }
+  LinkEnd end{.message = "the server at " + peer.address + " refused this client: " +
+                         std::string(refusal == nullptr ? "" : refusal->reason)};
+  if (status == DataStatus::kDenied) end.kind = LinkEnd::Kind::kWrongKey;
+  if (status == DataStatus::kBadVersion) end.kind = LinkEnd::Kind::kIncompatible;
+  on_end(peer.link, end);
+}
+
+void ServerLinks::back_off(Peer& peer) const {
+  peer.backoff = std::clamp(2 * peer.backoff, kFirstBackoff, kLongestBackoff);
+  peer.greet_at = context_.now + peer.backoff;
+}
+
+void ServerLinks::disconnect(Peer& peer) {
+  if (peer.link != 0) context_.io.hang_up(std::exchange(peer.link, 0));
+  if (!owes(peer)) peer.owing_since = context_.now;
+  if (peer.welcomed) context_.routes_changed = true;
+  peer.welcomed = false;
+  peer.unanswered_bytes = 0;
+  back_off(peer);
+  for (auto& [id, pending] : std::exchange(peer.pending, {})) pending.on_reply(nullptr);
+}
+
+void ServerLinks::connect() {
+  for (auto& [server, peer] : peers_) {
+    if (peer.link != 0 && owes(peer) &&
+        context_.due(std::max(overdue_at(peer, kRedialAfter), peer.dialled_at + kRedialAfter))) {
+      disconnect(peer);
+    }
+    if (!peer.welcomed && peer.pending.empty() && context_.due(peer.greet_at)) greet(server, peer);
+  }
+}
+
+void ServerLinks::watch() {
+  for (auto& [server, peer] : peers_) {
+    if (owes(peer) && context_.due(overdue_at(peer, kReportAfter)) &&
+        context_.due(peer.report_at)) {
+      report(server, peer);
+    }
+  }
+}
+
+void ServerLinks::report(ServerId server, Peer& peer) {
+  peer.report_at = context_.now + kReportAfter;
+  context_.due(peer.report_at);
+  if (std::exchange(peer.report_pending, true)) return;
+  coordinator_.ask(protocol::ReportUnreachable{.owner = coordinator_.ownership(), .server = server},
+                   [this, server](const protocol::HeapReply&) {
+                     const auto found = peers_.find(server);
+                     if (found != peers_.end()) found->second.report_pending = false;
+                   });
+}
+
+void ServerLinks::hang_up() {
+  for (const auto& [server, peer] : peers_) {
+    if (peer.link != 0) context_.io.hang_up(peer.link);
+  }
+  peers_.clear();
+}
+
+}  // namespace farheap::client

@@ -1,0 +1,103 @@
+// A session's links to the servers that are members of its heap's shards.
+//
+// It dials, greets and redials them, matches replies to requests, and judges which have gone quiet.
+// It tells the coordinator of those, because the coordinator's own view may differ.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/coordinator_link.hpp"
+#include "client/session_context.hpp"
+#include "protocol/data_messages.hpp"
+
+namespace farheap::client {
+
+class ServerLinks {
+ public:
+  /// Runs once: with the reply, or with null when the link has ended.
+  using OnReply = std::function<void(const protocol::DataReply::Body*)>;
+
+  ServerLinks(SessionContext& context, CoordinatorLink& coordinator)
+      : context_(context), coordinator_(coordinator) {}
+
+  /// Requests may go only to a server that is ready: it has welcomed this owner.
+  bool ready(protocol::ServerId server) const;
+  /// Ready, and not overdue with an answer. Asking wakes the session when that could change.
+  bool responsive(protocol::ServerId server) const;
+  /// Out of reach for long enough to be reported.
+  bool unreachable(protocol::ServerId server) const;
+  /// The bytes of the requests that the server has not answered.
+  std::size_t unanswered_bytes(protocol::ServerId server) const;
+
+  void request(protocol::ServerId server, protocol::DataRequest::Body body, OnReply on_reply);
+  /// For a frame that the caller has encoded, under an ID from `next_request_id()`.
+  void request(protocol::ServerId server, std::uint64_t id,
+               std::span<const transport::SharedBytes> frame, OnReply on_reply);
+  std::uint64_t next_request_id() { return ++last_request_; }
+  /// Makes the server owe an answer, so that its silence will be noticed.
+  void probe(protocol::ServerId server);
+
+  std::vector<RouteTable::Server> ready_servers() const;
+  /// The error for something that timed out. It names a server that is out of reach, if one is.
+  std::exception_ptr unavailable(const std::string& what) const;
+
+  void follow_record();
+  void on_frame(LinkId link, std::string_view frame);
+  void on_end(LinkId link, const LinkEnd& end);
+  /// `connect` runs before the parts that make requests, and `watch` after them.
+  void connect();
+  void watch();
+  /// Forgets every request, without calling back.
+  void hang_up();
+
+ private:
+  struct Pending {
+    OnReply on_reply;
+    std::size_t bytes = 0;
+  };
+
+  struct Peer {
+    std::string address;
+    LinkId link = 0;
+    bool welcomed = false;
+    std::vector<protocol::ChannelOffer> channels;
+    std::map<std::uint64_t, Pending> pending;
+    std::size_t unanswered_bytes = 0;
+    /// Since when it has owed us a sign of life: a welcome, or else any answer.
+    Instant owing_since;
+    Instant greet_at;
+    Duration backoff{};
+    Instant dialled_at;
+    Instant report_at;
+    bool report_pending = false;
+  };
+
+  const Peer* find(protocol::ServerId server) const;
+  Peer* find_link(LinkId link);
+  static bool owes(const Peer& peer) { return !peer.welcomed || !peer.pending.empty(); }
+  static Instant overdue_at(const Peer& peer, Duration limit);
+
+  void greet(protocol::ServerId server, Peer& peer);
+  void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
+  void back_off(Peer& peer) const;
+  void disconnect(Peer& peer);
+  void report(protocol::ServerId server, Peer& peer);
+
+  SessionContext& context_;
+  CoordinatorLink& coordinator_;
+  std::map<protocol::ServerId, Peer> peers_;
+  std::uint64_t last_request_ = 0;
+};
+
+/// The reply, if there is one and it is an `Answer`.
+template <class Answer>
+const Answer* answer_in(const protocol::DataReply::Body* reply) {
+  return std::get_if<Answer>(reply);
+}
+
+}  // namespace farheap::client

@@ -1,0 +1,25 @@
+#include "client/session_context.hpp"
+
+#include "farheap/errors.hpp"
+
+namespace farheap::client {
+
+void SessionContext::heed(protocol::DataStatus status) {
+  using protocol::DataStatus;
+  if (status == DataStatus::kFenced) fence();
+  if (status == DataStatus::kStale || status == DataStatus::kNotServed) record_is_stale = true;
+}
+
+void SessionContext::fence() {
+  fail(make_error<Fenced>("heap '" + record.name +
+                          "' was taken over by another process, or removed; stop using this "
+                          "handle, and open the heap again if it is still wanted"));
+}
+
+void SessionContext::heed(const LinkEnd& end) {
+  if (!opening) return;
+  if (end.kind == LinkEnd::Kind::kWrongKey) fail(make_error<AccessDenied>(end.message));
+  if (end.kind == LinkEnd::Kind::kIncompatible) fail(make_error<InvalidArgument>(end.message));
+}
+
+}  // namespace farheap::client

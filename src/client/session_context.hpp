@@ -1,0 +1,75 @@
+// What the parts of one session share: the time, the heap's record, and a few flags.
+//
+// Events only change state. Each part then looks at its state in `advance()`, does what is due, and
+// says through `due()` when to look again. A session with nothing to wait for is never woken.
+#pragma once
+
+#include <algorithm>
+#include <exception>
+#include <string>
+#include <utility>
+
+#include "base/clock.hpp"
+#include "client/session_io.hpp"
+#include "protocol/heap_record.hpp"
+
+namespace farheap::client {
+
+template <class Error>
+std::exception_ptr make_error(const std::string& message) {
+  return std::make_exception_ptr(Error(message));
+}
+
+struct SessionContext {
+  SessionContext(SessionIo& world, Duration request_timeout)
+      : io(world), timeout(request_timeout) {}
+
+  /// Whether `when` has come. If not, the session will be woken then.
+  bool due(Instant when) {
+    if (when <= now) return true;
+    wake = std::min(wake, when);
+    return false;
+  }
+
+  Instant deadline() const {
+    return timeout < Instant::max() - now ? now + timeout : Instant::max();
+  }
+
+  LinkId dial(const std::string& address) {
+    io.dial(++last_link, address);
+    return last_link;
+  }
+
+  void send(LinkId link, std::string frame) {
+    const auto bytes = transport::SharedBytes::from(std::move(frame));
+    io.send(link, {&bytes, 1});
+  }
+
+  /// Ends the session in the next `advance()`. The first reason stands.
+  void fail(std::exception_ptr error) {
+    if (!failure) failure = std::move(error);
+  }
+
+  /// These act on what one peer's answer says about the whole session.
+  void heed(protocol::DataStatus status);
+  void heed(const LinkEnd& end);
+  void fence();
+
+  std::uint32_t shard_count() const { return static_cast<std::uint32_t>(record.shards.size()); }
+
+  SessionIo& io;
+  Duration timeout;
+  Instant now;
+  Instant wake = Instant::max();
+  LinkId last_link = 0;
+
+  /// Empty until the heap is ours. Its owner epoch is this session's.
+  protocol::HeapRecord record;
+  bool record_is_stale = false;
+  bool routes_changed = false;
+  /// Until the open completes, a wrong key or version is fatal. Later it is one more outage.
+  bool opening = true;
+  std::exception_ptr failure;
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,249 @@
+#include "client/session_core.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "farheap/errors.hpp"
+#include "protocol/safety_rules.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::ContainerId;
+using protocol::Verdict;
+
+/// A close is only a courtesy: closed connections tell the pool the same.
+constexpr Duration kClosePatience = 1s;
+
+std::exception_ptr error_in(const protocol::HeapReply& reply) {
+  switch (reply.verdict) {
+    case Verdict::kOk:
+      return nullptr;
+    case Verdict::kNotFound:
+      return make_error<NotFound>(reply.message);
+    case Verdict::kInUse:
+      return make_error<HeapInUse>(reply.message);
+    case Verdict::kFenced:
+      return make_error<Fenced>(reply.message);
+    case Verdict::kPoolFull:
+      return make_error<PoolFull>(reply.message);
+    case Verdict::kDenied:
+      return make_error<AccessDenied>(reply.message);
+    default:
+      return make_error<InvalidArgument>(reply.message);
+  }
+}
+
+}  // namespace
+
+SessionCore::SessionCore(SessionIo& io, CoreOptions options, Instant now, Done opened)
+    : context_(io, options.timeout),
+      coordinator_(context_, std::move(options.coordinators),
+                   [this](const protocol::HeapRecord& record) { on_record(record); }),
+      links_(context_, coordinator_),
+      credit_(context_, links_, coordinator_, std::move(options.on_low_credit)),
+      replicator_(context_, links_, credit_),
+      leveller_(context_, links_, replicator_),
+      requests_(context_, links_, replicator_),
+      reader_(context_, links_, replicator_, requests_),
+      stage_done_(std::move(opened)) {
+  context_.now = now;
+  context_.record.name = options.open.name;
+  stage_deadline_ = context_.deadline();
+  coordinator_.insist(std::move(options.open),
+                      [this](const protocol::HeapReply& reply) { on_open_reply(reply); });
+}
+
+void SessionCore::on_frame(LinkId link, std::string_view frame) {
+  if (coordinator_.owns(link)) {
+    coordinator_.on_frame(frame);
+  } else if (!context_.failure) {
+    links_.on_frame(link, frame);
+  }
+}
+
+void SessionCore::on_end(LinkId link, const LinkEnd& end) {
+  if (coordinator_.owns(link)) {
+    coordinator_.on_end(end);
+  } else if (!context_.failure) {
+    links_.on_end(link, end);
+  }
+}
+
+void SessionCore::on_open_reply(const protocol::HeapReply& reply) {
+  if (reply.verdict != Verdict::kOk) {
+    context_.fail(error_in(reply));
+  } else if (!reply.record || reply.record->shards.empty()) {
+    context_.fence();
+  } else {
+    adopt(*reply.record);
+  }
+}
+
+void SessionCore::on_record(const protocol::HeapRecord& record) {
+  const protocol::HeapRecord& held = context_.record;
+  if (context_.failure || held.heap == 0 || record.heap != held.heap ||
+      protocol::lineage_of(record, held) != protocol::Lineage::kDescendant) {
+    return;
+  }
+  if (record.removed || record.owner_epoch != held.owner_epoch) {
+    context_.fence();
+  } else if (record.shards.size() == held.shards.size()) {
+    adopt(record);
+  }
+}
+
+void SessionCore::adopt(const protocol::HeapRecord& record) {
+  context_.record = record;
+  links_.follow_record();
+  credit_.follow_record();
+  replicator_.follow_record();
+  leveller_.follow_record();
+  // At once: the next acknowledgement may save a write that a former member lacks.
+  publish_routes();
+}
+
+void SessionCore::publish_routes() {
+  context_.routes_changed = false;
+  RouteTable routes{context_.record.heap, links_.ready_servers()};
+  routes.shards.resize(context_.shard_count());
+  for (protocol::ShardIndex index = 0; index < routes.shards.size(); ++index) {
+    const protocol::Shard& shard = context_.record.shards[index];
+    if (shard.lost || !replicator_.stream(index).levelled()) continue;
+    ShardRoute& route = routes.shards[index];
+    for (const protocol::ServerId server : protocol::readable_members(shard)) {
+      const auto found = std::ranges::find(routes.servers, server, &RouteTable::Server::id);
+      if (found == routes.servers.end() || route.count == route.servers.size()) continue;
+      route.servers.at(route.count++) = static_cast<std::uint32_t>(found - routes.servers.begin());
+    }
+  }
+  context_.io.publish(routes);
+}
+
+Instant SessionCore::advance() {
+  context_.wake = Instant::max();
+  if (stage_ == Stage::kClosing) {
+    check_close();
+  } else if (stage_ != Stage::kEnded) {
+    if (!context_.failure) work();
+    if (context_.failure) end(context_.failure);
+  }
+  return ended() ? Instant::max() : context_.wake;
+}
+
+void SessionCore::work() {
+  if (context_.record.heap != 0) {
+    links_.connect();
+    leveller_.advance();
+    replicator_.advance();
+    credit_.advance(replicator_.idle());
+    requests_.advance();
+    links_.watch();
+    if (context_.routes_changed) publish_routes();
+  }
+  coordinator_.advance();
+  if (stage_ == Stage::kOpening) check_open();
+}
+
+void SessionCore::check_open() {
+  const protocol::HeapRecord& record = context_.record;
+  bool ready = record.heap != 0;
+  for (protocol::ShardIndex index = 0; ready && index < record.shards.size(); ++index) {
+    // A shard with no copy to read may stay so for good, and must not keep the rest closed.
+    ready = replicator_.stream(index).levelled() || record.shards[index].lost ||
+            protocol::readable_members(record.shards[index]).empty();
+  }
+  if (ready) {
+    stage_ = Stage::kOpen;
+    context_.opening = false;
+    std::exchange(stage_done_, nullptr)(nullptr);
+  } else if (context_.due(stage_deadline_)) {
+    const std::string what = "cannot open heap '" + record.name + "'";
+    context_.fail(record.heap != 0 ? links_.unavailable(what) : coordinator_.unavailable(what));
+  }
+}
+
+void SessionCore::close(bool destroy, Done done) {
+  if (context_.failure) {
+    if (stage_ == Stage::kOpen) end(context_.failure);
+    done(destroy ? context_.failure : nullptr);
+    return;
+  }
+  replicator_.send_watermarks();
+  context_.fail(make_error<UsageError>("heap '" + context_.record.name + "' has been closed"));
+  fail_requests();
+  stage_ = Stage::kClosing;
+  stage_done_ = std::move(done);
+  destroying_ = destroy;
+  stage_deadline_ = destroy ? context_.deadline() : context_.now + kClosePatience;
+  coordinator_.forget_requests();
+  coordinator_.insist(
+      protocol::CloseHeap{.owner = coordinator_.ownership(), .destroy = destroy},
+      [this](const protocol::HeapReply& reply) { end(destroying_ ? error_in(reply) : nullptr); });
+}
+
+void SessionCore::check_close() {
+  if (!context_.due(stage_deadline_)) {
+    coordinator_.advance();
+  } else if (destroying_) {
+    end(coordinator_.unavailable("cannot destroy heap '" + context_.record.name + "'"));
+  } else {
+    end(nullptr);
+  }
+}
+
+void SessionCore::fail_requests() {
+  requests_.fail_all(context_.failure);
+  credit_.fail_all(context_.failure);
+  replicator_.fail_all(context_.failure);
+}
+
+void SessionCore::end(const std::exception_ptr& error) {
+  stage_ = Stage::kEnded;
+  links_.hang_up();
+  coordinator_.forget_requests();
+  coordinator_.hang_up();
+  if (context_.record.heap != 0) publish_routes();
+  context_.io.release();
+  fail_requests();
+  if (stage_done_) std::exchange(stage_done_, nullptr)(error);
+}
+
+void SessionCore::charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done) {
+  if (admit(done)) credit_.charge(shard, bytes, std::move(done));
+}
+
+void SessionCore::write(WriteBatch batch, Done saved) {
+  if (admit(saved)) replicator_.write(std::move(batch), std::move(saved));
+}
+
+void SessionCore::read(ContainerId container, std::string key, StreamReader::ValueReply reply) {
+  if (admit(reply, std::nullopt)) reader_.read(container, std::move(key), std::move(reply));
+}
+
+void SessionCore::report_corrupt(protocol::ServerId server, ContainerId container,
+                                 std::string key) {
+  if (context_.failure) return;
+  reader_.mend(server, container, std::move(key), context_.deadline(), [](const auto&) {});
+}
+
+void SessionCore::report_silent(protocol::ServerId server) {
+  if (!context_.failure) links_.probe(server);
+}
+
+void SessionCore::scan(const ScanRequest& request, const Reply<ScanPage>& reply) {
+  if (admit(reply, ScanPage{})) reader_.scan(request, context_.deadline(), reply);
+}
+
+void SessionCore::count(ContainerId container, Reply<std::uint64_t> reply) {
+  if (admit(reply, std::uint64_t{0})) reader_.count(container, std::move(reply));
+}
+
+void SessionCore::call_agent(AgentRequest request, const Reply<AgentPage>& reply) {
+  if (!admit(reply, AgentPage{})) return;
+  reader_.call_agent(std::make_shared<const AgentRequest>(std::move(request)), context_.deadline(),
+                     reply);
+}
+
+}  // namespace farheap::client

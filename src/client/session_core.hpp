@@ -1,0 +1,89 @@
+// The owner's side of the protocol for one heap, with no I/O, clock, thread or randomness.
+//
+// A driver calls `set_time`, then any events and requests, then `advance`, which says when to call
+// it again. The calls mean what `HeapSession`'s do. Callbacks must not call back into the core.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/leveller.hpp"
+#include "client/stream_reader.hpp"
+
+namespace farheap::client {
+
+struct CoreOptions {
+  std::vector<std::string> coordinators;
+  protocol::OpenHeap open;
+  Duration timeout{};
+  /// Runs on a thread that spends credit, to ask for an `advance`.
+  std::function<void()> on_low_credit;
+};
+
+class SessionCore {
+ public:
+  SessionCore(SessionIo& io, CoreOptions options, Instant now, Done opened);
+
+  void set_time(Instant now) { context_.now = now; }
+  void on_frame(LinkId link, std::string_view frame);
+  void on_end(LinkId link, const LinkEnd& end);
+  /// Returns `Instant::max()` when only an event or a request can give it more to do.
+  Instant advance();
+  /// It has no link left, and will use its `SessionIo` no more.
+  bool ended() const { return stage_ == Stage::kEnded; }
+
+  // The rest is for a session that has opened.
+  const protocol::HeapRecord& record() const { return context_.record; }
+  /// These two are thread-safe.
+  Purse& purse() { return credit_.purse(); }
+  std::uint64_t pool_bytes() const { return credit_.pool_bytes(); }
+
+  void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done);
+  void write(WriteBatch batch, Done saved);
+  void read(protocol::ContainerId container, std::string key, StreamReader::ValueReply reply);
+  void report_corrupt(protocol::ServerId server, protocol::ContainerId container, std::string key);
+  void report_silent(protocol::ServerId server);
+  void scan(const ScanRequest& request, const Reply<ScanPage>& reply);
+  void count(protocol::ContainerId container, Reply<std::uint64_t> reply);
+  void call_agent(AgentRequest request, const Reply<AgentPage>& reply);
+  void close(bool destroy, Done done);
+
+ private:
+  enum class Stage : std::uint8_t { kOpening, kOpen, kClosing, kEnded };
+
+  void on_open_reply(const protocol::HeapReply& reply);
+  void on_record(const protocol::HeapRecord& record);
+  void adopt(const protocol::HeapRecord& record);
+  void publish_routes();
+
+  void work();
+  void check_open();
+  void check_close();
+  void fail_requests();
+  void end(const std::exception_ptr& error);
+
+  /// False, after calling back with the reason, if the session takes no more requests.
+  template <class Callback, class... Result>
+  bool admit(const Callback& callback, Result... nothing) {
+    if (context_.failure) callback(context_.failure, std::move(nothing)...);
+    return !context_.failure;
+  }
+
+  SessionContext context_;
+  CoordinatorLink coordinator_;
+  ServerLinks links_;
+  CreditBook credit_;
+  Replicator replicator_;
+  Leveller leveller_;
+  ShardRequests requests_;
+  StreamReader reader_;
+
+  Stage stage_ = Stage::kOpening;
+  Done stage_done_;  // Of the open, and later of the close.
+  Instant stage_deadline_;
+  bool destroying_ = false;
+};
+
+}  // namespace farheap::client

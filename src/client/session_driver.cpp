@@ -1,0 +1,122 @@
+#include "client/session_driver.hpp"
+
+#include <utility>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::client {
+namespace {
+
+LinkEnd to_link_end(const transport::CloseReason& reason) {
+  using Kind = transport::CloseReason::Kind;
+  LinkEnd end{.message = reason.message};
+  if (reason.kind == Kind::kWrongKey) end.kind = LinkEnd::Kind::kWrongKey;
+  if (reason.kind == Kind::kWrongVersion || reason.kind == Kind::kMalformed) {
+    end.kind = LinkEnd::Kind::kIncompatible;
+  }
+  return end;
+}
+
+}  // namespace
+
+SessionDriver::SessionDriver(transport::EventLoop& loop, transport::Credentials credentials,
+                             std::function<void(const ReadRoutes&)> on_routes)
+    : loop_(loop), credentials_(std::move(credentials)), on_routes_(std::move(on_routes)) {}
+
+void SessionDriver::start(CoreOptions options, Done opened) {
+  self_ = shared_from_this();
+  timer_ = std::make_unique<transport::Timer>(loop_, [this] { wake(); });
+  options.on_low_credit = [this] { post([](SessionCore&) {}); };
+  core_ = std::make_unique<SessionCore>(*this, std::move(options), Clock::now(), std::move(opened));
+  wake();
+}
+
+SessionCore& SessionDriver::wake() {
+  core_->set_time(Clock::now());
+  if (!std::exchange(advance_posted_, true)) {
+    loop_.post([self = shared_from_this()] { self->advance(); });
+  }
+  return *core_;
+}
+
+void SessionDriver::advance() {
+  advance_posted_ = false;
+  if (ended()) return;
+  core_->set_time(Clock::now());
+  const Instant next = core_->advance();
+  if (next != Instant::max()) {
+    timer_->start_at(next);
+  } else if (timer_) {
+    timer_->cancel();
+  }
+}
+
+void SessionDriver::release() {
+  timer_ = nullptr;
+  on_routes_ = nullptr;
+  ended_ = true;
+  // The core is still running, but so is a task, or a pending `advance`, that owns this.
+  self_ = nullptr;
+}
+
+void SessionDriver::dial(LinkId link, const std::string& address) {
+  transport::Connection::Handlers handlers;
+  handlers.on_frame = [this, link](std::string_view frame) {
+    bytes_received_.fetch_add(frame.size(), std::memory_order_relaxed);
+    wake().on_frame(link, frame);
+  };
+  handlers.on_close = [this, link](const transport::CloseReason& reason) {
+    wake().on_end(link, to_link_end(reason));
+  };
+  try {
+    auto connection = transport::Connection::connect(loop_, transport::Endpoint::parse(address),
+                                                     credentials_, std::move(handlers));
+    links_[link].connection = std::move(connection);
+  } catch (const Error& error) {
+    post([link, end = LinkEnd{.message = error.what()}](SessionCore& core) {
+      core.on_end(link, end);
+    });
+  }
+}
+
+void SessionDriver::send(LinkId link, std::span<const transport::SharedBytes> parts) {
+  const auto found = links_.find(link);
+  if (found == links_.end()) return;
+  transport::Connection& connection = *found->second.connection;
+  const std::size_t queued = connection.queued_bytes();
+  connection.send(parts);
+  std::size_t bytes = 0;
+  for (const transport::SharedBytes& part : parts) bytes += part.bytes.size();
+  bytes_sent_.fetch_add(bytes, std::memory_order_relaxed);
+  // Frames that are queued together go out a slice to a system call.
+  const std::size_t slice = transport::StreamOptions{}.slice_bytes;
+  const auto slices = [&](std::size_t size) { return (size + slice - 1) / slice; };
+  sends_.fetch_add(slices(queued + bytes) - slices(queued), std::memory_order_relaxed);
+}
+
+void SessionDriver::hang_up(LinkId link) { links_.erase(link); }
+
+void SessionDriver::publish(const RouteTable& table) {
+  if (!on_routes_) return;
+  ReadRoutes routes{.heap = table.heap, .shards = table.shards};
+  for (const RouteTable::Server& server : table.servers) {
+    Link& link = links_.at(server.link);
+    if (link.channels.empty()) {
+      for (const protocol::ChannelOffer& offer : server.channels) {
+        link.channels.push_back({link.connection->peer().with_port(offer.port),
+                                 transport::ChannelKeys::derive(*link.connection, offer.id)});
+      }
+    }
+    routes.servers.push_back({server.id, link.channels});
+  }
+  on_routes_(routes);
+}
+
+SessionStats SessionDriver::stats() const {
+  return {.bytes_sent = bytes_sent_.load(std::memory_order_relaxed),
+          .bytes_received = bytes_received_.load(std::memory_order_relaxed),
+          .sends = sends_.load(std::memory_order_relaxed),
+          .pool_bytes = core_->pool_bytes()};
+}
+
+}  // namespace farheap::client

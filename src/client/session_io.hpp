@@ -1,0 +1,55 @@
+// What a session asks of the world. Real sockets and the simulator both provide it.
+//
+// No call here may call back into the session: results arrive later, as events.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/read_routes.hpp"
+#include "protocol/data_messages.hpp"
+#include "transport/shared_bytes.hpp"
+
+namespace farheap::client {
+
+/// One connection. Never zero, and never reused within a session.
+using LinkId = std::uint64_t;
+
+/// Why a link ended.
+struct LinkEnd {
+  enum class Kind : std::uint8_t { kBroken, kWrongKey, kIncompatible };
+  Kind kind = Kind::kBroken;
+  std::string message;
+};
+
+/// `ReadRoutes` before the channels have their keys.
+struct RouteTable {
+  struct Server {
+    protocol::ServerId id = 0;
+    LinkId link = 0;
+    std::vector<protocol::ChannelOffer> channels;
+  };
+
+  protocol::HeapId heap = 0;
+  std::vector<Server> servers;
+  std::vector<ShardRoute> shards;
+};
+
+class SessionIo {
+ public:
+  virtual ~SessionIo() = default;
+
+  /// Frames may be sent at once.
+  virtual void dial(LinkId link, const std::string& address) = 0;
+  /// Sends the concatenation of `parts` as one frame.
+  virtual void send(LinkId link, std::span<const transport::SharedBytes> parts) = 0;
+  /// No event follows for this link.
+  virtual void hang_up(LinkId link) = 0;
+  virtual void publish(const RouteTable& routes) = 0;
+  /// The last call. Every link has been hung up.
+  virtual void release() = 0;
+};
+
+}  // namespace farheap::client

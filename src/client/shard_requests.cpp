@@ -1,0 +1,106 @@
+#include "client/shard_requests.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "farheap/errors.hpp"
+#include "protocol/safety_rules.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::DataStatus;
+using protocol::ServerId;
+
+constexpr Duration kRetryPause = 5ms;
+
+bool contains(const ServerSet& servers, ServerId server) {
+  return std::ranges::find(servers, server) != servers.end();
+}
+
+}  // namespace
+
+void ShardRequests::submit(ShardRequest request) {
+  requests_.push_back(std::make_shared<Progress>(Progress{.request = std::move(request)}));
+}
+
+void ShardRequests::advance() {
+  for (const auto& progress : requests_) {
+    if (!progress->ended) pursue(progress);
+  }
+  requests_.remove_if([](const auto& progress) { return progress->ended; });
+}
+
+void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
+  const ShardRequest& request = progress->request;
+  const protocol::HeapRecord& record = context_.record;
+  const auto responsive = [this](ServerId server) { return links_.responsive(server); };
+  if (context_.due(request.deadline)) {
+    fail(*progress, links_.unavailable("cannot read from heap '" + record.name + "'"));
+    return;
+  }
+  if (std::ranges::any_of(progress->asked, responsive)) return;
+
+  const protocol::Shard& shard = record.shards[request.shard];
+  std::vector<ServerId> copies = protocol::readable_members(shard);
+  const bool shunned =
+      std::erase_if(copies, [&](ServerId copy) { return contains(request.shunned, copy); }) > 0;
+  if (shard.lost || (shunned && copies.empty())) {
+    fail(*progress,
+         make_error<DataLost>(fmt::format(
+             "every copy of {} shard {} of heap '{}' is {}; the rest of the heap is unaffected",
+             shard.lost ? "the data in" : "an object in", request.shard, record.name,
+             shard.lost ? "gone" : "corrupt")));
+    return;
+  }
+  if (!replicator_.stream(request.shard).levelled()) return;
+
+  if (!progress->refused.empty() && context_.due(progress->retry_at)) progress->refused.clear();
+  std::erase_if(copies, [&](ServerId copy) {
+    return !links_.ready(copy) || contains(progress->asked, copy) ||
+           contains(progress->refused, copy);
+  });
+  const auto best = std::ranges::find_if(copies, responsive);
+  if (best != copies.end()) copies = {*best};
+  for (const ServerId copy : copies) ask(progress, copy);
+}
+
+void ShardRequests::ask(const std::shared_ptr<Progress>& progress, ServerId server) {
+  progress->asked.push_back(server);
+  links_.request(server, progress->request.body,
+                 [this, progress, server](const protocol::DataReply::Body* reply) {
+                   if (!progress->ended) on_reply(*progress, server, reply);
+                 });
+  links_.responsive(server);  // For the wake-up.
+}
+
+void ShardRequests::on_reply(Progress& progress, ServerId server,
+                             const protocol::DataReply::Body* reply) const {
+  progress.asked.erase(std::ranges::find(progress.asked, server));
+  const auto* refusal = answer_in<protocol::Refusal>(reply);
+  if (refusal != nullptr && refusal->status == DataStatus::kBadRequest) {
+    fail(progress, make_error<InvalidArgument>(std::string(refusal->reason)));
+  } else if (reply != nullptr && refusal == nullptr && progress.request.on_answer(server, *reply)) {
+    progress.ended = true;
+    progress.request = {};
+  } else {
+    progress.refused.push_back(server);
+    progress.retry_at = context_.now + kRetryPause;
+  }
+}
+
+void ShardRequests::fail(Progress& progress, const std::exception_ptr& error) {
+  progress.ended = true;
+  std::exchange(progress.request, {}).on_error(error);
+}
+
+void ShardRequests::fail_all(const std::exception_ptr& error) {
+  for (const auto& progress : std::exchange(requests_, {})) {
+    if (!progress->ended) fail(*progress, error);
+  }
+}
+
+}  // namespace farheap::client

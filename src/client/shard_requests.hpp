@@ -1,0 +1,64 @@
+// Gets one answer to a read-only request from whichever complete copy of a shard can give it.
+//
+// The preferred copy is asked first. The next is asked too when that one refuses, disconnects or
+// goes quiet, and the first answer wins. No coordinator is involved.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "client/replicator.hpp"
+#include "client/server_links.hpp"
+
+namespace farheap::client {
+
+using ServerSet = absl::InlinedVector<protocol::ServerId, 2>;
+
+struct ShardRequest {
+  protocol::ShardIndex shard = 0;
+  /// What it borrows must live as long as `on_answer` does.
+  protocol::DataRequest::Body body;
+  Instant deadline;
+  /// Copies that are known to be corrupt. With no other, the request fails with `DataLost`.
+  ServerSet shunned;
+  /// Returns false if the answer is of the wrong kind. Either this succeeds or `on_error` runs.
+  std::function<bool(protocol::ServerId, const protocol::DataReply::Body&)> on_answer;
+  Done on_error;
+};
+
+class ShardRequests {
+ public:
+  ShardRequests(SessionContext& context, ServerLinks& links, const Replicator& replicator)
+      : context_(context), links_(links), replicator_(replicator) {}
+
+  void submit(ShardRequest request);
+
+  void advance();
+  void fail_all(const std::exception_ptr& error);
+
+ private:
+  struct Progress {
+    ShardRequest request;
+    bool ended = false;
+    ServerSet asked;    // These owe an answer.
+    ServerSet refused;  // These are not asked again before `retry_at`.
+    Instant retry_at;
+  };
+
+  void pursue(const std::shared_ptr<Progress>& progress);
+  void ask(const std::shared_ptr<Progress>& progress, protocol::ServerId server);
+  void on_reply(Progress& progress, protocol::ServerId server,
+                const protocol::DataReply::Body* reply) const;
+  static void fail(Progress& progress, const std::exception_ptr& error);
+
+  SessionContext& context_;
+  ServerLinks& links_;
+  const Replicator& replicator_;
+  std::list<std::shared_ptr<Progress>> requests_;
+};
+
+}  // namespace farheap::client

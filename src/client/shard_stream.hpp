@@ -1,0 +1,90 @@
+// One shard's numbered stream of writes, and how far each member has got through it.
+//
+// The stream is a queue of runs, each a few of one batch's records. A run is saved, and leaves the
+// queue, once every member has acknowledged it and all before it within one shard epoch. A refusal,
+// a broken link or a new epoch only rewinds a member, because servers ignore what they already
+// have.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "client/heap_session.hpp"
+#include "client/write_batch.hpp"
+#include "protocol/heap_record.hpp"
+
+namespace farheap::client {
+
+struct PendingBatch {
+  WriteBatch records;
+  Done saved;
+  std::size_t unsaved_runs = 0;
+};
+
+struct Run {
+  std::shared_ptr<PendingBatch> batch;
+  std::uint32_t first_record = 0;
+  std::uint32_t record_count = 0;
+  std::size_t encoded_bytes = 0;
+  std::uint64_t charged_bytes = 0;
+  std::uint64_t first_number = 0;
+};
+
+/// Cuts one shard's part of a batch into runs that suit a frame, and appends them.
+void cut_into_runs(const std::shared_ptr<PendingBatch>& batch, protocol::ShardIndex shard,
+                   std::vector<Run>& runs);
+
+class ShardStream {
+ public:
+  /// Positions count runs from the start of the stream.
+  struct Copy {
+    protocol::ServerId server = 0;
+    std::uint64_t sent = 0;
+    std::uint64_t acknowledged = 0;
+    /// Changes at each rewind, so that answers to what was sent before are ignored.
+    std::uint64_t attempt = 0;
+    std::uint64_t told_saved = 0;
+    Instant resume_at;
+    Duration backoff{};
+  };
+
+  void follow(const protocol::Shard& shard);
+  /// Writes wait, unnumbered, until the levelling writes have been put before them.
+  void append(const std::shared_ptr<PendingBatch>& batch, protocol::ShardIndex shard);
+  void start(std::vector<Run> levelling);
+
+  bool started() const { return started_; }
+  bool levelled() const { return started_ && saved_runs_ >= levelling_runs_; }
+  protocol::Epoch epoch() const { return epoch_; }
+  std::uint64_t saved_number() const { return saved_number_; }
+  std::uint64_t next_number() const { return next_number_; }
+
+  /// Null unless the server is a member.
+  Copy* find_copy(protocol::ServerId server);
+  /// Null if the member has been sent all there is.
+  const Run* next_run(const Copy& copy) const;
+  void rewind(Copy& copy);
+  /// Moves the runs that are now saved to the end of `saved`.
+  void take_saved(std::vector<Run>& saved);
+  std::vector<Run> take_all();
+
+ private:
+  void number_from(std::size_t index);
+
+  protocol::Epoch epoch_ = 0;
+  absl::InlinedVector<Copy, 3> copies_;
+  std::uint64_t last_attempt_ = 0;
+
+  std::vector<Run> runs_;  // The first `spent_` are saved and empty. A deque costs more when idle.
+  std::size_t spent_ = 0;
+  bool started_ = false;
+  std::uint64_t levelling_runs_ = 0;
+  std::uint64_t saved_runs_ = 0;
+  std::uint64_t saved_number_ = 0;
+  std::uint64_t next_number_ = 1;
+};
+
+}  // namespace farheap::client
