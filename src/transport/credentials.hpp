@@ -30,6 +30,9 @@ struct Credentials {
   /// Throws AccessDenied if these are another tenant's, and InvalidArgument for a bad name.
   Credentials for_tenant(std::string_view tenant) const;
 
+  /// A key for one purpose, which reveals nothing about this one.
+  Key derive(std::string_view purpose) const;
+
   /// These throw InvalidArgument.
   static Credentials parse(std::string_view text);
   static Credentials load(const std::filesystem::path& path);

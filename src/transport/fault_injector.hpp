@@ -20,6 +20,9 @@
 #include <mutex>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "base/file_descriptor.hpp"
 
 namespace farheap::transport {
 
@@ -50,13 +53,22 @@ class FaultInjector {
   std::uint64_t generation() const { return generation_.load(std::memory_order_acquire); }
   std::shared_ptr<const FaultRules> rules() const;
 
+  /// Keeps a socket open until `peer` can be reached, because a close cannot cross a partition.
+  void close_when_healed(FileDescriptor socket, std::string peer);
+
  private:
   class Follower;
+  struct HeldSocket {
+    FileDescriptor socket;
+    std::string peer;
+  };
+  void close_healed_sockets();
 
   std::string name_;
   std::atomic<std::uint64_t> generation_{0};
   mutable std::mutex mutex_;
   std::shared_ptr<const FaultRules> rules_;
+  std::vector<HeldSocket> held_;
   std::unique_ptr<Follower> follower_;
 };
 

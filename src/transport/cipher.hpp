@@ -1,0 +1,28 @@
+// AES-128-GCM under one key, with a counter as the nonce. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "transport/channel.hpp"
+#include "transport/openssl.hpp"
+
+namespace farheap::transport {
+
+inline constexpr std::size_t kTagBytes = 16;
+
+class Cipher {
+ public:
+  explicit Cipher(const ChannelKeys::Key& key);
+
+  /// Writes the ciphertext and then the tag to `sealed`. Never use a counter twice.
+  void seal(std::uint64_t counter, std::string_view plain, char* sealed);
+  /// Decrypts in place all but the tag at the end, and says whether that is authentic.
+  bool open(std::uint64_t counter, std::span<char> sealed);
+
+ private:
+  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_;
+};
+
+}  // namespace farheap::transport

@@ -1,0 +1,48 @@
+#include "transport/connection.hpp"
+
+#include "transport/stream.hpp"
+
+namespace farheap::transport {
+
+std::unique_ptr<Connection> Connection::connect(EventLoop& loop, const Endpoint& peer,
+                                                const Credentials& credentials, Handlers handlers,
+                                                const StreamOptions& options) {
+  auto stream =
+      std::make_shared<Stream>(loop, peer, TlsSession::Role::kClient, credentials, options);
+  stream->set_handlers(std::move(handlers));
+  stream->connect();
+  return std::make_unique<Connection>(std::move(stream));
+}
+
+Connection::Connection(std::shared_ptr<Stream> stream) : stream_(std::move(stream)) {}
+
+Connection::~Connection() { stream_->close(); }
+
+void Connection::set_handlers(Handlers handlers) { stream_->set_handlers(std::move(handlers)); }
+
+void Connection::send(std::string frame) {
+  const SharedBytes whole = SharedBytes::from(std::move(frame));
+  stream_->send({&whole, 1});
+}
+
+void Connection::send(std::span<const SharedBytes> parts) { stream_->send(parts); }
+
+void Connection::flush() { stream_->flush(); }
+
+std::size_t Connection::queued_bytes() const { return stream_->queued_bytes(); }
+
+void Connection::pause_reading(bool paused) { stream_->pause_reading(paused); }
+
+bool Connection::is_open() const { return stream_->is_open(); }
+
+const Identity& Connection::identity() const { return stream_->tls().identity(); }
+
+const std::string& Connection::client_name() const { return stream_->tls().client_name(); }
+
+const Endpoint& Connection::peer() const { return stream_->peer(); }
+
+void Connection::export_secret(std::string_view context, std::span<unsigned char> secret) const {
+  stream_->tls().export_secret(context, secret);
+}
+
+}  // namespace farheap::transport

@@ -1,0 +1,118 @@
+#include "transport/credentials.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <vector>
+
+#include "base/check.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/random_id.hpp"
+#include "base/system_error.hpp"
+#include "transport/openssl.hpp"
+
+namespace farheap::transport {
+namespace {
+
+constexpr std::string_view kFileTag = "farheap-key-1";
+constexpr std::size_t kMaxFileBytes = 512;
+
+}  // namespace
+
+bool is_valid_name(std::string_view name) {
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, [](char c) {
+    return absl::ascii_isalnum(c) || c == '.' || c == '_' || c == '-';
+  });
+}
+
+Credentials Credentials::generate_pool_secret() {
+  Credentials secret;
+  fill_random(std::as_writable_bytes(std::span(secret.key)));
+  return secret;
+}
+
+Credentials::Key Credentials::derive(std::string_view purpose) const {
+  start_openssl();
+  Key derived{};
+  const auto* done = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                          as_unsigned(purpose.data()), purpose.size(), derived.data(), nullptr);
+  FARHEAP_CHECK(done != nullptr);
+  return derived;
+}
+
+Credentials Credentials::for_tenant(std::string_view tenant) const {
+  if (!is_valid_name(tenant)) {
+    throw InvalidArgument(fmt::format(
+        "\"{}\" is not a tenant's name: use 1 to 64 letters, digits, '.', '_' and '-'", tenant));
+  }
+  if (!identity.may_act_for(tenant)) {
+    throw AccessDenied(fmt::format("the key is tenant {}'s, and cannot act for tenant {}",
+                                   identity.tenant, tenant));
+  }
+  if (!identity.is_pool()) return *this;
+  return {{std::string(tenant)}, derive(fmt::format("tenant {}", tenant))};
+}
+
+Credentials Credentials::parse(std::string_view text) {
+  const std::vector<std::string> words =
+      absl::StrSplit(std::string(text), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  const bool pool = words.size() == 3 && words[1] == "pool";
+  const bool tenant = words.size() == 4 && words[1] == "tenant" && is_valid_name(words[2]);
+  Credentials parsed;
+  if (!(pool || tenant) || words[0] != kFileTag || words.back().size() != 2 * parsed.key.size() ||
+      !std::ranges::all_of(words.back(), absl::ascii_isxdigit)) {
+    // The text is never quoted, because it may be most of a secret.
+    throw InvalidArgument(fmt::format(
+        R"(not a farheap key: expected "{0} pool HEX" or "{0} tenant NAME HEX", with 64 digits)",
+        kFileTag));
+  }
+  if (tenant) parsed.identity.tenant = words[2];
+  std::ranges::copy(absl::HexStringToBytes(words.back()), parsed.key.begin());
+  return parsed;
+}
+
+Credentials Credentials::load(const std::filesystem::path& path) {
+  const std::string failure = "cannot read the key file " + path.string();
+  std::array<char, kMaxFileBytes> text{};
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const ssize_t length = file ? read(file.get(), text.data(), text.size()) : -1;
+  if (length < 0) throw_errno<InvalidArgument>(failure);
+  try {
+    return parse({text.data(), static_cast<std::size_t>(length)});
+  } catch (const InvalidArgument& error) {
+    throw InvalidArgument(failure + ": " + error.what());
+  }
+}
+
+Credentials Credentials::from_environment() {
+  const char* path = std::getenv("FARHEAP_KEY_FILE");
+  if (path == nullptr || *path == '\0') {
+    throw InvalidArgument(
+        "no key was given: set FARHEAP_KEY_FILE to a key file (`farheap cluster up` prints one)");
+  }
+  return load(path);
+}
+
+std::string Credentials::to_text() const {
+  return fmt::format("{} {} {}\n", kFileTag,
+                     identity.is_pool() ? "pool" : "tenant " + identity.tenant,
+                     absl::BytesToHexString(std::string(key.begin(), key.end())));
+}
+
+void Credentials::save(const std::filesystem::path& path) const {
+  const std::string failure = "cannot create the key file " + path.string();
+  const std::string text = to_text();
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
+      fsync(file.get()) != 0) {
+    throw_errno<InvalidArgument>(failure);
+  }
+}
+
+}  // namespace farheap::transport

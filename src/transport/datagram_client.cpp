@@ -1,0 +1,109 @@
+#include "transport/datagram_client.hpp"
+
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/check.hpp"
+#include "base/system_error.hpp"
+#include "base/units.hpp"
+#include "transport/reassembler.hpp"
+#include "transport/socket.hpp"
+
+namespace farheap::transport {
+namespace {
+
+constexpr std::size_t kSlots = 8;
+/// The most that UDP_GRO delivers at once.
+constexpr std::size_t kSlotBytes = 64 * kKiB;
+constexpr int kSocketBufferBytes = 1 << 20;
+constexpr std::size_t kCacheLineBytes = 64;
+
+struct alignas(cmsghdr) Control {
+  std::array<char, CMSG_SPACE(sizeof(int))> bytes;
+};
+
+/// The size of the packets that the kernel joined into this datagram.
+std::size_t stride_of(const mmsghdr& received) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&received.msg_hdr);
+  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
+    return received.msg_len;
+  }
+  int stride = 0;
+  std::memcpy(&stride, CMSG_DATA(control), sizeof stride);
+  return static_cast<std::size_t>(stride);
+}
+
+}  // namespace
+
+ReceiveBuffer::ReceiveBuffer() : memory_(kSlots * kSlotBytes, Mapping::Pages::kSmall) {}
+
+struct DatagramClient::Halves {
+  explicit Halves(const ChannelKeys& keys)
+      : sealer(keys.id, keys.request_key), reassembler(keys.id, keys.reply_key) {}
+
+  void note_error() {
+    if (errno == ECONNREFUSED) refusals.fetch_add(1, std::memory_order_relaxed);
+  }
+
+  alignas(kCacheLineBytes) Sealer sealer;
+  alignas(kCacheLineBytes) Reassembler reassembler;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> refusals{0};
+  std::size_t buffer_bytes = 0;
+};
+
+DatagramClient::DatagramClient(const Endpoint& server, const ChannelKeys& keys)
+    : socket_(open_socket(server, SOCK_DGRAM)) {
+  if (!socket_ || connect(socket_.get(), server.address(), server.address_length()) != 0) {
+    const int error = errno;
+    throw_errno<Unavailable>("cannot make a socket for " + server.to_string(), error);
+  }
+  halves_ = std::make_unique<Halves>(keys);
+  halves_->buffer_bytes = grow_buffers(socket_, kSocketBufferBytes);
+  set_option(socket_, SOL_UDP, UDP_GRO, 1);
+}
+
+DatagramClient::~DatagramClient() = default;
+
+bool DatagramClient::send(std::string_view request) {
+  FARHEAP_CHECK(request.size() <= kMaxRequestBytes);
+  std::array<char, kPacketBytes> packet;
+  halves_->sealer.seal(request, packet.data());
+  if (::send(socket_.get(), packet.data(), train_bytes(request.size()), 0) >= 0) return true;
+  halves_->note_error();
+  return false;
+}
+
+std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
+                                    absl::FunctionRef<void(std::string_view)> on_reply) {
+  std::array<iovec, kSlots> slots;
+  std::array<Control, kSlots> controls;
+  std::array<mmsghdr, kSlots> received;
+  for (std::size_t i = 0; i < kSlots; ++i) {
+    slots[i] = {buffer.memory_.data() + (i * kSlotBytes), kSlotBytes};
+    received[i].msg_hdr = {.msg_iov = &slots[i],
+                           .msg_iovlen = 1,
+                           .msg_control = &controls[i],
+                           .msg_controllen = sizeof(Control)};
+  }
+  const int count = recvmmsg(socket_.get(), received.data(), kSlots, 0, nullptr);
+  if (count < 0) halves_->note_error();
+  std::size_t replies = 0;
+  for (int i = 0; i < count; ++i) {
+    replies +=
+        halves_->reassembler.add({static_cast<char*>(slots[i].iov_base), received[i].msg_len},
+                                 stride_of(received[i]), on_reply);
+  }
+  return replies;
+}
+
+std::uint64_t DatagramClient::refusals() const {
+  return halves_->refusals.load(std::memory_order_relaxed);
+}
+
+// The kernel charges a lone packet about twice its length.
+std::size_t DatagramClient::receive_capacity_bytes() const { return halves_->buffer_bytes / 2; }
+
+}  // namespace farheap::transport

@@ -1,0 +1,172 @@
+#include "transport/datagram_server.hpp"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/check.hpp"
+#include "transport/datagram_socket.hpp"
+#include "transport/link_faults.hpp"
+#include "transport/packet_queue.hpp"
+#include "transport/sealing.hpp"
+
+namespace farheap::transport {
+namespace {
+
+/// What a channel needs once it carries traffic. Most of a client's channels never do.
+struct ActiveChannel {
+  ActiveChannel(const ChannelKeys& keys, LinkFaults link)
+      : opener(keys.request_key), sealer(keys.id, keys.reply_key), faults(std::move(link)) {}
+
+  Opener opener;
+  Sealer sealer;
+  LinkFaults faults;
+};
+
+struct Channel {
+  void* context;
+  std::unique_ptr<ActiveChannel> active;
+  ChannelKeys keys;
+  std::string client_name;
+};
+
+/// Queues a packet as many times, and as late, as the dice say.
+void queue_impaired(PacketQueue& queue, std::span<const char> packet, const ReturnPath& path,
+                    LinkFaults& faults, const Impairment& way) {
+  for (int copies = faults.draw_copies(way); copies > 0; --copies) {
+    std::ranges::copy(packet, queue.stage(packet.size()).begin());
+    queue.commit(Clock::now() + faults.draw_packet_delay(way), path);
+  }
+}
+
+}  // namespace
+
+struct DatagramServer::State {
+  State(const Endpoint& address, FaultInjector& fault_injector)
+      : socket(address), injector(fault_injector) {
+    requests.reserve(kBatch);
+  }
+
+  Channel* activate(ChannelId id) {
+    const auto found = channels.find(id);
+    if (found == channels.end()) return nullptr;
+    Channel& channel = found->second;
+    if (!channel.active) [[unlikely]] {
+      channel.active =
+          std::make_unique<ActiveChannel>(channel.keys, LinkFaults(injector, channel.client_name));
+    }
+    channel.active->faults.refresh();
+    return &channel;
+  }
+
+  /// `was_delayed` means that the packet has already met its faults.
+  void admit(std::span<char> packet, ReturnPath path, bool was_delayed) {
+    const auto header = PacketHeader::parse(packet);
+    Channel* channel = header && header->count == 1 ? activate(header->channel) : nullptr;
+    if (channel == nullptr) {
+      ++counters.rejected;
+      return;
+    }
+    path.channel = header->channel;
+    ActiveChannel& active = *channel->active;
+    if (active.faults.impairs_inbound() && !was_delayed) {
+      queue_impaired(delayed_requests, packet, path, active.faults, active.faults.inbound());
+    } else if (const auto message =
+                   active.opener.open(header->counter, packet.subspan(kHeaderBytes))) {
+      requests.push_back({*message, channel->context, path});
+      ++counters.requests;
+    } else {
+      ++counters.rejected;
+    }
+  }
+
+  /// Each fragment meets its own fate, as on a real network.
+  void queue_fragments(ActiveChannel& active, const ReturnPath& path, std::string_view message) {
+    std::vector<char> train(train_bytes(message.size()));
+    active.sealer.seal(message, train.data());
+    for (std::size_t offset = 0; offset < train.size(); offset += kPacketBytes) {
+      const auto packet =
+          std::span(train).subspan(offset, std::min(kPacketBytes, train.size() - offset));
+      queue_impaired(replies, packet, path, active.faults, active.faults.outbound());
+    }
+  }
+
+  DatagramSocket socket;
+  FaultInjector& injector;
+  absl::flat_hash_map<ChannelId, Channel> channels;
+  std::vector<DatagramRequest> requests;
+  PacketQueue delayed_requests;
+  PacketQueue replies;
+  DatagramCounters counters;
+};
+
+DatagramServer::DatagramServer(const Endpoint& address, FaultInjector& faults)
+    : state_(std::make_unique<State>(address, faults)) {}
+
+DatagramServer::~DatagramServer() = default;
+
+void DatagramServer::add_channel(const ChannelKeys& keys, void* context,
+                                 std::string_view client_name) {
+  const bool id_was_free =
+      state_->channels.emplace(keys.id, Channel{context, nullptr, keys, std::string(client_name)})
+          .second;
+  FARHEAP_CHECK(id_was_free);
+}
+
+void DatagramServer::remove_channel(ChannelId id) { state_->channels.erase(id); }
+
+std::span<const DatagramRequest> DatagramServer::receive() {
+  State& state = *state_;
+  state.requests.clear();
+  if (!state.delayed_requests.empty()) [[unlikely]] {
+    // Half a batch at most, so that the socket is still drained.
+    for (auto& entry : state.delayed_requests.take_due(Clock::now(), kBatch / 2)) {
+      state.admit(entry.bytes(), entry.path, true);
+    }
+  }
+  const std::size_t count = state.socket.receive(kBatch - state.requests.size());
+  for (std::size_t i = 0; i < count; ++i)
+    state.admit(state.socket.packet(i), state.socket.path(i), false);
+  return state.requests;
+}
+
+void DatagramServer::reply(const ReturnPath& path, std::string_view message) {
+  State& state = *state_;
+  const Channel* channel = state.activate(path.channel);
+  if (channel == nullptr) return;
+  ++state.counters.replies;
+  ActiveChannel& active = *channel->active;
+  const Impairment& way = active.faults.outbound();
+  const bool impaired = active.faults.impairs_outbound();
+  if (impaired && way != Impairment{.delay = way.delay, .jitter = way.jitter}) {
+    state.queue_fragments(active, path, message);
+    return;
+  }
+  // The delay starts after sealing, so that it comes on top of the real work and hides none.
+  active.sealer.seal(message, state.replies.stage(train_bytes(message.size())).data());
+  const Instant due = impaired ? Clock::now() + active.faults.draw_packet_delay(way) : Instant();
+  if (!state.replies.commit(due, path)) ++state.counters.unsent;
+}
+
+void DatagramServer::flush() {
+  State& state = *state_;
+  if (state.replies.empty()) return;
+  const Instant now = Clock::now();
+  while (state.replies.next_due() <= now) {
+    state.counters.unsent += state.socket.send(state.replies.take_due(now, kBatch));
+  }
+}
+
+std::optional<Instant> DatagramServer::next_due() const {
+  const Instant due = std::min(state_->replies.next_due(), state_->delayed_requests.next_due());
+  return due == Instant::max() ? std::nullopt : std::optional(due);
+}
+
+const Endpoint& DatagramServer::endpoint() const { return state_->socket.endpoint(); }
+
+int DatagramServer::fd() const { return state_->socket.fd(); }
+
+const DatagramCounters& DatagramServer::counters() const { return state_->counters; }
+
+}  // namespace farheap::transport

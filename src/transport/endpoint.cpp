@@ -1,0 +1,116 @@
+#include "transport/endpoint.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::transport {
+namespace {
+
+[[noreturn]] void refuse(std::string_view text, std::string_view why) {
+  throw InvalidArgument(fmt::format("\"{}\" is not a usable address: {}", text, why));
+}
+
+Endpoint resolve(const std::string& host, std::string_view text) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
+    refuse(text, gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  // IPv4 first, so that "localhost" finds a server with the default address.
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
+    if (entry->ai_family == AF_INET) return {entry->ai_addr, entry->ai_addrlen};
+  }
+  return {found->ai_addr, found->ai_addrlen};
+}
+
+sockaddr_in as_ipv4(const sockaddr_in6& storage) {
+  sockaddr_in address{};
+  std::memcpy(&address, &storage, sizeof address);
+  return address;
+}
+
+}  // namespace
+
+Endpoint::Endpoint(const sockaddr* address, socklen_t length) {
+  std::memcpy(&storage_, address, std::min<std::size_t>(length, sizeof storage_));
+}
+
+Endpoint Endpoint::parse(std::string_view text) {
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos || colon == 0 || text.find('/') != std::string_view::npos) {
+    refuse(text, "write it as HOST:PORT, like 127.0.0.1:7400");
+  }
+  std::uint16_t port = 0;
+  const char* end = text.data() + text.size();
+  const auto [rest, error] = std::from_chars(text.data() + colon + 1, end, port);
+  if (error != std::errc() || rest != end) refuse(text, "the port must be a number up to 65535");
+
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  } else if (host.find(':') != std::string_view::npos) {
+    refuse(text, "put an IPv6 address in brackets, like [::1]:7400");
+  }
+  return resolve(std::string(host), text).with_port(port);
+}
+
+std::vector<Endpoint> Endpoint::parse_list(std::string_view text) {
+  const std::vector<std::string> items =
+      absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
+  if (items.empty()) refuse(text, "give at least one HOST:PORT");
+  std::vector<Endpoint> endpoints;
+  for (std::string item : items) {
+    absl::StripAsciiWhitespace(&item);
+    endpoints.push_back(parse(item));
+  }
+  return endpoints;
+}
+
+Endpoint Endpoint::loopback(std::uint16_t port) {
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return {reinterpret_cast<const sockaddr*>(&address), sizeof address};
+}
+
+// Both families keep the port at the same offset.
+std::uint16_t Endpoint::port() const { return ntohs(storage_.sin6_port); }
+
+Endpoint Endpoint::with_port(std::uint16_t port) const {
+  Endpoint changed = *this;
+  changed.storage_.sin6_port = htons(port);
+  return changed;
+}
+
+bool Endpoint::is_wildcard() const {
+  return family() == AF_INET6 ? IN6_IS_ADDR_UNSPECIFIED(&storage_.sin6_addr)
+                              : as_ipv4(storage_).sin_addr.s_addr == INADDR_ANY;
+}
+
+std::string Endpoint::host() const {
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(address(), address_length(), text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  return text.data();
+}
+
+std::string Endpoint::to_string() const {
+  return family() == AF_INET6 ? fmt::format("[{}]:{}", host(), port())
+                              : fmt::format("{}:{}", host(), port());
+}
+
+bool Endpoint::operator==(const Endpoint& other) const {
+  return std::memcmp(address(), other.address(), address_length()) == 0;
+}
+
+}  // namespace farheap::transport

@@ -1,0 +1,128 @@
+#include "transport/listener.hpp"
+
+#include <sys/socket.h>
+
+#include <list>
+
+#include "base/system_error.hpp"
+#include "transport/socket.hpp"
+#include "transport/stream.hpp"
+
+namespace farheap::transport {
+namespace {
+
+constexpr int kAcceptsPerTurn = 4;
+/// A crowd of real clients waits in the kernel's backlog instead of pushing each other out.
+constexpr Duration kHandshakeGrace = std::chrono::seconds(1);
+constexpr Duration kAcceptPause = std::chrono::milliseconds(20);
+
+FileDescriptor open_listening_socket(const Endpoint& address, bool share_port) {
+  FileDescriptor socket = open_socket(address, SOCK_STREAM);
+  if (!socket) throw_errno<InvalidArgument>("cannot make a socket to listen on");
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket, SOL_SOCKET, SO_REUSEPORT, share_port ? 1 : 0);
+  return socket;
+}
+
+}  // namespace
+
+class Listener::Acceptor {
+ public:
+  Acceptor(EventLoop& loop, const Endpoint& address, Credentials secret, OnAccept on_accept,
+           ListenerOptions options)
+      : loop_(loop),
+        secret_(std::move(secret)),
+        on_accept_(std::move(on_accept)),
+        options_(std::move(options)),
+        socket_(open_listening_socket(address, options_.share_port)),
+        endpoint_(bind_socket(socket_, address)),
+        watcher_(loop, socket_.get(), [this](Watcher::Events) { accept_some(); }),
+        resume_timer_(loop, [this] { watcher_.watch({.readable = true}); }) {
+    if (listen(socket_.get(), SOMAXCONN) != 0) {
+      const int error = errno;
+      throw_errno<InvalidArgument>("cannot listen on " + address.to_string(), error);
+    }
+  }
+
+  const Endpoint& endpoint() const { return endpoint_; }
+
+ private:
+  struct Handshake {
+    Instant started;
+    std::unique_ptr<Connection> connection;
+  };
+
+  void accept_some() {
+    for (int i = 0; i < kAcceptsPerTurn; ++i) {
+      const bool full = handshakes_.size() >= options_.max_handshakes;
+      if (full && Clock::now() - handshakes_.front().started < kHandshakeGrace) {
+        pause();
+        return;
+      }
+      sockaddr_in6 storage{};
+      auto* peer = reinterpret_cast<sockaddr*>(&storage);
+      socklen_t length = sizeof storage;
+      FileDescriptor socket(accept4(socket_.get(), peer, &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!socket) {
+        // Out of descriptors or memory, the socket stays readable, and retrying would spin.
+        if (errno != EAGAIN && errno != ECONNABORTED) pause();
+        return;
+      }
+      if (full) handshakes_.pop_front();
+      start_handshake(std::move(socket), {peer, length});
+    }
+  }
+
+  void pause() {
+    watcher_.watch({});
+    resume_timer_.start_after(kAcceptPause);
+  }
+
+  void start_handshake(FileDescriptor socket, const Endpoint& peer) {
+    auto stream =
+        std::make_shared<Stream>(loop_, peer, TlsSession::Role::kServer, secret_, options_.stream);
+    stream->accept(std::move(socket), *options_.faults);
+    const auto entry =
+        handshakes_.insert(handshakes_.end(), {Clock::now(), std::make_unique<Connection>(stream)});
+    // Each callback is copied first, because it may destroy the listener.
+    stream->set_handlers({.on_open =
+                              [this, entry] {
+                                auto connection = std::move(entry->connection);
+                                handshakes_.erase(entry);
+                                connection->set_handlers({});
+                                const OnAccept on_accept = on_accept_;
+                                on_accept(std::move(connection));
+                              },
+                          .on_close =
+                              [this, entry](const CloseReason& reason) {
+                                handshakes_.erase(entry);
+                                if (const auto on_refused = options_.on_refused) on_refused(reason);
+                              }});
+  }
+
+  EventLoop& loop_;
+  const Credentials secret_;
+  const OnAccept on_accept_;
+  const ListenerOptions options_;
+  FileDescriptor socket_;
+  Endpoint endpoint_;
+  Watcher watcher_;
+  Timer resume_timer_;
+  std::list<Handshake> handshakes_;  ///< Oldest first.
+};
+
+Listener::Listener(EventLoop& loop, const Endpoint& address, const Credentials& pool_secret,
+                   OnAccept on_accept, ListenerOptions options) {
+  if (!pool_secret.identity.is_pool()) {
+    throw InvalidArgument("a server or coordinator needs the pool secret, but this key is tenant " +
+                          pool_secret.identity.tenant + "'s");
+  }
+  acceptor_ = std::make_unique<Acceptor>(loop, address, pool_secret, std::move(on_accept),
+                                         std::move(options));
+}
+
+Listener::~Listener() = default;
+
+const Endpoint& Listener::endpoint() const { return acceptor_->endpoint(); }
+
+}  // namespace farheap::transport

@@ -1,0 +1,67 @@
+// The layout of one datagram: a header, then a fragment of a sealed message.
+//
+// The header needs no authentication of its own. The channel selects the key, the counter is the
+// nonce, and a wrong index or count yields a ciphertext whose tag fails.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+
+#include "transport/channel.hpp"
+#include "transport/cipher.hpp"
+
+namespace farheap::transport {
+
+inline constexpr std::size_t kHeaderBytes = 16;
+/// With the UDP and IPv6 headers, a full packet takes 1,488 bytes of an MTU of 1,500.
+inline constexpr std::size_t kFragmentBytes = 1424;
+inline constexpr std::size_t kPacketBytes = kHeaderBytes + kFragmentBytes;
+inline constexpr std::uint64_t kCounterLimit = std::uint64_t{1} << 48;
+
+constexpr std::size_t fragment_count(std::size_t message_bytes) {
+  return (message_bytes + kTagBytes + kFragmentBytes - 1) / kFragmentBytes;
+}
+
+/// The length of a message's packets, laid end to end.
+constexpr std::size_t train_bytes(std::size_t message_bytes) {
+  return (fragment_count(message_bytes) * kHeaderBytes) + message_bytes + kTagBytes;
+}
+
+static_assert(train_bytes(kMaxRequestBytes) == kPacketBytes);
+// The limits of one UDP_SEGMENT call.
+static_assert(fragment_count(kMaxReplyBytes) <= 64 && train_bytes(kMaxReplyBytes) <= 65507);
+
+struct PacketHeader {
+  /// Empty unless the packet has a shape that a sender could have made.
+  static std::optional<PacketHeader> parse(std::span<const char> packet) {
+    if (packet.size() <= kHeaderBytes || packet.size() > kPacketBytes) return std::nullopt;
+    PacketHeader header;
+    std::memcpy(&header.channel, packet.data(), 8);
+    std::memcpy(&header.counter, packet.data() + 8, 6);
+    header.index = static_cast<std::uint8_t>(packet[14]);
+    header.count = static_cast<std::uint8_t>(packet[15]);
+    if (header.index >= header.count || header.count > fragment_count(kMaxReplyBytes) ||
+        (header.index + 1 < header.count && packet.size() != kPacketBytes)) {
+      return std::nullopt;
+    }
+    return header;
+  }
+
+  void write(char* packet) const {
+    std::memcpy(packet, &channel, 8);
+    std::memcpy(packet + 8, &counter, 6);
+    packet[14] = static_cast<char>(index);
+    packet[15] = static_cast<char>(count);
+  }
+
+  bool operator==(const PacketHeader&) const = default;
+
+  ChannelId channel = 0;
+  std::uint64_t counter = 0;
+  std::uint8_t index = 0;
+  std::uint8_t count = 1;
+};
+
+}  // namespace farheap::transport

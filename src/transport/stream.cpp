@@ -1,0 +1,250 @@
+#include "transport/stream.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "base/system_error.hpp"
+#include "transport/socket.hpp"
+
+namespace farheap::transport {
+namespace {
+
+using Kind = CloseReason::Kind;
+
+constexpr std::size_t kReadBytes = 64 * kKiB;
+/// A real handshake takes under 1 KiB.
+constexpr std::size_t kMaxHandshakeBytes = 8 * kKiB;
+/// Stalls are counted in checks, not by the clock, so that a pause of this process blames no peer.
+constexpr int kChecksPerStall = 30;
+
+}  // namespace
+
+Stream::Stream(EventLoop& loop, const Endpoint& peer, TlsSession::Role role,
+               const Credentials& credentials, const StreamOptions& options)
+    : loop_(loop),
+      peer_(peer),
+      options_(options),
+      handlers_(std::make_shared<Connection::Handlers>()),
+      tls_(role, credentials),
+      reader_(options.max_frame_bytes),
+      turn_timer_(loop, [this] { turn(false); }),
+      deadline_timer_(loop, [this] { check_deadlines(); }) {}
+
+void Stream::connect() {
+  FileDescriptor socket = open_socket(peer_, SOCK_STREAM);
+  if (!socket || (::connect(socket.get(), peer_.address(), peer_.address_length()) != 0 &&
+                  errno != EINPROGRESS)) {
+    failure_ = {Kind::kUnreachable, "cannot be reached: " + errno_text()};
+    schedule_turn();
+    return;
+  }
+  attach(std::move(socket));
+  // The hello waits in the wire's backlog until the socket has connected.
+  std::array<char, TlsSession::kRecordBytes> unused;
+  tls_.decrypt({}, unused);
+  schedule_turn();
+}
+
+void Stream::accept(FileDescriptor socket, FaultInjector& faults) {
+  unapplied_faults_ = &faults;
+  attach(std::move(socket));
+}
+
+void Stream::attach(FileDescriptor socket) {
+  wire_.emplace(loop_, std::move(socket), [this](bool readable) { turn(readable); });
+  deadline_timer_.start_after(options_.handshake_timeout);
+}
+
+void Stream::set_handlers(Connection::Handlers handlers) {
+  if (!closed()) handlers_ = std::make_shared<Connection::Handlers>(std::move(handlers));
+}
+
+void Stream::send(std::span<const SharedBytes> parts) {
+  if (closed() || failure_) return;
+  std::size_t length = 0;
+  for (const SharedBytes& part : parts) length += part.bytes.size();
+  if (length > kMaxFrameBytes) {
+    failure_ = {Kind::kMalformed, "cannot be sent a frame of " + format_bytes(length)};
+  } else if (queued_bytes() + length > options_.max_queued_bytes) {
+    failure_ = {Kind::kTimedOut, "left " + format_bytes(queued_bytes()) + " unread"};
+  } else {
+    queue_.push_frame(parts);
+    owes_drained_ = true;
+  }
+  schedule_turn();
+}
+
+void Stream::flush() {
+  if (!wire_ || queue_.empty()) return;
+  write_slice();
+  schedule_turn();
+}
+
+void Stream::pause_reading(bool paused) {
+  if (std::exchange(paused_, paused) != paused) schedule_turn();
+}
+
+void Stream::close() {
+  if (wire_) write_slice();
+  release();
+}
+
+void Stream::schedule_turn() {
+  if (!closed() && !turn_timer_.pending()) turn_timer_.start_at(Clock::now());
+}
+
+bool Stream::wants_frames() const {
+  return !closed() && !paused_ && !failure_ &&
+         (tls_.is_client() || queued_bytes() <= options_.pause_reading_bytes);
+}
+
+void Stream::turn(bool readable) {
+  const auto self = shared_from_this();
+  if (!undelivered_.empty()) {
+    const std::string plain = std::exchange(undelivered_, {});
+    undelivered_ = deliver(plain);
+  } else if (readable) {
+    read_slice();
+  }
+  if (wire_) write_slice();
+  if (closed()) return;
+  if (auto failure = find_failure()) {
+    fail(std::move(*failure));
+    return;
+  }
+  if (owes_drained_ && queued_bytes() == 0) {
+    owes_drained_ = false;
+    if (const auto handlers = handlers_; handlers->on_drained) handlers->on_drained();
+    if (closed()) return;
+  }
+
+  wire_->await(!opened_ || wants_frames());
+  const bool can_write = opened_ && !queue_.empty() && wire_->has_room();
+  const bool can_deliver = !undelivered_.empty() && wants_frames();
+  if (can_write || can_deliver || failure_ || (owes_drained_ && queued_bytes() == 0)) {
+    schedule_turn();
+  } else {
+    turn_timer_.cancel();
+  }
+  if (opened_ && !deadline_timer_.pending()) {
+    deadline_timer_.start_after(options_.stall_timeout / kChecksPerStall);
+  }
+}
+
+void Stream::read_slice() {
+  std::array<char, kReadBytes> sealed;
+  std::array<char, kReadBytes + TlsSession::kRecordBytes> plain;
+  for (std::size_t left = options_.slice_bytes; left != 0 && (!opened_ || wants_frames());) {
+    const std::size_t wanted = std::min(left, opened_ ? kReadBytes : kMaxHandshakeBytes);
+    const std::string_view input = wire_->read(std::span(sealed).first(wanted));
+    if (input.empty()) return;
+    const std::string_view decrypted = tls_.decrypt(input, plain);
+    if (!opened_) follow_handshake();
+    undelivered_ = deliver(decrypted);
+    if (input.size() < wanted || !is_open()) return;
+    left -= wanted;
+  }
+}
+
+void Stream::follow_handshake() {
+  if (unapplied_faults_ != nullptr && !tls_.client_name().empty()) {
+    wire_->inject({*std::exchange(unapplied_faults_, nullptr), tls_.client_name()});
+  }
+  if (!tls_.is_established()) return;
+  opened_ = true;
+  wire_->established();
+  deadline_timer_.cancel();
+  if (const auto handlers = handlers_; handlers->on_open) handlers->on_open();
+}
+
+/// Returns the bytes that must wait because reading paused.
+std::string_view Stream::deliver(std::string_view plain) {
+  while (!plain.empty() && wants_frames()) {
+    const auto frame = reader_.next(plain);
+    if (const auto length = reader_.oversized()) {
+      failure_ = {Kind::kMalformed, fmt::format("sent a frame of {} bytes, and the limit is {}",
+                                                *length, options_.max_frame_bytes)};
+    } else if (const auto handlers = handlers_; frame && handlers->on_frame) {
+      handlers->on_frame(*frame);
+    }
+  }
+  return plain;
+}
+
+void Stream::write_slice() {
+  wire_->push();
+  std::array<char, TlsSession::kRecordBytes> scratch;
+  for (std::size_t taken = 0;
+       opened_ && taken < options_.slice_bytes && !queue_.empty() && wire_->has_room();) {
+    const std::string_view record = queue_.pop(scratch);
+    tls_.encrypt(record);
+    taken += record.size();
+  }
+  wire_->write(tls_.output());
+  tls_.output().clear();
+}
+
+std::optional<CloseReason> Stream::find_failure() const {
+  if (failure_) return failure_;
+  if (!undelivered_.empty()) return std::nullopt;  // What arrived before the end is still owed.
+  if (tls_.failure()) return tls_.failure();
+  if (!opened_ && wire_->bytes_received() >= kMaxHandshakeBytes) {
+    return CloseReason{Kind::kMalformed, "sent too long a handshake"};
+  }
+  const auto error = wire_->ending();
+  if (!error) return std::nullopt;
+  if (*error != 0 && wire_->bytes_sent() == 0 && tls_.is_client()) {
+    return CloseReason{Kind::kUnreachable, "cannot be reached: " + errno_text(*error)};
+  }
+  return CloseReason{Kind::kClosed, fmt::format("closed the connection{}{}",
+                                                opened_ ? "" : " during the handshake",
+                                                *error == 0 ? "" : ": " + errno_text(*error))};
+}
+
+int Stream::StallMeter::check(bool waiting, std::uint64_t bytes_moved) {
+  const bool moved = std::exchange(last_bytes, bytes_moved) != bytes_moved;
+  checks = waiting && !moved ? checks + 1 : 0;
+  return checks;
+}
+
+void Stream::check_deadlines() {
+  const auto self = shared_from_this();
+  if (!opened_) {
+    fail({Kind::kTimedOut,
+          "did not finish a handshake in " + format_duration(options_.handshake_timeout)});
+    return;
+  }
+  const bool idle = input_stall_.last_bytes == wire_->bytes_received() &&
+                    output_stall_.last_bytes == wire_->bytes_sent();
+  const bool reading = reader_.mid_frame() && wants_frames();
+  const bool writing = queued_bytes() != 0;
+  if (input_stall_.check(reading, wire_->bytes_received()) >= kChecksPerStall) {
+    fail({Kind::kTimedOut,
+          "left a frame unfinished for " + format_duration(options_.stall_timeout)});
+  } else if (output_stall_.check(writing, wire_->bytes_sent()) >= kChecksPerStall) {
+    fail({Kind::kTimedOut, "read nothing for " + format_duration(options_.stall_timeout)});
+  } else if (reading || writing || !idle) {
+    deadline_timer_.start_after(options_.stall_timeout / kChecksPerStall);
+  } else {
+    reader_.release_memory();
+    tls_.output().shrink_to_fit();
+  }
+}
+
+void Stream::fail(CloseReason reason) {
+  const auto handlers = handlers_;
+  release();
+  reason.message = peer_.to_string() + " " + reason.message;
+  if (handlers->on_close) handlers->on_close(reason);
+}
+
+void Stream::release() {
+  turn_timer_.cancel();
+  deadline_timer_.cancel();
+  wire_.reset();
+  queue_ = {};
+  handlers_.reset();
+}
+
+}  // namespace farheap::transport

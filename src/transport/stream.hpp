@@ -1,0 +1,81 @@
+// The working state behind a Connection: frames to TLS to the wire, and back.
+//
+// All progress happens in turn(), which the loop calls. A handler may close the stream or drop its
+// Connection, so turn() holds a reference to the stream and checks closed() after each handler.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "transport/connection.hpp"
+#include "transport/frame_reader.hpp"
+#include "transport/send_queue.hpp"
+#include "transport/tls_session.hpp"
+#include "transport/wire.hpp"
+
+namespace farheap::transport {
+
+class Stream : public std::enable_shared_from_this<Stream> {
+ public:
+  Stream(EventLoop& loop, const Endpoint& peer, TlsSession::Role role,
+         const Credentials& credentials, const StreamOptions& options);
+
+  /// Call one of these once.
+  void connect();
+  void accept(FileDescriptor socket, FaultInjector& faults);
+
+  void set_handlers(Connection::Handlers handlers);
+  void send(std::span<const SharedBytes> parts);
+  void flush();
+  void pause_reading(bool paused);
+  /// Sends a last slice and closes, with no call to any handler.
+  void close();
+
+  bool is_open() const { return opened_ && !closed(); }
+  std::size_t queued_bytes() const { return queue_.bytes() + (wire_ ? wire_->unsent_bytes() : 0); }
+  const TlsSession& tls() const { return tls_; }
+  const Endpoint& peer() const { return peer_; }
+
+ private:
+  /// Counts the checks in a row at which one direction had work but had not moved.
+  struct StallMeter {
+    int check(bool waiting, std::uint64_t bytes_moved);
+    std::uint64_t last_bytes = 0;
+    int checks = 0;
+  };
+
+  void attach(FileDescriptor socket);
+  void turn(bool readable);
+  void read_slice();
+  void follow_handshake();
+  std::string_view deliver(std::string_view plain);
+  void write_slice();
+  void schedule_turn();
+  void check_deadlines();
+  bool wants_frames() const;
+  bool closed() const { return handlers_ == nullptr; }
+  std::optional<CloseReason> find_failure() const;
+  void fail(CloseReason reason);
+  void release();
+
+  EventLoop& loop_;
+  const Endpoint peer_;
+  const StreamOptions options_;
+  std::shared_ptr<const Connection::Handlers> handlers_;
+  TlsSession tls_;
+  std::optional<Wire> wire_;
+  FaultInjector* unapplied_faults_ = nullptr;  ///< Until the client has named itself.
+  FrameReader reader_;
+  std::string undelivered_;  ///< Decrypted before reading paused.
+  SendQueue queue_;
+  Timer turn_timer_;
+  Timer deadline_timer_;
+  StallMeter input_stall_;
+  StallMeter output_stall_;
+  std::optional<CloseReason> failure_;  ///< Found outside a turn, and reported in the next.
+  bool opened_ = false;
+  bool paused_ = false;
+  bool owes_drained_ = false;
+};
+
+}  // namespace farheap::transport

@@ -1,0 +1,232 @@
+#include "transport/tls_session.hpp"
+
+#include <fmt/core.h>
+#include <openssl/err.h>
+
+#include <array>
+
+#include "base/check.hpp"
+#include "farheap/errors.hpp"
+#include "transport/fault_injector.hpp"
+
+namespace farheap::transport {
+namespace {
+
+using Kind = CloseReason::Kind;
+
+constexpr std::array<unsigned char, 2> kCipherSuite = {0x13, 0x01};  // TLS_AES_128_GCM_SHA256
+/// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
+constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 23;
+
+SSL_SESSION* make_psk(SSL* ssl, const Credentials& credentials) {
+  const Credentials::Key key = credentials.derive("tls");
+  Owned<SSL_SESSION, SSL_SESSION_free> psk(SSL_SESSION_new());
+  const bool made =
+      psk && SSL_SESSION_set1_master_key(psk.get(), key.data(), key.size()) == 1 &&
+      SSL_SESSION_set_cipher(psk.get(), SSL_CIPHER_find(ssl, kCipherSuite.data())) == 1 &&
+      SSL_SESSION_set_protocol_version(psk.get(), TLS1_3_VERSION) == 1;
+  return made ? psk.release() : nullptr;
+}
+
+CloseReason explain_handshake_error(unsigned long error, std::string_view version) {
+  switch (ERR_GET_REASON(error)) {
+    case SSL_R_BINDER_DOES_NOT_VERIFY:
+      return {Kind::kWrongKey, "offered a key that is not from this pool"};
+    // OpenSSL's alert for a wrong key differs among its releases.
+    case SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+      return {Kind::kWrongKey, "refused the key: check that the key file is from this pool"};
+    case SSL_R_NO_APPLICATION_PROTOCOL:
+    case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
+      return {Kind::kWrongVersion,
+              fmt::format("does not speak protocol version {}: install the same release of farheap "
+                          "on both ends",
+                          version)};
+    default:
+      const char* reason = ERR_reason_error_string(error);
+      return {Kind::kMalformed,
+              fmt::format("is not a farheap peer: check the address and port (TLS: {})",
+                          reason != nullptr ? reason : "closed")};
+  }
+}
+
+}  // namespace
+
+/// What OpenSSL calls back, and the process-wide objects that name those functions.
+struct TlsSession::Callbacks {
+  static TlsSession& of(SSL* ssl) { return *static_cast<TlsSession*>(SSL_get_app_data(ssl)); }
+  static TlsSession& of(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
+
+  static int read(BIO* bio, char* buffer, std::size_t capacity, std::size_t* count) {
+    std::string_view& input = of(bio).input_;
+    BIO_clear_retry_flags(bio);
+    if (input.empty()) BIO_set_retry_read(bio);
+    *count = input.copy(buffer, capacity);
+    input.remove_prefix(*count);
+    return *count != 0 ? 1 : 0;
+  }
+
+  static int write(BIO* bio, const char* bytes, std::size_t length, std::size_t* count) {
+    of(bio).output_.append(bytes, length);
+    *count = length;
+    return 1;
+  }
+
+  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+    return command == BIO_CTRL_FLUSH ? 1 : 0;
+  }
+
+  static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** id,
+                       std::size_t* length, SSL_SESSION** psk) {
+    const TlsSession& self = of(ssl);
+    *id = as_unsigned(self.psk_identity_.data());
+    *length = self.psk_identity_.size();
+    *psk = make_psk(ssl, self.credentials_);
+    return *psk != nullptr ? 1 : 0;
+  }
+
+  static int find_key(SSL* ssl, const unsigned char* id, std::size_t length, SSL_SESSION** psk) {
+    TlsSession& self = of(ssl);
+    const std::string_view claim(reinterpret_cast<const char*>(id), length);
+    const std::size_t colon = claim.find(':');
+    if (colon == std::string_view::npos) return 0;
+    const std::string_view tenant = claim.substr(0, colon);
+    const std::string_view name = claim.substr(colon + 1);
+    if ((!tenant.empty() && !is_valid_name(tenant)) || !is_valid_name(name)) return 0;
+    // OpenSSL verifies the first key that this returns, and tries no other.
+    self.identity_.tenant = tenant;
+    self.client_name_ = name;
+    *psk = make_psk(ssl, tenant.empty() ? self.credentials_ : self.credentials_.for_tenant(tenant));
+    return *psk != nullptr ? 1 : 0;
+  }
+
+  static int select_version(SSL* ssl, const unsigned char** chosen, unsigned char* chosen_length,
+                            const unsigned char* offered, unsigned offered_length, void* /*data*/) {
+    const std::string& ours = of(ssl).protocols_;
+    const int result =
+        SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_length,
+                              as_unsigned(ours.data()), ours.size(), offered, offered_length);
+    return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+  }
+
+  static SSL_CTX* make_context() {
+    start_openssl();
+    SSL_CTX* context = SSL_CTX_new(TLS_method());
+    if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+        SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
+      throw Error("OpenSSL offers no TLS 1.3 with AES-128-GCM: check its configuration");
+    }
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_psk_use_session_callback(context, offer_key);
+    SSL_CTX_set_psk_find_session_callback(context, find_key);
+    SSL_CTX_set_alpn_select_cb(context, select_version, nullptr);
+    return context;
+  }
+
+  static BIO_METHOD* make_method() {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "farheap");
+    FARHEAP_CHECK(method != nullptr);
+    BIO_meth_set_read_ex(method, read);
+    BIO_meth_set_write_ex(method, write);
+    BIO_meth_set_ctrl(method, control);
+    return method;
+  }
+};
+
+TlsSession::TlsSession(Role role, Credentials credentials, std::string_view version)
+    : role_(role),
+      credentials_(std::move(credentials)),
+      protocols_(static_cast<char>(version.size()) + std::string(version)) {
+  static SSL_CTX* const context = Callbacks::make_context();
+  static const BIO_METHOD* const method = Callbacks::make_method();
+  ssl_.reset(SSL_new(context));
+  BIO* bio = ssl_ ? BIO_new(method) : nullptr;
+  if (bio == nullptr) throw std::bad_alloc();
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_app_data(ssl_.get(), this);
+  if (!is_client()) {
+    SSL_set_accept_state(ssl_.get());
+    return;
+  }
+  identity_ = credentials_.identity;
+  client_name_ = process_name();
+  psk_identity_ = identity_.tenant + ":" + client_name_;
+  SSL_set_alpn_protos(ssl_.get(), as_unsigned(protocols_.data()), protocols_.size());
+  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);  // Against no authority, so always refused.
+  SSL_set_connect_state(ssl_.get());
+}
+
+TlsSession::~TlsSession() = default;
+
+void TlsSession::note_error(int result) {
+  const int error = SSL_get_error(ssl_.get(), result);
+  if (error == SSL_ERROR_WANT_READ) return;
+  if (!established_) {
+    failure_ = explain_handshake_error(ERR_peek_error(), std::string_view(protocols_).substr(1));
+  } else if (error == SSL_ERROR_ZERO_RETURN) {
+    failure_ = {Kind::kClosed, "closed the connection"};
+  } else {
+    failure_ = {Kind::kMalformed, "sent bytes that do not authenticate, or was sent some"};
+  }
+  ERR_clear_error();
+}
+
+void TlsSession::advance_handshake() {
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+    note_error(result);
+    return;
+  }
+  const unsigned char* version = nullptr;
+  unsigned version_length = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &version, &version_length);
+  if (SSL_session_reused(ssl_.get()) != 1 || client_name_.empty()) {
+    failure_ = {Kind::kWrongKey, "proved no key"};
+  } else if (version_length == 0) {
+    failure_ = {Kind::kWrongVersion, "named no protocol version"};
+  } else {
+    established_ = true;
+  }
+}
+
+std::string_view TlsSession::decrypt(std::string_view input, std::span<char> plain) {
+  FARHEAP_CHECK(plain.size() >= input.size() + kRecordBytes);
+  ERR_clear_error();  // The host program may have left errors on this thread.
+  input_ = input;
+  if (!established_ && !failure_) advance_handshake();
+  std::size_t filled = 0;
+  while (established_ && !failure_ && !input_.empty()) {
+    std::size_t count = 0;
+    const int result =
+        SSL_read_ex(ssl_.get(), plain.data() + filled, plain.size() - filled, &count);
+    if (result != 1) note_error(result);
+    filled += count;
+  }
+  input_ = {};
+  return {plain.data(), filled};
+}
+
+void TlsSession::encrypt(std::string_view plain) {
+  if (failure_) return;
+  if (++records_sent_ % kRecordsPerKey == 0)
+    SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  std::size_t count = 0;
+  if (SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count) != 1) {
+    failure_ = {Kind::kMalformed, "left the TLS session unable to send"};
+    ERR_clear_error();
+  }
+}
+
+void TlsSession::export_secret(std::string_view context, std::span<unsigned char> secret) const {
+  constexpr std::string_view kLabel = "EXPORTER-farheap";
+  FARHEAP_CHECK(established_);
+  const int result =
+      SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), kLabel.data(),
+                                 kLabel.size(), as_unsigned(context.data()), context.size(), 1);
+  FARHEAP_CHECK(result == 1);
+}
+
+}  // namespace farheap::transport

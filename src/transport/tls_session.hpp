@@ -1,0 +1,70 @@
+// One end of a TLS 1.3 session with an external pre-shared key. It does no I/O: bytes go in and
+// out.
+//
+// The client's PSK identity is "TENANT:NAME", with an empty tenant for the pool secret. No
+// certificate is ever accepted, so a finished handshake proves that both ends hold that key.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "transport/connection.hpp"
+#include "transport/credentials.hpp"
+#include "transport/openssl.hpp"
+
+namespace farheap::transport {
+
+/// The version of every format on the wire, agreed through ALPN. Change it with any of them.
+inline constexpr std::string_view kProtocolVersion = "farheap/1";
+
+class TlsSession {
+ public:
+  static constexpr std::size_t kRecordBytes = 16384;
+  enum class Role : std::uint8_t { kClient, kServer };
+
+  /// A server's credentials are the pool secret.
+  TlsSession(Role role, Credentials credentials, std::string_view version = kProtocolVersion);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
+
+  /// Consumes `input`, advancing the handshake, and returns the plain bytes that it put in `plain`.
+  /// That must have room for the input and one more record. A client starts with no input.
+  std::string_view decrypt(std::string_view input, std::span<char> plain);
+  /// Appends one record of at most kRecordBytes to output().
+  void encrypt(std::string_view plain);
+  /// What the peer must be sent. The caller empties it.
+  std::string& output() { return output_; }
+
+  bool is_client() const { return role_ == Role::kClient; }
+  bool is_established() const { return established_; }
+  /// The message lacks its subject, the peer.
+  const std::optional<CloseReason>& failure() const { return failure_; }
+  /// These are claims until the session is established.
+  const Identity& identity() const { return identity_; }
+  const std::string& client_name() const { return client_name_; }
+  void export_secret(std::string_view context, std::span<unsigned char> secret) const;
+
+ private:
+  struct Callbacks;
+
+  void advance_handshake();
+  void note_error(int result);
+
+  Role role_;
+  Credentials credentials_;
+  std::string protocols_;  ///< The version, in ALPN's encoding.
+  std::string psk_identity_;
+  Identity identity_;
+  std::string client_name_;
+  Owned<SSL, SSL_free> ssl_;
+  std::string_view input_;
+  std::string output_;
+  std::uint64_t records_sent_ = 0;
+  bool established_ = false;
+  std::optional<CloseReason> failure_;
+};
+
+}  // namespace farheap::transport

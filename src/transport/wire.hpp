@@ -1,0 +1,78 @@
+// A connected TCP socket on an event loop, with injected faults applied to both directions.
+// Bytes keep their order. With no fault and room in the kernel, nothing is buffered here.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "transport/event_loop.hpp"
+#include "transport/link_faults.hpp"
+
+namespace farheap::transport {
+
+class Wire {
+ public:
+  /// `on_ready` is called when reading (if its argument is true) or pushing may make progress.
+  Wire(EventLoop& loop, FileDescriptor socket, const std::function<void(bool readable)>& on_ready);
+  Wire(const Wire&) = delete;
+  Wire& operator=(const Wire&) = delete;
+  ~Wire();
+
+  /// Until established(), a block in either direction holds the output, as it would a SYN-ACK.
+  void inject(LinkFaults faults) { faults_ = std::move(faults); }
+  void established() { established_ = true; }
+
+  /// Returns the bytes that have arrived, in `buffer`. There may be none.
+  std::string_view read(std::span<char> buffer);
+  /// Takes all of `bytes`. Callers bound the backlog with has_room().
+  void write(std::string_view bytes);
+  /// Sends what it can of the backlog.
+  void push();
+  /// Arranges the next on_ready. Call it at the end of each turn.
+  void await(bool reading);
+
+  bool has_room() const;
+  std::size_t unsent_bytes() const { return outbound_.bytes; }
+  std::uint64_t bytes_sent() const { return bytes_sent_; }
+  std::uint64_t bytes_received() const { return bytes_received_; }
+  /// Once all input has been read: the errno that ended the connection, or 0 for a plain close.
+  std::optional<int> ending() const { return inbound_.chunks.empty() ? ending_ : std::nullopt; }
+
+ private:
+  struct Backlog {
+    struct Chunk {
+      Instant due;
+      std::string bytes;
+    };
+    void add(std::string_view more, Instant due);
+    /// The first chunk's remainder, if it is due.
+    std::string_view ready() const;
+    void consume(std::size_t count);
+
+    std::list<Chunk> chunks;
+    std::size_t offset = 0;
+    std::size_t bytes = 0;
+  };
+
+  std::string_view receive(std::span<char> buffer);
+  std::size_t send(std::string_view bytes);
+  bool output_blocked() const;
+
+  FileDescriptor socket_;
+  std::optional<Watcher> watcher_;
+  Timer fault_timer_;
+  LinkFaults faults_;
+  Backlog inbound_;
+  Backlog outbound_;
+  std::uint64_t bytes_sent_ = 0;
+  std::uint64_t bytes_received_ = 0;
+  std::optional<int> ending_;
+  int send_error_ = 0;
+  bool kernel_full_ = false;
+  bool established_ = false;
+};
+
+}  // namespace farheap::transport
