@@ -21,6 +21,8 @@ function(farheap_internal target)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${target} PRIVATE ${FARHEAP_DEPENDENCIES})
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers)
+  # GCC 12 sees an overlap in "text" + std::string that is not there (GCC bug 105329).
+  target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 endfunction()
 
 # Builds the current folder's sources into one GoogleTest program. Extra arguments are linked.

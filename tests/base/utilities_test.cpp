@@ -1,0 +1,63 @@
+// Checksums, checks, mappings and pause points.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/check.hpp"
+#include "base/crc32c.hpp"
+#include "base/mapping.hpp"
+#include "base/pause_point.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap {
+namespace {
+
+TEST(Crc32cTest, MatchesTheStandardCheckValueInOnePieceOrSeveral) {
+  EXPECT_EQ(crc32c("123456789"), 0xE3069283);
+  EXPECT_EQ(crc32c("6789", crc32c({}, crc32c("12345"))), 0xE3069283);
+}
+
+TEST(CheckDeathTest, NamesTheCondition) { EXPECT_DEATH(FARHEAP_CHECK(1 + 1 == 3), "1 \\+ 1 == 3"); }
+
+TEST(MappingTest, IsAlignedAndReleasesOnlyWholePagesInTheRange) {
+  const Mapping mapping((2 * kHugePageBytes) + 1);
+  EXPECT_EQ(reinterpret_cast<std::uintptr_t>(mapping.data()) % kHugePageBytes, 0);
+  std::fill_n(mapping.data(), mapping.size(), 1);
+  mapping.populate(5, kHugePageBytes);
+  mapping.release(1, 2 * kHugePageBytes);
+  EXPECT_EQ(mapping.data()[5], 1);
+  EXPECT_EQ(mapping.data()[kHugePageBytes], 0);
+  EXPECT_EQ(mapping.data()[2 * kHugePageBytes], 1);
+}
+
+TEST(MappingTest, AnImpossibleSizeThrows) { EXPECT_THROW(Mapping(std::size_t{1} << 60), Error); }
+
+TEST(PausePointTest, AGateHoldsOnlyTheFirstThread) {
+  PauseGate gate("test.point");
+  std::atomic<bool> passed = false;
+  std::thread first([&] {
+    pause_point("test.point");
+    passed = true;
+  });
+  gate.wait_until_reached();
+  pause_point("test.point");
+  EXPECT_FALSE(passed);
+  gate.release();
+  first.join();
+  EXPECT_TRUE(passed);
+}
+
+TEST(PausePointTest, AnActionRunsOnlyAtItsPointAndWhileItLives) {
+  int runs = 0;
+  {
+    const PauseAction action("test.point", [&] { ++runs; });
+    pause_point("test.point");
+    pause_point("test.other");
+  }
+  pause_point("test.point");
+  EXPECT_EQ(runs, 1);
+}
+
+}  // namespace
+}  // namespace farheap

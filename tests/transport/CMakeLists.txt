@@ -1,0 +1,1 @@
+farheap_test(transport_test)
