@@ -34,9 +34,11 @@ constexpr ShardIndex shard_of(std::uint64_t hash, std::uint32_t shard_count) {
   return static_cast<ShardIndex>(((hash >> 32) * shard_count) >> 32);
 }
 
-/// The bytes of credit that one copy of an object costs, index and header included.
+/// The bytes of credit that one copy of an object costs. It covers a server's header, index entry
+/// and rounding, which for larger objects grows with their size.
 constexpr std::uint64_t footprint(std::size_t key_bytes, std::size_t value_bytes) {
-  return key_bytes + value_bytes + 48;
+  const std::uint64_t bytes = key_bytes + value_bytes;
+  return bytes + 56 + (bytes > 256 ? (bytes - 256) / 16 : 0);
 }
 
 }  // namespace farheap::protocol

@@ -1,0 +1,141 @@
+#include "server/store/arena.hpp"
+
+#include <algorithm>
+#include <mutex>
+
+namespace farheap::server {
+namespace {
+
+// Holes are left alone while they are under this fraction of the arena: new objects refill them.
+constexpr std::uint64_t kToleratedHoleDivisor = 64;
+constexpr std::uint64_t kToleratedPages = 16;
+constexpr int kVictimSamples = 8;
+
+constexpr auto kSlotsPerPage = [] {
+  std::array<std::uint16_t, kSizeClassCount> slots{};
+  for (std::size_t i = 0; i < slots.size(); ++i) slots[i] = kPageBytes / kClassBytes[i];
+  return slots;
+}();
+
+std::int64_t hole_bytes_of(const Page& page) {
+  return std::int64_t{kSlotsPerPage[page.size_class] - page.used} * kClassBytes[page.size_class];
+}
+
+void add(std::atomic<std::uint64_t>& guarded, std::uint64_t amount) {
+  guarded.store(guarded.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+Slot* Arena::allocate(std::size_t bytes) {
+  const std::size_t index = size_class_of(bytes);
+  SizeClass& size_class = classes_[index];
+  const std::lock_guard hold(lock_);
+  if (size_class.newest == nullptr) {
+    Page& fresh = pool_.take();
+    fresh = Page{.arena = this, .size_class = static_cast<std::uint8_t>(index)};
+    add(held_bytes_, kPageBytes);
+    count_holes(size_class, hole_bytes_of(fresh));
+    link(fresh);
+  }
+  Page& page = *size_class.newest;
+  Slot* slot = nullptr;
+  if (page.first_free != 0) {
+    slot = slot_at(page, page.first_free - 1);
+    page.first_free = static_cast<std::uint16_t>(slot->owner());
+  } else {
+    slot = slot_at(page, page.carved++);
+  }
+  count_holes(size_class, -std::int64_t{kClassBytes[index]});
+  if (++page.used == kSlotsPerPage[index]) unlink(page);
+  return slot;
+}
+
+void Arena::free(Slot* slot) {
+  Page& page = pool_.page_of(slot);
+  const std::uint32_t slot_bytes = kClassBytes[page.size_class];
+  const auto offset =
+      static_cast<std::uint32_t>(reinterpret_cast<char*>(slot) - pool_.bytes_of(page));
+  const std::lock_guard hold(lock_);
+  slot->label(SlotKind::kFree, page.first_free);
+  page.first_free = static_cast<std::uint16_t>((offset / slot_bytes) + 1);
+  if (!page.emptying && page.used < kSlotsPerPage[page.size_class]) unlink(page);
+  --page.used;
+  if (!page.emptying) count_holes(classes_[page.size_class], slot_bytes);
+  if (page.used == 0) {
+    release(page);
+  } else if (!page.emptying) {
+    link(page);
+  }
+}
+
+bool Arena::needs_compaction() const {
+  const std::uint64_t held_pages = held_bytes_.load(std::memory_order_relaxed) / kPageBytes;
+  return victim_ != nullptr || spare_pages_.load(std::memory_order_relaxed) >
+                                   std::max(held_pages / kToleratedHoleDivisor, kToleratedPages);
+}
+
+Slot* Arena::next_to_move() {
+  const std::lock_guard hold(lock_);
+  if (victim_ == nullptr) {
+    victim_ = choose_victim();
+    victim_position_ = 0;
+    if (victim_ == nullptr) return nullptr;
+  }
+  while (victim_position_ < victim_->carved) {
+    Slot* slot = slot_at(*victim_, victim_position_++);
+    prefetch_bytes(slot_at(*victim_, victim_position_), kClassBytes[victim_->size_class]);
+    if (slot->kind() != SlotKind::kFree) return slot;
+  }
+  // Whatever is left in it has been retired, and the last of those frees releases the page.
+  if (--victim_->used == 0) release(*victim_);
+  victim_ = nullptr;
+  return nullptr;
+}
+
+Page* Arena::choose_victim() {
+  SizeClass& worst = *std::ranges::max_element(classes_, {}, &SizeClass::hole_bytes);
+  if (worst.hole_bytes < kPageBytes) return nullptr;
+  Page* victim = worst.oldest;
+  Page* sample = victim;
+  for (int i = 0; i < kVictimSamples && sample != nullptr; ++i, sample = sample->previous) {
+    if (sample->used < victim->used) victim = sample;
+  }
+  unlink(*victim);
+  count_holes(worst, -hole_bytes_of(*victim));
+  victim->emptying = true;
+  ++victim->used;
+  return victim;
+}
+
+void Arena::link(Page& page) {
+  SizeClass& size_class = classes_[page.size_class];
+  page.previous = nullptr;
+  page.next = size_class.newest;
+  (page.next != nullptr ? page.next->previous : size_class.oldest) = &page;
+  size_class.newest = &page;
+}
+
+void Arena::unlink(Page& page) {
+  SizeClass& size_class = classes_[page.size_class];
+  (page.previous != nullptr ? page.previous->next : size_class.newest) = page.next;
+  (page.next != nullptr ? page.next->previous : size_class.oldest) = page.previous;
+}
+
+void Arena::release(Page& page) {
+  if (!page.emptying) count_holes(classes_[page.size_class], -hole_bytes_of(page));
+  add(held_bytes_, -kPageBytes);
+  pool_.give_back(page);
+}
+
+void Arena::count_holes(SizeClass& size_class, std::int64_t bytes) {
+  const std::uint64_t pages_before = size_class.hole_bytes / kPageBytes;
+  size_class.hole_bytes += bytes;
+  add(spare_pages_, (size_class.hole_bytes / kPageBytes) - pages_before);
+}
+
+Slot* Arena::slot_at(const Page& page, std::size_t number) const {
+  return reinterpret_cast<Slot*>(pool_.bytes_of(page) + (number * kClassBytes[page.size_class]));
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,180 @@
+#include "server/store/index.hpp"
+
+#include <algorithm>
+#include <memory>
+
+namespace farheap::server {
+namespace {
+
+// A leaf is rebuilt when it is over 80% or under 35% full, and then starts at about 60%.
+constexpr std::size_t limit_of(std::size_t capacity) { return capacity * 4 / 5; }
+constexpr std::size_t kSplitAt = limit_of(Leaf::kMaxEntries) * 7 / 8;
+constexpr std::size_t kMinEntries = 6;
+// The last level whose tags are all real bits of the position.
+constexpr int kMaxDepth = 64 - Leaf::kTagBits + 8;
+
+std::size_t capacity_for(std::size_t objects) {
+  constexpr std::size_t kEntriesPerLine = kCacheLineBytes / sizeof(Leaf::Entry);
+  const std::size_t lines = objects * 8 / 5 / kEntriesPerLine;
+  return std::min(kMinEntries + (lines * kEntriesPerLine), Leaf::kMaxEntries);
+}
+
+std::uint64_t span_mask(int depth) { return UINT64_MAX >> depth; }
+
+void put(Leaf& leaf, std::size_t capacity, std::uint64_t word) {
+  std::size_t at = Leaf::home(Leaf::tag_of(word), capacity);
+  while (leaf.entries()[at].load(std::memory_order_relaxed) > Leaf::kRemoved) {
+    if (++at == capacity) at = 0;
+  }
+  if (leaf.entries()[at].load(std::memory_order_relaxed) == Leaf::kVacant) ++leaf.occupied;
+  ++leaf.live;
+  leaf.entries()[at].store(word, std::memory_order_release);
+}
+
+}  // namespace
+
+struct Index::Path {
+  Cell* node_link;
+  int level_start;
+  Place place;
+
+  std::uint64_t node() const { return node_link->load(std::memory_order_relaxed); }
+};
+
+Index::Index(TableId table, char* base)
+    : root_(make_link(new Cell[1](), 0, kNodeMark)), base_(base), table_(table) {}
+
+Index::~Index() { delete_node(root_); }
+
+void Index::delete_node(std::uint64_t node) {  // NOLINT(misc-no-recursion): six levels at most.
+  Cell* cells = target_of<Cell>(node);
+  for (int i = 0; i < 1 << bits_of(node); ++i) {
+    if (is_node(cells[i])) delete_node(cells[i]);
+  }
+  delete[] cells;
+}
+
+std::optional<std::uint64_t> Index::list(std::uint64_t position, Objects& objects) const {
+  const Place place = place_of(position);
+  for (const std::uint64_t word : words_of(place)) objects.push_back(Leaf::object_of(word, base_));
+  const std::uint64_t last = position | span_mask(place.depth);
+  if (last == UINT64_MAX) return std::nullopt;
+  return last + 1;
+}
+
+std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,
+                                             PositionOf position_of) {
+  for (;;) {
+    const Place place = place_of(position);
+    if (place.leaf != nullptr && place.leaf->occupied < limit_of(place.capacity)) return place;
+    if (place.leaf != nullptr && place.leaf->live >= kSplitAt) {
+      if (place.depth == kMaxDepth) return std::nullopt;
+      split(lane, position, position_of);
+    } else {
+      rebuild(lane, position, 1);
+    }
+  }
+}
+
+void Index::insert(const Place& place, const Object* object) {
+  put(*place.leaf, place.capacity, Leaf::entry(place.tag, object, base_));
+}
+
+void Index::remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry) {
+  entry.store(Leaf::kRemoved, std::memory_order_release);
+  const Place place = place_of(position);
+  const std::size_t live = --place.leaf->live;
+  if (live == 0 || (live * 20 < place.capacity * 7U && capacity_for(live) < place.capacity)) {
+    rebuild(lane, position);
+  }
+}
+
+void Index::rebuild(Lane& lane, std::uint64_t position, std::size_t room) {
+  const Path path = path_to(position);
+  publish(path, position, build_leaf(lane, words_of(path.place), room, position, path.place.depth));
+  if (path.place.leaf != nullptr) lane.retire(path.place.leaf);
+}
+
+void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
+  Path path = path_to(position);
+  const int depth = path.place.depth;
+  Words words = words_of(path.place);
+  const int bits = depth - path.level_start;
+
+  if (bits == kLevelBits) {
+    // A new level takes its tags from further along the position, which only the keys can give.
+    for (const std::uint64_t word : words) __builtin_prefetch(Leaf::object_of(word, base_));
+    for (std::uint64_t& word : words) {
+      const Object* object = Leaf::object_of(word, base_);
+      word = Leaf::entry(tag_at(position_of(*object) << depth), object, base_);
+    }
+    const Cell* node = new Cell[1]{build_leaf(lane, words, 0, position, depth)};
+    cell_in(path.node(), position << path.level_start)
+        .store(make_link(node, 0, kNodeMark), std::memory_order_release);
+    lane.retire(path.place.leaf);
+    return;
+  }
+
+  if (bits == bits_of(path.node())) {
+    Cell* narrow = target_of<Cell>(path.node());
+    Cell* wide = new Cell[2U << bits];
+    for (int i = 0; i < 2 << bits; ++i) wide[i].store(narrow[i / 2], std::memory_order_relaxed);
+    path.node_link->store(make_link(wide, bits + 1, kNodeMark), std::memory_order_release);
+    lane.retire(std::shared_ptr<void>(narrow, [](Cell* cells) { delete[] cells; }));
+  }
+
+  Words lower;
+  Words upper;
+  for (const std::uint64_t word : words) {
+    (((word >> (63 - bits)) & 1) == 0 ? lower : upper).push_back(word);
+  }
+  const std::uint64_t first = position & ~span_mask(depth);
+  const std::uint64_t middle = first + span_mask(depth + 1) + 1;
+  const std::uint64_t lower_link = build_leaf(lane, lower, 0, first, depth + 1);
+  const std::uint64_t upper_link = build_leaf(lane, upper, 0, middle, depth + 1);
+  publish(path, first, lower_link);
+  publish(path, middle, upper_link);
+  lane.retire(path.place.leaf);
+}
+
+Index::Path Index::path_to(std::uint64_t position) {
+  Cell* node_link = &root_;
+  for (int level_start = 0;; level_start += kLevelBits) {
+    Cell& cell = cell_in(*node_link, position << level_start);
+    if (!is_node(cell)) return {node_link, level_start, place_in(cell, position << level_start)};
+    node_link = &cell;
+  }
+}
+
+Index::Words Index::words_of(const Place& place) {
+  Words words;
+  for (std::size_t i = 0; i < place.capacity; ++i) {
+    const std::uint64_t word = place.leaf->entries()[i].load(std::memory_order_acquire);
+    if (word > Leaf::kRemoved) words.push_back(word);
+  }
+  return words;
+}
+
+std::uint64_t Index::build_leaf(Lane& lane, const Words& words, std::size_t room,
+                                std::uint64_t position, int depth) const {
+  if (words.size() + room == 0) return make_link(nullptr, depth, 0);
+  const std::size_t capacity = capacity_for(words.size() + room);
+  auto* leaf = static_cast<Leaf*>(lane.allocate(sizeof(Leaf) + (capacity * sizeof(Leaf::Entry))));
+  leaf->label(SlotKind::kLeaf, table_);
+  leaf->occupied = 0;
+  leaf->live = 0;
+  leaf->first_position = position & ~span_mask(depth);
+  std::uninitialized_value_construct_n(leaf->entries(), capacity);
+  for (const std::uint64_t word : words) put(*leaf, capacity, word);
+  return make_link(leaf, depth, capacity);
+}
+
+// A leaf shallower than its node is linked from a run of cells.
+void Index::publish(const Path& path, std::uint64_t position, std::uint64_t link) {
+  const int depth = bits_of(link);
+  Cell* first = &cell_in(path.node(), (position & ~span_mask(depth)) << path.level_start);
+  const int count = 1 << (bits_of(path.node()) - (depth - path.level_start));
+  for (int i = 0; i < count; ++i) first[i].store(link, std::memory_order_release);
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,119 @@
+// Maps hashes to objects, in order: extendible hashing whose directory is a radix tree.
+//
+// A position is a hash stretched over the table's whole range. Each level of the tree takes up to 8
+// bits of it. Growth and shrinking rebuild one leaf or one node of at most 2 KiB, so there is no
+// stall and no second copy of the index. One writer at a time; readers take no lock.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "server/store/lane.hpp"
+#include "server/store/leaf.hpp"
+
+namespace farheap::server {
+
+class Index {
+ public:
+  using PositionOf = absl::FunctionRef<std::uint64_t(const Object&)>;
+  using Objects = absl::InlinedVector<Object*, Leaf::kMaxEntries>;
+
+  /// The leaf that covers a position.
+  struct Place {
+    Leaf* leaf;  // Null where there are no objects.
+    std::uint32_t tag;
+    std::uint16_t capacity;
+    std::uint16_t depth;  // The leading bits that all of its positions share.
+
+    Leaf::Entry* home() const { return leaf->entries() + Leaf::home(tag, capacity); }
+  };
+
+  Index(TableId table, char* base);
+  ~Index();
+  Index(const Index&) = delete;
+  Index& operator=(const Index&) = delete;
+
+  Place place_of(std::uint64_t position) const {
+    std::uint64_t link = root_.load(std::memory_order_acquire);
+    for (int level_start = 0;; level_start += kLevelBits) {
+      link = cell_in(link, position << level_start).load(std::memory_order_acquire);
+      if (!is_node(link)) return place_in(link, position << level_start);
+    }
+  }
+
+  /// Offers each object with the place's tag to `accept(Object*)`, and returns the accepted entry.
+  template <class Accept>
+  Leaf::Entry* probe(const Place& place, Accept&& accept) const {
+    if (place.leaf == nullptr) return nullptr;
+    Leaf::Entry* const end = place.leaf->entries() + place.capacity;
+    for (Leaf::Entry* entry = place.home();;) {
+      const std::uint64_t word = entry->load(std::memory_order_acquire);
+      if (word == Leaf::kVacant) return nullptr;
+      if (Leaf::tag_of(word) == place.tag && word != Leaf::kRemoved &&
+          accept(Leaf::object_of(word, base_))) {
+        return entry;
+      }
+      if (++entry == end) entry = place.leaf->entries();
+    }
+  }
+
+  /// Lists the objects of the leaf that covers `position`. Returns where the next leaf starts.
+  std::optional<std::uint64_t> list(std::uint64_t position, Objects& objects) const;
+
+  /// Makes sure that the next `insert` at this position has room, and returns its place.
+  /// Fails only if a tenant has made hundreds of keys with the same hash.
+  std::optional<Place> make_room(Lane& lane, std::uint64_t position, PositionOf position_of);
+  void insert(const Place& place, const Object* object);
+  void replace(const Place& place, Leaf::Entry& entry, const Object* object) {
+    entry.store(Leaf::entry(place.tag, object, base_), std::memory_order_release);
+  }
+  void remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry);
+  /// Moves the leaf that covers `position` to a new slot, of the right size for its objects.
+  void rebuild(Lane& lane, std::uint64_t position, std::size_t room = 0);
+
+ private:
+  using Cell = std::atomic<std::uint64_t>;
+  using Words = absl::InlinedVector<std::uint64_t, Leaf::kMaxEntries>;
+  struct Path;
+
+  // A link is an address, then a byte for a leaf's depth or a node's bits, then a byte for a leaf's
+  // capacity, which in a link to a node is 255. So a lookup touches no header.
+  static constexpr int kLevelBits = 8;
+  static constexpr std::uint64_t kNodeMark = 255;
+
+  static std::uint64_t make_link(const void* target, std::uint64_t bits, std::uint64_t capacity) {
+    return (reinterpret_cast<std::uintptr_t>(target) << 16) | (bits << 8) | capacity;
+  }
+  template <class Target>
+  static Target* target_of(std::uint64_t link) {
+    return reinterpret_cast<Target*>(link >> 16);  // NOLINT(performance-no-int-to-ptr): packed.
+  }
+  static int bits_of(std::uint64_t link) { return static_cast<int>((link >> 8) & 0xFF); }
+  static bool is_node(std::uint64_t link) { return (link & 0xFF) == kNodeMark; }
+  static Cell& cell_in(std::uint64_t node, std::uint64_t rest) {
+    return target_of<Cell>(node)[(rest >> (64 - kLevelBits)) >> (kLevelBits - bits_of(node))];
+  }
+  static std::uint32_t tag_at(std::uint64_t rest) { return rest >> Leaf::kOffsetBits; }
+  static Place place_in(std::uint64_t link, std::uint64_t rest) {
+    return {target_of<Leaf>(link), tag_at(rest), static_cast<std::uint16_t>(link & 0xFF),
+            static_cast<std::uint16_t>(bits_of(link))};
+  }
+
+  static Words words_of(const Place& place);
+  static void publish(const Path& path, std::uint64_t position, std::uint64_t link);
+  static void delete_node(std::uint64_t node);
+  Path path_to(std::uint64_t position);
+  std::uint64_t build_leaf(Lane& lane, const Words& words, std::size_t room, std::uint64_t position,
+                           int depth) const;
+  void split(Lane& lane, std::uint64_t position, PositionOf position_of);
+
+  Cell root_;
+  char* base_;
+  TableId table_;
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,71 @@
+// One thread's way into the store: its allocator, and its part in deciding when memory is free.
+//
+// Readers take no lock. A thread may keep pointers into the store from `enter()` until its next
+// `quiesce()` or `leave()`, and whatever is retired is freed only when every lane has passed one.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "server/store/arena.hpp"
+
+namespace farheap::server {
+
+class Store;
+class Table;
+
+class Lane {
+ public:
+  explicit Lane(Store& store);
+  ~Lane();
+  Lane(const Lane&) = delete;
+  Lane& operator=(const Lane&) = delete;
+
+  void enter();
+  void quiesce();
+  /// Called before sleeping, so that the sleeper holds nothing back.
+  void leave();
+
+  Slot* allocate(std::size_t bytes) { return arena_.allocate(bytes); }
+  void retire(Slot* slot);
+  /// Destroys `unreachable` once no reader can still hold it.
+  void retire(std::shared_ptr<void> unreachable) { open_.others.push_back(std::move(unreachable)); }
+  /// Frees the table's objects over the coming calls to `tidy()`. No new reader may find it.
+  void discard(std::unique_ptr<Table> table);
+
+  /// Does a few microseconds of compaction and freeing. Returns whether there was any to do.
+  bool tidy();
+  /// Whether something retired still waits for another lane.
+  bool awaits_others() const { return !waiting_.empty(); }
+  std::uint64_t moved_bytes() const { return moved_bytes_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr std::uint64_t kAway = UINT64_MAX;
+
+  struct Retired {
+    std::uint64_t epoch = 0;
+    std::vector<Slot*> slots;
+    std::vector<std::shared_ptr<void>> others;
+    std::vector<std::unique_ptr<Table>> tables;
+
+    bool empty() const { return slots.empty() && others.empty() && tables.empty(); }
+  };
+
+  std::uint64_t oldest_epoch_in_use() const;
+  void reclaim(Retired& retired);
+  bool compact();
+  bool free_discarded();
+
+  Store& store_;
+  Arena arena_;
+  Retired open_;
+  std::deque<Retired> waiting_;
+  std::deque<std::unique_ptr<Table>> discarded_;
+  std::atomic<std::uint64_t> moved_bytes_{0};
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> epoch_{kAway};
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,48 @@
+// Everything that a server's tables share: the pages, the lanes and the list of open tables.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "server/store/lane.hpp"
+#include "server/store/page_pool.hpp"
+
+namespace farheap::server {
+
+struct StoreOptions {
+  std::uint64_t capacity_bytes = 0;
+  std::size_t lanes = 1;
+  /// Huge pages, faulted in ahead of need. Off for the short-lived stores of a simulation.
+  bool resident = false;
+};
+
+class Store {
+ public:
+  explicit Store(const StoreOptions& options);
+
+  Lane& lane(std::size_t index) { return *lanes_[index]; }
+  const PagePool& pages() const { return pages_; }
+  /// The footprint of discarded tables whose memory is not free yet.
+  std::uint64_t discarded_bytes() const { return discarded_bytes_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class Lane;
+  friend class Table;
+
+  TableId new_table_id();
+  void add_table(TableId id, Table& table);
+  void remove_table(TableId id);
+  Table* find_table(TableId id);
+
+  PagePool pages_;
+  SpinLock tables_lock_;
+  std::vector<Table*> tables_;
+  std::vector<TableId> free_ids_;
+  std::atomic<std::uint64_t> discarded_bytes_{0};
+  std::vector<std::unique_ptr<Lane>> lanes_;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> epoch_{1};
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,152 @@
+#include "server/store/table.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+#include <span>
+
+namespace farheap::server {
+
+HashRange HashRange::of_shard(protocol::ShardIndex shard, std::uint32_t shard_count) {
+  const auto first_of = [shard_count](std::uint64_t index) {
+    return (((index << 32) + shard_count - 1) / shard_count) << 32;
+  };
+  return {first_of(shard), first_of(std::uint64_t{shard} + 1) - 1};
+}
+
+Table::Table(Store& store, std::uint64_t seed, HashRange range)
+    : store_(store),
+      id_(store.new_table_id()),
+      stretch_(std::countl_zero(range.last - range.first)),
+      seed_(seed),
+      range_(range),
+      index_(id_, store.pages().base()) {
+  store_.add_table(id_, *this);
+}
+
+Table::~Table() {
+  if (!closed_) store_.remove_table(id_);
+}
+
+Table::Change Table::merge(Lane& lane, const Write& write, bool force) {
+  const std::uint64_t position = position_of(write.hash);
+  const std::lock_guard hold(lock_);
+  Index::Place place = index_.place_of(position);
+  const auto [entry, old] = search(place, write.key);
+  if (old == nullptr) {
+    const auto room = index_.make_room(lane, position, [this](const Object& object) {
+      return position_of(hash_of(object.key()));
+    });
+    if (!room) return {Outcome::kTooManyCollisions};
+    place = *room;
+  } else if (write.version <= old->version() && !force) {
+    return {};
+  }
+
+  const Object* object = Object::make(lane, id_, write);
+  count(*object, 1);
+  auto growth = static_cast<std::int64_t>(object->footprint());
+  if (old == nullptr) {
+    index_.insert(place, object);
+  } else {
+    index_.replace(place, *entry, object);
+    count(*old, -1);
+    growth -= static_cast<std::int64_t>(old->footprint());
+    old->retire(lane);
+  }
+  return {Outcome::kApplied, growth};
+}
+
+void Table::forget(Lane& lane, std::uint64_t hash, std::string_view key,
+                   protocol::Version version) {
+  const std::lock_guard hold(lock_);
+  const auto [entry, object] = search(index_.place_of(position_of(hash)), key);
+  if (object == nullptr || !object->erased() || version < object->version()) return;
+  index_.remove(lane, position_of(hash), *entry);
+  count(*object, -1);
+  object->retire(lane);
+}
+
+std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
+                                         std::vector<HashedObject>& out) const {
+  out.clear();
+  if (from_hash > range_.last) return std::nullopt;
+  from_hash = std::max(from_hash, range_.first);
+  Index::Objects objects;
+  const std::optional<std::uint64_t> next = index_.list(position_of(from_hash), objects);
+  for (const Object* object : objects) prefetch_bytes(object, 2 * kCacheLineBytes);
+  for (const Object* object : objects) {
+    const std::uint64_t hash = hash_of(object->key());
+    if (hash >= from_hash) out.push_back({hash, object});
+  }
+  std::ranges::sort(out, {}, &HashedObject::hash);
+  // A key that was removed and put back while the leaf was read can appear at two entries.
+  const auto repeats = std::ranges::unique(out, [](const auto& left, const auto& right) {
+    return left.hash == right.hash && left.object->key() == right.object->key();
+  });
+  out.erase(repeats.begin(), repeats.end());
+  if (!next || (*next >> stretch_) > range_.last - range_.first) return std::nullopt;
+  return range_.first + (*next >> stretch_);
+}
+
+void Table::count(const Object& object, std::int64_t sign) {
+  const auto add = [](std::atomic<std::uint64_t>& guarded, std::uint64_t amount) {
+    guarded.store(guarded.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  };
+  add(object.erased() ? tombstones_ : live_, sign);
+  add(footprint_, sign * object.footprint());
+}
+
+std::size_t Table::move(Lane& lane, Slot* slot) {
+  const std::lock_guard hold(lock_);
+  const SlotKind kind = slot->kind();
+  if (closed_ || kind == SlotKind::kFree) return 0;
+  if (kind == SlotKind::kLeaf) {
+    const std::uint64_t position = static_cast<Leaf*>(slot)->first_position;
+    const Index::Place place = index_.place_of(position);
+    if (place.leaf != slot) return 0;
+    index_.rebuild(lane, position);
+    return place.capacity * sizeof(Leaf::Entry);
+  }
+  if (kind == SlotKind::kPiece) {
+    auto* piece = static_cast<Piece*>(slot);
+    const auto moved = [&](Object* object) { return object->move_piece(lane, piece); };
+    const Index::Place place = index_.place_of(position_of(piece->object_hash));
+    return index_.probe(place, moved) != nullptr ? piece->size : 0;
+  }
+  auto* object = static_cast<Object*>(slot);
+  const Index::Place place = index_.place_of(position_of(hash_of(object->key())));
+  Leaf::Entry* entry = index_.probe(place, [object](Object* other) { return other == object; });
+  if (entry == nullptr) return 0;
+  index_.replace(place, *entry, object->copy(lane));
+  lane.retire(slot);
+  return object->slot_bytes();
+}
+
+void Table::close() {
+  const std::lock_guard hold(lock_);
+  closed_ = true;
+  store_.remove_table(id_);
+}
+
+bool Table::dismantle(Lane& lane, std::size_t limit) {
+  const Index::Place place = index_.place_of(dismantled_to_);
+  Index::Objects objects;
+  const std::optional<std::uint64_t> next = index_.list(dismantled_to_, objects);
+  const std::span part = std::span(objects)
+                             .subspan(dismantled_in_leaf_)
+                             .first(std::min(limit, objects.size() - dismantled_in_leaf_));
+  for (const Object* object : part) __builtin_prefetch(object);
+  for (Object* object : part) {
+    count(*object, -1);
+    object->retire(lane);
+  }
+  dismantled_in_leaf_ += part.size();
+  if (dismantled_in_leaf_ < objects.size()) return false;
+  if (place.leaf != nullptr) lane.retire(place.leaf);
+  dismantled_in_leaf_ = 0;
+  dismantled_to_ = next.value_or(0);
+  return !next;
+}
+
+}  // namespace farheap::server

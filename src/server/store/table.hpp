@@ -1,0 +1,122 @@
+// The objects of one container in one shard, merged by version.
+//
+// Any thread inside its lane may call any method. Only changes take the table's lock.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "server/store/index.hpp"
+#include "server/store/store.hpp"
+
+namespace farheap::server {
+
+/// The hashes of one shard, and how to stretch them over all 64 bits.
+struct HashRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = UINT64_MAX;
+
+  static HashRange of_shard(protocol::ShardIndex shard, std::uint32_t shard_count);
+};
+
+struct HashedObject {
+  std::uint64_t hash;
+  const Object* object;
+};
+
+class Table {
+ public:
+  enum class Outcome : std::uint8_t { kSuperseded, kApplied, kTooManyCollisions };
+
+  struct Change {
+    Outcome outcome = Outcome::kSuperseded;
+    std::int64_t footprint_bytes = 0;
+  };
+
+  Table(Store& store, std::uint64_t seed, HashRange range);
+  /// Leaves its slots behind: a table that dies before its store goes through `Lane::discard`.
+  ~Table();
+  Table(const Table&) = delete;
+  Table& operator=(const Table&) = delete;
+
+  // A batch calls each of these three for all of its keys in turn, so that their misses overlap.
+  void prefetch_entry(std::uint64_t hash) const {
+    const Index::Place place = index_.place_of(position_of(hash));
+    if (place.leaf == nullptr) return;
+    __builtin_prefetch(place.home());
+    __builtin_prefetch(place.home() + 3);
+  }
+  void prefetch_object(std::uint64_t hash, std::size_t bytes) const {
+    const Index::Place place = index_.place_of(position_of(hash));
+    const auto fetch = [bytes](const Object* object) {
+      return prefetch_bytes(object, bytes), true;
+    };
+    // An insert goes on to update the leaf's counts.
+    if (index_.probe(place, fetch) == nullptr) __builtin_prefetch(place.leaf);
+  }
+  /// Finds tombstones too.
+  const Object* find(std::uint64_t hash, std::string_view key) const {
+    return search(index_.place_of(position_of(hash)), key).object;
+  }
+
+  /// Applies the write if it is newer than what the table holds, or with `force`.
+  Change merge(Lane& lane, const Write& write, bool force = false);
+  /// Removes the key's tombstone if that is no newer than `version`.
+  void forget(Lane& lane, std::uint64_t hash, std::string_view key, protocol::Version version);
+
+  /// Lists up to about 200 objects and tombstones, from `from_hash` on, in order. Returns the hash
+  /// to go on from. An object that is present throughout a scan is listed exactly once.
+  std::optional<std::uint64_t> scan(std::uint64_t from_hash, std::vector<HashedObject>& out) const;
+
+  std::uint64_t hash_of(std::string_view key) const { return protocol::key_hash(seed_, key); }
+  std::uint64_t live_count() const { return live_.load(std::memory_order_relaxed); }
+  std::uint64_t tombstone_count() const { return tombstones_.load(std::memory_order_relaxed); }
+  std::uint64_t footprint() const { return footprint_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class Lane;
+
+  struct Found {
+    Leaf::Entry* entry = nullptr;
+    Object* object = nullptr;
+  };
+
+  std::uint64_t position_of(std::uint64_t hash) const { return (hash - range_.first) << stretch_; }
+  Found search(const Index::Place& place, std::string_view key) const {
+    Object* match = nullptr;
+    Leaf::Entry* entry = index_.probe(place, [&](Object* object) {
+      match = object;
+      return object->key() == key;
+    });
+    return {entry, entry != nullptr ? match : nullptr};
+  }
+  void count(const Object& object, std::int64_t sign);
+
+  /// Moves the slot if it is in use here, and returns its size if so.
+  std::size_t move(Lane& lane, Slot* slot);
+  /// Ends compaction's interest in the table.
+  void close();
+  /// Retires about `limit` objects of a closed table. Returns true when none is left.
+  bool dismantle(Lane& lane, std::size_t limit);
+
+  Store& store_;
+  const TableId id_;
+  const int stretch_;
+  const std::uint64_t seed_;
+  const HashRange range_;
+  Index index_;
+
+  // On a line of its own, so that writes do not evict what other cores read above.
+  alignas(kCacheLineBytes) SpinLock lock_;
+  bool closed_ = false;
+  std::uint64_t dismantled_to_ = 0;
+  std::size_t dismantled_in_leaf_ = 0;
+  std::atomic<std::uint64_t> live_{0};
+  std::atomic<std::uint64_t> tombstones_{0};
+  std::atomic<std::uint64_t> footprint_{0};
+};
+
+}  // namespace farheap::server
