@@ -247,15 +247,17 @@ struct Pull {
   HeapId heap = 0;
   ShardIndex shard = 0;
   std::uint64_t shard_epoch = 0;
+  ContainerId from_container = 0;  // Containers go in order, and each one's objects by hash.
   std::uint64_t from_hash = 0;
-  FARHEAP_FIELDS(heap, shard, shard_epoch, from_hash)
+  FARHEAP_FIELDS(heap, shard, shard_epoch, from_container, from_hash)
 };
 
 struct ObjectPage {
   Version saved;  // The sender's watermark.
   std::vector<StoredObject> objects;
   std::optional<std::uint64_t> next;  // Empty after the last page.
-  FARHEAP_FIELDS(saved, objects, next)
+  ContainerId next_container = 0;     // The other half of a `Pull`'s cursor.
+  FARHEAP_FIELDS(saved, objects, next, next_container)
 };
 
 struct DataRequest {

@@ -17,8 +17,8 @@ struct ServerOptions {
   std::string key_file;                // The pool's secret.
   std::uint64_t capacity_bytes = 0;    // The sum of footprints that it promises to hold.
   std::uint32_t workers = 1;
-  std::string failure_domain;  // Empty: the server is a domain of its own.
-  std::string faults;          // What the transport injects into everything that it sends.
+  std::string failure_domain;  // Empty: the advertised host.
+  std::string faults;          // Rules for the transport. Empty: the environment's.
   std::string metrics_listen;  // Where Prometheus scrapes it. Empty: nowhere.
   std::vector<std::string> plugins;
 };
@@ -39,7 +39,7 @@ class Server {
   std::string metrics_address() const;
 
  private:
-  class Parts;
+  struct Parts;
   std::unique_ptr<Parts> parts_;
 };
 

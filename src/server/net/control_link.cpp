@@ -1,0 +1,100 @@
+#include "server/net/control_link.hpp"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace farheap::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRedialPause = 200ms;
+// Long enough to gather a burst of events into one heartbeat.
+constexpr Duration kEarlyHeartbeatDelay = 5ms;
+constexpr transport::StreamOptions kStreamOptions{.handshake_timeout = 5s};
+
+}  // namespace
+
+ControlLink::Link::Link(ControlLink& owner, const transport::Endpoint& address)
+    : coordinator(address), redial(owner.loop_, [this, &owner] { owner.dial(*this); }) {}
+
+ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Endpoint>& coordinators,
+                         transport::Credentials secret, protocol::Join join, OnMessage on_message)
+    : secret_(std::move(secret)),
+      join_(std::move(join)),
+      on_message_(std::move(on_message)),
+      reporter_(holdings),
+      heartbeat_(loop_, [this] { beat(); }),
+      early_heartbeat_(loop_, [this] {
+        early_wanted_ = false;
+        beat();
+      }) {
+  for (const transport::Endpoint& address : coordinators) dial(links_.emplace_back(*this, address));
+  heartbeat_.start_every(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs));
+  thread_ = std::thread([this] { loop_.run(); });
+  ::pthread_setname_np(thread_.native_handle(), "farheap-control");
+}
+
+ControlLink::~ControlLink() {
+  loop_.stop();
+  thread_.join();
+}
+
+void ControlLink::tell(const protocol::ControlMessage& message) {
+  loop_.post([this, frame = protocol::encode_control(message)] { broadcast(frame); });
+}
+
+void ControlLink::report_soon() {
+  if (early_wanted_.exchange(true)) return;
+  loop_.post([this] { early_heartbeat_.start_after(kEarlyHeartbeatDelay); });
+}
+
+void ControlLink::dial(Link& link) {
+  transport::Connection::Handlers handlers{
+      .on_open = [this, &link] { join(link); },
+      .on_frame =
+          [this, &link](std::string_view frame) {
+            if (auto message = protocol::decode_control(frame)) {
+              on_message_(std::move(*message));
+            } else {
+              lose(link, "it sent a message that this version cannot read");
+            }
+          },
+      .on_close = [this,
+                   &link](const transport::CloseReason& reason) { lose(link, reason.message); }};
+  link.connection = transport::Connection::connect(loop_, link.coordinator, secret_,
+                                                   std::move(handlers), kStreamOptions);
+}
+
+void ControlLink::join(Link& link) {
+  spdlog::info("linked to the coordinator at {}", link.coordinator.to_string());
+  // The other links hear of the latest changes first, so that all of them go on from one report.
+  beat();
+  link.connection->send(protocol::encode_control(join_));
+  link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
+  link.joined = true;
+  link.complained = false;
+  ++linked_count_;
+}
+
+void ControlLink::lose(Link& link, const std::string& why) {
+  if (!std::exchange(link.complained, true)) {
+    spdlog::warn("no link to the coordinator at {}, still trying: {}", link.coordinator.to_string(),
+                 why);
+  }
+  if (std::exchange(link.joined, false)) --linked_count_;
+  link.redial.start_after(kRedialPause);
+  link.connection.reset();
+}
+
+void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
+
+void ControlLink::broadcast(const std::string& frame) {
+  for (Link& link : links_) {
+    if (link.joined) link.connection->send(frame);
+  }
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,64 @@
+// A server's links to the coordinators, on a thread of their own: however busy the workers are,
+// heartbeats leave on time.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "protocol/control.hpp"
+#include "server/replica/reporter.hpp"
+#include "transport/connection.hpp"
+
+namespace farheap::server {
+
+class ControlLink {
+ public:
+  /// Called on the link's thread.
+  using OnMessage = std::function<void(protocol::ControlMessage)>;
+
+  ControlLink(Holdings& holdings, const std::vector<transport::Endpoint>& coordinators,
+              transport::Credentials secret, protocol::Join join, OnMessage on_message);
+  ~ControlLink();
+  ControlLink(const ControlLink&) = delete;
+  ControlLink& operator=(const ControlLink&) = delete;
+
+  // From any thread.
+  void tell(const protocol::ControlMessage& message);
+  void report_soon();
+  std::size_t linked_count() const { return linked_count_; }
+
+ private:
+  struct Link {
+    Link(ControlLink& owner, const transport::Endpoint& address);
+
+    transport::Endpoint coordinator;
+    transport::Timer redial;
+    std::unique_ptr<transport::Connection> connection;
+    bool joined = false;
+    bool complained = false;
+  };
+
+  void dial(Link& link);
+  void join(Link& link);
+  void lose(Link& link, const std::string& why);
+  void beat();
+  void broadcast(const std::string& frame);
+
+  const transport::Credentials secret_;
+  const protocol::Join join_;
+  const OnMessage on_message_;
+  Reporter reporter_;
+  transport::EventLoop loop_;
+  std::list<Link> links_;
+  transport::Timer heartbeat_;
+  transport::Timer early_heartbeat_;
+  std::atomic<bool> early_wanted_{false};
+  std::atomic<std::size_t> linked_count_{0};
+  std::thread thread_;
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,111 @@
+#include "server/net/metrics.hpp"
+
+#include <fmt/format.h>
+#include <prometheus/collectable.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::server {
+namespace {
+
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+
+struct Counter {
+  const char* name;
+  const char* help;
+  WorkerCounts::Count WorkerCounts::* count;
+  double scale = 1;
+};
+
+constexpr std::array kCounters{
+    Counter{"read_requests", "Datagram requests answered", &WorkerCounts::read_requests},
+    Counter{"objects_read", "Objects asked for by key", &WorkerCounts::objects_read},
+    Counter{"objects_written", "Puts and erases received", &WorkerCounts::objects_written},
+    Counter{"repaired_bytes", "Footprint pulled from other servers", &WorkerCounts::repaired_bytes},
+    Counter{"mend_requests", "Corrupt objects that owners reported", &WorkerCounts::mend_requests},
+    Counter{"refused_requests", "Stream requests refused", &WorkerCounts::refused_requests},
+    Counter{"refused_connections", "Peers with a wrong key or malformed input",
+            &WorkerCounts::refused_connections},
+    Counter{"rejected_datagrams", "Datagrams that were unknown, altered or replayed",
+            &WorkerCounts::rejected_datagrams},
+    Counter{"busy_seconds", "Time spent working", &WorkerCounts::busy_ns, 1e-9},
+};
+
+MetricFamily gauge(std::string_view name, const char* help, std::uint64_t value) {
+  MetricFamily family{fmt::format("farheap_server_{}", name), help, MetricType::Gauge, {{}}};
+  family.metric.front().gauge.value = static_cast<double>(value);
+  return family;
+}
+
+class Collector final : public prometheus::Collectable {
+ public:
+  Collector(Holdings& holdings, const ControlLink& control)
+      : holdings_(holdings), control_(control) {}
+
+  std::vector<MetricFamily> Collect() const override {
+    const protocol::Balance balance = holdings_.ledger().server_balance();
+    const auto fills = holdings_.fill_reports();
+    const auto count_fills = [&](protocol::FillState state) {
+      return std::ranges::count(fills, state, &protocol::FillReport::state);
+    };
+    std::vector<MetricFamily> families{
+        gauge("capacity_bytes", "Footprint that the server can hold", holdings_.capacity_bytes()),
+        gauge("used_bytes", "Footprint of everything stored", balance.used_bytes),
+        gauge("credit_bytes", "Credit granted and not yet spent", balance.credit_bytes),
+        gauge("memory_bytes", "Memory that objects and indexes take",
+              holdings_.store().pages().taken_bytes()),
+        gauge("heaps", "Heaps of which it holds a shard",
+              std::ranges::count_if(holdings_.heaps(), &HeapCopy::holds_any)),
+        gauge("fills_running", "Shards being pulled", count_fills(protocol::FillState::kRunning)),
+        gauge("fills_stalled", "Shards whose source is silent, or that lack room",
+              count_fills(protocol::FillState::kStalled)),
+        gauge("coordinator_links", "Coordinators that it is linked to", control_.linked_count()),
+        gauge("workers", "Worker threads", holdings_.worker_count())};
+    for (const Counter& counter : kCounters) families.push_back(by_worker(counter));
+    return families;
+  }
+
+ private:
+  MetricFamily by_worker(const Counter& counter) const {
+    MetricFamily family{fmt::format("farheap_server_{}_total", counter.name),
+                        counter.help,
+                        MetricType::Counter,
+                        {}};
+    for (std::size_t worker = 0; worker < holdings_.worker_count(); ++worker) {
+      prometheus::ClientMetric& metric = family.metric.emplace_back();
+      metric.label = {{"worker", std::to_string(worker)}};
+      metric.counter.value =
+          static_cast<double>((holdings_.counts(worker).*counter.count).get()) * counter.scale;
+    }
+    return family;
+  }
+
+  Holdings& holdings_;
+  const ControlLink& control_;
+};
+
+}  // namespace
+
+Metrics::Metrics(const std::string& listen, Holdings& holdings, const ControlLink& control)
+    : collector_(std::make_shared<Collector>(holdings, control)) {
+  const transport::Endpoint endpoint = transport::Endpoint::parse(listen);
+  try {
+    exposer_ = std::make_unique<prometheus::Exposer>(endpoint.to_string(), 1);
+  } catch (const std::exception& error) {
+    throw InvalidArgument(fmt::format("cannot serve metrics at {}: {}", listen, error.what()));
+  }
+  exposer_->RegisterCollectable(collector_);
+  address_ = endpoint.with_port(static_cast<std::uint16_t>(exposer_->GetListeningPorts().at(0)))
+                 .to_string();
+}
+
+Metrics::~Metrics() = default;
+
+}  // namespace farheap::server

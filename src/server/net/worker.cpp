@@ -1,0 +1,218 @@
+#include "server/net/worker.hpp"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/random_id.hpp"
+#include "server/net/control_link.hpp"
+
+namespace farheap::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 20ms;
+// Other workers' frees can leave this one's arena in need of compaction, and do not wake it.
+constexpr Duration kLongestSleep = 2s;
+// Decrypting this much keeps a read waiting for under 10 us.
+constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 16 * kKiB};
+constexpr std::size_t kCongestedBytes = kMiB;
+
+}  // namespace
+
+Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address)
+    : crew_(crew),
+      lane_(crew.holdings.store().lane(index)),
+      counts_(crew.holdings.counts(index)),
+      listener_(loop_, address, crew.secret, std::bind_front(&Worker::accept, this),
+                listener_options()),
+      port_(address.with_port(0), crew.faults, counts_),
+      read_port_(port_.socket().endpoint().port()),
+      port_watcher_(loop_, port_.socket().fd(), [this](auto /*events*/) { wake_up(); }),
+      replica_(crew.holdings, index, crew.agents, *this),
+      pacer_(counts_) {}
+
+Worker::~Worker() { stop(); }
+
+void Worker::start() {
+  thread_ = std::thread([this] { run(); });
+  ::pthread_setname_np(thread_.native_handle(), "farheap-worker");
+}
+
+void Worker::stop() {
+  stopping_ = true;
+  loop_.wake();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Worker::deliver(protocol::ControlMessage message) {
+  loop_.post([this, message = std::move(message)] {
+    wake_up();
+    replica_.on_control(message);
+    serve_reads();
+  });
+}
+
+void Worker::run() {
+  pacer_.woke(Clock::now());
+  port_watcher_.watch({});
+  while (!stopping_.load(std::memory_order_relaxed)) {
+    has_read_ = false;
+    serve_reads();
+    bool worked = loop_.run_once(Duration::zero());
+    if (worked) serve_reads();
+    worked = replica_.work() || worked;
+
+    const Instant now = Clock::now();
+    replica_.tick(now);
+    using Turn = Pacer::Turn;
+    pacer_.end_turn(now, has_read_ ? Turn::kRead : worked ? Turn::kWorked : Turn::kIdle);
+    if (!has_read_ && !worked && pacer_.should_sleep()) sleep();
+  }
+}
+
+void Worker::sleep() {
+  Duration limit = replica_.wants_ticks() ? kTickInterval : kLongestSleep;
+  if (const auto due = port_.socket().next_due()) limit = std::min(limit, *due - Clock::now());
+  // A timed sleep is too coarse for a packet that is held for a few microseconds.
+  if (limit < 50us) return;
+  port_watcher_.watch({.readable = true});
+  lane_.leave();
+  asleep_ = true;
+  loop_.run_once(limit);
+  wake_up();
+  port_watcher_.watch({});
+}
+
+// The loop calls handlers before it returns from a sleep, so each one starts with this.
+void Worker::wake_up() {
+  if (!std::exchange(asleep_, false)) return;
+  lane_.enter();
+  const Instant now = Clock::now();
+  pacer_.woke(now);
+  replica_.tick(now);
+}
+
+void Worker::serve_reads() {
+  if (has_port_changes_.load(std::memory_order_relaxed)) apply_port_changes();
+  has_read_ = port_.serve() || has_read_;
+}
+
+void Worker::change_port(PortChange change) {
+  {
+    const std::lock_guard hold(port_changes_mutex_);
+    port_changes_.push_back(std::move(change));
+    has_port_changes_ = true;
+  }
+  loop_.wake();
+}
+
+void Worker::apply_port_changes() {
+  std::unique_lock hold(port_changes_mutex_);
+  const std::vector<PortChange> changes = std::exchange(port_changes_, {});
+  has_port_changes_ = false;
+  hold.unlock();
+  for (const PortChange& change : changes) change(port_);
+}
+
+transport::ListenerOptions Worker::listener_options() {
+  return {.stream = kStreamOptions,
+          .share_port = crew_.holdings.worker_count() > 1,
+          .faults = &crew_.faults,
+          .on_refused = [this](const transport::CloseReason& reason) {
+            counts_.refused_connections.add(1);
+            // Anyone can cause this, so only the 1st, 2nd, 4th and so on are logged.
+            if (std::has_single_bit(counts_.refused_connections.get())) {
+              spdlog::warn("refused a connection: {}", reason.message);
+            }
+          }};
+}
+
+void Worker::accept(std::unique_ptr<transport::Connection> connection) {
+  const ConnectionId id = ++last_connection_;
+  connection->set_handlers(handlers_for(id));
+  replica_.on_accept(id, connection->identity());
+  links_[id].connection = std::move(connection);
+}
+
+transport::Connection::Handlers Worker::handlers_for(ConnectionId id) {
+  return {.on_frame =
+              [this, id](std::string_view frame) {
+                wake_up();
+                serve_reads();
+                replica_.on_frame(id, frame);
+              },
+          .on_close =
+              [this, id](const transport::CloseReason& /*reason*/) {
+                wake_up();
+                replica_.on_close(id);
+                close(id);
+              }};
+}
+
+void Worker::send(ConnectionId connection, std::string frame) {
+  if (const auto link = links_.find(connection); link != links_.end()) {
+    link->second.connection->send(std::move(frame));
+  }
+}
+
+ConnectionId Worker::dial(protocol::ServerId /*server*/, const std::string& address) {
+  const ConnectionId id = ++last_connection_;
+  try {
+    auto connection = transport::Connection::connect(
+        loop_, transport::Endpoint::parse(address), crew_.secret, handlers_for(id), kStreamOptions);
+    links_[id].connection = std::move(connection);
+  } catch (const Error& error) {
+    // The filler treats it as a source that does not answer.
+    spdlog::warn("cannot pull from {}: {}", address, error.what());
+  }
+  return id;
+}
+
+void Worker::close(ConnectionId connection) {
+  const auto link = links_.extract(connection);
+  if (link.empty()) return;
+  for (std::size_t worker = 0; worker < link.mapped().channels.size(); ++worker) {
+    crew_.workers[worker]->change_port(
+        [id = link.mapped().channels[worker]](ReadPort& port) { port.remove_channel(id); });
+  }
+}
+
+void Worker::tell_coordinators(const protocol::ControlMessage& message) {
+  crew_.control->tell(message);
+}
+
+void Worker::report_soon() { crew_.control->report_soon(); }
+
+std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connection,
+                                                          const Owner& owner) {
+  Link& link = links_.at(connection);
+  std::vector<protocol::ChannelOffer> offers;
+  for (const auto& worker : crew_.workers) {
+    const auto keys = transport::ChannelKeys::derive(*link.connection, random_id());
+    worker->change_port([keys, owner, name = link.connection->client_name()](ReadPort& port) {
+      port.add_channel(keys, owner, name);
+    });
+    link.channels.push_back(keys.id);
+    offers.push_back({keys.id, worker->read_port_});
+  }
+  // Owners take turns at being first on each worker.
+  const auto first = static_cast<std::ptrdiff_t>(crew_.owners_greeted++ % offers.size());
+  std::ranges::rotate(offers, offers.begin() + first);
+  return offers;
+}
+
+bool Worker::congested(ConnectionId connection) {
+  const auto link = links_.find(connection);
+  return link != links_.end() && link->second.connection->queued_bytes() > kCongestedBytes;
+}
+
+void Worker::wake_workers() {
+  for (const auto& worker : crew_.workers) worker->loop_.wake();
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,99 @@
+// One core's share of a server: its own listener, connections and datagram socket, and the thread
+// that runs every request on them to completion. No request passes from one worker to another.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "server/net/pacer.hpp"
+#include "server/net/read_port.hpp"
+#include "server/replica/replica.hpp"
+#include "transport/listener.hpp"
+
+namespace farheap::server {
+
+class ControlLink;
+class Worker;
+
+/// What all workers of a server have in common. It is complete before any of them starts.
+struct Crew {
+  Holdings& holdings;
+  const agents::Registry& agents;
+  transport::Credentials secret;
+  transport::FaultInjector& faults;
+  ControlLink* control = nullptr;
+  std::vector<std::unique_ptr<Worker>> workers;
+  std::atomic<std::size_t> owners_greeted{0};
+};
+
+class Worker final : private Outputs {
+ public:
+  /// Every worker listens at the same address.
+  Worker(Crew& crew, std::size_t index, const transport::Endpoint& address);
+  ~Worker() override;
+
+  const transport::Endpoint& endpoint() const { return listener_.endpoint(); }
+  void start();
+  /// Every worker stops before any is destroyed.
+  void stop();
+  /// From any thread.
+  void deliver(protocol::ControlMessage message);
+
+ private:
+  struct Link {
+    std::unique_ptr<transport::Connection> connection;
+    std::vector<transport::ChannelId> channels;  // By worker.
+  };
+
+  using PortChange = std::function<void(ReadPort&)>;
+
+  void run();
+  void sleep();
+  void wake_up();
+  void change_port(PortChange change);
+  void apply_port_changes();
+  void accept(std::unique_ptr<transport::Connection> connection);
+  transport::Connection::Handlers handlers_for(ConnectionId id);
+  transport::ListenerOptions listener_options();
+
+  void send(ConnectionId connection, std::string frame) override;
+  ConnectionId dial(protocol::ServerId server, const std::string& address) override;
+  void close(ConnectionId connection) override;
+  void tell_coordinators(const protocol::ControlMessage& message) override;
+  void report_soon() override;
+  std::vector<protocol::ChannelOffer> open_channels(ConnectionId connection,
+                                                    const Owner& owner) override;
+  bool congested(ConnectionId connection) override;
+  void serve_reads() override;
+  void wake_workers() override;
+
+  Crew& crew_;
+  Lane& lane_;
+  WorkerCounts& counts_;
+  transport::EventLoop loop_;
+  transport::Listener listener_;
+  ReadPort port_;
+  const std::uint16_t read_port_;
+  transport::Watcher port_watcher_;
+  Replica replica_;
+  Pacer pacer_;
+  absl::flat_hash_map<ConnectionId, Link> links_;
+  ConnectionId last_connection_ = 0;
+  bool asleep_ = false;
+  bool has_read_ = false;
+
+  // Apart from the loop's own queue, so that a new channel is known before its first datagram.
+  std::mutex port_changes_mutex_;
+  std::vector<PortChange> port_changes_;
+  std::atomic<bool> has_port_changes_{false};
+  std::atomic<bool> stopping_{false};
+  std::thread thread_;
+};
+
+}  // namespace farheap::server

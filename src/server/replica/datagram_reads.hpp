@@ -1,0 +1,56 @@
+// Answers datagram reads, from any worker and with no lock.
+//
+// Requests are taken several at a time, so that the cache misses of all their keys overlap.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/datagram_read.hpp"
+#include "server/replica/holdings.hpp"
+#include "server/replica/outputs.hpp"
+
+namespace farheap::server {
+
+class DatagramReads {
+ public:
+  explicit DatagramReads(WorkerCounts& counts) : counts_(counts) {}
+
+  /// Starts a new batch. The caller stays inside its lane until the batch's last answer.
+  void clear();
+  /// Returns the request's number in the batch, or nothing if it is malformed.
+  std::optional<std::size_t> add(const Owner& owner, std::string_view request);
+  std::size_t key_count() const { return lookups_.size(); }
+  /// Optional, between the last `add` and the first `answer`.
+  void prefetch() const;
+  /// The view lasts until the next call.
+  std::string_view answer(std::size_t number, protocol::LoadSignal signal);
+
+ private:
+  struct Lookup {
+    std::string_view key;
+    std::uint64_t hash;
+    const Table* table;
+    bool served;
+  };
+
+  struct Request {
+    const Owner* owner;
+    std::uint64_t id;
+    std::size_t first;
+    std::size_t count;
+  };
+
+  void add_item(protocol::ReadReplyBuilder& reply, const Lookup& lookup);
+
+  WorkerCounts& counts_;
+  std::vector<Lookup> lookups_;
+  std::vector<Request> requests_;
+  std::string gathered_;
+  std::array<char, protocol::kMaxReadReplyBytes> reply_;
+};
+
+}  // namespace farheap::server

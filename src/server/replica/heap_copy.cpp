@@ -1,0 +1,105 @@
+#include "server/replica/heap_copy.hpp"
+
+#include <algorithm>
+#include <mutex>
+
+namespace farheap::server {
+
+using protocol::DataStatus;
+
+HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& first)
+    : id_(first.heap),
+      ledger_(ledger),
+      account_(ledger.open(first.tenant)),
+      record_(std::make_shared<protocol::HeapRecord>()) {
+  const auto count = static_cast<std::uint32_t>(first.shards.size());
+  for (protocol::ShardIndex index = 0; index < count; ++index) {
+    shards_.push_back(
+        std::make_unique<ShardCopy>(store, id_, index, HashRange::of_shard(index, count)));
+  }
+}
+
+void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
+  auto adopted = std::make_shared<const protocol::HeapRecord>(record);
+  // A new owner's greeting waits for this lock, and so finds every shard fenced.
+  const std::lock_guard hold(lock_);
+  const protocol::Epoch owner_epoch = record.removed ? 0 : record.owner_epoch;
+  if (owner_epoch_.exchange(owner_epoch) != owner_epoch) {
+    owner_connections_ = 0;
+    ledger_.cancel_credit(account_);
+  }
+  std::uint64_t dropped_bytes = 0;
+  for (const auto& shard : shards_) {
+    dropped_bytes += shard->adopt(lane, record, record_->epoch, self);
+  }
+  ledger_.adjust(account_, -static_cast<std::int64_t>(dropped_bytes));
+  record_ = std::move(adopted);
+  changed_ = true;
+}
+
+std::shared_ptr<const protocol::HeapRecord> HeapCopy::record() const {
+  const std::lock_guard hold(lock_);
+  return record_;
+}
+
+bool HeapCopy::holds_any() const {
+  return std::ranges::any_of(shards_, [](const auto& shard) { return shard->held() != nullptr; });
+}
+
+DataStatus HeapCopy::connect_owner(const protocol::Hello& hello) {
+  const std::lock_guard hold(lock_);
+  if (record_->removed) return DataStatus::kFenced;
+  if (hello.owner_epoch > record_->owner_epoch) return DataStatus::kBehind;
+  if (hello.owner_epoch < record_->owner_epoch || hello.owner_token != record_->owner_token ||
+      hello.owner_token == 0) {
+    return DataStatus::kFenced;
+  }
+  ++owner_connections_;
+  changed_ = true;
+  return DataStatus::kOk;
+}
+
+bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
+  const std::lock_guard hold(lock_);
+  if (!is_owner(owner_epoch) || --owner_connections_ > 0) return false;
+  ledger_.cancel_credit(account_);
+  changed_ = true;
+  return true;
+}
+
+std::optional<protocol::CreditGrant> HeapCopy::ask_credit(protocol::Epoch owner_epoch,
+                                                          const protocol::AskCredit& request) {
+  const std::lock_guard hold(lock_);
+  if (!is_owner(owner_epoch)) return std::nullopt;
+  changed_ = true;
+  return ledger_.ask(account_, request);
+}
+
+protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes) {
+  const std::lock_guard hold(lock_);
+  if (growth_bytes != 0) changed_ = true;
+  if (is_owner(owner_epoch)) return ledger_.spend(account_, growth_bytes);
+  ledger_.adjust(account_, growth_bytes);
+  return {};
+}
+
+void HeapCopy::book_repair(std::int64_t growth_bytes) {
+  ledger_.adjust(account_, growth_bytes);
+  changed_ = true;
+}
+
+protocol::HeapReport HeapCopy::report() const {
+  std::unique_lock hold(lock_);
+  protocol::HeapReport report{.heap = id_,
+                              .epoch = record_->epoch,
+                              .record = record_->id,
+                              .credit_bytes = ledger_.balance(account_).credit_bytes,
+                              .owner_connected = owner_connections_ > 0};
+  hold.unlock();
+  for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
+    if (shard(index).held() != nullptr) report.shards.push_back({index, shard(index).bytes()});
+  }
+  return report;
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,69 @@
+// What this server holds of one heap: its record, its shards and its owner's standing. Thread-safe.
+//
+// The object outlives its shards, so that a connection can stay bound to it while they come and go.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "protocol/server_control.hpp"
+#include "server/replica/ledger.hpp"
+#include "server/replica/shard_copy.hpp"
+
+namespace farheap::server {
+
+class HeapCopy {
+ public:
+  /// Holds nothing until it adopts `first`.
+  HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& first);
+
+  /// The caller has checked that the record descends from the last, and makes one call at a time.
+  void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self);
+  std::shared_ptr<const protocol::HeapRecord> record() const;
+
+  protocol::HeapId id() const { return id_; }
+  const std::string& tenant() const { return account_.tenant; }
+  std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
+  ShardCopy& shard(protocol::ShardIndex index) const { return *shards_[index]; }
+  bool holds_any() const;
+
+  /// Counts a connection of the owner, if that is who the greeting names.
+  protocol::DataStatus connect_owner(const protocol::Hello& hello);
+  /// Returns true if that was the present owner's last connection.
+  bool disconnect_owner(protocol::Epoch owner_epoch);
+  bool is_owner(protocol::Epoch owner_epoch) const {
+    return owner_epoch_.load(std::memory_order_acquire) == owner_epoch;
+  }
+  void note_owner_activity() {
+    if (!active_.load(std::memory_order_relaxed)) active_.store(true, std::memory_order_relaxed);
+  }
+  /// Whether there was any since the last call.
+  bool take_owner_activity() { return active_.exchange(false, std::memory_order_relaxed); }
+
+  /// Empty if the owner has been fenced.
+  std::optional<protocol::CreditGrant> ask_credit(protocol::Epoch owner_epoch,
+                                                  const protocol::AskCredit& request);
+  protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes);
+  void book_repair(std::int64_t growth_bytes);
+
+  /// Whether `report()` may differ since the last call.
+  bool take_changed() { return changed_.exchange(false); }
+  /// Leaves `owner_active` to the caller.
+  protocol::HeapReport report() const;
+
+ private:
+  const protocol::HeapId id_;
+  std::atomic<protocol::Epoch> owner_epoch_{0};  // Zero once the heap is removed.
+  std::vector<std::unique_ptr<ShardCopy>> shards_;
+  std::atomic<bool> active_{false};
+
+  alignas(kCacheLineBytes) Ledger& ledger_;
+  Ledger::Account account_;
+  std::atomic<bool> changed_{true};
+  mutable SpinLock lock_;
+  std::shared_ptr<const protocol::HeapRecord> record_;
+  std::size_t owner_connections_ = 0;
+};
+
+}  // namespace farheap::server

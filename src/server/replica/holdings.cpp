@@ -1,0 +1,114 @@
+#include "server/replica/holdings.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::server {
+namespace {
+
+constexpr std::size_t kRememberedHeaps = 1000;
+constexpr std::size_t kMaxShards = 65536;
+
+bool is_usable(const protocol::HeapRecord& record, const HeapCopy* held) {
+  if (record.epoch == 0 || record.owner_epoch > Object::kMaxOwnerEpoch) return false;
+  if (record.removed) return true;
+  if (held != nullptr) return record.shards.size() == held->shard_count();
+  return !record.shards.empty() && record.shards.size() <= kMaxShards;
+}
+
+}  // namespace
+
+Holdings::Holdings(protocol::ServerId self, const StoreOptions& options)
+    : self_(self),
+      capacity_bytes_(options.capacity_bytes),
+      store_(options),
+      ledger_(store_, options.capacity_bytes),
+      counts_(options.lanes),
+      new_fills_(options.lanes) {}
+
+std::uint64_t Holdings::total(WorkerCounts::Count WorkerCounts::* count) const {
+  std::uint64_t sum = 0;
+  for (const WorkerCounts& worker : counts_) sum += (worker.*count).get();
+  return sum;
+}
+
+std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord& record) {
+  std::shared_ptr<HeapCopy> heap = find(record.heap);
+  if (!is_usable(record, heap.get())) return heap;
+  if (heap && lineage_of(record, *heap->record()) != protocol::Lineage::kDescendant) return heap;
+  const bool held_before = !heap || heap->holds_any();
+  if (!heap) heap = std::make_shared<HeapCopy>(store_, ledger_, record);
+  heap->adopt(lane, record, self_);
+
+  const std::lock_guard hold(mutex_);
+  heaps_[record.heap] = heap;
+  update_fills(heap, record);
+  if (held_before && !heap->holds_any()) dropped_.push_back(record.heap);
+  forget_old_heaps();
+  return heap;
+}
+
+void Holdings::update_fills(const std::shared_ptr<HeapCopy>& heap,
+                            const protocol::HeapRecord& record) {
+  for (protocol::ShardIndex index = 0; index < heap->shard_count(); ++index) {
+    const std::uint64_t generation = heap->shard(index).progress().generation;
+    if (const auto running = fills_.find({record.heap, index}); running != fills_.end()) {
+      if (running->second->generation == generation) continue;
+      running->second->ended = true;
+      fills_.erase(running);
+    }
+    const protocol::Member* member =
+        record.removed ? nullptr : record.shards[index].find_member(self_);
+    if (member == nullptr || member->complete()) continue;
+    const std::string* address = record.address_of(member->source);
+    if (address == nullptr) continue;
+    const std::shared_ptr<Fill> fill(new Fill{heap, index, *member, *address, generation});
+    fills_[{record.heap, index}] = fill;
+    new_fills_[fills_dealt_ % new_fills_.size()].push_back(fill);
+    ++fills_dealt_;
+  }
+}
+
+void Holdings::forget_old_heaps() {
+  if (dropped_.size() <= kRememberedHeaps) return;
+  const auto oldest = heaps_.find(dropped_.front());
+  dropped_.pop_front();
+  if (oldest == heaps_.end() || oldest->second->holds_any()) return;
+  // A connected owner may yet be told to use this server again, and must find the same object.
+  if (oldest->second->report().owner_connected) {
+    dropped_.push_back(oldest->first);
+  } else {
+    heaps_.erase(oldest);
+  }
+}
+
+std::shared_ptr<HeapCopy> Holdings::find(protocol::HeapId heap) const {
+  const std::lock_guard hold(mutex_);
+  const auto found = heaps_.find(heap);
+  return found == heaps_.end() ? nullptr : found->second;
+}
+
+std::vector<std::shared_ptr<HeapCopy>> Holdings::heaps() const {
+  std::vector<std::shared_ptr<HeapCopy>> all;
+  const std::lock_guard hold(mutex_);
+  all.reserve(heaps_.size());
+  for (const auto& [id, heap] : heaps_) all.push_back(heap);
+  return all;
+}
+
+std::vector<std::shared_ptr<Fill>> Holdings::take_new_fills(std::size_t worker) {
+  const std::lock_guard hold(mutex_);
+  return std::exchange(new_fills_[worker], {});
+}
+
+std::vector<protocol::FillReport> Holdings::fill_reports() const {
+  std::vector<protocol::FillReport> reports;
+  const std::lock_guard hold(mutex_);
+  for (const auto& [name, fill] : fills_) {
+    reports.push_back(
+        {name.first, name.second, fill->member.since, fill->member.source, fill->state});
+  }
+  return reports;
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,70 @@
+// Shares a worker's spare time among connections: one slice for each in turn, its oldest job first.
+//
+// Only a connection's oldest job holds a page, and what the others hold is bounded.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "server/replica/jobs.hpp"
+
+namespace farheap::server {
+
+class JobQueue {
+ public:
+  struct Finished {
+    ConnectionId connection;
+    std::string frame;
+  };
+
+  /// Returns false, and drops the job, if the connection has too much waiting.
+  bool add(ConnectionId connection, std::size_t request_bytes, std::unique_ptr<Job> job) {
+    Line& line = lines_[connection];
+    const std::size_t bytes = request_bytes + kBytesPerJob;
+    if (!line.jobs.empty() && line.bytes + bytes > kMaxLineBytes) return false;
+    line.bytes += bytes;
+    line.jobs.push_back({std::move(job), bytes});
+    return true;
+  }
+
+  void drop(ConnectionId connection) { lines_.erase(connection); }
+
+  /// Runs one slice, if any connection can take a reply. Returns whether it did.
+  bool step(Outputs& outputs, std::optional<Finished>& finished) {
+    for (std::size_t tried = 0; tried < lines_.size(); ++tried) {
+      auto next = lines_.upper_bound(last_);
+      if (next == lines_.end()) next = lines_.begin();
+      auto& [connection, line] = *next;
+      last_ = connection;
+      if (outputs.congested(connection)) continue;
+      if (std::optional<std::string> frame = line.jobs.front().job->step()) {
+        finished = Finished{connection, std::move(*frame)};
+        line.bytes -= line.jobs.front().bytes;
+        line.jobs.pop_front();
+        if (line.jobs.empty()) lines_.erase(next);
+      }
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr std::size_t kBytesPerJob = 512;
+  static constexpr std::size_t kMaxLineBytes = std::size_t{32} << 20;
+
+  struct Waiting {
+    std::unique_ptr<Job> job;
+    std::size_t bytes;
+  };
+
+  struct Line {
+    std::deque<Waiting> jobs;
+    std::size_t bytes = 0;
+  };
+
+  std::map<ConnectionId, Line> lines_;
+  ConnectionId last_ = 0;
+};
+
+}  // namespace farheap::server

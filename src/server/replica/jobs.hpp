@@ -1,0 +1,52 @@
+// Requests that take long: each runs in slices of a few microseconds, between reads.
+//
+// A job holds no pointer into the store from one slice to the next, and checks in each that it
+// may still read the copy.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "agents/registry.hpp"
+#include "server/replica/heap_copy.hpp"
+#include "server/replica/outputs.hpp"
+
+namespace farheap::server {
+
+class Job {
+ public:
+  Job() = default;
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  virtual ~Job() = default;
+
+  /// Returns the reply's frame after the last slice.
+  virtual std::optional<std::string> step() = 0;
+};
+
+// Each takes a shard that is in range, and copies what it needs of the request.
+std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request);
+std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::Pull& request);
+std::unique_ptr<Job> make_agent_job(std::uint64_t id, Owner owner,
+                                    const protocol::CallAgent& request,
+                                    const agents::Registry& agents);
+/// Its frame is an encoded `Digest`.
+std::unique_ptr<Job> make_digest_job(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard);
+
+/// Where an owner's read of a container goes, or why it is refused.
+struct Readable {
+  protocol::DataStatus status = protocol::DataStatus::kOk;
+  const Table* table = nullptr;  // Null if the container is empty.
+};
+
+inline Readable find_readable(const Owner& owner, protocol::ShardIndex shard,
+                              protocol::ContainerId container) {
+  if (!owner.heap->is_owner(owner.epoch)) return {protocol::DataStatus::kFenced};
+  const TableMap* tables = owner.heap->shard(shard).readable();
+  if (tables == nullptr) return {protocol::DataStatus::kNotServed};
+  return {.table = tables->find(container)};
+}
+
+}  // namespace farheap::server

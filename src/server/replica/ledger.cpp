@@ -1,0 +1,116 @@
+#include "server/replica/ledger.hpp"
+
+#include <algorithm>
+#include <mutex>
+
+namespace farheap::server {
+namespace {
+
+// Beyond what it needs, one owner gets at most this fraction of the room, so others find some.
+constexpr std::int64_t kSpareShareDivisor = 8;
+// A filling member takes writes before it has given credit, so a little excess is honest.
+constexpr std::int64_t kOverdraftDivisor = 64;
+// Tombstones have no footprint. This much real memory beyond the capacity's share stops growth.
+constexpr std::uint64_t kMemoryMarginBytes = std::uint64_t{256} << 20;
+
+std::int64_t capped(std::uint64_t bytes) {
+  return static_cast<std::int64_t>(std::min<std::uint64_t>(bytes, INT64_MAX / 4));
+}
+
+protocol::Balance balance_of(const Ledger::Totals& totals) {
+  return {.credit_bytes = static_cast<std::uint64_t>(totals.credit_bytes),
+          .used_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(totals.used_bytes, 0))};
+}
+
+}  // namespace
+
+Ledger::Ledger(const Store& store, std::uint64_t capacity_bytes)
+    : store_(store), capacity_bytes_(capped(capacity_bytes)), limit_bytes_(capacity_bytes_) {}
+
+Ledger::Account Ledger::open(const std::string& tenant) {
+  const std::lock_guard hold(lock_);
+  return {.tenant_totals = &tenant_totals_[tenant], .tenant = tenant};
+}
+
+void Ledger::allow(const protocol::Allowance& allowance) {
+  const std::lock_guard hold(lock_);
+  limit_bytes_ = std::min(capped(allowance.limit_bytes), capacity_bytes_);
+  tenant_limits_.clear();
+  for (const auto& [tenant, bytes] : allowance.tenants) tenant_limits_[tenant] = capped(bytes);
+}
+
+protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& request) {
+  const std::lock_guard hold(lock_);
+  const std::int64_t held = account.totals.credit_bytes;
+  const std::int64_t needed = capped(request.needed_bytes);
+  account.wanted_bytes = std::max(capped(request.wanted_bytes), needed);
+
+  std::int64_t room = limit_bytes_ - committed_bytes();
+  bool quota_binds = false;
+  if (const auto limit = tenant_limits_.find(account.tenant); limit != tenant_limits_.end()) {
+    const Totals& tenant = *account.tenant_totals;
+    const std::int64_t quota_room = limit->second - tenant.used_bytes - tenant.credit_bytes;
+    quota_binds = quota_room < room;
+    room = std::min(room, quota_room);
+  }
+  const std::int64_t available = held + room;
+  const std::int64_t credit =
+      std::max({held, available / kSpareShareDivisor, needed <= available ? needed : 0});
+  book(account, 0, std::min(credit, account.wanted_bytes));
+  return {balance_of(account.totals), quota_binds && credit < account.wanted_bytes};
+}
+
+protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes) {
+  const std::lock_guard hold(lock_);
+  book(account, growth_bytes,
+       std::clamp<std::int64_t>(account.totals.credit_bytes - growth_bytes, 0,
+                                account.wanted_bytes));
+  return balance_of(account.totals);
+}
+
+void Ledger::adjust(Account& account, std::int64_t growth_bytes) {
+  const std::lock_guard hold(lock_);
+  book(account, growth_bytes, account.totals.credit_bytes);
+}
+
+void Ledger::cancel_credit(Account& account) {
+  const std::lock_guard hold(lock_);
+  account.wanted_bytes = 0;
+  book(account, 0, 0);
+}
+
+protocol::Balance Ledger::balance(const Account& account) {
+  const std::lock_guard hold(lock_);
+  return balance_of(account.totals);
+}
+
+protocol::Balance Ledger::server_balance() {
+  const std::lock_guard hold(lock_);
+  return balance_of(totals_);
+}
+
+bool Ledger::has_room_to_repair() {
+  const std::lock_guard hold(lock_);
+  return committed_bytes() < capacity_bytes_;
+}
+
+bool Ledger::overdrawn() {
+  const std::lock_guard hold(lock_);
+  const auto capacity = static_cast<std::uint64_t>(capacity_bytes_);
+  return totals_.used_bytes > capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) ||
+         store_.pages().taken_bytes() > capacity + (capacity / 8) + kMemoryMarginBytes;
+}
+
+void Ledger::book(Account& account, std::int64_t used_change, std::int64_t credit) {
+  const std::int64_t credit_change = credit - account.totals.credit_bytes;
+  for (Totals* totals : {&account.totals, account.tenant_totals, &totals_}) {
+    totals->used_bytes += used_change;
+    totals->credit_bytes += credit_change;
+  }
+}
+
+std::int64_t Ledger::committed_bytes() const {
+  return totals_.used_bytes + totals_.credit_bytes + capped(store_.discarded_bytes());
+}
+
+}  // namespace farheap::server

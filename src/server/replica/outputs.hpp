@@ -1,0 +1,57 @@
+// All that a replica does to the outside world. A worker supplies sockets, and a simulator queues.
+//
+// No call may re-enter the replica, except that `serve_reads` may answer datagram reads.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/control.hpp"
+#include "protocol/data_messages.hpp"
+
+namespace farheap::server {
+
+class HeapCopy;
+
+/// Chosen by the driver, for accepted and dialled connections alike. Never zero, and never reused.
+using ConnectionId = std::uint64_t;
+
+/// Whose reads a connection, and each of its datagram channels, carries.
+struct Owner {
+  std::shared_ptr<HeapCopy> heap;
+  protocol::Epoch epoch = 0;
+};
+
+class Outputs {
+ public:
+  Outputs() = default;
+  Outputs(const Outputs&) = delete;
+  Outputs& operator=(const Outputs&) = delete;
+  virtual ~Outputs() = default;
+
+  virtual void send(ConnectionId connection, std::string frame) = 0;
+  /// Starts connecting to another server. Frames may be sent at once; a failure is a close.
+  virtual ConnectionId dial(protocol::ServerId server, const std::string& address) = 0;
+  /// The replica hears no more of the connection.
+  virtual void close(ConnectionId connection) = 0;
+  /// To every coordinator that is linked.
+  virtual void tell_coordinators(const protocol::ControlMessage& message) = 0;
+  /// Asks for an early heartbeat.
+  virtual void report_soon() = 0;
+
+  /// Opens datagram channels that last as long as the connection.
+  virtual std::vector<protocol::ChannelOffer> open_channels(ConnectionId /*connection*/,
+                                                            const Owner& /*owner*/) {
+    return {};
+  }
+  /// Whether so much waits to be sent that long replies should not be started.
+  virtual bool congested(ConnectionId /*connection*/) { return false; }
+  /// Called every few microseconds during longer work, with no lock held.
+  virtual void serve_reads() {}
+  /// Other workers have been dealt fills.
+  virtual void wake_workers() {}
+};
+
+}  // namespace farheap::server

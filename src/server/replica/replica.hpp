@@ -1,0 +1,98 @@
+// One worker's side of the protocol: frames, control messages and ticks go in, and `Outputs` come
+// out. It has no I/O, clock or randomness, so the simulator runs it as it is.
+//
+// A whole server is one `Holdings`, a `Replica` and a `DatagramReads` for each worker, and a
+// `Reporter`. One thread uses a replica, and is inside its lane from construction.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string_view>
+
+#include "agents/registry.hpp"
+#include "server/replica/filler.hpp"
+#include "server/replica/job_queue.hpp"
+#include "server/replica/stream_writer.hpp"
+#include "transport/credentials.hpp"
+
+namespace farheap::server {
+
+class Replica {
+ public:
+  Replica(Holdings& holdings, std::size_t worker, const agents::Registry& agents, Outputs& outputs);
+
+  /// For accepted connections only. The others report both dialled and accepted ones.
+  void on_accept(ConnectionId connection, transport::Identity identity);
+  void on_frame(ConnectionId connection, std::string_view frame);
+  void on_close(ConnectionId connection);
+  /// All control messages go to the same worker.
+  void on_control(const protocol::ControlMessage& message);
+
+  /// Gives the time. Call it before other input, and every 20 ms or so while `wants_ticks()`.
+  void tick(Instant now);
+  bool wants_ticks() const { return filler_.busy() || lane_.awaits_others(); }
+  /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
+  bool work();
+
+ private:
+  struct Peer {
+    transport::Identity identity;
+    Owner owner;             // Set by an owner's greeting.
+    bool is_server = false;  // Set by another server's.
+  };
+
+  struct Call {
+    ConnectionId connection;
+    Peer& peer;
+    std::uint64_t id;
+    std::size_t bytes;
+  };
+
+  struct ShardName {
+    std::shared_ptr<HeapCopy> heap;
+    protocol::ShardIndex shard;
+  };
+
+  template <class Request>
+  void dispatch(const Call& call, const Request& request);
+  void serve(const Call& call, const protocol::Hello& hello);
+  void serve(const Call& call, const protocol::Ping& ping);
+  void serve(const Call& call, const protocol::Write& write);
+  void serve(const Call& call, const protocol::AskCredit& request);
+  void serve(const Call& call, const protocol::Read& read);
+  void serve(const Call& call, const protocol::Mend& mend);
+  void serve(const Call& call, const protocol::Scan& scan);
+  void serve(const Call& call, const protocol::Count& count);
+  void serve(const Call& call, const protocol::CallAgent& request);
+  void serve(const Call& call, const protocol::ReadTail& request);
+  void serve(const Call& call, const protocol::Pull& pull);
+  protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
+
+  void reply(const Call& call, protocol::DataReply::Body body);
+  void refuse(const Call& call, protocol::DataStatus status, std::string_view reason = {});
+  void enqueue(const Call& call, std::unique_ptr<Job> job);
+  void expel(ConnectionId connection);
+  void want_record(protocol::HeapId heap);
+  void adopt(const protocol::HeapRecord& record);
+  void start_digest(const protocol::WantDigest& request);
+  void claim_forgetting(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard);
+  bool forget_tombstones();
+  bool run_job();
+
+  Holdings& holdings_;
+  Lane& lane_;
+  WorkerCounts& counts_;
+  const agents::Registry& agents_;
+  Outputs& outputs_;
+  std::map<ConnectionId, Peer> peers_;
+  StreamWriter writer_;
+  Filler filler_;
+  JobQueue jobs_;
+  std::deque<ShardName> forgetting_;
+  std::set<protocol::HeapId> wanted_lately_;
+  Instant wanted_since_;
+  Instant now_;
+};
+
+}  // namespace farheap::server

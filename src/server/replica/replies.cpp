@@ -1,0 +1,119 @@
+#include "server/replica/replies.hpp"
+
+#include <array>
+
+namespace farheap::server {
+namespace {
+
+using protocol::DataStatus;
+using protocol::WireWriter;
+
+// A list that has grown this long will probably fill its page, so it gets the room at once.
+constexpr std::uint32_t kLongList = 32;
+constexpr std::size_t kSlackBytes = std::size_t{16} << 10;
+
+std::string_view usual_reason(DataStatus status) {
+  switch (status) {
+    case DataStatus::kBehind:
+      return "the server has not seen that epoch yet";
+    case DataStatus::kStale:
+      return "the shard's members have changed";
+    case DataStatus::kFenced:
+      return "the heap has another owner, or was removed";
+    case DataStatus::kNotServed:
+      return "the server holds no complete copy of the shard";
+    case DataStatus::kNoSpace:
+      return "the server has no room for this now";
+    case DataStatus::kWrongServer:
+      return "another server now listens at this address";
+    case DataStatus::kDenied:
+      return "the key does not allow this request";
+    default:
+      return "the request is malformed";
+  }
+}
+
+template <class Body>
+std::string head_of(std::uint64_t id) {
+  std::string head;
+  WireWriter(head).put(id);
+  WireWriter(head).put(static_cast<std::uint8_t>(protocol::DataReply::Body(Body{}).index()));
+  return head;
+}
+
+/// A `StoredObject` up to its value's bytes.
+void put_stored_head(std::string& out, protocol::ContainerId container, const Object& object) {
+  std::array<char, 33> fixed{};
+  char* at = protocol::store(fixed.data(), container);
+  at = protocol::store(protocol::store(at, object.version().owner_epoch), object.version().number);
+  at = protocol::store(protocol::store(at, object.checksum()), object.erased());
+  protocol::store(at, static_cast<std::uint32_t>(object.key().size()));
+  out.append(fixed.data(), fixed.size()).append(object.key());
+  WireWriter(out).put(object.value_bytes());
+}
+
+void append_value(std::string& out, const Object& object) {
+  if (out.size() + object.value_bytes() > 2 * out.capacity()) {
+    out.reserve(out.size() + object.value_bytes() + kSlackBytes);
+  }
+  object.visit_value([&](std::string_view part) { out.append(part); });
+}
+
+}  // namespace
+
+std::string encode_reply(std::uint64_t id, protocol::DataReply::Body body) {
+  return protocol::encode(protocol::DataReply{id, std::move(body)});
+}
+
+std::string encode_refusal(std::uint64_t id, DataStatus status, std::string_view reason) {
+  return encode_reply(id,
+                      protocol::Refusal{status, reason.empty() ? usual_reason(status) : reason});
+}
+
+std::string encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
+                         Outputs& outputs) {
+  std::string frame = head_of<protocol::ReadResult>(id);
+  WireWriter(frame).put(true);
+  put_stored_head(frame, container, object);
+  frame.reserve(frame.size() + object.value_bytes());
+  object.visit_value([&](std::string_view part) {
+    frame.append(part);
+    if (part.size() > kMaxSharedSlotBytes) outputs.serve_reads();
+  });
+  return frame;
+}
+
+PageEncoder::PageEncoder(std::string head) : frame_(std::move(head)), count_offset_(frame_.size()) {
+  WireWriter(frame_).put(count_);
+}
+
+PageEncoder PageEncoder::object_page(std::uint64_t id, protocol::Version saved) {
+  std::string head = head_of<protocol::ObjectPage>(id);
+  WireWriter(head).put(saved);
+  return PageEncoder(std::move(head));
+}
+
+PageEncoder PageEncoder::scan_result(std::uint64_t id) {
+  return PageEncoder(head_of<protocol::ScanResult>(id));
+}
+
+void PageEncoder::add_stored(protocol::ContainerId container, const Object& object) {
+  count_item();
+  put_stored_head(frame_, container, object);
+  append_value(frame_, object);
+}
+
+void PageEncoder::add_scanned(const Object& object, bool keys_only) {
+  count_item();
+  WireWriter out(frame_);
+  out.put(object.checksum());
+  out.put(object.key());
+  out.put(keys_only ? 0 : object.value_bytes());
+  if (!keys_only) append_value(frame_, object);
+}
+
+void PageEncoder::count_item() {
+  if (++count_ == kLongList) frame_.reserve(protocol::kPageBytes + kSlackBytes);
+}
+
+}  // namespace farheap::server

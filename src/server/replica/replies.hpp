@@ -1,0 +1,49 @@
+// Encodes replies. Those that carry objects are built straight from the store, a piece at a time.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "protocol/data_messages.hpp"
+#include "server/replica/outputs.hpp"
+#include "server/store/object.hpp"
+
+namespace farheap::server {
+
+std::string encode_reply(std::uint64_t id, protocol::DataReply::Body body);
+/// With no reason, it gives the status's usual one.
+std::string encode_refusal(std::uint64_t id, protocol::DataStatus status,
+                           std::string_view reason = {});
+/// A `ReadResult`. Reads are served while a large value is copied.
+std::string encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
+                         Outputs& outputs);
+
+/// An `ObjectPage` or a `ScanResult`.
+class PageEncoder {
+ public:
+  static PageEncoder object_page(std::uint64_t id, protocol::Version saved);
+  static PageEncoder scan_result(std::uint64_t id);
+
+  void add_stored(protocol::ContainerId container, const Object& object);
+  void add_scanned(const Object& object, bool keys_only);
+  std::size_t bytes() const { return frame_.size(); }
+
+  /// Takes the fields that follow the list.
+  template <class... Field>
+  std::string finish(const Field&... rest) {
+    protocol::store(frame_.data() + count_offset_, count_);
+    protocol::WireWriter out(frame_);
+    (out.put(rest), ...);
+    return std::move(frame_);
+  }
+
+ private:
+  explicit PageEncoder(std::string head);
+  void count_item();
+
+  std::string frame_;
+  std::size_t count_offset_;
+  std::uint32_t count_ = 0;
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,65 @@
+#include "server/replica/reporter.hpp"
+
+#include <algorithm>
+
+namespace farheap::server {
+namespace {
+
+constexpr Duration kActiveFor = std::chrono::seconds(1);
+constexpr Duration kShortestMeasurement = std::chrono::milliseconds(100);
+
+}  // namespace
+
+protocol::Heartbeat Reporter::heartbeat(Instant now) {
+  measure_load(now);
+  protocol::Heartbeat beat = totals();
+  for (const auto& heap : holdings_.heaps()) {
+    const bool changed = heap->take_changed();
+    const auto known = reported_.find(heap->id());
+    if (known == reported_.end() && !changed) continue;
+    Reported& last = known != reported_.end() ? known->second : reported_[heap->id()];
+    if (heap->take_owner_activity()) last.last_active = now;
+    const bool active = last.last_active && now - *last.last_active < kActiveFor;
+    if (!changed && active == last.report.owner_active) continue;
+
+    protocol::HeapReport report = heap->report();
+    report.owner_active = active;
+    if (report != last.report) beat.heaps.push_back(report);
+    if (report.shards.empty()) {
+      reported_.erase(heap->id());
+    } else {
+      last.report = std::move(report);
+    }
+  }
+  return beat;
+}
+
+protocol::Heartbeat Reporter::full_heartbeat() const {
+  protocol::Heartbeat beat = totals();
+  for (const auto& [heap, last] : reported_) beat.heaps.push_back(last.report);
+  return beat;
+}
+
+protocol::Heartbeat Reporter::totals() const {
+  const protocol::Balance balance = holdings_.ledger().server_balance();
+  return {.used_bytes = balance.used_bytes,
+          .credit_bytes = balance.credit_bytes,
+          .objects_read = holdings_.total(&WorkerCounts::objects_read),
+          .objects_written = holdings_.total(&WorkerCounts::objects_written),
+          .repaired_bytes = holdings_.total(&WorkerCounts::repaired_bytes),
+          .busy_percent = busy_percent_,
+          .fills = holdings_.fill_reports()};
+}
+
+void Reporter::measure_load(Instant now) {
+  if (now - measured_at_ < kShortestMeasurement) return;
+  const std::uint64_t busy_ns = holdings_.total(&WorkerCounts::busy_ns);
+  const auto elapsed_ns =
+      static_cast<std::uint64_t>(std::chrono::nanoseconds(now - measured_at_).count());
+  busy_percent_ = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      (busy_ns - busy_ns_) * 100 / holdings_.worker_count() / elapsed_ns, 100));
+  busy_ns_ = busy_ns;
+  measured_at_ = now;
+}
+
+}  // namespace farheap::server

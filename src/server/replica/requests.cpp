@@ -1,0 +1,199 @@
+// How a replica answers each request on a stream. protocol/data_messages.hpp gives the rules.
+#include <fmt/format.h>
+
+#include <type_traits>
+
+#include "server/replica/replica.hpp"
+#include "server/replica/replies.hpp"
+
+namespace farheap::server {
+
+using protocol::DataStatus;
+
+void Replica::on_frame(ConnectionId connection, std::string_view frame) {
+  const auto peer = peers_.find(connection);
+  if (peer == peers_.end()) {
+    filler_.on_frame(connection, frame);
+    return;
+  }
+  const auto request = protocol::decode<protocol::DataRequest>(frame);
+  if (!request) {
+    expel(connection);
+    return;
+  }
+  const Call call{connection, peer->second, request->id, frame.size()};
+  std::visit([&](const auto& body) { dispatch(call, body); }, request->body);
+}
+
+/// Checks that the peer may make this kind of request, so that each `serve` can rely on it.
+template <class Request>
+void Replica::dispatch(const Call& call, const Request& request) {
+  const Owner& owner = call.peer.owner;
+  DataStatus status = DataStatus::kOk;
+  if (owner.heap && !owner.heap->is_owner(owner.epoch)) {
+    status = DataStatus::kFenced;
+  } else if constexpr (std::is_same_v<Request, protocol::Pull>) {
+    if (!call.peer.is_server) status = DataStatus::kDenied;
+  } else if constexpr (!std::is_same_v<Request, protocol::Hello> &&
+                       !std::is_same_v<Request, protocol::Ping>) {
+    if (!owner.heap) {
+      // A request may follow a greeting that was answered "behind".
+      status = call.peer.is_server ? DataStatus::kDenied : DataStatus::kBehind;
+    } else if constexpr (requires { request.shard; }) {
+      if (request.shard >= owner.heap->shard_count()) status = DataStatus::kBadRequest;
+    }
+  }
+  if (status != DataStatus::kOk) {
+    refuse(call, status);
+    return;
+  }
+  if (owner.heap) owner.heap->note_owner_activity();
+  serve(call, request);
+}
+
+void Replica::serve(const Call& call, const protocol::Hello& hello) {
+  if (hello.version != protocol::kDataProtocolVersion) {
+    refuse(call, DataStatus::kBadVersion,
+           fmt::format("the server speaks data protocol {} and its peer {}: upgrade the older one",
+                       protocol::kDataProtocolVersion, hello.version));
+  } else if (hello.server != holdings_.self()) {
+    refuse(call, DataStatus::kWrongServer);
+  } else if (call.peer.owner.heap || call.peer.is_server) {
+    refuse(call, DataStatus::kBadRequest, "the connection has been greeted already");
+  } else if (hello.owner_epoch == 0) {
+    call.peer.is_server = call.peer.identity.is_pool();
+    call.peer.is_server ? reply(call, protocol::Welcome{}) : refuse(call, DataStatus::kDenied);
+  } else if (const DataStatus status = greet_owner(call.peer, hello); status != DataStatus::kOk) {
+    if (status == DataStatus::kBehind) want_record(hello.heap);
+    refuse(call, status);
+  } else {
+    reply(call, protocol::Welcome{outputs_.open_channels(call.connection, call.peer.owner)});
+  }
+}
+
+DataStatus Replica::greet_owner(Peer& peer, const protocol::Hello& hello) {
+  std::shared_ptr<HeapCopy> heap = holdings_.find(hello.heap);
+  if (!heap) return DataStatus::kBehind;
+  if (!peer.identity.may_act_for(heap->tenant())) return DataStatus::kDenied;
+  const DataStatus status = heap->connect_owner(hello);
+  if (status != DataStatus::kOk) return status;
+  heap->note_owner_activity();
+  peer.owner = {std::move(heap), hello.owner_epoch};
+  return status;
+}
+
+void Replica::serve(const Call& call, const protocol::Ping& /*ping*/) {
+  reply(call, protocol::Acknowledged{});
+}
+
+void Replica::serve(const Call& call, const protocol::Write& write) {
+  const Owner& owner = call.peer.owner;
+  protocol::Written written = writer_.apply(owner, write);
+  for (std::size_t i = 0; i < write.sections.size(); ++i) {
+    if (written.sections[i] == DataStatus::kBehind) want_record(owner.heap->id());
+    if (write.sections[i].shard < owner.heap->shard_count()) {
+      claim_forgetting(owner.heap, write.sections[i].shard);
+    }
+  }
+  reply(call, std::move(written));
+}
+
+void Replica::serve(const Call& call, const protocol::AskCredit& request) {
+  const auto grant = call.peer.owner.heap->ask_credit(call.peer.owner.epoch, request);
+  if (!grant) {
+    refuse(call, DataStatus::kFenced);
+    return;
+  }
+  if (grant->balance.credit_bytes < request.needed_bytes) outputs_.report_soon();
+  reply(call, *grant);
+}
+
+void Replica::serve(const Call& call, const protocol::Read& read) {
+  const Owner& owner = call.peer.owner;
+  const std::uint64_t hash =
+      protocol::key_hash(protocol::container_seed(owner.heap->id(), read.container), read.key);
+  auto [status, table] = find_readable(owner, read.shard, read.container);
+  if (protocol::shard_of(hash, owner.heap->shard_count()) != read.shard) {
+    status = DataStatus::kBadRequest;
+  }
+  if (status != DataStatus::kOk) {
+    refuse(call, status);
+    return;
+  }
+  counts_.objects_read.add(1);
+  const Object* object = table != nullptr ? table->find(hash, read.key) : nullptr;
+  if (!owner.heap->is_owner(owner.epoch)) {
+    refuse(call, DataStatus::kFenced);
+  } else if (object == nullptr || object->erased()) {
+    reply(call, protocol::ReadResult{});
+  } else {
+    outputs_.send(call.connection, encode_found(call.id, read.container, *object, outputs_));
+  }
+}
+
+void Replica::serve(const Call& call, const protocol::Mend& mend) {
+  const Owner& owner = call.peer.owner;
+  WriteRun run;
+  if (!run.add(*owner.heap, mend.shard, write_of(mend.object))) {
+    refuse(call, DataStatus::kBadRequest);
+    return;
+  }
+  const Applied applied =
+      owner.heap->shard(mend.shard).mend(lane_, owner.epoch, mend.as_of, run.prefetched().front());
+  owner.heap->book_repair(applied.growth_bytes);
+  counts_.mend_requests.add(1);
+  claim_forgetting(owner.heap, mend.shard);
+  applied.status == DataStatus::kOk ? reply(call, protocol::Acknowledged{})
+                                    : refuse(call, applied.status);
+}
+
+void Replica::serve(const Call& call, const protocol::Scan& scan) {
+  enqueue(call, make_scan_job(call.id, call.peer.owner, scan));
+}
+
+void Replica::serve(const Call& call, const protocol::Count& count) {
+  const auto [status, table] = find_readable(call.peer.owner, count.shard, count.container);
+  if (status != DataStatus::kOk) {
+    refuse(call, status);
+    return;
+  }
+  reply(call, protocol::CountResult{table != nullptr ? table->live_count() : 0});
+}
+
+void Replica::serve(const Call& call, const protocol::CallAgent& request) {
+  enqueue(call, make_agent_job(call.id, call.peer.owner, request, agents_));
+}
+
+void Replica::serve(const Call& call, const protocol::ReadTail& request) {
+  const Owner& owner = call.peer.owner;
+  ShardCopy& shard = owner.heap->shard(request.shard);
+  PageEncoder page = PageEncoder::object_page(call.id, shard.progress().saved);
+  std::optional<std::uint64_t> cursor = request.cursor;
+  const DataStatus status =
+      shard.read_tail({owner.epoch, request.shard_epoch}, cursor,
+                      [&](protocol::ContainerId container, const Object& object) {
+                        if (page.bytes() >= protocol::kPageBytes) return false;
+                        page.add_stored(container, object);
+                        return true;
+                      });
+  if (status == DataStatus::kBehind) want_record(owner.heap->id());
+  if (status != DataStatus::kOk) {
+    refuse(call, status);
+    return;
+  }
+  outputs_.send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
+}
+
+void Replica::serve(const Call& call, const protocol::Pull& pull) {
+  std::shared_ptr<HeapCopy> heap = holdings_.find(pull.heap);
+  if (heap && pull.shard >= heap->shard_count()) {
+    refuse(call, DataStatus::kNotServed);
+  } else if (!heap || heap->shard(pull.shard).progress().epoch < pull.shard_epoch) {
+    want_record(pull.heap);
+    refuse(call, DataStatus::kBehind);
+  } else {
+    enqueue(call, make_pull_job(call.id, std::move(heap), pull));
+  }
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,216 @@
+#include "server/replica/shard_copy.hpp"
+
+#include <algorithm>
+#include <mutex>
+
+#include "protocol/checksum.hpp"
+#include "protocol/safety_rules.hpp"
+
+namespace farheap::server {
+namespace {
+
+using protocol::DataStatus;
+
+constexpr int kTombstonesPerSlice = 16;
+
+/// The first epoch whose writes the server's copy is meant to hold. Empty if it holds no copy.
+std::optional<protocol::Epoch> span_start(const protocol::Shard& shard, protocol::ServerId self) {
+  const protocol::Member* member = shard.find_member(self);
+  const protocol::OustedCopy* ousted = shard.find_ousted(self);
+  if (member != nullptr && ousted != nullptr) return std::min(member->since, ousted->since);
+  if (member != nullptr) return member->since;
+  if (ousted != nullptr) return ousted->since;
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_sound(std::uint64_t hash, const Object& object) {
+  std::uint32_t checksum = protocol::object_checksum(hash, {});
+  object.visit_value([&](std::string_view part) { checksum = crc32c(part, checksum); });
+  return object.erased() || checksum == object.checksum();
+}
+
+ShardCopy::ShardCopy(Store& store, protocol::HeapId heap, protocol::ShardIndex index,
+                     HashRange range)
+    : store_(store), heap_(heap), index_(index), range_(range) {}
+
+std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
+                               protocol::Epoch previous, protocol::ServerId self) {
+  const std::lock_guard hold(lock_);
+  const protocol::Shard none;
+  const protocol::Shard& shard = record.removed ? none : record.shards[index_];
+  const std::optional<protocol::Epoch> start = span_start(shard, self);
+  // A span that starts after the last record seen here is a new one. The old data may have been
+  // dropped in a record that never arrived, and could bring back objects erased since.
+  const std::uint64_t dropped_bytes = !start || *start > previous ? drop(lane) : 0;
+  if (start && !tables_) tables_ = std::make_unique<TableMap>();
+
+  const protocol::Member* found = shard.find_member(self);
+  const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
+  if (member != member_) ++generation_;
+  member_ = member;
+  epochs_ = {.owner = record.removed ? 0 : record.owner_epoch, .shard = shard.epoch};
+  settled_ = member && shard.settled();
+  held_.store(tables_.get(), std::memory_order_release);
+  const bool serves = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
+  readable_.store(serves ? tables_.get() : nullptr, std::memory_order_release);
+  offer_forgetting();
+  return dropped_bytes;
+}
+
+std::uint64_t ShardCopy::drop(Lane& lane) {
+  if (!tables_) return 0;
+  readable_ = nullptr;
+  held_ = nullptr;
+  TableMap::discard_all(lane, std::move(tables_));
+  ++generation_;
+  saved_ = newest_ = {};
+  tail_ = {};
+  saved_tombstones_ = {};
+  return bytes_.exchange(0);
+}
+
+std::optional<protocol::ContainerId> ShardCopy::first_container_from(
+    protocol::ContainerId container) {
+  const std::lock_guard hold(lock_);
+  return tables_ ? tables_->first_from(container) : std::nullopt;
+}
+
+ShardCopy::Progress ShardCopy::progress() {
+  const std::lock_guard hold(lock_);
+  return {saved_, newest_, generation_, epochs_.shard};
+}
+
+DataStatus ShardCopy::check(Epochs epochs) const {
+  if (epochs.owner != epochs_.owner) return DataStatus::kFenced;
+  if (epochs.shard > epochs_.shard) return DataStatus::kBehind;
+  if (epochs.shard < epochs_.shard) return DataStatus::kStale;
+  return member_ ? DataStatus::kOk : DataStatus::kNotServed;
+}
+
+Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
+                         std::span<const ContainerWrite> writes, bool may_grow) {
+  const std::lock_guard hold(lock_);
+  Applied applied{check(epochs)};
+  if (applied.status != DataStatus::kOk) return applied;
+  raise_watermark(saved);
+  for (const ContainerWrite& change : writes) {
+    // A late repeat could bring back an object whose tombstone has been forgotten.
+    if (change.write.version <= saved_) continue;
+    if (!may_grow && grows(change)) {
+      applied.status = DataStatus::kNoSpace;
+      break;
+    }
+    merge(lane, change, false, applied);
+  }
+  return applied;
+}
+
+Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
+                        std::span<const ContainerWrite> writes) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return {DataStatus::kStale};
+  raise_watermark(saved);
+  Applied applied;
+  for (const ContainerWrite& change : writes) merge(lane, change, false, applied);
+  return applied;
+}
+
+Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
+                        ContainerWrite sound) {
+  const std::lock_guard hold(lock_);
+  if (owner_epoch != epochs_.owner) return {DataStatus::kFenced};
+  if (readable() == nullptr) return {DataStatus::kNotServed};
+  const Table* table = tables_->find(sound.container);
+  const Object* stored =
+      table != nullptr ? table->find(sound.write.hash, sound.write.key) : nullptr;
+  if (stored == nullptr || is_sound(sound.write.hash, *stored)) return {};
+  if (stored->version().owner_epoch == owner_epoch && stored->version() > as_of) return {};
+  // An erasure that the other copy has forgotten has no version. It is no newer than the watermark.
+  if (sound.write.erased) sound.write.version = std::max(sound.write.version, saved_);
+  Applied applied;
+  merge(lane, sound, true, applied);
+  offer_forgetting();
+  return applied;
+}
+
+DataStatus ShardCopy::read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
+                                TakeObject take) {
+  const std::lock_guard hold(lock_);
+  if (const DataStatus status = check(epochs); status != DataStatus::kOk) return status;
+  cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
+    const Table* table = tables_->find(entry.container);
+    if (table == nullptr || entry.version <= saved_) return true;
+    // An object that was written again has a later entry of its own.
+    const Object* object = table->find(table->hash_of(entry.key), entry.key);
+    return object == nullptr || object->version() != entry.version ||
+           take(entry.container, *object);
+  });
+  return DataStatus::kOk;
+}
+
+bool ShardCopy::forget_some(Lane& lane) {
+  const std::lock_guard hold(lock_);
+  for (int i = 0; i < kTombstonesPerSlice && settled_ && !saved_tombstones_.empty(); ++i) {
+    const KeyLog::Entry entry = saved_tombstones_.front();
+    if (Table* table = tables_->find(entry.container)) {
+      table->forget(lane, table->hash_of(entry.key), entry.key, entry.version);
+      if (table->live_count() + table->tombstone_count() == 0) {
+        tables_->discard(lane, entry.container);
+      }
+    }
+    saved_tombstones_.pop();
+  }
+  forgetting_ = settled_ && !saved_tombstones_.empty();
+  return forgetting_;
+}
+
+Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container) {
+  if (Table* table = tables_->find(container)) return *table;
+  const std::uint64_t seed = protocol::container_seed(heap_, container);
+  return tables_->add(lane, container, std::make_unique<Table>(store_, seed, range_));
+}
+
+bool ShardCopy::grows(const ContainerWrite& change) const {
+  const Write& write = change.write;
+  if (write.erased) return false;
+  const Table* table = tables_->find(change.container);
+  const Object* old = table != nullptr ? table->find(write.hash, write.key) : nullptr;
+  return old == nullptr ||
+         (old->version() < write.version &&
+          old->footprint() < protocol::footprint(write.key.size(), write.value.size()));
+}
+
+void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, Applied& applied) {
+  const Write& write = change.write;
+  const Table::Change made = table_for(lane, change.container).merge(lane, write, force);
+  if (made.outcome == Table::Outcome::kTooManyCollisions) applied.status = DataStatus::kBadRequest;
+  if (made.outcome != Table::Outcome::kApplied) return;
+  applied.growth_bytes += made.footprint_bytes;
+  bytes_.store(bytes() + made.footprint_bytes, std::memory_order_relaxed);
+  newest_ = std::max(newest_, write.version);
+  const KeyLog::Entry entry{write.version, change.container, write.erased, write.key};
+  if (write.version > saved_) {
+    tail_.push(entry);
+  } else if (write.erased) {
+    saved_tombstones_.push(entry);
+  }
+}
+
+void ShardCopy::raise_watermark(protocol::Version saved) {
+  if (saved <= saved_) return;
+  saved_ = saved;
+  for (; !tail_.empty() && tail_.front().version <= saved_; tail_.pop()) {
+    if (tail_.front().erased) saved_tombstones_.push(tail_.front());
+  }
+  offer_forgetting();
+}
+
+void ShardCopy::offer_forgetting() {
+  if (forgetting_ || !settled_ || saved_tombstones_.empty()) return;
+  forgetting_ = true;
+  forgetting_due_ = true;
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,115 @@
+// This server's copy of one shard: its objects, its epochs, its tail and its tombstones.
+//
+// Every change checks its epochs under the same lock that a new record takes, so once a record is
+// adopted no write from an older epoch or owner can follow. Reads take no lock. Everything applied
+// above the watermark is in the tail. A tombstone stays until it is saved and the shard is settled.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <memory>
+#include <span>
+
+#include "protocol/heap_record.hpp"
+#include "server/replica/key_log.hpp"
+#include "server/replica/table_map.hpp"
+
+namespace farheap::server {
+
+struct ContainerWrite {
+  protocol::ContainerId container = 0;
+  Write write;
+};
+
+struct Applied {
+  protocol::DataStatus status = protocol::DataStatus::kOk;
+  std::int64_t growth_bytes = 0;
+};
+
+class ShardCopy {
+ public:
+  /// What a writer believes. It must match exactly.
+  struct Epochs {
+    protocol::Epoch owner = 0;
+    protocol::Epoch shard = 0;
+  };
+
+  struct Progress {
+    protocol::Version saved;
+    protocol::Version newest;
+    /// Changes whenever the copy is emptied, or its fill starts over or ends.
+    std::uint64_t generation = 0;
+    protocol::Epoch epoch = 0;
+  };
+
+  ShardCopy(Store& store, protocol::HeapId heap, protocol::ShardIndex index, HashRange range);
+
+  /// Follows a new record. `previous` is the epoch of the one before. Returns the bytes dropped.
+  std::uint64_t adopt(Lane& lane, const protocol::HeapRecord& record, protocol::Epoch previous,
+                      protocol::ServerId self);
+
+  /// Null unless this is a complete member.
+  const TableMap* readable() const { return readable_.load(std::memory_order_acquire); }
+  /// Null unless this is a member or ousted.
+  const TableMap* held() const { return held_.load(std::memory_order_acquire); }
+  std::optional<protocol::ContainerId> first_container_from(protocol::ContainerId container);
+  std::uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
+  Progress progress();
+
+  /// Applies part of the owner's stream. Without `may_grow`, it stops at a write that needs room.
+  Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
+                std::span<const ContainerWrite> writes, bool may_grow);
+  /// Merges what a fill has pulled, unless the generation has changed since the fill began.
+  Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
+               std::span<const ContainerWrite> writes);
+  Applied mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
+               ContainerWrite sound);
+
+  /// Offers the tail's objects from `cursor` on until `take` returns false, and updates the cursor.
+  using TakeObject = absl::FunctionRef<bool(protocol::ContainerId, const Object&)>;
+  protocol::DataStatus read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
+                                 TakeObject take);
+
+  /// True for one caller when there are tombstones to forget. That caller then calls
+  /// `forget_some()` until it returns false.
+  bool claim_forgetting() {
+    return forgetting_due_.load(std::memory_order_relaxed) && forgetting_due_.exchange(false);
+  }
+  bool forget_some(Lane& lane);
+
+ private:
+  protocol::DataStatus check(Epochs epochs) const;
+  Table& table_for(Lane& lane, protocol::ContainerId container);
+  bool grows(const ContainerWrite& change) const;
+  void merge(Lane& lane, const ContainerWrite& change, bool force, Applied& applied);
+  void raise_watermark(protocol::Version saved);
+  void offer_forgetting();
+  std::uint64_t drop(Lane& lane);
+
+  std::atomic<const TableMap*> readable_{nullptr};
+  std::atomic<const TableMap*> held_{nullptr};
+  Store& store_;
+  const protocol::HeapId heap_;
+  const protocol::ShardIndex index_;
+  const HashRange range_;
+
+  alignas(kCacheLineBytes) SpinLock lock_;
+  bool settled_ = false;
+  bool forgetting_ = false;  // Offered or claimed.
+  std::atomic<bool> forgetting_due_{false};
+  Epochs epochs_;
+  std::optional<protocol::Member> member_;
+  std::uint64_t generation_ = 0;
+  std::unique_ptr<TableMap> tables_;
+  std::atomic<std::uint64_t> bytes_{0};
+  protocol::Version saved_;
+  protocol::Version newest_;
+  KeyLog tail_;
+  KeyLog saved_tombstones_;
+};
+
+/// Whether the stored bytes still match the client's checksum.
+bool is_sound(std::uint64_t hash, const Object& object);
+
+}  // namespace farheap::server

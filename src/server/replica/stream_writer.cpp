@@ -1,0 +1,76 @@
+#include "server/replica/stream_writer.hpp"
+
+#include "protocol/write_record.hpp"
+
+namespace farheap::server {
+
+using protocol::DataStatus;
+
+StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outputs)
+    : ledger_(holdings.ledger()),
+      lane_(holdings.store().lane(worker)),
+      counts_(holdings.counts(worker)),
+      outputs_(outputs) {}
+
+protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write& write) {
+  written_.sections.assign(write.sections.size(), DataStatus::kOk);
+  may_grow_ = !ledger_.overdrawn();
+  growth_bytes_ = 0;
+  for (std::size_t section = 0; section < write.sections.size(); ++section) {
+    const DataStatus status = gather(owner, write, section);
+    if (status != DataStatus::kOk) written_.sections[section] = status;
+  }
+  apply_run(owner, write);
+  written_.balance = owner.heap->book_writes(owner.epoch, growth_bytes_);
+  return std::move(written_);
+}
+
+DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write,
+                                std::size_t section) {
+  const protocol::WriteSection& part = write.sections[section];
+  if (part.shard >= owner.heap->shard_count() || part.saved.owner_epoch > owner.epoch ||
+      part.saved.number > Object::kMaxNumber) {
+    return DataStatus::kBadRequest;
+  }
+  stretches_.push_back({section, run_.size()});
+  std::uint64_t number = part.first_number;
+  for (std::string_view rest = part.records; !rest.empty(); ++number) {
+    if (run_.full()) {
+      apply_run(owner, write);
+      lane_.quiesce();
+      outputs_.serve_reads();
+      if (written_.sections[section] != DataStatus::kOk) break;
+      stretches_.push_back({section, 0});
+    }
+    protocol::WriteRecord record;
+    if (!record.decode_from(rest)) return DataStatus::kBadRequest;
+    const Write change{.key = record.key,
+                       .value = record.value,
+                       .version = {owner.epoch, number},
+                       .checksum = record.checksum,
+                       .erased = record.erased};
+    if (!run_.add(*owner.heap, part.shard, {record.container, change})) {
+      return DataStatus::kBadRequest;
+    }
+  }
+  return DataStatus::kOk;
+}
+
+void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
+  const std::span<const ContainerWrite> writes = run_.prefetched();
+  for (std::size_t i = 0; i < stretches_.size(); ++i) {
+    const auto [section, first] = stretches_[i];
+    const std::size_t end = i + 1 < stretches_.size() ? stretches_[i + 1].first : writes.size();
+    const protocol::WriteSection& part = write.sections[section];
+    const Applied applied = owner.heap->shard(part.shard)
+                                .write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
+                                       writes.subspan(first, end - first), may_grow_);
+    growth_bytes_ += applied.growth_bytes;
+    if (applied.status != DataStatus::kOk) written_.sections[section] = applied.status;
+  }
+  counts_.objects_written.add(writes.size());
+  stretches_.clear();
+  run_.clear();
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,40 @@
+// Applies an owner's `Write` frames, in runs that span sections, with reads served in between.
+#pragma once
+
+#include <vector>
+
+#include "server/replica/holdings.hpp"
+#include "server/replica/outputs.hpp"
+#include "server/replica/write_run.hpp"
+
+namespace farheap::server {
+
+class StreamWriter {
+ public:
+  StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outputs);
+
+  protocol::Written apply(const Owner& owner, const protocol::Write& write);
+
+ private:
+  /// The part of the run that belongs to one section.
+  struct Stretch {
+    std::size_t section;
+    std::size_t first;
+  };
+
+  protocol::DataStatus gather(const Owner& owner, const protocol::Write& write,
+                              std::size_t section);
+  void apply_run(const Owner& owner, const protocol::Write& write);
+
+  Ledger& ledger_;
+  Lane& lane_;
+  WorkerCounts& counts_;
+  Outputs& outputs_;
+  WriteRun run_;
+  std::vector<Stretch> stretches_;
+  protocol::Written written_;
+  std::int64_t growth_bytes_ = 0;
+  bool may_grow_ = true;
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,52 @@
+#include "server/replica/table_map.hpp"
+
+#include <bit>
+#include <utility>
+
+namespace farheap::server {
+
+const TableMap::Cell TableMap::kNone;
+
+TableMap::TableMap() : owned_cells_(std::make_unique<Cells>(2)), cells_(owned_cells_.get()) {}
+
+Table& TableMap::add(Lane& lane, protocol::ContainerId container, std::unique_ptr<Table> table) {
+  Table& added = *(tables_[container] = std::move(table));
+  if ((owned_cells_->taken + 1) * 2 <= owned_cells_->cells.size()) {
+    owned_cells_->set(container, &added);
+    return added;
+  }
+  auto fresh = std::make_unique<Cells>(std::bit_ceil(tables_.size() * 3));
+  for (const auto& [id, each] : tables_) fresh->set(id, each.get());
+  cells_.store(fresh.get(), std::memory_order_release);
+  lane.retire(std::exchange(owned_cells_, std::move(fresh)));
+  return added;
+}
+
+void TableMap::discard(Lane& lane, protocol::ContainerId container) {
+  owned_cells_->set(container, nullptr);
+  lane.discard(std::move(tables_.extract(container).mapped()));
+}
+
+void TableMap::discard_all(Lane& lane, std::unique_ptr<TableMap> map) {
+  for (auto& [container, table] : map->tables_) lane.discard(std::move(table));
+  lane.retire(std::move(map));
+}
+
+std::optional<protocol::ContainerId> TableMap::first_from(protocol::ContainerId container) const {
+  const auto found = tables_.lower_bound(container);
+  if (found == tables_.end()) return std::nullopt;
+  return found->first;
+}
+
+void TableMap::Cells::set(protocol::ContainerId container, Table* table) {
+  std::size_t at = home(container);
+  while (cells[at].taken && cells[at].container != container) at = (at + 1) & (cells.size() - 1);
+  Cell& cell = cells[at];
+  cell.table.store(table, std::memory_order_release);
+  if (cell.taken) return;
+  cell.container = container;
+  cell.taken.store(true, std::memory_order_release);
+  ++taken;
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,153 @@
+// The jobs that walk a shard: scans for the owner, pulls for a repair, and digests.
+#include "server/replica/jobs.hpp"
+#include "server/replica/replies.hpp"
+#include "server/replica/walk.hpp"
+
+namespace farheap::server {
+namespace {
+
+using protocol::DataStatus;
+
+class ScanJob final : public Job {
+ public:
+  ScanJob(std::uint64_t id, Owner owner, const protocol::Scan& request)
+      : id_(id), owner_(std::move(owner)), request_(request), walk_(request.from_hash) {}
+
+  std::optional<std::string> step() override {
+    const auto [status, table] = find_readable(owner_, request_.shard, request_.container);
+    if (status != DataStatus::kOk) return encode_refusal(id_, status);
+    if (!walk_.cursor() || (page_.bytes() >= protocol::kPageBytes && walk_.can_stop())) {
+      return page_.finish(walk_.cursor());
+    }
+    walk_.step(table, [this](std::uint64_t /*hash*/, const Object& object) {
+      if (!object.erased()) page_.add_scanned(object, request_.keys_only);
+      return page_.bytes() < protocol::kPageBytes;
+    });
+    return std::nullopt;
+  }
+
+ private:
+  std::uint64_t id_;
+  Owner owner_;
+  protocol::Scan request_;
+  Walk walk_;
+  PageEncoder page_ = PageEncoder::scan_result(id_);
+};
+
+/// Walks every container of a shard, in order.
+class ShardWalk {
+ public:
+  ShardWalk(ShardCopy& shard, protocol::ContainerId container, std::uint64_t from_hash)
+      : shard_(shard), container_(container), walk_(from_hash) {}
+
+  /// Returns false once everything has been offered.
+  template <class Take>
+  bool step(const TableMap& tables, Take&& take) {
+    walk_.step(tables.find(container_), take);
+    if (walk_.cursor()) return true;
+    const auto next =
+        container_ == UINT64_MAX ? std::nullopt : shard_.first_container_from(container_ + 1);
+    if (!next) return false;
+    container_ = *next;
+    walk_ = Walk();
+    return true;
+  }
+
+  protocol::ContainerId container() const { return container_; }
+  const Walk& within() const { return walk_; }
+
+ private:
+  ShardCopy& shard_;
+  protocol::ContainerId container_;
+  Walk walk_;
+};
+
+class PullJob final : public Job {
+ public:
+  PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request)
+      : id_(id),
+        heap_(std::move(heap)),
+        shard_(heap_->shard(request.shard)),
+        start_(shard_.progress()),
+        walk_(shard_, request.from_container, request.from_hash) {}
+
+  std::optional<std::string> step() override {
+    const TableMap* tables = shard_.held();
+    if (tables == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
+    const bool more = walk_.step(*tables, [this](std::uint64_t /*hash*/, const Object& object) {
+      page_.add_stored(walk_.container(), object);
+      return page_.bytes() < protocol::kPageBytes;
+    });
+    if (more && (page_.bytes() < protocol::kPageBytes || !walk_.within().can_stop())) {
+      return std::nullopt;
+    }
+    // A copy that was dropped meanwhile looks empty, which must not pass for the end.
+    if (shard_.progress().generation != start_.generation) {
+      return encode_refusal(id_, DataStatus::kStale);
+    }
+    return page_.finish(walk_.within().cursor(), walk_.container());
+  }
+
+ private:
+  std::uint64_t id_;
+  std::shared_ptr<HeapCopy> heap_;
+  ShardCopy& shard_;
+  ShardCopy::Progress start_;
+  ShardWalk walk_;
+  PageEncoder page_ = PageEncoder::object_page(id_, start_.saved);
+};
+
+class DigestJob final : public Job {
+ public:
+  DigestJob(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard)
+      : heap_(std::move(heap)),
+        shard_(heap_->shard(shard)),
+        start_(shard_.progress()),
+        walk_(shard_, 0, 0),
+        digest_{.heap = heap_->id(), .shard = shard} {}
+
+  std::optional<std::string> step() override {
+    const TableMap* tables = shard_.readable();
+    const auto add = [this](std::uint64_t hash, const Object& object) {
+      if (object.erased()) return true;
+      ++digest_.objects;
+      digest_.sum += hash * (object.checksum() | (std::uint64_t{1} << 32));
+      digest_.corrupt += is_sound(hash, object) ? 0 : 1;
+      return true;
+    };
+    if (tables != nullptr && walk_.step(*tables, add)) return std::nullopt;
+
+    const ShardCopy::Progress end = shard_.progress();
+    digest_.steady = tables != nullptr && end.generation == start_.generation &&
+                     end.newest == start_.newest && end.newest <= end.saved;
+    // A repaired copy never saw the tombstones that were forgotten, but has the same watermark.
+    const protocol::Version newest = std::max(end.newest, end.saved);
+    digest_.owner_epoch = newest.owner_epoch;
+    digest_.write_number = newest.number;
+    return protocol::encode(digest_);
+  }
+
+ private:
+  std::shared_ptr<HeapCopy> heap_;
+  ShardCopy& shard_;
+  ShardCopy::Progress start_;
+  ShardWalk walk_;
+  protocol::Digest digest_;
+};
+
+}  // namespace
+
+std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request) {
+  return std::make_unique<ScanJob>(id, std::move(owner), request);
+}
+
+std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::Pull& request) {
+  return std::make_unique<PullJob>(id, std::move(heap), request);
+}
+
+std::unique_ptr<Job> make_digest_job(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard) {
+  return std::make_unique<DigestJob>(std::move(heap), shard);
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,71 @@
+// Gathers writes a few dozen at a time, so that their cache misses overlap before any is applied.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "server/replica/heap_copy.hpp"
+
+namespace farheap::server {
+
+class WriteRun {
+ public:
+  /// A full run takes a few microseconds to apply.
+  bool full() const { return size_ == kMaxWrites || bytes_ >= kMaxBytes; }
+  std::size_t size() const { return size_; }
+  void clear() { size_ = bytes_ = 0; }
+
+  /// Fills in the hash. Returns false if the write is out of bounds, or belongs to another shard.
+  [[nodiscard]] bool add(const HeapCopy& heap, protocol::ShardIndex shard, ContainerWrite change) {
+    Write& write = change.write;
+    write.hash =
+        protocol::key_hash(protocol::container_seed(heap.id(), change.container), write.key);
+    if (protocol::shard_of(write.hash, heap.shard_count()) != shard ||
+        write.key.size() > protocol::kMaxKeyBytes ||
+        write.value.size() > (write.erased ? 0 : protocol::kMaxValueBytes) ||
+        write.version.number > Object::kMaxNumber ||
+        write.version.owner_epoch > Object::kMaxOwnerEpoch) {
+      return false;
+    }
+    const TableMap* tables = heap.shard(shard).held();
+    tables_[size_] = tables != nullptr ? tables->find(change.container) : nullptr;
+    if (tables_[size_] != nullptr) tables_[size_]->prefetch_entry(write.hash);
+    bytes_ += write.value.size();
+    writes_[size_++] = change;
+    return true;
+  }
+
+  /// Fetches the objects to be replaced, whole: their slots are the next ones to be written.
+  std::span<const ContainerWrite> prefetched() const {
+    for (std::size_t i = 0; i < size_; ++i) {
+      const Write& write = writes_[i].write;
+      const std::size_t bytes = sizeof(Object) + write.key.size() + write.value.size();
+      if (tables_[i] != nullptr) {
+        tables_[i]->prefetch_object(write.hash,
+                                    std::min(bytes, kMaxPrefetchBytes) + kCacheLineBytes / 2);
+      }
+    }
+    return {writes_.data(), size_};
+  }
+
+ private:
+  static constexpr std::size_t kMaxWrites = 32;
+  static constexpr std::size_t kMaxBytes = std::size_t{16} << 10;
+  static constexpr std::size_t kMaxPrefetchBytes = 512;
+
+  std::array<ContainerWrite, kMaxWrites> writes_;
+  std::array<const Table*, kMaxWrites> tables_{};
+  std::size_t size_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+inline ContainerWrite write_of(const protocol::StoredObject& object) {
+  return {object.container,
+          {.key = object.key,
+           .value = object.value,
+           .version = object.version,
+           .checksum = object.checksum,
+           .erased = object.erased}};
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,105 @@
+#include "server/server.hpp"
+
+#include <fmt/format.h>
+
+#include <optional>
+
+#include "base/random_id.hpp"
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "server/net/control_link.hpp"
+#include "server/net/metrics.hpp"
+#include "server/net/worker.hpp"
+
+namespace farheap::server {
+namespace {
+
+using transport::Endpoint;
+
+constexpr std::uint64_t kMinCapacityBytes = kMiB;
+constexpr std::uint32_t kMaxWorkers = 256;
+
+StoreOptions store_options(const ServerOptions& options) {
+  if (options.capacity_bytes < kMinCapacityBytes) {
+    throw InvalidArgument(fmt::format("capacity is {}: it must be at least {}",
+                                      format_bytes(options.capacity_bytes),
+                                      format_bytes(kMinCapacityBytes)));
+  }
+  if (options.workers == 0 || options.workers > kMaxWorkers) {
+    throw InvalidArgument(
+        fmt::format("workers is {}: it must be from 1 to {}", options.workers, kMaxWorkers));
+  }
+  return {.capacity_bytes = options.capacity_bytes, .lanes = options.workers, .resident = true};
+}
+
+std::string advertised(const ServerOptions& options, const Endpoint& listening) {
+  Endpoint address = options.advertise.empty() ? listening : Endpoint::parse(options.advertise);
+  if (address.is_wildcard()) {
+    throw InvalidArgument(fmt::format(
+        "peers cannot dial {}: set advertise to an address of this machine", address.to_string()));
+  }
+  if (address.port() == 0) address = address.with_port(listening.port());
+  return address.to_string();
+}
+
+transport::FaultInjector& faults_for(const ServerOptions& options,
+                                     std::optional<transport::FaultInjector>& own) {
+  if (options.faults.empty()) return transport::FaultInjector::for_process();
+  own.emplace().set_rules(options.faults);
+  return *own;
+}
+
+}  // namespace
+
+struct Server::Parts {
+  explicit Parts(const ServerOptions& options)
+      : holdings(random_id(), store_options(options)),
+        crew{holdings, agents, transport::Credentials::load(options.key_file),
+             faults_for(options, own_faults)} {
+    const std::vector<Endpoint> coordinators = Endpoint::parse_list(options.coordinators);
+    for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
+    Endpoint listening = Endpoint::parse(options.listen);
+    for (std::size_t index = 0; index < options.workers; ++index) {
+      crew.workers.push_back(std::make_unique<Worker>(crew, index, listening));
+      listening = crew.workers.front()->endpoint();
+    }
+    address = advertised(options, listening);
+
+    protocol::Join join{holdings.self(), address, options.failure_domain, options.capacity_bytes,
+                        options.workers};
+    control.emplace(holdings, coordinators, crew.secret, std::move(join),
+                    [this](auto message) { crew.workers.front()->deliver(std::move(message)); });
+    crew.control = &*control;
+    if (!options.metrics_listen.empty())
+      metrics.emplace(options.metrics_listen, holdings, *control);
+    for (const auto& worker : crew.workers) worker->start();
+  }
+
+  Parts(const Parts&) = delete;
+  Parts& operator=(const Parts&) = delete;
+  ~Parts() {
+    for (const auto& worker : crew.workers) worker->stop();
+  }
+
+  Holdings holdings;
+  agents::Registry agents;
+  std::optional<transport::FaultInjector> own_faults;
+  Crew crew;
+  std::string address;
+  std::optional<ControlLink> control;
+  std::optional<Metrics> metrics;
+};
+
+Server::Server(const ServerOptions& options) : parts_(std::make_unique<Parts>(options)) {}
+
+Server::~Server() = default;
+
+protocol::ServerId Server::id() const { return parts_->holdings.self(); }
+
+std::string Server::address() const { return parts_->address; }
+
+std::string Server::metrics_address() const {
+  return parts_->metrics ? parts_->metrics->address() : std::string();
+}
+
+}  // namespace farheap::server
