@@ -1,9 +1,9 @@
 #include "harness/rig.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "farheap/errors.hpp"
-#include "harness/memory_cap.hpp"
 
 namespace farheap::bench {
 
@@ -34,12 +34,7 @@ Report Rig::run(const Experiment& experiment) const {
   cluster::ClusterOptions options = pool_options();
   if (experiment.shape_pool) experiment.shape_pool(options);
   const MemoryCap cap(cap_bytes, experiment.bookkeeping_bytes);
-  ChildProcess child([&](Parent& parent) {
-    cap.enter();
-    pin_thread(plan.process);
-    Report report = experiment.measure(parent);
-    return report.merge(cap.report()).set("cores", plan.process.size());
-  });
+  ChildProcess child(confine(cap, experiment.measure));
   cluster::LocalCluster pool(options);
   const Cpus allowed = allowed_cpus();
   pin_process(plan.control);
@@ -55,12 +50,29 @@ Report Rig::run(const Experiment& experiment) const {
   }
 }
 
+ChildProcess::Body Rig::confine(const MemoryCap& cap, ChildProcess::Body measure) const {
+  return [&cap, own = cpus().process, measure = std::move(measure)](Parent& parent) {
+    cap.enter();
+    pin_thread(own);
+    Report report = measure(parent);
+    return report.merge(cap.report()).set("cores", own.size());
+  };
+}
+
 std::uint64_t pool_memory_bytes(const cluster::LocalCluster& pool) {
   std::uint64_t bytes = 0;
   for (std::size_t i = 0; i < pool.count(NodeKind::kServer); ++i) {
     bytes += process_memory_bytes(pool.pid(NodeKind::kServer, i), "VmRSS");
   }
   return bytes;
+}
+
+std::size_t busiest_server(const cluster::LocalCluster& pool) {
+  const cluster::ClusterStatus status = pool.status();
+  const auto fullest = std::ranges::max(status.servers, {}, &cluster::ServerSummary::used_bytes);
+  std::size_t index = 0;
+  while (pool.address(NodeKind::kServer, index) != fullest.address) ++index;
+  return index;
 }
 
 }  // namespace farheap::bench

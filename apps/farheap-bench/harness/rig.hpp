@@ -15,6 +15,7 @@
 #include "cluster/local_cluster.hpp"
 #include "harness/child_process.hpp"
 #include "harness/cpus.hpp"
+#include "harness/memory_cap.hpp"
 #include "harness/scenario.hpp"
 
 namespace farheap::bench {
@@ -40,6 +41,8 @@ struct Rig {
   /// Returns `measure`'s report, with the memory that its process used. Call it with no other
   /// thread running.
   Report run(const Experiment& experiment) const;
+  /// The body of the process that `run` forks, for a scenario that arranges the rest itself.
+  ChildProcess::Body confine(const MemoryCap& cap, ChildProcess::Body measure) const;
 
   std::uint64_t cap_bytes = 512 * kMiB;  // Zero is no cap.
   std::uint64_t data_bytes = 6400 * kMiB;
@@ -50,5 +53,7 @@ struct Rig {
 
 /// The resident memory of all servers that are running.
 std::uint64_t pool_memory_bytes(const cluster::LocalCluster& pool);
+/// The running server that answers the most reads.
+std::size_t busiest_server(const cluster::LocalCluster& pool);
 
 }  // namespace farheap::bench

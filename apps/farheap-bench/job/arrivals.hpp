@@ -1,0 +1,39 @@
+// One Poisson stream of arrivals that all query threads draw from, as a server's threads share an
+// accept queue. A thread that stalls delays only the queries that it has already taken.
+//
+// The stream is just the time of its next arrival. When service falls behind, that time falls
+// into the past, so a backlog of any length costs no memory and still counts as latency.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "base/clock.hpp"
+#include "harness/random.hpp"
+
+namespace farheap::bench {
+
+class Arrivals {
+ public:
+  Arrivals(Instant first, double per_s) : next_(first), mean_gap_s_(1 / per_s) {}
+
+  /// Each thread keeps one gap drawn in advance, and draws again once `take` has used it.
+  Duration draw_gap(Random& random) const {
+    return std::chrono::round<Duration>(
+        std::chrono::duration<double>(random.exponential(mean_gap_s_)));
+  }
+  Instant next() const { return next_.load(std::memory_order_relaxed); }
+  /// The intended start of the next arrival, if that is before `until`.
+  std::optional<Instant> take(Instant until, Duration gap) {
+    for (Instant due = next(); due < until;) {
+      if (next_.compare_exchange_weak(due, due + gap, std::memory_order_relaxed)) return due;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  alignas(64) std::atomic<Instant> next_;
+  alignas(64) double mean_gap_s_;
+};
+
+}  // namespace farheap::bench

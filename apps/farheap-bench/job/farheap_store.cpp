@@ -1,0 +1,34 @@
+#include "job/farheap_store.hpp"
+
+#include "harness/histogram.hpp"
+
+namespace farheap::bench {
+
+void FarheapStore::serve(Batch& batch, Checker& checker) {
+  const Access access = batch.fetch == Batch::Fetch::kOnce ? Access::kOnce : Access::kNormal;
+  if (batch.fetch != Batch::Fetch::kInTurn) {
+    table_.prefetch({batch.keys.data(), batch.size}, access);
+  }
+  for (std::size_t i = 0; i < batch.size; ++i) {
+    if (batch.writes(i)) {
+      auto value = table_.find_for_write(batch.keys[i], access);
+      value ? batch.modify(checker, i, *value) : checker.missing(batch.ranks[i]);
+    } else {
+      const auto value = table_.find(batch.keys[i], access);
+      value ? batch.read(checker, i, *value) : checker.missing(batch.ranks[i]);
+    }
+  }
+}
+
+StoreCounters FarheapStore::counters() const {
+  const HeapStats stats = heap_.stats();
+  return {.misses = stats.total.misses,
+          .write_backs = stats.total.write_backs,
+          .packets = stats.datagrams_sent + stats.datagrams_received + stats.stream_sends,
+          .bytes = stats.bytes_sent + stats.bytes_received,
+          .hedged_reads = stats.hedged_reads,
+          .miss_s = to_seconds(stats.total.miss_time),
+          .paced_s = to_seconds(stats.total.time_paced)};
+}
+
+}  // namespace farheap::bench

@@ -1,0 +1,211 @@
+#include "job/memcached/memcached_store.hpp"
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "base/units.hpp"
+
+namespace farheap::bench {
+namespace {
+
+// Small enough that a read never waits long behind one in memcached's single thread.
+constexpr std::size_t kWriteBatchBytes = 16 * kKiB;
+constexpr std::size_t kLoadBatchBytes = 256 * kKiB;
+constexpr std::size_t kShardBytes = 128 * kKiB;
+
+void ignore_values(std::uint64_t /*key*/, std::string_view /*value*/) {}
+
+}  // namespace
+
+MemcachedStore::MemcachedStore(std::vector<transport::Endpoint> servers, std::uint64_t cap_bytes,
+                               Duration delay)
+    : servers_(std::move(servers)), delay_(delay), values_(2 * cap_bytes) {
+  // The rest is for free blocks, write-behind's overdraft and the program itself.
+  const std::uint64_t budget_bytes = (cap_bytes - std::min(cap_bytes / 2, 20 * kMiB)) / 8 * 7;
+  while (shards_.size() * kShardBytes <= budget_bytes) shards_.emplace_back(values_, kShardBytes);
+  writer_ = std::async(std::launch::async, [this] { write_behind(); });
+}
+
+// A thread takes over the connections of one that has ended.
+MemcachedStore::Links& MemcachedStore::own_links() {
+  thread_local std::shared_ptr<Links> own;
+  if (own) return *own;
+  const std::scoped_lock lock(links_mutex_);
+  for (const std::shared_ptr<Links>& links : links_) {
+    if (links.use_count() == 1) return *(own = links);
+  }
+  own = links_.emplace_back(std::make_shared<Links>());
+  own->read_copy = links_.size() % 2;
+  for (const transport::Endpoint& server : servers_) own->to.emplace_back(server);
+  return *own;
+}
+
+void MemcachedStore::queue_write(Links& links, std::uint64_t key, std::string_view value) const {
+  links.to[pair_of(key)].add_set(key, value);
+  links.to[pair_of(key) + 1].add_set(key, value);
+  links.queued_bytes += value.size();
+  links.writes.fetch_add(1, std::memory_order_relaxed);
+}
+
+void MemcachedStore::exchange(Links& links, Found found) const {
+  const Instant release = Clock::now() + delay_.load(std::memory_order_relaxed);
+  while (Clock::now() < release) {
+  }
+  for (MemcachedConnection& server : links.to) links.packets += server.send() ? 2 : 0;
+  for (MemcachedConnection& server : links.to) {
+    server.receive(found);
+    links.bytes += server.take_bytes_moved();
+  }
+  links.queued_bytes = 0;
+}
+
+// The load goes straight to the servers.
+void MemcachedStore::load(std::uint64_t key, std::string_view value) {
+  Links& links = own_links();
+  queue_write(links, key, value);
+  if (links.queued_bytes >= kLoadBatchBytes) exchange(links, &ignore_values);
+}
+
+void MemcachedStore::serve(Batch& batch, Checker& checker) {
+  const std::size_t step = batch.fetch == Batch::Fetch::kInTurn ? 1 : batch.size;
+  for (std::size_t i = 0; i < batch.size; i += step) serve_range(batch, i, i + step, checker);
+}
+
+void MemcachedStore::serve_range(Batch& batch, std::size_t begin, std::size_t end,
+                                 Checker& checker) {
+  struct Miss {
+    std::size_t access;
+    ClockCache::SlotId slot;
+  };
+  std::array<Miss, Batch::kMaxKeys> misses;
+  std::size_t missed = 0;
+  const auto finish = [&](ClockCache& shard, std::size_t i, ClockCache::SlotId id) {
+    ClockCache::Slot& slot = shard[id];
+    if (slot.value != nullptr) {
+      slot.dirty = slot.dirty || batch.writes(i);
+      batch.visit(checker, i, slot.bytes());
+    } else {
+      checker.missing(batch.ranks[i]);
+    }
+    shard.unpin(id);
+  };
+
+  Links& links = own_links();
+  for (std::size_t i = begin; i < end; ++i) __builtin_prefetch(&shards_[shard_of(batch.keys[i])]);
+  for (std::size_t i = begin; i < end; ++i) {
+    const std::uint64_t key = batch.keys[i];
+    ClockCache& shard = shards_[shard_of(key)];
+    std::unique_lock lock(shard.lock);
+    while (shard.overfull() && missed == 0) {
+      lock.unlock();
+      check_writer();
+      std::this_thread::yield();
+      lock.lock();
+    }
+    const ClockCache::SlotId id = shard.pin(key);
+    if (shard[id].value != nullptr) {
+      finish(shard, i, id);
+    } else {
+      misses[missed++] = {i, id};
+      links.to[pair_of(key) + links.read_copy].add_get(key);
+    }
+  }
+  if (missed == 0) return;
+
+  links.misses += missed;
+  const std::span<const Miss> waiting = std::span(misses).first(missed);
+  exchange(links, [&](std::uint64_t key, std::string_view value) {
+    ClockCache& shard = shards_[shard_of(key)];
+    const std::scoped_lock lock(shard.lock);
+    for (const Miss& miss : waiting) {
+      if (batch.keys[miss.access] == key) shard.fill(miss.slot, value);
+    }
+  });
+  for (const Miss& miss : waiting) {
+    ClockCache& shard = shards_[shard_of(batch.keys[miss.access])];
+    const std::scoped_lock lock(shard.lock);
+    finish(shard, miss.access, miss.slot);
+  }
+}
+
+void MemcachedStore::write_behind() {
+  Links& links = own_links();
+  std::vector<ClockCache*> written;
+  const auto save = [&] {
+    exchange(links, &ignore_values);
+    for (ClockCache* shard : written) {
+      const std::scoped_lock lock(shard->lock);
+      shard->finish_writes();
+    }
+    written.clear();
+  };
+  while (!stopping_) {
+    const std::uint64_t flushes = flushes_asked_;
+    const std::uint64_t writes = links.writes;
+    for (ClockCache& shard : shards_) {
+      const std::size_t queued_bytes = links.queued_bytes;
+      {
+        const std::scoped_lock lock(shard.lock);
+        if (flushes != flushes_done_) shard.queue_all_dirty();
+        shard.take_queued(
+            [&](std::uint64_t key, std::string_view value) { queue_write(links, key, value); });
+      }
+      if (links.queued_bytes != queued_bytes) written.push_back(&shard);
+      if (links.queued_bytes >= kWriteBatchBytes) save();
+    }
+    save();
+    flushes_done_ = flushes;
+    if (links.writes - writes < shards_.size()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+  }
+}
+
+void MemcachedStore::check_writer() const {
+  const std::shared_future<void> writer = writer_;
+  if (writer.wait_for(Duration{}) == std::future_status::ready) writer.get();
+}
+
+void MemcachedStore::flush() {
+  if (loading_.exchange(false)) {
+    const std::scoped_lock lock(links_mutex_);
+    for (const std::shared_ptr<Links>& links : links_) {
+      if (links.use_count() == 1) exchange(*links, &ignore_values);  // A loader's last batch.
+    }
+  }
+  for (const std::uint64_t ticket = ++flushes_asked_; flushes_done_ < ticket; check_writer()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+std::uint64_t MemcachedStore::count() {
+  std::uint64_t items = 0;
+  for (const transport::Endpoint& server : servers_) {
+    items += MemcachedConnection(server).count_items();
+  }
+  return items / 2;
+}
+
+StoreCounters MemcachedStore::counters() const {
+  const std::scoped_lock lock(links_mutex_);
+  StoreCounters total;
+  for (const std::shared_ptr<Links>& links : links_) {
+    total.misses += links->misses;
+    total.write_backs += links->writes;
+    total.packets += links->packets;
+    total.bytes += links->bytes;
+  }
+  return total;
+}
+
+std::uint64_t MemcachedStore::resident_value_bytes() const {
+  std::uint64_t bytes = 0;
+  for (ClockCache& shard : shards_) {
+    const std::scoped_lock lock(shard.lock);
+    bytes += shard.value_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace farheap::bench

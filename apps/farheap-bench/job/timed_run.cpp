@@ -1,0 +1,220 @@
+#include "job/timed_run.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "farheap/task.hpp"
+#include "job/arrivals.hpp"
+#include "job/traffic.hpp"
+
+namespace farheap::bench {
+namespace {
+
+using std::chrono::seconds;
+
+// What the threads of one run share.
+struct Stage {
+  Stage(const Crew& crew, const RunPlan& plan, bool in_tasks)
+      : arrivals(Clock::now(), plan.accesses_per_s / kKeysPerQuery),
+        crew(crew),
+        plan(plan),
+        start(arrivals.next() + plan.lead_in),
+        end(plan.event ? Instant::max() : start + plan.length),
+        in_tasks(in_tasks) {}
+
+  Arrivals arrivals;
+  const Crew& crew;
+  const RunPlan& plan;
+  const Instant start;
+  std::atomic<Instant> end;
+  const bool in_tasks;
+  std::atomic<bool> given_up{false};
+};
+
+class alignas(64) QueryThread {
+ public:
+  QueryThread(Stage& stage, unsigned index)
+      : stage_(stage), random_(scatter(stage.plan.seed) + index) {
+    tally_.seconds.reserve((stage.plan.length / seconds(1)) + 1);
+    if (open_loop()) gap_ = stage.arrivals.draw_gap(random_);
+  }
+
+  void run() {
+    try {
+      stage_.in_tasks ? run_in_tasks() : run_in_turn();
+    } catch (...) {
+      stage_.given_up = true;
+      throw;
+    }
+  }
+  /// Once the run has been given up, counts the queries that were due and never started.
+  void record_backlog(Instant now) {
+    while (open_loop() && admit(now)) {
+      if (due_ < stage_.start) continue;
+      tally_.record(due_ - stage_.start, now - due_);
+      ++tally_.unserved;
+    }
+  }
+
+  const Tally& tally() const { return tally_; }
+  std::uint64_t served() const { return served_.load(std::memory_order_relaxed); }
+
+ private:
+  bool open_loop() const { return stage_.plan.accesses_per_s > 0; }
+
+  void run_in_tasks() {
+    TaskGroup tasks;
+    for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
+      if (tasks.running() < stage_.crew.tasks && admit(now)) {
+        tasks.spawn([this] { serve(); });
+      } else if (!tasks.poll()) {
+        rest();
+      }
+      if (failure_) break;
+    }
+    tasks.wait();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+  void run_in_turn() {
+    for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
+      admit(now) ? serve() : rest();
+      if (failure_) std::rethrow_exception(failure_);
+    }
+  }
+
+  void rest() const {
+    if (stage_.crew.crowded) std::this_thread::yield();
+  }
+
+  bool over(Instant now) {
+    const Instant next = open_loop() ? stage_.arrivals.next() : now;
+    if (now - next > stage_.plan.patience) stage_.given_up = true;
+    return next >= stage_.end.load(std::memory_order_relaxed) ||
+           stage_.given_up.load(std::memory_order_relaxed);
+  }
+
+  // Takes the next query if it is due, and leaves its times for `serve`.
+  bool admit(Instant now) {
+    due_ = admitted_ = now;
+    if (!open_loop()) return true;
+    const Instant end = stage_.end.load(std::memory_order_relaxed);
+    const std::optional<Instant> due = stage_.arrivals.take(std::min(now, end), gap_);
+    if (!due) return false;
+    due_ = *due;
+    gap_ = stage_.arrivals.draw_gap(random_);
+    return true;
+  }
+
+  void serve() {
+    const Instant due = due_;
+    const Instant admitted = admitted_;
+    try {
+      stage_.plan.query(random_.next());
+    } catch (...) {
+      failure_ = std::current_exception();
+    }
+    const Instant now = Clock::now();
+    if (now >= stage_.start) served_.store(served() + 1, std::memory_order_relaxed);
+    if (due < stage_.start) return;
+    tally_.record(due - stage_.start, now - due);
+    tally_.longest_service = std::max(tally_.longest_service, now - admitted);
+  }
+
+  Stage& stage_;
+  Random random_;
+  Duration gap_{};
+  Instant due_;
+  Instant admitted_;
+  std::exception_ptr failure_;
+  std::atomic<std::uint64_t> served_{0};
+  Tally tally_;
+};
+
+// Returns the longest flush.
+Duration flush_each_second(Store& store, Instant next, const std::shared_future<void>& done) {
+  Duration longest{};
+  while (done.wait_until(next) == std::future_status::timeout) {
+    const Instant began = Clock::now();
+    store.flush();
+    longest = std::max(longest, Clock::now() - began);
+    next = began + seconds(1);
+  }
+  return longest;
+}
+
+void run_event(Stage& stage) {
+  std::this_thread::sleep_until(stage.start);
+  try {
+    stage.plan.event();
+  } catch (...) {
+    stage.given_up = true;
+    throw;
+  }
+  const seconds so_far = std::chrono::ceil<seconds>(Clock::now() - stage.start);
+  stage.end = stage.start + std::max<Duration>(stage.plan.length, so_far + seconds(1));
+}
+
+StoreCounters since(const StoreCounters& before, const StoreCounters& now) {
+  return {.misses = now.misses - before.misses,
+          .write_backs = now.write_backs - before.write_backs,
+          .packets = now.packets - before.packets,
+          .bytes = now.bytes - before.bytes,
+          .hedged_reads = now.hedged_reads - before.hedged_reads,
+          .miss_s = now.miss_s - before.miss_s,
+          .paced_s = now.paced_s - before.paced_s};
+}
+
+}  // namespace
+
+RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
+  Stage stage(crew, plan, plan.tasks && store.yields());
+  std::vector<std::unique_ptr<QueryThread>> threads;
+  threads.reserve(crew.threads);
+  for (unsigned i = 0; i < crew.threads; ++i) {
+    threads.push_back(std::make_unique<QueryThread>(stage, i));
+  }
+  Instant finished;
+  const std::shared_future<void> queries = std::async(std::launch::async, [&] {
+    run_threads(crew.threads, crew.cpus, [&](unsigned i) { threads[i]->run(); });
+    finished = Clock::now();
+  });
+  std::future<Duration> flushes = std::async(std::launch::async, [&] {
+    return plan.flush ? flush_each_second(store, stage.start, queries) : Duration{};
+  });
+  std::future<void> event = std::async(std::launch::async, [&] {
+    if (plan.event) run_event(stage);
+  });
+
+  const auto accesses = [&] {
+    std::uint64_t served = 0;
+    for (const auto& thread : threads) served += thread->served();
+    return served * kKeysPerQuery;
+  };
+
+  queries.wait_until(stage.start);
+  const StoreCounters before = store.counters();
+  for (Duration elapsed = seconds(1);
+       plan.progress && queries.wait_until(stage.start + elapsed) == std::future_status::timeout;
+       elapsed += seconds(1)) {
+    plan.progress(elapsed, accesses());
+  }
+  queries.get();
+
+  RunResult result{.offered_per_s = plan.accesses_per_s,
+                   .accesses = accesses(),
+                   .elapsed = finished - stage.start,
+                   .counters = since(before, store.counters())};
+  threads.front()->record_backlog(finished);
+  for (const auto& thread : threads) result.tally.merge(thread->tally());
+  result.longest_flush = flushes.get();
+  event.get();
+  return result;
+}
+
+}  // namespace farheap::bench

@@ -1,0 +1,47 @@
+// One timed run: query threads under an open or a closed loop, and a flush each second.
+//
+// Latency runs from a query's intended start. A lead-in at the same load comes first and is not
+// counted, so that the threads' own start is not measured.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+
+#include "harness/cpus.hpp"
+#include "job/run_result.hpp"
+#include "job/store.hpp"
+
+namespace farheap::bench {
+
+struct Crew {
+  unsigned threads = 1;
+  /// One for each thread, or empty to leave them unpinned.
+  Cpus cpus;
+  /// The most queries that a thread has in progress. Others wait in the shared stream.
+  unsigned tasks = 64;
+  /// Whether idle threads yield, because they share cores.
+  bool crowded = false;
+};
+
+struct RunPlan {
+  /// Makes the query that a seed picks. Thread-safe.
+  std::function<void(std::uint64_t seed)> query;
+  /// Zero is flat out: each query starts as soon as there is room for it.
+  double accesses_per_s = 0;
+  Duration length = std::chrono::seconds(60);
+  Duration lead_in = std::chrono::milliseconds(500);
+  /// The run is given up when a query has waited this long to be started.
+  Duration patience = std::chrono::seconds(10);
+  bool tasks = true;
+  bool flush = true;
+  std::uint64_t seed = 0;
+  /// Runs on a thread of its own, from the start. The run goes on until a second after it returns.
+  std::function<void()> event;
+  /// Called each second with the accesses made so far.
+  std::function<void(Duration elapsed, std::uint64_t accesses)> progress;
+};
+
+RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan);
+
+}  // namespace farheap::bench

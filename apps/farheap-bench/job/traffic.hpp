@@ -1,0 +1,51 @@
+// The main job's queries: which keys they touch, and how.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "harness/random.hpp"
+#include "job/store.hpp"
+#include "job/zipf.hpp"
+
+namespace farheap::bench {
+
+inline constexpr std::size_t kKeysPerQuery = 16;
+
+/// The defaults are the main job's.
+struct Mix {
+  enum class Shape : std::uint8_t {
+    kBatch,
+    /// Four rounds of four plain dereferences. A round's keys depend on the last round's values.
+    kDependent,
+    /// The same, with each dereference of a round in a task of its own.
+    kDependentTasks,
+  };
+
+  double zipf = 0.99;
+  double write_share = 0.4;
+  Shape shape = Shape::kBatch;
+  bool tasks = true;
+  bool flush = true;
+};
+
+/// Thread-safe.
+class Traffic {
+ public:
+  Traffic(Store& store, Checker& checker, const Mix& mix);
+
+  /// Makes the query that `seed` picks, and checks its answers.
+  void query(std::uint64_t seed) const;
+
+ private:
+  std::uint64_t access(Random& random, std::size_t keys, Batch::Fetch fetch) const;
+  std::uint64_t round_in_tasks(Random& random) const;
+
+  Store& store_;
+  Checker& checker_;
+  Zipf zipf_;
+  double write_share_;
+  Mix::Shape shape_;
+};
+
+}  // namespace farheap::bench

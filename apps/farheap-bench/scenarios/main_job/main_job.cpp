@@ -1,0 +1,90 @@
+// `farheap-bench main-job`: its options. docs/benchmarks.md defines the job.
+#include <fmt/format.h>
+#include <algorithm>
+#include <string>
+
+#include "farheap/errors.hpp"
+#include "harness/scenario.hpp"
+#include "job/ram_store.hpp"
+#include "scenarios/main_job/stores.hpp"
+
+namespace farheap::bench {
+namespace {
+
+class MainJob : public Scenario {
+  void declare(Flags& flags) override {
+    flags.add("--store", store_, "farheap, ram or memcached");
+    flags.add("--rate", rate_,
+              "Accesses a second, or max for flat out. A list such as 2e6,flat@search,far@max "
+              "runs each after one load");
+    flags.add("--search", search_, "Find the highest rate within the budget (the default)");
+    flags.add("--companion", companion_,
+              "main, flat, dependent, dependent-tasks, plain-threads, far, no-flush, failure or "
+              "rolling-restart");
+    options_.rig.declare(flags);
+    flags.add("--seconds", options_.seconds, "The length of a run");
+    flags.add("--probe-seconds", options_.probe_seconds, "The length of a search's probes");
+    flags.add("--turnovers", options_.turnovers,
+              "Warm up until misses have fetched this many caps");
+    flags.add("--threads", options_.crew.threads, "Query threads; 0 is one for each free core");
+    flags.add("--tasks", options_.crew.tasks, "The most queries in progress on one thread");
+    flags.add("--unpinned", options_.crew.unpinned, "Let threads move among the process's cores");
+    flags.add("--each-second", options_.each_second, "Report the p99 of each second");
+    flags.add("--skip-check", options_.skip_check, "Leave out the last pass over every key");
+  }
+
+  Report run() override {
+    if (search_ && !rate_.empty()) throw InvalidArgument("give --rate or --search, not both");
+    if (options_.seconds <= 0 || options_.probe_seconds <= 0 || options_.rig.cap_bytes == 0) {
+      throw InvalidArgument("--seconds, --probe-seconds and --cap must be above zero");
+    }
+    options_.runs = parse_runs(rate_.empty() ? "search" : rate_, Companion::named(companion_));
+    Report report = Report().set("store", store_).merge(run_on_store());
+    return report.set("full_size", full_size());
+  }
+
+  Report run_on_store() const {
+    if (store_ == "farheap") return main_job_on_farheap(options_);
+    if (store_ != "ram" && store_ != "memcached") {
+      throw InvalidArgument(fmt::format("--store is farheap, ram or memcached, not {}", store_));
+    }
+    for (const RunRequest& request : options_.runs) {
+      if (request.companion.event == Companion::Event::kNone) continue;
+      throw InvalidArgument(fmt::format("{} needs --store farheap", request.companion.name));
+    }
+    return store_ == "ram" ? main_job_in_ram(options_) : main_job_on_memcached(options_);
+  }
+
+  // Whether this is the job as defined, and not a scaled one.
+  bool full_size() const {
+    const MainJobOptions usual;
+    const Rig& rig = options_.rig;
+    return rig.cap_bytes == usual.rig.cap_bytes && rig.data_bytes == usual.rig.data_bytes &&
+           rig.servers == usual.rig.servers && rig.delay == usual.rig.delay &&
+           rig.cpus().process.size() == usual.rig.cores &&
+           rig.cpus().process != rig.cpus().servers && rig.cpus().servers.size() == rig.servers &&
+           options_.seconds >= usual.seconds && options_.turnovers >= 1 && !options_.skip_check;
+  }
+
+  MainJobOptions options_;
+  std::string store_ = "farheap";
+  std::string rate_;
+  bool search_ = false;
+  std::string companion_ = "main";
+};
+
+const Registered<MainJob> kMainJob("main-job", "Queries on a far hash table 12.5 times the cap");
+
+}  // namespace
+
+Report main_job_in_ram(const MainJobOptions& options) {
+  const MemoryCap no_cap(0);
+  const auto measure = [&](Parent& /*parent*/) {
+    const Bookkeeping bookkeeping(options.rig.data_bytes);
+    RamStore store(bookkeeping.versions().size());
+    return measure_main_job(options, store, bookkeeping, {});
+  };
+  return ChildProcess(options.rig.confine(no_cap, measure)).run({});
+}
+
+}  // namespace farheap::bench

@@ -1,0 +1,40 @@
+// What the main job's capped process does: one load, the requested runs, and the final check.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "harness/child_process.hpp"
+#include "harness/rig.hpp"
+#include "job/job.hpp"
+#include "job/run_list.hpp"
+
+namespace farheap::bench {
+
+struct MainJobOptions {
+  Rig rig;
+  CrewOptions crew;
+  std::vector<RunRequest> runs;
+  double seconds = 60;
+  double probe_seconds = 3;
+  /// How many times the cap in values is fetched before the first run.
+  double turnovers = 2;
+  bool each_second = false;
+  bool skip_check = false;
+};
+
+/// What a measurement needs done to the servers. Any may be empty if no run needs it.
+struct PoolControls {
+  std::function<std::uint64_t()> memory_bytes;
+  std::function<void(Duration)> set_delay;
+  std::function<Report(Companion::Event)> cause;
+  /// After an event: brings back all the servers, and waits for two copies of everything.
+  std::function<void()> recover;
+};
+
+Report measure_main_job(const MainJobOptions& options, Store& store, const Bookkeeping& bookkeeping,
+                        const PoolControls& pool);
+
+}  // namespace farheap::bench
