@@ -1,10 +1,18 @@
 cmake_minimum_required(VERSION 3.25)
-project(farheap VERSION 0.1.0 LANGUAGES C CXX)
+project(farheap VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Far memory for C++: a heap many times the size of RAM")
 
 option(FARHEAP_BUILD_APPS "Build the servers and tools" ${PROJECT_IS_TOP_LEVEL})
 option(FARHEAP_BUILD_TESTS "Build the tests and examples" ${PROJECT_IS_TOP_LEVEL})
+option(FARHEAP_BUILD_FUZZERS "Build the fuzzers, which need Clang" OFF)
+option(FARHEAP_INSTALL "Add the install rules" ${PROJECT_IS_TOP_LEVEL})
+set(FARHEAP_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
-if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+if(FARHEAP_SANITIZE)
+  add_compile_options(-O1 -g1 -fno-omit-frame-pointer -fsanitize=${FARHEAP_SANITIZE}
+                      -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${FARHEAP_SANITIZE})
+elseif(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
 set(CMAKE_CXX_STANDARD 20)
@@ -31,4 +39,7 @@ endif()
 if(FARHEAP_BUILD_TESTS)
   enable_testing()
   farheap_add_folders(tests/* examples)
+endif()
+if(FARHEAP_INSTALL)
+  include(cmake/install.cmake)
 endif()

@@ -1,0 +1,54 @@
+# What `cmake --install` lays out, and the Debian package that CPack makes of it.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/farheap)
+install(TARGETS farheap EXPORT farheap-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY include/farheap TYPE INCLUDE)
+install(EXPORT farheap-targets NAMESPACE farheap:: DESTINATION ${package_folder})
+write_basic_package_version_file(farheap-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES cmake/farheap-config.cmake cmake/dependencies.cmake
+              ${PROJECT_BINARY_DIR}/farheap-config-version.cmake DESTINATION ${package_folder})
+
+# Paths are relative to the file itself, so the prefix may be chosen at install time, or moved.
+file(RELATIVE_PATH includes_from_pkgconfig ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
+     ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(cmake/farheap.pc.in farheap.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/farheap.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+install(FILES LICENSE CHANGELOG.md TYPE DOC)
+
+if(NOT FARHEAP_BUILD_APPS)
+  return()
+endif()
+get_directory_property(folders SUBDIRECTORIES)
+list(FILTER folders INCLUDE REGEX "/apps/[^/]+$")
+foreach(folder ${folders})
+  get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
+  foreach(target ${targets})
+    get_target_property(type ${target} TYPE)
+    if(type STREQUAL EXECUTABLE)
+      install(TARGETS ${target})
+    endif()
+  endforeach()
+endforeach()
+install(FILES packaging/farheap-coordinator.service packaging/farheap-server.service
+        DESTINATION lib/systemd/system)
+install(FILES packaging/farheap.sysusers DESTINATION lib/sysusers.d RENAME farheap.conf)
+install(DIRECTORY docs/ TYPE DOC)
+
+if(PROJECT_IS_TOP_LEVEL)
+  set(CPACK_GENERATOR DEB)
+  set(CPACK_PACKAGE_CONTACT "The farheap developers")
+  set(CPACK_STRIP_FILES ON)
+  set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+  set(CPACK_DEBIAN_PACKAGE_SECTION database)
+  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+  set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
+  # A memory server needs none of these. `farheap cluster up` and linking the library do.
+  set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
+      "etcd-server, libabsl-dev, libboost-context-dev, libcsv-dev, libfmt-dev, libisal-dev, libssl-dev")
+  set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
+                                         ${PROJECT_SOURCE_DIR}/packaging/prerm)
+  set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+  include(CPack)
+endif()
