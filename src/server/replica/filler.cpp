@@ -72,6 +72,7 @@ Filler::Puller* Filler::puller_of(ConnectionId connection) {
 
 void Filler::watch(Puller& puller) {
   Progress& progress = *puller.progress;
+  note_silence(progress);
   if (!progress.fill->ended && now_ - puller.asked_at < progress.patience) return;
   progress.patience = std::min(2 * progress.patience, kMaxPatience);
   // The other fills from this source would each have to wait as long to learn the same.
@@ -164,11 +165,15 @@ bool Filler::merge(const Fill& fill, const protocol::ObjectPage& page) {
   return true;
 }
 
-void Filler::put_back(Puller& puller) {
-  Progress& progress = *puller.progress;
+void Filler::note_silence(Progress& progress) const {
   if (now_ - progress.unanswered_since.value_or(now_) >= kStalledAfter) {
     progress.fill->state = FillState::kStalled;
   }
+}
+
+void Filler::put_back(Puller& puller) {
+  Progress& progress = *puller.progress;
+  note_silence(progress);
   progress.not_before = now_ + kRetryPause;
   waiting_.push_back(std::move(progress));
   puller.progress.reset();

@@ -51,6 +51,7 @@ class Filler {
   void ask(Puller& puller);
   void take_page(Puller& puller, const protocol::ObjectPage& page);
   bool merge(const Fill& fill, const protocol::ObjectPage& page);
+  void note_silence(Progress& progress) const;
   void put_back(Puller& puller);
   void hang_up(Puller& puller);
 

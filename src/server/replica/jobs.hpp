@@ -26,9 +26,10 @@ class Job {
 };
 
 // Each takes a shard that is in range, and copies what it needs of the request.
-std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request);
+std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request,
+                                   std::size_t page_bytes);
 std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
-                                   const protocol::Pull& request);
+                                   const protocol::Pull& request, std::size_t page_bytes);
 std::unique_ptr<Job> make_agent_job(std::uint64_t id, Owner owner,
                                     const protocol::CallAgent& request,
                                     const agents::Registry& agents);

@@ -14,12 +14,13 @@ constexpr ConnectionId kCoordinators = 0;
 }  // namespace
 
 Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry& agents,
-                 Outputs& outputs)
+                 Outputs& outputs, std::size_t page_bytes)
     : holdings_(holdings),
       lane_(holdings.store().lane(worker)),
       counts_(holdings.counts(worker)),
       agents_(agents),
       outputs_(outputs),
+      page_bytes_(page_bytes),
       writer_(holdings, worker, outputs),
       filler_(holdings, worker, outputs) {
   lane_.enter();

@@ -20,7 +20,8 @@ namespace farheap::server {
 
 class Replica {
  public:
-  Replica(Holdings& holdings, std::size_t worker, const agents::Registry& agents, Outputs& outputs);
+  Replica(Holdings& holdings, std::size_t worker, const agents::Registry& agents, Outputs& outputs,
+          std::size_t page_bytes = protocol::kPageBytes);
 
   /// For accepted connections only. The others report both dialled and accepted ones.
   void on_accept(ConnectionId connection, transport::Identity identity);
@@ -85,6 +86,7 @@ class Replica {
   WorkerCounts& counts_;
   const agents::Registry& agents_;
   Outputs& outputs_;
+  const std::size_t page_bytes_;
   std::map<ConnectionId, Peer> peers_;
   StreamWriter writer_;
   Filler filler_;

@@ -26,7 +26,7 @@ class PageEncoder {
 
   void add_stored(protocol::ContainerId container, const Object& object);
   void add_scanned(const Object& object, bool keys_only);
-  std::size_t bytes() const { return frame_.size(); }
+  bool holds(std::size_t bytes) const { return count_ > 0 && frame_.size() >= bytes; }
 
   /// Takes the fields that follow the list.
   template <class... Field>

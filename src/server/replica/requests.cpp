@@ -148,7 +148,7 @@ void Replica::serve(const Call& call, const protocol::Mend& mend) {
 }
 
 void Replica::serve(const Call& call, const protocol::Scan& scan) {
-  enqueue(call, make_scan_job(call.id, call.peer.owner, scan));
+  enqueue(call, make_scan_job(call.id, call.peer.owner, scan, page_bytes_));
 }
 
 void Replica::serve(const Call& call, const protocol::Count& count) {
@@ -172,7 +172,7 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
   const DataStatus status =
       shard.read_tail({owner.epoch, request.shard_epoch}, cursor,
                       [&](protocol::ContainerId container, const Object& object) {
-                        if (page.bytes() >= protocol::kPageBytes) return false;
+                        if (page.holds(page_bytes_)) return false;
                         page.add_stored(container, object);
                         return true;
                       });
@@ -192,7 +192,7 @@ void Replica::serve(const Call& call, const protocol::Pull& pull) {
     want_record(pull.heap);
     refuse(call, DataStatus::kBehind);
   } else {
-    enqueue(call, make_pull_job(call.id, std::move(heap), pull));
+    enqueue(call, make_pull_job(call.id, std::move(heap), pull, page_bytes_));
   }
 }
 

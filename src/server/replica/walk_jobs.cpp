@@ -10,24 +10,29 @@ using protocol::DataStatus;
 
 class ScanJob final : public Job {
  public:
-  ScanJob(std::uint64_t id, Owner owner, const protocol::Scan& request)
-      : id_(id), owner_(std::move(owner)), request_(request), walk_(request.from_hash) {}
+  ScanJob(std::uint64_t id, Owner owner, const protocol::Scan& request, std::size_t page_bytes)
+      : id_(id),
+        page_bytes_(page_bytes),
+        owner_(std::move(owner)),
+        request_(request),
+        walk_(request.from_hash) {}
 
   std::optional<std::string> step() override {
     const auto [status, table] = find_readable(owner_, request_.shard, request_.container);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
-    if (!walk_.cursor() || (page_.bytes() >= protocol::kPageBytes && walk_.can_stop())) {
+    if (!walk_.cursor() || (page_.holds(page_bytes_) && walk_.can_stop())) {
       return page_.finish(walk_.cursor());
     }
     walk_.step(table, [this](std::uint64_t /*hash*/, const Object& object) {
       if (!object.erased()) page_.add_scanned(object, request_.keys_only);
-      return page_.bytes() < protocol::kPageBytes;
+      return !page_.holds(page_bytes_);
     });
     return std::nullopt;
   }
 
  private:
   std::uint64_t id_;
+  std::size_t page_bytes_;
   Owner owner_;
   protocol::Scan request_;
   Walk walk_;
@@ -64,8 +69,10 @@ class ShardWalk {
 
 class PullJob final : public Job {
  public:
-  PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request)
+  PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
+          std::size_t page_bytes)
       : id_(id),
+        page_bytes_(page_bytes),
         heap_(std::move(heap)),
         shard_(heap_->shard(request.shard)),
         start_(shard_.progress()),
@@ -76,9 +83,9 @@ class PullJob final : public Job {
     if (tables == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
     const bool more = walk_.step(*tables, [this](std::uint64_t /*hash*/, const Object& object) {
       page_.add_stored(walk_.container(), object);
-      return page_.bytes() < protocol::kPageBytes;
+      return !page_.holds(page_bytes_);
     });
-    if (more && (page_.bytes() < protocol::kPageBytes || !walk_.within().can_stop())) {
+    if (more && (!page_.holds(page_bytes_) || !walk_.within().can_stop())) {
       return std::nullopt;
     }
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
@@ -90,6 +97,7 @@ class PullJob final : public Job {
 
  private:
   std::uint64_t id_;
+  std::size_t page_bytes_;
   std::shared_ptr<HeapCopy> heap_;
   ShardCopy& shard_;
   ShardCopy::Progress start_;
@@ -137,13 +145,14 @@ class DigestJob final : public Job {
 
 }  // namespace
 
-std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request) {
-  return std::make_unique<ScanJob>(id, std::move(owner), request);
+std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request,
+                                   std::size_t page_bytes) {
+  return std::make_unique<ScanJob>(id, std::move(owner), request, page_bytes);
 }
 
 std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
-                                   const protocol::Pull& request) {
-  return std::make_unique<PullJob>(id, std::move(heap), request);
+                                   const protocol::Pull& request, std::size_t page_bytes) {
+  return std::make_unique<PullJob>(id, std::move(heap), request, page_bytes);
 }
 
 std::unique_ptr<Job> make_digest_job(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard) {

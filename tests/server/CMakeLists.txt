@@ -1,0 +1,1 @@
+farheap_test(server_test farheap_server)

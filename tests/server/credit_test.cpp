@@ -1,0 +1,73 @@
+// Credit, quotas and a full server.
+#include "server/replica_fixture.hpp"
+
+namespace farheap::server {
+namespace {
+
+using protocol::DataStatus;
+using Credit = ReplicaTest;
+
+protocol::CreditGrant ask(TestOwner& owner, std::uint64_t needed, std::uint64_t wanted) {
+  return owner.ask_for<protocol::CreditGrant>(protocol::AskCredit{needed, wanted});
+}
+
+TEST_F(Credit, IsSpentByGrowthAndEarnedByFrees) {
+  TestOwner owner = owner_at(1);
+  ask(owner, 1, 10'000);
+  owner.write(1, {{"k", std::string(100, 'v')}});
+  EXPECT_EQ(owner.balance.credit_bytes, 10'000 - protocol::footprint(1, 100));
+  owner.write(2, {{"k", std::string(100, 'w')}});
+  EXPECT_EQ(owner.balance.used_bytes, protocol::footprint(1, 100));
+  owner.write(3, {{"k", std::nullopt}});
+  EXPECT_EQ(owner.balance.credit_bytes, 10'000U);
+  EXPECT_EQ(owner.balance.used_bytes, 0U);
+}
+
+TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesWithItsOwner) {
+  server(1).replica.on_control(protocol::Allowance{1000});
+  TestOwner first = owner_at(1);
+  TestOwner first_again = owner_at(1);
+  EXPECT_EQ(ask(first, 900, UINT64_MAX).balance.credit_bytes, 900U);
+  ++record.heap;
+  publish();
+  TestOwner second = owner_at(1);
+  EXPECT_LT(ask(second, 200, 200).balance.credit_bytes, 200U);
+  first.hang_up();
+  EXPECT_LT(ask(second, 200, 200).balance.credit_bytes, 200U);
+  first_again.hang_up();
+  EXPECT_EQ(ask(second, 1000, 1000).balance.credit_bytes, 1000U);
+  ++record.owner_epoch;
+  publish();
+  EXPECT_EQ(server(1).holdings.ledger().server_balance().credit_bytes, 0U);
+}
+
+TEST_F(Credit, AQuotaBindsOnlyItsTenant) {
+  server(1).replica.on_control(protocol::Allowance{kCapacityBytes, {{"blue", 500}}});
+  TestOwner blue = owner_at(1);
+  const protocol::CreditGrant grant = ask(blue, 501, 501);
+  EXPECT_TRUE(grant.over_quota);
+  EXPECT_LE(grant.balance.credit_bytes, 500U);
+  ++record.heap;
+  record.tenant = "red";
+  publish();
+  TestOwner red(*this, 1, "red");
+  red.greet();
+  EXPECT_EQ(ask(red, 501, 501).balance.credit_bytes, 501U);
+}
+
+TEST_F(Credit, AnOverdrawnServerStillOverwritesAndFrees) {
+  TestOwner owner = owner_at(1);
+  const std::string value(100'000, 'v');
+  std::uint64_t number = 1;
+  while (owner.write(number, {{std::to_string(number), value}}) == DataStatus::kOk) {
+    ASSERT_LT(++number, 100U);
+  }
+  EXPECT_GT(used_bytes(1), kCapacityBytes);
+  EXPECT_EQ(owner.write(number, {{"new", value}}), DataStatus::kNoSpace);
+  EXPECT_EQ(owner.write(number, {{"1", value}, {"2", std::nullopt}, {"3", std::nullopt}}),
+            DataStatus::kOk);
+  EXPECT_EQ(owner.write(number + 3, {{"new", value}}), DataStatus::kOk);
+}
+
+}  // namespace
+}  // namespace farheap::server

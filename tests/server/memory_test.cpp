@@ -1,0 +1,97 @@
+// The store's real memory against the footprints that the server promises.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "base/units.hpp"
+#include "server/store_fixture.hpp"
+
+namespace farheap::server {
+namespace {
+
+// One part-filled page for each size class, and the holes that are never worth compacting.
+constexpr std::uint64_t kFixedBytes = (kSizeClassCount + 17) * kPageBytes;
+
+std::string key_of(std::uint64_t number) { return protocol::encode(number); }
+
+TEST(StoreMemory, LogNormalValuesCostUnder1Point3BytesEach) {
+  TestTable stored;
+  std::mt19937_64 random(1);
+  std::lognormal_distribution<> sizes(std::log(256.0) - (0.7 * 0.7 / 2), 0.7);
+  std::uint64_t value_bytes = 0;
+  for (std::uint64_t i = 0; i < 300'000; ++i) {
+    const std::string value(static_cast<std::size_t>(sizes(random)), 'v');
+    stored.put(key_of(i), value);
+    value_bytes += value.size();
+    stored.lane().tidy();
+  }
+  EXPECT_LT(stored.store.pages().touched_bytes(), value_bytes * 13 / 10);
+}
+
+class StoreMemoryBySize : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(StoreMemoryBySize, NeverExceedsTheFootprintWhileTheIndexGrows) {
+  TestTable stored;
+  const std::string value(GetParam(), 'v');
+  for (std::uint64_t i = 0; stored.table->footprint() < (value.size() < 100 ? 16 : 128) * kMiB;
+       ++i) {
+    stored.put(key_of(i), value);
+    stored.lane().tidy();
+    ASSERT_LE(stored.store.pages().touched_bytes(), stored.table->footprint() + 3 * kMiB);
+  }
+}
+
+// Each is just over a boundary of the layout.
+INSTANTIATE_TEST_SUITE_P(AwkwardSizes, StoreMemoryBySize,
+                         testing::Values(1, 993, 1953, 2017, 4050, 32768, 63490, 65536, 1 << 20));
+
+TEST(StoreMemory, SpaceFreedAtRandomHoldsLargeObjects) {
+  constexpr std::uint64_t kCapacity = 64 * kMiB;
+  TestTable stored;
+  std::mt19937_64 random(2);
+  std::uint64_t count = 0;
+  while (stored.table->footprint() < kCapacity)
+    stored.put(key_of(count++), patterned(0, random() % 300));
+  for (std::uint64_t i = 0; i < count; ++i) {
+    if (random() % 10 != 0) stored.erase(key_of(i));
+    if (i % 16 == 0) stored.lane().tidy();
+  }
+  const std::uint64_t survivors = stored.table->live_count();
+  for (const std::string large = patterned(1, 100'000); stored.table->footprint() < kCapacity;) {
+    stored.put(key_of(count++), large);
+    stored.lane().tidy();
+  }
+  EXPECT_LE(stored.store.pages().touched_bytes(), kCapacity + kFixedBytes);
+  EXPECT_GT(stored.table->live_count(), survivors + 500);
+}
+
+TEST(StoreMemory, OverwritesOfTheSameSizeTakeNoMoreAndMoveNothing) {
+  TestTable stored;
+  const auto write_all = [&] {
+    for (std::uint64_t i = 0; i < 20'000; ++i) stored.put(key_of(i), patterned(i, i % 1000));
+    stored.settle();
+  };
+  write_all();
+  const std::uint64_t taken = stored.store.pages().taken_bytes();
+  const std::uint64_t moved = stored.lane().moved_bytes();
+  write_all();
+  EXPECT_LE(stored.store.pages().taken_bytes(), taken + (2 * kPageBytes));
+  EXPECT_EQ(stored.lane().moved_bytes(), moved);
+}
+
+TEST(StoreMemory, ADiscardedTableGivesEveryPageBack) {
+  TestTable stored;
+  for (std::uint64_t i = 0; i < 50'000; ++i)
+    stored.put(key_of(i), patterned(i, i % 1000 == 0 ? 70'000 : 50));
+  const std::uint64_t footprint = stored.table->footprint();
+  stored.lane().discard(std::move(stored.table));
+  EXPECT_EQ(stored.store.discarded_bytes(), footprint);
+  stored.lane().quiesce();
+  stored.settle();
+  EXPECT_EQ(stored.store.discarded_bytes(), 0U);
+  EXPECT_EQ(stored.store.pages().taken_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace farheap::server

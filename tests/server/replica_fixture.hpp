@@ -1,0 +1,130 @@
+// Replicas joined by in-memory queues, with the test in the roles of coordinator and owner.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.hpp"
+#include "server/replica/datagram_reads.hpp"
+#include "server/replica/replica.hpp"
+#include "server/replica/reporter.hpp"
+
+namespace farheap::server {
+
+inline constexpr protocol::HeapId kHeap = 77;
+inline constexpr protocol::ContainerId kContainer = (std::uint64_t{1} << 40) + 5;
+inline constexpr std::uint64_t kCapacityBytes = 8 * kMiB;
+
+/// A put, or with no value an erase.
+struct Change {
+  std::string key;
+  std::optional<std::string> value;
+  protocol::ContainerId container = kContainer;
+  bool corrupt = false;
+};
+
+std::string encode_records(protocol::HeapId heap, const std::vector<Change>& changes);
+
+class ReplicaTest;
+
+class TestServer final : public Outputs {
+ public:
+  TestServer(ReplicaTest& pool, protocol::ServerId id);
+
+  void send(ConnectionId connection, std::string frame) override;
+  ConnectionId dial(protocol::ServerId server, const std::string& address) override;
+  void close(ConnectionId connection) override;
+  void tell_coordinators(const protocol::ControlMessage& message) override;
+  void report_soon() override {}
+
+  ReplicaTest& pool;
+  Holdings holdings;
+  agents::Registry agents;
+  Replica replica;
+  Reporter reporter{holdings};
+  std::vector<protocol::ControlMessage> told;
+  bool paused = false;
+};
+
+/// An owner's connection to one server. It writes to shard 0.
+class TestOwner {
+ public:
+  TestOwner(ReplicaTest& pool, protocol::ServerId server, const std::string& tenant = "blue");
+
+  /// The reply's views last as long as the test.
+  protocol::DataReply::Body ask(protocol::DataRequest::Body request);
+  template <class Reply>
+  Reply ask_for(protocol::DataRequest::Body request) {
+    return std::get<Reply>(ask(std::move(request)));
+  }
+  /// `kOk` for anything but a refusal.
+  protocol::DataStatus status_of(protocol::DataRequest::Body request);
+
+  protocol::DataStatus greet();
+  /// Numbers the changes from `first_number`, and says that those up to `saved` are saved.
+  protocol::DataStatus write(std::uint64_t first_number, const std::vector<Change>& changes,
+                             std::uint64_t saved = 0);
+  std::optional<std::string> read(const std::string& key, protocol::ContainerId = kContainer);
+  protocol::ReadStatus read_datagram(const std::string& key);
+  std::map<std::string, std::optional<std::string>> tail();
+  void hang_up();
+
+  protocol::Hello hello;
+  protocol::Epoch shard_epoch;
+  protocol::Balance balance;
+
+ private:
+  ReplicaTest& pool_;
+  TestServer& server_;
+  ConnectionId connection_;
+};
+
+/// Starts with servers 1 to 4, and a heap of one shard on the first two.
+class ReplicaTest : public testing::Test {
+ public:
+  ReplicaTest();
+
+  TestServer& server(protocol::ServerId id) { return *servers_.at(id); }
+  TestOwner owner_at(protocol::ServerId id);
+  std::uint64_t used_bytes(protocol::ServerId id);
+  std::uint64_t tombstones(protocol::ServerId id);
+  std::optional<protocol::FillState> fill_state(protocol::ServerId id);
+
+  protocol::Shard& shard() { return record.shards.front(); }
+  /// Makes the edited record the next version, and gives it to the servers.
+  void publish(const std::vector<protocol::ServerId>& servers = {1, 2, 3, 4});
+  /// Replaces the members, at the epoch that `publish` gives next.
+  void set_members(std::vector<protocol::Member> members);
+  protocol::Member filling(protocol::ServerId server, protocol::ServerId source) const;
+
+  /// Lets 10 ms pass, and delivers what servers have sent each other. Returns whether any did.
+  bool step();
+  void run_for(Duration time);
+
+  protocol::HeapRecord record;
+
+ private:
+  friend class TestServer;
+  friend class TestOwner;
+
+  struct Packet {
+    TestServer* to;
+    ConnectionId connection;
+    std::string frame;
+  };
+
+  std::map<protocol::ServerId, std::unique_ptr<TestServer>> servers_;
+  std::map<ConnectionId, std::pair<TestServer*, TestServer*>> peer_links_;
+  std::deque<Packet> in_flight_;
+  std::deque<std::string> replies_;
+  ConnectionId last_connection_ = 0;
+  Instant now_ = Instant() + std::chrono::hours(1);
+};
+
+}  // namespace farheap::server
