@@ -34,7 +34,7 @@ target_compile_features(farheap PUBLIC cxx_std_20)
 farheap_internal(farheap)
 
 if(FARHEAP_BUILD_APPS)
-  farheap_add_folders(src/server src/coordinator apps/*)
+  farheap_add_folders(src/server src/coordinator src/cluster apps/*)
 endif()
 if(FARHEAP_BUILD_TESTS)
   enable_testing()

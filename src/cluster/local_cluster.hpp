@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,7 +27,8 @@ enum class NodeKind : std::uint8_t { kEtcd, kCoordinator, kServer };
 struct Launch {
   NodeKind kind = NodeKind::kServer;
   std::size_t index = 0;
-  std::string address;                   // Where it listens.
+  std::string address;  // Where it listens.
+  std::string metrics_address;
   std::vector<std::string> command;      // The program, then "--flag=value" for each setting.
   std::vector<std::string> environment;  // "NAME=value", on top of this process's.
   std::vector<int> cpus;                 // Empty: this thread's.
@@ -54,6 +56,7 @@ struct ClusterOptions {
   std::vector<std::string> coordinator_flags;
   std::vector<std::string> environment;  // For coordinators and servers.
   bool etcd_tls = false;
+  bool metrics = false;  // Each coordinator and server gets a port for Prometheus.
   /// For keys, logs and etcd's data; it must not exist. Empty: a temporary one.
   std::filesystem::path folder;
   /// Empty: `farheap` beside the running program.
@@ -105,7 +108,12 @@ class LocalCluster {
   /// Nodes keep their index for good, dead or alive.
   std::size_t count(NodeKind kind) const;
   pid_t pid(NodeKind kind, std::size_t index) const;  // Zero once killed.
+  /// The exit code, or 128 plus the signal. Empty while the node runs.
+  std::optional<int> exit_status(NodeKind kind, std::size_t index) const;
   std::string address(NodeKind kind, std::size_t index) const;
+  std::string metrics_address(NodeKind kind, std::size_t index) const;
+  /// All of those, in the JSON of Prometheus's file-based discovery.
+  std::string metrics_targets() const;
   std::filesystem::path log_file(NodeKind kind, std::size_t index) const;
   /// The last lines that each node of the kind has logged.
   std::string log_tails(NodeKind kind) const;

@@ -1,0 +1,73 @@
+// The commands that change servers, keys and tenants.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "operator_session.hpp"
+
+namespace farheap::cli {
+namespace {
+
+int conclude(const Access& access, const Json& answer, const std::string& sentence) {
+  if (!printed_as_json(access, answer)) fmt::print("{}\n", sentence);
+  return kExitOk;
+}
+
+}  // namespace
+
+int drain_server(const Access& access, const DrainOptions& options) {
+  Json server =
+      call(access, "server.drain", {{"server", options.server}, {"cancel", options.cancel}});
+  if (options.cancel) return conclude(access, server, "The server takes shards again.");
+  if (!options.wait) return conclude(access, server, "The server is draining.");
+  for (Json shown; server["shards"] > 0;
+       std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+    if (shown != server["shards"])
+      fmt::print(stderr, "{} shards left\n", text_of(server["shards"]));
+    shown = server["shards"];
+    server = call(access, "server.drain", {{"server", server["id"]}});
+  }
+  return conclude(access, server, "The server holds nothing, and can be stopped.");
+}
+
+int forget_server(const Access& access, const std::string& server) {
+  return conclude(access, call(access, "server.forget", {{"server", server}}),
+                  "The server counts as gone.");
+}
+
+int new_secret(const std::string& file) {
+  transport::Credentials::generate_pool_secret().save(file);
+  fmt::print("Wrote {}. Give it to servers, coordinators and operators only.\n", file);
+  return kExitOk;
+}
+
+int write_tenant_key(const Access& access, const std::string& tenant, const std::string& file) {
+  load_secret(access).for_tenant(tenant).save(file);
+  fmt::print("Wrote {}. Programs with FARHEAP_KEY_FILE set to it open {}'s heaps.\n", file, tenant);
+  return kExitOk;
+}
+
+int list_tenants(const Access& access) {
+  const Json tenants = call(access, "tenant.list");
+  if (printed_as_json(access, tenants)) return kExitOk;
+  Table table{{"TENANT", "HEAPS", "USED", "QUOTA"}};
+  for (const Json& tenant : tenants) {
+    table.push_back({text_of(tenant["name"]), text_of(tenant["heaps"]),
+                     size_of(tenant["committed_bytes"]), size_of(tenant["quota_bytes"])});
+  }
+  fmt::print("{}", format_table(table));
+  return kExitOk;
+}
+
+int set_quota(const Access& access, const std::string& tenant, const std::string& size) {
+  // A name that no key can have would be a quota on nobody.
+  load_secret(access).for_tenant(tenant);
+  const Json bytes = size == "none" ? Json() : Json(parse_bytes(size));
+  return conclude(
+      access, call(access, "tenant.quota", {{"tenant", tenant}, {"bytes", bytes}}),
+      fmt::format("The quota of {} is {}.", tenant, bytes.is_null() ? size : size_of(bytes)));
+}
+
+}  // namespace farheap::cli

@@ -1,0 +1,110 @@
+// `cluster up` and `cluster down`. One keeper process owns the pool and holds a lock on a file in
+// its folder. The lock says who the keeper is, so a stale process ID can never be signalled.
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstdio>
+#include <fstream>
+#include <functional>
+#include <thread>
+
+#include "base/units.hpp"
+#include "commands.hpp"
+#include "stop_signal.hpp"
+
+namespace farheap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLockFile = "keeper.lock";
+
+/// Zero if the file is not locked.
+pid_t holder_of(const FileDescriptor& lock_file) {
+  flock lock{.l_type = F_WRLCK};
+  const bool held = fcntl(lock_file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return held ? lock.l_pid : 0;
+}
+
+void print_export(const char* name, const std::string& value) {
+  fmt::print("export {}='{}'\n", name, absl::StrReplaceAll(value, {{"'", R"('\'')"}}));
+}
+
+void announce(const cluster::LocalCluster& pool, const cluster::ClusterOptions& options) {
+  print_export("FARHEAP_POOL", pool.pool());
+  print_export("FARHEAP_KEY_FILE", pool.key_file());
+  print_export("FARHEAP_SECRET_FILE", pool.secret_file());
+  fmt::print("# {} servers of {} are up. Logs are in that folder.\n", options.servers,
+             format_bytes(options.server.capacity_bytes));
+  fmt::print(
+      "# Paste these lines into a shell to connect. `farheap cluster down` stops the pool.\n");
+  if (std::fflush(stdout) != 0) throw_errno("cannot print the pool's address");
+}
+
+int keep_pool(const cluster::ClusterOptions& options, const std::function<void()>& on_ready) {
+  const StopSignal stop;
+  // It outlives the pool, so that `cluster down` returns only when all is gone.
+  FileDescriptor lock_file;
+  const cluster::LocalCluster pool(options);
+  lock_file.reset(open((pool.folder() / kLockFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  const flock lock{.l_type = F_WRLCK};
+  if (fcntl(lock_file.get(), F_SETLK, &lock) != 0) throw_errno("cannot lock the pool's folder");
+  std::ofstream(pool.folder() / kPoolFile) << pool.pool() << '\n';
+  if (options.metrics) std::ofstream(pool.folder() / "targets.json") << pool.metrics_targets();
+  announce(pool, options);
+  on_ready();
+  stop.wait();
+  return kExitOk;
+}
+
+void leave_terminal() {
+  const FileDescriptor nothing(open("/dev/null", O_RDWR | O_CLOEXEC));
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(nothing.get(), stream);
+  setsid();
+}
+
+}  // namespace
+
+int cluster_up(const cluster::ClusterOptions& options, bool foreground) {
+  if (fs::exists(options.folder)) {
+    throw Error(fmt::format("{} exists; run `farheap cluster down`, or choose another --folder",
+                            options.folder.string()));
+  }
+  if (foreground) return keep_pool(options, [] {});
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
+  const FileDescriptor ready(ends[0]);
+  FileDescriptor teller(ends[1]);
+  const pid_t keeper = fork();
+  if (keeper < 0) throw_errno("cannot start a process");
+  char byte = 0;
+  if (keeper == 0) {
+    return keep_pool(options, [&] {
+      leave_terminal();
+      if (write(teller.get(), &byte, 1) != 1) throw_errno("cannot say that the pool is up");
+    });
+  }
+  teller.reset();
+  if (read(ready.get(), &byte, 1) == 1) return kExitOk;
+  waitpid(keeper, nullptr, 0);  // It has said what went wrong.
+  return kExitFailed;
+}
+
+int cluster_down(const fs::path& folder) {
+  const FileDescriptor lock_file(open((folder / kLockFile).c_str(), O_RDWR | O_CLOEXEC));
+  if (!lock_file) throw_errno(fmt::format("there is no pool to stop in {}", folder.string()));
+  if (const pid_t keeper = holder_of(lock_file); keeper > 0) {
+    if (kill(keeper, SIGTERM) != 0) throw_errno("cannot stop the pool");
+    while (holder_of(lock_file) != 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  } else {
+    // Left by a machine that lost power.
+    fs::remove_all(folder);
+  }
+  fmt::print("The pool has stopped.\n");
+  return kExitOk;
+}
+
+}  // namespace farheap::cli

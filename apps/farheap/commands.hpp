@@ -1,0 +1,66 @@
+// What each command of the `farheap` program takes and does. Each returns its exit code, or throws.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/clock.hpp"
+#include "cluster/local_cluster.hpp"
+#include "coordinator/service.hpp"
+#include "server/server.hpp"
+
+namespace farheap::cli {
+
+inline constexpr int kExitOk = 0;
+inline constexpr int kExitDegraded = 1;  // Also a comparison that could not be completed.
+inline constexpr int kExitDamaged = 2;   // Data is lost, or copies differ.
+inline constexpr int kExitFailed = 3;    // The command could not do its job.
+
+/// Where `cluster up` keeps a pool, unless told otherwise.
+inline constexpr const char* kClusterFolder = ".farheap-cluster";
+/// The file in that folder that holds the coordinators' addresses.
+inline constexpr const char* kPoolFile = "pool";
+
+/// How an operator's command reaches the pool, and how it prints.
+struct Access {
+  std::string pool;
+  std::string secret_file;
+  Duration timeout = std::chrono::seconds(10);
+  bool json = false;
+};
+
+struct HeapName {
+  std::string heap;  // A name, or an ID.
+  std::string tenant = "default";
+};
+
+struct DrainOptions {
+  std::string server;
+  bool wait = true;
+  bool cancel = false;
+};
+
+int run_server(const server::ServerOptions& options);
+int run_coordinator(const coordinator::ServiceOptions& options);
+
+int cluster_up(const cluster::ClusterOptions& options, bool foreground);
+int cluster_down(const std::filesystem::path& folder);
+
+int show_status(const Access& access, bool watch);
+
+int list_heaps(const Access& access, const std::string& tenant);
+int show_heap(const Access& access, const HeapName& name);
+int remove_heap(const Access& access, const HeapName& name, bool force);
+int verify_heap(const Access& access, const HeapName& name);
+
+int drain_server(const Access& access, const DrainOptions& options);
+int forget_server(const Access& access, const std::string& server);
+
+int new_secret(const std::string& file);
+int write_tenant_key(const Access& access, const std::string& tenant, const std::string& file);
+int list_tenants(const Access& access);
+/// "none" lifts the quota.
+int set_quota(const Access& access, const std::string& tenant, const std::string& size);
+
+}  // namespace farheap::cli

@@ -1,0 +1,143 @@
+// `farheap heap` and `farheap verify`.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "operator_session.hpp"
+
+namespace farheap::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A server walks a shard in slices, between reads.
+constexpr Duration kWalkTimeout = 10min;
+constexpr int kComparisonTries = 3;
+
+Json arguments_for(const HeapName& name) { return {{"heap", name.heap}, {"tenant", name.tenant}}; }
+
+std::string state_of(const Json& heap) {
+  if (heap["lost_shards"] > 0) return "DATA LOST";
+  if (heap["degraded_shards"] > 0) return "degraded";
+  return heap["moving_shards"] > 0 ? "moving" : "healthy";
+}
+
+std::string heap_table(const Json& heaps) {
+  Table table{{"TENANT", "HEAP", "ID", "SIZE", "SERVERS", "STATE", "OWNER"}};
+  for (const Json& heap : heaps) {
+    const bool away = !heap["owner"].is_null() && heap["owner_connected"] == false;
+    table.push_back({text_of(heap["tenant"]), text_of(heap["name"]), text_of(heap["id"]),
+                     size_of(heap["used_bytes"]), text_of(heap["server_count"]), state_of(heap),
+                     text_of(heap["owner"]) + (away ? " (not connected)" : "")});
+  }
+  return format_table(table);
+}
+
+struct Finding {
+  enum Kind : std::uint8_t { kSame, kUnchecked, kDamaged } kind;
+  std::string detail;
+};
+
+Finding compare(const Json& copies) {
+  for (const Json& copy : copies) {
+    if (copy["corrupt"] > 0) {
+      return {Finding::kDamaged, fmt::format("{} objects on {} fail their checksums",
+                                             text_of(copy["corrupt"]), text_of(copy["address"]))};
+    }
+  }
+  if (copies.size() < 2) return {Finding::kUnchecked, "it has fewer than two complete copies"};
+  const Json& first = copies.front();
+  for (const Json& copy : copies) {
+    const auto agree = [&](const char* field) { return copy[field] == first[field]; };
+    const bool same = agree("objects") && agree("sum");
+    const bool comparable = copy["steady"] == true && first["steady"] == true &&
+                            agree("owner_epoch") && agree("write_number");
+    if (same) continue;
+    if (!comparable) return {Finding::kUnchecked, "it has writes under way"};
+    return {Finding::kDamaged, fmt::format("the copies differ: {} objects on {}, and {} on {}",
+                                           text_of(first["objects"]), text_of(first["address"]),
+                                           text_of(copy["objects"]), text_of(copy["address"]))};
+  }
+  return {Finding::kSame};
+}
+
+}  // namespace
+
+int list_heaps(const Access& access, const std::string& tenant) {
+  const Json heaps = call(access, "heap.list", {{"tenant", tenant}});
+  if (!printed_as_json(access, heaps)) fmt::print("{}", heap_table(heaps));
+  return kExitOk;
+}
+
+int show_heap(const Access& access, const HeapName& name) {
+  const Json heap = call(access, "heap.show", arguments_for(name));
+  if (printed_as_json(access, heap)) return kExitOk;
+  Table shards{{"SHARD", "SIZE", "COPIES"}};
+  for (const Json& shard : heap["shards"]) {
+    std::string copies = shard["lost"] == true ? "LOST  " : "";
+    Json bytes = 0;
+    for (const Json& copy : shard["copies"]) {
+      copies += text_of(copy["address"]);
+      copies += copy["state"] == "complete" ? "  " : " (" + text_of(copy["state"]) + ")  ";
+      bytes = std::max(bytes, copy["used_bytes"]);
+    }
+    shards.push_back({std::to_string(shards.size() - 1), size_of(bytes), copies});
+  }
+  fmt::print("{}\n{}", heap_table(Json::array({heap})), format_table(shards));
+  return kExitOk;
+}
+
+int remove_heap(const Access& access, const HeapName& name, bool force) {
+  Json arguments = arguments_for(name);
+  arguments["force"] = force;
+  const Json heap = call(access, "heap.remove", arguments);
+  if (!printed_as_json(access, heap)) {
+    fmt::print("Removed heap {}, freeing {}.\n", text_of(heap["name"]),
+               size_of(heap["used_bytes"]));
+  }
+  return kExitOk;
+}
+
+int verify_heap(const Access& access, const HeapName& name) {
+  const Json heap = call(access, "heap.show", arguments_for(name));
+  Access patient = access;
+  patient.timeout = std::max(access.timeout, kWalkTimeout);
+  std::array<std::size_t, 3> counts{};
+  std::uint64_t objects = 0;
+  Json problems = Json::array();
+  for (std::size_t shard = 0; shard < heap["shards"].size(); ++shard) {
+    Json copies;
+    Finding finding{Finding::kUnchecked};
+    for (int tries = 0; tries < kComparisonTries && finding.kind == Finding::kUnchecked; ++tries) {
+      std::this_thread::sleep_for(tries * 20ms);
+      copies = call(patient, "heap.digest", {{"heap", heap["id"]}, {"shard", shard}});
+      finding = compare(copies);
+    }
+    ++counts.at(finding.kind);
+    if (finding.kind == Finding::kSame) {
+      objects += copies.front()["objects"].get<std::uint64_t>();
+    } else {
+      problems.push_back({{"shard", shard}, {"problem", finding.detail}});
+    }
+  }
+  const auto [same, unchecked, damaged] = counts;
+  if (!printed_as_json(access, {{"objects", objects},
+                                {"same", same},
+                                {"unchecked", unchecked},
+                                {"damaged", damaged},
+                                {"problems", problems}})) {
+    for (const Json& problem : problems) {
+      fmt::print("Shard {}: {}.\n", text_of(problem["shard"]), text_of(problem["problem"]));
+    }
+    fmt::print(
+        "{} shards with {} objects are the same on every copy; {} are damaged; {} could not "
+        "be compared.\n",
+        same, objects, damaged, unchecked);
+  }
+  if (damaged > 0) return kExitDamaged;
+  return unchecked > 0 ? kExitDegraded : kExitOk;
+}
+
+}  // namespace farheap::cli

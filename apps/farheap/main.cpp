@@ -1,0 +1,300 @@
+// The `farheap` program: its commands and their options. docs/cli.md describes them.
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <functional>
+#include <iostream>
+
+#include "base/units.hpp"
+#include "commands.hpp"
+#include "farheap/errors.hpp"
+#include "settings_file.hpp"
+
+namespace farheap::cli {
+namespace {
+
+constexpr std::uint32_t kMaxShardCount = 1024;
+
+/// Adds an option whose text goes through `parse`.
+template <class Value>
+CLI::Option* add_parsed(CLI::App& command, const std::string& flag, Value& value,
+                        Value (*parse)(std::string_view), const std::string& help) {
+  const auto assign = [&value, parse, flag](const std::string& text) {
+    try {
+      value = parse(text);
+    } catch (const InvalidArgument& error) {
+      throw CLI::ValidationError(flag, error.what());
+    }
+  };
+  return command.add_option_function<std::string>(flag, assign, help);
+}
+
+CLI::Option* add_size(CLI::App& command, const std::string& flag, std::uint64_t& bytes,
+                      const std::string& help) {
+  return add_parsed(command, flag, bytes, parse_bytes, help)
+      ->type_name("SIZE")
+      ->default_str(bytes > 0 ? format_bytes(bytes) : "");
+}
+
+void add_duration(CLI::App& command, const std::string& flag, Duration& duration,
+                  const std::string& help) {
+  add_parsed(command, flag, duration, parse_duration, help)
+      ->type_name("TIME")
+      ->default_str(format_duration(duration));
+}
+
+class Program {
+ public:
+  Program() {
+    app_.option_defaults()->always_capture_default();
+    app_.set_version_flag("--version", "farheap " FARHEAP_VERSION);
+    app_.require_subcommand(1);
+    add_cluster(group("cluster", "Start or stop a whole pool on this machine"));
+    add_server();
+    add_coordinator();
+    add_status();
+    add_heap(group("heap", "List, inspect or remove heaps"));
+    add_verify();
+    add_key(group("key", "Make the pool's secret"));
+    add_tenant(group("tenant", "Manage tenants' keys and quotas"));
+  }
+
+  int run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+      return chosen_();
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? kExitOk : kExitFailed;
+    }
+  }
+
+ private:
+  CLI::App& group(const std::string& name, const std::string& help) {
+    return *app_.add_subcommand(name, help)->require_subcommand(1);
+  }
+
+  /// The innermost command on the line is the one that runs.
+  CLI::App& command(CLI::App& parent, const std::string& name, const std::string& help,
+                    std::function<int()> action) {
+    CLI::App& added = *parent.add_subcommand(name, help);
+    added.preparse_callback([this, action = std::move(action)](std::size_t) { chosen_ = action; });
+    return added;
+  }
+
+  CLI::App& operator_command(CLI::App& parent, const std::string& name, const std::string& help,
+                             std::function<int()> action) {
+    CLI::App& added = command(parent, name, help, std::move(action));
+    added.add_option("--pool", access_.pool, "Coordinators' addresses, separated by commas")
+        ->envname("FARHEAP_POOL");
+    add_secret(added);
+    add_duration(added, "--timeout", access_.timeout, "How long to wait for a coordinator");
+    added.add_flag("--json", access_.json, "Print JSON");
+    return added;
+  }
+
+  void add_secret(CLI::App& command) {
+    command.add_option("--secret-file", access_.secret_file, "The pool's secret")
+        ->envname("FARHEAP_SECRET_FILE");
+  }
+
+  /// A node's settings come from its flags, and failing those from its file.
+  CLI::App& node_command(const std::string& name, const std::string& help,
+                         std::vector<std::string> required, std::function<int()> action) {
+    CLI::App& added = command(app_, name, help, [=, this] {
+      complete_settings(*app_.get_subcommand(name), required);
+      return action();
+    });
+    added.add_option("--config", settings_file_,
+                     "A TOML file of these settings; flags override it");
+    return added;
+  }
+
+  void complete_settings(CLI::App& node, const std::vector<std::string>& required) const {
+    for (const Setting& setting : read_settings(settings_file_)) {
+      CLI::Option* option = node.get_option_no_throw(setting.flag);
+      if (option == nullptr || setting.flag == "--config" || setting.flag == "--help") {
+        throw InvalidArgument(setting.place + ": there is no such setting; see `farheap " +
+                              node.get_name() + " --help`");
+      }
+      if (option->count() > 0) continue;
+      try {
+        const bool takes_list = option->get_items_expected_max() > 1;
+        option->add_result(takes_list ? setting.values : std::vector{setting.joined()});
+        option->run_callback();
+      } catch (const CLI::Error& error) {
+        throw InvalidArgument(setting.place + ": " + error.what());
+      }
+    }
+    for (const std::string& flag : required) {
+      if (node.count(flag) == 0) throw CLI::RequiredError(flag);
+    }
+  }
+
+  void add_server() {
+    server_.listen = "127.0.0.1:7500";
+    CLI::App& node = node_command("server", "Run a memory server, or drain or forget one",
+                                  {"--coordinators", "--secret-file", "--capacity"},
+                                  [this] { return run_server(server_); });
+    node.add_option("--listen", server_.listen, "The address to serve on");
+    node.add_option("--advertise", server_.advertise, "Where peers reach it, if not there");
+    node.add_option("--coordinators", server_.coordinators,
+                    "All their addresses, separated by commas");
+    node.add_option("--secret-file", server_.key_file, "The pool's secret");
+    add_size(node, "--capacity", server_.capacity_bytes, "How much it holds, such as 48GiB");
+    node.add_option("--workers", server_.workers, "Threads that serve")->check(CLI::Range(1, 256));
+    node.add_option("--failure-domain", server_.failure_domain,
+                    "Its rack or zone (default: its host)");
+    node.add_option("--metrics-listen", server_.metrics_listen, "Where Prometheus scrapes it");
+    node.add_option("--plugin", server_.plugins, "A library of agents to load")->default_str("");
+    node.add_option("--faults", server_.faults, "Network faults to inject, for tests");
+
+    CLI::App& drain = operator_command(node, "drain", "Move every shard off a server",
+                                       [this] { return drain_server(access_, drain_); });
+    drain.add_option("server", drain_.server, "Its address or ID")->required();
+    drain.add_flag("!--no-wait", drain_.wait, "Return once the drain has started");
+    drain.add_flag("--cancel", drain_.cancel, "Let the server take shards again");
+    operator_command(node, "forget", "Declare that a silent server will never come back",
+                     [this] { return forget_server(access_, drain_.server); })
+        .add_option("server", drain_.server, "Its address or ID")
+        ->required();
+  }
+
+  void add_coordinator() {
+    CLI::App& node = node_command("coordinator", "Run a coordinator", {"--etcd", "--secret-file"},
+                                  [this] { return run_coordinator(coordinator_); });
+    coordinator::EtcdOptions& etcd = coordinator_.etcd;
+    coordinator::Policy& policy = coordinator_.policy;
+    node.add_option("--listen", coordinator_.listen, "The address to serve on");
+    node.add_option("--secret-file", coordinator_.secret_file, "The pool's secret");
+    node.add_option("--etcd", etcd.endpoints, "Its members' URLs")->delimiter(',')->default_str("");
+    node.add_option("--etcd-ca-file", etcd.ca_file,
+                    "The authority that signed etcd's certificates");
+    node.add_option("--etcd-cert-file", etcd.cert_file, "The client certificate to show etcd");
+    node.add_option("--etcd-key-file", etcd.key_file, "That certificate's key");
+    node.add_option("--etcd-prefix", etcd.prefix, "Where in etcd the pool's keys go");
+    node.add_option("--etcd-compact-after", etcd.compact_after_writes,
+                    "Writes between compactions of etcd; 0 for none");
+    node.add_option("--metrics-listen", coordinator_.metrics_listen, "Where Prometheus scrapes it");
+    const CLI::Range count(std::uint32_t{1}, kMaxShardCount);
+    node.add_option("--read-width", policy.read_width, "Servers that a heap reads from")
+        ->check(count);
+    node.add_option("--scatter-width", policy.scatter_width, "Servers for its second copies")
+        ->check(count);
+    node.add_option("--shards", policy.shard_count, "Shards in a new heap")->check(count);
+    add_duration(node, "--server-timeout", policy.server_timeout,
+                 "Silence before a server is replaced");
+    add_duration(node, "--owner-timeout", policy.owner_timeout,
+                 "Silence before a heap can be reopened");
+    node.add_option("--rebalance", policy.rebalance, "Whether to even out the servers")
+        ->default_str("true");
+  }
+
+  void add_cluster(CLI::App& parent) {
+    cluster_.folder = kClusterFolder;
+    cluster_.server.capacity_bytes = kGiB;
+    cluster_.etcd_tls = true;
+    CLI::App& up = command(parent, "up", "Start a pool, and print how to connect to it",
+                           [this] { return cluster_up(cluster_, foreground_); });
+    up.add_option("--servers", cluster_.servers, "How many servers")->check(CLI::Range(2, 1024));
+    add_size(up, "--capacity", cluster_.server.capacity_bytes, "How much each holds");
+    up.add_option("--workers", cluster_.server.workers, "Threads in each")
+        ->check(CLI::Range(1, 256));
+    up.add_option("--coordinators", cluster_.coordinators, "How many")->check(CLI::Range(1, 9));
+    up.add_option("--etcd-members", cluster_.etcd_members, "How many")->check(CLI::Range(1, 9));
+    add_duration(up, "--delay", cluster_.injected_delay, "Added to each round trip");
+    up.add_flag("!--no-etcd-tls", cluster_.etcd_tls, "Reach etcd without TLS or certificates");
+    up.add_flag("--metrics", cluster_.metrics, "Serve metrics, and write a Prometheus target list");
+    up.add_flag("--foreground", foreground_, "Stay, and stop the pool on an interrupt");
+    CLI::App& down = command(parent, "down", "Stop that pool, and remove its folder",
+                             [this] { return cluster_down(cluster_.folder); });
+    for (CLI::App* both : {&up, &down}) {
+      both->add_option("--folder", cluster_.folder, "Where its keys, logs and etcd data are");
+    }
+  }
+
+  void add_status() {
+    operator_command(app_, "status", "Show the pool's health, space and load", [this] {
+      return show_status(access_, watch_);
+    }).add_flag("--watch", watch_, "Show it again every second");
+  }
+
+  void add_heap_name(CLI::App& command) {
+    command.add_option("heap", heap_.heap, "Its name or ID")->required();
+    command.add_option("--tenant", heap_.tenant, "Whose heap it is");
+  }
+
+  void add_heap(CLI::App& parent) {
+    operator_command(parent, "list", "List heaps, with their owners and sizes", [this] {
+      return list_heaps(access_, tenant_);
+    }).add_option("--tenant", tenant_, "Only this tenant's");
+    add_heap_name(operator_command(parent, "show", "Show where a heap's shards are",
+                                   [this] { return show_heap(access_, heap_); }));
+    CLI::App& remove = operator_command(parent, "remove", "Delete a heap that is not in use",
+                                        [this] { return remove_heap(access_, heap_, force_); });
+    add_heap_name(remove);
+    remove.add_flag("--force", force_, "Even if it is in use: its owner is fenced");
+  }
+
+  void add_verify() {
+    add_heap_name(operator_command(app_, "verify", "Compare the copies of a heap",
+                                   [this] { return verify_heap(access_, heap_); }));
+  }
+
+  void add_key(CLI::App& parent) {
+    command(parent, "new", "Write a new pool secret", [this] { return new_secret(file_); })
+        .add_option("file", file_, "Where to; it must not exist")
+        ->required();
+  }
+
+  void add_tenant(CLI::App& parent) {
+    CLI::App& key = command(parent, "key", "Write a tenant's key",
+                            [this] { return write_tenant_key(access_, tenant_, file_); });
+    key.add_option("tenant", tenant_, "Its name")->required();
+    key.add_option("file", file_, "Where to; it must not exist")->required();
+    add_secret(key);
+    operator_command(parent, "list", "List tenants that have heaps or quotas",
+                     [this] { return list_tenants(access_); });
+    CLI::App& quota = operator_command(parent, "quota", "Limit a tenant's bytes, over both copies",
+                                       [this] { return set_quota(access_, tenant_, quota_); });
+    quota.add_option("tenant", tenant_, "Its name")->required();
+    quota.add_option("size", quota_, "Such as 2TiB, or none")->required();
+  }
+
+  CLI::App app_{"Runs and operates a pool of far memory.", "farheap"};
+  std::function<int()> chosen_;
+  server::ServerOptions server_;
+  coordinator::ServiceOptions coordinator_;
+  cluster::ClusterOptions cluster_;
+  Access access_;
+  HeapName heap_;
+  DrainOptions drain_;
+  std::string settings_file_;
+  std::string tenant_;
+  std::string file_;
+  std::string quota_;
+  bool foreground_ = false;
+  bool watch_ = false;
+  bool force_ = false;
+};
+
+/// A node has a socket for each client, and the usual soft limit is 1,024.
+void raise_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+}  // namespace farheap::cli
+
+int main(int argc, char** argv) {
+  try {
+    farheap::cli::raise_file_limit();
+    return farheap::cli::Program().run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "farheap: " << error.what() << '\n';
+    return farheap::cli::kExitFailed;
+  }
+}

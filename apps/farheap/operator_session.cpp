@@ -1,0 +1,65 @@
+#include "operator_session.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/units.hpp"
+#include "cluster/launch_plan.hpp"
+#include "cluster/operator_client.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::cli {
+
+transport::Credentials load_secret(const Access& access) {
+  if (!access.secret_file.empty()) return transport::Credentials::load(access.secret_file);
+  const std::filesystem::path local = cluster::Layout{kClusterFolder}.secret_file();
+  if (std::filesystem::exists(local)) return transport::Credentials::load(local);
+  throw InvalidArgument("no pool secret was given: use --secret-file, or set FARHEAP_SECRET_FILE");
+}
+
+Json call(const Access& access, const std::string& command, const Json& arguments) {
+  std::string pool = access.pool;
+  if (pool.empty()) std::ifstream(std::filesystem::path(kClusterFolder) / kPoolFile) >> pool;
+  if (pool.empty()) {
+    throw InvalidArgument(
+        "no pool was given: use --pool, set FARHEAP_POOL, or start one with `farheap cluster up`");
+  }
+  const cluster::OperatorClient client(pool, load_secret(access));
+  return Json::parse(client.call(command, arguments.dump(), access.timeout));
+}
+
+bool printed_as_json(const Access& access, const Json& answer) {
+  if (access.json) fmt::print("{}\n", answer.dump());
+  return access.json;
+}
+
+std::string text_of(const Json& value) {
+  if (value.is_null()) return "-";
+  return value.is_string() ? absl::Utf8SafeCHexEscape(value.get<std::string>()) : value.dump();
+}
+
+std::string size_of(const Json& bytes) { return bytes.is_null() ? "-" : format_bytes(bytes); }
+
+std::string percent_of(double part, double whole) {
+  return whole > 0 ? fmt::format("{:.0f}%", 100 * part / whole) : "-";
+}
+
+std::string format_table(const Table& table) {
+  std::vector<std::size_t> widths(table.front().size());
+  for (const auto& row : table) {
+    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const auto& row : table) {
+    for (std::size_t i = 0; i < row.size(); ++i) text += fmt::format("{:{}}  ", row[i], widths[i]);
+    absl::StripTrailingAsciiWhitespace(&text);
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace farheap::cli

@@ -1,0 +1,31 @@
+// What the operator's commands share: reaching the pool, and printing what it says.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "commands.hpp"
+#include "transport/credentials.hpp"
+
+namespace farheap::cli {
+
+using Json = nlohmann::ordered_json;
+
+/// With no secret or pool given, both are those of a `cluster up` in the current folder.
+transport::Credentials load_secret(const Access& access);
+Json call(const Access& access, const std::string& command, const Json& arguments = Json::object());
+
+/// Prints the answer and returns true if JSON was asked for.
+bool printed_as_json(const Access& access, const Json& answer);
+
+/// A string as it is but for control characters, a number in digits, and null as "-".
+std::string text_of(const Json& value);
+std::string size_of(const Json& bytes);
+std::string percent_of(double part, double whole);
+
+/// Rows of cells, the first being the heading, with each column as wide as it needs.
+using Table = std::vector<std::vector<std::string>>;
+std::string format_table(const Table& table);
+
+}  // namespace farheap::cli

@@ -1,0 +1,103 @@
+// `farheap status`: whether everything is on two copies, how full the pool is, which server is
+// hot, and how long repair will take.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <thread>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "operator_session.hpp"
+
+namespace farheap::cli {
+namespace {
+
+std::string health_of(const Json& status) {
+  if (status["lost_shards"] > 0) {
+    return fmt::format("DATA LOST: {} shards have no complete copy",
+                       text_of(status["lost_shards"]));
+  }
+  if (status["servers_up"] < 2) return "DEGRADED: nothing can be saved with fewer than two servers";
+  if (status["degraded_shards"] > 0) {
+    return fmt::format("DEGRADED: {} shards have fewer than two usable copies",
+                       text_of(status["degraded_shards"]));
+  }
+  return "healthy: everything is on two copies";
+}
+
+std::string space_of(const Json& status) {
+  const std::uint64_t usable =
+      status["capacity_bytes"].get<std::uint64_t>() - status["headroom_bytes"].get<std::uint64_t>();
+  return fmt::format("{} of {} used ({}), {} more prepaid, {} kept for repair",
+                     size_of(status["used_bytes"]), format_bytes(usable),
+                     percent_of(status["used_bytes"], static_cast<double>(usable)),
+                     size_of(status["credit_bytes"]), size_of(status["headroom_bytes"]));
+}
+
+std::string repair_of(const Json& status) {
+  if (status["degraded_shards"] == 0 && status["moving_shards"] == 0) return "none needed";
+  const Json& seconds = status["transfer_seconds_left"];
+  return fmt::format(
+      "{} shards to repair, {} moving, {} to copy, {}", text_of(status["degraded_shards"]),
+      text_of(status["moving_shards"]), size_of(status["transfer_bytes_left"]),
+      seconds.is_null()
+          ? "no estimate yet"
+          : "about " + format_duration(std::chrono::seconds(seconds.get<int>())) + " left");
+}
+
+double operations_per_s(const Json& server) {
+  return server["reads_per_s"].get<double>() + server["writes_per_s"].get<double>();
+}
+
+std::string hottest_of(const Json& servers) {
+  const auto hottest = std::ranges::max_element(servers, {}, operations_per_s);
+  if (hottest == servers.end() || operations_per_s(*hottest) == 0) return "none: the pool is idle";
+  return fmt::format("{}, with {:.0f} objects a second, {}% busy", text_of((*hottest)["address"]),
+                     operations_per_s(*hottest), text_of((*hottest)["busy_percent"]));
+}
+
+std::string describe(const Json& status) {
+  Table servers{
+      {"SERVER", "ID", "STATE", "DOMAIN", "USED", "FULL", "SHARDS", "READS/S", "WRITES/S", "BUSY"}};
+  for (const Json& server : status["servers"]) {
+    servers.push_back({text_of(server["address"]), text_of(server["id"]),
+                       text_of(server["state"]) + (server["draining"] == true ? ", draining" : ""),
+                       text_of(server["failure_domain"]), size_of(server["used_bytes"]),
+                       percent_of(server["used_bytes"], server["capacity_bytes"]),
+                       text_of(server["shards"]), text_of(server["reads_per_s"]),
+                       text_of(server["writes_per_s"]), text_of(server["busy_percent"]) + "%"});
+  }
+  const Table summary{
+      {"Health", health_of(status)},       {"Space", space_of(status)},
+      {"Repair", repair_of(status)},       {"Hottest", hottest_of(status["servers"])},
+      {"Heaps", text_of(status["heaps"])}, {"Leader", text_of(status["leader"])}};
+  return format_table(summary) + '\n' + format_table(servers);
+}
+
+int show_once(const Access& access, const char* lead_in) {
+  const Json status = call(access, "status");
+  if (!printed_as_json(access, status)) fmt::print("{}{}", lead_in, describe(status));
+  if (status["lost_shards"] > 0) return kExitDamaged;
+  return status["healthy"] == true ? kExitOk : kExitDegraded;
+}
+
+}  // namespace
+
+int show_status(const Access& access, bool watch) {
+  if (!watch) return show_once(access, "");
+  const char* lead_in = isatty(STDOUT_FILENO) == 1 ? "\x1b[H\x1b[2J" : "\n";
+  for (; std::fflush(stdout) == 0; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    try {
+      show_once(access, lead_in);
+    } catch (const Unavailable& error) {
+      if (!printed_as_json(access, {{"healthy", false}, {"error", error.what()}})) {
+        fmt::print("{}{}\n", lead_in, error.what());
+      }
+    }
+  }
+  return kExitFailed;
+}
+
+}  // namespace farheap::cli

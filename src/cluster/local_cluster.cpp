@@ -1,0 +1,311 @@
+#include "cluster/local_cluster.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+#include <utility>
+
+#include "cluster/certificates.hpp"
+#include "cluster/launch_plan.hpp"
+#include "cluster/operator_client.hpp"
+#include "cluster/scratch.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::json;
+
+constexpr std::array kKinds{NodeKind::kServer, NodeKind::kCoordinator, NodeKind::kEtcd};
+constexpr Duration kStartTimeout = 120s;
+
+ClusterStatus parse_status(std::string text) {
+  const Json json = Json::parse(text);
+  ClusterStatus status{.healthy = json.at("healthy"),
+                       .servers_up = json.at("servers_up"),
+                       .heaps = json.at("heaps"),
+                       .used_bytes = json.at("used_bytes"),
+                       .degraded_shards = json.at("degraded_shards"),
+                       .moving_shards = json.at("moving_shards"),
+                       .lost_shards = json.at("lost_shards"),
+                       .json = std::move(text)};
+  for (const Json& server : json.at("servers")) {
+    status.servers.push_back({.id = std::stoull(server.at("id").get<std::string>(), nullptr, 16),
+                              .address = server.at("address"),
+                              .up = server.at("state") == "up",
+                              .capacity_bytes = server.at("capacity_bytes"),
+                              .used_bytes = server.at("used_bytes"),
+                              .shards = server.at("shards")});
+  }
+  return status;
+}
+
+std::string tail_of(const std::filesystem::path& log) {
+  std::deque<std::string> lines;
+  std::ifstream file(log);
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back(line);
+    if (lines.size() > 40) lines.pop_front();
+  }
+  std::string tail = fmt::format("--- {}\n", log.filename().string());
+  for (const std::string& line : lines) tail += line + '\n';
+  return tail;
+}
+
+}  // namespace
+
+class LocalCluster::Nodes {
+ public:
+  struct Node {
+    Launch launch;
+    std::unique_ptr<ChildProcess> process;
+    bool paused = false;
+  };
+
+  explicit Nodes(ClusterOptions given) : options(std::move(given)), folder(options.folder) {
+    layout.folder = folder.path();
+    secret.save(layout.secret_file());
+    if (options.etcd_tls) write_etcd_certificates(layout.folder);
+    for (std::size_t i = 0; i < options.etcd_members; ++i) {
+      layout.etcd_clients.push_back(reserve_address());
+      layout.etcd_peers.push_back(reserve_address());
+    }
+    for (std::size_t i = 0; i < options.coordinators; ++i) {
+      layout.coordinators.push_back(reserve_address());
+    }
+  }
+
+  ~Nodes() {
+    // A large server takes a while to die, so all do it at once.
+    for (const NodeKind kind : kKinds) {
+      for (const Node& node : of(kind)) node.process->signal(SIGKILL);
+    }
+  }
+
+  Nodes(const Nodes&) = delete;
+  Nodes& operator=(const Nodes&) = delete;
+
+  std::vector<Node>& of(NodeKind kind) { return by_kind_.at(static_cast<std::size_t>(kind)); }
+
+  Node& at(NodeKind kind, std::size_t index) {
+    if (index >= of(kind).size()) throw InvalidArgument("there is no " + node_name(kind, index));
+    return of(kind)[index];
+  }
+
+  std::string reserve_address() { return ports_.emplace_back().address(); }
+
+  std::filesystem::path log_of(const Launch& launch) const {
+    return layout.folder / (node_name(launch.kind, launch.index) + ".log");
+  }
+
+  std::size_t add(Launch launch) {
+    if (options.metrics && launch.kind != NodeKind::kEtcd) {
+      launch.metrics_address = reserve_address();
+      launch.command.push_back("--metrics-listen=" + launch.metrics_address);
+    }
+    if (options.before_launch) options.before_launch(launch);
+    Node node{std::move(launch)};
+    start(node);
+    return of(node.launch.kind).emplace_back(std::move(node)).launch.index;
+  }
+
+  void start(Node& node) const {
+    const Launch& launch = node.launch;
+    node.process = std::make_unique<ChildProcess>(
+        ChildOptions{launch.command, launch.environment, log_of(launch), launch.cpus});
+    node.paused = false;
+  }
+
+  void throw_if_any_ended() {
+    for (const NodeKind kind : kKinds) {
+      for (const Node& node : of(kind)) {
+        if (const std::optional<int> status = node.process->poll()) {
+          throw Error(fmt::format("{} ended with status {}\n{}", node_name(kind, node.launch.index),
+                                  *status, tail_of(log_of(node.launch))));
+        }
+      }
+    }
+  }
+
+  const ClusterOptions options;
+  const ScratchFolder folder;
+  const transport::Credentials secret = transport::Credentials::generate_pool_secret();
+  Layout layout;
+
+ private:
+  std::vector<ReservedPort> ports_;
+  std::array<std::vector<Node>, kKinds.size()> by_kind_;
+};
+
+LocalCluster::LocalCluster(ClusterOptions options)
+    : nodes_(std::make_unique<Nodes>(std::move(options))) {
+  const ClusterOptions& shape = nodes_->options;
+  if (shape.etcd_members == 0 || shape.coordinators == 0) {
+    throw InvalidArgument("a pool needs at least one etcd member and one coordinator");
+  }
+  tenant_key_file("default");
+  for (std::size_t i = 0; i < shape.etcd_members; ++i) {
+    nodes_->add(plan_etcd(shape, nodes_->layout, i));
+  }
+  for (std::size_t i = 0; i < shape.coordinators; ++i) {
+    nodes_->add(plan_coordinator(shape, nodes_->layout, i));
+  }
+  for (const ServerOptions& server : shape.uneven_servers) add_server(server);
+  while (shape.uneven_servers.empty() && count(NodeKind::kServer) < shape.servers) add_server();
+
+  const Instant deadline = Clock::now() + kStartTimeout;
+  for (;;) {
+    nodes_->throw_if_any_ended();
+    try {
+      wait_until([&](const auto& now) { return now.servers_up == count(NodeKind::kServer); }, 1s);
+      return;
+    } catch (const Unavailable& error) {
+      if (Clock::now() < deadline) continue;
+      throw Unavailable(fmt::format("the pool did not start: {}\n{}{}", error.what(),
+                                    log_tails(NodeKind::kCoordinator), log_tails(NodeKind::kEtcd)));
+    }
+  }
+}
+
+LocalCluster::~LocalCluster() = default;
+
+std::string LocalCluster::pool() const { return nodes_->layout.pool(); }
+
+std::string LocalCluster::key_file() const { return tenant_key_file("default"); }
+
+std::vector<std::string> LocalCluster::client_environment() const {
+  return {"FARHEAP_POOL=" + pool(), "FARHEAP_KEY_FILE=" + key_file()};
+}
+
+std::string LocalCluster::tenant_key_file(const std::string& tenant) const {
+  const transport::Credentials key = nodes_->secret.for_tenant(tenant);
+  const std::filesystem::path path = folder() / ("tenant-" + tenant + ".key");
+  if (!std::filesystem::exists(path)) key.save(path);
+  return path;
+}
+
+std::string LocalCluster::secret_file() const { return nodes_->layout.secret_file(); }
+
+const std::filesystem::path& LocalCluster::folder() const { return nodes_->layout.folder; }
+
+std::size_t LocalCluster::count(NodeKind kind) const { return nodes_->of(kind).size(); }
+
+pid_t LocalCluster::pid(NodeKind kind, std::size_t index) const {
+  return nodes_->at(kind, index).process->pid();
+}
+
+std::optional<int> LocalCluster::exit_status(NodeKind kind, std::size_t index) const {
+  return nodes_->at(kind, index).process->poll();
+}
+
+std::string LocalCluster::address(NodeKind kind, std::size_t index) const {
+  return nodes_->at(kind, index).launch.address;
+}
+
+std::string LocalCluster::metrics_address(NodeKind kind, std::size_t index) const {
+  return nodes_->at(kind, index).launch.metrics_address;
+}
+
+std::string LocalCluster::metrics_targets() const {
+  Json targets = Json::array();
+  for (const NodeKind kind : {NodeKind::kCoordinator, NodeKind::kServer}) {
+    for (const Nodes::Node& node : nodes_->of(kind)) targets.push_back(node.launch.metrics_address);
+  }
+  return Json::array({{{"targets", targets}}}).dump();
+}
+
+std::filesystem::path LocalCluster::log_file(NodeKind kind, std::size_t index) const {
+  return nodes_->log_of(nodes_->at(kind, index).launch);
+}
+
+std::string LocalCluster::log_tails(NodeKind kind) const {
+  std::string tails;
+  for (std::size_t i = 0; i < count(kind); ++i) tails += tail_of(log_file(kind, i));
+  return tails;
+}
+
+std::filesystem::path LocalCluster::etcd_data(std::size_t index) const {
+  return folder() / node_name(NodeKind::kEtcd, index);
+}
+
+void LocalCluster::kill(NodeKind kind, std::size_t index) {
+  nodes_->at(kind, index).process->kill();
+}
+
+void LocalCluster::pause(NodeKind kind, std::size_t index) {
+  nodes_->at(kind, index).process->pause();
+  nodes_->at(kind, index).paused = true;
+}
+
+void LocalCluster::resume(NodeKind kind, std::size_t index) {
+  nodes_->at(kind, index).process->signal(SIGCONT);
+  nodes_->at(kind, index).paused = false;
+}
+
+void LocalCluster::restart(NodeKind kind, std::size_t index) {
+  kill(kind, index);
+  nodes_->start(nodes_->at(kind, index));
+}
+
+std::size_t LocalCluster::add_server() {
+  const ServerOptions& shared = nodes_->options.server;
+  ServerOptions server = shared;
+  server.cpus.clear();
+  for (std::size_t worker = 0; worker < shared.workers && !shared.cpus.empty(); ++worker) {
+    const std::size_t turn = count(NodeKind::kServer) * shared.workers + worker;
+    server.cpus.push_back(shared.cpus[turn % shared.cpus.size()]);
+  }
+  return add_server(server);
+}
+
+std::size_t LocalCluster::add_server(const ServerOptions& options) {
+  return nodes_->add(plan_server(nodes_->options, nodes_->layout, count(NodeKind::kServer), options,
+                                 nodes_->reserve_address()));
+}
+
+ClusterStatus LocalCluster::status(Duration timeout) const {
+  return parse_status(call("status", "{}", timeout));
+}
+
+ClusterStatus LocalCluster::wait_until(const std::function<bool(const ClusterStatus&)>& test,
+                                       Duration timeout) const {
+  const Instant deadline = Clock::now() + timeout;
+  for (;; std::this_thread::sleep_for(25ms)) {
+    ClusterStatus now = status(std::max<Duration>(deadline - Clock::now(), 1s));
+    if (test(now)) return now;
+    if (Clock::now() >= deadline) {
+      throw Unavailable("the pool did not reach the state waited for: " + now.json);
+    }
+  }
+}
+
+ClusterStatus LocalCluster::wait_until_healthy(Duration timeout) const {
+  const auto running = static_cast<std::size_t>(std::ranges::count_if(
+      nodes_->of(NodeKind::kServer),
+      [](const Nodes::Node& node) { return node.process->pid() != 0 && !node.paused; }));
+  return wait_until([&](const auto& now) { return now.healthy && now.servers_up == running; },
+                    timeout);
+}
+
+void LocalCluster::drain(std::size_t server, Duration timeout) const {
+  const std::string arguments = Json{{"server", address(NodeKind::kServer, server)}}.dump();
+  const Instant deadline = Clock::now() + timeout;
+  while (Json::parse(call("server.drain", arguments, timeout)).at("shards") > 0) {
+    if (Clock::now() >= deadline) throw Unavailable("the drain did not end: " + status().json);
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+std::string LocalCluster::call(const std::string& command, const std::string& arguments,
+                               Duration timeout) const {
+  return OperatorClient(pool(), nodes_->secret).call(command, arguments, timeout);
+}
+
+}  // namespace farheap::cluster

@@ -1,0 +1,29 @@
+// Makes operators' calls to whichever coordinator leads. Calls block.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "transport/credentials.hpp"
+#include "transport/endpoint.hpp"
+
+namespace farheap::cluster {
+
+class OperatorClient {
+ public:
+  /// `pool` lists the coordinators' addresses, separated by commas.
+  OperatorClient(const std::string& pool, transport::Credentials secret);
+
+  /// Takes and returns JSON. Throws `Unavailable` at the timeout, saying what each coordinator last
+  /// said, and for a refusal the error that fits it.
+  std::string call(const std::string& command, const std::string& arguments,
+                   Duration timeout) const;
+
+ private:
+  std::vector<transport::Endpoint> coordinators_;
+  transport::Credentials secret_;
+};
+
+}  // namespace farheap::cluster

@@ -1,0 +1,48 @@
+#include "cluster/scratch.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "base/random_id.hpp"
+#include "base/system_error.hpp"
+#include "transport/socket.hpp"
+
+namespace farheap::cluster {
+
+namespace fs = std::filesystem;
+
+ScratchFolder::ScratchFolder(const fs::path& path)
+    : path_(fs::absolute(path.empty() ? fs::temp_directory_path() /
+                                            ("farheap-" + std::to_string(random_id()))
+                                      : path)) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
+  const FileDescriptor watched(ends[0]);
+  lifeline_.reset(ends[1]);
+  if (mkdir(path_.c_str(), 0700) != 0) throw_errno("cannot make the folder " + path_.string());
+  // The pause lets the other children die first.
+  janitor_.emplace(ChildOptions{
+      .command = {"/bin/sh", "-c", R"(read -r line; sleep 0.5; rm -rf -- "$1")", "janitor", path_},
+      .log_file = "/dev/null",
+      .input_fd = watched.get(),
+      .dies_with_parent = false});
+}
+
+ScratchFolder::~ScratchFolder() {
+  std::error_code ignored;
+  fs::remove_all(path_, ignored);
+}
+
+ReservedPort::ReservedPort() {
+  const auto any_port = transport::Endpoint::loopback();
+  socket_ = transport::open_socket(any_port, SOCK_STREAM);
+  if (!socket_) throw_errno("cannot open a socket");
+  // Binding before allowing reuse makes the kernel pick a port that no other socket has.
+  address_ = transport::bind_socket(socket_, any_port).to_string();
+  transport::set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+}
+
+}  // namespace farheap::cluster

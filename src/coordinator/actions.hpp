@@ -1,0 +1,62 @@
+// What the coordinator's state machine asks of the world, and the shape of the store behind it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/control.hpp"
+
+namespace farheap::coordinator {
+
+/// Names one connection. Never zero and never reused.
+using LinkId = std::uint64_t;
+
+struct StoreEntry {
+  std::string key;
+  std::string value;  // In a write, empty deletes the key.
+};
+
+/// One atomic step on the store, which holds entries and one special value: the leader's claim.
+/// Claims never repeat, so a step also fails on a store that has been restored or emptied.
+struct StoreRequest {
+  /// The step happens only if the claim is this. Empty: only if there is none.
+  std::string expected_claim;
+  /// Empty: the request only reads the claim.
+  std::string new_claim;
+  std::vector<StoreEntry> writes;
+  /// Reads up to `kStorePageEntries` entries, in order, from this key on.
+  std::optional<std::string> read_from;
+};
+
+inline constexpr std::size_t kStorePageEntries = 256;
+
+struct StoreReply {
+  bool applied = false;
+  std::string claim;  // As it stands afterwards.
+  std::vector<StoreEntry> entries;
+};
+
+struct Outgoing {
+  LinkId link = 0;
+  protocol::ControlMessage message;
+};
+
+struct Actions {
+  std::vector<Outgoing> sends;
+  /// Links to close after the sends. The state machine has already forgotten them.
+  std::vector<LinkId> closes;
+  /// Servers to try a plain connection to, to learn whether their process has ended.
+  std::vector<protocol::ServerAddress> probes;
+  /// At most one is outstanding, and each must be answered, if only by a failure.
+  std::optional<StoreRequest> store;
+  /// Lines for the operator's log.
+  std::vector<std::string> events;
+
+  void send(LinkId link, protocol::ControlMessage message) {
+    if (link != 0) sends.push_back({link, std::move(message)});
+  }
+};
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,66 @@
+// Tells each server how much credit it may grant, so that the pool keeps the room to repair the
+// loss of any one server, and each tenant keeps within its quota.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <unordered_map>
+
+#include "coordinator/balancer.hpp"
+#include "coordinator/pool.hpp"
+#include "coordinator/ration.hpp"
+
+namespace farheap::coordinator {
+
+struct Space {
+  std::uint64_t capacity_bytes = 0;  // Of the servers that are up and staying.
+  std::uint64_t headroom_bytes = 0;  // The part of it that is kept for repair.
+  std::uint64_t used_bytes = 0;
+  std::uint64_t credit_bytes = 0;
+};
+
+Space measure_space(Roster& roster);
+
+class Allowances {
+ public:
+  Allowances(Pool& pool, Balancer& balancer) : pool_(pool), balancer_(balancer) {}
+
+  /// Takes in what a server now says of a heap.
+  void note_report(const Server& server, HeapId heap);
+  /// The server has a new link, and a new list of heaps.
+  void note_join(const Server& server);
+  /// Space is about to come back, so the pool is not called full until it has been counted.
+  void note_removal() { removal_.extend(pool_.now); }
+  /// Something has happened that should not wait for the next round.
+  void hurry() { due_at_ = {}; }
+  void tick();
+
+  /// Makes room for an allocation that a server has refused, or says why there is none.
+  protocol::HeapReply refused(Heap& heap, Server& server, std::uint64_t bytes);
+  /// The tenant's bytes over all copies, credit included.
+  std::uint64_t committed_bytes(const std::string& tenant) const;
+
+ private:
+  struct Account {
+    std::unordered_map<HeapId, std::pair<std::string, std::uint64_t>> heaps;  // Tenant and bytes.
+    std::map<std::string, std::uint64_t> tenants;
+    std::optional<protocol::Allowance> sent;
+  };
+
+  void divide_pool();
+  void divide_quotas();
+  void send_allowance(const Server& server);
+  /// Empty if room can be made.
+  std::string obstacle(const Heap& heap, Server& server, std::uint64_t bytes);
+
+  Pool& pool_;
+  Balancer& balancer_;
+  std::map<ServerId, Account> accounts_;
+  Ration pool_ration_;
+  std::map<std::string, Ration> tenant_rations_;
+  Streak removal_;
+  Instant due_at_;
+};
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,182 @@
+#include "coordinator/balancer.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "coordinator/repair.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Shard;
+
+constexpr Duration kInterval = 500ms;
+/// Reports are taken at different instants, so a pool that is filling always looks uneven.
+constexpr Duration kUnevenFor = 1500ms;
+constexpr double kTolerance = 0.08;
+constexpr double kLeastGapBytes = 128 << 10;
+constexpr std::size_t kSourcesInOneRound = 32;
+
+double fullness(const Server& server, double more_bytes = 0) {
+  return (server.settled_bytes() + more_bytes) / server.capacity();
+}
+
+bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) {
+  const auto amount = static_cast<double>(bytes);
+  return bytes > 0 && target.assigned.transfers < kMaxTransfers &&
+         fullness(target, amount) <= fullness(source, -amount / 2);
+}
+
+std::vector<ShardIndex> movable_shards(Pool& pool, const Heap& heap, const Server& source) {
+  std::vector<ShardIndex> shards;
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    const Shard& shard = heap.record.shards[index];
+    if (shard.members.size() == 2 && shard.settled() && shard.holds(source.id()) &&
+        pool.roster.at(shard.members[0].server).audible &&
+        pool.roster.at(shard.members[1].server).audible) {
+      shards.push_back(index);
+    }
+  }
+  return shards;
+}
+
+/// The heaps on a server, those with the most bytes there first.
+std::vector<std::pair<std::uint64_t, HeapId>> heaps_by_size(const Server& server) {
+  std::vector<std::pair<std::uint64_t, HeapId>> heaps;
+  for (const auto& [heap, copies] : server.assigned.copies_by_heap) {
+    const protocol::HeapReport* report = server.report_on(heap);
+    if (report == nullptr) continue;
+    heaps.emplace_back(0, heap);
+    for (const protocol::ShardUsage& usage : report->shards) heaps.back().first += usage.bytes;
+  }
+  std::ranges::sort(heaps, std::greater{});
+  return heaps;
+}
+
+}  // namespace
+
+void Balancer::survey() {
+  ranked_.clear();
+  total_bytes_ = 0;
+  double capacity = 1;
+  for (auto& [id, server] : pool_.roster.servers()) {
+    if (!server.takes_shards()) continue;
+    ranked_.push_back(&server);
+    total_bytes_ += server.settled_bytes();
+    capacity += server.capacity();
+  }
+  mean_fullness_ = total_bytes_ / capacity;
+  std::ranges::stable_sort(ranked_, {}, [](const Server* server) { return fullness(*server); });
+}
+
+void Balancer::tick() {
+  if (pool_.now < due_at_ || !pool_.policy.rebalance) return;
+  due_at_ = pool_.now + kInterval;
+  survey();
+  if (ranked_.size() < 3) return;
+  std::erase_if(overloaded_, [&](const auto& entry) { return !entry.second.active(pool_.now); });
+  const double least = fullness(*ranked_.front());
+  // A server far below the mean, such as a new one, draws from every server above it.
+  const bool vacancy = least < mean_fullness_ * (1 - 2 * kTolerance);
+  const double ceiling = mean_fullness_ * (vacancy ? 1 : 1 + kTolerance);
+  std::size_t tried = 0;
+  for (Server* source : std::views::reverse(ranked_)) {
+    if (fullness(*source) <= ceiling) break;
+    if ((fullness(*source) - least) * source->capacity() < kLeastGapBytes) continue;
+    Streak& streak = overloaded_[source->id()];
+    if (streak.extend(pool_.now) < kUnevenFor || ++tried > kSourcesInOneRound) continue;
+    // After a fruitless search, wait as long again before the next.
+    if (!unload(*source, fullness(*source) > kCrowded)) streak = {};
+  }
+}
+
+bool Balancer::relieve(Server& server) {
+  if (server.assigned.outgoing_bytes > 0) return true;
+  survey();
+  return unload(server, true);
+}
+
+bool Balancer::unload(Server& source, bool urgent) {
+  bool moved = false;
+  const auto heaps = heaps_by_size(source);
+  for (const bool whole : {true, false}) {
+    for (const auto& [bytes, id] : heaps) {
+      if (fullness(source) <= mean_fullness_ || source.assigned.transfers >= kMaxTransfers) {
+        return moved;
+      }
+      Heap& heap = *pool_.catalog.find(id);
+      const bool overshoots =
+          fullness(source, -static_cast<double>(bytes)) < mean_fullness_ * (1 - kTolerance);
+      if ((whole && overshoots) || !pool_.confirmed(heap)) continue;
+      const std::vector<ShardIndex> shards = movable_shards(pool_, heap, source);
+      if (whole ? move_group(source, heap, shards) : move_singly(source, heap, shards, urgent)) {
+        moved = true;
+      }
+    }
+  }
+  return moved;
+}
+
+bool Balancer::move_group(Server& source, Heap& heap, const std::vector<ShardIndex>& shards) {
+  if (shards.size() != source.assigned.copies_by_heap.at(heap.id())) return false;
+  std::uint64_t bytes = 0;
+  for (const ShardIndex index : shards) bytes += pool_.shard_bytes(heap, index);
+  Placer placer(pool_, heap);
+  const auto target = std::ranges::find_if(ranked_, [&](const Server* server) {
+    const auto suits = [&](ShardIndex index) {
+      return placer.suits(*server, heap.record.shards[index], source.id(), bytes);
+    };
+    return fullness(*server, static_cast<double>(bytes)) <= mean_fullness_ * (1 + kTolerance / 2) &&
+           evens_out(source, *server, bytes) && !placer.uses(*server) &&
+           std::ranges::all_of(shards, suits);
+  });
+  if (target == ranked_.end()) return false;
+  for (const ShardIndex index : shards) move_copy(pool_, placer, heap, index, source, **target);
+  return true;
+}
+
+bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards,
+                           bool urgent) {
+  Placer placer(pool_, heap);
+  const std::array widths{width_allowed(heap, Role::kPreferred),
+                          width_allowed(heap, Role::kSecond)};
+  bool moved = false;
+  for (const ShardIndex index : shards) {
+    if (fullness(source) <= mean_fullness_ || source.assigned.transfers >= kMaxTransfers) break;
+    const Shard& shard = heap.record.shards[index];
+    const Role role = role_of(shard, source.id());
+    const std::uint64_t bytes = pool_.shard_bytes(heap, index);
+    const auto rank = [&](const Server& server) {
+      const bool widens = !placer.keeps_width(server, role, widths[static_cast<std::size_t>(role)]);
+      return std::pair(widens, fullness(server));
+    };
+    Server* best = nullptr;
+    for (Server* server : ranked_) {
+      if (evens_out(source, *server, bytes) && (best == nullptr || rank(*server) < rank(*best)) &&
+          placer.suits(*server, shard, source.id(), bytes)) {
+        best = server;
+      }
+    }
+    if (best == nullptr || (rank(*best).first && !urgent)) continue;
+    move_copy(pool_, placer, heap, index, source, *best);
+    moved = true;
+  }
+  return moved;
+}
+
+std::size_t Balancer::width_allowed(const Heap& heap, Role role) const {
+  // A heap with a large share of the data needs as large a share of the servers, for the pool to be
+  // even. With few heaps in the pool, evenness is not worth the packets.
+  const double share = static_cast<double>(pool_.heap_bytes(heap)) / std::max(total_bytes_, 1.0);
+  const auto servers =
+      static_cast<std::size_t>(std::ceil(share * static_cast<double>(ranked_.size())));
+  const std::size_t needed = (std::min(servers, pool_.catalog.names().size()) * 5 + 7) / 8;
+  // Second copies cost no read packets, so they may spread a little to let a new server help.
+  const std::size_t scatter = pool_.policy.scatter_width;
+  return std::max<std::size_t>(
+      needed, role == Role::kPreferred ? pool_.policy.read_width : scatter + scatter / 2);
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,283 @@
+#include "coordinator/catalog.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::Member;
+using protocol::Shard;
+
+// The digit is the version of the value's format.
+constexpr const char* kHeapKey = "heap1/";
+constexpr const char* kQuotaKey = "quota1/";
+constexpr const char* kDrainKey = "drain1/";
+
+// etcd takes 128 operations and 1.5 MiB in a transaction, and the claim is one of them.
+constexpr std::size_t kBatchEntries = 120;
+constexpr std::size_t kBatchBytes = std::size_t{768} << 10;
+/// Records of removed heaps stay, so that a server that slept through a removal cannot undo it.
+constexpr std::size_t kRemovedHeapsKept = 10'000;
+
+template <class Visit>
+void for_each_holder(const Shard& shard, Visit visit) {
+  for (const Member& member : shard.members) visit(member.server);
+  for (const protocol::OustedCopy& copy : shard.ousted) visit(copy.server);
+}
+
+bool same_members(const Shard& one, const Shard& other) {
+  return std::ranges::is_permutation(one.members, other.members, {}, &Member::server,
+                                     &Member::server);
+}
+
+}  // namespace
+
+bool well_formed(const HeapRecord& record) {
+  bool sound = record.heap != 0 && record.removed == record.shards.empty();
+  for (const Shard& shard : record.shards) {
+    sound = sound && shard.members.size() >= 2;
+    for_each_holder(shard, [&](ServerId id) { sound = sound && record.address_of(id) != nullptr; });
+  }
+  return sound;
+}
+
+Duration Streak::extend(Instant now) {
+  if (!active(now)) first_ = now;
+  last_ = now;
+  return now - first_;
+}
+
+Catalog::Catalog(Roster& roster, Actions& actions, std::mt19937_64& random)
+    : roster_(roster), actions_(actions), random_(random) {}
+
+void Catalog::load(const std::vector<StoreEntry>& entries, Instant now) {
+  for (const StoreEntry& entry : entries) {
+    absl::string_view key = entry.key;
+    std::uint64_t number = 0;
+    if (absl::ConsumePrefix(&key, kQuotaKey) && absl::SimpleAtoi(entry.value, &number)) {
+      quotas_[std::string(key)] = number;
+    } else if (absl::ConsumePrefix(&key, kDrainKey) && absl::SimpleHexAtoi(key, &number)) {
+      drains_.push_back(number);
+    } else if (auto record = protocol::decode<HeapRecord>(entry.value);
+               absl::ConsumePrefix(&key, kHeapKey) && record && well_formed(*record)) {
+      install(*record, now).published = std::move(record);
+    } else {
+      throw Error(fmt::format(
+          "etcd holds the entry '{}', which this version cannot read; upgrade this coordinator, or "
+          "give it an etcd prefix of its own",
+          entry.key));
+    }
+  }
+  for (auto& [id, server] : roster_.servers()) restore_draining(server);
+}
+
+Heap* Catalog::find(HeapId id) {
+  const auto found = heaps_.find(id);
+  return found == heaps_.end() ? nullptr : &found->second;
+}
+
+std::vector<Heap*> Catalog::named(const std::string& tenant, const std::string& name) {
+  std::vector<Heap*> heaps;
+  for (auto [at, end] = names_.equal_range({tenant, name}); at != end; ++at) {
+    heaps.push_back(&heaps_.at(at->second));
+  }
+  return heaps;
+}
+
+Heap& Catalog::create(std::string tenant, std::string name, std::uint32_t shard_count) {
+  HeapRecord record;
+  record.heap = random_() | 1;
+  record.tenant = std::move(tenant);
+  record.name = std::move(name);
+  record.shards.resize(shard_count);
+  Heap& heap = install(std::move(record), {});
+  edit(heap);
+  return heap;
+}
+
+HeapRecord& Catalog::edit(Heap& heap) {
+  HeapRecord& record = heap.record;
+  if (!std::exchange(heap.draft, true)) {
+    if (record.epoch > 0) record.ancestors.insert(record.ancestors.begin(), record.id);
+    record.ancestors.resize(std::min(record.ancestors.size(), protocol::kMaxAncestors));
+    ++record.epoch;
+    record.id = random_();
+    enqueue(heap);
+  }
+  return record;
+}
+
+void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
+  if (shard == heap.record.shards[index]) return;
+  HeapRecord& record = edit(heap);
+  Shard& current = record.shards[index];
+  if (!same_members(shard, current)) shard.epoch = record.epoch;
+  count_copies(heap.id(), shard, 1);
+  count_copies(heap.id(), current, -1);
+  current = std::move(shard);
+}
+
+void Catalog::remove(Heap& heap) {
+  uninstall(heap);
+  HeapRecord& record = edit(heap);
+  record.removed = true;
+  record.owner_token = 0;
+  record.shards.clear();
+  record.ancestors.clear();
+  bury(heap.id());
+}
+
+Heap& Catalog::adopt(HeapRecord record, Instant now) {
+  if (Heap* old = find(record.heap)) uninstall(*old);
+  Heap& heap = install(std::move(record), now);
+  heap.draft = false;
+  enqueue(heap);
+  return heap;
+}
+
+Heap& Catalog::install(HeapRecord record, Instant now) {
+  Heap& heap = heaps_[record.heap];
+  const bool was_removed = heap.record.removed;
+  heap.record = std::move(record);
+  for (const auto& named : heap.record.servers) roster_.mention(named, now);
+  for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
+  if (!heap.record.removed) {
+    names_.emplace(std::pair(heap.record.tenant, heap.record.name), heap.id());
+  } else if (!was_removed) {
+    bury(heap.id());
+  }
+  return heap;
+}
+
+void Catalog::uninstall(Heap& heap) {
+  for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, -1);
+  const auto [first, last] = names_.equal_range({heap.record.tenant, heap.record.name});
+  const auto at = std::find_if(first, last, [&](const auto& at) { return at.second == heap.id(); });
+  if (at != last) names_.erase(at);
+}
+
+void Catalog::bury(HeapId heap) {
+  removed_.push_back(heap);
+  if (removed_.size() <= kRemovedHeapsKept) return;
+  const HeapId oldest = removed_.front();
+  if (heaps_.at(oldest).queued) return;
+  removed_.pop_front();
+  heaps_.erase(oldest);
+  enqueue(kHeapKey + hex_id(oldest), "");
+}
+
+void Catalog::count_copies(HeapId heap, const Shard& shard, int step) {
+  for_each_holder(shard, [&](ServerId id) {
+    Assignment& assigned = roster_.at(id).assigned;
+    assigned.copies += static_cast<std::uint64_t>(step);
+    if ((assigned.copies_by_heap[heap] += static_cast<std::uint32_t>(step)) == 0) {
+      assigned.copies_by_heap.erase(heap);
+    }
+  });
+}
+
+void Catalog::set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes) {
+  if (bytes) {
+    quotas_[tenant] = *bytes;
+  } else {
+    quotas_.erase(tenant);
+  }
+  enqueue(kQuotaKey + tenant, bytes ? std::to_string(*bytes) : "");
+}
+
+void Catalog::set_draining(Server& server, bool draining) {
+  if (std::exchange(server.assigned.draining, draining) == draining) return;
+  std::erase(drains_, server.id());
+  if (draining) drains_.push_back(server.id());
+  enqueue(kDrainKey + hex_id(server.id()), draining ? server.about.address : "");
+}
+
+void Catalog::restore_draining(Server& server) const {
+  server.assigned.draining = std::ranges::count(drains_, server.id()) > 0;
+}
+
+void Catalog::enqueue(Heap& heap) {
+  if (std::exchange(heap.queued, true)) return;
+  queue_.emplace_back(heap.id());
+  ++queued_;
+}
+
+void Catalog::enqueue(std::string key, std::string value) {
+  queue_.emplace_back(StoreEntry{std::move(key), std::move(value)});
+  ++queued_;
+}
+
+void Catalog::when_stored(std::function<void()> done) {
+  if (stored_ == queued_) {
+    done();
+  } else {
+    waiters_.emplace_back(queued_, std::move(done));
+  }
+}
+
+std::vector<StoreEntry> Catalog::take_batch() {
+  std::vector<StoreEntry> batch;
+  std::size_t bytes = 0;
+  for (; !queue_.empty() && batch.size() < kBatchEntries && bytes < kBatchBytes; ++taken_) {
+    const HeapId* heap = std::get_if<HeapId>(&queue_.front());
+    StoreEntry entry = heap != nullptr ? seal(heaps_.at(*heap)) : std::get<1>(queue_.front());
+    queue_.pop_front();
+    // etcd refuses a transaction that names a key twice.
+    std::erase_if(batch, [&](const StoreEntry& earlier) { return earlier.key == entry.key; });
+    bytes += entry.value.size();
+    batch.push_back(std::move(entry));
+  }
+  return batch;
+}
+
+StoreEntry Catalog::seal(Heap& heap) {
+  HeapRecord& record = heap.record;
+  if (heap.draft) {
+    std::set<ServerId> named;
+    for (const Shard& shard : record.shards) {
+      for_each_holder(shard, [&](ServerId id) { named.insert(id); });
+    }
+    record.servers.clear();
+    for (const ServerId id : named) record.servers.push_back({id, roster_.at(id).about.address});
+  }
+  heap.queued = heap.draft = false;
+  in_flight_.push_back(record);
+  return {kHeapKey + hex_id(record.heap), protocol::encode(record)};
+}
+
+void Catalog::batch_committed() {
+  for (HeapRecord& record : std::exchange(in_flight_, {})) publish(std::move(record));
+  stored_ = taken_;
+  while (!waiters_.empty() && waiters_.front().first <= stored_) {
+    const std::function<void()> done = std::move(waiters_.front().second);
+    waiters_.pop_front();
+    done();
+  }
+}
+
+void Catalog::publish(HeapRecord record) {
+  Heap* heap = find(record.heap);
+  if (heap == nullptr) return;
+  std::set<ServerId> concerned;
+  for (const auto& named : record.servers) concerned.insert(named.server);
+  if (heap->published) {
+    for (const auto& named : heap->published->servers) concerned.insert(named.server);
+  }
+  for (const ServerId id : concerned) {
+    // One that is down catches up when it is back.
+    const Server* server = roster_.find(id);
+    if (server != nullptr && server->up())
+      actions_.send(server->link, protocol::RecordUpdate{record});
+  }
+  actions_.send(heap->owner_link, protocol::RecordUpdate{record});
+  heap->published = std::move(record);
+}
+
+}  // namespace farheap::coordinator

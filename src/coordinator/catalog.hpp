@@ -1,0 +1,126 @@
+// The leader's copy of the store: heap records, tenants' quotas and drains, with the changes that
+// are on their way to it.
+//
+// Decisions build on the latest record, but nobody outside sees a record until it is in the store.
+// Changes go in order and in batches, and all edits to a heap between two batches share one epoch.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <random>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "coordinator/actions.hpp"
+#include "coordinator/roster.hpp"
+
+namespace farheap::coordinator {
+
+using protocol::Epoch;
+using protocol::HeapRecord;
+using protocol::ShardIndex;
+
+/// A run of events, each within a second of the last.
+class Streak {
+ public:
+  /// Returns how long the run has lasted.
+  Duration extend(Instant now);
+  Duration length(Instant now) const { return active(now) ? *last_ - first_ : Duration{}; }
+  bool active(Instant now) const { return within(std::chrono::seconds(1), now); }
+  bool within(Duration span, Instant now) const { return last_ && now - *last_ < span; }
+
+ private:
+  Instant first_;
+  std::optional<Instant> last_;
+};
+
+struct Heap {
+  HeapRecord record;
+  std::optional<HeapRecord> published;
+  bool queued = false;  // For the next batch.
+  bool draft = false;   // The record's epoch is open to more edits.
+
+  // The rest is lost with the leader, and learnt again.
+  LinkId owner_link = 0;
+  Streak contest;  // Someone keeps asking for the heap.
+  bool owner_answered = false;
+  Streak refusals;                        // The owner keeps being refused credit.
+  std::map<ServerId, Streak> complaints;  // Servers that the owner cannot reach.
+  std::map<ServerId, Streak> stalls;      // Servers whose fills get nowhere.
+
+  HeapId id() const { return record.heap; }
+  Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
+};
+
+class Catalog {
+ public:
+  Catalog(Roster& roster, Actions& actions, std::mt19937_64& random);
+
+  /// Throws `Error` for an entry that this version cannot read.
+  void load(const std::vector<StoreEntry>& entries, Instant now);
+
+  /// Finds removed heaps too.
+  Heap* find(HeapId id);
+  /// More than one only after the store has lost records and a name was used again.
+  std::vector<Heap*> named(const std::string& tenant, const std::string& name);
+  /// The heaps that exist, by tenant and name.
+  const std::multimap<std::pair<std::string, std::string>, HeapId>& names() const { return names_; }
+
+  Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
+  /// For changes to anything but the shards.
+  HeapRecord& edit(Heap& heap);
+  void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
+  void remove(Heap& heap);
+  /// Stores a record as it is, in place of any other for its heap.
+  Heap& adopt(HeapRecord record, Instant now);
+
+  const std::map<std::string, std::uint64_t>& quotas() const { return quotas_; }
+  void set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes);
+  void set_draining(Server& server, bool draining);
+  /// Applies a stored drain to a server that has just appeared.
+  void restore_draining(Server& server) const;
+
+  /// Runs `done` once every change so far is in the store and published.
+  void when_stored(std::function<void()> done);
+  std::vector<StoreEntry> take_batch();
+  void batch_committed();
+  std::uint64_t changes_stored() const { return stored_; }
+
+ private:
+  Heap& install(HeapRecord record, Instant now);
+  void uninstall(Heap& heap);
+  void count_copies(HeapId heap, const protocol::Shard& shard, int step);
+  void enqueue(Heap& heap);
+  void enqueue(std::string key, std::string value);
+  StoreEntry seal(Heap& heap);
+  void publish(HeapRecord record);
+  void bury(HeapId heap);
+
+  Roster& roster_;
+  Actions& actions_;
+  std::mt19937_64& random_;
+  std::unordered_map<HeapId, Heap> heaps_;
+  std::multimap<std::pair<std::string, std::string>, HeapId> names_;
+  std::deque<HeapId> removed_;
+  std::map<std::string, std::uint64_t> quotas_;
+  std::vector<ServerId> drains_;
+
+  std::deque<std::variant<HeapId, StoreEntry>> queue_;
+  std::vector<HeapRecord> in_flight_;
+  // Counts of changes: ever queued, ever taken in a batch, and ever committed.
+  std::uint64_t queued_ = 0;
+  std::uint64_t taken_ = 0;
+  std::uint64_t stored_ = 0;
+  std::deque<std::pair<std::uint64_t, std::function<void()>>> waiters_;
+};
+
+/// Whether the record is whole and consistent, as one from outside must be before it is used.
+bool well_formed(const HeapRecord& record);
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,79 @@
+// One coordinator as a state machine: messages, ticks and the store's answers go in, and actions
+// come out. It does no I/O, reads no clock, and draws all its randomness from its seed.
+//
+// Every coordinator hears every server, so a standby is ready to lead at once. Only the leader
+// changes records or talks to clients.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <string>
+
+#include "coordinator/actions.hpp"
+#include "coordinator/election.hpp"
+#include "coordinator/policy.hpp"
+#include "coordinator/roster.hpp"
+#include "coordinator/status.hpp"
+
+namespace farheap::coordinator {
+
+class Leader;
+
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(50);
+
+class Coordinator {
+ public:
+  /// `name` is its address. The seed must differ for each start.
+  Coordinator(const Policy& policy, std::string name, std::uint64_t seed, Instant now);
+  ~Coordinator();
+  Coordinator(const Coordinator&) = delete;
+  Coordinator& operator=(const Coordinator&) = delete;
+
+  /// `tenant` is the one whose key the peer proved, or empty for the pool secret.
+  void link_opened(LinkId link, std::string tenant);
+  void link_closed(LinkId link, Instant now);
+  void receive(LinkId link, protocol::ControlMessage message, Instant now);
+  /// A probe's connection was refused. Any other result needs no report.
+  void probe_refused(ServerId server, Instant now);
+  /// Empty if the request failed or timed out. Throws `Error` if the store holds what this version
+  /// cannot read.
+  void store_answered(std::optional<StoreReply> reply, Instant now);
+  /// Call it every `kTickInterval`.
+  void tick(Instant now);
+
+  /// Call it after any of the above, or after several.
+  Actions take_actions();
+
+  /// On a standby, only the fields about the coordinator itself are set.
+  PoolStatus status(Instant now);
+
+ private:
+  struct Link {
+    std::string tenant;
+    ServerId server = 0;  // Once it has joined.
+  };
+
+  void from_node(LinkId id, Link& link, protocol::ControlMessage message);
+  void join(LinkId id, Link& link, const protocol::Join& join);
+  void heartbeat(Server& server, protocol::Heartbeat heartbeat);
+  void close(LinkId link);
+  /// Why requests cannot be served here now, if they cannot.
+  std::optional<protocol::OperatorReply> refusal() const;
+
+  Policy policy_;
+  std::string name_;
+  Instant started_at_;
+  Instant now_;
+  std::mt19937_64 random_;
+  Actions actions_;
+  Roster roster_;
+  Election election_;
+  std::unique_ptr<Leader> leader_;
+  std::map<LinkId, Link> links_;
+  std::size_t audible_ = 0;  // As of the last tick.
+};
+
+}  // namespace farheap::coordinator

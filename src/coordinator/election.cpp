@@ -1,0 +1,109 @@
+#include "coordinator/election.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <iterator>
+#include <utility>
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPulseInterval = 400ms;
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kTakeOverAfter = 2s;
+
+/// A claim reads "ADDRESS AUDIBLE RUN STEP".
+struct Claimant {
+  std::string name;
+  std::size_t audible = 0;
+};
+
+Claimant parse_claim(const std::string& claim) {
+  const std::vector<std::string> words = absl::StrSplit(claim, ' ');
+  Claimant claimant{words.front()};
+  if (words.size() < 2 || !absl::SimpleAtoi(words[1], &claimant.audible)) claimant.audible = 0;
+  return claimant;
+}
+
+}  // namespace
+
+Election::Election(std::string name, std::uint64_t run, Instant now)
+    : name_(std::move(name)), run_(run), due_at_(now), claim_since_(now), outheard_since_(now) {}
+
+std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> writes,
+                                                   std::size_t audible, Instant now) {
+  if (in_flight_) return std::nullopt;
+  const bool claims = phase_ != Phase::kStandby || should_take_over(audible, now);
+  const bool urgent = !pending_ && (!writes.empty() || (claims && phase_ != Phase::kLeading));
+  if (!urgent && now < due_at_) return std::nullopt;
+  if (!pending_) {
+    pending_.emplace();
+    if (claims) {
+      pending_->expected_claim = claim_.value_or("");
+      pending_->new_claim = fmt::format("{} {} {:x} {}", name_, audible, run_, ++steps_);
+      pending_->writes = std::move(writes);
+    }
+    if (claims && phase_ != Phase::kLeading) {
+      pending_->read_from = entries_.empty() ? "" : entries_.back().key + '\0';
+    }
+  }
+  in_flight_ = true;
+  return pending_;
+}
+
+bool Election::should_take_over(std::size_t audible, Instant now) {
+  if (!claim_) return false;
+  const Claimant leader = parse_claim(*claim_);
+  // A leader that is cut off from servers that this one hears would replace them for nothing.
+  if (audible <= leader.audible) outheard_since_ = now;
+  const bool stale = answered_at_ && *answered_at_ - claim_since_ >= kTakeOverAfter;
+  return claim_->empty() || leader.name == name_ || stale ||
+         now - outheard_since_ >= kTakeOverAfter;
+}
+
+Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant now) {
+  in_flight_ = false;
+  if (!reply || !pending_) {
+    // The same step goes again. The leader gets a fresh term of grace after an outage.
+    due_at_ = now + kRetryInterval;
+    claim_since_ = now;
+    return Outcome::kNothing;
+  }
+  const StoreRequest request = std::move(*pending_);
+  pending_.reset();
+  answered_at_ = now;
+  due_at_ = now + kPulseInterval;
+  if (claim_ != reply->claim) claim_since_ = now;
+  claim_ = reply->claim;
+  if (request.new_claim.empty()) return Outcome::kNothing;
+  // Finding its own new claim means that an earlier try went through.
+  if (reply->claim == request.new_claim) {
+    return step_applied(std::move(*reply), request.read_from.has_value());
+  }
+  entries_.clear();
+  if (phase_ != Phase::kStandby) outheard_since_ = now;
+  return std::exchange(phase_, Phase::kStandby) == Phase::kLeading ? Outcome::kDeposed
+                                                                   : Outcome::kNothing;
+}
+
+Election::Outcome Election::step_applied(StoreReply reply, bool was_read) {
+  if (!was_read) return Outcome::kCommitted;
+  const bool last_page = reply.applied && reply.entries.size() < kStorePageEntries;
+  std::ranges::move(reply.entries, std::back_inserter(entries_));
+  phase_ = last_page ? Phase::kLeading : Phase::kLoading;
+  return last_page ? Outcome::kElected : Outcome::kNothing;
+}
+
+std::vector<StoreEntry> Election::take_entries() { return std::exchange(entries_, {}); }
+
+bool Election::store_reachable(Instant now) const {
+  return answered_at_ && now - *answered_at_ < kTakeOverAfter + kPulseInterval;
+}
+
+std::string Election::leader() const { return parse_claim(claim_.value_or("")).name; }
+
+}  // namespace farheap::coordinator

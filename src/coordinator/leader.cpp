@@ -1,0 +1,192 @@
+#include "coordinator/leader.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/ownership.hpp"
+#include "coordinator/recovery.hpp"
+
+namespace farheap::coordinator {
+
+using protocol::HeapReply;
+using protocol::Verdict;
+
+Leader::Leader(const Policy& policy, Roster& roster, Actions& actions, std::mt19937_64& random,
+               const Instant& now, const std::vector<StoreEntry>& entries)
+    : pool_{policy, roster, actions, random, now} {
+  pool_.catalog.load(entries, now);
+  for (auto& [id, server] : roster.servers()) server_changed(server);
+}
+
+Leader::~Leader() {
+  for (auto& [id, server] : pool_.roster.servers()) server.assigned = {};
+}
+
+void Leader::server_changed(Server& server) {
+  pool_.catalog.restore_draining(server);
+  repairer_.review_heaps_on(server);
+  if (server.liveness == Liveness::kGone && server.assigned.copies == 0) {
+    pool_.catalog.set_draining(server, false);
+  }
+  if (!server.up() || !server.reported) return;
+  allowances_.note_join(server);
+  std::set<HeapId> heaps;
+  for (const auto& [heap, report] : server.heaps) heaps.insert(heap);
+  for (const auto& [heap, copies] : server.assigned.copies_by_heap) heaps.insert(heap);
+  for (const HeapId heap : heaps) reconcile(pool_, server, heap);
+}
+
+void Leader::heard(Server& server, const std::vector<HeapId>& heaps) {
+  for (const HeapId heap : heaps) {
+    allowances_.note_report(server, heap);
+    // One that was sent every record is merely late, unless the store is the one behind.
+    const Heap* known = pool_.catalog.find(heap);
+    if (known == nullptr || !pool_.confirmed(*known)) reconcile(pool_, server, heap);
+  }
+  repairer_.note_fills(server);
+}
+
+void Leader::from_server(Server& server, protocol::ControlMessage message) {
+  if (const auto* want = std::get_if<protocol::WantRecord>(&message)) {
+    const Heap* heap = pool_.catalog.find(want->heap);
+    if (heap != nullptr && heap->published) {
+      pool_.actions.send(server.link, protocol::RecordUpdate{*heap->published});
+    }
+  } else if (auto* update = std::get_if<protocol::RecordUpdate>(&message)) {
+    const Heap* heap = recover_record(pool_, server, std::move(update->record));
+    if (heap == nullptr) return;
+    repairer_.review(heap->id());
+    for (const auto& named : heap->record.servers) {
+      allowances_.note_report(pool_.roster.at(named.server), heap->id());
+    }
+    // A holder that the record no longer names would otherwise keep its copy for good.
+    pool_.catalog.when_stored([this, id = heap->id()] {
+      for (const auto& [other_id, other] : pool_.roster.servers()) {
+        if (other.report_on(id) != nullptr) reconcile(pool_, other, id);
+      }
+    });
+  } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {
+    desk_.digest_arrived(server, *digest);
+  }
+}
+
+void Leader::from_client(LinkId link, const std::string& tenant,
+                         const protocol::ControlMessage& message) {
+  std::visit(
+      [&](const auto& request) {
+        if constexpr (requires { this->serve(link, tenant, request); }) {
+          this->serve(link, tenant, request);
+        }
+      },
+      message);
+}
+
+void Leader::link_closed(LinkId link) {
+  desk_.link_closed(link);
+  const auto node = heaps_by_link_.extract(link);
+  if (node.empty()) return;
+  for (const HeapId id : node.mapped()) {
+    Heap* heap = pool_.catalog.find(id);
+    if (heap != nullptr && heap->owner_link == link) heap->owner_link = 0;
+  }
+}
+
+void Leader::tick() {
+  repairer_.tick();
+  balancer_.tick();
+  allowances_.tick();
+}
+
+void Leader::settle() {
+  for (const ServerId id : pool_.roster.take_changes()) {
+    if (Server* server = pool_.roster.find(id)) server_changed(*server);
+  }
+  repairer_.run();
+}
+
+void Leader::attach_owner(Heap& heap, LinkId link) {
+  heap.owner_link = link;
+  heaps_by_link_[link].insert(heap.id());
+}
+
+template <class Request>
+Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& request) {
+  HeapReply reply = check_owner(pool_, tenant, request.owner);
+  if (reply.verdict != Verdict::kOk) {
+    reply.request = request.request;
+    pool_.actions.send(link, std::move(reply));
+    return nullptr;
+  }
+  Heap& heap = *pool_.catalog.find(request.owner.heap);
+  heap.owner_answered = true;
+  attach_owner(heap, link);
+  return &heap;
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::OpenHeap& request) {
+  Heap* heap = open_heap(pool_, link, tenant, request);
+  if (heap == nullptr) return;
+  if (heap->owner_link != link && heap->owner_link != 0) {
+    // The last owner learns that it is fenced.
+    pool_.catalog.when_stored([this, last = heap->owner_link, id = heap->id()] {
+      const Heap* taken = pool_.catalog.find(id);
+      if (taken != nullptr && taken->published) {
+        pool_.actions.send(last, protocol::RecordUpdate{*taken->published});
+      }
+    });
+  }
+  attach_owner(*heap, link);
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::Watch& request) {
+  if (const Heap* heap = owned(link, tenant, request)) {
+    pool_.actions.send(link, HeapReply{.request = request.request, .record = heap->published});
+  }
+}
+
+void Leader::serve(LinkId link, const std::string& tenant,
+                   const protocol::ReportUnreachable& request) {
+  Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  Server* server = pool_.roster.find(request.server);
+  if (server != nullptr && server->assigned.copies_by_heap.contains(heap->id())) {
+    repairer_.complain(*heap, *server);
+  }
+  pool_.actions.send(link, HeapReply{.request = request.request, .record = heap->published});
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request) {
+  Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  Server* server = pool_.roster.find(request.server);
+  HeapReply reply{.verdict = Verdict::kRetry, .message = "the shard is changing servers"};
+  if (server != nullptr && server->audible &&
+      server->assigned.copies_by_heap.contains(heap->id())) {
+    reply = allowances_.refused(*heap, *server, request.bytes);
+  }
+  reply.request = request.request;
+  pool_.actions.send(link, std::move(reply));
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request) {
+  // A repeated destroy succeeds.
+  const Heap* known = pool_.catalog.find(request.owner.heap);
+  if (request.destroy && known != nullptr && known->published && known->published->removed &&
+      known->record.tenant == tenant && known->record.owner_epoch == request.owner.owner_epoch) {
+    pool_.actions.send(link, HeapReply{.request = request.request});
+    return;
+  }
+  Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  if (request.destroy) allowances_.note_removal();
+  heaps_by_link_[link].erase(heap->id());
+  close_heap(pool_, link, *heap, request);
+}
+
+void Leader::serve(LinkId /*link*/, const std::string& tenant, const protocol::OwnerPing& request) {
+  if (check_owner(pool_, tenant, request.owner).verdict == Verdict::kOk) {
+    pool_.catalog.find(request.owner.heap)->owner_answered = true;
+  }
+}
+
+}  // namespace farheap::coordinator

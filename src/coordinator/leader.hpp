@@ -1,0 +1,60 @@
+// A coordinator's term as leader: it routes each message to the part that decides on it. All of it
+// is thrown away when the term ends.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/allowances.hpp"
+#include "coordinator/balancer.hpp"
+#include "coordinator/operator_desk.hpp"
+#include "coordinator/pool.hpp"
+#include "coordinator/repair.hpp"
+
+namespace farheap::coordinator {
+
+class Leader {
+ public:
+  Leader(const Policy& policy, Roster& roster, Actions& actions, std::mt19937_64& random,
+         const Instant& now, const std::vector<StoreEntry>& entries);
+  ~Leader();
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+
+  /// The roster has taken in a heartbeat that named these heaps.
+  void heard(Server& server, const std::vector<HeapId>& heaps);
+  void from_server(Server& server, protocol::ControlMessage message);
+  void from_client(LinkId link, const std::string& tenant, const protocol::ControlMessage& message);
+  void link_closed(LinkId link);
+  void tick();
+  /// Does the work that the messages since the last call have made due.
+  void settle();
+
+  Pool& pool() { return pool_; }
+  OperatorDesk& desk() { return desk_; }
+
+ private:
+  void server_changed(Server& server);
+  void attach_owner(Heap& heap, LinkId link);
+  /// Answers the request itself, and returns null, unless the caller owns the heap.
+  template <class Request>
+  Heap* owned(LinkId link, const std::string& tenant, const Request& request);
+
+  void serve(LinkId link, const std::string& tenant, const protocol::OpenHeap& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::Watch& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::ReportUnreachable& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::OwnerPing& request);
+
+  Pool pool_;
+  Repairer repairer_{pool_};
+  Balancer balancer_{pool_};
+  Allowances allowances_{pool_, balancer_};
+  OperatorDesk desk_{pool_, repairer_, allowances_};
+  std::map<LinkId, std::set<HeapId>> heaps_by_link_;
+};
+
+}  // namespace farheap::coordinator

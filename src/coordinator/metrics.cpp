@@ -1,0 +1,120 @@
+#include "coordinator/metrics.hpp"
+
+#include <fmt/core.h>
+#include <prometheus/collectable.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "farheap/errors.hpp"
+#include "transport/endpoint.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using prometheus::MetricFamily;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class Series {
+ public:
+  template <class Number>
+  void add(const std::string& name, const char* help, Number value, Labels labels = {}) {
+    auto family = std::ranges::find(families_, name, &MetricFamily::name);
+    if (family == families_.end()) {
+      using enum prometheus::MetricType;
+      family = families_.insert(family, {name, help, name.ends_with("_total") ? Counter : Gauge});
+    }
+    prometheus::ClientMetric& metric = family->metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.gauge.value = metric.counter.value = static_cast<double>(value);
+  }
+
+  std::vector<MetricFamily> take() { return std::move(families_); }
+
+ private:
+  std::vector<MetricFamily> families_;
+};
+
+void add_pool(Series& series, const PoolStatus& status) {
+  series.add("farheap_pool_heaps", "Heaps that exist.", status.heaps);
+  series.add("farheap_pool_servers_up", "Servers that answer.", status.servers_up);
+  series.add("farheap_pool_capacity_bytes", "Capacity of the servers that are up and staying.",
+             status.capacity_bytes);
+  series.add("farheap_pool_headroom_bytes", "Capacity kept for repair.", status.headroom_bytes);
+  series.add("farheap_pool_used_bytes", "Footprint of all copies.", status.used_bytes);
+  series.add("farheap_pool_credit_bytes", "Credit that clients hold.", status.credit_bytes);
+  series.add("farheap_pool_degraded_shards", "Shards with fewer than two usable copies.",
+             status.shards.degraded);
+  series.add("farheap_pool_moving_shards", "Shards in a planned move.", status.shards.moving);
+  series.add("farheap_pool_lost_shards", "Shards whose complete copies are all gone.",
+             status.shards.lost);
+  series.add("farheap_pool_transfer_bytes", "Bytes that repairs and moves have still to copy.",
+             status.transfer_bytes_left);
+  series.add("farheap_coordinator_changes_total", "Changes written to etcd in this term.",
+             status.changes_stored);
+}
+
+void add_server(Series& series, const ServerStatus& server) {
+  const Labels labels{{"server", server.address}, {"id", server.id}};
+  series.add("farheap_pool_server_up", "Whether the server answers.", server.state == "up", labels);
+  series.add("farheap_pool_server_draining", "Whether it is being emptied.", server.draining,
+             labels);
+  series.add("farheap_pool_server_shards", "Copies of shards on it.", server.shards, labels);
+  series.add("farheap_pool_server_used_bytes", "Its footprint.", server.used_bytes, labels);
+  series.add("farheap_pool_server_capacity_bytes", "Its capacity.", server.capacity_bytes, labels);
+  series.add("farheap_pool_server_busy_ratio", "The share of its workers' time in use.",
+             server.busy_percent / 100.0, labels);
+}
+
+void add_tenant(Series& series, const TenantStatus& tenant) {
+  const Labels labels{{"tenant", tenant.name}};
+  series.add("farheap_tenant_heaps", "The tenant's heaps.", tenant.heaps, labels);
+  series.add("farheap_tenant_committed_bytes", "Its footprint over all copies, with credit.",
+             tenant.committed_bytes, labels);
+  if (tenant.quota_bytes) {
+    series.add("farheap_tenant_quota_bytes", "Its quota.", *tenant.quota_bytes, labels);
+  }
+}
+
+class Collector : public prometheus::Collectable {
+ public:
+  explicit Collector(std::function<std::optional<PoolStatus>()> survey)
+      : survey_(std::move(survey)) {}
+
+  std::vector<MetricFamily> Collect() const override {
+    const std::optional<PoolStatus> status = survey_();
+    if (!status) return {};
+    Series series;
+    series.add("farheap_coordinator_leading", "Whether this coordinator leads.", status->leading);
+    series.add("farheap_coordinator_etcd_reachable", "Whether etcd answers it.",
+               status->etcd_reachable);
+    if (status->leading) add_pool(series, *status);
+    for (const ServerStatus& server : status->servers) add_server(series, server);
+    for (const TenantStatus& tenant : status->tenants) add_tenant(series, tenant);
+    return series.take();
+  }
+
+ private:
+  std::function<std::optional<PoolStatus>()> survey_;
+};
+
+}  // namespace
+
+MetricsEndpoint::MetricsEndpoint(const std::string& address,
+                                 std::function<std::optional<PoolStatus>()> survey)
+    : collector_(std::make_shared<Collector>(std::move(survey))) {
+  const std::string numeric = transport::Endpoint::parse(address).to_string();
+  try {
+    exposer_ = std::make_unique<prometheus::Exposer>(numeric, 1);
+  } catch (const std::exception&) {
+    throw InvalidArgument(fmt::format("cannot serve metrics at {}; is the port in use?", address));
+  }
+  exposer_->RegisterCollectable(collector_);
+}
+
+MetricsEndpoint::~MetricsEndpoint() = default;
+
+}  // namespace farheap::coordinator

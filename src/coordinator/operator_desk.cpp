@@ -1,0 +1,246 @@
+#include "coordinator/operator_desk.hpp"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/operator_json.hpp"
+#include "coordinator/ownership.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::OperatorReply;
+using protocol::Verdict;
+
+/// Ends a call with a verdict other than success.
+class Refusal : public Error {
+ public:
+  Refusal(Verdict verdict, const std::string& message) : Error(message), verdict_(verdict) {}
+  OperatorReply reply() const { return {verdict_, what()}; }
+
+ private:
+  Verdict verdict_;
+};
+
+}  // namespace
+
+/// One call, from its arguments to its answer.
+class OperatorDesk::Call {
+ public:
+  Call(OperatorDesk& desk, LinkId link, const std::string& arguments)
+      : desk_(desk), pool_(desk.pool_), link_(link), arguments_(Json::parse(arguments)) {}
+
+  void run(const std::string& command, const std::string& leader) {
+    if (command == "status") {
+      answer(status_json(survey_pool(pool_), leader));
+    } else if (command == "heap.list") {
+      list_heaps();
+    } else if (command == "heap.show") {
+      show_heap();
+    } else if (command == "heap.remove") {
+      remove_heap();
+    } else if (command == "heap.digest") {
+      request_digests();
+    } else if (command == "server.drain") {
+      drain_server();
+    } else if (command == "server.forget") {
+      forget_server();
+    } else if (command == "tenant.list") {
+      answer(tenants_json(desk_.tenants()));
+    } else if (command == "tenant.quota") {
+      set_quota();
+    } else {
+      throw Refusal(Verdict::kInvalid, fmt::format("this coordinator has no call '{}'", command));
+    }
+  }
+
+ private:
+  void answer(const Json& body) { pool_.actions.send(link_, OperatorReply{.body = to_text(body)}); }
+
+  void answer_when_stored(const Json& body) {
+    pool_.catalog.when_stored([&actions = pool_.actions, link = link_, text = to_text(body)] {
+      actions.send(link, OperatorReply{.body = text});
+    });
+  }
+
+  /// "heap" is a name within "tenant", or an ID.
+  Heap& find_heap() {
+    const std::string name = arguments_.at("heap");
+    const std::string tenant = arguments_.value("tenant", "default");
+    const std::vector<Heap*> heaps = pool_.catalog.named(tenant, name);
+    if (heaps.size() == 1) return *heaps.front();
+    if (heaps.size() > 1) {
+      throw Refusal(Verdict::kInvalid,
+                    fmt::format("several heaps are named '{}'; give an ID", name));
+    }
+    HeapId id = 0;
+    Heap* heap = absl::SimpleHexAtoi(name, &id) ? pool_.catalog.find(id) : nullptr;
+    if (heap != nullptr && !heap->record.removed) return *heap;
+    throw Refusal(Verdict::kNotFound, fmt::format("tenant '{}' has no heap '{}'", tenant, name));
+  }
+
+  /// "server" is an ID, or the address of the last server to have joined there.
+  Server& find_server() {
+    const std::string name = arguments_.at("server");
+    for (auto& [id, server] : pool_.roster.servers()) {
+      if (hex_id(id) == name || (server.about.address == name && !server.superseded)) return server;
+    }
+    throw Refusal(Verdict::kNotFound, fmt::format("the pool has no server '{}'", name));
+  }
+
+  void list_heaps() {
+    const std::string tenant = arguments_.value("tenant", "");
+    Json heaps = Json::array();
+    for (const auto& [name, id] : pool_.catalog.names()) {
+      if (tenant.empty() || name.first == tenant) {
+        heaps.push_back(heap_json(pool_, *pool_.catalog.find(id)));
+      }
+    }
+    answer(heaps);
+  }
+
+  void show_heap() {
+    const Heap& heap = find_heap();
+    Json body = heap_json(pool_, heap);
+    body["shards"] = shards_json(pool_, heap);
+    answer(body);
+  }
+
+  void remove_heap() {
+    Heap& heap = find_heap();
+    const OwnerState owner =
+        arguments_.value("force", false) ? OwnerState::kAbsent : contest_owner(pool_, heap);
+    if (owner == OwnerState::kNotYetKnown) {
+      throw Refusal(Verdict::kRetry, "the heap's owner is being given time to answer");
+    }
+    if (owner == OwnerState::kAnswering) {
+      throw Refusal(Verdict::kInUse, fmt::format("heap '{}' is open in {}; stop that process first",
+                                                 heap.record.name, heap.record.owner_label));
+    }
+    const Json body = heap_json(pool_, heap);
+    pool_.catalog.remove(heap);
+    desk_.allowances_.note_removal();
+    answer_when_stored(body);
+  }
+
+  void request_digests() {
+    const Heap& heap = find_heap();
+    Comparison comparison{heap.id(), arguments_.at("shard").get<ShardIndex>()};
+    if (comparison.shard >= heap.record.shards.size()) {
+      throw Refusal(Verdict::kInvalid, "the heap has no such shard");
+    }
+    for (const protocol::Member& member : heap.record.shards[comparison.shard].members) {
+      const Server& server = pool_.roster.at(member.server);
+      if (!member.complete() || !server.up() || server.link == 0) continue;
+      comparison.digests[member.server] = std::nullopt;
+      pool_.actions.send(server.link, protocol::WantDigest{heap.id(), comparison.shard});
+    }
+    if (comparison.digests.empty()) {
+      answer(Json::array());
+    } else {
+      desk_.comparisons_[link_] = std::move(comparison);
+    }
+  }
+
+  void drain_server() {
+    Server& server = find_server();
+    const bool draining = !arguments_.value("cancel", false);
+    if (draining && !server.assigned.draining) check_pool_can_spare(server);
+    pool_.catalog.set_draining(server, draining);
+    desk_.repairer_.review_heaps_on(server);
+    answer_when_stored({{"id", hex_id(server.id())}, {"shards", server.assigned.copies}});
+  }
+
+  void check_pool_can_spare(const Server& leaver) const {
+    std::size_t others = 0;
+    std::uint64_t capacity = 0;
+    for (const auto& [id, server] : pool_.roster.servers()) {
+      if (id == leaver.id() || !server.up() || server.assigned.draining) continue;
+      ++others;
+      capacity += server.about.capacity_bytes;
+    }
+    if (others < 2 || measure_space(pool_.roster).used_bytes > capacity) {
+      throw Refusal(Verdict::kPoolFull,
+                    "the other servers cannot hold two copies of everything; add a server first");
+    }
+  }
+
+  void forget_server() {
+    Server& server = find_server();
+    if (server.audible) {
+      throw Refusal(Verdict::kInUse, "the server is running; drain it instead");
+    }
+    pool_.roster.declare_gone(server, "an operator said so");
+    answer({{"id", hex_id(server.id())}});
+  }
+
+  void set_quota() {
+    const std::string tenant = arguments_.at("tenant");
+    const Json& bytes = arguments_.at("bytes");
+    if (!valid_name(tenant) || !(bytes.is_null() || bytes.is_number_unsigned())) {
+      throw Refusal(Verdict::kInvalid, "a quota needs a tenant's name and a number of bytes");
+    }
+    pool_.catalog.set_quota(
+        tenant, bytes.is_null() ? std::nullopt : std::optional(bytes.get<std::uint64_t>()));
+    desk_.allowances_.hurry();
+    desk_.allowances_.tick();
+    answer_when_stored(Json::object());
+  }
+
+  OperatorDesk& desk_;
+  Pool& pool_;
+  LinkId link_;
+  Json arguments_;
+};
+
+void OperatorDesk::serve(LinkId link, const protocol::OperatorCall& call,
+                         const std::string& leader) {
+  try {
+    Call(*this, link, call.arguments).run(call.command, leader);
+  } catch (const Refusal& refusal) {
+    pool_.actions.send(link, refusal.reply());
+  } catch (const Json::exception& error) {
+    pool_.actions.send(link, OperatorReply{Verdict::kInvalid, error.what()});
+  }
+}
+
+void OperatorDesk::digest_arrived(const Server& server, const protocol::Digest& digest) {
+  std::vector<LinkId> answered;
+  for (auto& [link, comparison] : comparisons_) {
+    const auto slot = comparison.digests.find(server.id());
+    if (comparison.heap != digest.heap || comparison.shard != digest.shard ||
+        slot == comparison.digests.end()) {
+      continue;
+    }
+    slot->second = digest;
+    Json copies = Json::array();
+    for (const auto& [id, arrived] : comparison.digests) {
+      const Server* holder = pool_.roster.find(id);
+      if (arrived && holder != nullptr)
+        copies.push_back(digest_json(holder->about.address, *arrived));
+    }
+    if (copies.size() < comparison.digests.size()) continue;
+    pool_.actions.send(link, OperatorReply{.body = to_text(copies)});
+    answered.push_back(link);
+  }
+  for (const LinkId link : answered) comparisons_.erase(link);
+}
+
+std::vector<TenantStatus> OperatorDesk::tenants() const {
+  std::map<std::string, TenantStatus> by_name;
+  for (const auto& [name, id] : pool_.catalog.names()) ++by_name[name.first].heaps;
+  for (const auto& [name, bytes] : pool_.catalog.quotas()) by_name[name].quota_bytes = bytes;
+  std::vector<TenantStatus> tenants;
+  for (auto& [name, tenant] : by_name) {
+    tenant.name = name;
+    tenant.committed_bytes = allowances_.committed_bytes(name);
+    tenants.push_back(std::move(tenant));
+  }
+  return tenants;
+}
+
+}  // namespace farheap::coordinator

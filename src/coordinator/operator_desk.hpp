@@ -1,0 +1,43 @@
+// Answers the command line's calls. docs/control-protocol.md lists them.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/allowances.hpp"
+#include "coordinator/pool.hpp"
+#include "coordinator/repair.hpp"
+#include "coordinator/status.hpp"
+
+namespace farheap::coordinator {
+
+class OperatorDesk {
+ public:
+  OperatorDesk(Pool& pool, Repairer& repairer, Allowances& allowances)
+      : pool_(pool), repairer_(repairer), allowances_(allowances) {}
+
+  /// `leader` is this coordinator's address.
+  void serve(LinkId link, const protocol::OperatorCall& call, const std::string& leader);
+  void digest_arrived(const Server& server, const protocol::Digest& digest);
+  void link_closed(LinkId link) { comparisons_.erase(link); }
+
+  std::vector<TenantStatus> tenants() const;
+
+ private:
+  class Call;
+
+  /// The digests of one shard's copies, as they come in.
+  struct Comparison {
+    HeapId heap = 0;
+    ShardIndex shard = 0;
+    std::map<ServerId, std::optional<protocol::Digest>> digests;
+  };
+
+  Pool& pool_;
+  Repairer& repairer_;
+  Allowances& allowances_;
+  std::map<LinkId, Comparison> comparisons_;
+};
+
+}  // namespace farheap::coordinator

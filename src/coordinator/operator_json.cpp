@@ -1,0 +1,116 @@
+#include "coordinator/operator_json.hpp"
+
+#include <cmath>
+
+namespace farheap::coordinator {
+namespace {
+
+Json server_json(const ServerStatus& server) {
+  return {{"id", server.id},
+          {"address", server.address},
+          {"failure_domain", server.failure_domain},
+          {"state", server.state},
+          {"draining", server.draining},
+          {"workers", server.workers},
+          {"capacity_bytes", server.capacity_bytes},
+          {"used_bytes", server.used_bytes},
+          {"credit_bytes", server.credit_bytes},
+          {"shards", server.shards},
+          {"heaps", server.heaps},
+          {"busy_percent", server.busy_percent},
+          {"reads_per_s", std::llround(server.reads_per_s)},
+          {"writes_per_s", std::llround(server.writes_per_s)}};
+}
+
+Json seconds_left(const PoolStatus& status) {
+  if (status.transfer_bytes_left == 0 || status.transfer_bytes_per_s < 1) return nullptr;
+  return std::ceil(static_cast<double>(status.transfer_bytes_left) / status.transfer_bytes_per_s);
+}
+
+}  // namespace
+
+Json status_json(const PoolStatus& status, const std::string& leader) {
+  Json servers = Json::array();
+  for (const ServerStatus& server : status.servers) servers.push_back(server_json(server));
+  return {{"healthy", status.healthy()},
+          {"leader", leader},
+          {"heaps", status.heaps},
+          {"servers_up", status.servers_up},
+          {"capacity_bytes", status.capacity_bytes},
+          {"headroom_bytes", status.headroom_bytes},
+          {"used_bytes", status.used_bytes},
+          {"credit_bytes", status.credit_bytes},
+          {"degraded_shards", status.shards.degraded},
+          {"moving_shards", status.shards.moving},
+          {"lost_shards", status.shards.lost},
+          {"transfer_bytes_left", status.transfer_bytes_left},
+          {"transfer_seconds_left", seconds_left(status)},
+          {"changes_stored", status.changes_stored},
+          {"servers", std::move(servers)}};
+}
+
+Json tenants_json(const std::vector<TenantStatus>& tenants) {
+  Json list = Json::array();
+  for (const TenantStatus& tenant : tenants) {
+    list.push_back({{"name", tenant.name},
+                    {"heaps", tenant.heaps},
+                    {"committed_bytes", tenant.committed_bytes},
+                    {"quota_bytes", tenant.quota_bytes ? Json(*tenant.quota_bytes) : Json()}});
+  }
+  return list;
+}
+
+Json heap_json(Pool& pool, const Heap& heap) {
+  const HeapRecord& record = heap.record;
+  const ShardCounts counts = count_shards(pool, heap);
+  return {{"id", hex_id(record.heap)},
+          {"tenant", record.tenant},
+          {"name", record.name},
+          {"owner", record.owner_token != 0 ? Json(record.owner_label) : Json()},
+          {"owner_connected", heap.owner_link != 0},
+          {"owner_epoch", record.owner_epoch},
+          {"epoch", record.epoch},
+          {"used_bytes", pool.heap_bytes(heap)},
+          {"server_count", record.servers.size()},
+          {"shard_count", record.shards.size()},
+          {"degraded_shards", counts.degraded},
+          {"moving_shards", counts.moving},
+          {"lost_shards", counts.lost}};
+}
+
+Json shards_json(Pool& pool, const Heap& heap) {
+  Json shards = Json::array();
+  for (const protocol::Shard& shard : heap.record.shards) {
+    const auto index = static_cast<ShardIndex>(shards.size());
+    Json copies = Json::array();
+    const auto add = [&](ServerId id, const char* state) {
+      const Server& server = pool.roster.at(id);
+      copies.push_back({{"server", hex_id(id)},
+                        {"address", server.about.address},
+                        {"state", state},
+                        {"used_bytes", server.bytes_in(heap.id(), index)}});
+    };
+    for (const auto& member : shard.members) {
+      add(member.server, member.complete() ? "complete" : "filling");
+    }
+    for (const auto& copy : shard.ousted) add(copy.server, "ousted");
+    shards.push_back({{"epoch", shard.epoch}, {"lost", shard.lost}, {"copies", std::move(copies)}});
+  }
+  return shards;
+}
+
+Json digest_json(const std::string& address, const protocol::Digest& digest) {
+  return {{"address", address},
+          {"steady", digest.steady},
+          {"owner_epoch", digest.owner_epoch},
+          {"write_number", digest.write_number},
+          {"objects", digest.objects},
+          {"sum", hex_id(digest.sum)},
+          {"corrupt", digest.corrupt}};
+}
+
+std::string to_text(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace farheap::coordinator

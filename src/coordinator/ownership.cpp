@@ -1,0 +1,180 @@
+#include "coordinator/ownership.hpp"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/placement.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::HeapReply;
+using protocol::Verdict;
+
+HeapReply refusal(Verdict verdict, std::string message) {
+  return {.verdict = verdict, .message = std::move(message)};
+}
+
+/// What the heap's servers see of its owner.
+struct Sightings {
+  bool any_witness = false;
+  bool connected = false;
+  bool active = false;
+};
+
+Sightings sightings_of_owner(Pool& pool, const Heap& heap) {
+  Sightings seen;
+  for (const auto& named : heap.record.servers) {
+    const Server* server = pool.roster.find(named.server);
+    if (server == nullptr || !server->audible) continue;
+    seen.any_witness = true;
+    if (const protocol::HeapReport* report = server->report_on(heap.id())) {
+      seen.connected = seen.connected || report->owner_connected;
+      seen.active = seen.active || report->owner_active;
+    }
+  }
+  return seen;
+}
+
+HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
+  if (!request.create) {
+    return refusal(Verdict::kNotFound,
+                   fmt::format("tenant '{}' has no heap named '{}'", tenant, request.name));
+  }
+  const auto takers = std::ranges::count_if(
+      pool.roster.servers(), [](const auto& entry) { return entry.second.takes_shards(); });
+  if (takers < 2) {
+    return refusal(Verdict::kRetry,
+                   fmt::format("a new heap needs two servers, and the pool has {}", takers));
+  }
+  return {};
+}
+
+HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
+  if (heap.record.owner_token == request.token) return {};
+  if (!pool.confirmed(heap)) {
+    return refusal(Verdict::kRetry, "the heap's record is being checked against its servers");
+  }
+  switch (request.take_over ? OwnerState::kAbsent : contest_owner(pool, heap)) {
+    case OwnerState::kAbsent:
+      return {};
+    case OwnerState::kAnswering:
+      return refusal(Verdict::kInUse,
+                     fmt::format("heap '{}' is open in {}; close it there, or ask to take it over",
+                                 request.name, heap.record.owner_label));
+    case OwnerState::kNotYetKnown:
+      break;
+  }
+  return refusal(Verdict::kRetry, "the heap's last owner is being given time to answer");
+}
+
+HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
+  if (!valid_name(request.name) || request.token == 0) {
+    return refusal(Verdict::kInvalid,
+                   fmt::format("a heap's name must have 1 to {} bytes and no control characters",
+                               protocol::kMaxNameBytes));
+  }
+  const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
+  if (heaps.size() > 1) {
+    return refusal(Verdict::kInvalid,
+                   fmt::format("several heaps are named '{}' since etcd lost its data; remove all "
+                               "but one with `farheap heap remove`",
+                               request.name));
+  }
+  return heaps.empty() ? check_creation(pool, tenant, request)
+                       : check_takeover(pool, *heaps.front(), request);
+}
+
+void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
+  HeapRecord& record = pool.catalog.edit(heap);
+  ++record.owner_epoch;
+  record.owner_token = request.token;
+  record.owner_label = valid_name(request.label) ? request.label : "an unnamed process";
+  heap.contest = heap.refusals = {};
+  heap.complaints.clear();
+}
+
+}  // namespace
+
+bool valid_name(const std::string& name) {
+  return !name.empty() && name.size() <= protocol::kMaxNameBytes &&
+         std::ranges::none_of(name, absl::ascii_iscntrl);
+}
+
+OwnerState contest_owner(Pool& pool, Heap& heap) {
+  if (heap.record.owner_token == 0) return OwnerState::kAbsent;
+  // An owner whose open is still on its way to the store could not answer yet.
+  if (!heap.published || heap.published->owner_epoch != heap.record.owner_epoch) {
+    return OwnerState::kNotYetKnown;
+  }
+  if (!heap.contest.active(pool.now)) heap.owner_answered = false;
+  if (std::exchange(heap.owner_answered, false)) {
+    heap.contest = {};
+    return OwnerState::kAnswering;
+  }
+  pool.actions.send(heap.owner_link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
+  const Sightings seen = sightings_of_owner(pool, heap);
+  if (heap.owner_link == 0 && seen.any_witness && !seen.connected) return OwnerState::kAbsent;
+  if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
+  return seen.active ? OwnerState::kAnswering : OwnerState::kAbsent;
+}
+
+Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
+                const protocol::OpenHeap& request) {
+  HeapReply reply = check_open(pool, tenant, request);
+  reply.request = request.request;
+  if (reply.verdict != Verdict::kOk) {
+    pool.actions.send(link, std::move(reply));
+    return nullptr;
+  }
+  const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
+  Heap& heap = heaps.empty() ? pool.catalog.create(tenant, request.name, pool.policy.shard_count)
+                             : *heaps.front();
+  if (heaps.empty()) place_new_heap(pool, heap);
+  if (heap.record.owner_token != request.token) make_owner(pool, heap, request);
+  const protocol::Ownership owner{heap.id(), heap.record.owner_epoch};
+  pool.catalog.when_stored([&pool, link, tenant, owner, id = request.request] {
+    HeapReply answer = check_owner(pool, tenant, owner);
+    answer.request = id;
+    if (answer.verdict == Verdict::kOk) answer.record = pool.catalog.find(owner.heap)->published;
+    pool.actions.send(link, std::move(answer));
+  });
+  return &heap;
+}
+
+HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Ownership& owner) {
+  const Heap* heap = pool.catalog.find(owner.heap);
+  // Another tenant's heap looks just like one that does not exist.
+  if (heap == nullptr || heap->record.tenant != tenant || !heap->published ||
+      heap->published->owner_epoch < owner.owner_epoch) {
+    return refusal(Verdict::kRetry, "the coordinator has no record of this heap yet");
+  }
+  const HeapRecord& record = *heap->published;
+  if (record.removed) {
+    return refusal(Verdict::kFenced, fmt::format("heap '{}' was removed", record.name));
+  }
+  if (record.owner_epoch > owner.owner_epoch) {
+    return refusal(Verdict::kFenced,
+                   fmt::format("heap '{}' was taken over by {}", record.name, record.owner_label));
+  }
+  if (heap->record.removed || heap->record.owner_epoch != owner.owner_epoch) {
+    return refusal(Verdict::kRetry, "the heap is changing hands");
+  }
+  return {};
+}
+
+void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request) {
+  if (request.destroy) {
+    pool.catalog.remove(heap);
+  } else if (heap.record.owner_token != 0) {
+    pool.catalog.edit(heap).owner_token = 0;
+  }
+  heap.owner_link = 0;
+  pool.catalog.when_stored(
+      [&pool, link, id = request.request] { pool.actions.send(link, HeapReply{.request = id}); });
+}
+
+}  // namespace farheap::coordinator

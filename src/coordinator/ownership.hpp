@@ -1,0 +1,30 @@
+// Opens and closes heaps. A heap has one owner at a time, and each new one gets a higher owner
+// epoch, by which servers refuse the last. Judging an owner dead is a courtesy, not what is safe.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "coordinator/pool.hpp"
+
+namespace farheap::coordinator {
+
+enum class OwnerState : std::uint8_t { kAbsent, kAnswering, kNotYetKnown };
+
+/// Asks after the heap's owner. Call it again, within a second, while it is `kNotYetKnown`.
+OwnerState contest_owner(Pool& pool, Heap& heap);
+
+/// The record is sent once it is in the store, and a refusal at once. Returns the heap if opened.
+Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
+                const protocol::OpenHeap& request);
+
+/// Why the heap is not the caller's, or `kOk`.
+protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,
+                                const protocol::Ownership& owner);
+
+void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request);
+
+/// Whether a name is fit for a heap or a tenant: not empty, not too long, no control characters.
+bool valid_name(const std::string& name);
+
+}  // namespace farheap::coordinator

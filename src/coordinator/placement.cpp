@@ -1,0 +1,212 @@
+#include "coordinator/placement.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Member;
+using protocol::Shard;
+
+constexpr Duration kComplaintsRememberedFor = 30s;
+constexpr double kLeastNominalBytes = 4096;
+
+/// What a copy counts for besides its present size: new ones are empty, but will not stay so.
+double nominal_shard_bytes(Roster& roster) {
+  double bytes = 0;
+  double copies = 1;
+  for (const auto& [id, server] : roster.servers()) {
+    if (!server.up()) continue;
+    bytes += static_cast<double>(server.latest.used_bytes);
+    copies += static_cast<double>(server.assigned.copies);
+  }
+  return std::max(bytes / copies, kLeastNominalBytes);
+}
+
+/// How heavily the server would be loaded with one more copy.
+double load_of(const Server& server, double nominal_bytes) {
+  const auto copies = static_cast<double>(server.assigned.copies + 1);
+  return (server.settled_bytes() + copies * nominal_bytes) / server.capacity();
+}
+
+/// Unlike std::shuffle, gives the same order from a seed under every standard library.
+template <class Swap>
+void shuffle(std::size_t count, std::mt19937_64& random, Swap swap) {
+  for (std::size_t i = 1; i < count; ++i) swap(i, random() % (i + 1));
+}
+
+/// Deals out the shards of one new heap.
+class Dealer {
+ public:
+  explicit Dealer(Pool& pool) : pool_(pool), nominal_bytes_(nominal_shard_bytes(pool.roster)) {
+    for (auto& [id, server] : pool.roster.servers()) {
+      if (server.takes_shards()) ranked_.push_back(&server);
+    }
+    shuffle(ranked_.size(), pool.random,
+            [&](std::size_t i, std::size_t j) { std::swap(ranked_[i], ranked_[j]); });
+    std::ranges::stable_sort(ranked_, {}, [&](const Server* server) { return load(*server); });
+    const std::size_t width = std::min<std::size_t>(pool.policy.read_width, ranked_.size());
+    preferred_ = std::span(ranked_).first(width);
+    choose_seconds(width);
+  }
+
+  Shard deal() const {
+    const Server* first = lightest(preferred_, [](const Server&) { return true; });
+    const auto apart = [&](const Server& server) { return !pool_.too_close(server, *first); };
+    const Server* second = lightest(seconds_, apart);
+    if (second == nullptr) second = lightest(ranked_, apart);
+    if (second == nullptr) {
+      second = lightest(ranked_, [&](const Server& server) { return &server != first; });
+    }
+    return {.members = {{first->id()}, {second->id()}}};
+  }
+
+  /// Dealing in turn pairs each server with one partner, which would then repair it alone.
+  void mix_pairs(Heap& heap) const {
+    std::vector<Shard>& shards = pool_.catalog.edit(heap).shards;
+    const auto apart = [&](const Shard& first, const Shard& second) {
+      return !pool_.too_close(pool_.roster.at(first.members[0].server),
+                              pool_.roster.at(second.members[1].server));
+    };
+    shuffle(shards.size(), pool_.random, [&](std::size_t i, std::size_t j) {
+      if (apart(shards[i], shards[j]) && apart(shards[j], shards[i])) {
+        std::swap(shards[i].members[1], shards[j].members[1]);
+      }
+    });
+  }
+
+ private:
+  double load(const Server& server) const { return load_of(server, nominal_bytes_); }
+
+  void choose_seconds(std::size_t width) {
+    const std::size_t scatter = pool_.policy.scatter_width;
+    if (ranked_.size() < width + scatter) {
+      seconds_ = ranked_;
+      return;
+    }
+    // With few domains, the lightest of the rest may all share one with the preferred servers.
+    seconds_.assign(ranked_.begin() + static_cast<std::ptrdiff_t>(width), ranked_.end());
+    std::ranges::stable_sort(seconds_, {}, [&](const Server* server) {
+      const auto near = [&](const Server* other) { return pool_.too_close(*other, *server); };
+      return 2 * static_cast<std::size_t>(std::ranges::count_if(preferred_, near)) > width;
+    });
+    seconds_.resize(scatter);
+  }
+
+  template <class Test>
+  const Server* lightest(std::span<Server* const> servers, Test allowed) const {
+    const Server* best = nullptr;
+    for (const Server* server : servers) {
+      if (allowed(*server) && (best == nullptr || load(*server) < load(*best))) best = server;
+    }
+    return best;
+  }
+
+  Pool& pool_;
+  double nominal_bytes_;
+  std::vector<Server*> ranked_;
+  std::span<Server* const> preferred_;
+  std::vector<Server*> seconds_;
+};
+
+bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit) {
+  const std::uint64_t taken = counting_credit ? server.committed_bytes() : server.latest.used_bytes;
+  return taken + server.assigned.incoming_bytes + bytes <= server.about.capacity_bytes;
+}
+
+}  // namespace
+
+Role role_of(const Shard& shard, ServerId server) {
+  return shard.members.front().server == server ? Role::kPreferred : Role::kSecond;
+}
+
+void place_new_heap(Pool& pool, Heap& heap) {
+  const Dealer dealer(pool);
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    pool.catalog.set_shard(heap, index, dealer.deal());
+  }
+  dealer.mix_pairs(heap);
+}
+
+Placer::Placer(Pool& pool, const Heap& heap)
+    : pool_(pool), heap_(heap), nominal_bytes_(nominal_shard_bytes(pool.roster)) {
+  for (const Shard& shard : heap.record.shards) {
+    servers_by_role_[0].insert(shard.members.front().server);
+    servers_by_role_[1].insert(shard.members.back().server);
+  }
+  for (std::set<ServerId>& servers : servers_by_role_) {
+    std::erase_if(servers, [&](ServerId id) { return !pool.roster.at(id).takes_shards(); });
+  }
+}
+
+Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
+                       bool emergency) const {
+  const Role role = role_of(shard, leaver);
+  const std::size_t width =
+      role == Role::kPreferred ? pool_.policy.read_width : pool_.policy.scatter_width;
+  const std::set<ServerId>& peers = servers_by_role_[static_cast<std::size_t>(role)];
+  Server* best = nullptr;
+  std::optional<std::tuple<bool, bool, bool, bool, bool, double>> best_rank;
+  for (auto& [id, server] : pool_.roster.servers()) {
+    if (!server.audible || shard.find_member(id) != nullptr || !has_room(server, bytes, false)) {
+      continue;
+    }
+    const bool compromise = !suits(server, shard, leaver, bytes);
+    const bool crowded =
+        server.settled_bytes() + static_cast<double>(bytes) > kCrowded * server.capacity();
+    const bool narrow = peers.contains(id) || (peers.size() < width && !uses(server));
+    // Bytes on their way count twice, so that one loss is repaired by several servers at once.
+    const double load = load_of(server, nominal_bytes_) +
+                        static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
+    const std::tuple rank(compromise, drew_complaints(server), shard.holds(id), crowded,
+                          !crowded && !narrow, load);
+    if ((emergency || !compromise) && (!best_rank || rank < *best_rank)) {
+      best = &server;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+bool Placer::suits(const Server& server, const Shard& shard, ServerId leaver,
+                   std::uint64_t bytes) const {
+  return server.takes_shards() && !shard.holds(server.id()) && has_room(server, bytes, true) &&
+         !drew_complaints(server) && !shares_domain(server, shard, leaver);
+}
+
+bool Placer::keeps_width(const Server& server, Role role, std::size_t width) const {
+  const std::set<ServerId>& peers = servers_by_role_[static_cast<std::size_t>(role)];
+  return peers.contains(server.id()) || peers.size() < width;
+}
+
+bool Placer::uses(const Server& server) const {
+  return server.assigned.copies_by_heap.contains(heap_.id());
+}
+
+void Placer::book(Server& server, Role role, std::uint64_t bytes) {
+  servers_by_role_[static_cast<std::size_t>(role)].insert(server.id());
+  server.assigned.incoming_bytes += bytes;
+  ++server.assigned.transfers;
+  pool_.unsettled.insert(heap_.id());
+}
+
+bool Placer::shares_domain(const Server& server, const Shard& shard, ServerId leaver) const {
+  return std::ranges::any_of(shard.members, [&](const Member& member) {
+    return member.server != leaver && pool_.too_close(server, pool_.roster.at(member.server));
+  });
+}
+
+bool Placer::drew_complaints(const Server& server) const {
+  const auto lately = [&](const std::map<ServerId, Streak>& streaks) {
+    const auto found = streaks.find(server.id());
+    return found != streaks.end() && found->second.within(kComplaintsRememberedFor, pool_.now);
+  };
+  return lately(heap_.complaints) || lately(heap_.stalls);
+}
+
+}  // namespace farheap::coordinator

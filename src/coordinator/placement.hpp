@@ -1,0 +1,53 @@
+// Chooses servers for a heap's copies.
+//
+// A heap's preferred copies sit on a few servers, so that its misses share packets, and its second
+// copies on a few others. Within that, servers fill in proportion to their capacity.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <set>
+
+#include "coordinator/pool.hpp"
+
+namespace farheap::coordinator {
+
+/// Above this share of its capacity, a server matters more than the width of the heaps on it.
+inline constexpr double kCrowded = 0.7;
+
+enum class Role : std::uint8_t { kPreferred, kSecond };
+
+Role role_of(const protocol::Shard& shard, ServerId server);
+
+/// Lays out a new heap's shards. Needs two servers that take shards.
+void place_new_heap(Pool& pool, Heap& heap);
+
+/// Where further copies of one heap's shards may go. Valid for one round of decisions.
+class Placer {
+ public:
+  Placer(Pool& pool, const Heap& heap);
+
+  /// The best server to take over from `leaver`, or null. In an emergency, a server in the same
+  /// domain, one that has drawn complaints or one with an ousted copy is better than none.
+  Server* choose(const protocol::Shard& shard, ServerId leaver, std::uint64_t bytes,
+                 bool emergency) const;
+  /// Whether `server` could take over from `leaver` with no such compromise.
+  bool suits(const Server& server, const protocol::Shard& shard, ServerId leaver,
+             std::uint64_t bytes) const;
+  /// Whether a copy there keeps the role on at most `width` servers, or on no more than now.
+  bool keeps_width(const Server& server, Role role, std::size_t width) const;
+  bool uses(const Server& server) const;
+  /// Notes a choice, so that the next one sees it.
+  void book(Server& server, Role role, std::uint64_t bytes);
+
+ private:
+  bool shares_domain(const Server& server, const protocol::Shard& shard, ServerId leaver) const;
+  bool drew_complaints(const Server& server) const;
+
+  Pool& pool_;
+  const Heap& heap_;
+  double nominal_bytes_;
+  std::array<std::set<ServerId>, 2> servers_by_role_;
+};
+
+}  // namespace farheap::coordinator

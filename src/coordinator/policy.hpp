@@ -1,0 +1,26 @@
+// The choices that an operator can make about placement and failure detection.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/clock.hpp"
+#include "protocol/heap_record.hpp"
+
+namespace farheap::coordinator {
+
+struct Policy {
+  /// How many servers hold a new heap's preferred copies, and how many its second copies.
+  std::uint32_t read_width = 4;
+  std::uint32_t scatter_width = 4;
+  std::uint32_t shard_count = protocol::kDefaultShardCount;
+  /// The silence after which a server is replaced. It is a quarter of this when a client cannot
+  /// reach the server either, and nothing when the server's port refuses connections.
+  Duration server_timeout = std::chrono::seconds(3);
+  /// The silence after which a heap's owner can be replaced without `take_over`.
+  Duration owner_timeout = std::chrono::seconds(3);
+  /// Whether shards move to even out the servers. They always move off a full one.
+  bool rebalance = true;
+};
+
+}  // namespace farheap::coordinator

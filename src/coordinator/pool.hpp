@@ -1,0 +1,41 @@
+// What every part of the leader works on.
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <set>
+
+#include "coordinator/catalog.hpp"
+#include "coordinator/policy.hpp"
+#include "coordinator/roster.hpp"
+
+namespace farheap::coordinator {
+
+struct Pool {
+  const Policy& policy;
+  Roster& roster;
+  Actions& actions;
+  std::mt19937_64& random;
+  const Instant& now;
+  Catalog catalog{roster, actions, random};
+  /// Heaps with a shard in repair or on the move, or waiting for a place. Periodic work looks at
+  /// these alone.
+  std::set<HeapId> unsettled;
+  /// Whether the servers that are up and staying lie in more than one failure domain.
+  bool spans_domains = false;
+
+  /// Whether two copies of a shard should not be on these servers.
+  bool too_close(const Server& one, const Server& other) const {
+    return &one == &other || (spans_domains && one.shares_domain(other));
+  }
+
+  /// The largest footprint that any holder of the shard has reported.
+  std::uint64_t shard_bytes(const Heap& heap, ShardIndex index) const;
+  /// The heap's footprint over all copies, with or without the credit in its owner's hands.
+  std::uint64_t heap_bytes(const Heap& heap, bool with_credit = false) const;
+  /// Whether the record may be changed: every server that it names and that is up has shown that it
+  /// holds nothing newer. Until then the store might be an old one.
+  bool confirmed(const Heap& heap) const;
+};
+
+}  // namespace farheap::coordinator

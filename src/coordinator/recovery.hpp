@@ -1,0 +1,15 @@
+// Keeps servers' records and the catalog in step, in both directions: a server that is behind gets
+// the record, and a store that has come back old or empty is rebuilt from the servers.
+#pragma once
+
+#include "coordinator/pool.hpp"
+
+namespace farheap::coordinator {
+
+/// Acts on what a server last said of a heap, if only that it does not hold it.
+void reconcile(Pool& pool, const Server& server, HeapId heap);
+
+/// Weighs a record that a server holds. Returns the heap if the catalog has changed.
+Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered);
+
+}  // namespace farheap::coordinator

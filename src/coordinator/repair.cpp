@@ -1,0 +1,134 @@
+#include "coordinator/repair.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/shard_review.hpp"
+#include "coordinator/spans.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::FillState;
+using protocol::Member;
+using protocol::Shard;
+
+constexpr Duration kSweepInterval = 250ms;
+
+void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
+  const Shard& shard = heap.record.shards[index];
+  if (shard.lost || std::ranges::all_of(shard.members, &Member::complete)) return;
+  const std::uint64_t bytes = pool.shard_bytes(heap, index);
+  for (const Member& member : shard.members) {
+    if (member.complete()) continue;
+    Server& target = pool.roster.at(member.server);
+    target.assigned.incoming_bytes += bytes - target.bytes_in(heap.id(), index);
+    ++target.assigned.transfers;
+  }
+  if (shard.members.size() > 2) {
+    Assignment& leaver = pool.roster.at(shard.members[1].server).assigned;
+    leaver.outgoing_bytes += bytes;
+    ++leaver.transfers;
+  }
+}
+
+bool spans_domains(Roster& roster) {
+  const Server* first = nullptr;
+  for (const auto& [id, server] : roster.servers()) {
+    if (!server.up() || !server.reported || server.assigned.draining) continue;
+    if (first == nullptr) first = &server;
+    if (!server.shares_domain(*first)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
+  Shard shard = heap.record.shards[index];
+  const std::uint64_t bytes = pool.shard_bytes(heap, index);
+  placer.book(to, role_of(shard, from.id()), bytes);
+  from.assigned.outgoing_bytes += bytes;
+  ++from.assigned.transfers;
+  begin_move(shard, from.id(), to.id(), heap.next_epoch());
+  pool.catalog.set_shard(heap, index, std::move(shard));
+}
+
+void Repairer::review_heaps_on(const Server& server) {
+  for (const auto& [heap, copies] : server.assigned.copies_by_heap) due_.insert(heap);
+  // It may be the place that others were waiting for.
+  sweep_at_ = {};
+  check_domains();
+}
+
+void Repairer::note_fills(const Server& server) {
+  for (const protocol::FillReport& fill : server.latest.fills) {
+    if (fill.state == FillState::kRunning) continue;
+    Heap* heap = pool_.catalog.find(fill.heap);
+    if (heap == nullptr || fill.shard >= heap->record.shards.size()) continue;
+    Shard shard = heap->record.shards[fill.shard];
+    const Member* member = shard.find_member(server.id());
+    if (member == nullptr || *member != Member{server.id(), fill.since, fill.source}) continue;
+    if (fill.state == FillState::kDone && pool_.confirmed(*heap)) {
+      finish_fill(shard, server.id(), fill.since, fill.source);
+      pool_.catalog.set_shard(*heap, fill.shard, std::move(shard));
+      review(fill.heap);
+    } else if (const Server* source = pool_.roster.find(fill.source);
+               fill.state == FillState::kStalled && source != nullptr && source->audible) {
+      heap->stalls[server.id()].extend(pool_.now);
+      review(fill.heap);
+    }
+  }
+}
+
+void Repairer::complain(Heap& heap, Server& server) {
+  pool_.roster.suspect(server);
+  if (server.audible) {
+    heap.complaints[server.id()].extend(pool_.now);
+    review(heap.id());
+  } else {
+    // The fault is not this heap's alone, and the roster will deal with it.
+    heap.complaints.erase(server.id());
+  }
+}
+
+void Repairer::tick() {
+  if (pool_.now < sweep_at_) return;
+  sweep_at_ = pool_.now + kSweepInterval;
+  due_.insert(pool_.unsettled.begin(), pool_.unsettled.end());
+  recount_transfers();
+}
+
+void Repairer::check_domains() {
+  const bool spanned = std::exchange(pool_.spans_domains, spans_domains(pool_.roster));
+  if (pool_.spans_domains && !spanned) {
+    for (const auto& [name, heap] : pool_.catalog.names()) due_.insert(heap);
+  }
+}
+
+void Repairer::run() {
+  for (const HeapId id : std::exchange(due_, {})) {
+    Heap* heap = pool_.catalog.find(id);
+    if (heap == nullptr || (pool_.confirmed(*heap) && review_shards(pool_, *heap))) {
+      pool_.unsettled.erase(id);
+    } else {
+      pool_.unsettled.insert(id);
+    }
+  }
+}
+
+void Repairer::recount_transfers() {
+  for (auto& [id, server] : pool_.roster.servers()) {
+    server.assigned.incoming_bytes = server.assigned.outgoing_bytes = 0;
+    server.assigned.transfers = 0;
+  }
+  for (const HeapId id : pool_.unsettled) {
+    const Heap* heap = pool_.catalog.find(id);
+    for (ShardIndex index = 0; heap != nullptr && index < heap->record.shards.size(); ++index) {
+      count_transfers(pool_, *heap, index);
+    }
+  }
+}
+
+}  // namespace farheap::coordinator

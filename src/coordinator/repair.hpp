@@ -1,0 +1,43 @@
+// Brings each shard back to two complete copies in different domains, on servers that are staying.
+//
+// A copy is dropped only when every member is complete, and a member that may still be alive is
+// ousted only when live copies add up to a complete one. So no verdict, however wrong, loses data.
+#pragma once
+
+#include <set>
+
+#include "coordinator/placement.hpp"
+#include "coordinator/pool.hpp"
+
+namespace farheap::coordinator {
+
+/// How many moves a server takes part in at once. Repairs are not limited.
+inline constexpr std::uint32_t kMaxTransfers = 32;
+
+/// Starts a planned move of one copy.
+void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to);
+
+class Repairer {
+ public:
+  explicit Repairer(Pool& pool) : pool_(pool) {}
+
+  void review(HeapId heap) { due_.insert(heap); }
+  void review_heaps_on(const Server& server);
+  /// Acts on the fills in the server's last heartbeat.
+  void note_fills(const Server& server);
+  /// The heap's owner cannot reach the server.
+  void complain(Heap& heap, Server& server);
+  void tick();
+  /// Carries out the reviews that are due.
+  void run();
+
+ private:
+  void recount_transfers();
+  void check_domains();
+
+  Pool& pool_;
+  std::set<HeapId> due_;
+  Instant sweep_at_;
+};
+
+}  // namespace farheap::coordinator

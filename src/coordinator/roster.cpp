@@ -1,0 +1,186 @@
+#include "coordinator/roster.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(protocol::kHeartbeatIntervalMs);
+constexpr Duration kAudibleFor = 2 * kHeartbeatInterval + 50ms;
+/// A longer gap between ticks was this coordinator's own stall.
+constexpr Duration kLongestTick = 100ms;
+/// How long a dead server that holds nothing stays in the status.
+constexpr Duration kRememberedFor = 10min;
+
+/// Averages over about a second, however often heartbeats come.
+void blend(double& rate, std::uint64_t before, std::uint64_t after, double elapsed_s) {
+  const double gained = after > before ? static_cast<double>(after - before) : 0;
+  rate = elapsed_s >= 1 ? gained / elapsed_s : rate * (1 - elapsed_s) + gained;
+}
+
+}  // namespace
+
+std::string hex_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
+
+double Server::settled_bytes() const {
+  return std::max(0.0, static_cast<double>(latest.used_bytes + assigned.incoming_bytes) -
+                           static_cast<double>(assigned.outgoing_bytes));
+}
+
+bool Server::shares_domain(const Server& other) const {
+  return id() == other.id() ||
+         (!about.failure_domain.empty() && about.failure_domain == other.about.failure_domain);
+}
+
+const protocol::HeapReport* Server::report_on(HeapId heap) const {
+  const auto found = heaps.find(heap);
+  return found == heaps.end() ? nullptr : &found->second;
+}
+
+std::uint64_t Server::bytes_in(HeapId heap, protocol::ShardIndex shard) const {
+  const protocol::HeapReport* report = report_on(heap);
+  if (report == nullptr) return 0;
+  const auto found = std::ranges::find(report->shards, shard, &protocol::ShardUsage::shard);
+  return found == report->shards.end() ? 0 : found->bytes;
+}
+
+Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
+  for (auto& [id, other] : servers_) {
+    if (other.about.address == join.address) other.superseded = id != join.server;
+  }
+  Server& server = servers_[join.server];
+  server.about = join;
+  server.link = link;
+  server.reported = false;
+  server.heard_at = now;
+  actions_.events.push_back(
+      fmt::format("server {} at {} joined", hex_id(join.server), join.address));
+  return server;
+}
+
+void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant now) {
+  if (server.reported) {
+    const double elapsed_s = std::chrono::duration<double>(now - server.heard_at).count();
+    const protocol::Heartbeat& last = server.latest;
+    Rates& rates = server.rates;
+    blend(rates.reads_per_s, last.objects_read, heartbeat.objects_read, elapsed_s);
+    blend(rates.writes_per_s, last.objects_written, heartbeat.objects_written, elapsed_s);
+    blend(rates.repaired_bytes_per_s, last.repaired_bytes, heartbeat.repaired_bytes, elapsed_s);
+  } else {
+    server.heaps.clear();
+    changes_.push_back(server.id());
+  }
+  for (protocol::HeapReport& report : std::exchange(heartbeat.heaps, {})) {
+    if (report.shards.empty()) {
+      server.heaps.erase(report.heap);
+    } else {
+      server.heaps[report.heap] = std::move(report);
+    }
+  }
+  server.latest = std::move(heartbeat);
+  server.reported = server.audible = true;
+  server.heard_at = now;
+  server.silence = {};
+  set_liveness(server, Liveness::kUp, "is back");
+}
+
+void Roster::disconnect(Server& server, Instant now) {
+  server.link = 0;
+  server.audible = false;
+  server.probe_at = now;
+  judge(server, now);
+}
+
+void Roster::mention(const protocol::ServerAddress& named, Instant now) {
+  if (servers_.contains(named.server)) return;
+  Server server;
+  server.about.server = named.server;
+  server.about.address = named.address;
+  server.heard_at = now;
+  server.superseded = std::ranges::any_of(servers_, [&](const auto& entry) {
+    return entry.second.audible && entry.second.about.address == named.address;
+  });
+  servers_.emplace(named.server, std::move(server));
+}
+
+void Roster::suspect(Server& server) {
+  if (server.up() && server.silence >= policy_.server_timeout / 4) {
+    set_liveness(server, Liveness::kDown, "is silent, and a client cannot reach it");
+  }
+}
+
+void Roster::declare_gone(Server& server, const std::string& reason) {
+  if (!server.audible) set_liveness(server, Liveness::kGone, "is gone: " + reason);
+}
+
+void Roster::tick(Instant now) {
+  count_silence(std::min(now - std::exchange(ticked_at_, now), kLongestTick), now);
+  for (auto& [id, server] : servers_) judge(server, now);
+  std::erase_if(servers_, [&](const auto& entry) {
+    const Server& server = entry.second;
+    return !server.up() && server.link == 0 && server.assigned.copies == 0 &&
+           now - server.heard_at > kRememberedFor;
+  });
+}
+
+void Roster::count_silence(Duration elapsed, Instant now) {
+  std::size_t up = 0;
+  for (auto& [id, server] : servers_) {
+    server.audible = server.audible && now - server.heard_at <= kAudibleFor;
+    if (server.up()) ++up;
+  }
+  const std::size_t audible = audible_count();
+  for (auto& [id, server] : servers_) {
+    if (audible == 0) {
+      server.silence = {};
+    } else {
+      // When most fall silent together, the fault is likelier to be here, so be slow to judge.
+      server.silence += 2 * audible >= up ? elapsed : elapsed / 4;
+    }
+  }
+}
+
+void Roster::judge(Server& server, Instant now) {
+  if (server.audible || server.liveness == Liveness::kGone) return;
+  if (server.superseded) {
+    declare_gone(server, "another server has its address");
+    return;
+  }
+  if (server.up() && server.silence >= policy_.server_timeout) {
+    set_liveness(server, Liveness::kDown, "is silent");
+  }
+  const bool matters = server.up() || server.assigned.copies > 0;
+  if (matters && (server.link == 0 || !server.up()) && now >= server.probe_at) {
+    actions_.probes.push_back({server.id(), server.about.address});
+    // A dying process may close its link a moment before its port.
+    server.probe_at = now + (now - server.heard_at < 1s ? 40ms : 1000ms);
+  }
+}
+
+void Roster::set_liveness(Server& server, Liveness liveness, const std::string& reason) {
+  if (server.liveness == liveness) return;
+  server.liveness = liveness;
+  server.audible = server.audible && server.up();
+  changes_.push_back(server.id());
+  actions_.events.push_back(
+      fmt::format("server {} at {} {}", hex_id(server.id()), server.about.address, reason));
+}
+
+Server* Roster::find(ServerId id) {
+  const auto found = servers_.find(id);
+  return found == servers_.end() ? nullptr : &found->second;
+}
+
+std::size_t Roster::audible_count() const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.audible; }));
+}
+
+std::vector<ServerId> Roster::take_changes() { return std::exchange(changes_, {}); }
+
+}  // namespace farheap::coordinator

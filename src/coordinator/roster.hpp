@@ -1,0 +1,110 @@
+// The servers that one coordinator knows of, and its verdict on whether each is alive.
+//
+// Silence counts against a server only while this coordinator runs and hears the others, so neither
+// a pause of its own nor a stall of the whole machine condemns anyone. A wrong verdict costs a
+// repair, never data.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "coordinator/actions.hpp"
+#include "coordinator/policy.hpp"
+
+namespace farheap::coordinator {
+
+using protocol::HeapId;
+using protocol::ServerId;
+
+enum class Liveness : std::uint8_t {
+  kUp,
+  kDown,  // Silent. It may come back with its data.
+  kGone,  // Its port refuses connections, or another server has it.
+};
+
+/// What the leader has put on a server.
+struct Assignment {
+  std::map<HeapId, std::uint32_t> copies_by_heap;
+  std::uint64_t copies = 0;
+  std::uint64_t incoming_bytes = 0;  // Still to arrive by repairs and moves.
+  std::uint64_t outgoing_bytes = 0;  // To be dropped when moves end.
+  std::uint32_t transfers = 0;       // Fills that it is the target or the source of.
+  bool draining = false;
+};
+
+struct Rates {
+  double reads_per_s = 0;
+  double writes_per_s = 0;
+  double repaired_bytes_per_s = 0;
+};
+
+struct Server {
+  protocol::Join about;  // Only the ID and address, for a server known from records alone.
+  LinkId link = 0;
+  Liveness liveness = Liveness::kUp;
+  bool reported = false;    // `heaps` is complete.
+  bool audible = false;     // Its heartbeats are on time.
+  bool superseded = false;  // A later server has its address.
+  Instant heard_at;
+  Instant probe_at;
+  Duration silence{};
+  protocol::Heartbeat latest;  // Less its heaps.
+  std::unordered_map<HeapId, protocol::HeapReport> heaps;
+  Rates rates;
+  Assignment assigned;
+
+  ServerId id() const { return about.server; }
+  bool up() const { return liveness == Liveness::kUp; }
+  bool takes_shards() const { return audible && !assigned.draining; }
+  std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }
+  /// What it will store once the transfers under way have ended.
+  double settled_bytes() const;
+  double capacity() const { return static_cast<double>(about.capacity_bytes); }
+  bool shares_domain(const Server& other) const;
+  const protocol::HeapReport* report_on(HeapId heap) const;
+  std::uint64_t bytes_in(HeapId heap, protocol::ShardIndex shard) const;
+};
+
+class Roster {
+ public:
+  Roster(const Policy& policy, Actions& actions, Instant now)
+      : policy_(policy), actions_(actions), ticked_at_(now) {}
+
+  Server& join(LinkId link, const protocol::Join& join, Instant now);
+  void heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant now);
+  void disconnect(Server& server, Instant now);
+  /// Makes sure that a server named in a record is known.
+  void mention(const protocol::ServerAddress& named, Instant now);
+  /// A client cannot reach it.
+  void suspect(Server& server);
+  void declare_gone(Server& server, const std::string& reason);
+  void tick(Instant now);
+
+  Server* find(ServerId id);
+  /// For a server that a record names. Those are never forgotten.
+  Server& at(ServerId id) { return servers_.at(id); }
+  std::map<ServerId, Server>& servers() { return servers_; }
+  std::size_t audible_count() const;
+  /// The servers whose liveness has changed since the last call.
+  std::vector<ServerId> take_changes();
+
+ private:
+  void set_liveness(Server& server, Liveness liveness, const std::string& reason);
+  void count_silence(Duration elapsed, Instant now);
+  void judge(Server& server, Instant now);
+
+  const Policy& policy_;
+  Actions& actions_;
+  std::map<ServerId, Server> servers_;
+  std::vector<ServerId> changes_;
+  Instant ticked_at_;
+};
+
+/// How IDs appear in logs, status and store keys.
+std::string hex_id(std::uint64_t id);
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,187 @@
+#include "coordinator/service.hpp"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+#include <future>
+#include <map>
+#include <thread>
+#include <utility>
+
+#include "base/random_id.hpp"
+#include "coordinator/coordinator.hpp"
+#include "coordinator/metrics.hpp"
+#include "coordinator/port_probe.hpp"
+#include "farheap/errors.hpp"
+#include "transport/listener.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using transport::Connection;
+using transport::Endpoint;
+
+/// Enough for the first heartbeat of a server with 20,000 heaps.
+constexpr std::size_t kMaxMessageBytes = 16 * kMiB;
+
+/// Coordinators on different machines may all listen on one wildcard or loopback address.
+std::string name_of(const Endpoint& address) {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  return fmt::format("{}@{}", address.to_string(), host.data());
+}
+
+/// Lets through one line a second, for what a peer can cause at will.
+class Throttle {
+ public:
+  void warn(const std::string& line) {
+    const Instant now = Clock::now();
+    if (now < quiet_until_) return;
+    quiet_until_ = now + 1s;
+    spdlog::warn("{}", line);
+  }
+
+ private:
+  Instant quiet_until_;
+};
+
+}  // namespace
+
+class Service::Driver {
+ public:
+  explicit Driver(const ServiceOptions& options)
+      : etcd_(options.etcd),
+        listener_(loop_, Endpoint::parse(options.listen),
+                  transport::Credentials::load(options.secret_file),
+                  [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
+                  {.stream = {.max_frame_bytes = kMaxMessageBytes},
+                   .max_handshakes = 8192,
+                   .on_refused = [this](const auto& reason) { peer_log_.warn(reason.message); }}),
+        machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now()) {
+    if (!options.metrics_listen.empty()) {
+      metrics_.emplace(options.metrics_listen, [this] { return survey(); });
+    }
+  }
+
+  void run(int stop_fd) {
+    spdlog::info("coordinator listening on {}", listener_.endpoint().to_string());
+    const transport::Watcher stopper(loop_, stop_fd, [this](auto) { loop_.stop(); });
+    transport::Timer ticker(loop_, [this] {
+      machine_.tick(Clock::now());
+      act_soon();
+    });
+    ticker.start_every(kTickInterval);
+    act_soon();
+    const std::jthread store_thread([this](const std::stop_token& stop) {
+      const std::stop_callback stopping(stop, [this] { store_loop_.stop(); });
+      store_loop_.run();
+    });
+    loop_.run();
+  }
+
+ private:
+  void accept(std::unique_ptr<Connection> connection) {
+    const LinkId link = ++last_link_;
+    machine_.link_opened(link, connection->identity().tenant);
+    connection->set_handlers({.on_frame = [this, link](auto frame) { receive(link, frame); },
+                              .on_close = [this, link](const auto&) { drop(link); }});
+    links_[link] = std::move(connection);
+  }
+
+  void receive(LinkId link, std::string_view frame) {
+    auto message = protocol::decode_control(frame);
+    if (!message) {
+      peer_log_.warn("a malformed message came from " + links_.at(link)->peer().to_string());
+      drop(link);
+      return;
+    }
+    machine_.receive(link, std::move(*message), Clock::now());
+    act_soon();
+  }
+
+  void drop(LinkId link) {
+    machine_.link_closed(link, Clock::now());
+    act_soon();
+    links_.erase(link);
+  }
+
+  /// Once for each turn of the loop, so that what arrives together is decided and stored together.
+  void act_soon() {
+    if (!std::exchange(act_posted_, true)) loop_.post([this] { act(); });
+  }
+
+  void act() {
+    act_posted_ = false;
+    Actions actions = machine_.take_actions();
+    for (const std::string& event : actions.events) spdlog::info("{}", event);
+    for (const Outgoing& outgoing : actions.sends) {
+      const auto link = links_.find(outgoing.link);
+      if (link != links_.end()) link->second->send(protocol::encode_control(outgoing.message));
+    }
+    for (const LinkId link : actions.closes) links_.erase(link);
+    for (const protocol::ServerAddress& server : actions.probes) probe(server);
+    if (actions.store) {
+      store_loop_.post([this, request = std::move(*actions.store)] { ask_store(request); });
+    }
+  }
+
+  void probe(const protocol::ServerAddress& server) {
+    std::erase_if(probes_, [](const auto& entry) { return entry.second.finished(); });
+    probes_.erase(server.server);
+    try {
+      probes_.try_emplace(server.server, loop_, Endpoint::parse(server.address),
+                          [this, id = server.server] {
+                            machine_.probe_refused(id, Clock::now());
+                            act_soon();
+                          });
+    } catch (const InvalidArgument& error) {
+      peer_log_.warn(error.what());
+    }
+  }
+
+  /// Runs on the store's thread.
+  void ask_store(const StoreRequest& request) {
+    std::optional<StoreReply> reply;
+    try {
+      reply = etcd_.apply(request);
+    } catch (const Unavailable& error) {
+      store_log_.warn(error.what());
+    }
+    loop_.post([this, reply = std::move(reply)]() mutable {
+      machine_.store_answered(std::move(reply), Clock::now());
+      act_soon();
+    });
+  }
+
+  /// Runs on the metrics thread.
+  std::optional<PoolStatus> survey() {
+    auto promise = std::make_shared<std::promise<PoolStatus>>();
+    std::future<PoolStatus> status = promise->get_future();
+    loop_.post([this, promise] { promise->set_value(machine_.status(Clock::now())); });
+    if (status.wait_for(2s) != std::future_status::ready) return std::nullopt;
+    return status.get();
+  }
+
+  transport::EventLoop loop_;
+  transport::EventLoop store_loop_;
+  EtcdClient etcd_;
+  Throttle peer_log_;
+  Throttle store_log_;
+  transport::Listener listener_;
+  Coordinator machine_;
+  std::map<LinkId, std::unique_ptr<Connection>> links_;
+  std::map<ServerId, PortProbe> probes_;
+  LinkId last_link_ = 0;
+  bool act_posted_ = false;
+  std::optional<MetricsEndpoint> metrics_;
+};
+
+Service::Service(const ServiceOptions& options) : driver_(std::make_unique<Driver>(options)) {}
+
+Service::~Service() = default;
+
+void Service::run(int stop_fd) { driver_->run(stop_fd); }
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,153 @@
+#include "coordinator/shard_review.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "coordinator/placement.hpp"
+#include "coordinator/repair.hpp"
+#include "coordinator/spans.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Member;
+using protocol::OustedCopy;
+using protocol::Shard;
+
+/// How long complaints about a server that the coordinator hears must last to be believed.
+constexpr Duration kComplaintsBelievedAfter = 2s;
+
+class Review {
+ public:
+  Review(Pool& pool, Heap& heap) : pool_(pool), heap_(heap) {}
+
+  /// Returns whether the shard is as it should be.
+  bool visit(ShardIndex index) {
+    if (needs_mending(heap_.record.shards[index])) mend(index);
+    const Shard& shard = heap_.record.shards[index];
+    if (needs_mending(shard)) return false;
+    Server* leaver = misplaced_member(shard);
+    if (leaver != nullptr) move_away(index, *leaver);
+    return leaver == nullptr;
+  }
+
+ private:
+  Server& server(ServerId id) const { return pool_.roster.at(id); }
+  bool gone(ServerId id) const { return server(id).liveness == Liveness::kGone; }
+
+  Placer& placer() {
+    if (!placer_) placer_.emplace(pool_, heap_);
+    return *placer_;
+  }
+
+  bool lasting(const std::map<ServerId, Streak>& streaks, ServerId id) const {
+    const auto found = streaks.find(id);
+    return found != streaks.end() && found->second.length(pool_.now) >= kComplaintsBelievedAfter;
+  }
+
+  bool failed(const Member& member) const {
+    return !server(member.server).up() || lasting(heap_.complaints, member.server) ||
+           (!member.complete() && lasting(heap_.stalls, member.server));
+  }
+
+  bool needs_mending(const Shard& shard) const {
+    return !shard.settled() || shard.members.size() > 2 || shard.lost ||
+           std::ranges::any_of(shard.members, [&](const Member& member) { return failed(member); });
+  }
+
+  void mend(ShardIndex index) {
+    Shard shard = heap_.record.shards[index];
+    // The loop changes the members, so it runs over the record's own list.
+    for (const Member& member : heap_.record.shards[index].members) {
+      if (failed(member)) replace(shard, index, member.server);
+    }
+    drop_needless_copies(shard);
+    choose_sources(shard);
+    const bool lost = !covered(shard, [&](ServerId id) { return !gone(id); });
+    if (lost && !shard.lost) {
+      pool_.actions.events.push_back(fmt::format("shard {} of heap {} has lost every complete copy",
+                                                 index, hex_id(heap_.id())));
+    }
+    shard.lost = lost;
+    pool_.catalog.set_shard(heap_, index, std::move(shard));
+  }
+
+  void replace(Shard& shard, ShardIndex index, ServerId leaver) {
+    const bool others_suffice =
+        covered(shard, [&](ServerId id) { return id != leaver && server(id).audible; });
+    if (!others_suffice && !gone(leaver)) return;
+    if (shard.members.size() > 2) {
+      oust(shard, leaver, 0, heap_.next_epoch());
+      return;
+    }
+    const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
+    Server* target = placer().choose(shard, leaver, bytes, !server(leaver).up());
+    // With nowhere to go, the member stays: should it come back, nothing needs repair.
+    if (target == nullptr) return;
+    // An ousted copy is wiped when its server is admitted again.
+    const auto stays_complete = [&](const Member& member) {
+      return member.server != leaver && member.complete() && server(member.server).audible;
+    };
+    if (shard.holds(target->id()) && std::ranges::none_of(shard.members, stays_complete)) return;
+    placer().book(*target, role_of(shard, leaver), bytes);
+    oust(shard, leaver, target->id(), heap_.next_epoch());
+  }
+
+  void drop_needless_copies(Shard& shard) const {
+    if (!std::ranges::all_of(shard.members, &Member::complete)) {
+      // Otherwise a lost shard would collect one with each later failure.
+      std::erase_if(shard.ousted,
+                    [&](const OustedCopy& copy) { return copy.since > 0 && gone(copy.server); });
+      return;
+    }
+    shard.ousted.clear();
+    if (shard.members.size() > 2 && server(shard.members.front().server).audible &&
+        server(shard.members.back().server).audible) {
+      shard.members.erase(shard.members.begin() + 1);
+    }
+  }
+
+  void choose_sources(Shard& shard) const {
+    for (Member& member : shard.members) {
+      if (member.complete()) continue;
+      member.source = best_source(shard, member, [&](ServerId id) { return server(id).up(); });
+    }
+  }
+
+  Server* misplaced_member(const Shard& shard) const {
+    Server& first = server(shard.members[0].server);
+    Server& second = server(shard.members[1].server);
+    if (first.assigned.draining) return &first;
+    return second.assigned.draining || pool_.too_close(first, second) ? &second : nullptr;
+  }
+
+  void move_away(ShardIndex index, Server& leaver) {
+    if (leaver.assigned.transfers >= kMaxTransfers) return;
+    const Shard& shard = heap_.record.shards[index];
+    const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
+    Server* target = placer().choose(shard, leaver.id(), bytes, false);
+    if (target != nullptr) move_copy(pool_, placer(), heap_, index, leaver, *target);
+  }
+
+  Pool& pool_;
+  Heap& heap_;
+  std::optional<Placer> placer_;
+};
+
+}  // namespace
+
+bool review_shards(Pool& pool, Heap& heap) {
+  Review review(pool, heap);
+  // Even a complaint that is too young to act on shows in the status.
+  bool settled = std::ranges::none_of(
+      heap.complaints, [&](const auto& entry) { return entry.second.active(pool.now); });
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    settled = review.visit(index) && settled;
+  }
+  return settled;
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,34 @@
+// The arithmetic of a shard's copies: which of them add up to a complete one, and what to merge
+// next. protocol/heap_record.hpp says what a copy's span is.
+#pragma once
+
+#include <functional>
+
+#include "protocol/heap_record.hpp"
+
+namespace farheap::coordinator {
+
+using ServerTest = std::function<bool(protocol::ServerId)>;
+
+/// Whether the copies on servers that pass `usable` hold, between them, every saved write.
+bool covered(const protocol::Shard& shard, const ServerTest& usable);
+
+/// The usable copy that would extend the member's span furthest, or zero. A complete member beats
+/// an ousted copy, and the member's present source beats its equals.
+protocol::ServerId best_source(const protocol::Shard& shard, const protocol::Member& member,
+                               const ServerTest& usable);
+
+/// Extends a member's span by its source's, if the report is about the fill under way.
+void finish_fill(protocol::Shard& shard, protocol::ServerId server, protocol::Epoch since,
+                 protocol::ServerId source);
+
+/// Takes a member out as of `epoch`, keeping its copy. `replacement`, unless zero, gets its place.
+void oust(protocol::Shard& shard, protocol::ServerId server, protocol::ServerId replacement,
+          protocol::Epoch epoch);
+
+/// Starts a planned move. The leaver goes in the middle of the three members, which is how any
+/// coordinator knows whom to drop, and the newcomer on the side that it is to end up on.
+void begin_move(protocol::Shard& shard, protocol::ServerId from, protocol::ServerId to,
+                protocol::Epoch epoch);
+
+}  // namespace farheap::coordinator

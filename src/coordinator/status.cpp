@@ -1,0 +1,93 @@
+#include "coordinator/status.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/allowances.hpp"
+#include "coordinator/pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+/// A heartbeat that is merely late does not count, or a busy pool would flicker.
+bool answering(const Server& server, const Pool& pool) {
+  return server.up() && server.link != 0 && server.reported &&
+         pool.now - server.heard_at < pool.policy.server_timeout / 2;
+}
+
+const char* state_of(const Server& server, const Pool& pool) {
+  if (server.up()) return answering(server, pool) ? "up" : "silent";
+  return server.liveness == Liveness::kDown ? "down" : "gone";
+}
+
+ServerStatus describe(const Server& server, const Pool& pool) {
+  ServerStatus status{.id = hex_id(server.id()),
+                      .address = server.about.address,
+                      .failure_domain = server.about.failure_domain,
+                      .state = state_of(server, pool),
+                      .draining = server.assigned.draining,
+                      .workers = server.about.workers,
+                      .capacity_bytes = server.about.capacity_bytes,
+                      .shards = server.assigned.copies,
+                      .heaps = server.assigned.copies_by_heap.size()};
+  if (!server.up()) return status;
+  status.used_bytes = server.latest.used_bytes;
+  status.credit_bytes = server.latest.credit_bytes;
+  status.busy_percent = server.latest.busy_percent;
+  status.reads_per_s = server.rates.reads_per_s;
+  status.writes_per_s = server.rates.writes_per_s;
+  return status;
+}
+
+}  // namespace
+
+ShardCounts count_shards(Pool& pool, const Heap& heap) {
+  const auto sound = [&](const protocol::Member& member) {
+    const auto complaint = heap.complaints.find(member.server);
+    return member.complete() && answering(pool.roster.at(member.server), pool) &&
+           (complaint == heap.complaints.end() || !complaint->second.active(pool.now));
+  };
+  ShardCounts counts;
+  for (const protocol::Shard& shard : heap.record.shards) {
+    if (shard.lost) {
+      ++counts.lost;
+    } else if (std::ranges::count_if(shard.members, sound) < 2) {
+      ++counts.degraded;
+    } else if (shard.members.size() > 2) {
+      ++counts.moving;
+    }
+  }
+  return counts;
+}
+
+PoolStatus survey_pool(Pool& pool) {
+  const Space space = measure_space(pool.roster);
+  PoolStatus status{.heaps = pool.catalog.names().size(),
+                    .changes_stored = pool.catalog.changes_stored(),
+                    .capacity_bytes = space.capacity_bytes,
+                    .headroom_bytes = space.headroom_bytes,
+                    .used_bytes = space.used_bytes,
+                    .credit_bytes = space.credit_bytes};
+  std::set<HeapId> troubled = pool.unsettled;
+  for (const auto& [id, server] : pool.roster.servers()) {
+    status.servers.push_back(describe(server, pool));
+    if (answering(server, pool)) {
+      ++status.servers_up;
+      status.transfer_bytes_left += server.assigned.incoming_bytes;
+      status.transfer_bytes_per_s += server.rates.repaired_bytes_per_s;
+    } else {
+      for (const auto& [heap, copies] : server.assigned.copies_by_heap) troubled.insert(heap);
+    }
+  }
+  std::ranges::stable_sort(status.servers, {}, &ServerStatus::address);
+  for (const HeapId id : troubled) {
+    const Heap* heap = pool.catalog.find(id);
+    const ShardCounts counts = heap != nullptr ? count_shards(pool, *heap) : ShardCounts{};
+    status.shards.degraded += counts.degraded;
+    status.shards.moving += counts.moving;
+    status.shards.lost += counts.lost;
+  }
+  return status;
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,68 @@
+// The state of the pool at a glance, for `farheap status` and for metrics.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace farheap::coordinator {
+
+struct Pool;
+struct Heap;
+
+struct ServerStatus {
+  std::string id;
+  std::string address;
+  std::string failure_domain;
+  std::string state;  // "up", "silent", "down" or "gone".
+  bool draining = false;
+  std::uint32_t workers = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t credit_bytes = 0;
+  std::uint64_t shards = 0;
+  std::uint64_t heaps = 0;
+  std::uint32_t busy_percent = 0;
+  double reads_per_s = 0;
+  double writes_per_s = 0;
+};
+
+struct TenantStatus {
+  std::string name;
+  std::uint64_t heaps = 0;
+  std::uint64_t committed_bytes = 0;  // Over both copies, credit included.
+  std::optional<std::uint64_t> quota_bytes;
+};
+
+struct ShardCounts {
+  std::uint64_t degraded = 0;  // Fewer than two complete copies that the owner can use.
+  std::uint64_t moving = 0;
+  std::uint64_t lost = 0;
+};
+
+struct PoolStatus {
+  bool leading = false;
+  bool etcd_reachable = false;
+  std::uint64_t heaps = 0;
+  std::uint64_t changes_stored = 0;  // In this leader's term.
+  std::uint64_t servers_up = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t headroom_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t credit_bytes = 0;
+  ShardCounts shards;
+  std::uint64_t transfer_bytes_left = 0;
+  double transfer_bytes_per_s = 0;
+  std::vector<ServerStatus> servers;
+  std::vector<TenantStatus> tenants;
+
+  bool healthy() const { return servers_up >= 2 && shards.degraded == 0 && shards.lost == 0; }
+};
+
+/// Takes time in proportion to the servers and to the heaps in trouble. Leaves out the tenants.
+PoolStatus survey_pool(Pool& pool);
+
+ShardCounts count_shards(Pool& pool, const Heap& heap);
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,34 @@
+// etcd as a coordinator's state machine sees it, in memory. Copy one to take a backup.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "coordinator/actions.hpp"
+
+namespace farheap::testing {
+
+struct MemoryStore {
+  std::string claim;
+  std::map<std::string, std::string> entries;
+
+  coordinator::StoreReply apply(const coordinator::StoreRequest& request) {
+    if (request.new_claim.empty() || request.expected_claim != claim) return {.claim = claim};
+    claim = request.new_claim;
+    for (const auto& [key, value] : request.writes) {
+      if (value.empty()) {
+        entries.erase(key);
+      } else {
+        entries[key] = value;
+      }
+    }
+    coordinator::StoreReply reply{.applied = true, .claim = claim};
+    auto at = request.read_from ? entries.lower_bound(*request.read_from) : entries.end();
+    for (; at != entries.end() && reply.entries.size() < coordinator::kStorePageEntries; ++at) {
+      reply.entries.push_back({at->first, at->second});
+    }
+    return reply;
+  }
+};
+
+}  // namespace farheap::testing
