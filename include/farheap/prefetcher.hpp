@@ -57,6 +57,7 @@ class Prefetcher {
   PrefetchPlan visit(std::uint64_t item, ItemRange items, FunctionRef<Conditions()> conditions);
   /// For chunks that vary in size: takes one that was just read into the average.
   void saw_chunk_bytes(std::size_t bytes) { chunk_bytes_ = (chunk_bytes_ * 3 + bytes) / 4; }
+  std::size_t chunk_bytes() const { return chunk_bytes_; }
 
  private:
   static constexpr std::size_t kMaxStreams = 16;

@@ -1,0 +1,114 @@
+// A far key-value cache with one byte capacity for its local and remote entries together.
+//
+// An entry leaves when it is erased, when it expires, or by this policy. Entries wait in line in
+// the order that they were added. When a store needs room, the first in line is dropped, unless it
+// has been read or overwritten since its last turn, in which case it goes to the back.
+//
+// A remote entry costs no local memory. A handle is cheap to copy, and every call is thread-safe
+// and atomic for its key.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/codec.hpp"
+#include "farheap/detail/cache_core.hpp"
+#include "farheap/detail/typed_bytes.hpp"
+
+namespace farheap {
+
+template <StorableKey K, Storable V>
+class Cache {
+ public:
+  using key_type = K;
+  using mapped_type = V;
+  /// `const K&`, or a view for strings and vectors. `Value` likewise.
+  using Key = typename Stored<K>::In;
+  using Value = typename Stored<V>::In;
+
+  /// Get one from `Heap::root` or `Heap::temporary`. The newest handle sets the capacity for all,
+  /// and a lower one takes effect at the next store. `lifetime` is this handle's default.
+  Cache(ObjectSpace space, std::uint64_t capacity_bytes, TimeToLive lifetime = std::nullopt)
+      : space_(std::move(space)),
+        core_(detail::CacheCore::open(space_, capacity_bytes)),
+        lifetime_(lifetime) {}
+  static std::string type_tag() {
+    return "Cache<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
+  }
+
+  std::optional<V> get(Key key) const {
+    std::string scratch;
+    return detail::try_load<V>(
+        [&](Take take) { core_->get(Stored<K>::bytes(key, scratch), take); });
+  }
+  /// Does not count as a use.
+  bool contains(Key key) const {
+    std::string scratch;
+    return core_->contains(Stored<K>::bytes(key, scratch));
+  }
+  /// On a miss, stores and returns `compute()`. It runs once for concurrent callers, who all get
+  /// its result or its exception. It holds no guard and may use the cache, but not for its own key.
+  /// If the key is stored or erased meanwhile, the result is returned but not stored.
+  template <class Compute>
+  V get_or_compute(Key key, Compute compute, TimeToLive lifetime) {
+    const auto encoded = [&] {
+      const V value = compute();
+      std::string scratch;
+      return std::string(Stored<V>::bytes(value, scratch));
+    };
+    std::string scratch;
+    return detail::load<V>([&](Take take) {
+      core_->get_or_compute(Stored<K>::bytes(key, scratch), encoded, lifetime, take);
+    });
+  }
+  template <class Compute>
+  V get_or_compute(Key key, Compute compute) {
+    return get_or_compute(key, std::move(compute), lifetime_);
+  }
+  /// Starts fetching the remote keys in shared packets. It speeds up stores as well as reads.
+  void prefetch(std::span<const K> keys) const {
+    std::string scratch;
+    auto at = keys.begin();
+    core_->prefetch([&]() -> std::optional<std::string_view> {
+      if (at == keys.end()) return std::nullopt;
+      return Stored<K>::bytes(*at++, scratch);
+    });
+  }
+
+  /// Throws `InvalidArgument` if the entry alone is over the capacity.
+  void put(Key key, Value value, TimeToLive lifetime) {
+    std::string key_scratch;
+    std::string value_scratch;
+    core_->put(Stored<K>::bytes(key, key_scratch), Stored<V>::bytes(value, value_scratch),
+               lifetime);
+  }
+  void put(Key key, Value value) { put(key, value, lifetime_); }
+  /// Returns whether the key had an entry that had not expired.
+  bool erase(Key key) {
+    std::string scratch;
+    return core_->erase(Stored<K>::bytes(key, scratch));
+  }
+  /// These two visit every entry.
+  void erase_expired() { core_->erase_expired(); }
+  void clear() { core_->clear(); }
+
+  /// An expired entry counts until its turn comes, or `erase_expired()`.
+  std::uint64_t size() const { return core_->size(); }
+  /// Keys, values, and `kCacheEntryOverheadBytes` for each entry.
+  std::uint64_t used_bytes() const { return core_->used_bytes(); }
+  std::uint64_t capacity_bytes() const { return core_->capacity_bytes(); }
+
+ private:
+  using Take = detail::CacheCore::Take;
+
+  ObjectSpace space_;
+  std::shared_ptr<detail::CacheCore> core_;
+  TimeToLive lifetime_;
+};
+
+}  // namespace farheap

@@ -1,0 +1,53 @@
+// The untyped core of `Cache`, whose header describes the behaviour.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap {
+
+/// What each cache entry counts against the capacity besides its key and its value.
+inline constexpr std::uint64_t kCacheEntryOverheadBytes = 80;
+
+/// How long a cache entry lasts from when it is stored. Without a value, it never expires.
+using TimeToLive = std::optional<std::chrono::milliseconds>;
+
+namespace detail {
+
+class CacheCore {
+ public:
+  using Take = FunctionRef<void(std::string_view)>;
+
+  static std::shared_ptr<CacheCore> open(const ObjectSpace& space, std::uint64_t capacity_bytes);
+
+  CacheCore() = default;
+  CacheCore(const CacheCore&) = delete;
+  CacheCore& operator=(const CacheCore&) = delete;
+  virtual ~CacheCore() = default;
+
+  /// Calls `take` if the key has a live entry.
+  virtual void get(std::string_view key, Take take) = 0;
+  virtual bool contains(std::string_view key) const = 0;
+  virtual void get_or_compute(std::string_view key, FunctionRef<std::string()> compute,
+                              TimeToLive lifetime, Take take) = 0;
+  /// Starts fetching the key that each call of `next` gives, until it gives none.
+  virtual void prefetch(FunctionRef<std::optional<std::string_view>()> next) const = 0;
+  virtual void put(std::string_view key, std::string_view value, TimeToLive lifetime) = 0;
+  virtual bool erase(std::string_view key) = 0;
+  virtual void erase_expired() = 0;
+  virtual void clear() = 0;
+
+  virtual std::uint64_t size() = 0;
+  virtual std::uint64_t used_bytes() = 0;
+  virtual std::uint64_t capacity_bytes() const = 0;
+};
+
+}  // namespace detail
+}  // namespace farheap

@@ -1,0 +1,223 @@
+// The untyped core of `Vector` and `Queue`: elements at consecutive 64-bit positions.
+//
+// Small flat elements are packed into chunks of one size. Any other element is a chunk by itself.
+// The newest packed elements wait in a local stage, so that an append usually takes no pin.
+// src/containers/chunk_ledger.hpp has the rules that keep it valid after a crash.
+// Thread-safe. The lock is taken before any pin, and guards the ends, the stage and the ledger.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string_view>
+
+#include "farheap/detail/line_cache.hpp"
+#include "farheap/detail/shared_state.hpp"
+#include "farheap/prefetcher.hpp"
+#include "farheap/task.hpp"
+
+namespace farheap::containers {
+class ChunkLedger;
+}
+
+namespace farheap::detail {
+
+inline constexpr std::size_t kMaxPackedBytes = 4096;
+
+/// How elements lie in chunks and lines. Both hold a power of two of them.
+struct Packing {
+  /// Zero when each element is a chunk by itself.
+  std::size_t element_bytes = 0;
+  unsigned chunk_shift = 0;
+  /// Zero when elements are too large to be worth copying by the line.
+  unsigned line_shift = 0;
+
+  static constexpr Packing of(std::size_t element_bytes) {
+    const auto shift = [&](std::size_t bytes) {
+      return static_cast<unsigned>(
+                 std::bit_width(std::max<std::size_t>(bytes / element_bytes, 1))) -
+             1;
+    };
+    return {element_bytes, shift(kMaxChunkBytes), shift(kLineBytes) < 2 ? 0 : shift(kLineBytes)};
+  }
+  constexpr bool packed() const { return element_bytes != 0; }
+  constexpr std::uint64_t chunk_elements() const { return std::uint64_t{1} << chunk_shift; }
+  constexpr std::size_t chunk_bytes() const { return element_bytes << chunk_shift; }
+  constexpr std::uint64_t count(std::size_t bytes) const {
+    return bytes == element_bytes ? 1 : bytes / element_bytes;
+  }
+  constexpr std::uint64_t chunk_of(std::uint64_t position) const { return position >> chunk_shift; }
+  /// The elements from `position` to the end of its chunk.
+  constexpr std::uint64_t rest_of_chunk(std::uint64_t position) const {
+    return chunk_elements() - position % chunk_elements();
+  }
+  constexpr std::size_t chunk_offset(std::uint64_t position) const {
+    return position % chunk_elements() * element_bytes;
+  }
+  constexpr std::size_t line_offset(std::uint64_t position) const {
+    return (position & ((std::uint64_t{1} << line_shift) - 1)) * element_bytes;
+  }
+};
+
+enum class End : std::uint8_t { kFront, kBack };
+
+class ChunkedSequence final : public SharedState {
+ public:
+  /// Gets an element's bytes, which may have any alignment.
+  using Take = FunctionRef<void(std::string_view)>;
+
+  /// An empty sequence starts at `origin`, a multiple of every chunk size.
+  ChunkedSequence(const ObjectSpace& space, Packing packing, std::uint64_t origin);
+  ~ChunkedSequence() override;
+  /// Call it before anything else. It reads the pool the first time.
+  void open();
+
+  std::uint64_t begin() const { return begin_.load(std::memory_order_acquire); }
+  std::uint64_t end() const { return end_.load(std::memory_order_acquire); }
+  std::uint64_t size() const {
+    require_open();
+    const std::uint64_t first = begin();
+    return std::max(end(), first) - first;
+  }
+
+  /// The element's bytes if this thread has a current copy, or null.
+  template <Packing kPacking>
+  const char* cached(std::uint64_t position) const {
+    const LineCache* const lines = thread_lines;
+    if (kPacking.line_shift == 0 || lines == nullptr) return nullptr;
+    if (position >= stored_end_.load(std::memory_order_acquire)) return nullptr;
+    const std::uint64_t line = position >> kPacking.line_shift;
+    const std::size_t slot = LineCache::slot_of(line + id_);
+    if (!holds(lines->tags[slot], line, version(line).load(std::memory_order_acquire)))
+      return nullptr;
+    return lines->bytes[slot].data() + kPacking.line_offset(position);
+  }
+  /// These two do the usual case of a push or a pop, or nothing and return false.
+  template <Packing kPacking>
+  bool try_push_back(const void* element) {
+    require_open();
+    const std::lock_guard lock(mutex_);
+    const std::uint64_t position = end();
+    if (position >= stage_limit_) return false;
+    std::memcpy(staged(position, kPacking), element, kPacking.element_bytes);
+    end_.store(position + 1, std::memory_order_release);
+    return true;
+  }
+  template <Packing kPacking>
+  bool try_pop(End side, void* element) {
+    require_open();
+    const std::lock_guard lock(mutex_);
+    if (begin() == end()) return false;
+    const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
+    if (position % kPacking.chunk_elements() == 0) return false;
+    const char* const bytes =
+        position >= stored_end() ? staged(position, kPacking) : cached<kPacking>(position);
+    if (bytes == nullptr) return false;
+    std::memcpy(element, bytes, kPacking.element_bytes);
+    remove(side, position);
+    return true;
+  }
+
+  /// Calls that name a position throw `std::out_of_range` unless it holds an element.
+  void read(std::uint64_t position, Access access, Take take);
+  void write(std::uint64_t position, std::string_view element);
+  /// `change` runs under the chunk's write pin, and returns the new bytes.
+  void update(std::uint64_t position, FunctionRef<std::string_view(std::string_view)> change);
+  /// For packed elements only. Each is atomic for a chunk at a time.
+  void read_run(std::uint64_t first, std::span<char> elements, Access access);
+  void write_run(std::uint64_t first, std::string_view elements, Access access);
+
+  /// If one of these throws, the sequence is as it was. `append` takes any number of packed ones.
+  void append(std::string_view elements);
+  void push_front(std::string_view element);
+  bool pop(End side, Take take);
+  /// Keeps the first `size` elements.
+  void truncate(std::uint64_t size);
+
+  /// Moves the stage into its chunk, and returns the end of what chunks now hold.
+  std::uint64_t settle();
+  bool is_local(std::uint64_t position);
+  void evict(std::uint64_t position);
+  void prefetch(std::uint64_t position, Access access);
+
+  void before_flush() override;
+  void close() override;
+
+ private:
+  static constexpr std::size_t kVersions = 256;
+  static constexpr std::size_t kCacheLineBytes = 64;
+
+  std::uint64_t stored_end() const { return stored_end_.load(std::memory_order_acquire); }
+  std::atomic<std::uint64_t>& version(std::uint64_t line) const {
+    return versions_[line % kVersions];
+  }
+  bool holds(const LineCache::Tag& tag, std::uint64_t line, std::uint64_t version) const {
+    return tag.name == line + id_ && tag.owner == id_ && tag.version == version;
+  }
+  char* staged(std::uint64_t position, Packing packing) {
+    return stage_.data() + (position - stored_end()) * packing.element_bytes;
+  }
+  // The last element at that end has been taken.
+  void remove(End side, std::uint64_t position) {
+    if (side == End::kFront) {
+      begin_.store(position + 1, std::memory_order_release);
+    } else {
+      cut_back(position);
+    }
+  }
+  void cut_back(std::uint64_t new_end) {
+    end_.store(new_end, std::memory_order_release);
+    if (new_end >= stored_end()) return;
+    stored_end_.store(new_end, std::memory_order_release);
+    stage_limit_ = 0;
+    lowest_end_ = std::min(lowest_end_, new_end);
+  }
+
+  void require_stored(ItemRange positions);
+  Access look_ahead(Prefetcher& prefetcher, std::uint64_t position, Access access) const;
+  Prefetcher& own_prefetcher() const;
+  void read_stored(std::uint64_t position, Access access, Take take);
+  ReadPin read_chunk(std::uint64_t position, Access access) const;
+  WritePin write_chunk(std::uint64_t position, Access access) const;
+  void store_run(WritePin& chunk, std::uint64_t first, std::string_view elements);
+  void invalidate(ItemRange positions);
+
+  void drain();
+  std::uint64_t place(std::uint64_t position, std::string_view elements);
+  void publish();
+  void publish_if_much_is_dead();
+
+  const Packing packing_;
+  const std::uint64_t id_;
+  const std::uint64_t origin_;
+  /// Not the main lock, because opening may flush.
+  Mutex open_mutex_;
+  std::atomic<bool> opened_{false};
+  /// Positions from here to the end are in the stage.
+  std::atomic<std::uint64_t> stored_end_{0};
+  alignas(kCacheLineBytes) mutable std::array<std::atomic<std::uint64_t>, kVersions> versions_{};
+
+  alignas(kCacheLineBytes) Mutex mutex_;
+  std::atomic<std::uint64_t> begin_{0};
+  std::atomic<std::uint64_t> end_{0};
+  /// Positions below this fit the stage, and their chunk exists.
+  std::uint64_t stage_limit_ = 0;
+  /// Since the last publication, stored positions outside these two may have been refilled.
+  std::uint64_t lowest_end_ = 0;
+  std::uint64_t highest_begin_ = 0;
+  /// Of elements that are chunks by themselves, since the last publication.
+  std::uint64_t popped_bytes_ = 0;
+  std::unique_ptr<containers::ChunkLedger> ledger_;
+  /// Pops from all threads make one stream.
+  Prefetcher pop_prefetcher_;
+  std::array<char, kMaxPackedBytes> stage_{};
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,140 @@
+// What `operator[]` and a mutable iterator give: a stand-in for `T&` that holds no pin.
+#pragma once
+
+#include <compare>
+#include <concepts>
+#include <memory>
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+namespace farheap::detail {
+
+/// `a <=> b`, or the same from `<` for a type that has only that.
+template <class A, class B>
+  requires requires(const A& a, const B& b) { a < b&& b < a; }
+auto three_way(const A& a, const B& b) {
+  if constexpr (std::three_way_comparable_with<A, B>) {
+    return a <=> b;
+  } else if (a < b) {
+    return std::weak_ordering::less;
+  } else {
+    return b < a ? std::weak_ordering::greater : std::weak_ordering::equivalent;
+  }
+}
+
+struct ElementRefBase {};
+
+template <class U>
+concept NotElementRef = !std::derived_from<U, ElementRefBase>;
+
+/// Converts to `T`, and takes assignments, each of which is atomic. It lasts while a handle to its
+/// container does. `Place` names the element, and does the work.
+template <class T, class Place>
+class ElementRef : public ElementRefBase {
+ public:
+  explicit ElementRef(Place place) : place_(place) {}
+  ElementRef(const ElementRef& other) : place_(other.place_) {}
+  ~ElementRef() = default;
+
+  T load() const { return place_.load(); }
+  void store(const T& value) const { place_.store(value); }
+  /// Calls `change(T&)` atomically, and returns its result. `change` must not use the container.
+  template <class Change>
+  auto update(Change change) const {
+    if constexpr (std::is_void_v<std::invoke_result_t<Change&, T&>>) {
+      place_.update(change);
+    } else {
+      std::optional<std::remove_cvref_t<std::invoke_result_t<Change&, T&>>> result;
+      place_.update([&](T& value) { result.emplace(change(value)); });
+      return std::move(*result);
+    }
+  }
+  /// These act on the far object that holds the element, which its neighbours may share.
+  bool is_local() const { return place_.is_local(); }
+  void evict() const { place_.evict(); }
+  void prefetch() const { place_.prefetch(); }
+
+  operator T() const { return load(); }
+  /// These read a copy, which lasts as long as this reference. They make projections work.
+  const T& operator*() const { return copy_.emplace(load()); }
+  const T* operator->() const { return std::addressof(**this); }
+
+  // Ranges need a stand-in to be assignable when it is const.
+  // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
+  const ElementRef& operator=(const T& value) const {
+    store(value);
+    return *this;
+  }
+  const ElementRef& operator=(const ElementRef& other) const {
+    store(other.load());
+    return *this;
+  }
+  // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
+  T operator+=(const T& x) const {
+    return update([&](T& value) { return value += x; });
+  }
+  T operator-=(const T& x) const {
+    return update([&](T& value) { return value -= x; });
+  }
+  T operator*=(const T& x) const {
+    return update([&](T& value) { return value *= x; });
+  }
+  T operator/=(const T& x) const {
+    return update([&](T& value) { return value /= x; });
+  }
+  T operator++() const {
+    return update([](T& value) { return ++value; });
+  }
+  T operator--() const {
+    return update([](T& value) { return --value; });
+  }
+  T operator++(int) const {
+    return update([](T& value) { return value++; });
+  }
+  T operator--(int) const {
+    return update([](T& value) { return value--; });
+  }
+
+  // NOLINTBEGIN(*-noexcept-swap,bugprone-exception-escape): a swap may fetch.
+  friend void swap(const ElementRef& a, const ElementRef& b) {
+    T value = a.load();
+    swap(value, b);
+    a.store(value);
+  }
+  friend void swap(T& a, const ElementRef& b) {
+    T value = b.load();
+    b.store(a);
+    a = std::move(value);
+  }
+  friend void swap(const ElementRef& a, T& b) { swap(b, a); }
+  // NOLINTEND(*-noexcept-swap,bugprone-exception-escape)
+
+  // Numbers and enumerations compare through the conversion instead.
+  friend bool operator==(const ElementRef& a, const ElementRef& b)
+    requires std::is_class_v<T> && std::equality_comparable<T>
+  {
+    return a.load() == b.load();
+  }
+  template <NotElementRef U>
+    requires std::is_class_v<T> && requires(const T& a, const U& b) { a == b; }
+  friend bool operator==(const ElementRef& a, const U& b) {
+    return a.load() == b;
+  }
+  friend auto operator<=>(const ElementRef& a, const ElementRef& b)
+    requires std::is_class_v<T> && requires(const T& value) { three_way(value, value); }
+  {
+    return three_way(a.load(), b.load());
+  }
+  template <NotElementRef U>
+    requires std::is_class_v<T> && requires(const T& a, const U& b) { three_way(a, b); }
+  friend auto operator<=>(const ElementRef& a, const U& b) {
+    return three_way(a.load(), b);
+  }
+
+ private:
+  Place place_;
+  mutable std::optional<T> copy_;
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,120 @@
+// The interface that `Vector` and `Queue` share.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <initializer_list>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "farheap/detail/sequence_iterator.hpp"
+
+namespace farheap::detail {
+
+/// A handle is cheap to copy. Every call is thread-safe, and one on a single element is atomic.
+/// An index that is out of range throws `std::out_of_range`.
+template <class T>
+class Indexed {
+ public:
+  using value_type = T;
+  using size_type = std::uint64_t;
+  using difference_type = std::int64_t;
+  using iterator = SequenceIterator<T, true>;
+  using const_iterator = SequenceIterator<T, false>;
+  using reference = typename iterator::reference;
+  using const_reference = T;
+  /// `const T&`, or a view for strings and vectors.
+  using Value = typename Stored<T>::In;
+
+  size_type size() const { return sequence_->size(); }
+  bool empty() const { return size() == 0; }
+
+  reference operator[](size_type index) { return reference(place(index)); }
+  T operator[](size_type index) const { return place(index).load(); }
+  T at(size_type index) const { return place(index).load(); }
+  reference front() { return *begin(); }
+  T front() const { return *begin(); }
+  reference back() { return (*this)[size() - 1]; }
+  T back() const { return (*this)[size() - 1]; }
+
+  iterator begin() { return iterator({sequence_.get(), sequence_->begin()}); }
+  iterator end() { return iterator({sequence_.get(), sequence_->end()}); }
+  const_iterator begin() const { return cbegin(); }
+  const_iterator end() const { return cend(); }
+  const_iterator cbegin() const { return const_iterator({sequence_.get(), sequence_->begin()}); }
+  const_iterator cend() const { return const_iterator({sequence_.get(), sequence_->end()}); }
+  auto rbegin() { return std::reverse_iterator(end()); }
+  auto rend() { return std::reverse_iterator(begin()); }
+  auto rbegin() const { return std::reverse_iterator(end()); }
+  auto rend() const { return std::reverse_iterator(begin()); }
+  /// The elements as a non-temporal range, which leaves what is resident alone.
+  std::ranges::subrange<const_iterator> scan() const {
+    return {const_iterator({sequence_.get(), sequence_->begin(), Access::kOnce}),
+            const_iterator({sequence_.get(), sequence_->end(), Access::kOnce})};
+  }
+
+  void push_back(Value value) {
+    if constexpr (Packed<T>) {
+      if (sequence_->try_push_back<kPackingOf<T>>(std::addressof(value))) return;
+    }
+    std::string scratch;
+    sequence_->append(Stored<T>::bytes(value, scratch));
+  }
+  template <class... Arguments>
+  void emplace_back(Arguments&&... arguments) {
+    push_back(T(std::forward<Arguments>(arguments)...));
+  }
+  /// An array of packed elements goes in whole or not at all. Other ranges go one at a time.
+  template <std::ranges::input_range Range>
+  void append(Range&& values) {
+    if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
+                  std::same_as<std::ranges::range_value_t<Range>, T>) {
+      sequence_->append(as_chars(values));
+    } else {
+      for (auto&& value : values) push_back(static_cast<const T&>(value));
+    }
+  }
+  void append(std::initializer_list<T> values) { append(std::span(values)); }
+  /// Removes the last element and returns it, or returns nothing if there is none.
+  std::optional<T> pop_back() { return pop(End::kBack); }
+  void clear() { sequence_->truncate(0); }
+
+  const ObjectSpace& space() const { return space_; }
+
+ protected:
+  Indexed(ObjectSpace space, std::uint64_t origin)
+      : space_(std::move(space)),
+        sequence_(SharedState::of<ChunkedSequence>(space_, kPackingOf<T>, origin)) {
+    sequence_->open();
+  }
+
+  ChunkedSequence& sequence() const { return *sequence_; }
+  static std::string_view as_chars(std::span<const T> values) {
+    return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
+  }
+  std::optional<T> pop(End side) {
+    if constexpr (Packed<T>) {
+      std::array<char, sizeof(T)> bytes;
+      if (sequence_->try_pop<kPackingOf<T>>(side, bytes.data())) return std::bit_cast<T>(bytes);
+    }
+    return try_load<T>([&](ChunkedSequence::Take take) { sequence_->pop(side, take); });
+  }
+
+ private:
+  // Positions stay below 2^63, so an index that is clamped to that cannot wrap into range.
+  SequencePlace<T> place(size_type index) const {
+    return {sequence_.get(), sequence_->begin() + std::min<size_type>(index, INT64_MAX)};
+  }
+
+  ObjectSpace space_;
+  std::shared_ptr<ChunkedSequence> sequence_;
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,48 @@
+// The untyped core of `List`: a ring of far objects, one for each element and one for the end.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap::detail {
+
+/// Thread-safe. A call that names a node that has been erased throws `NotFound`.
+class LinkedNodes {
+ public:
+  using Id = std::uint64_t;
+  using Take = FunctionRef<void(std::string_view)>;
+  enum class Side : std::uint8_t { kNext, kPrevious };
+  static constexpr Id kEnd = 0;
+
+  /// Reads the pool the first time, and after a crash walks the list.
+  static std::shared_ptr<LinkedNodes> open(const ObjectSpace& space);
+
+  LinkedNodes() = default;
+  LinkedNodes(const LinkedNodes&) = delete;
+  LinkedNodes& operator=(const LinkedNodes&) = delete;
+  virtual ~LinkedNodes() = default;
+
+  virtual std::uint64_t size() const = 0;
+  virtual Id neighbour(Id id, Side side, Access access) const = 0;
+  virtual void read(Id id, Access access, Take take) const = 0;
+  /// `change` runs under the node's write pin, and returns the new bytes.
+  virtual void update(Id id, FunctionRef<std::string_view(std::string_view)> change) = 0;
+
+  /// Adds a node on that side of `id`, and returns it.
+  virtual Id insert(Id id, Side side, std::string_view value) = 0;
+  /// Returns the node that followed.
+  virtual Id erase(Id id) = 0;
+  /// Erases the node on that side of the end. Returns false if the list is empty.
+  virtual bool pop(Side side, Take take) = 0;
+
+  /// The node as a far object.
+  virtual bool is_local(Id id) const = 0;
+  virtual void evict(Id id) const = 0;
+  virtual void prefetch(Id id, Access access) const = 0;
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,66 @@
+// The untyped core of the owning pointers.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "farheap/ptr.hpp"
+
+namespace farheap::detail {
+
+/// One owner's claim on an object.
+struct Claim {
+  ObjectId id;
+  bool shared = false;
+  /// Adds the claims that the object itself holds. Null if its type holds none.
+  void (*add_held)(ObjectId id, std::vector<Claim>& claims) = nullptr;
+};
+
+/// Ends a claim. If it was the last, frees the object and ends the claims that that holds.
+void give_up(Claim claim);
+/// For destructors. If it fails, the objects stay allocated.
+void give_up_quietly(Claim claim) noexcept;
+/// Adds one shared owner. A new object starts with one.
+void add_owner(ObjectId id);
+/// `UINT64_MAX` if a crash has left the number unknown.
+std::uint64_t count_owners(ObjectId id);
+
+template <class T>
+concept HoldsClaims = requires(const T& value) { value.for_each_owned([](const auto&) {}); };
+
+template <class T>
+Claim claim_on(Ptr<T> pointer, bool shared) {
+  Claim claim{pointer.id(), shared};
+  if constexpr (HoldsClaims<T>) {
+    claim.add_held = [](ObjectId id, std::vector<Claim>& claims) {
+      const Ptr<T> holder(id);
+      const ReadGuard<T> value(holder.space().read(holder.key(), Access::kOnce));
+      if (value) value->for_each_owned([&](const auto& field) { claims.push_back(field.claim()); });
+    };
+  }
+  return claim;
+}
+
+/// Gives an owner the calls of `Ptr`, except `free()`.
+template <class Self, class T>
+class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-accessibility)
+ public:
+  Ptr<T> get() const { return pointer_; }
+  explicit operator bool() const { return static_cast<bool>(pointer_); }
+  ObjectId id() const { return pointer_.id(); }
+  friend bool operator==(const Owner& a, const Owner& b) { return a.pointer_ == b.pointer_; }
+  friend bool operator==(const Owner& a, std::nullptr_t) { return !a; }
+
+  ObjectSpace space() const { return pointer_.space(); }
+  std::string_view key() const { return pointer_.key(); }
+
+ protected:
+  Ptr<T> exchange_pointer(Ptr<T> pointer) { return std::exchange(pointer_, pointer); }
+
+ private:
+  Ptr<T> pointer_;
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,119 @@
+// Positions in a `Vector` or a `Queue`. They hold no pin, and any thread may use them.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <iterator>
+#include <string>
+#include <type_traits>
+
+#include "farheap/codec.hpp"
+#include "farheap/detail/chunked_sequence.hpp"
+#include "farheap/detail/element_ref.hpp"
+#include "farheap/detail/typed_bytes.hpp"
+
+namespace farheap::detail {
+
+/// Whether elements of this type share chunks.
+template <class T>
+concept Packed = Flat<T> && sizeof(T) <= kMaxPackedBytes;
+
+template <class T>
+inline constexpr Packing kPackingOf = Packed<T> ? Packing::of(sizeof(T)) : Packing{};
+
+template <class T>
+struct SequencePlace {
+  ChunkedSequence* sequence = nullptr;
+  std::uint64_t position = 0;
+  Access access = Access::kNormal;
+
+  T load() const {
+    if constexpr (Packed<T>) {
+      std::array<char, sizeof(T)> bytes;
+      const char* const cached = sequence->cached<kPackingOf<T>>(position);
+      if (cached == nullptr) [[unlikely]] {
+        return load_slowly(sequence, position, access);
+      }
+      std::memcpy(bytes.data(), cached, sizeof(T));
+      return std::bit_cast<T>(bytes);
+    } else {
+      return load_slowly(sequence, position, access);
+    }
+  }
+  void store(const T& value) const {
+    std::string scratch;
+    sequence->write(position, Stored<T>::bytes(value, scratch));
+  }
+  void update(FunctionRef<void(T&)> change) const {
+    sequence->update(position, Rewrite<T>(change));
+  }
+  bool is_local() const { return sequence->is_local(position); }
+  void evict() const { sequence->evict(position); }
+  void prefetch() const { sequence->prefetch(position, access); }
+
+  // It takes no `this`, so that a loop can keep its iterator in registers.
+  [[gnu::noinline]] static T load_slowly(ChunkedSequence* from, std::uint64_t at, Access how) {
+    return detail::load<T>([&](ChunkedSequence::Take take) { from->read(at, how, take); });
+  }
+};
+
+/// A constant iterator gives copies, and a mutable one gives `ElementRef`s. Each stays valid until
+/// its own element is removed.
+template <class T, bool kMutable>
+class SequenceIterator {
+ public:
+  using iterator_category = std::random_access_iterator_tag;
+  using value_type = T;
+  using difference_type = std::int64_t;
+  using reference = std::conditional_t<kMutable, ElementRef<T, SequencePlace<T>>, T>;
+  using pointer = ElementRef<T, SequencePlace<T>>;
+
+  SequenceIterator() = default;
+  explicit SequenceIterator(SequencePlace<T> place) : place_(place) {}
+  operator SequenceIterator<T, false>() const
+    requires kMutable
+  {
+    return SequenceIterator<T, false>(place_);
+  }
+
+  reference operator*() const {
+    if constexpr (kMutable) {
+      return reference(place_);
+    } else {
+      return place_.load();
+    }
+  }
+  pointer operator->() const { return pointer(place_); }
+  reference operator[](difference_type n) const { return *(*this + n); }
+
+  SequenceIterator& operator+=(difference_type n) {
+    place_.position += static_cast<std::uint64_t>(n);
+    return *this;
+  }
+  SequenceIterator& operator-=(difference_type n) { return *this += -n; }
+  SequenceIterator& operator++() { return *this += 1; }
+  SequenceIterator& operator--() { return *this -= 1; }
+  SequenceIterator operator++(int) { return (*this += 1) - 1; }
+  SequenceIterator operator--(int) { return (*this -= 1) + 1; }
+  friend SequenceIterator operator+(SequenceIterator at, difference_type n) { return at += n; }
+  friend SequenceIterator operator+(difference_type n, SequenceIterator at) { return at += n; }
+  friend SequenceIterator operator-(SequenceIterator at, difference_type n) { return at -= n; }
+  friend difference_type operator-(const SequenceIterator& a, const SequenceIterator& b) {
+    return static_cast<difference_type>(a.place_.position - b.place_.position);
+  }
+  friend bool operator==(const SequenceIterator& a, const SequenceIterator& b) {
+    return a.place_.position == b.place_.position;
+  }
+  friend auto operator<=>(const SequenceIterator& a, const SequenceIterator& b) {
+    return a - b <=> 0;
+  }
+
+ private:
+  SequencePlace<T> place_;
+};
+
+}  // namespace farheap::detail

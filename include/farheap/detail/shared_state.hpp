@@ -1,0 +1,49 @@
+// The local state that all handles of one container share.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap::detail {
+
+/// It may outlive its heap, because handles keep it alive, so it is told when that closes.
+class SharedState {
+ public:
+  explicit SharedState(const ObjectSpace& space) : space_(space.borrow()) {}
+  SharedState(const SharedState&) = delete;
+  SharedState& operator=(const SharedState&) = delete;
+  virtual ~SharedState() = default;
+
+  /// The space's state, which the first call constructs from `space` and `arguments`.
+  template <class State, class... Arguments>
+  static std::shared_ptr<State> of(const ObjectSpace& space, const Arguments&... arguments) {
+    return std::static_pointer_cast<State>(attach(space, [&]() -> std::shared_ptr<SharedState> {
+      return std::make_shared<State>(space, arguments...);
+    }));
+  }
+
+  virtual void before_flush() = 0;
+  /// The container has been removed, or its heap closed.
+  virtual void close() { closed_.store(true, std::memory_order_relaxed); }
+
+ protected:
+  const ObjectSpace& space() const { return space_; }
+  void require_open() const {
+    if (closed_.load(std::memory_order_relaxed)) [[unlikely]] {
+      throw_closed();
+    }
+  }
+
+ private:
+  static std::shared_ptr<SharedState> attach(const ObjectSpace& space,
+                                             FunctionRef<std::shared_ptr<SharedState>()> make);
+  [[noreturn]] static void throw_closed();
+
+  ObjectSpace space_;
+  std::atomic<bool> closed_{false};
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,186 @@
+// A far doubly linked list. Each element is a far object of its own.
+//
+// A handle is cheap to copy, and every call is thread-safe and atomic. An iterator holds no pin,
+// and stays valid until its own element is erased, after which using it throws `NotFound`. Elements
+// cannot move within the list. For work at the ends alone, `Queue` is much faster.
+#pragma once
+
+#include <cstdint>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "farheap/codec.hpp"
+#include "farheap/detail/element_ref.hpp"
+#include "farheap/detail/linked_nodes.hpp"
+#include "farheap/detail/typed_bytes.hpp"
+
+namespace farheap {
+
+template <Storable T>
+class List {
+  using Nodes = detail::LinkedNodes;
+  using Side = Nodes::Side;
+
+  struct Place {
+    Nodes* nodes = nullptr;
+    Nodes::Id id = Nodes::kEnd;
+    Access access = Access::kNormal;
+
+    T load() const {
+      return detail::load<T>([&](Nodes::Take take) { nodes->read(id, access, take); });
+    }
+    void store(const T& value) const {
+      std::string scratch;
+      nodes->update(id, [&](std::string_view) { return Stored<T>::bytes(value, scratch); });
+    }
+    void update(FunctionRef<void(T&)> change) const {
+      nodes->update(id, detail::Rewrite<T>(change));
+    }
+    bool is_local() const { return nodes->is_local(id); }
+    void evict() const { nodes->evict(id); }
+    void prefetch() const { nodes->prefetch(id, access); }
+  };
+
+  template <bool kMutable>
+  class Iterator;
+
+ public:
+  using value_type = T;
+  using size_type = std::uint64_t;
+  using difference_type = std::int64_t;
+  using iterator = Iterator<true>;
+  using const_iterator = Iterator<false>;
+  using reference = detail::ElementRef<T, Place>;
+  using const_reference = T;
+  /// `const T&`, or a view for strings and vectors.
+  using Value = typename Stored<T>::In;
+
+  /// Get one from `Heap::root` or `Heap::temporary`.
+  explicit List(ObjectSpace space) : space_(std::move(space)), nodes_(Nodes::open(space_)) {}
+  static std::string type_tag() { return "List<" + farheap::type_tag<T>() + ">"; }
+
+  size_type size() const { return nodes_->size(); }
+  bool empty() const { return size() == 0; }
+
+  /// These throw `std::out_of_range` if the list is empty.
+  reference front() { return *begin(); }
+  T front() const { return *begin(); }
+  reference back() { return *--end(); }
+  T back() const { return *--end(); }
+
+  iterator begin() { return ++end(); }
+  iterator end() { return iterator({nodes_.get()}); }
+  const_iterator begin() const { return cbegin(); }
+  const_iterator end() const { return cend(); }
+  const_iterator cbegin() const { return ++cend(); }
+  const_iterator cend() const { return const_iterator({nodes_.get()}); }
+  auto rbegin() { return std::reverse_iterator(end()); }
+  auto rend() { return std::reverse_iterator(begin()); }
+  auto rbegin() const { return std::reverse_iterator(end()); }
+  auto rend() const { return std::reverse_iterator(begin()); }
+  /// The elements as a non-temporal range, which leaves what is resident alone.
+  auto scan() const {
+    const const_iterator last({nodes_.get(), Nodes::kEnd, Access::kOnce});
+    return std::ranges::subrange(std::next(last), last);
+  }
+
+  /// Each returns the new element's position.
+  iterator push_back(Value value) { return add(Nodes::kEnd, Side::kPrevious, value); }
+  iterator push_front(Value value) { return add(Nodes::kEnd, Side::kNext, value); }
+  iterator insert(const_iterator before, Value value) {
+    return add(id_of(before), Side::kPrevious, value);
+  }
+  template <class... Arguments>
+  iterator emplace_back(Arguments&&... arguments) {
+    return push_back(T(std::forward<Arguments>(arguments)...));
+  }
+
+  /// Returns the position that followed.
+  iterator erase(const_iterator at) { return iterator({nodes_.get(), nodes_->erase(id_of(at))}); }
+  /// Each removes an element and returns it, or returns nothing if there is none.
+  std::optional<T> pop_front() { return pop(Side::kNext); }
+  std::optional<T> pop_back() { return pop(Side::kPrevious); }
+  /// Returns how many elements it erased.
+  template <class Predicate>
+  size_type remove_if(Predicate doomed) {
+    size_type erased = 0;
+    for (const_iterator at = cbegin(); at != cend();) {
+      if (doomed(*at)) {
+        at = erase(at);
+        ++erased;
+      } else {
+        ++at;
+      }
+    }
+    return erased;
+  }
+  void clear() {
+    while (nodes_->pop(Side::kNext, [](std::string_view) {})) {
+    }
+  }
+
+  const ObjectSpace& space() const { return space_; }
+
+ private:
+  Nodes::Id id_of(const_iterator at) const {
+    if (at.place_.nodes != nodes_.get()) throw UsageError("the iterator belongs to another list");
+    return at.place_.id;
+  }
+  iterator add(Nodes::Id id, Side side, Value value) {
+    std::string scratch;
+    return iterator({nodes_.get(), nodes_->insert(id, side, Stored<T>::bytes(value, scratch))});
+  }
+  std::optional<T> pop(Side side) {
+    return detail::try_load<T>([&](Nodes::Take take) { nodes_->pop(side, take); });
+  }
+
+  ObjectSpace space_;
+  std::shared_ptr<Nodes> nodes_;
+};
+
+/// A constant iterator gives copies, and a mutable one gives `ElementRef`s.
+template <Storable T>
+template <bool kMutable>
+class List<T>::Iterator {
+ public:
+  using iterator_category = std::bidirectional_iterator_tag;
+  using value_type = T;
+  using difference_type = std::int64_t;
+  using pointer = detail::ElementRef<T, Place>;
+  using reference = std::conditional_t<kMutable, pointer, T>;
+
+  Iterator() = default;
+  explicit Iterator(Place place) : place_(place) {}
+  operator Iterator<false>() const
+    requires kMutable
+  {
+    return Iterator<false>(place_);
+  }
+
+  reference operator*() const { return pointer(place_); }
+  pointer operator->() const { return pointer(place_); }
+  Iterator& operator++() { return step(Side::kNext); }
+  Iterator& operator--() { return step(Side::kPrevious); }
+  Iterator operator++(int) { return std::exchange(*this, std::next(*this)); }
+  Iterator operator--(int) { return std::exchange(*this, std::prev(*this)); }
+  friend bool operator==(const Iterator& a, const Iterator& b) {
+    return a.place_.id == b.place_.id;
+  }
+
+ private:
+  friend class List;
+
+  Iterator& step(Side side) {
+    place_.id = place_.nodes->neighbour(place_.id, side, place_.access);
+    return *this;
+  }
+
+  Place place_;
+};
+
+}  // namespace farheap

@@ -1,0 +1,35 @@
+// A far double-ended queue, and so also a stack. Any number of threads may push and pop.
+//
+// detail/indexed.hpp has the calls that it shares with `Vector`. A restart sees the queue's ends as
+// they were at the last flush or later, so elements that were popped since may come back.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "farheap/detail/indexed.hpp"
+
+namespace farheap {
+
+template <Storable T>
+class Queue : public detail::Indexed<T> {
+ public:
+  /// Get one from `Heap::root` or `Heap::temporary`.
+  explicit Queue(ObjectSpace space) : detail::Indexed<T>(std::move(space), kOrigin) {}
+  static std::string type_tag() { return "Queue<" + farheap::type_tag<T>() + ">"; }
+
+  void push_front(typename Stored<T>::In value) {
+    std::string scratch;
+    this->sequence().push_front(Stored<T>::bytes(value, scratch));
+  }
+  /// Removes the first element and returns it, or returns nothing if there is none.
+  std::optional<T> pop_front() { return this->pop(detail::End::kFront); }
+
+ private:
+  // Room for 2^62 pushes in either direction.
+  static constexpr std::uint64_t kOrigin = std::uint64_t{1} << 62;
+};
+
+}  // namespace farheap

@@ -1,0 +1,98 @@
+// Shared ownership of a far object: `SharedPtr` in local memory, and `SharedField` in a far object.
+//
+// The count is kept in the heap. A crash can leave it too high, which leaks the object, but never
+// too low. Cycles leak too. unique_ptr.hpp shows how a type lists its owning fields.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+#include "farheap/unique_ptr.hpp"
+
+namespace farheap {
+
+template <class T>
+class SharedField;
+
+/// Its copies count as one owner between them, so copying one is cheap and never waits. The last
+/// must go before its heap closes, or the object stays allocated.
+template <class T>
+class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
+ public:
+  SharedPtr() = default;
+  SharedPtr(std::nullptr_t) {}
+  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release()) {}
+  SharedPtr(const SharedPtr&) = default;
+  SharedPtr& operator=(const SharedPtr&) = default;
+  SharedPtr(SharedPtr&& other) noexcept { *this = std::move(other); }
+  SharedPtr& operator=(SharedPtr&& other) noexcept {
+    this->exchange_pointer(other.exchange_pointer(nullptr));
+    holder_ = std::move(other.holder_);
+    return *this;
+  }
+  ~SharedPtr() = default;
+
+  void reset() { *this = nullptr; }
+  /// The fields that own the object, plus one for each family of local copies. `UINT64_MAX` means
+  /// that a crash has left the number unknown.
+  std::uint64_t owners() const { return detail::count_owners(this->id()); }
+
+ private:
+  friend class SharedField<T>;
+
+  struct Holder {
+    explicit Holder(Ptr<T> owned) : pointer(owned) {}
+    Holder(const Holder&) = delete;
+    Holder& operator=(const Holder&) = delete;
+    ~Holder() { detail::give_up_quietly(detail::claim_on(pointer, /*shared=*/true)); }
+
+    Ptr<T> pointer;
+  };
+
+  // Takes over one count.
+  explicit SharedPtr(Ptr<T> counted)
+      : holder_(counted ? std::make_shared<Holder>(counted) : nullptr) {
+    this->exchange_pointer(counted);
+  }
+  // Returns the object with one count for the caller, which is this one's if it has no copies.
+  Ptr<T> into_counted() && {
+    if (!holder_) return nullptr;
+    if (holder_.use_count() == 1) return std::exchange(holder_->pointer, nullptr);
+    detail::add_owner(this->id());
+    return this->get();
+  }
+
+  std::shared_ptr<Holder> holder_;
+};
+
+template <Storable T, class... Arguments>
+SharedPtr<T> make_shared(Heap& heap, Arguments&&... arguments) {
+  return farheap::make_unique<T>(heap, std::forward<Arguments>(arguments)...);
+}
+
+/// 16 bytes and trivially copyable. A copy can read the object, but only the stored field owns it,
+/// so change that in place, and call `share()` on it under its holder's guard.
+template <class T>
+class SharedField : public detail::Owner<SharedField<T>, T> {
+ public:
+  SharedField() = default;
+  /// For a value that is about to be stored.
+  SharedField(SharedPtr<T> owner) { this->exchange_pointer(std::move(owner).into_counted()); }
+
+  /// Becomes an owner of the new object, and stops being one of the old.
+  void reset(SharedPtr<T> owner = nullptr) {
+    detail::give_up(std::exchange(*this, SharedField(std::move(owner))).claim());
+  }
+  /// A new owner of the object.
+  SharedPtr<T> share() const {
+    if (*this) detail::add_owner(this->id());
+    return SharedPtr<T>(this->get());
+  }
+
+  /// For the library's own use.
+  detail::Claim claim() const { return detail::claim_on(this->get(), /*shared=*/true); }
+};
+
+}  // namespace farheap

@@ -1,0 +1,289 @@
+// A second-chance cache whose entries and whose order are both far objects.
+//
+// Every entry has exactly one record with its ticket, in the log or in the hands of one sweeper.
+// The totals change under the entry's write pin, and bytes are claimed before they are stored, so
+// the capacity is never passed. Entries stand alone, so reads need no recovery after a crash. The
+// first change rebuilds the log and the totals from them.
+#include "farheap/detail/cache_core.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <atomic>
+
+#include "containers/bytes_of.hpp"
+#include "containers/cache_entry.hpp"
+#include "containers/checkpoint.hpp"
+#include "containers/eviction_log.hpp"
+#include "containers/flights.hpp"
+#include "farheap/detail/shared_state.hpp"
+
+namespace farheap::detail {
+namespace {
+
+using containers::Checkpoint;
+using containers::entry_charge;
+using containers::EntryHeader;
+using containers::EntryKey;
+using containers::EvictionLog;
+
+// The records of erased entries are swept out once they outnumber the entries by this many.
+constexpr std::uint64_t kSpareRecords = 1024;
+
+enum class Sweep : std::uint8_t { kExpired, kUnused, kAll };
+
+struct Summary {
+  std::uint64_t entries = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t last_ticket = 0;
+  EvictionLog::Summary log;
+};
+
+class SecondChance final : public CacheCore, public SharedState {
+ public:
+  explicit SecondChance(const ObjectSpace& space)
+      : SharedState(space), checkpoint_(space.borrow(), sizeof(Summary)), log_(space.borrow()) {}
+
+  void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
+  void before_flush() override {
+    checkpoint_.save([&] {
+      return std::string(
+          containers::bytes_of(Summary{entries_, used_bytes_, last_ticket_, log_.save()}));
+    });
+  }
+
+  void get(std::string_view key, Take take) override { look_up(EntryKey(key), take); }
+  bool contains(std::string_view key) const override {
+    const ReadPin entry = space().read(EntryKey(key));
+    return entry && !EntryHeader::of(entry.bytes()).expired();
+  }
+  void get_or_compute(std::string_view user_key, FunctionRef<std::string()> compute,
+                      TimeToLive lifetime, Take take) override {
+    const EntryKey key(user_key);
+    if (look_up(key, take)) return;
+    take(*flights_.share(key, [&](const std::atomic<bool>& superseded) {
+      std::string value;
+      // Another flight may have landed since the miss.
+      if (look_up(key, [&](std::string_view bytes) { value = bytes; })) return value;
+      value = compute();
+      store(key, value, lifetime, [&] { return !superseded; });
+      return value;
+    }));
+  }
+  void prefetch(FunctionRef<std::optional<std::string_view>()> next) const override {
+    constexpr std::size_t kBatch = 32;
+    std::array<EntryKey, kBatch> keys;
+    std::array<std::string_view, kBatch> views;
+    for (std::size_t count = kBatch; count == kBatch;) {
+      for (count = 0; count < kBatch; ++count) {
+        const std::optional<std::string_view> key = next();
+        if (!key) break;
+        views[count] = keys[count] = EntryKey(*key);
+      }
+      space().prefetch({views.data(), count});
+    }
+  }
+
+  void put(std::string_view user_key, std::string_view value, TimeToLive lifetime) override {
+    const EntryKey key(user_key);
+    store(key, value, lifetime, [&] {
+      flights_.supersede(key);
+      return true;
+    });
+  }
+  bool erase(std::string_view user_key) override {
+    const EntryKey key(user_key);
+    const Checkpoint::Change change(recovered());
+    WritePin entry = space().write(key);
+    flights_.supersede(key);
+    if (!entry.exists()) return false;
+    const bool live = !EntryHeader::of(entry.view()).expired();
+    drop(key, entry);
+    return live;
+  }
+  void erase_expired() override { sweep_lap(Sweep::kExpired); }
+  void clear() override {
+    flights_.supersede_all();
+    sweep_lap(Sweep::kAll);
+  }
+
+  std::uint64_t size() override {
+    recovered();
+    return entries_;
+  }
+  std::uint64_t used_bytes() override {
+    recovered();
+    return used_bytes_;
+  }
+  std::uint64_t capacity_bytes() const override { return capacity_bytes_; }
+
+ private:
+  Checkpoint& recovered() {
+    require_open();
+    checkpoint_.recover([&](std::string_view summary) { return restore(summary); },
+                        [&] { rebuild(); });
+    return checkpoint_;
+  }
+  bool restore(std::string_view bytes) {
+    const Summary summary = Stored<Summary>::load(bytes);
+    entries_ = summary.entries;
+    used_bytes_ = summary.used_bytes;
+    last_ticket_ = summary.last_ticket;
+    log_.restore(summary.log);
+    return true;
+  }
+  void rebuild() {
+    entries_ = used_bytes_ = 0;
+    log_.start_empty();
+    for (ObjectScan scan = space().scan(); scan.next();) {
+      if (scan.key().starts_with(EntryKey::kPrefix)) {
+        const std::uint64_t ticket = EntryHeader::of(scan.value()).ticket;
+        ++entries_;
+        used_bytes_ += entry_charge(scan.key(), scan.value().size());
+        last_ticket_ = std::max(last_ticket_.load(), ticket);
+        requeue(ticket, scan.key());
+      } else if (!Checkpoint::owns(scan.key()) && !log_.owns(scan.key())) {
+        space().erase(scan.key());
+      }
+    }
+  }
+
+  bool look_up(std::string_view key, Take take) {
+    ReadPin entry = space().read(key);
+    if (!entry) return false;
+    const EntryHeader header = EntryHeader::of(entry.bytes());
+    if (header.expired()) return false;
+    take(entry.bytes().substr(sizeof header));
+    entry.reset();
+    if (header.used != 0) return true;
+    if (WritePin pin = space().write(key); pin.exists()) EntryHeader::in(pin).used = 1;
+    return true;
+  }
+
+  // `proceed` runs under the entry's pin, and may call the store off.
+  void store(std::string_view key, std::string_view value, TimeToLive lifetime,
+             FunctionRef<bool()> proceed) {
+    const std::uint64_t charge = entry_charge(key, sizeof(EntryHeader) + value.size());
+    const Checkpoint::Change change(recovered());
+    log_.make_room();
+    for (int i = 0; i < 2 && log_.size() > 2 * entries_ + kSpareRecords; ++i)
+      sweep(Sweep::kExpired);
+    while (true) {
+      require_fit(charge);
+      WritePin entry = space().write(key);
+      if (!proceed()) return;
+      const std::uint64_t old_charge = entry.exists() ? entry_charge(key, entry.view().size()) : 0;
+      const std::uint64_t growth = charge - std::min(charge, old_charge);
+      if (claim(growth)) {
+        fill(key, entry, value, lifetime, growth);
+        if (old_charge > charge) used_bytes_ -= old_charge - charge;
+        return;
+      }
+      entry.reset();
+      while (used_bytes_ + growth > capacity_bytes_ && growth <= capacity_bytes_) {
+        if (!sweep(Sweep::kUnused)) yield();  // Other callers hold the bytes or the records.
+      }
+    }
+  }
+  void require_fit(std::uint64_t charge) const {
+    if (charge <= capacity_bytes_) return;
+    throw InvalidArgument(
+        fmt::format("an entry of {} bytes cannot fit a cache of {} bytes; raise its capacity",
+                    charge, capacity_bytes_.load()));
+  }
+  bool claim(std::uint64_t bytes) {
+    std::uint64_t used = used_bytes_;
+    do {
+      if (used + bytes > capacity_bytes_) return false;
+    } while (bytes != 0 && !used_bytes_.compare_exchange_weak(used, used + bytes));
+    return true;
+  }
+  void fill(std::string_view key, WritePin& entry, std::string_view value, TimeToLive lifetime,
+            std::uint64_t claimed_bytes) {
+    const bool added = !entry.exists();
+    const std::size_t bytes = sizeof(EntryHeader) + value.size();
+    try {
+      if (added || entry.view().size() != bytes) entry.resize(bytes);
+    } catch (...) {
+      used_bytes_ -= claimed_bytes;
+      throw;
+    }
+    std::ranges::copy(value, entry.bytes().begin() + sizeof(EntryHeader));
+    EntryHeader& header = EntryHeader::in(entry);
+    header.used = !added && !header.expired() ? 1 : 0;
+    header.expires_ms = EntryHeader::expiry_after(lifetime);
+    if (!added) return;
+    header.ticket = ++last_ticket_;
+    ++entries_;
+    log_.push(header.ticket, key);
+  }
+  void drop(std::string_view key, WritePin& entry) {
+    const std::uint64_t charge = entry_charge(key, entry.view().size());
+    entry.erase();
+    used_bytes_ -= charge;
+    --entries_;
+  }
+
+  void sweep_lap(Sweep what) {
+    const Checkpoint::Change change(recovered());
+    for (std::uint64_t left = log_.size(); left != 0 && sweep(what); --left) {
+    }
+  }
+  // Looks at the oldest record. Returns false if there is none.
+  bool sweep(Sweep what) {
+    const std::optional<EvictionLog::Record> record = log_.pop();
+    if (!record) return false;
+    bool kept = false;
+    try {
+      kept = judge(*record, what);
+    } catch (...) {
+      log_.push(record->ticket, record->key);
+      throw;
+    }
+    if (kept) requeue(record->ticket, record->key);
+    return true;
+  }
+  // Returns whether the record's entry lives on.
+  bool judge(const EvictionLog::Record& record, Sweep what) {
+    WritePin entry = space().write(record.key, Access::kOnce);
+    if (!entry.exists()) return false;
+    const EntryHeader header = EntryHeader::of(entry.view());
+    if (header.ticket != record.ticket) return false;
+    if (what == Sweep::kAll || (what == Sweep::kUnused && header.used == 0) || header.expired()) {
+      drop(record.key, entry);
+      return false;
+    }
+    if (what == Sweep::kUnused) EntryHeader::in(entry).used = 0;
+    return true;
+  }
+  void requeue(std::uint64_t ticket, std::string_view key) {
+    log_.push(ticket, key);
+    try {
+      log_.make_room();
+    } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
+      // Sweeps must work in a full pool. The record stays local, and the next store reports it.
+    }
+  }
+
+  Checkpoint checkpoint_;
+  EvictionLog log_;
+  containers::Flights flights_;
+  std::atomic<std::uint64_t> capacity_bytes_{0};
+  std::atomic<std::uint64_t> entries_{0};
+  std::atomic<std::uint64_t> used_bytes_{0};
+  std::atomic<std::uint64_t> last_ticket_{0};
+};
+
+}  // namespace
+
+std::shared_ptr<CacheCore> CacheCore::open(const ObjectSpace& space, std::uint64_t capacity_bytes) {
+  if (capacity_bytes < kCacheEntryOverheadBytes) {
+    throw InvalidArgument(
+        fmt::format("a cache of {} bytes can hold nothing; raise its capacity", capacity_bytes));
+  }
+  const std::shared_ptr<SecondChance> cache = SharedState::of<SecondChance>(space);
+  cache->set_capacity(capacity_bytes);
+  return cache;
+}
+
+}  // namespace farheap::detail

@@ -1,0 +1,66 @@
+// How a cache entry is stored: its key behind a prefix, and its value behind a header.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+
+#include "farheap/codec.hpp"
+#include "farheap/detail/cache_core.hpp"
+
+namespace farheap::containers {
+
+/// At least two bytes long, so it is never one of a checkpoint's.
+class EntryKey {
+ public:
+  static constexpr std::string_view kPrefix = "e:";
+
+  EntryKey() = default;
+  explicit EntryKey(std::string_view key) : bytes_(kPrefix.begin(), kPrefix.end()) {
+    bytes_.insert(bytes_.end(), key.begin(), key.end());
+  }
+  operator std::string_view() const { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  absl::InlinedVector<char, 56> bytes_;
+};
+
+struct EntryHeader {
+  /// Matches the entry's record in the eviction log.
+  std::uint64_t ticket : 63 = 0;
+  /// Read or overwritten since the policy last looked at it.
+  std::uint64_t used : 1 = 0;
+  /// Wall-clock time, because it must mean the same after a restart on another machine.
+  std::int64_t expires_ms = kNever;
+
+  static constexpr std::int64_t kNever = INT64_MAX;
+
+  static EntryHeader of(std::string_view entry) {
+    return Stored<EntryHeader>::load(entry.substr(0, sizeof(EntryHeader)));
+  }
+  static EntryHeader& in(WritePin& entry) {
+    return *reinterpret_cast<EntryHeader*>(entry.bytes().data());
+  }
+  static std::int64_t now_ms() {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    return std::chrono::duration_cast<std::chrono::milliseconds>(now).count();
+  }
+  static std::int64_t expiry_after(TimeToLive lifetime) {
+    if (!lifetime) return kNever;
+    const std::int64_t now = now_ms();
+    return now + std::clamp<std::int64_t>(lifetime->count(), 0, kNever - now);
+  }
+
+  bool expired() const { return expires_ms != kNever && now_ms() >= expires_ms; }
+};
+
+/// What an entry counts against the capacity.
+inline std::uint64_t entry_charge(std::string_view stored_key, std::size_t stored_bytes) {
+  return stored_key.size() - EntryKey::kPrefix.size() + stored_bytes - sizeof(EntryHeader) +
+         kCacheEntryOverheadBytes;
+}
+
+}  // namespace farheap::containers

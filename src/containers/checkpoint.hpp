@@ -1,0 +1,64 @@
+// A container's summary (counts, cursors), with a way to tell after a restart whether it is exact.
+//
+// A mark is saved before the first change that follows a checkpoint, and erased only after the next
+// checkpoint and every change before it are saved. If a restart finds the mark, the container
+// rebuilds its summary from its objects. A flush never waits for a change here: it skips the
+// checkpoint, which costs a rebuild at worst. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+#include "farheap/task.hpp"
+
+namespace farheap::containers {
+
+class Checkpoint {
+ public:
+  /// Lasts for one change to the container.
+  class Change {
+   public:
+    explicit Change(Checkpoint& checkpoint);
+    Change(const Change&) = delete;
+    Change& operator=(const Change&) = delete;
+    ~Change() { --checkpoint_.changes_; }
+
+   private:
+    Checkpoint& checkpoint_;
+  };
+
+  Checkpoint(ObjectSpace space, std::size_t summary_bytes);
+
+  /// The checkpoint's own keys are one byte long.
+  static bool owns(std::string_view key) { return key.size() == 1; }
+
+  /// The first call that succeeds runs `restore` on an exact summary. If there is none, or it
+  /// returns false, `rebuild` runs as a change. Later calls do nothing.
+  void recover(FunctionRef<bool(std::string_view summary)> restore, FunctionRef<void()> rebuild) {
+    if (!recovered_.load(std::memory_order_acquire)) recover_once(restore, rebuild);
+  }
+  /// For `before_flush`. No change runs during `summarise`, which may write objects of its own.
+  void save(FunctionRef<std::string()> summarise);
+
+ private:
+  void recover_once(FunctionRef<bool(std::string_view)> restore, FunctionRef<void()> rebuild);
+  void mark();
+
+  ObjectSpace space_;
+  /// Stored in place of a summary that is not to be trusted.
+  std::string void_summary_;
+  Mutex recovery_mutex_;
+  std::atomic<bool> recovered_{false};
+
+  Mutex mutex_;
+  std::atomic<std::uint32_t> changes_{0};
+  std::atomic<bool> marked_{false};
+  bool summary_voided_ = false;
+};
+
+}  // namespace farheap::containers

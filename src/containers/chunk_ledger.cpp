@@ -1,0 +1,103 @@
+#include "containers/chunk_ledger.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "containers/bytes_of.hpp"
+#include "containers/strays.hpp"
+#include "farheap/codec.hpp"
+
+namespace farheap::containers {
+namespace {
+
+constexpr std::string_view kHeaderKey = "h";
+// An ordered erase stays in local memory until the next barrier, which waits for the sequence's
+// lock. So above this many, the ledger waits for the header itself and erases plainly.
+constexpr std::uint64_t kMaxOrderedErases = 1024;
+
+ItemRange overlap(ItemRange a, ItemRange b) {
+  const std::uint64_t begin = std::max(a.begin, b.begin);
+  return {begin, std::max(begin, std::min(a.end, b.end))};
+}
+
+}  // namespace
+
+ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin)
+    : space_(std::move(space)), packing_(packing), published_{origin, origin} {
+  ReadPin header = space_.read(kHeaderKey);
+  const bool found = static_cast<bool>(header);
+  if (found) published_ = Stored<ItemRange>::load(header.bytes());
+  header.reset();
+  if (!published_.empty()) held_ = chunks_of(published_);
+  free_strays(space_, held_.size() + (found ? 1 : 0), [&](std::string_view key) {
+    return key == kHeaderKey || held_.contains(Stored<std::uint64_t>::load(key));
+  });
+  // Paid for now, so that a flush never needs room in the pool.
+  if (!found) space_.put(kHeaderKey, bytes_of(published_));
+}
+
+// An empty sequence that stands in the middle of a chunk keeps that chunk.
+ItemRange ChunkLedger::chunks_of(ItemRange positions) const {
+  return {packing_.chunk_of(positions.begin),
+          packing_.chunk_of(positions.end + packing_.chunk_elements() - 1)};
+}
+
+std::uint64_t ChunkLedger::dead_chunks(ItemRange positions) const {
+  return held_.size() - overlap(held_, chunks_of(positions)).size();
+}
+
+void ChunkLedger::put(std::uint64_t chunk, std::string_view bytes, Access access) {
+  // A chunk that is one element has no empty slots, so it is exempt from the third rule.
+  if (packing_.packed() && !holds(chunk)) {
+    const bool below = chunk < held_.begin;
+    if (below ? erased_below_ : erased_above_) wait_for_header();
+  }
+  space_.put(bytes_of(chunk), bytes, access);
+  held_ = held_.empty() ? ItemRange{chunk, chunk + 1}
+                        : ItemRange{std::min(held_.begin, chunk), std::max(held_.end, chunk + 1)};
+}
+
+void ChunkLedger::publish(ItemRange positions, ItemRange unchanged) {
+  const ItemRange saved = overlap(positions, unchanged);
+  if (saved.empty()) {
+    save_first(positions);
+  } else {
+    save_first({positions.begin, saved.begin});
+    save_first({saved.end, positions.end});
+  }
+  if (positions != published_) space_.put(kHeaderKey, bytes_of(positions));
+  published_ = positions;
+  free_all_but(chunks_of(positions));
+}
+
+void ChunkLedger::save_first(ItemRange positions) const {
+  if (positions.empty()) return;
+  const ItemRange chunks = chunks_of(positions);
+  for (std::uint64_t chunk = chunks.begin; chunk < chunks.end; ++chunk) {
+    if (space_.is_local(bytes_of(chunk))) space_.write(bytes_of(chunk), Access::kOnce).save_first();
+  }
+}
+
+void ChunkLedger::free_all_but(ItemRange chunks) {
+  const bool ordered = held_.size() - overlap(held_, chunks).size() <= kMaxOrderedErases;
+  if (!ordered) wait_for_header();
+  const auto erase = [&](std::uint64_t chunk) {
+    ordered ? space_.erase_last(bytes_of(chunk)) : space_.erase(bytes_of(chunk));
+  };
+  for (; !held_.empty() && held_.begin < chunks.begin; ++held_.begin) {
+    erased_below_ = erased_below_ || ordered;
+    erase(held_.begin);
+  }
+  for (; !held_.empty() && held_.end > chunks.end; --held_.end) {
+    erased_above_ = erased_above_ || ordered;
+    erase(held_.end - 1);
+  }
+}
+
+void ChunkLedger::wait_for_header() {
+  space_.evict(kHeaderKey);
+  erased_below_ = false;
+  erased_above_ = false;
+}
+
+}  // namespace farheap::containers

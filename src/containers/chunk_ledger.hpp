@@ -1,0 +1,49 @@
+// Which chunks of a sequence exist, and the header that says which positions a restart sees.
+//
+// Any dirty object may be saved at any moment, so three rules keep every saved state valid:
+// 1. A header is written only after the chunks of its new positions, which are saved first.
+// 2. A chunk is erased only after a header that leaves it out has been saved.
+// 3. An erased chunk is made again only after that header has been saved. Otherwise an older header
+//    could show the new chunk's empty slots.
+// Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "farheap/detail/chunked_sequence.hpp"
+
+namespace farheap::containers {
+
+class ChunkLedger {
+ public:
+  /// Reads the header or makes one, and frees any chunks that a crash left outside it.
+  ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin);
+
+  ItemRange published() const { return published_; }
+  bool holds(std::uint64_t chunk) const { return held_.contains(chunk); }
+  /// Chunks that exist, but that these positions do not need.
+  std::uint64_t dead_chunks(ItemRange positions) const;
+
+  /// Gives a chunk its whole value. A new one must be next to those that exist.
+  void put(std::uint64_t chunk, std::string_view bytes, Access access);
+  /// Makes `positions` what a restart sees once the header is saved, and frees the dead chunks.
+  /// `unchanged` are the published positions that have been neither removed nor refilled since.
+  void publish(ItemRange positions, ItemRange unchanged);
+
+ private:
+  ItemRange chunks_of(ItemRange positions) const;
+  void save_first(ItemRange positions) const;
+  void free_all_but(ItemRange chunks);
+  void wait_for_header();
+
+  ObjectSpace space_;
+  detail::Packing packing_;
+  ItemRange published_;
+  ItemRange held_;
+  // Whether a header in the pool may still cover an erased chunk on that side.
+  bool erased_below_ = false;
+  bool erased_above_ = false;
+};
+
+}  // namespace farheap::containers

@@ -1,0 +1,127 @@
+// A record is its ticket (8 bytes), its key's length (2 bytes) and its key.
+#include "containers/eviction_log.hpp"
+
+#include <array>
+#include <mutex>
+#include <utility>
+
+#include "containers/bytes_of.hpp"
+#include "farheap/codec.hpp"
+
+namespace farheap::containers {
+namespace {
+
+constexpr std::size_t kSegmentBytes = kMaxChunkBytes / 2;
+constexpr std::size_t kPrefetchBatch = 32;
+constexpr std::size_t kTicketBytes = sizeof(std::uint64_t);
+constexpr std::size_t kRecordHeaderBytes = kTicketBytes + sizeof(std::uint16_t);
+// Where a checkpoint keeps the two local ends.
+constexpr std::uint64_t kFrontSegment = UINT64_MAX;
+constexpr std::uint64_t kBackSegment = UINT64_MAX - 1;
+
+// Returns the key of the record at `offset`, and moves `offset` past it.
+std::string_view next_key(std::string_view records, std::size_t& offset) {
+  const std::size_t length =
+      Stored<std::uint16_t>::load(records.substr(offset + kTicketBytes, sizeof(std::uint16_t)));
+  offset += kRecordHeaderBytes + length;
+  return records.substr(offset - length, length);
+}
+
+}  // namespace
+
+EvictionLog::EvictionLog(ObjectSpace space) : space_(std::move(space)) {}
+
+std::string EvictionLog::segment_key(std::uint64_t segment) const {
+  return std::string(1, kKeyPrefix).append(bytes_of(summary_.generation)).append(bytes_of(segment));
+}
+
+bool EvictionLog::owns(std::string_view key) const {
+  return key.starts_with(kKeyPrefix) && key.substr(1).starts_with(bytes_of(summary_.generation));
+}
+
+void EvictionLog::start_empty() {
+  summary_ = {.generation = space_.new_id()};
+  records_ = 0;
+  front_.clear();
+  back_.clear();
+}
+
+void EvictionLog::restore(const Summary& summary) {
+  summary_ = summary;
+  records_ = summary.records;
+  front_ = space_.read(segment_key(kFrontSegment), Access::kOnce).bytes();
+  back_ = space_.read(segment_key(kBackSegment), Access::kOnce).bytes();
+}
+
+EvictionLog::Summary EvictionLog::save() {
+  space_.put(segment_key(kFrontSegment), std::string_view(front_).substr(popped_bytes_),
+             Access::kOnce);
+  space_.put(segment_key(kBackSegment), back_, Access::kOnce);
+  summary_.records = size();
+  return summary_;
+}
+
+void EvictionLog::make_room() {
+  if (!back_is_long_.load(std::memory_order_relaxed)) return;
+  const std::lock_guard lock(mutex_);
+  if (back_.size() >= kSegmentBytes) {
+    space_.put(segment_key(summary_.end_segment), back_, Access::kOnce);
+    ++summary_.end_segment;
+    back_.clear();
+  }
+  back_is_long_.store(false, std::memory_order_relaxed);
+}
+
+void EvictionLog::push(std::uint64_t ticket, std::string_view key) {
+  const std::lock_guard lock(mutex_);
+  back_.append(bytes_of(ticket))
+      .append(bytes_of(static_cast<std::uint16_t>(key.size())))
+      .append(key);
+  records_.store(size() + 1, std::memory_order_relaxed);
+  if (back_.size() >= kSegmentBytes) back_is_long_.store(true, std::memory_order_relaxed);
+}
+
+std::optional<EvictionLog::Record> EvictionLog::pop() {
+  const std::lock_guard lock(mutex_);
+  if (size() == 0) return std::nullopt;
+  if (popped_bytes_ == front_.size()) refill_front();
+  if (prefetched_records_ <= kPrefetchBatch) prefetch_entries();
+  Record record;
+  record.ticket =
+      Stored<std::uint64_t>::load(std::string_view(front_).substr(popped_bytes_, kTicketBytes));
+  record.key = next_key(front_, popped_bytes_);
+  --prefetched_records_;
+  records_.store(size() - 1, std::memory_order_relaxed);
+  return record;
+}
+
+void EvictionLog::refill_front() {
+  if (summary_.first_segment == summary_.end_segment) {
+    front_.swap(back_);
+    back_.clear();
+  } else {
+    if (summary_.first_segment + 1 < summary_.end_segment) {
+      const std::string following = segment_key(summary_.first_segment + 1);
+      space_.prefetch(std::array{std::string_view(following)});
+    }
+    WritePin segment = space_.write(segment_key(summary_.first_segment), Access::kOnce);
+    std::string records(segment.view());
+    segment.erase();
+    front_ = std::move(records);
+    ++summary_.first_segment;
+  }
+  popped_bytes_ = 0;
+  prefetched_bytes_ = 0;
+}
+
+void EvictionLog::prefetch_entries() {
+  std::array<std::string_view, kPrefetchBatch> keys;
+  std::size_t count = 0;
+  while (count < keys.size() && prefetched_bytes_ < front_.size()) {
+    keys[count++] = next_key(front_, prefetched_bytes_);
+  }
+  prefetched_records_ += count;
+  if (count != 0) space_.prefetch({keys.data(), count}, Access::kOnce);
+}
+
+}  // namespace farheap::containers

@@ -1,0 +1,83 @@
+// The computations that a cache has under way, so that concurrent callers share one for a key.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <cstddef>
+#include <exception>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/task.hpp"
+
+namespace farheap::containers {
+
+/// Thread-safe.
+class Flights {
+ public:
+  /// The argument becomes true if the key is superseded.
+  using Compute = FunctionRef<std::string(const std::atomic<bool>& superseded)>;
+
+  /// Runs `compute`, or waits for the caller that is running it, and shares its result or
+  /// exception.
+  std::shared_ptr<const std::string> share(std::string_view key, Compute compute) {
+    std::unique_lock lock(mutex_);
+    const auto [at, leader] = flights_.try_emplace(std::string(key), std::make_shared<Flight>());
+    const std::shared_ptr<Flight> flight = at->second;
+    count_ = flights_.size();
+    lock.unlock();
+    if (leader) lead(key, *flight, compute);
+    if (!leader) wait_until([&] { return flight->done.load(std::memory_order_acquire); });
+    if (flight->error) std::rethrow_exception(flight->error);
+    return {flight, &flight->value};
+  }
+
+  /// The key has been written or erased, so what is being computed for it is out of date. Those who
+  /// wait for that still get it, but later callers start afresh.
+  void supersede(std::string_view key) {
+    if (count_ == 0) return;
+    const std::lock_guard lock(mutex_);
+    if (const auto found = flights_.extract(key)) found.mapped()->superseded = true;
+    count_ = flights_.size();
+  }
+  void supersede_all() {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, flight] : flights_) flight->superseded = true;
+    flights_.clear();
+    count_ = 0;
+  }
+
+ private:
+  struct Flight {
+    std::atomic<bool> done{false};
+    std::atomic<bool> superseded{false};
+    std::string value;
+    std::exception_ptr error;
+  };
+
+  void lead(std::string_view key, Flight& flight, Compute compute) {
+    try {
+      flight.value = compute(flight.superseded);
+    } catch (...) {
+      flight.error = std::current_exception();
+    }
+    const std::lock_guard lock(mutex_);
+    if (!flight.superseded) flights_.erase(key);
+    count_ = flights_.size();
+    flight.done.store(true, std::memory_order_release);
+  }
+
+  struct KeyHash : std::hash<std::string_view> {
+    using is_transparent = void;
+  };
+
+  Mutex mutex_;
+  absl::flat_hash_map<std::string, std::shared_ptr<Flight>, KeyHash, std::equal_to<>> flights_;
+  std::atomic<std::size_t> count_{0};
+};
+
+}  // namespace farheap::containers

@@ -1,0 +1,222 @@
+// Forward links are the list. Back links and the size are rebuilt from them after a crash.
+//
+// A new node is saved before any link to it, and an erased one goes after the links that bypass it.
+// Nodes never change places, so any mix of saved forward links runs in list order and reaches every
+// element that has been in the list since the last flush.
+//
+// IDs count up at the back, down at the front, and up in a range of their own for the middle, so
+// that a walk is mostly a strided stream. The lock is taken before any pin.
+#include "farheap/detail/linked_nodes.hpp"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "containers/bytes_of.hpp"
+#include "containers/checkpoint.hpp"
+#include "containers/strays.hpp"
+#include "containers/thread_state.hpp"
+#include "farheap/codec.hpp"
+#include "farheap/detail/shared_state.hpp"
+
+namespace farheap::detail {
+namespace {
+
+using containers::bytes_of;
+using containers::Checkpoint;
+using Id = LinkedNodes::Id;
+using Side = LinkedNodes::Side;
+
+constexpr Id kFirstEndId = Id{1} << 61;
+constexpr Id kFirstMiddleId = Id{1} << 62;
+
+struct Links {
+  Id next = LinkedNodes::kEnd;
+  Id previous = LinkedNodes::kEnd;
+
+  Id& on(Side side) { return side == Side::kNext ? next : previous; }
+};
+
+struct Summary {
+  std::uint64_t size = 0;
+  ItemRange end_ids{kFirstEndId, kFirstEndId};
+  Id next_middle_id = kFirstMiddleId;
+
+  void add(Id id) {
+    ++size;
+    if (id >= kFirstMiddleId) {
+      next_middle_id = std::max(next_middle_id, id + 1);
+    } else {
+      end_ids = {std::min(end_ids.begin, id), std::max(end_ids.end, id + 1)};
+    }
+  }
+};
+
+Side opposite(Side side) { return side == Side::kNext ? Side::kPrevious : Side::kNext; }
+Links links_of(std::string_view node) { return Stored<Links>::view(node); }
+Links& change_links(WritePin& node) { return *reinterpret_cast<Links*>(node.bytes().data()); }
+
+void require_element(Id id) {
+  if (id == LinkedNodes::kEnd) throw std::out_of_range("the end of a list holds no element");
+}
+
+[[noreturn]] void throw_erased() {
+  throw NotFound("the list element has been erased, so its iterators are no longer valid");
+}
+
+class Ring final : public LinkedNodes, public SharedState {
+ public:
+  explicit Ring(const ObjectSpace& space)
+      : SharedState(space), checkpoint_(space.borrow(), sizeof(Summary)) {}
+
+  void recover() {
+    checkpoint_.recover(
+        [&](std::string_view summary) {
+          summary_ = Stored<Summary>::load(summary);
+          // Besides the elements, there are the end and the summary.
+          return space().count() == summary_.size + 2;
+        },
+        [&] { rebuild(); });
+    const std::lock_guard lock(mutex_);
+    size_ = summary_.size;
+  }
+  void before_flush() override {
+    checkpoint_.save([&] { return std::string(bytes_of(summary_)); });
+  }
+
+  std::uint64_t size() const override {
+    require_open();
+    return size_.load(std::memory_order_acquire);
+  }
+  Id neighbour(Id id, Side side, Access access) const override {
+    ReadPin node = pin(id, access);
+    const Id found = links_of(node.bytes()).on(side);
+    const std::size_t bytes = node.bytes().size();
+    node.reset();
+    look_ahead(found, bytes, access);
+    return found;
+  }
+  void read(Id id, Access access, Take take) const override {
+    require_element(id);
+    take(pin(id, access).bytes().substr(sizeof(Links)));
+  }
+  void update(Id id, FunctionRef<std::string_view(std::string_view)> change) override {
+    require_element(id);
+    WritePin node = pin_for_write(id);
+    const std::string_view value = change(node.view().substr(sizeof(Links)));
+    if (node.view().size() != sizeof(Links) + value.size())
+      node.resize(sizeof(Links) + value.size());
+    std::ranges::copy(value, node.bytes().begin() + sizeof(Links));
+  }
+
+  Id insert(Id id, Side side, std::string_view value) override {
+    const Checkpoint::Change change(checkpoint_);
+    const std::lock_guard lock(mutex_);
+    WritePin near = pin_for_write(id);
+    Links links;
+    links.on(opposite(side)) = id;
+    links.on(side) = links_of(near.view()).on(side);
+    WritePin far = links.on(side) == id ? WritePin() : pin_for_write(links.on(side));
+    const Id added = links.next == kEnd       ? summary_.end_ids.end
+                     : links.previous == kEnd ? summary_.end_ids.begin - 1
+                                              : summary_.next_middle_id;
+    space().put_first(bytes_of(added), std::string(bytes_of(links)).append(value));
+    change_links(near).on(side) = added;
+    change_links(far.exists() ? far : near).on(opposite(side)) = added;
+    summary_.add(added);
+    size_.store(summary_.size, std::memory_order_release);
+    return added;
+  }
+  Id erase(Id id) override {
+    require_element(id);
+    const Checkpoint::Change change(checkpoint_);
+    const std::lock_guard lock(mutex_);
+    return unlink(id, [](std::string_view) {});
+  }
+  bool pop(Side side, Take take) override {
+    if (size() == 0) return false;
+    const Checkpoint::Change change(checkpoint_);
+    const std::lock_guard lock(mutex_);
+    const Id id = neighbour(kEnd, side, Access::kNormal);
+    if (id != kEnd) unlink(id, take);
+    return id != kEnd;
+  }
+
+  bool is_local(Id id) const override { return space().is_local(bytes_of(id)); }
+  void evict(Id id) const override { space().evict(bytes_of(id)); }
+  void prefetch(Id id, Access access) const override {
+    prefetch_chunks(space(), {.first_item = id, .count = 1}, access);
+  }
+
+ private:
+  ReadPin pin(Id id, Access access) const {
+    ReadPin node = space().read(bytes_of(id), access);
+    if (!node) throw_erased();
+    return node;
+  }
+  WritePin pin_for_write(Id id) const {
+    WritePin node = space().write(bytes_of(id));
+    if (!node.exists()) throw_erased();
+    return node;
+  }
+
+  void look_ahead(Id id, std::size_t node_bytes, Access access) const {
+    if (id == kEnd) return;
+    Prefetcher& prefetcher = containers::thread_prefetcher(owner_, 1, node_bytes);
+    prefetcher.saw_chunk_bytes(node_bytes);
+    prefetch_chunks(space(), prefetcher.visit(id, {kEnd + 1, INT64_MAX}, space()), access);
+  }
+
+  // All that can fail comes before the first change.
+  Id unlink(Id id, Take take) {
+    WritePin node = pin_for_write(id);
+    const Links links = links_of(node.view());
+    WritePin before = pin_for_write(links.previous);
+    WritePin after = links.next == links.previous ? WritePin() : pin_for_write(links.next);
+    take(node.view().substr(sizeof(Links)));
+    node.erase_last();
+    change_links(before).next = links.next;
+    change_links(after.exists() ? after : before).previous = links.previous;
+    size_.store(--summary_.size, std::memory_order_release);
+    return links.next;
+  }
+
+  void rebuild() {
+    if (!space().read(bytes_of(kEnd))) space().put(bytes_of(kEnd), bytes_of(Links{}));
+    summary_ = {};
+    absl::flat_hash_map<Id, std::uint64_t> reached;  // A bit for each ID.
+    Id id = kEnd;
+    do {
+      const Id previous = std::exchange(id, neighbour(id, Side::kNext, Access::kOnce));
+      WritePin node = pin_for_write(id);
+      if (links_of(node.view()).previous != previous) change_links(node).previous = previous;
+      reached[id / 64] |= std::uint64_t{1} << (id % 64);
+      if (id != kEnd) summary_.add(id);
+    } while (id != kEnd);
+    // Besides the elements, there are the end, the summary and the mark.
+    containers::free_strays(space(), summary_.size + 3, [&](std::string_view key) {
+      if (Checkpoint::owns(key)) return true;
+      const Id stored = Stored<Id>::load(key);
+      return (reached[stored / 64] >> (stored % 64) & 1) != 0;
+    });
+  }
+
+  const std::uint64_t owner_ = containers::new_owner_id();
+  Checkpoint checkpoint_;
+  Mutex mutex_;
+  Summary summary_;
+  std::atomic<std::uint64_t> size_{0};
+};
+
+}  // namespace
+
+std::shared_ptr<LinkedNodes> LinkedNodes::open(const ObjectSpace& space) {
+  const std::shared_ptr<Ring> ring = SharedState::of<Ring>(space);
+  ring->recover();
+  return ring;
+}
+
+}  // namespace farheap::detail

@@ -1,0 +1,169 @@
+// Growing, shrinking and publishing a sequence. All of it runs under the sequence's lock.
+//
+// A chunk is made at its full size before anything is staged for it, so `PoolFull` goes to the
+// caller that adds an element and never to a flush.
+#include <stdexcept>
+
+#include "containers/chunk_ledger.hpp"
+#include "containers/thread_state.hpp"
+#include "farheap/detail/chunked_sequence.hpp"
+
+namespace farheap::detail {
+namespace {
+
+// Dead chunks wait for the next flush until they reach either of these. That keeps a stack that
+// swings across a boundary, and a short queue, from writing to the pool at every step.
+constexpr std::uint64_t kMaxDeadBytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMaxDeadChunks = 1000;
+
+std::string_view empty_chunk(Packing packing) {
+  static constinit std::array<char, kMaxChunkBytes> zeros{};
+  return {zeros.data(), packing.chunk_bytes()};
+}
+
+}  // namespace
+
+ChunkedSequence::ChunkedSequence(const ObjectSpace& space, Packing packing, std::uint64_t origin)
+    : SharedState(space),
+      packing_(packing),
+      id_(containers::new_owner_id()),
+      origin_(origin),
+      pop_prefetcher_(packing.chunk_elements(), packing.chunk_bytes()) {}
+
+ChunkedSequence::~ChunkedSequence() = default;
+
+void ChunkedSequence::open() {
+  const std::lock_guard lock(open_mutex_);
+  if (opened_.load(std::memory_order_relaxed)) return;
+  ledger_ = std::make_unique<containers::ChunkLedger>(space(), packing_, origin_);
+  const ItemRange positions = ledger_->published();
+  begin_ = highest_begin_ = positions.begin;
+  end_ = stored_end_ = lowest_end_ = positions.end;
+  opened_.store(true, std::memory_order_release);
+}
+
+void ChunkedSequence::close() {
+  SharedState::close();
+  for (std::atomic<std::uint64_t>& version : versions_) ++version;
+}
+
+void ChunkedSequence::before_flush() {
+  if (!opened_.load(std::memory_order_acquire)) return;
+  const std::lock_guard lock(mutex_);
+  publish();
+}
+
+std::uint64_t ChunkedSequence::settle() {
+  require_open();
+  const std::lock_guard lock(mutex_);
+  drain();
+  return end();
+}
+
+void ChunkedSequence::drain() {
+  const std::uint64_t first = stored_end();
+  if (first == end()) return;
+  WritePin chunk = write_chunk(first, Access::kNormal);
+  store_run(chunk, first, {stage_.data(), (end() - first) * packing_.element_bytes});
+  stored_end_.store(end(), std::memory_order_release);
+}
+
+// Writes as many of the elements as fit the chunk of `position`, and returns how many that was.
+std::uint64_t ChunkedSequence::place(std::uint64_t position, std::string_view elements) {
+  const std::uint64_t chunk = packing_.chunk_of(position);
+  if (!packing_.packed()) {
+    ledger_->put(chunk, elements, Access::kNormal);
+    return 1;
+  }
+  const std::uint64_t count =
+      std::min(packing_.rest_of_chunk(position), packing_.count(elements.size()));
+  elements = elements.substr(0, count * packing_.element_bytes);
+  if (count == packing_.chunk_elements()) {
+    ledger_->put(chunk, elements, Access::kNormal);
+    invalidate({position, position + count});
+    return count;
+  }
+  if (!ledger_->holds(chunk)) ledger_->put(chunk, empty_chunk(packing_), Access::kNormal);
+  WritePin pin = write_chunk(position, Access::kNormal);
+  store_run(pin, position, elements);
+  return count;
+}
+
+void ChunkedSequence::append(std::string_view elements) {
+  require_open();
+  if (packing_.packed() && elements.empty()) return;
+  const std::lock_guard lock(mutex_);
+  drain();
+  std::uint64_t position = end();
+  do {
+    const std::uint64_t placed = place(position, elements);
+    position += placed;
+    elements.remove_prefix(packing_.packed() ? placed * packing_.element_bytes : elements.size());
+  } while (!elements.empty());
+  stored_end_.store(position, std::memory_order_release);
+  end_.store(position, std::memory_order_release);
+  if (!packing_.packed()) return;
+  stage_limit_ = std::min(position + packing_.count(stage_.size()),
+                          position - 1 + packing_.rest_of_chunk(position - 1));
+}
+
+void ChunkedSequence::push_front(std::string_view element) {
+  require_open();
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t position = begin() - 1;
+  highest_begin_ = std::max(highest_begin_, begin());
+  if (position >= stored_end()) {
+    element.copy(staged(position, packing_), element.size());
+  } else {
+    place(position, element);
+  }
+  begin_.store(position, std::memory_order_release);
+}
+
+bool ChunkedSequence::pop(End side, Take take) {
+  require_open();
+  const std::lock_guard lock(mutex_);
+  if (begin() == end()) return false;
+  publish_if_much_is_dead();
+  const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
+  if (position >= stored_end()) {
+    take({staged(position, packing_), packing_.element_bytes});
+  } else {
+    const Access access = look_ahead(pop_prefetcher_, position, Access::kNormal);
+    read_stored(position, access, [&](std::string_view element) {
+      take(element);
+      if (packing_.packed()) return;
+      pop_prefetcher_.saw_chunk_bytes(element.size());
+      popped_bytes_ += element.size();
+    });
+  }
+  remove(side, position);
+  return true;
+}
+
+void ChunkedSequence::truncate(std::uint64_t size) {
+  require_open();
+  const std::lock_guard lock(mutex_);
+  if (size >= end() - begin()) return;
+  cut_back(begin() + size);
+  // The sizes of these elements are unknown, so they might be worth freeing at once.
+  if (!packing_.packed()) popped_bytes_ = kMaxDeadBytes;
+  publish_if_much_is_dead();
+}
+
+void ChunkedSequence::publish_if_much_is_dead() {
+  const std::uint64_t dead = ledger_->dead_chunks({begin(), end()});
+  const std::uint64_t bytes = packing_.packed() ? dead * packing_.chunk_bytes() : popped_bytes_;
+  if (dead >= kMaxDeadChunks || bytes >= kMaxDeadBytes) publish();
+}
+
+void ChunkedSequence::publish() {
+  drain();
+  stage_limit_ = 0;  // The chunk that the stage was for may be freed.
+  ledger_->publish({begin(), end()}, {highest_begin_, lowest_end_});
+  highest_begin_ = begin();
+  lowest_end_ = end();
+  popped_bytes_ = 0;
+}
+
+}  // namespace farheap::detail

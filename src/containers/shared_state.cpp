@@ -1,0 +1,37 @@
+#include "farheap/detail/shared_state.hpp"
+
+#include <utility>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::detail {
+namespace {
+
+// Handles hold the state but not this, so its destructor marks the end of the container.
+class Attachment : public SpaceAttachment {
+ public:
+  explicit Attachment(std::shared_ptr<SharedState> state) : state_(std::move(state)) {}
+  ~Attachment() override { state_->close(); }
+
+  void before_flush() override { state_->before_flush(); }
+  const std::shared_ptr<SharedState>& state() const { return state_; }
+
+ private:
+  std::shared_ptr<SharedState> state_;
+};
+
+}  // namespace
+
+std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space,
+                                                 FunctionRef<std::shared_ptr<SharedState>()> make) {
+  const std::shared_ptr<SpaceAttachment> attachment = space.attachment(
+      [&]() -> std::shared_ptr<SpaceAttachment> { return std::make_shared<Attachment>(make()); });
+  return dynamic_cast<const Attachment&>(*attachment).state();
+}
+
+void SharedState::throw_closed() {
+  throw UsageError(
+      "this container has been removed or its heap has closed; get a new handle from an open heap");
+}
+
+}  // namespace farheap::detail

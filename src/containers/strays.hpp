@@ -1,0 +1,21 @@
+// Frees the objects that a crash left in a container with nothing referring to them.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap::containers {
+
+/// Costs one round trip if the container has just the `expected` objects, and else a scan of keys.
+inline void free_strays(const ObjectSpace& space, std::uint64_t expected,
+                        FunctionRef<bool(std::string_view key)> wanted) {
+  if (space.count() == expected) return;
+  for (ObjectScan scan = space.scan(/*keys_only=*/true); scan.next();) {
+    if (!wanted(scan.key())) space.erase(scan.key());
+  }
+}
+
+}  // namespace farheap::containers
