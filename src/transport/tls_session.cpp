@@ -113,8 +113,9 @@ struct TlsSession::Callbacks {
     start_openssl();
     SSL_CTX* context = SSL_CTX_new(TLS_method());
     if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
-        SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
-      throw Error("OpenSSL offers no TLS 1.3 with AES-128-GCM: check its configuration");
+        SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+        SSL_CTX_set1_groups_list(context, "X25519") != 1) {
+      throw Error("OpenSSL offers no TLS 1.3 with X25519 and AES-128-GCM: check its configuration");
     }
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
