@@ -16,7 +16,7 @@ const ChannelKeys kKeys{.id = 42, .request_key = {1}, .reply_key = {2}};
 /// The server answers a request, which is a number, with that many bytes.
 class DatagramTest : public testing::Test {
  protected:
-  DatagramTest() : server(Endpoint::loopback(), faults) {
+  explicit DatagramTest(const Endpoint& address = Endpoint::loopback()) : server(address, faults) {
     server.add_channel(kKeys, this, "client");
   }
 
@@ -64,6 +64,17 @@ TEST_F(DatagramTest, CarriesRepliesOfEverySize) {
   EXPECT_TRUE(client.send("5" + std::string(kMaxRequestBytes - 1, ' ')));
   run_until(client, [&] { return sizes.contains(5); });
   EXPECT_EQ(server.counters().rejected + server.counters().unsent, 0);
+}
+
+class WildcardDatagramTest : public DatagramTest {
+ protected:
+  WildcardDatagramTest() : DatagramTest(Endpoint::parse("0.0.0.0:0")) {}
+};
+
+TEST_F(WildcardDatagramTest, AnswersFromTheAddressThatWasAsked) {
+  DatagramClient client(Endpoint::parse("127.0.0.2:0").with_port(server.endpoint().port()), kKeys);
+  fetch(client, 10);
+  fetch(client, 10'000);
 }
 
 TEST_F(DatagramTest, AlteredReplayedAndForeignPacketsGetNoAnswer) {

@@ -1,0 +1,59 @@
+// The hand-packed formats of the hot paths: write records, and datagram reads with their replies.
+#include <vector>
+
+#include "fuzzer.hpp"
+#include "protocol/datagram_read.hpp"
+#include "protocol/write_record.hpp"
+
+namespace farheap {
+namespace {
+
+void check_write_records(std::string_view input) {
+  std::string encoded;
+  protocol::WriteRecord record;
+  for (std::string_view rest = input; record.decode_from(rest);) {
+    encoded.resize(encoded.size() + record.encoded_bytes());
+    record.encode(encoded.data() + encoded.size() - record.encoded_bytes());
+  }
+  FARHEAP_CHECK(input.starts_with(encoded));
+}
+
+void check_read_request(std::string_view input) {
+  protocol::ReadRequestParser parser(input.substr(0, protocol::kMaxReadRequestBytes));
+  if (!parser.valid()) return;
+  std::vector<char> buffer(protocol::kMaxReadRequestBytes);
+  protocol::ReadRequestBuilder builder(buffer);
+  for (protocol::ReadKey key; builder.count() < parser.count();) {
+    if (!parser.next(key)) return;
+    const bool fitted = builder.add(key.container, key.key);
+    FARHEAP_CHECK(fitted);
+  }
+  FARHEAP_CHECK(input.starts_with(builder.finish(parser.id())));
+}
+
+void check_read_reply(std::string_view input) {
+  protocol::ReadReplyParser parser(input.substr(0, protocol::kMaxDatagramValueBytes));
+  if (!parser.valid() || parser.count() > input.size()) return;
+  std::vector<char> buffer(protocol::kMaxReadReplyBytes);
+  protocol::ReadReplyBuilder builder(buffer, parser.count());
+  for (std::size_t i = 0; i < parser.count(); ++i) {
+    protocol::ReadItem item;
+    if (!parser.next(item)) return;
+    if (item.status == protocol::ReadStatus::kFound) {
+      builder.add_found(item.checksum, item.value);
+    } else {
+      builder.add_status(item.status);
+    }
+  }
+  FARHEAP_CHECK(input.starts_with(builder.finish(parser.id(), parser.signal())));
+}
+
+}  // namespace
+
+void fuzz(std::string_view input) {
+  check_write_records(input);
+  check_read_request(input);
+  check_read_reply(input);
+}
+
+}  // namespace farheap
