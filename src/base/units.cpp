@@ -31,13 +31,15 @@ std::optional<long double> unit_bytes(const std::string& unit) {
 std::uint64_t parse_bytes(std::string_view text) {
   // A long double holds every 64-bit count exactly.
   long double number = 0;
-  const char* end = text.data() + text.size();
-  const auto [rest, error] = std::from_chars(text.data(), end, number, std::chars_format::fixed);
-  std::string unit(rest, end);
+  // Only digits go to from_chars: libstdc++ 12 reads past the end of some texts that start with
+  // "n".
+  const std::string_view digits = text.substr(0, text.find_first_not_of("0123456789."));
+  const auto [rest, error] = std::from_chars(digits.data(), digits.data() + digits.size(), number);
+  std::string unit(rest, text.data() + text.size());
   absl::StripAsciiWhitespace(&unit);
   absl::AsciiStrToLower(&unit);
   const auto scale = unit_bytes(unit);
-  if (error == std::errc() && scale && number >= 0 && number * *scale < 0x1p64L) {
+  if (error == std::errc() && scale && number * *scale < 0x1p64L) {
     return static_cast<std::uint64_t>(std::round(number * *scale));
   }
   throw InvalidArgument(
