@@ -85,7 +85,7 @@ class Heap {
   Ptr<T> make(Arguments&&... arguments) {
     std::string scratch;
     const T value = construct<T>(std::forward<Arguments>(arguments)...);
-    return Ptr<T>(make_object(objects(), Stored<T>::bytes(value, scratch)));
+    return Ptr<T>(make_bytes(Stored<T>::bytes(value, scratch)));
   }
   /// Visits every object from `make` that has not been freed, whether or not a root reaches it.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);
@@ -112,6 +112,7 @@ class Heap {
   explicit Heap(std::shared_ptr<runtime::OpenHeap> heap);
   runtime::OpenHeap& opened() const;
   void close_quietly() noexcept;
+  ObjectId make_bytes(std::string_view bytes);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
 
   template <class T, class... Arguments>

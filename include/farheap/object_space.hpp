@@ -101,6 +101,8 @@ class ObjectSpace {
   /// Another container of the same heap, which is not flushed, and is freed with its last handle.
   ObjectSpace make_temporary() const;
   std::size_t local_budget_bytes() const;
+  /// Sets part of the budget aside for the caller's own memory, until the result is destroyed.
+  std::shared_ptr<void> reserve_local(std::size_t bytes) const;
   std::chrono::nanoseconds round_trip() const;
 
   /// The container's shared state, which `make` creates on the first call.

@@ -57,7 +57,8 @@ class ReadPin {
 };
 
 /// Holds a key exclusively, whether or not its object exists. The write ends with the pin.
-/// A change of size invalidates `bytes()`. If it throws, the object keeps its old value.
+/// A change of size invalidates `bytes()`. If it throws, the object keeps its old value. It
+/// throws `UsageError` if the holder also has a read pin on the object.
 class WritePin {
  public:
   WritePin() = default;
@@ -89,8 +90,9 @@ class WritePin {
   void resize(std::size_t size_bytes);
   void erase();
 
-  /// Queues the object's present bytes now. No write that ends later reaches the pool before they
-  /// are saved, so a later write may refer to them and survive a crash.
+  /// Queues the object's present bytes now. No ordinary write that ends later reaches the pool
+  /// before they are saved, so it may refer to them and survive a crash. These calls are not
+  /// ordered among themselves.
   void save_first();
   /// Erases at once for this process. The pool hears of it only when every write that ended
   /// earlier, or that the caller has open, is saved.

@@ -22,6 +22,15 @@ struct ContainerStats {
   /// Time that calls waited for local room, credit or write-back.
   std::chrono::nanoseconds time_paced{0};
 
+  ContainerStats& operator+=(const ContainerStats& other) {
+    accesses += other.accesses;
+    misses += other.misses;
+    miss_time += other.miss_time;
+    write_backs += other.write_backs;
+    dirty_bytes += other.dirty_bytes;
+    time_paced += other.time_paced;
+    return *this;
+  }
   double hit_ratio() const {
     if (misses >= accesses) return 0;
     return 1 - static_cast<double>(misses) / static_cast<double>(accesses);

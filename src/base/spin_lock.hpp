@@ -1,0 +1,54 @@
+// A lock for sections of a few hundred nanoseconds that never wait. It does not sleep, because
+// waking costs far more than the section.
+#pragma once
+
+#include <sched.h>
+
+#include <atomic>
+#include <cstddef>
+
+namespace farheap {
+
+inline constexpr std::size_t kCacheLineBytes = 64;
+
+inline void cpu_relax() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+inline void prefetch_for_read(const void* address) { __builtin_prefetch(address, 0); }
+inline void prefetch_for_write(const void* address) {
+#if defined(__x86_64__)
+  asm volatile("prefetchw (%0)" : : "r"(address));  // The builtin needs a -march to emit this.
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
+class SpinLock {
+ public:
+  void lock() {
+    if (locked_.exchange(true, std::memory_order_acquire)) [[unlikely]]
+      lock_contended();
+  }
+  bool try_lock() {
+    return !locked_.load(std::memory_order_relaxed) &&
+           !locked_.exchange(true, std::memory_order_acquire);
+  }
+  void unlock() { locked_.store(false, std::memory_order_release); }
+
+ private:
+  void lock_contended() {
+    constexpr int kSpinsBeforeYield = 1000;  // By then the holder has lost its core.
+    for (int spins = 0; !try_lock(); ++spins) {
+      spins < kSpinsBeforeYield ? cpu_relax() : static_cast<void>(sched_yield());
+    }
+  }
+
+  std::atomic<bool> locked_{false};
+};
+
+}  // namespace farheap

@@ -1,0 +1,356 @@
+#include "client/reader/link.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+#include <mutex>
+#include <utility>
+
+#include "protocol/checksum.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// While a request is in flight, the next waits this long to gather more reads. A packet costs
+// several microseconds on each side, whatever it carries.
+constexpr Duration kGatherTime = 16us;
+constexpr std::size_t kFullRequestReads = 32;
+constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
+// A scan keeps few requests at the server while ordinary reads would have to queue behind them.
+constexpr std::uint32_t kBulkWindowWhenShared = 1;
+constexpr Duration kSharedTime = 2ms;
+
+constexpr Duration kFirstRoundTrip = 1ms;
+constexpr Duration kPatienceSlack = 20us;
+// Each request earns one token. A hedge costs several, which bounds the extra load.
+constexpr int kHedgeCost = 8;
+constexpr int kMaxHedgeTokens = 32 * kHedgeCost;
+constexpr Duration kForcedHedgeTime = 2ms;
+constexpr Duration kForgetTime = 10ms;
+constexpr Duration kSilenceToReport = 250ms;
+
+transport::ReceiveBuffer& receive_buffer() {
+  thread_local transport::ReceiveBuffer buffer;
+  return buffer;
+}
+
+template <class T>
+void store_if_changed(std::atomic<T>& target, T value) {
+  if (target.load(std::memory_order_relaxed) != value) {
+    target.store(value, std::memory_order_relaxed);
+  }
+}
+
+}  // namespace
+
+Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink)
+    : server_(server),
+      owner_(owner),
+      sink_(sink),
+      socket_(std::make_unique<transport::DatagramClient>(channel.endpoint, channel.keys)),
+      max_bytes_in_flight_(socket_->receive_capacity_bytes()),
+      round_trip_(kFirstRoundTrip),
+      hedge_tokens_(kMaxHedgeTokens) {
+  urgent_.mean_item_bytes = 1024;
+  bulk_.mean_item_bytes = kAimedReplyBytes / 4;
+}
+
+bool Link::enqueue(Read& read) {
+  const std::lock_guard lock(lock_);
+  if (closed_) return false;
+  Queue& queue = read.bulk ? bulk_ : urgent_;
+  queue.reads.push_back(&read);
+  if (queue.size() == 1 || queue.size() % kFullRequestReads == 0) publish_state();
+  return true;
+}
+
+bool Link::poll(Instant now) {
+  std::size_t replies = 0;
+  if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
+    const std::lock_guard lock(receive_lock_, std::adopt_lock);
+    if (socket_) {
+      replies =
+          socket_->receive(receive_buffer(), [&](std::string_view reply) { on_reply(reply, now); });
+    }
+  }
+  // A reply may be waiting behind the ones just taken, so look again before calling it late.
+  if (replies == 0 && now >= timers_at_.load(std::memory_order_relaxed)) run_timers(now);
+  send_ready(replies == 0 ? now : Clock::now());
+  return replies != 0;
+}
+
+void Link::send_ready(Instant now) {
+  if (now < send_at_.load(std::memory_order_relaxed) || !send_lock_.try_lock()) return;
+  const std::lock_guard lock(send_lock_, std::adopt_lock);
+  RequestBuffer buffer;
+  do {
+    const std::string_view request = take_request(now, buffer);
+    if (request.empty()) return;
+    socket_->send(request);  // If it is lost, its deadline sees to that.
+  } while (now >= send_at_.load(std::memory_order_relaxed));
+}
+
+Link::Queue* Link::queue_to_send(Instant now) {
+  const std::uint32_t in_flight = urgent_.in_flight + bulk_.in_flight;
+  if (std::cmp_equal(std::popcount(used_slots_), kSlots)) return nullptr;
+  if (urgent_.size() != 0 && urgent_.in_flight < window_ &&
+      (urgent_.in_flight == 0 ||
+       (bytes_in_flight_ < max_bytes_in_flight_ &&
+        (urgent_.size() >= kFullRequestReads || now >= urgent_.last_sent + kGatherTime)))) {
+    return &urgent_;
+  }
+  const bool shared = now < urgent_.last_sent + kSharedTime;
+  if (bulk_.size() != 0 &&
+      (bulk_.in_flight == 0 ||
+       (in_flight < window_ && bytes_in_flight_ + kAimedReplyBytes < max_bytes_in_flight_ &&
+        (!shared || bulk_.in_flight < kBulkWindowWhenShared)))) {
+    return &bulk_;
+  }
+  return nullptr;
+}
+
+std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
+  const std::lock_guard lock(lock_);
+  Queue* queue = closed_ ? nullptr : queue_to_send(now);
+  if (queue == nullptr) return {};
+
+  const auto slot = static_cast<std::size_t>(std::countr_one(used_slots_));
+  if (slot == requests_.size()) requests_.emplace_back();
+  Request& request = requests_[slot];
+  const std::size_t most =
+      std::clamp<std::size_t>(kAimedReplyBytes / queue->mean_item_bytes, 1,
+                              std::min(queue->size(), protocol::kMaxReadItems));
+  const std::span<Read*> reads(&queue->reads[queue->head], most);
+  for (const Read* read : reads) prefetch_for_read(read);
+  protocol::ReadRequestBuilder builder(buffer);
+  for (Read* read : reads) {
+    if (!builder.add(read->container, read->key)) break;
+    request.reads.push_back(read);
+  }
+  queue->head += builder.count();
+  if (queue->head * 2 >= queue->reads.size()) {
+    queue->reads.erase(queue->reads.begin(),
+                       queue->reads.begin() + static_cast<std::ptrdiff_t>(queue->head));
+    queue->head = 0;
+  }
+
+  request.id = (next_serial_++ * kSlots) + slot;
+  request.sent = now;
+  request.bulk = queue == &bulk_;
+  request.overdue = request.hedged = false;
+  request.expected_bytes = static_cast<std::uint32_t>(builder.count()) * queue->mean_item_bytes;
+  bytes_in_flight_ += request.expected_bytes;
+  // Each retry doubles the wait, and a reply takes about a nanosecond for each byte ahead of it.
+  const int retries = request.reads.front()->retries.load(std::memory_order_relaxed);
+  request.deadline = now + patience() * (1 << retries) + 2 * Duration(bytes_in_flight_) +
+                     (request.bulk ? kForcedHedgeTime : Duration{});
+  used_slots_ |= 1U << slot;
+  ++queue->in_flight;
+  queue->last_sent = now;
+  hedge_tokens_ = std::min(hedge_tokens_ + 1, kMaxHedgeTokens);
+  const std::string_view bytes = builder.finish(request.id);
+  ++stats_.requests;
+  stats_.bytes_sent += bytes.size();
+  publish_state();
+  return bytes;
+}
+
+void Link::on_reply(std::string_view reply, Instant now) {
+  protocol::ReadReplyParser parser(reply);
+  Reads reads;
+  if (!parser.valid() || !settle_request(parser, reply.size(), now, reads)) return;
+  for (const Read* read : reads) prefetch_for_write(read);
+  for (const Read* read : reads) sink_.expect(*read);
+  bool intact = true;
+  for (Read* read : reads) {
+    protocol::ReadItem item;
+    intact = intact && parser.next(item);
+    if (!intact) item.status = protocol::ReadStatus::kNotServed;
+    deliver(*read, item, now);
+  }
+}
+
+bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
+                          Reads& reads) {
+  const std::lock_guard lock(lock_);
+  ++stats_.replies;
+  stats_.bytes_received += bytes;
+  last_reply_ = now;
+  window_ = std::max<std::uint16_t>(reply.signal().window, 1);
+  store_if_changed(suspect_, false);
+
+  const std::size_t slot = reply.id() % kSlots;
+  const bool known = (used_slots_ >> slot & 1U) != 0 && requests_[slot].id == reply.id() &&
+                     requests_[slot].reads.size() == reply.count();
+  if (known) {
+    Request& request = requests_[slot];
+    reads.swap(request.reads);
+    used_slots_ &= ~(1U << slot);
+    if (!request.overdue) leave_window(request);
+
+    Queue& queue = request.bulk ? bulk_ : urgent_;
+    const std::size_t item_bytes = bytes / reads.size();
+    queue.mean_item_bytes =
+        static_cast<std::uint32_t>((queue.mean_item_bytes * 3 + item_bytes) / 4);
+    // A sample is clipped, because a stall or a late poll says little about the next trip.
+    const Duration trip = std::max(now - request.sent, Duration(1us));
+    const Duration mean = round_trip();
+    round_trip_.store(measured_ ? mean + (std::min(trip, 2 * mean) - mean) / 8 : trip,
+                      std::memory_order_relaxed);
+    fastest_trip_ = measured_ ? std::min(trip, fastest_trip_ + fastest_trip_ / 256) : trip;
+    measured_ = true;
+  }
+  publish_state();
+  return known;
+}
+
+void Link::deliver(Read& read, const protocol::ReadItem& item, Instant now) {
+  using protocol::ReadStatus;
+  if (item.status == ReadStatus::kDeferred) {
+    if (!enqueue(read)) owner_.reroute(read, this);
+    return;
+  }
+  const bool found = item.status == ReadStatus::kFound;
+  const bool corrupt = found && protocol::object_checksum(read.hash, item.value) != item.checksum;
+  if (corrupt) sink_.corrupt(server_, read);
+  if (read.claim()) {
+    if ((found && !corrupt) || item.status == ReadStatus::kAbsent) {
+      sink_.answered(read, found, item.value, now);
+    } else {
+      sink_.needs_stream(read, item.status == ReadStatus::kUseStream);
+    }
+  }
+  read.release();
+}
+
+void Link::run_timers(Instant now) {
+  Reads to_reroute;
+  bool probe = false;
+  bool report = false;
+  {
+    const std::lock_guard lock(lock_);
+    if (closed_) return;
+    for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
+      Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
+      if (now >= request.deadline) on_deadline(request, now, to_reroute);
+    }
+    if (is_suspect() && now >= probe_at_) {
+      probe = true;
+      probe_at_ = now + std::clamp<Duration>((now - suspect_since_) / 2, 1ms, 100ms);
+      report = now >= report_at_;
+      if (report) report_at_ = now + kSilenceToReport;
+    }
+    publish_state();
+  }
+  for (Read* read : to_reroute) owner_.reroute(*read, this);
+  if (report) sink_.silent(server_);
+  if (probe && send_lock_.try_lock()) {
+    const std::lock_guard lock(send_lock_, std::adopt_lock);
+    RequestBuffer buffer;
+    if (socket_) socket_->send(protocol::ReadRequestBuilder(buffer).finish(0));
+  }
+}
+
+// A late request is first overdue, then hedged as the budget allows, and at last forgotten.
+void Link::on_deadline(Request& request, Instant now, Reads& to_reroute) {
+  if (request.hedged) {
+    for (Read* read : request.reads) read->release();
+    request.reads.clear();
+    used_slots_ &= ~(1U << request.id % kSlots);
+    return;
+  }
+  const bool forced = request.overdue;
+  if (!request.overdue) leave_window(request);
+  request.overdue = true;
+  if (!forced && hedge_tokens_ < kHedgeCost) {
+    request.deadline = now + std::max(kForcedHedgeTime, 2 * patience());
+    return;
+  }
+  if (!forced) hedge_tokens_ -= kHedgeCost;
+  request.hedged = true;
+  request.deadline = now + std::max(kForgetTime, 4 * patience());
+  for (Read* read : request.reads) {
+    if (read->is_claimed()) continue;
+    read->retain();
+    read->retries.fetch_add(1, std::memory_order_relaxed);
+    to_reroute.push_back(read);
+    ++stats_.hedged_reads;
+  }
+  if (last_reply_ < request.sent && !is_suspect()) {
+    suspect_.store(true, std::memory_order_relaxed);
+    suspect_since_ = now;
+    probe_at_ = now + 1ms;
+    report_at_ = now + kSilenceToReport;
+  }
+  if (is_suspect()) take_queued(to_reroute);
+}
+
+void Link::leave_window(const Request& request) {
+  --(request.bulk ? bulk_ : urgent_).in_flight;
+  bytes_in_flight_ -= request.expected_bytes;
+}
+
+void Link::take_queued(Reads& out) {
+  for (Queue* queue : {&urgent_, &bulk_}) {
+    out.insert(out.end(), queue->reads.begin() + static_cast<std::ptrdiff_t>(queue->head),
+               queue->reads.end());
+    queue->reads.clear();
+    queue->head = 0;
+  }
+}
+
+// Works out when a poll next has something to do, so that most polls take no lock.
+void Link::publish_state() {
+  Instant receive_at = is_suspect() ? Instant::min() : Instant::max();
+  Instant timers_at = is_suspect() ? probe_at_ : Instant::max();
+  for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
+    const Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
+    receive_at = std::min(receive_at, request.sent + std::min<Duration>(fastest_trip_ / 2, 10us));
+    timers_at = std::min(timers_at, request.deadline);
+  }
+  Instant send_at = Instant::max();
+  if (queue_to_send(urgent_.last_sent) != nullptr) {
+    send_at = Instant::min();
+  } else if (queue_to_send(urgent_.last_sent + kGatherTime) != nullptr) {
+    send_at = urgent_.last_sent + kGatherTime;
+  } else if (queue_to_send(urgent_.last_sent + kSharedTime) != nullptr) {
+    send_at = urgent_.last_sent + kSharedTime;
+  }
+  const std::size_t queued = urgent_.size() + bulk_.size();
+  store_if_changed(receive_at_, receive_at);
+  store_if_changed(timers_at_, timers_at);
+  store_if_changed(send_at_, send_at);
+  store_if_changed(has_work_, used_slots_ != 0 || queued != 0 || is_suspect());
+  store_if_changed(backed_up_, queued != 0 && urgent_.in_flight + bulk_.in_flight >= window_);
+}
+
+Duration Link::patience() const { return 2 * round_trip() + kPatienceSlack; }
+
+Reads Link::close() {
+  const std::scoped_lock lock(receive_lock_, send_lock_, lock_);
+  closed_ = true;
+  socket_.reset();
+  Reads held;
+  take_queued(held);
+  for (const Request& request : requests_) {
+    held.insert(held.end(), request.reads.begin(), request.reads.end());
+  }
+  requests_ = std::vector<Request>();
+  used_slots_ = 0;
+  suspect_.store(false, std::memory_order_relaxed);
+  publish_state();
+  return held;
+}
+
+void Link::add_stats(LinkStats& total) {
+  const std::lock_guard lock(lock_);
+  total.requests += stats_.requests;
+  total.replies += stats_.replies;
+  total.hedged_reads += stats_.hedged_reads;
+  total.bytes_sent += stats_.bytes_sent;
+  total.bytes_received += stats_.bytes_received;
+}
+
+}  // namespace farheap::client

@@ -1,0 +1,145 @@
+// The reads that are queued for, or in flight to, one worker of one server.
+//
+// All threads share a link, so their misses share packets. No thread owns it: whichever one polls
+// sends what is ready and takes in what has come. Each queued or sent read holds one reference.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/spin_lock.hpp"
+#include "client/read_routes.hpp"
+#include "client/reader/read.hpp"
+#include "protocol/datagram_read.hpp"
+#include "transport/datagram_client.hpp"
+
+namespace farheap::client {
+
+class Link;
+using Reads = absl::InlinedVector<Read*, 32>;
+
+/// Decides what becomes of the reads that a link could not get answered.
+class LinkOwner {
+ public:
+  virtual ~LinkOwner() = default;
+  /// Takes over one reference to the read.
+  virtual void reroute(Read& read, const Link* avoid) = 0;
+};
+
+struct LinkStats {
+  std::uint64_t requests = 0;
+  std::uint64_t replies = 0;
+  std::uint64_t hedged_reads = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+};
+
+class Link {
+ public:
+  /// Throws `Unavailable` if it cannot have a socket.
+  Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink);
+
+  /// Takes over one reference. False if the link is closed.
+  bool enqueue(Read& read);
+  bool has_work() const { return has_work_.load(std::memory_order_relaxed); }
+  void send_ready(Instant now);
+  /// Takes in replies, hedges late requests and sends. True if any reply came.
+  bool poll(Instant now);
+  /// Frees the socket, and returns the references that the link held.
+  Reads close();
+
+  /// A request is overdue and nothing has come since, so other copies should be tried first.
+  bool is_suspect() const { return suspect_.load(std::memory_order_relaxed); }
+  /// More is queued than the server will take.
+  bool is_backed_up() const { return backed_up_.load(std::memory_order_relaxed); }
+  protocol::ServerId server() const { return server_; }
+  Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
+  void add_stats(LinkStats& total);
+
+  /// The owner's list of open links.
+  std::atomic<Link*> next{nullptr};
+
+ private:
+  static constexpr std::size_t kSlots = 32;
+
+  struct Request {
+    std::uint64_t id = 0;
+    Instant sent;
+    Instant deadline;
+    std::uint32_t expected_bytes = 0;
+    bool bulk = false;
+    bool overdue = false;
+    bool hedged = false;
+    Reads reads;
+  };
+  /// Ordinary reads and scans queue apart, and never share a request.
+  struct Queue {
+    std::size_t size() const { return reads.size() - head; }
+
+    std::vector<Read*> reads;
+    std::size_t head = 0;
+    std::uint32_t in_flight = 0;
+    std::uint32_t mean_item_bytes = 0;
+    Instant last_sent;
+  };
+  using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
+
+  std::string_view take_request(Instant now, RequestBuffer& buffer);
+  Queue* queue_to_send(Instant now);
+  void on_reply(std::string_view reply, Instant now);
+  bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
+                      Reads& reads);
+  void deliver(Read& read, const protocol::ReadItem& item, Instant now);
+  void run_timers(Instant now);
+  void on_deadline(Request& request, Instant now, Reads& to_reroute);
+  void leave_window(const Request& request);
+  void take_queued(Reads& out);
+  void publish_state();
+  Duration patience() const;
+
+  // Read by every poll, and written rarely.
+  const protocol::ServerId server_;
+  LinkOwner& owner_;
+  ReadSink& sink_;
+  std::unique_ptr<transport::DatagramClient> socket_;  // Reset under both socket locks.
+  std::size_t max_bytes_in_flight_;
+  std::atomic<bool> suspect_{false};
+  std::atomic<bool> backed_up_{false};
+
+  // What a poll checks before it takes any lock.
+  alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
+  std::atomic<Instant> send_at_{Instant::max()};
+  std::atomic<Instant> receive_at_{Instant::max()};
+  std::atomic<Instant> timers_at_{Instant::max()};
+  std::atomic<Duration> round_trip_;
+  SpinLock send_lock_;
+
+  alignas(kCacheLineBytes) SpinLock receive_lock_;
+
+  // `lock_` guards the rest, and is never held across a system call.
+  alignas(kCacheLineBytes) SpinLock lock_;
+  bool closed_ = false;
+  bool measured_ = false;
+  std::uint16_t window_ = 4;
+  std::uint32_t used_slots_ = 0;
+  Queue urgent_;
+  Queue bulk_;
+  std::size_t bytes_in_flight_ = 0;
+  std::uint64_t next_serial_ = 1;
+  int hedge_tokens_;
+  Duration fastest_trip_{};
+  Instant last_reply_;
+  Instant suspect_since_;
+  Instant probe_at_;
+  Instant report_at_;
+  LinkStats stats_;
+  std::vector<Request> requests_;
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,60 @@
+// The datagram reads of one heap: which copy each goes to, and where it goes if that one is slow.
+//
+// Every call is thread-safe. Reads move only while some thread polls.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "client/read_routes.hpp"
+#include "client/reader/link.hpp"
+
+namespace farheap::client {
+
+class Reader final : private LinkOwner {
+ public:
+  explicit Reader(ReadSink& sink) : sink_(sink) {}
+
+  /// The first call comes before any read.
+  void set_routes(const ReadRoutes& routes);
+
+  /// Takes over one reference to the read. It leaves with the next `send_ready` or `poll`.
+  void enqueue(Read& read) { reroute(read, nullptr); }
+  void send_ready(Instant now);
+  /// True if any reply came.
+  bool poll(Instant now);
+  bool has_work() const;
+
+  Duration round_trip() const;
+  LinkStats stats() const;
+
+ private:
+  /// One connection's channels. Threads may still hold one that the routes have dropped, so it is
+  /// kept, without its sockets, for the life of the reader.
+  struct Copy {
+    explicit Copy(const ReadServer& from) : server(from), links(from.channels.size()) {}
+
+    ReadServer server;
+    std::vector<std::atomic<Link*>> links;  // Each is made when it is first needed.
+    bool dropped = false;
+  };
+  using ShardCopies = std::array<std::atomic<Copy*>, 2>;
+
+  void reroute(Read& read, const Link* avoid) override;
+  Link* choose(const Read& read, const Link* avoid);
+  Link* open_link(Copy& copy, std::size_t channel);
+  void unlist(const Link& link);
+
+  ReadSink& sink_;
+  std::vector<ShardCopies> shards_;
+  std::atomic<Link*> open_links_{nullptr};
+
+  mutable std::mutex mutex_;
+  std::vector<std::unique_ptr<Copy>> copies_;
+  std::vector<std::unique_ptr<Link>> links_;
+};
+
+}  // namespace farheap::client

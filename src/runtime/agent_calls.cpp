@@ -1,0 +1,107 @@
+#include "runtime/agent_calls.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/pending.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kCallsInFlight = 32;
+constexpr std::size_t kKeysPerCall = 64;
+
+class AgentCalls {
+ public:
+  AgentCalls(Space& space, std::string_view agent, std::string_view arguments,
+             FunctionRef<void(std::string_view)> on_partial)
+      : space_(space), agent_(agent), arguments_(arguments), on_partial_(on_partial) {}
+
+  void start(protocol::ShardIndex shard, std::vector<std::string> keys) {
+    while (calls_.size() >= kCallsInFlight) finish_one();
+    send(shard, std::move(keys), 0);
+  }
+  void finish() {
+    while (!calls_.empty()) finish_one();
+  }
+
+ private:
+  struct Call {
+    protocol::ShardIndex shard;
+    Pending<client::AgentPage> page;
+  };
+
+  void send(protocol::ShardIndex shard, std::vector<std::string> keys, std::uint64_t from_hash) {
+    const Call& call = calls_.emplace_back(Call{shard});
+    space_.heap().session().call_agent({.container = space_.id(),
+                                        .shard = shard,
+                                        .agent = std::string(agent_),
+                                        .arguments = std::string(arguments_),
+                                        .keys = std::move(keys),
+                                        .from_hash = from_hash},
+                                       call.page.callback());
+  }
+  void finish_one() {
+    const Call call = std::move(calls_.front());
+    calls_.pop_front();
+    const client::AgentPage page = call.page.take();
+    if (page.next_hash) send(call.shard, {}, *page.next_hash);
+    on_partial_(page.result);
+  }
+
+  Space& space_;
+  std::string_view agent_;
+  std::string_view arguments_;
+  FunctionRef<void(std::string_view)> on_partial_;
+  std::deque<Call> calls_;
+};
+
+}  // namespace
+
+void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
+               std::span<const std::string> keys,
+               FunctionRef<void(std::string_view, std::string_view)> on_resident,
+               FunctionRef<void(std::string_view)> on_partial) {
+  Space& space = handle.internal();
+  AgentCalls calls(space, agent, arguments, on_partial);
+  std::vector<std::vector<std::string>> remote(space.heap().shard_count());
+  const auto add_remote = [&](const std::string& key) {
+    const protocol::ShardIndex shard = space.heap().shard_of(space.hash(key));
+    remote[shard].push_back(key);
+    if (remote[shard].size() == kKeysPerCall) calls.start(shard, std::exchange(remote[shard], {}));
+  };
+  const auto start_the_rest = [&] {
+    for (protocol::ShardIndex shard = 0; shard < remote.size(); ++shard) {
+      if (!remote[shard].empty()) calls.start(shard, std::exchange(remote[shard], {}));
+    }
+  };
+
+  // The servers start first, and work while the resident objects are done here.
+  std::vector<const std::string*> resident;
+  for (const std::string& key : keys)
+    space.is_local(key) ? resident.push_back(&key) : add_remote(key);
+  start_the_rest();
+  for (const std::string* key : resident) {
+    const std::optional<ReadPin> pin = space.read_if_resident(*key);
+    if (!pin) add_remote(*key);
+    if (pin && *pin) on_resident(*key, pin->bytes());
+  }
+  start_the_rest();
+  calls.finish();
+}
+
+void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
+               FunctionRef<void(std::string_view)> on_partial) {
+  Space& space = handle.internal();
+  space.save_all();
+  AgentCalls calls(space, agent, arguments, on_partial);
+  for (protocol::ShardIndex shard = 0; shard < space.heap().shard_count(); ++shard) {
+    calls.start(shard, {});
+  }
+  calls.finish();
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,14 @@
+// The heaps that are open in this process, by ID: how a `Ptr` finds its heap.
+#pragma once
+
+#include <cstdint>
+
+namespace farheap::runtime {
+
+class Space;
+
+/// If a heap is opened again in the same process, the later opening wins.
+void register_objects(std::uint64_t heap, Space& objects);
+void unregister_objects(std::uint64_t heap, const Space& objects);
+
+}  // namespace farheap::runtime

@@ -1,0 +1,98 @@
+#include "farheap/ptr.hpp"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "farheap/errors.hpp"
+#include "runtime/api/open_heaps.hpp"
+
+namespace farheap {
+namespace {
+
+struct Registry {
+  std::mutex mutex;
+  absl::flat_hash_map<std::uint64_t, runtime::Space*> heaps;
+};
+
+Registry& registry() {
+  static auto* const instance = new Registry;  // Heaps with static storage close after it would.
+  return *instance;
+}
+
+// Each thread remembers the heaps that it used last, until any heap opens or closes.
+struct Remembered {
+  std::uint64_t heap;
+  std::uint64_t generation;
+  runtime::Space* objects;
+};
+constinit std::atomic<std::uint64_t> generation{1};
+constinit thread_local std::array<Remembered, 16> remembered{};
+
+[[gnu::noinline]] Remembered look_up(std::uint64_t heap) {
+  if (heap == 0) throw UsageError("a null farheap::Ptr was dereferenced");
+  const std::lock_guard lock(registry().mutex);
+  const auto found = registry().heaps.find(heap);
+  if (found == registry().heaps.end()) {
+    throw UsageError("a farheap::Ptr was used while its heap is not open in this process");
+  }
+  return {heap, generation, found->second};
+}
+
+}  // namespace
+
+void runtime::register_objects(std::uint64_t heap, Space& objects) {
+  const std::lock_guard lock(registry().mutex);
+  registry().heaps[heap] = &objects;
+  ++generation;
+}
+
+void runtime::unregister_objects(std::uint64_t heap, const Space& objects) {
+  const std::lock_guard lock(registry().mutex);
+  const auto found = registry().heaps.find(heap);
+  if (found != registry().heaps.end() && found->second == &objects) registry().heaps.erase(found);
+  ++generation;
+}
+
+ObjectSpace detail::objects_of(std::uint64_t heap) {
+  Remembered& last = remembered[heap % remembered.size()];
+  if (last.heap != heap || last.generation != generation.load(std::memory_order_relaxed))
+      [[unlikely]] {
+    last = look_up(heap);
+  }
+  return ObjectSpace({std::shared_ptr<void>(), last.objects});
+}
+
+void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {
+  constexpr std::size_t kBatch = 64;
+  std::array<ObjectId, kBatch> ids;
+  std::array<std::string_view, kBatch> keys;
+  std::size_t count = 0;
+  const auto send = [&] {
+    if (count != 0) objects_of(ids[0].heap).prefetch({keys.data(), count}, access);
+    count = 0;
+  };
+  for (ObjectId id; next(id);) {
+    if (id.number == 0) continue;
+    if (count == kBatch || id.heap != ids[0].heap) send();
+    ids[count] = id;
+    keys[count] = ids[count].key();
+    ++count;
+  }
+  send();
+}
+
+void detail::throw_no_object() {
+  throw NotFound("this far object does not exist: it has been freed or erased");
+}
+
+void detail::throw_wrong_size(std::size_t stored_bytes, const std::type_info& type) {
+  throw TypeMismatch(
+      fmt::format("a far object of {} bytes cannot be a {}; use the type that it was made with",
+                  stored_bytes, type.name()));
+}
+
+}  // namespace farheap

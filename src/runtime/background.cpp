@@ -1,0 +1,106 @@
+#include "runtime/background.hpp"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <chrono>
+#include <csignal>
+#include <utility>
+
+#include "runtime/tasks/pending.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 1ms;
+constexpr Duration kDozeTime = 20ms;
+// Work earns this many times its length in polling, up to a limit.
+constexpr int kPollingPerWork = 4;
+constexpr Duration kMaxPolling = 20ms;
+
+}  // namespace
+
+Background::Background() : thread_([this] { run(); }) {}
+
+void Background::stop() {
+  stopping_ = true;
+  loop_.wake();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Background::list(Job& job) {
+  if (job.awake_.exchange(true)) return;
+  loop_.post([this, &job] {
+    job.last_active_ = Clock::now();
+    if (!job.retired_ && std::ranges::find(jobs_, &job) == jobs_.end()) jobs_.push_back(&job);
+  });
+}
+
+void Background::retire(Job& job) {
+  job.awake_ = true;
+  job.retired_ = true;
+  std::erase(jobs_, &job);
+}
+
+void Background::spawn(std::function<void()> chore) {
+  loop_.post([this, chore = std::move(chore)]() mutable { chores_.spawn(std::move(chore)); });
+}
+
+void Background::call(FunctionRef<void()> action) {
+  const Pending<> done;
+  loop_.post([action, finish = done.callback()] {
+    action();
+    finish(nullptr);
+  });
+  done.take();
+}
+
+void Background::run() {
+  pthread_setname_np(pthread_self(), "farheap");
+  sigset_t signals;  // They belong to the program's own threads.
+  sigfillset(&signals);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGPROF}) sigdelset(&signals, fault);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  Duration polling{};
+  for (Instant now = Clock::now(); !stopping_;) {
+    const Instant start = now;
+    bool worked = loop_.run_once(Duration::zero());
+    worked = chores_.poll() || worked;
+    worked = step_jobs(start) || worked;
+    now = Clock::now();
+    if (worked) {
+      polling = std::min(polling + kPollingPerWork * (now - start), kMaxPolling);
+    } else if (polling > Duration::zero()) {
+      sched_yield();
+      now = Clock::now();
+      polling -= now - start;
+    } else if (!stopping_) {
+      const bool idle = jobs_.empty() && chores_.running() == 0;
+      loop_.run_once(idle ? transport::EventLoop::kForever : kTick);
+      polling = {};
+      now = Clock::now();
+    }
+  }
+}
+
+// A job stays listed for a while after its flag is lowered, so a waker that saw the flag just
+// before that is not missed.
+bool Background::step_jobs(Instant now) {
+  bool worked = false;
+  std::erase_if(jobs_, [&](Job* job) {
+    const Job::Progress progress = job->step(now);
+    worked = worked || progress == Job::Progress::kWorked;
+    if (progress != Job::Progress::kIdle) job->last_active_ = now;
+    if (now - job->last_active_ < kDozeTime) return false;
+    if (!job->awake_.exchange(false)) return true;
+    job->last_active_ = now - kDozeTime / 2;
+    return false;
+  });
+  return worked;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,72 @@
+// A runtime's one thread. It runs the streams to the pool, eviction, and chores, in short turns.
+//
+// It polls while it is well used, because a wake-up could put it on a core that is serving queries,
+// and sleeps when it is not.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <thread>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "farheap/task.hpp"
+#include "transport/event_loop.hpp"
+
+namespace farheap::runtime {
+
+/// Something that the background thread steps, from when it is woken until it has long been idle.
+class Job {
+ public:
+  enum class Progress : std::uint8_t { kIdle, kWaiting, kWorked };
+
+  virtual ~Job() = default;
+  virtual Progress step(Instant now) = 0;
+
+ private:
+  friend class Background;
+  std::atomic<bool> awake_{false};
+  bool retired_ = false;
+  Instant last_active_;
+};
+
+class Background {
+ public:
+  Background();
+  Background(const Background&) = delete;
+  Background& operator=(const Background&) = delete;
+  ~Background() { stop(); }
+
+  transport::EventLoop& loop() { return loop_; }
+
+  /// Makes sure that the job is stepped within a millisecond. Nearly free if it already is.
+  void keep_awake(Job& job) {
+    if (!job.awake_.load(std::memory_order_relaxed)) list(job);
+  }
+  /// The same, but at once.
+  void wake(Job& job) {
+    keep_awake(job);
+    loop_.wake();
+  }
+  /// On the background thread: never steps the job again.
+  void retire(Job& job);
+
+  /// Runs `chore` as a task, so it may wait. It must not throw.
+  void spawn(std::function<void()> chore);
+  /// Runs `action` on the background thread, and waits for it.
+  void call(FunctionRef<void()> action);
+  void stop();
+
+ private:
+  void list(Job& job);
+  void run();
+  bool step_jobs(Instant now);
+
+  transport::EventLoop loop_;
+  std::vector<Job*> jobs_;
+  TaskGroup chores_;
+  std::atomic<bool> stopping_{false};
+  std::thread thread_;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,166 @@
+#include "runtime/engine.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long an allocation may find no room, with the pool not to blame, before guards are.
+constexpr Duration kPinnedTime = 3s;
+constexpr int kEvictionStepsToHelp = 4;
+// Moving a larger index would hold up write-back, so it gets a thread of its own.
+constexpr std::size_t kSlotsToResizeInline = std::size_t{1} << 21;
+
+std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(); }
+
+}  // namespace
+
+Engine::Engine(const RuntimeOptions& options)
+    : limit_(options),
+      store_(limit_.most_bytes(), [this] { background_.wake(*this); }),
+      evictor_(store_),
+      fetches_(
+          std::bit_floor(std::clamp<std::size_t>(limit_.most_bytes() / (64 * kKiB), 256, 8192))),
+      write_back_allowance_(std::clamp<std::size_t>(limit_.most_bytes() / 96, kMiB, 64 * kMiB)) {
+  store_.arena.charge(static_cast<std::int64_t>(fetches_.bytes() + write_back_allowance_));
+  if (!limit_.follows_cgroup()) return;
+  background_.call([this] {
+    limit_timer_.emplace(background_.loop(), [this] { follow_memory_limit(); });
+    follow_memory_limit();
+  });
+}
+
+Engine::~Engine() {
+  background_.stop();
+  if (index_resize_.valid()) index_resize_.wait();
+}
+
+Job::Progress Engine::step(Instant now) {
+  fit_index_in_background(now);
+  if (evictor_.step(now, thread_number()) || store_.arena.prepare_segment())
+    return Progress::kWorked;
+  return evictor_.has_work() ? Progress::kWaiting : Progress::kIdle;
+}
+
+void Engine::fit_index_in_background(Instant now) {
+  if (!store_.index.is_crowded() && now < next_index_check_) return;
+  if (index_resize_.valid() && index_resize_.wait_for(0s) != std::future_status::ready) return;
+  next_index_check_ = now + 1s;
+  if (!store_.index.is_misfit()) return;
+  if (store_.index.slots() <= kSlotsToResizeInline) {
+    grow_index();
+  } else {
+    index_resize_ = std::async(std::launch::async, [this] { grow_index(); });
+  }
+}
+
+void Engine::grow_index() {
+  store_.fit_index([this] {
+    while (store_.arena.room() < 0 && evictor_.step(Clock::now(), thread_number())) {
+    }
+  });
+}
+
+void Engine::follow_memory_limit() {
+  Arena& arena = store_.arena;
+  if (const auto budget = limit_.revise(arena.limit_bytes(), arena.committed_bytes())) {
+    arena.set_limit(*budget);
+    background_.keep_awake(*this);
+  }
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+  limit_timer_->start_after(arena.committed_bytes() > arena.limit_bytes() / 2 ? 5ms : 100ms);
+}
+
+Entry* Engine::try_allocate(const Allocation& wanted) {
+  const std::uint32_t thread = thread_number();
+  const auto from = [&](Queue queue, Urgency urgency) {
+    return store_.log.try_allocate(queue, urgency, thread, wanted.space, wanted.key,
+                                   wanted.value_bytes);
+  };
+  if (wanted.value_bytes > store_.arena.segment_bytes()) {
+    evictor_.expect_large_object(wanted.value_bytes);
+  }
+  for (int steps = 0;; ++steps) {
+    if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
+    if (steps == kEvictionStepsToHelp || !evictor_.step(Clock::now(), thread)) break;
+  }
+  background_.wake(*this);
+  if (wanted.urgency == Urgency::kErase) return from(Queue::kOnce, Urgency::kErase);
+  if (wanted.urgency != Urgency::kReadMiss) return nullptr;
+  for (int steps = 0; steps < kEvictionStepsToHelp; ++steps) {
+    if (Entry* entry = from(Queue::kBorrowed, Urgency::kReadMiss)) {
+      entry->change_locked(State::kBorrowed, 0);
+      return entry;
+    }
+    if (!evictor_.recycle_borrowed(Clock::now(), thread)) break;
+  }
+  return nullptr;
+}
+
+std::size_t Engine::evictable_bytes() const {
+  const std::size_t fixed = store_.index_bytes() + fetches_.bytes() + write_back_allowance_ +
+                            static_cast<std::size_t>(store_.log.reserve_bytes(Urgency::kNormal));
+  return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());
+}
+
+Entry* Engine::allocate(const Allocation& wanted, Duration timeout, FunctionRef<bool()> give_up) {
+  const std::size_t block_bytes =
+      store_.log.block_bytes_for(Entry::bytes_for(wanted.key.size(), wanted.value_bytes));
+  const bool large = block_bytes != store_.arena.segment_bytes();
+  if (large && block_bytes > evictable_bytes()) {
+    throw BudgetExceeded(fmt::format("an object of {} does not fit in the local budget of {}",
+                                     format_bytes(wanted.value_bytes),
+                                     format_bytes(store_.arena.limit_bytes())));
+  }
+  const auto demand = static_cast<std::int64_t>(large ? block_bytes : 0);
+  store_.log.add_demand(demand);
+  const absl::Cleanup withdraw = [&] { store_.log.add_demand(-demand); };
+
+  const Instant start = Clock::now();
+  for (Instant pool_idle_since = start;;) {
+    Entry* entry = nullptr;
+    const auto ready = [&] { return (entry = try_allocate(wanted)) != nullptr || give_up(); };
+    if (wait({.ready = ready, .deadline = Clock::now() + 20ms})) return entry;
+    const Instant now = Clock::now();
+    if (write_back_bytes_ != 0) pool_idle_since = now;
+    if (now - pool_idle_since >= std::min(kPinnedTime, timeout)) {
+      throw BudgetExceeded(
+          fmt::format("guards pin the whole local budget of {}; release some, or raise the budget",
+                      format_bytes(store_.arena.limit_bytes())));
+    }
+    if (now - start >= timeout && write_back_bytes_ != 0) {
+      throw Unavailable(fmt::format(
+          "local memory is full of unsaved objects, and the pool has made no room in {}; nothing "
+          "was lost, so check `farheap status` and try again",
+          format_duration(timeout)));
+    }
+  }
+}
+
+std::shared_ptr<void> Engine::reserve(std::size_t bytes, Duration timeout) {
+  if (bytes > evictable_bytes()) {
+    throw BudgetExceeded(fmt::format("{} cannot be set aside from the local budget of {}",
+                                     format_bytes(bytes),
+                                     format_bytes(store_.arena.limit_bytes())));
+  }
+  const auto amount = static_cast<std::int64_t>(bytes);
+  store_.arena.charge(amount);
+  std::shared_ptr<void> held(this, [this, amount](void*) { store_.arena.charge(-amount); });
+  background_.wake(*this);
+  wait({.ready = [this] { return store_.arena.room() >= 0; },
+        .deadline = Clock::now() + std::min(kPinnedTime, timeout)});
+  return held;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,70 @@
+// What the heaps of one runtime share: memory, eviction, fetches and the background thread.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "farheap/runtime.hpp"
+#include "runtime/background.hpp"
+#include "runtime/fetch_pool.hpp"
+#include "runtime/memory/evictor.hpp"
+#include "runtime/memory/memory_limit.hpp"
+#include "runtime/memory/store.hpp"
+
+namespace farheap::runtime {
+
+struct Allocation {
+  Queue queue;
+  Urgency urgency;
+  SpaceIndex space;
+  std::string_view key;
+  std::size_t value_bytes;
+};
+
+class Engine final : private Job {
+ public:
+  explicit Engine(const RuntimeOptions& options);
+  ~Engine() override;
+
+  /// Returns a write-locked entry, or null. It evicts a little if it must, and never waits. A read
+  /// miss that finds no other room gets an entry in the reserve, marked `kBorrowed`.
+  Entry* try_allocate(const Allocation& wanted);
+  /// Waits for room. Throws `BudgetExceeded`, or `Unavailable` if the pool is the cause.
+  /// `give_up` is polled, and a true result returns null.
+  Entry* allocate(const Allocation& wanted, Duration timeout, FunctionRef<bool()> give_up);
+  /// Takes bytes from the budget until the result is destroyed, and evicts to make room for them.
+  std::shared_ptr<void> reserve(std::size_t bytes, Duration timeout);
+  /// For an insert that found its partition full.
+  void grow_index();
+
+  /// How much all heaps together may have queued for the pool.
+  std::size_t write_back_allowance() const { return write_back_allowance_; }
+  std::atomic<std::int64_t>& write_back_bytes() { return write_back_bytes_; }
+
+  Store& store() { return store_; }
+  FetchPool& fetches() { return fetches_; }
+  Background& background() { return background_; }
+
+ private:
+  Progress step(Instant now) override;
+  void follow_memory_limit();
+  void fit_index_in_background(Instant now);
+  std::size_t evictable_bytes() const;
+
+  const MemoryLimit limit_;
+  Store store_;
+  Evictor evictor_;
+  FetchPool fetches_;
+  const std::size_t write_back_allowance_;
+  alignas(kCacheLineBytes) std::atomic<std::int64_t> write_back_bytes_{0};
+
+  alignas(kCacheLineBytes) Instant next_index_check_;
+  std::future<void> index_resize_;
+  Background background_;
+  std::optional<transport::Timer> limit_timer_;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,241 @@
+#include "runtime/heap/barrier.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <chrono>
+#include <iterator>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/space.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestHold = 200ms;
+// The list of held erasures lies outside the budget, so it is kept to a small share of it.
+constexpr std::size_t kBudgetBytesPerHeldErasure = 8192;
+constexpr std::size_t kEntriesPerTurn = 256;
+constexpr std::size_t kPrefetchDistance = 6;
+constexpr std::size_t kPrefetchedLines = 5;
+
+}  // namespace
+
+std::shared_ptr<Barrier::Round> Barrier::request() {
+  const std::lock_guard lock(lock_);
+  if (!next_round_) next_round_ = std::make_shared<Round>();
+  if (!running_.exchange(true)) heap_.engine().background().spawn([this] { run_rounds(); });
+  return next_round_;
+}
+
+void Barrier::flush() {
+  if (Scheduler::pins().write_pins() != 0) {
+    throw UsageError(
+        "a flush cannot start while the caller holds a write guard, and neither can size() or "
+        "iteration, which flush; release the guard first");
+  }
+  const std::shared_ptr<Round> round = request();
+  heap_.wait_for_pool([&] { return round->done.load(); });
+  if (round->error) std::rethrow_exception(round->error);
+}
+
+void Barrier::try_flush(Duration patience) {
+  const std::shared_ptr<Round> round = request();
+  wait({.ready = [&] { return round->done.load(); }, .deadline = Clock::now() + patience});
+}
+
+void Barrier::run_rounds() {
+  while (true) {
+    std::shared_ptr<Round> round;
+    {
+      const std::lock_guard lock(lock_);
+      round.swap(next_round_);
+      running_ = round != nullptr;
+    }
+    if (!round) return;
+    try {
+      run_round();
+    } catch (...) {
+      round->error = std::current_exception();
+    }
+    round->done = true;
+  }
+}
+
+void Barrier::run_round() {
+  for (Space* space : heap_.spaces()) {
+    const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
+    if (attachment) attachment->before_flush();
+  }
+  std::vector<Object> erasures;
+  {
+    const std::lock_guard lock(lock_);
+    erasures.swap(held_);
+  }
+  const absl::Cleanup uncount = [this, count = erasures.size()] { held_count_ -= count; };
+  pause_point("flush.started");
+  save_dirty();
+  pause_point("flush.queued");
+  wait_until_saved();
+  pause_point("flush.saved");
+  if (erasures.empty()) return;
+  save_listed(std::move(erasures), State::kHeld);
+  wait_until_saved();
+}
+
+void Barrier::save_dirty() {
+  Store& store = heap_.engine().store();
+  std::vector<Object> later;
+  {
+    scanning_ = true;
+    const absl::Cleanup stop = [this] { scanning_ = false; };
+    std::vector<Entry*> entries;
+    const auto save_collected = [&] {
+      while (!save_some(entries, later)) wait_for([&] { return heap_.outbox().has_room(false); });
+    };
+    for (const Block& range : store.arena.used_ranges()) {
+      const auto start = static_cast<std::size_t>(range.begin - store.arena.whole().begin);
+      for (std::size_t at = start; at < start + range.bytes; at += DirtyMap::kCardBytes) {
+        store.dirty.collect(at / DirtyMap::kCardBytes, entries);
+        if (entries.size() < kEntriesPerTurn) continue;
+        save_collected();
+        yield();
+      }
+    }
+    save_collected();
+  }
+  {
+    const std::lock_guard lock(lock_);
+    std::ranges::move(std::exchange(moved_, {}), std::back_inserter(later));
+  }
+  save_listed(std::move(later), State::kDirty);
+}
+
+// Saves and removes entries until the outbox is full. True if none is left.
+bool Barrier::save_some(std::vector<Entry*>& entries, std::vector<Object>& later) {
+  Store& store = heap_.engine().store();
+  const HazardScope hazard(Scheduler::pins().lookup_slot());
+  const auto prefetch = [&](std::size_t i) {
+    if (i >= entries.size()) return;
+    prefetch_for_write(&entries[i]->state);
+    for (std::size_t line = 1; line < kPrefetchedLines; ++line) {
+      prefetch_for_read(entries[i]->start() + (line * kCacheLineBytes));
+    }
+  };
+  for (std::size_t i = 0; i < kPrefetchDistance; ++i) prefetch(i);
+  std::size_t done = 0;
+  for (; done < entries.size(); ++done) {
+    prefetch(done + kPrefetchDistance);
+    Entry& entry = *entries[done];
+    hazard.slot().exchange(&entry);
+    if (!store.dirty.contains(entry) || store.group_of(entry) != &heap_) continue;
+    auto& space = static_cast<Space&>(store.owner_of(entry));  // NOLINT(*-static-cast-downcast)
+    if (!space.is_flushed()) continue;
+    if (!heap_.outbox().has_room(false)) break;
+    if (try_share(entry)) {
+      space.save(entry, space.hash(entry.key()), Outbox::Order::kOrdinary, true);
+      unshare(entry);
+    } else {
+      later.push_back({&space, std::string(entry.key())});
+    }
+  }
+  entries.erase(entries.begin(), entries.begin() + static_cast<std::ptrdiff_t>(done));
+  return entries.empty();
+}
+
+void Barrier::save_listed(std::vector<Object> objects, std::uint32_t wanted_state) {
+  while (!objects.empty()) {
+    std::vector<Object> busy;
+    for (std::size_t i = 0; i < objects.size(); ++i) {
+      if (i % kEntriesPerTurn == kEntriesPerTurn - 1) yield();
+      wait_for([&] { return heap_.outbox().has_room(false); });
+      if (!try_save_listed(objects[i], wanted_state)) busy.push_back(std::move(objects[i]));
+    }
+    if (busy.empty()) return;
+    heap_.outbox().seal();
+    wait_for([&] { return try_save_listed(busy.back(), wanted_state); });
+    busy.pop_back();
+    objects = std::move(busy);
+  }
+}
+
+// False if the object is being written.
+bool Barrier::try_save_listed(const Object& object, std::uint32_t wanted_state) {
+  const std::uint64_t hash = object.space->hash(object.key);
+  const HazardScope hazard(Scheduler::pins().lookup_slot());
+  Entry* entry =
+      heap_.engine().store().protect_surely(hash, object.space->index(), object.key, hazard.slot());
+  if (entry == nullptr || !entry->has(wanted_state | State::kDead)) return true;
+  if (!try_share(*entry)) return false;
+  // An erasure with another serial number came after this barrier began.
+  if (entry->has(wanted_state) &&
+      (wanted_state != State::kHeld || entry->ticket == object.serial)) {
+    object.space->save(*entry, hash, Outbox::Order::kOrdinary, wanted_state == State::kDirty);
+  }
+  unshare(*entry);
+  return true;
+}
+
+// A barrier has no deadline, though its callers have. It ends early only if the heap is lost.
+void Barrier::wait_for(FunctionRef<bool()> ready) {
+  const Outbox& outbox = heap_.outbox();
+  wait_until([&] { return outbox.has_failed() || ready(); });
+  if (outbox.has_failed()) std::rethrow_exception(outbox.failure());
+}
+
+void Barrier::wait_until_saved() {
+  const Ticket ticket = heap_.outbox().seal();
+  wait_for([&] { return heap_.outbox().is_saved(ticket); });
+}
+
+void Barrier::on_dirty_moved(Space& space, std::string_view key) {
+  if (!scanning_ || !space.is_flushed()) return;
+  const std::lock_guard lock(lock_);
+  moved_.push_back({&space, std::string(key)});
+}
+
+std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable& pins) {
+  const std::uint32_t serial = ++next_serial_;
+  // An open write may be the one that unlinks this object.
+  pins.after_writes([this, object = Object{&space, std::string(key), serial}]() mutable {
+    {
+      const std::lock_guard lock(lock_);
+      held_.push_back(std::move(object));
+      ++held_count_;
+    }
+    object.space->mark_unsaved();
+    heap_.engine().background().keep_awake(heap_);
+  });
+  return serial;
+}
+
+std::size_t Barrier::most_held() const {
+  return heap_.engine().store().arena.limit_bytes() / kBudgetBytesPerHeldErasure;
+}
+
+void Barrier::pace_erasures(Space& space) {
+  // The barrier may be waiting for something that the caller holds, so this wait is bounded.
+  if (held_count_ < 2 * most_held() || Scheduler::pins().write_pins() != 0) return;
+  const PacedTime paced(space);
+  const auto eased = [&] { return held_count_ < 2 * most_held() || heap_.outbox().has_failed(); };
+  wait({.ready = eased, .deadline = Clock::now() + 1ms});
+}
+
+bool Barrier::tick(Instant now) {
+  const std::size_t held = held_count_;
+  if (held == 0 || running_ || heap_.outbox().has_failed()) {
+    held_since_ = Instant::max();
+    return running_;
+  }
+  held_since_ = std::min(held_since_, now);
+  if (held >= most_held() || now - held_since_ >= kLongestHold) request();
+  return true;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,77 @@
+// Flush barriers, and the erasures that wait for one.
+//
+// One background task runs a heap's barriers, one after another, and callers that arrive together
+// share one. A barrier makes a single pass over what is dirty, so it ends under constant writes.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <exception>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "runtime/memory/pin_table.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap;
+class Space;
+
+class Barrier {
+ public:
+  explicit Barrier(OpenHeap& heap) : heap_(heap) {}
+
+  /// Returns when every write that ended before the call is saved.
+  void flush();
+  /// Starts a barrier and waits a while for it, even if the caller holds a write pin.
+  void try_flush(Duration patience);
+
+  /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
+  std::uint32_t hold_erasure(Space& space, std::string_view key, PinTable& pins);
+  /// Waits if too many erasures are held.
+  void pace_erasures(Space& space);
+  void on_dirty_moved(Space& space, std::string_view key);
+
+  /// On the background thread: starts a barrier for erasures that have waited. True if any wait.
+  bool tick(Instant now);
+  bool is_running() const { return running_; }
+
+ private:
+  struct Object {
+    Space* space;
+    std::string key;
+    std::uint32_t serial = 0;
+  };
+  struct Round {
+    std::atomic<bool> done{false};
+    std::exception_ptr error;
+  };
+
+  std::shared_ptr<Round> request();
+  std::size_t most_held() const;
+  void run_rounds();
+  void run_round();
+  void save_dirty();
+  bool save_some(std::vector<Entry*>& entries, std::vector<Object>& later);
+  void save_listed(std::vector<Object> objects, std::uint32_t wanted_state);
+  bool try_save_listed(const Object& object, std::uint32_t wanted_state);
+  void wait_for(FunctionRef<bool()> ready);
+  void wait_until_saved();
+
+  OpenHeap& heap_;
+  std::atomic<bool> scanning_{false};
+  std::atomic<bool> running_{false};
+
+  alignas(kCacheLineBytes) std::atomic<std::uint32_t> next_serial_{0};
+  std::atomic<std::size_t> held_count_{0};
+  Instant held_since_ = Instant::max();
+  SpinLock lock_;
+  std::shared_ptr<Round> next_round_;
+  std::vector<Object> moved_;
+  std::vector<Object> held_;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,246 @@
+#include "runtime/heap/catalog.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "farheap/codec.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr protocol::ContainerId kSettings = 0;
+constexpr protocol::ContainerId kObjects = 1;
+constexpr protocol::ContainerId kRoots = 2;
+constexpr protocol::ContainerId kGarbage = 3;
+
+constexpr std::string_view kFormatKey = "format";
+constexpr std::string_view kFormat = "1";
+constexpr std::string_view kIdBlockKey = "id-block";
+// An owner takes IDs in blocks, and each block is saved before any of its IDs is used.
+constexpr int kIdBlockBits = 32;
+
+using Number = Stored<std::uint64_t>;
+
+std::string bytes_of(std::uint64_t number) {
+  return {reinterpret_cast<const char*>(&number), sizeof number};
+}
+
+std::string encode_root(std::uint64_t id, bool is_object, std::string_view tag) {
+  return bytes_of(id).append(1, is_object ? 'o' : 'c').append(tag);
+}
+
+ObjectSpace borrowed(Space& space) { return ObjectSpace({std::shared_ptr<void>(), &space}); }
+
+}  // namespace
+
+Catalog::Catalog(OpenHeap& heap)
+    : heap_(heap),
+      objects_(heap.space(kObjects, "(objects)")),
+      settings_(borrowed(heap.space(kSettings, ""))),
+      roots_(borrowed(heap.space(kRoots, ""))),
+      garbage_(borrowed(heap.space(kGarbage, ""))) {}
+
+void Catalog::start() {
+  try {
+    const ReadPin format = settings_.read(kFormatKey);
+    if (!format) return;  // Nothing has been made in it yet.
+    if (format.bytes() != kFormat) {
+      throw InvalidArgument(fmt::format(
+          "heap \"{}\" has format {}, and this library reads format {}; upgrade the library",
+          heap_.name(), format.bytes(), kFormat));
+    }
+  } catch (const DataLost&) {
+    return;  // What is in the other shards can still be read.
+  }
+  spawn_chore([this] { free_leftovers(); });
+}
+
+std::uint64_t Catalog::new_id() {
+  constexpr std::uint64_t kInBlock = (std::uint64_t{1} << kIdBlockBits) - 1;
+  for (std::uint64_t id = next_id_;;) {
+    if ((id & kInBlock) == 0) {
+      reserve_ids();
+      id = next_id_;
+    } else if (next_id_.compare_exchange_weak(id, id + 1)) {
+      return id;
+    }
+  }
+}
+
+void Catalog::reserve_ids() {
+  const std::lock_guard lock(ids_mutex_);
+  if (static_cast<std::uint32_t>(next_id_) != 0) return;
+  std::uint64_t block = 1;
+  {
+    WritePin pin = settings_.write(kIdBlockKey);
+    if (pin.exists()) {
+      block += Number::load(pin.view());
+    } else {
+      settings_.put_first(kFormatKey, kFormat);
+    }
+    pin.assign(bytes_of(block));
+    pin.save_first();
+  }
+  heap_.save_queued();
+  first_own_id_ = std::min(first_own_id_.load(), block << kIdBlockBits);
+  next_id_ = (block << kIdBlockBits) + 1;
+}
+
+ObjectId Catalog::make_object(std::string_view bytes) {
+  objects_.check_open();
+  const ObjectId id{heap_.id(), new_id()};
+  objects_.wait_for_outbox();
+  WritePin pin = objects_.create(id.key(), bytes);
+  objects_.save_first(pin);
+  return id;
+}
+
+std::optional<Catalog::Root> Catalog::find_root(std::string_view name) {
+  const ReadPin pin = roots_.read(name);
+  if (!pin) return std::nullopt;
+  constexpr std::size_t kIdBytes = sizeof(std::uint64_t);
+  return Root{Number::load(pin.bytes().substr(0, kIdBytes)), pin.bytes().at(kIdBytes) == 'o',
+              std::string(pin.bytes().substr(kIdBytes + 1))};
+}
+
+std::optional<Catalog::Root> Catalog::find_root(std::string_view name, std::string_view tag,
+                                                bool is_object) {
+  if (name.empty()) throw InvalidArgument("a root needs a name");
+  std::optional<Root> root = find_root(name);
+  if (root && (root->tag != tag || root->is_object != is_object)) {
+    throw TypeMismatch(fmt::format(
+        "root \"{}\" of heap \"{}\" holds {}, not {}; open it as that, or use another name", name,
+        heap_.name(), root->tag, tag));
+  }
+  return root;
+}
+
+Space& Catalog::root_space(std::string_view name, std::string_view tag) {
+  const std::lock_guard lock(roots_mutex_);
+  if (const auto root = find_root(name, tag, false)) return heap_.space(root->id, name);
+  const std::uint64_t id = new_id();
+  roots_.put_first(name, encode_root(id, false, tag));
+  return heap_.space(id, name);
+}
+
+ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
+                              std::string_view initial) {
+  const std::lock_guard lock(roots_mutex_);
+  if (const auto root = find_root(name, tag, true)) return {heap_.id(), root->id};
+  const ObjectId id = make_object(initial);
+  heap_.save_queued();
+  roots_.put_first(name, encode_root(id.number, true, tag));
+  return id;
+}
+
+std::vector<std::string> Catalog::root_names() {
+  std::vector<std::string> names;
+  for (ObjectScan scan = roots_.scan(true); scan.next();) names.emplace_back(scan.key());
+  std::ranges::sort(names);
+  return names;
+}
+
+// The root is marked as garbage, then unnamed, then emptied, so a crash leaves it whole or gone.
+void Catalog::remove_root(std::string_view name) {
+  const std::lock_guard lock(roots_mutex_);
+  const std::optional<Root> root = find_root(name);
+  if (!root) throw NotFound(fmt::format("heap \"{}\" has no root \"{}\"", heap_.name(), name));
+  if (root->is_object) {
+    roots_.erase(name);
+    return borrowed(objects_).erase_last(bytes_of(root->id));
+  }
+  Space& space = heap_.space(root->id, name);
+  bool marked = true;
+  try {
+    garbage_.put_first(bytes_of(root->id), name);
+  } catch (const PoolFull&) {
+    marked = false;  // Freeing must work in a full pool. A crash from here on only wastes space.
+  }
+  roots_.erase(name);
+  heap_.barrier().flush();
+  space.detach();
+  space.clear();
+  space.close();
+  if (marked) garbage_.erase_last(bytes_of(root->id));
+}
+
+ObjectSpace Catalog::make_temporary() {
+  objects_.check_open();
+  Space* space = nullptr;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!empty_temporaries_.empty()) {
+      space = empty_temporaries_.back();
+      empty_temporaries_.pop_back();
+    }
+  }
+  if (space == nullptr) {
+    const std::uint64_t id = new_id();
+    garbage_.put_first(bytes_of(id), "");
+    space = &heap_.space(id, "(temporary)", true);
+  }
+  return ObjectSpace({space, [heap = heap_.shared_from_this()](Space* released) {
+                        heap->catalog().recycle(*released);
+                      }});
+}
+
+void Catalog::recycle(Space& temporary) {
+  spawn_chore([this, &temporary] {
+    temporary.detach();
+    temporary.clear();
+    temporary.save_all();
+    const std::lock_guard lock(mutex_);
+    empty_temporaries_.push_back(&temporary);
+  });
+}
+
+void Catalog::free_leftovers() {
+  if (garbage_.count() == 0) return;
+  for (ObjectScan scan = garbage_.scan(); scan.next();) {
+    const std::uint64_t id = Number::load(scan.key());
+    if (id >= first_own_id_) continue;
+    bool still_named = false;
+    if (!scan.value().empty()) {
+      const std::lock_guard lock(roots_mutex_);
+      const std::optional<Root> root = find_root(scan.value());
+      still_named = root && root->id == id;
+      if (still_named) garbage_.erase(scan.key());
+    }
+    if (still_named) continue;
+    Space& space = heap_.space(id, "");
+    space.clear();
+    garbage_.erase_last(scan.key());
+  }
+}
+
+void Catalog::finish() {
+  heap_.wait_for_pool([this] { return is_idle(); });
+  std::vector<Space*> empty;
+  {
+    const std::lock_guard lock(mutex_);
+    empty.swap(empty_temporaries_);
+  }
+  for (const Space* space : empty) garbage_.erase(bytes_of(space->id()));
+}
+
+void Catalog::spawn_chore(std::function<void()> chore) {
+  ++chores_;
+  if (stopped_) {
+    --chores_;
+    return;
+  }
+  heap_.engine().background().spawn([this, chore = std::move(chore)] {
+    try {
+      chore();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+      // The container stays marked as garbage, and the next owner frees it.
+    }
+    --chores_;
+  });
+}
+
+}  // namespace farheap::runtime

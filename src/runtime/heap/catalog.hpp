@@ -1,0 +1,76 @@
+// A heap's own records: its roots, the IDs that it has issued, and containers that are to be freed.
+// docs/heap-format.md gives their layout.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "farheap/object_space.hpp"
+#include "farheap/ptr.hpp"
+#include "farheap/task.hpp"
+#include "protocol/object.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap;
+
+class Catalog {
+ public:
+  explicit Catalog(OpenHeap& heap);
+
+  /// Checks the heap's format, and starts to free what an earlier owner left behind.
+  void start();
+  /// Waits for the temporaries that are being freed, and forgets the empty ones.
+  void finish();
+  /// Starts nothing more.
+  void stop() { stopped_ = true; }
+  bool is_idle() const { return chores_ == 0; }
+
+  Space& objects() const { return objects_; }
+  std::uint64_t new_id();
+  ObjectId make_object(std::string_view bytes);
+
+  Space& root_space(std::string_view name, std::string_view tag);
+  ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
+  std::vector<std::string> root_names();
+  void remove_root(std::string_view name);
+  ObjectSpace make_temporary();
+
+ private:
+  struct Root {
+    std::uint64_t id = 0;
+    bool is_object = false;
+    std::string tag;
+  };
+
+  std::optional<Root> find_root(std::string_view name);
+  std::optional<Root> find_root(std::string_view name, std::string_view tag, bool is_object);
+  void reserve_ids();
+  void free_leftovers();
+  void recycle(Space& temporary);
+  void spawn_chore(std::function<void()> chore);
+
+  OpenHeap& heap_;
+  Space& objects_;
+  const ObjectSpace settings_;
+  const ObjectSpace roots_;
+  const ObjectSpace garbage_;
+
+  Mutex roots_mutex_;
+  Mutex ids_mutex_;
+  std::atomic<std::uint64_t> next_id_{0};
+  /// Any ID below this one is an earlier owner's.
+  std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
+
+  std::mutex mutex_;
+  std::vector<Space*> empty_temporaries_;
+  std::atomic<int> chores_{0};
+  std::atomic<bool> stopped_{false};
+};
+
+}  // namespace farheap::runtime

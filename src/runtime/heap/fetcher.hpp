@@ -1,0 +1,95 @@
+// One heap's misses: it starts fetches, makes their answers resident, and lets callers wait for
+// them.
+//
+// An answer is installed only if its fetch still stands in the index. A write removes it from
+// there, so a slow reply can never displace a newer value, however long after that it comes.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <exception>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "client/reader/reader.hpp"
+#include "farheap/object_space.hpp"
+#include "runtime/engine.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap;
+
+class Fetcher final : private client::ReadSink {
+ public:
+  struct Wanted {
+    std::string_view key;
+    std::uint64_t hash;
+  };
+  /// Carries one access's deadline across its calls to `await`.
+  struct Patience {
+    Instant deadline = Instant::max();
+  };
+
+  Fetcher(OpenHeap& heap, Engine& engine) : heap_(heap), engine_(engine), store_(engine.store()) {}
+
+  /// Skips what it cannot start at once.
+  void prefetch(Space& space, std::span<const Wanted> objects, Access access);
+  /// Returns when it is worth looking for the object again, or throws why it cannot be had.
+  void await(Space& space, std::string_view key, std::uint64_t hash, Access access,
+             Patience& patience);
+  /// Indexes a new entry, and cancels any fetch of it. False if the object is already resident.
+  bool insert_over_fetch(Entry& entry, std::uint64_t hash);
+  /// Where an object that is becoming resident should go.
+  Queue queue_for(std::uint64_t hash, Access access);
+
+  client::Reader& reader() { return reader_; }
+  void set_routes(const client::ReadRoutes& routes);
+  /// On the background thread: sends no more reads. `is_drained` turns true once the session
+  /// closes.
+  void stop();
+  bool is_drained() const { return stream_reads_ == 0; }
+
+ private:
+  struct Failure {
+    std::uint64_t serial;
+    std::uint64_t hash;
+    std::exception_ptr error;
+  };
+  enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
+
+  Start start(Space& space, const Wanted& object, Access access, Instant now);
+  Index::Slot* find(const Index::Locked& partition, SpaceIndex space, std::string_view key);
+  Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
+  void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
+  void fail(Fetch& fetch, std::exception_ptr error);
+  void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
+
+  void start_large_reads();
+  void read_stream(Fetch& fetch, bool large);
+  void on_stream_reply(Fetch& fetch, bool large, std::optional<std::string> value);
+  void end_stream_read(bool large);
+
+  void expect(const client::Read& read) override;
+  void answered(client::Read& read, bool exists, std::string_view value, Instant now) override;
+  void needs_stream(client::Read& read, bool too_large) override;
+  void corrupt(protocol::ServerId server, const client::Read& read) override;
+  void silent(protocol::ServerId server) override;
+
+  OpenHeap& heap_;
+  Engine& engine_;
+  Store& store_;
+  client::Reader reader_{*this};
+  std::atomic<std::uint64_t> failure_serial_{0};
+  std::atomic<bool> stopped_{false};
+
+  alignas(kCacheLineBytes) std::atomic<int> stream_reads_{0};
+  std::mutex mutex_;
+  std::deque<Failure> recent_failures_;
+  /// Large objects come a few at a time, because their buffers lie outside the budget.
+  std::deque<Fetch*> waiting_large_;
+  std::size_t large_in_flight_ = 0;
+  std::size_t latest_large_bytes_ = kMaxObjectBytes;
+};
+
+}  // namespace farheap::runtime

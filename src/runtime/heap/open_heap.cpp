@@ -1,0 +1,215 @@
+#include "runtime/heap/open_heap.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdlib>
+#include <utility>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/tasks/pending.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Threads that wait take in their own replies. This is for prefetches that no one waits for yet.
+constexpr Duration kReadPollPeriod = 500us;
+constexpr Duration kSettlingTime = 1s;
+
+}  // namespace
+
+OpenHeap::OpenHeap(std::shared_ptr<Engine> engine, std::string_view name,
+                   const HeapOptions& options)
+    : engine_(std::move(engine)),
+      name_(name),
+      timeout_(std::min<std::chrono::milliseconds>(options.timeout, std::chrono::years(1))),
+      fetcher_(*this, *engine_),
+      session_(attach(options)),
+      id_(session_->heap_id()),
+      shard_count_(session_->shard_count()),
+      outbox_(*engine_, *this, *session_) {}
+
+std::shared_ptr<client::HeapSession> OpenHeap::attach(const HeapOptions& options) {
+  if (timeout_ <= Duration::zero()) throw InvalidArgument("HeapOptions::timeout must be positive");
+  const char* from_environment = std::getenv("FARHEAP_POOL");  // NOLINT(concurrency-mt-unsafe)
+  if (options.pool.empty() && from_environment == nullptr) {
+    throw InvalidArgument(
+        "no pool is named: set FARHEAP_POOL or HeapOptions::pool to the coordinators' addresses, "
+        "which `farheap cluster up` prints");
+  }
+  const Pending<std::shared_ptr<client::HeapSession>> opened;
+  client::HeapSession::open(
+      engine_->background().loop(),
+      {.pool = options.pool.empty() ? from_environment : options.pool,
+       .key_file = options.key_file,
+       .heap_name = name_,
+       .create = options.create,
+       .take_over = options.take_over,
+       .timeout = timeout_,
+       .on_routes = [this](const client::ReadRoutes& routes) { fetcher_.set_routes(routes); }},
+      opened.callback());
+  return opened.take();
+}
+
+void OpenHeap::close(Ending ending) {
+  Background& background = engine_->background();
+  const Pending<> ended;
+  background.call([&] {
+    outbox_.fail(std::make_exception_ptr(UsageError(fmt::format("heap \"{}\" is closed", name_))));
+    fetcher_.stop();
+    ending == Ending::kDestroy ? session_->destroy(ended.callback())
+                               : session_->close(ended.callback());
+  });
+  catalog_.stop();
+  for (Space* space : spaces()) space->close();
+  wait_until([&] {
+    return ended.ready() && fetcher_.is_drained() && !barrier_.is_running() && catalog_.is_idle();
+  });
+  for (Space* space : spaces()) space->detach();
+  drop_resident();
+  for (Space* space : spaces()) engine_->store().remove_space(space->index());
+  background.call([&] {
+    outbox_.seal();
+    outbox_.pump(Clock::now());
+    background.retire(*this);
+    session_.reset();
+  });
+  background.call([] {});  // Anything posted meanwhile still names this heap.
+  if (ending == Ending::kDestroy) ended.take();
+}
+
+void OpenHeap::drop_resident() {
+  Store& store = engine_->store();
+  std::vector<Entry*> locked;
+  for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
+    wait_until([&] {
+      bool all = true;
+      locked.clear();
+      store.index.for_each(partition, [&](Entry& entry) {
+        if (store.group_of(entry) != this) return;
+        try_lock_unused(entry) ? locked.push_back(&entry) : static_cast<void>(all = false);
+      });
+      for (Entry* entry : locked) store.drop(*entry, store.hash_of(*entry));
+      return all;
+    });
+  }
+}
+
+Job::Progress OpenHeap::step(Instant now) {
+  Progress progress = outbox_.pump(now);
+  bool waiting = barrier_.tick(now);
+  if (now >= next_read_poll_) {
+    if (fetcher_.reader().poll(now)) progress = Progress::kWorked;
+    next_read_poll_ = now + kReadPollPeriod;
+    waiting = waiting || fetcher_.reader().has_work();
+  }
+  return std::max(progress, waiting ? Progress::kWaiting : Progress::kIdle);
+}
+
+Space& OpenHeap::space(protocol::ContainerId id, std::string_view name, bool temporary) {
+  const std::lock_guard lock(spaces_mutex_);
+  auto found = spaces_.find(id);
+  if (found == spaces_.end()) {
+    found =
+        spaces_.emplace(id, std::make_unique<Space>(*this, id, std::string(name), temporary)).first;
+  }
+  return *found->second;
+}
+
+std::vector<Space*> OpenHeap::spaces() const {
+  const std::lock_guard lock(spaces_mutex_);
+  std::vector<Space*> all;
+  all.reserve(spaces_.size());
+  for (const auto& [id, space] : spaces_) all.push_back(space.get());
+  return all;
+}
+
+void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
+  if (try_charge(hash, bytes)) return;
+  const PacedTime paced(space);
+  const auto ask = [&] {
+    const Pending<> granted;
+    session_->charge(shard_of(hash), bytes, granted.callback());
+    granted.take();
+  };
+  try {
+    ask();
+  } catch (const PoolFull&) {
+    // Unsaved frees, and blind puts over existing objects, give credit back once they are saved.
+    barrier_.try_flush(kSettlingTime);
+    ask();
+  }
+}
+
+void OpenHeap::wait_for_pool(FunctionRef<bool()> ready) {
+  for (Instant progressed = Clock::now();;) {
+    const Ticket saved = outbox_.saved_ticket();
+    bool done = false;
+    wait({.ready = [&] { return (done = ready()) || outbox_.has_failed(); },
+          .deadline = Clock::now() + timeout_ / 16});
+    if (done) return;
+    if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
+    const Instant now = Clock::now();
+    if (outbox_.saved_ticket() != saved) progressed = now;
+    if (now - progressed >= timeout_) throw_unavailable();
+  }
+}
+
+void OpenHeap::save_queued() {
+  const Ticket ticket = outbox_.seal();
+  wait_for_pool([&] { return outbox_.is_saved(ticket); });
+}
+
+void OpenHeap::throw_unavailable() const {
+  throw Unavailable(fmt::format(
+      "heap \"{}\" has waited {} for the pool; nothing was lost, so check `farheap status` and try "
+      "again",
+      name_, format_duration(timeout_)));
+}
+
+HeapStats OpenHeap::stats() {
+  HeapStats stats;
+  for (const Space* space : spaces()) {
+    const ContainerStats one = space->stats();
+    stats.total += one;
+    if (one.name.empty()) continue;  // The catalog's own.
+    const auto same = std::ranges::find(stats.containers, one.name, &ContainerStats::name);
+    if (same == stats.containers.end()) {
+      stats.containers.push_back(one);
+    } else {
+      *same += one;
+    }
+  }
+  stats.budget_bytes = engine_->store().arena.limit_bytes();
+  stats.committed_bytes = engine_->store().arena.committed_bytes();
+  const client::LinkStats datagrams = fetcher_.reader().stats();
+  const client::SessionStats streams = session_->stats();
+  stats.datagrams_sent = datagrams.requests;
+  stats.datagrams_received = datagrams.replies;
+  stats.hedged_reads = datagrams.hedged_reads;
+  stats.stream_sends = streams.sends;
+  stats.bytes_sent = datagrams.bytes_sent + streams.bytes_sent;
+  stats.bytes_received = datagrams.bytes_received + streams.bytes_received;
+  stats.pool_bytes = streams.pool_bytes;
+  return stats;
+}
+
+Residency OpenHeap::residency() {
+  Store& store = engine_->store();
+  Residency residency;
+  for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
+    store.index.for_each(partition, [&](const Entry& entry) {
+      if (store.group_of(entry) != this || entry.has(State::kAbsent)) return;
+      ++residency.objects;
+      residency.value_bytes += entry.value_bytes();
+    });
+  }
+  return residency;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,94 @@
+// A heap that this process has open: its session, its containers, and the parts that move its
+// objects.
+//
+// Handles keep it alive, but `close` frees what it holds in the runtime and the pool. Work on the
+// background thread refers to it by plain pointer, and `close` waits for all of that to end.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/heap_session.hpp"
+#include "farheap/heap.hpp"
+#include "runtime/engine.hpp"
+#include "runtime/heap/barrier.hpp"
+#include "runtime/heap/catalog.hpp"
+#include "runtime/heap/fetcher.hpp"
+#include "runtime/heap/outbox.hpp"
+#include "runtime/heap/space.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap final : public Job, public std::enable_shared_from_this<OpenHeap> {
+ public:
+  enum class Ending : std::uint8_t { kKeep, kDestroy };
+
+  OpenHeap(std::shared_ptr<Engine> engine, std::string_view name, const HeapOptions& options);
+  /// Ends the session, without a flush. Throws only if the heap could not be destroyed.
+  void close(Ending ending);
+
+  /// The container with this ID, which is made known on first use.
+  Space& space(protocol::ContainerId id, std::string_view name, bool temporary = false);
+  std::vector<Space*> spaces() const;
+  /// A handle that keeps this object alive.
+  ObjectSpace handle(Space& space) { return ObjectSpace({shared_from_this(), &space}); }
+
+  bool try_charge(std::uint64_t hash, std::uint64_t bytes) {
+    return session_->try_charge(shard_of(hash), bytes);
+  }
+  /// Waits for credit. Throws `PoolFull`.
+  void charge(Space& space, std::uint64_t hash, std::uint64_t bytes);
+  void refund(std::uint64_t hash, std::uint64_t bytes) {
+    if (bytes != 0) session_->refund(shard_of(hash), bytes);
+  }
+
+  /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
+  void wait_for_pool(FunctionRef<bool()> ready);
+  /// Waits until everything in the outbox is saved.
+  void save_queued();
+  [[noreturn]] void throw_unavailable() const;
+
+  HeapStats stats();
+  Residency residency();
+
+  const std::string& name() const { return name_; }
+  protocol::HeapId id() const { return id_; }
+  protocol::ShardIndex shard_of(std::uint64_t hash) const {
+    return protocol::shard_of(hash, shard_count_);
+  }
+  std::uint32_t shard_count() const { return shard_count_; }
+  Duration timeout() const { return timeout_; }
+  Engine& engine() const { return *engine_; }
+  client::HeapSession& session() const { return *session_; }
+  Fetcher& fetcher() { return fetcher_; }
+  Outbox& outbox() { return outbox_; }
+  Barrier& barrier() { return barrier_; }
+  Catalog& catalog() { return catalog_; }
+
+ private:
+  Progress step(Instant now) override;
+  std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
+  void drop_resident();
+
+  const std::shared_ptr<Engine> engine_;
+  const std::string name_;
+  const Duration timeout_;
+  Fetcher fetcher_;
+  std::shared_ptr<client::HeapSession> session_;
+  const protocol::HeapId id_;
+  const std::uint32_t shard_count_;
+  Outbox outbox_;
+  Barrier barrier_{*this};
+  Instant next_read_poll_;
+
+  mutable std::mutex spaces_mutex_;
+  std::map<protocol::ContainerId, std::unique_ptr<Space>> spaces_;
+  Catalog catalog_{*this};
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,155 @@
+#include "runtime/heap/outbox.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <iterator>
+#include <mutex>
+#include <utility>
+
+#include "base/pause_point.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBatchBytes = client::WriteBatch::kUsualBytes;
+// A batch that is not full waits this long for more. Each one costs a send to every server.
+constexpr Duration kGatherTime = 1ms;
+
+// The allowance covers ordinary batches. One that holds a large object is charged on top.
+std::int64_t excess(std::size_t batch_bytes) {
+  return batch_bytes > 2 * kBatchBytes ? static_cast<std::int64_t>(batch_bytes) : 0;
+}
+
+}  // namespace
+
+Outbox::Outbox(Engine& engine, Job& job, client::HeapSession& session)
+    : engine_(engine),
+      job_(job),
+      session_(session),
+      shard_count_(session.shard_count()),
+      open_{{session.heap_id(), shard_count_}, {session.heap_id(), shard_count_}} {}
+
+// A heap with nothing queued always has room, so one that is stuck cannot stop the others.
+bool Outbox::has_room(bool for_eviction) const {
+  const std::size_t allowed = engine_.write_back_allowance() / (for_eviction ? 1 : 2);
+  return !has_failed() && (sealed_bytes_.load(std::memory_order_relaxed) == 0 ||
+                           std::cmp_less(engine_.write_back_bytes().load(), allowed));
+}
+
+std::uint32_t Outbox::append(Entry& entry, protocol::ContainerId container, std::uint64_t hash,
+                             Order order, bool only_if_dirty) {
+  const std::lock_guard lock(lock_);
+  const std::uint32_t state = entry.state.load();
+  if (only_if_dirty && (state & State::kDirty) == 0) return state;
+  // An older copy in this batch's ordinary part would arrive after this one.
+  if (order == Order::kFirst && entry.ticket == open_ticket() && !open_.ordinary.empty()) {
+    seal_locked();
+  }
+  if (open_.bytes() == 0) engine_.background().keep_awake(job_);
+
+  client::WriteBatch& part = order == Order::kFirst ? open_.first : open_.ordinary;
+  const protocol::ShardIndex shard = protocol::shard_of(hash, shard_count_);
+  if ((state & State::kAbsent) != 0) {
+    part.erase(shard, container, entry.key());
+  } else {
+    const bool charged = (state & State::kCharged) != 0;
+    part.put(shard, container, entry.key(), entry.value(),
+             charged ? protocol::footprint(entry.key().size(), entry.value_bytes()) : 0);
+  }
+  entry.ticket.store(open_ticket(), std::memory_order_relaxed);
+  if ((state & State::kDirty) != 0) engine_.store().dirty.clear(entry);
+  entry.state.fetch_and(~(State::kDirty | State::kCharged | State::kHeld));
+  if (open_.bytes() >= kBatchBytes) seal_locked();
+  return state;
+}
+
+Ticket Outbox::seal() {
+  const std::lock_guard lock(lock_);
+  if (open_.bytes() != 0) seal_locked();
+  return open_ticket() - 1;
+}
+
+void Outbox::seal_locked() {
+  Batch& batch = sealed_.emplace_back(Batch{std::move(open_.first), std::move(open_.ordinary)});
+  batch.counted_bytes = batch.bytes();
+  count(static_cast<std::int64_t>(batch.counted_bytes));
+  ++open_ticket_;
+  engine_.background().wake(job_);
+}
+
+void Outbox::count(std::int64_t bytes) {
+  sealed_bytes_ += bytes;
+  engine_.write_back_bytes() += bytes;
+  const std::int64_t extra = excess(static_cast<std::size_t>(std::abs(bytes)));
+  if (extra != 0) engine_.store().arena.charge(bytes < 0 ? -extra : extra);
+}
+
+Job::Progress Outbox::pump(Instant now) {
+  {
+    const std::lock_guard lock(lock_);
+    open_since_ =
+        open_.bytes() == 0 || !sealed_.empty() ? Instant::max() : std::min(open_since_, now);
+    if (open_since_ <= now - kGatherTime) seal_locked();
+    std::ranges::move(sealed_, std::back_inserter(sending_));
+    sealed_.clear();
+  }
+  if (has_failed()) {
+    for (const Batch& batch : sending_) count(-static_cast<std::int64_t>(batch.counted_bytes));
+    sending_.clear();
+    return Job::Progress::kIdle;
+  }
+  if (fully_sent_ < sending_.size() && send(sending_[fully_sent_])) {
+    ++fully_sent_;
+    retire_saved();
+    return Job::Progress::kWorked;
+  }
+  const bool idle = sending_.empty() && open_since_ == Instant::max();
+  return idle ? Job::Progress::kIdle : Job::Progress::kWaiting;
+}
+
+// True once the whole batch has gone.
+bool Outbox::send(Batch& batch) {
+  const auto write = [&](client::WriteBatch& part, Order order) {
+    ++batch.unsaved_parts;
+    pause_point("outbox.send");
+    session_.write(std::move(part), [this, &batch, order](const std::exception_ptr& error) {
+      on_saved(batch, order, error);
+    });
+  };
+  if (!batch.first.empty()) {
+    ++unsaved_first_parts_;
+    write(batch.first, Order::kFirst);
+  }
+  if (batch.ordinary.empty()) return true;
+  if (unsaved_first_parts_ != 0) return false;
+  write(batch.ordinary, Order::kOrdinary);
+  return true;
+}
+
+void Outbox::on_saved(Batch& batch, Order order, const std::exception_ptr& error) {
+  if (error) fail(error);
+  if (has_failed()) return;
+  --batch.unsaved_parts;
+  if (order == Order::kFirst) --unsaved_first_parts_;
+  retire_saved();
+}
+
+void Outbox::retire_saved() {
+  while (fully_sent_ != 0 && sending_.front().unsaved_parts == 0) {
+    count(-static_cast<std::int64_t>(sending_.front().counted_bytes));
+    sending_.pop_front();
+    --fully_sent_;
+    ++saved_;
+  }
+}
+
+void Outbox::fail(std::exception_ptr error) {
+  if (has_failed()) return;
+  failure_ = std::move(error);
+  failed_ = true;
+  engine_.background().keep_awake(job_);
+}
+
+}  // namespace farheap::runtime

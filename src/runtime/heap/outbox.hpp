@@ -1,0 +1,92 @@
+// Copies of one heap's changed objects, on their way to the pool in numbered batches.
+//
+// An entry remembers the ticket of the last batch that carried it, and tickets are saved in order.
+// So an acknowledgement touches no entry, and one comparison says whether an entry may be dropped.
+// Each batch has a first part, and no ordinary part is sent until every earlier first part is
+// saved.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <exception>
+#include <functional>
+
+#include "client/heap_session.hpp"
+#include "client/write_batch.hpp"
+#include "runtime/engine.hpp"
+
+namespace farheap::runtime {
+
+class Outbox {
+ public:
+  enum class Order : std::uint8_t { kOrdinary, kFirst };
+
+  /// `job` is what calls `pump`.
+  Outbox(Engine& engine, Job& job, client::HeapSession& session);
+  Outbox(const Outbox&) = delete;
+  Outbox& operator=(const Outbox&) = delete;
+  ~Outbox() = default;
+
+  /// Eviction may use the whole allowance. Other writers leave it a share.
+  bool has_room(bool for_eviction) const;
+  /// Copies a pinned entry out, and marks it clean. With `only_if_dirty`, it may do nothing.
+  /// Returns the entry's earlier state.
+  std::uint32_t append(Entry& entry, protocol::ContainerId container, std::uint64_t hash,
+                       Order order, bool only_if_dirty);
+  /// Sends everything so far, and returns the ticket that covers it.
+  Ticket seal();
+
+  bool is_saved(Ticket ticket) const {
+    const Ticket saved = saved_.load(std::memory_order_acquire);
+    return ticket - saved - 1 >= open_ticket_.load(std::memory_order_acquire) - saved;
+  }
+  Ticket saved_ticket() const { return saved_.load(std::memory_order_acquire); }
+  Ticket open_ticket() const { return open_ticket_.load(std::memory_order_acquire); }
+  /// Why nothing more can ever be saved, or null.
+  std::exception_ptr failure() const { return failed_.load() ? failure_ : nullptr; }
+  bool has_failed() const { return failed_.load(); }
+
+  /// The rest are for the background thread.
+  Job::Progress pump(Instant now);
+  /// Gives up on everything that is not yet saved.
+  void fail(std::exception_ptr error);
+
+ private:
+  struct Batch {
+    std::size_t bytes() const { return first.bytes() + ordinary.bytes(); }
+
+    client::WriteBatch first;
+    client::WriteBatch ordinary;
+    std::size_t counted_bytes = 0;
+    int unsaved_parts = 0;
+  };
+
+  void seal_locked();
+  bool send(Batch& batch);
+  void on_saved(Batch& batch, Order order, const std::exception_ptr& error);
+  void retire_saved();
+  void count(std::int64_t bytes);
+
+  Engine& engine_;
+  Job& job_;
+  client::HeapSession& session_;
+  const std::uint32_t shard_count_;
+
+  alignas(kCacheLineBytes) std::atomic<Ticket> saved_{0};
+  std::atomic<Ticket> open_ticket_{1};
+  std::atomic<std::int64_t> sealed_bytes_{0};
+  std::atomic<bool> failed_{false};
+  std::exception_ptr failure_;
+
+  alignas(kCacheLineBytes) SpinLock lock_;
+  Batch open_;
+  std::deque<Batch> sealed_;
+
+  // The background thread's own.
+  alignas(kCacheLineBytes) std::deque<Batch> sending_;
+  std::size_t fully_sent_ = 0;
+  int unsaved_first_parts_ = 0;
+  Instant open_since_ = Instant::max();
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,89 @@
+#include "runtime/heap/scan.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kPagesAhead = 4;
+constexpr std::size_t kRereadsAhead = 64;
+constexpr std::size_t kLookupsAhead = 8;
+
+}  // namespace
+
+Scan::Scan(Space& space, bool keys_only, std::shared_ptr<void> keep_alive)
+    : space_(space), keys_only_(keys_only), keep_alive_(std::move(keep_alive)) {
+  space_.save_all();
+}
+
+bool Scan::next() {
+  space_.check_open();
+  while (position_ < page_.objects.size() || turn_page()) {
+    if (position_ == page_.objects.size()) continue;
+    const bool exists = take(page_.objects[position_]);
+    ++position_;
+    if (exists) return true;
+  }
+  return false;
+}
+
+void Scan::ask(const client::ScanRequest& request) {
+  Asked& asked = asked_.emplace_back(Asked{.request = request, .version = space_.saved_version()});
+  space_.heap().session().scan(request, asked.page.callback());
+}
+
+bool Scan::turn_page() {
+  while (asked_.size() < kPagesAhead && next_shard_ < space_.heap().shard_count()) {
+    ask({.container = space_.id(), .shard = next_shard_++, .keys_only = keys_only_});
+  }
+  if (asked_.empty()) return false;
+  Asked asked = std::move(asked_.front());
+  asked_.pop_front();
+  try {
+    page_ = asked.page.take();
+  } catch (...) {
+    ask(asked.request);  // So that the caller can go on once the pool is back.
+    throw;
+  }
+  position_ = prefetched_ = 0;
+  page_version_ = asked.version;
+  if (page_.next_hash) {
+    asked.request.from_hash = *page_.next_hash;
+    ask(asked.request);
+  }
+  return true;
+}
+
+bool Scan::take(const client::ScannedObject& object) {
+  key_ = object.key;
+  value_ = object.value;
+  if (keys_only_) return true;
+  if (position_ + kLookupsAhead < page_.objects.size()) {
+    const std::uint64_t ahead = space_.hash(page_.objects[position_ + kLookupsAhead].key);
+    space_.heap().engine().store().index.prefetch_change(ahead);
+  }
+  std::optional<ReadPin> pin = space_.read_if_resident(key_);
+  if (!pin) {
+    if (page_version_ == space_.version()) return true;
+    prefetch_rest();
+    pin = space_.read(key_, Access::kOnce);
+  }
+  if (!*pin) return false;
+  value_ = newer_value_.assign(pin->bytes());
+  return true;
+}
+
+void Scan::prefetch_rest() {
+  if (prefetched_ > position_ + kRereadsAhead) return;
+  prefetched_ = std::max(prefetched_, position_);
+  std::array<std::string_view, kRereadsAhead> keys;
+  const std::size_t count = std::min(keys.size(), page_.objects.size() - prefetched_);
+  for (std::size_t i = 0; i < count; ++i) keys[i] = page_.objects[prefetched_++].key;
+  space_.prefetch({keys.data(), count}, Access::kOnce);
+}
+
+}  // namespace farheap::runtime

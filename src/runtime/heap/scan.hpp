@@ -1,0 +1,55 @@
+// Goes through a container's objects in the pool, a page at a time, with a few pages on their way.
+// Pages bypass the resident set. An object that has changed since its page was asked for is read
+// again.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "client/heap_session.hpp"
+#include "runtime/tasks/pending.hpp"
+
+namespace farheap::runtime {
+
+class Space;
+
+class Scan {
+ public:
+  /// `keep_alive` is whatever the space's life depends on.
+  Scan(Space& space, bool keys_only, std::shared_ptr<void> keep_alive = nullptr);
+
+  bool next();
+  std::string_view key() const { return key_; }
+  std::string_view value() const { return value_; }
+
+ private:
+  struct Asked {
+    client::ScanRequest request;
+    Pending<client::ScanPage> page;
+    /// The page is up to date for as long as the space stays at this version.
+    std::optional<std::uint64_t> version;
+  };
+
+  void ask(const client::ScanRequest& request);
+  bool turn_page();
+  bool take(const client::ScannedObject& object);
+  void prefetch_rest();
+
+  Space& space_;
+  const bool keys_only_;
+  std::shared_ptr<void> keep_alive_;
+  protocol::ShardIndex next_shard_ = 0;
+  std::deque<Asked> asked_;
+
+  client::ScanPage page_;
+  std::size_t position_ = 0;
+  std::size_t prefetched_ = 0;
+  std::optional<std::uint64_t> page_version_;
+  std::string_view key_;
+  std::string_view value_;
+  std::string newer_value_;
+};
+
+}  // namespace farheap::runtime

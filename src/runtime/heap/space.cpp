@@ -1,0 +1,171 @@
+// How a space saves its objects, and its bookkeeping.
+#include "runtime/heap/space.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <mutex>
+#include <utility>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/scan.hpp"
+#include "runtime/tasks/pending.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+
+Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary)
+    : seed_(protocol::container_seed(heap.id(), id)),
+      store_(heap.engine().store()),
+      index_(store_.add_space(*this, &heap, seed_)),
+      temporary_(temporary),
+      heap_(heap),
+      id_(id),
+      name_(std::move(name)) {}
+
+void Space::save(Entry& entry, std::uint64_t hash, Outbox::Order order, bool only_if_dirty) {
+  const std::uint32_t state = heap_.outbox().append(entry, id_, hash, order, only_if_dirty);
+  if (only_if_dirty && (state & State::kDirty) == 0) return;
+  const Ticket ticket = entry.ticket.load(std::memory_order_relaxed);
+  for (Ticket last = last_ticket_;
+       last != ticket && (is_saved(last) || ticket - last < 1U << 31);) {
+    if (last_ticket_.compare_exchange_weak(last, ticket)) break;
+  }
+  ++version_;
+  const PinTable& pins = Scheduler::pins();
+  counters(pins).write_backs.fetch_add(1, std::memory_order_relaxed);
+  if ((state & State::kDirty) != 0) {
+    count_dirty(pins, -static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
+  }
+}
+
+bool Space::try_save(Entry& entry, std::uint64_t hash) {
+  if (!heap_.outbox().has_room(true)) return false;
+  save(entry, hash, Outbox::Order::kOrdinary, true);
+  return true;
+}
+
+bool Space::is_saved(Ticket ticket) const { return heap_.outbox().is_saved(ticket); }
+
+std::optional<std::uint64_t> Space::saved_version() const {
+  const std::uint64_t version = version_;
+  if (!is_saved(last_ticket_)) return std::nullopt;
+  return version;
+}
+
+void Space::on_dirty_moved(const Entry& entry) {
+  heap_.barrier().on_dirty_moved(*this, entry.key());
+}
+
+void Space::wait_for_outbox() {
+  if (heap_.outbox().has_room(false)) return;
+  const PacedTime paced(*this);
+  heap_.wait_for_pool([this] { return heap_.outbox().has_room(false); });
+}
+
+void Space::evict(std::string_view key) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Lookup lookup{key, hash(key), false, true};
+  // Once what it found is saved, an object that is dirty again was written after the call began.
+  for (bool saved_once = false;; saved_once = true) {
+    const Pinned pinned = pin_resident(pins, lookup, true);
+    if (pinned.pin == kMissing) return;
+    Entry& entry = *pinned.entry;
+    WritePin pin = make_write_pin(pins, pinned);
+    if (pins.is_reading(entry)) throw UsageError("evict() needs the caller's own guard released");
+    const bool held = entry.has(State::kHeld);
+    if (!held && !entry.has(State::kDirty) && is_saved(entry.ticket)) {
+      store_.drop(entry, lookup.hash);
+      std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
+      return;
+    }
+    if (saved_once) return;
+    save(entry, lookup.hash, Outbox::Order::kOrdinary, true);
+    pin.reset();
+    held ? heap_.barrier().flush() : heap_.save_queued();
+  }
+}
+
+void Space::save_all() {
+  check_open();
+  const std::lock_guard lock(save_all_mutex_);
+  if (!unsaved_.exchange(false)) return;
+  saving_all_ = true;
+  absl::Cleanup undo = [this] { unsaved_ = true; };
+  const absl::Cleanup finish = [this] { saving_all_ = false; };
+  heap_.barrier().flush();
+  std::move(undo).Cancel();
+}
+
+std::uint64_t Space::count() {
+  save_all();
+  const Pending<std::uint64_t> count;
+  heap_.session().count(id_, count.callback());
+  return count.take();
+}
+
+void Space::clear() {
+  for (Scan scan(*this, true); scan.next();) {
+    WritePin pin = overwrite(scan.key(), std::nullopt, Access::kOnce);
+    pin.erase();
+  }
+}
+
+std::shared_ptr<SpaceAttachment> Space::attachment(
+    FunctionRef<std::shared_ptr<SpaceAttachment>()> make) {
+  check_open();
+  const std::lock_guard making(making_attachment_mutex_);
+  if (auto existing = attachment()) return existing;
+  auto made = make();
+  const std::lock_guard lock(attachment_lock_);
+  return attachment_ = made;
+}
+
+std::shared_ptr<SpaceAttachment> Space::attachment() {
+  const std::lock_guard lock(attachment_lock_);
+  return attachment_;
+}
+
+void Space::detach() {
+  std::shared_ptr<SpaceAttachment> last;
+  const std::lock_guard lock(attachment_lock_);
+  last.swap(attachment_);
+}
+
+ContainerStats Space::stats() const {
+  ContainerStats stats{.name = name_};
+  std::int64_t dirty_bytes = 0;
+  for (const Counters& each : counters_) {
+    stats.accesses += each.accesses;
+    stats.misses += each.misses;
+    stats.miss_time += std::chrono::nanoseconds(each.miss_ns);
+    stats.time_paced += std::chrono::nanoseconds(each.paced_ns);
+    stats.write_backs += each.write_backs;
+    dirty_bytes += each.dirty_bytes;
+  }
+  stats.dirty_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(dirty_bytes, 0));
+  return stats;
+}
+
+void Space::check_sizes(std::string_view key, std::size_t value_bytes) {
+  if (key.size() > kMaxKeyBytes) {
+    throw InvalidArgument(
+        fmt::format("a key of {} bytes is over the limit of {}", key.size(), kMaxKeyBytes));
+  }
+  if (value_bytes > kMaxObjectBytes) {
+    throw InvalidArgument(fmt::format("an object of {} bytes is over the limit of {}; split it up",
+                                      value_bytes, format_bytes(kMaxObjectBytes)));
+  }
+}
+
+void Space::throw_closed() const {
+  throw UsageError(fmt::format("\"{}\" is used after it was removed or its heap \"{}\" was closed",
+                               name_, heap_.name()));
+}
+
+PacedTime::PacedTime(Space& space) : counters_(space.counters(Scheduler::pins())) {}
+
+}  // namespace farheap::runtime

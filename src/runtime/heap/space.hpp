@@ -1,0 +1,168 @@
+// One container's objects within a runtime: finding, pinning and changing them.
+//
+// Every call is thread-safe. A change is made under the entry's write lock, after its credit and
+// room are in hand, so a call that throws has changed nothing.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "farheap/object_space.hpp"
+#include "farheap/stats.hpp"
+#include "farheap/task.hpp"
+#include "runtime/engine.hpp"
+#include "runtime/heap/outbox.hpp"
+#include "runtime/memory/pin_table.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap;
+
+/// Each thread counts in a line of its own, unless there are more threads than lines.
+struct alignas(kCacheLineBytes) Counters {
+  void count_access() {
+    accesses.store(accesses.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+
+  std::atomic<std::uint64_t> accesses{0};
+  std::atomic<std::uint64_t> misses{0};
+  std::atomic<std::int64_t> miss_ns{0};
+  std::atomic<std::int64_t> paced_ns{0};
+  std::atomic<std::int64_t> dirty_bytes{0};
+  std::atomic<std::uint64_t> write_backs{0};
+};
+
+class Space final : public EntryOwner {
+ public:
+  Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
+
+  ReadPin read(std::string_view key, Access access);
+  WritePin write(std::string_view key, Access access);
+  /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
+  std::optional<ReadPin> read_if_resident(std::string_view key);
+  void prefetch(std::span<const std::string_view> keys, Access access);
+
+  /// Pins the key without fetching it, and sets its value. An empty `value` leaves it absent.
+  WritePin overwrite(std::string_view key, std::optional<std::string_view> value, Access access);
+  /// The same for a key that has never been used.
+  WritePin create(std::string_view key, std::string_view value);
+  /// Sets the size, and the first bytes to `prefix`, which may be the old value.
+  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix);
+  void erase(WritePin& pin);
+  void erase_last(WritePin& pin);
+  void save_first(WritePin& pin);
+  void end_write(WritePin& pin) noexcept;
+  /// Paces those who copy objects out themselves.
+  void wait_for_outbox();
+
+  bool is_local(std::string_view key);
+  void evict(std::string_view key);
+  /// Returns once every write to this container that has ended is saved.
+  void save_all();
+  void mark_unsaved() {
+    if (!unsaved_.load()) unsaved_.store(true);
+  }
+  std::uint64_t count();
+  void clear();
+
+  /// Copies a pinned entry to the outbox.
+  void save(Entry& entry, std::uint64_t hash, Outbox::Order order, bool only_if_dirty);
+  bool try_save(Entry& entry, std::uint64_t hash) override;
+  bool is_saved(Ticket ticket) const override;
+  void on_dirty_moved(const Entry& entry) override;
+  /// Whether a barrier should save this container's entries.
+  bool is_flushed() const { return !temporary_ || saving_all_; }
+  /// Changes whenever an entry is copied out.
+  std::uint64_t version() const { return version_.load(); }
+  /// The version, if every copy so far is saved.
+  std::optional<std::uint64_t> saved_version() const;
+
+  std::shared_ptr<SpaceAttachment> attachment(FunctionRef<std::shared_ptr<SpaceAttachment>()> make);
+  std::shared_ptr<SpaceAttachment> attachment();
+  void detach();
+  /// Makes every later call throw.
+  void close() { closed_ = true; }
+  void check_open() const {
+    if (closed_.load(std::memory_order_relaxed)) [[unlikely]]
+      throw_closed();
+  }
+
+  OpenHeap& heap() const { return heap_; }
+  protocol::ContainerId id() const { return id_; }
+  SpaceIndex index() const { return index_; }
+  std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
+  Counters& counters(const PinTable& pins) {
+    return counters_[pins.thread().thread_number() % counters_.size()];
+  }
+  ContainerStats stats() const;
+
+ private:
+  struct Lookup {
+    std::string_view key;
+    std::uint64_t hash;
+    bool counts_as_use;
+    bool for_write;
+  };
+  /// A lookup's result is a pin, or one of `PinTable`'s refusals, or this.
+  static constexpr PinTable::Pin kMissing = PinTable::kDeadlock - 1;
+  struct Pinned {
+    Entry* entry;
+    PinTable::Pin pin;
+  };
+
+  Pinned try_pin(PinTable& pins, const Lookup& lookup, bool insist);
+  /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
+  Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
+  Pinned pin_fetched(PinTable& pins, const Lookup& lookup, Access access);
+  static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
+  WritePin make_write_pin(PinTable& pins, Pinned pinned);
+
+  bool leave_reserve(WritePin& pin);
+  WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
+                        Access access);
+  Entry* allocate(const Allocation& wanted);
+  void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
+  void cancel_hold(Entry& entry);
+  void count_dirty(const PinTable& pins, std::int64_t bytes);
+  static void check_sizes(std::string_view key, std::size_t value_bytes);
+  [[noreturn]] void throw_closed() const;
+
+  // Read on every access.
+  const std::uint64_t seed_;
+  Store& store_;
+  const SpaceIndex index_;
+  std::atomic<bool> closed_{false};
+  std::atomic<bool> unsaved_{false};
+  const bool temporary_;
+  OpenHeap& heap_;
+  const protocol::ContainerId id_;
+
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> version_{0};
+  std::atomic<Ticket> last_ticket_{0};
+  std::atomic<bool> saving_all_{false};
+  Mutex save_all_mutex_;
+  Mutex making_attachment_mutex_;
+  SpinLock attachment_lock_;
+  std::shared_ptr<SpaceAttachment> attachment_;
+  const std::string name_;
+  std::array<Counters, 32> counters_;
+};
+
+/// Adds its lifetime to the time that a container's callers were paced.
+class PacedTime {
+ public:
+  explicit PacedTime(Space& space);
+  PacedTime(const PacedTime&) = delete;
+  PacedTime& operator=(const PacedTime&) = delete;
+  ~PacedTime() { counters_.paced_ns += (Clock::now() - start_).count(); }
+
+ private:
+  Counters& counters_;
+  Instant start_ = Clock::now();
+};
+
+}  // namespace farheap::runtime

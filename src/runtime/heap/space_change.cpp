@@ -1,0 +1,235 @@
+// How a space changes its objects.
+#include <absl/cleanup/cleanup.h>
+
+#include <cstring>
+#include <utility>
+
+#include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/space.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+std::uint64_t charged_bytes(const Entry& entry) {
+  return entry.has(State::kCharged) ? protocol::footprint(entry.key().size(), entry.value_bytes())
+                                    : 0;
+}
+
+void check_no_reader(const PinTable& pins, const Entry& entry) {
+  if (pins.is_reading(entry)) {
+    throw UsageError(
+        "an object cannot change size while the caller holds a read guard on it; copy the value "
+        "and release the guard first, or call update()");
+  }
+}
+
+}  // namespace
+
+WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> value,
+                          Access access) {
+  check_open();
+  check_sizes(key, value ? value->size() : 0);
+  PinTable& pins = Scheduler::pins();
+  counters(pins).count_access();
+  const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
+  while (true) {
+    const Pinned pinned = pin_resident(pins, lookup, false);
+    if (pinned.pin == kMissing) {
+      const std::uint64_t cost = value ? protocol::footprint(key.size(), value->size()) : 0;
+      if (value && !heap_.try_charge(lookup.hash, cost)) {
+        // With the old size known, an overwrite may need no credit at all.
+        WritePin pin = write(key, access);
+        pin.assign(*value);
+        return pin;
+      }
+      absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
+      WritePin pin = insert_blind(pins, lookup, value, access);
+      if (pin.table_ == nullptr) continue;
+      std::move(refund).Cancel();
+      return pin;
+    }
+    WritePin pin = make_write_pin(pins, pinned);
+    if (!value) return pin;
+    if (pinned.entry->has(State::kBorrowed) && !leave_reserve(pin)) continue;
+    pin.assign(*value);
+    return pin;
+  }
+}
+
+WritePin Space::create(std::string_view key, std::string_view value) {
+  check_sizes(key, value.size());
+  const Lookup lookup{key, hash(key), false, true};
+  store_.index.prefetch(lookup.hash);
+  const std::uint64_t cost = protocol::footprint(key.size(), value.size());
+  heap_.charge(*this, lookup.hash, cost);
+  absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
+  WritePin pin = insert_blind(Scheduler::pins(), lookup, value, Access::kNormal);
+  if (pin.table_ == nullptr) return overwrite(key, value, Access::kNormal);
+  std::move(refund).Cancel();
+  return pin;
+}
+
+// Returns an empty pin if another thread made the object resident first.
+WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
+                             std::optional<std::string_view> value, Access access) {
+  store_.index.prefetch_lock(lookup.hash);
+  const Queue queue = value ? heap_.fetcher().queue_for(lookup.hash, access) : Queue::kOnce;
+  Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index_, lookup.key,
+                            value ? value->size() : 0});
+  if (value) value->copy(entry.value_data(), value->size());
+  entry.change_locked(value ? State::kCharged : State::kAbsent, 0);
+  if (!heap_.fetcher().insert_over_fetch(entry, lookup.hash)) {
+    Store::discard(entry);
+    return {};
+  }
+  WritePin pin = make_write_pin(pins, {&entry, pins.adopt_write(entry)});
+  pin.changed_ = true;
+  return pin;
+}
+
+Entry* Space::allocate(const Allocation& wanted) {
+  if (Entry* entry = heap_.engine().try_allocate(wanted)) return entry;
+  const PacedTime paced(*this);
+  const Outbox& outbox = heap_.outbox();
+  Entry* entry =
+      heap_.engine().allocate(wanted, heap_.timeout(), [&] { return outbox.has_failed(); });
+  if (entry == nullptr) std::rethrow_exception(outbox.failure());
+  return entry;
+}
+
+// Moves an entry out of the reserve for read misses. If there is no room, it releases the pin,
+// waits until there is, and returns false. So a paced writer keeps no reader waiting.
+bool Space::leave_reserve(WritePin& pin) {
+  Entry& entry = pin.table_->entry(pin.slot_);
+  if (pin.table_->is_reading(entry)) {
+    entry.change_locked(0, State::kBorrowed);
+    return true;
+  }
+  const std::string key(entry.key());
+  const Allocation wanted{Queue::kProbation, Urgency::kNormal, index_, key, entry.value_bytes()};
+  if (Entry* fresh = heap_.engine().try_allocate(wanted)) {
+    entry.value().copy(fresh->value_data(), entry.value_bytes());
+    move_to(pin, *fresh, hash(key));
+    return true;
+  }
+  pin.reset();
+  Store::discard(*allocate(wanted));
+  return false;
+}
+
+void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
+  store_.supersede(pin.table_->entry(pin.slot_), fresh, hash);
+  pin.table_->move_write(pin.slot_, fresh);
+  pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
+}
+
+void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix) {
+  Entry* entry = &pin.table_->entry(pin.slot_);
+  const auto fill = [&](Entry& target) {
+    if (!prefix.empty()) std::memmove(target.value_data(), prefix.data(), prefix.size());
+    std::memset(target.value_data() + prefix.size(), 0, value_bytes - prefix.size());
+  };
+  if (pin.exists_ && value_bytes == entry->value_bytes()) {
+    fill(*entry);
+    pin.changed_ = true;
+    return;
+  }
+  const std::string_view key = entry->key();
+  check_sizes(key, value_bytes);
+  check_no_reader(*pin.table_, *entry);
+
+  // Shrinking what the pool already holds is free. Anything else is covered in full.
+  const std::uint64_t hash = this->hash(key);
+  const std::uint64_t paid = charged_bytes(*entry);
+  const bool free = paid == 0 && pin.exists_ && value_bytes < entry->value_bytes();
+  const std::uint64_t cost = free ? 0 : protocol::footprint(key.size(), value_bytes);
+  if (cost > paid) heap_.charge(*this, hash, cost - paid);
+  absl::Cleanup refund = [&] { heap_.refund(hash, cost > paid ? cost - paid : 0); };
+
+  const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
+  if (Entry::bytes_for(key.size(), value_bytes) <= entry->bytes()) {
+    fill(*entry);
+    entry->shrink(value_bytes);
+  } else {
+    Entry* fresh = allocate({Queue::kProbation, Urgency::kNormal, index_, key, value_bytes});
+    fill(*fresh);
+    move_to(pin, *fresh, hash);
+    entry = fresh;
+  }
+  std::move(refund).Cancel();
+  if (paid > cost) heap_.refund(hash, paid - cost);
+  if (entry->has(State::kDirty)) {
+    count_dirty(*pin.table_, static_cast<std::int64_t>(value_bytes) - old_bytes);
+  }
+  cancel_hold(*entry);
+  entry->change_locked(cost != 0 ? State::kCharged : 0, State::kAbsent);
+  pin.bytes_ = {entry->value_data(), value_bytes};
+  pin.exists_ = pin.changed_ = true;
+}
+
+void Space::cancel_hold(Entry& entry) {
+  if (!entry.has(State::kHeld)) return;
+  entry.ticket = heap_.outbox().open_ticket();  // No older than the ticket that the hold displaced.
+  entry.change_locked(0, State::kHeld);
+}
+
+// It needs no room and no credit, so it works when both have run out.
+void Space::erase(WritePin& pin) {
+  if (!pin.exists_) return;
+  Entry& entry = pin.table_->entry(pin.slot_);
+  check_no_reader(*pin.table_, entry);
+  if (const std::uint64_t paid = charged_bytes(entry)) heap_.refund(hash(entry.key()), paid);
+  if (entry.has(State::kDirty)) {
+    count_dirty(*pin.table_, -static_cast<std::int64_t>(entry.value_bytes()));
+  }
+  entry.shrink(0);
+  entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
+  pin.bytes_ = {};
+  pin.exists_ = false;
+  pin.changed_ = true;
+}
+
+void Space::erase_last(WritePin& pin) {
+  if (temporary_) return erase(pin);
+  if (!pin.exists_ && !pin.changed_) return;
+  Entry& entry = pin.table_->entry(pin.slot_);
+  check_no_reader(*pin.table_, entry);
+  // Until the erasure goes out, a crash brings the object back, and it must not come back older.
+  if (entry.has(State::kDirty)) {
+    wait_for_outbox();
+    save(entry, hash(entry.key()), Outbox::Order::kOrdinary, true);
+  }
+  erase(pin);
+  pin.changed_ = false;
+  entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);
+  entry.change_locked(State::kHeld, 0);
+}
+
+void Space::save_first(WritePin& pin) {
+  Entry& entry = pin.table_->entry(pin.slot_);
+  const bool unsaved = pin.changed_ || entry.has(State::kDirty) || !is_saved(entry.ticket);
+  if (temporary_ || !unsaved || entry.has(State::kHeld)) return;
+  save(entry, hash(entry.key()), Outbox::Order::kFirst, false);
+  pin.changed_ = false;
+  mark_unsaved();
+}
+
+void Space::end_write(WritePin& pin) noexcept {
+  PinTable& pins = *std::exchange(pin.table_, nullptr);
+  Entry& entry = pins.entry(pin.slot_);
+  if (pin.changed_ && !entry.has(State::kDirty)) {
+    store_.dirty.set(entry);
+    mark_unsaved();
+    count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
+  }
+  entry.change_locked(pin.changed_ ? State::kDirty : 0, State::kWriter);
+  pins.end_write(pin.slot_);
+}
+
+void Space::count_dirty(const PinTable& pins, std::int64_t bytes) {
+  counters(pins).dirty_bytes.fetch_add(bytes, std::memory_order_relaxed);
+}
+
+}  // namespace farheap::runtime

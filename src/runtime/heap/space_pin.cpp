@@ -1,0 +1,172 @@
+// How a space finds and pins its objects.
+#include <algorithm>
+#include <array>
+
+#include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/space.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+// Most guards end within a microsecond, which is less than it costs to switch away and come back.
+constexpr int kSpinsForGuard = 64;
+constexpr std::size_t kPrefetchBatch = 64;
+constexpr std::size_t kPrefetchedLines = 4;
+
+}  // namespace
+
+[[gnu::always_inline]] inline Space::Pinned Space::try_pin(PinTable& pins, const Lookup& lookup,
+                                                           bool insist) {
+  const std::uint32_t slot = lookup.for_write ? ThreadHazards::kLookupSlot : pins.read_slot();
+  HazardSlot& hazard = pins.thread().slots[slot];
+  Entry* entry = store_.index.protect(lookup.hash, index_, lookup.key, hazard);
+  if (entry != nullptr && !lookup.for_write) {
+    return {entry, pins.try_read(*entry, slot, lookup.counts_as_use)};
+  }
+  const HazardScope scope(hazard);
+  return {entry,
+          entry != nullptr ? pins.try_write(*entry, lookup.counts_as_use, insist) : kMissing};
+}
+
+[[gnu::always_inline]] inline ReadPin Space::make_read_pin(PinTable& pins, Pinned pinned) {
+  ReadPin pin;
+  if (pinned.entry->has(State::kAbsent)) [[unlikely]] {
+    pins.end_read(pinned.pin);
+    return pin;
+  }
+  const std::string_view value = pinned.entry->value();
+  pin.table_ = &pins;
+  pin.data_ = value.data();
+  pin.size_ = static_cast<std::uint32_t>(value.size());
+  pin.slot_ = pinned.pin;
+  return pin;
+}
+
+WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
+  WritePin pin;
+  pin.table_ = &pins;
+  pin.space_ = this;
+  pin.bytes_ = {pinned.entry->value_data(), pinned.entry->value_bytes()};
+  pin.slot_ = pinned.pin;
+  pin.exists_ = !pinned.entry->has(State::kAbsent);
+  return pin;
+}
+
+ReadPin Space::read(std::string_view key, Access access) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  counters(pins).count_access();
+  const Lookup lookup{key, hash(key), access == Access::kNormal, false};
+  Pinned pinned = try_pin(pins, lookup, false);
+  if (pinned.pin >= kMissing) [[unlikely]]
+    pinned = pin_fetched(pins, lookup, access);
+  return make_read_pin(pins, pinned);
+}
+
+WritePin Space::write(std::string_view key, Access access) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  counters(pins).count_access();
+  const Lookup lookup{key, hash(key), access == Access::kNormal, true};
+  while (true) {
+    Pinned pinned = try_pin(pins, lookup, false);
+    if (pinned.pin >= kMissing) [[unlikely]]
+      pinned = pin_fetched(pins, lookup, access);
+    if (!pinned.entry->has(State::kDirty)) store_.dirty.prefetch(*pinned.entry);
+    WritePin pin = make_write_pin(pins, pinned);
+    if (!pinned.entry->has(State::kBorrowed) || leave_reserve(pin)) return pin;
+  }
+}
+
+std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Pinned pinned = pin_resident(pins, {key, hash(key), false, false}, true);
+  if (pinned.pin == kMissing) return std::nullopt;
+  return make_read_pin(pins, pinned);
+}
+
+Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {
+  while (true) {
+    Pinned pinned = try_pin(pins, lookup, false);
+    for (int spins = 0; pinned.pin == PinTable::kBusy && spins < kSpinsForGuard; ++spins) {
+      cpu_relax();
+      pinned = try_pin(pins, lookup, false);
+    }
+    if (pinned.pin == PinTable::kBusy) {
+      wait({[&] { return (pinned = try_pin(pins, lookup, true)).pin != PinTable::kBusy; }});
+    }
+    if (pinned.pin == PinTable::kDeadlock) {
+      throw UsageError(
+          "this guard could never be granted, because the caller already holds one on the same "
+          "object; release that first");
+    }
+    if (pinned.pin != kMissing || !surely) return pinned;
+    const HazardScope hazard(pins.lookup_slot());
+    if (store_.protect_surely(lookup.hash, index_, lookup.key, hazard.slot()) == nullptr) {
+      return pinned;
+    }
+  }
+}
+
+Space::Pinned Space::pin_fetched(PinTable& pins, const Lookup& lookup, Access access) {
+  check_sizes(lookup.key, 0);
+  Fetcher::Patience patience;
+  while (true) {
+    const Pinned pinned = pin_resident(pins, lookup, false);
+    if (pinned.pin != kMissing) return pinned;
+    heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
+  }
+}
+
+// Each pass starts the cache misses that the next one needs.
+void Space::prefetch(std::span<const std::string_view> keys, Access access) {
+  check_open();
+  std::array<std::uint64_t, kPrefetchBatch> hashes;  // NOLINT(*-member-init)
+  std::array<Fetcher::Wanted, kPrefetchBatch> missing;
+  for (; !keys.empty(); keys = keys.subspan(std::min(keys.size(), kPrefetchBatch))) {
+    const std::size_t count = std::min(keys.size(), kPrefetchBatch);
+    for (std::size_t i = 0; i < count; ++i) {
+      hashes[i] = hash(keys[i]);
+      store_.index.prefetch(hashes[i]);
+    }
+    std::size_t misses = 0;
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::uint64_t content = store_.index.peek(hashes[i]);
+      if (content == 0 && keys[i].size() <= kMaxKeyBytes) {
+        store_.index.prefetch_change(hashes[i]);
+        missing[misses++] = {keys[i], hashes[i]};
+      } else if (content != 0 && !Index::is_fetch(content)) {
+        const char* entry = store_.index.entry_of(content)->start();
+        for (std::size_t line = 0; line < kPrefetchedLines; ++line) {
+          prefetch_for_read(entry + (line * kCacheLineBytes));
+        }
+      }
+    }
+    if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);
+  }
+}
+
+bool Space::is_local(std::string_view key) {
+  check_open();
+  const HazardScope hazard(Scheduler::pins().lookup_slot());
+  return store_.protect_surely(hash(key), index_, key, hazard.slot()) != nullptr;
+}
+
+}  // namespace farheap::runtime
+
+namespace farheap {
+
+ReadPin ObjectSpace::read(std::string_view key, Access access) const {
+  return space_->read(key, access);
+}
+
+WritePin ObjectSpace::write(std::string_view key, Access access) const {
+  return space_->write(key, access);
+}
+
+void ReadPin::release() noexcept { std::exchange(table_, nullptr)->end_read(slot_); }
+
+}  // namespace farheap

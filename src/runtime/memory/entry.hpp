@@ -1,0 +1,148 @@
+// A resident object: a 16-byte header, the key, then the value.
+//
+// An entry starts 8 bytes before a 16-byte boundary, so that after an 8-byte key its value is
+// aligned. Entries lie end to end in a segment, which can therefore be walked. The key never
+// changes. Everything else changes only under the write lock, except where `State` says otherwise.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <new>
+#include <string_view>
+
+namespace farheap::runtime {
+
+/// A container's place in its runtime's table. Zero marks unused bytes in a segment.
+using SpaceIndex = std::uint32_t;
+/// The number of the batch that last carried an entry to the pool. It wraps.
+using Ticket = std::uint32_t;
+
+/// The bits of an entry's state word.
+struct State {
+  /// How many counted read pins there are.
+  static constexpr std::uint32_t kReaders = (1U << 14) - 1;
+  static constexpr std::uint32_t kWriter = 1U << 14;
+  /// A writer is waiting, so those who hold no other pin keep off.
+  static constexpr std::uint32_t kWanted = 1U << 15;
+  /// That writer also holds a read pin.
+  static constexpr std::uint32_t kUpgrading = 1U << 16;
+  /// Readers pin through their thread's hazard slots, and write nothing here.
+  static constexpr std::uint32_t kBiased = 1U << 17;
+  /// No longer in the index.
+  static constexpr std::uint32_t kDead = 1U << 18;
+  /// The object does not exist.
+  static constexpr std::uint32_t kAbsent = 1U << 19;
+  /// Changed since it was last copied out. A read pin is enough to clear this and `kCharged`.
+  static constexpr std::uint32_t kDirty = 1U << 20;
+  /// Credit for its whole size is spent, and not yet named in a batch.
+  static constexpr std::uint32_t kCharged = 1U << 21;
+  /// An erasure that waits for a barrier. The ticket field holds its serial number instead.
+  static constexpr std::uint32_t kHeld = 1U << 22;
+  /// It lies in the reserve for read misses, and must move before it changes.
+  static constexpr std::uint32_t kBorrowed = 1U << 23;
+  /// Fetched and not yet used, so the next access is not a repeat.
+  static constexpr std::uint32_t kFresh = 1U << 24;
+  /// Accesses that eviction has not yet taken into account.
+  static constexpr std::uint32_t kUseUnit = 1U << 25;
+  static constexpr std::uint32_t kUses = 7 * kUseUnit;
+  /// Reads since the last write. The entry turns biased when this fills.
+  static constexpr std::uint32_t kStreakUnit = 1U << 28;
+  static constexpr std::uint32_t kStreak = 15 * kStreakUnit;
+
+  static constexpr std::uint32_t after_use(std::uint32_t state) {
+    if ((state & kFresh) != 0) return state & ~kFresh;
+    return (state & kUses) == kUses ? state : state + kUseUnit;
+  }
+};
+
+class Entry {
+ public:
+  static constexpr std::size_t kHeaderBytes = 16;
+  static constexpr std::size_t kAlignment = 16;
+  static constexpr std::size_t kStartOffset = 8;
+
+  static constexpr std::size_t value_offset(std::size_t key_bytes) {
+    return kHeaderBytes + ((key_bytes + 7) & ~(kAlignment - 1)) + kStartOffset;
+  }
+  static constexpr std::size_t bytes_for(std::size_t key_bytes, std::size_t value_bytes) {
+    return (value_offset(key_bytes) + value_bytes + kAlignment - 1) & ~(kAlignment - 1);
+  }
+
+  /// The entry starts write-locked.
+  static Entry* create(char* at, SpaceIndex space, std::string_view key, std::size_t value_bytes) {
+    auto* entry = new (at) Entry(pack(space, key.size(), value_bytes), State::kWriter);
+    key.copy(at + kHeaderBytes, key.size());
+    return entry;
+  }
+  static void fill_gap(char* at, std::size_t bytes) {
+    if (bytes != 0) new (at) Entry(pack(0, 0, bytes), State::kDead);
+  }
+
+  SpaceIndex space() const { return static_cast<SpaceIndex>(shape() >> kSpaceShift); }
+  std::string_view key() const { return {start() + kHeaderBytes, key_bytes(shape())}; }
+  bool is(SpaceIndex space, std::string_view key) const {
+    if (shape() >> kKeyShift != pack(space, key.size(), 0) >> kKeyShift) return false;
+    const char* own = start() + kHeaderBytes;
+    if (key.size() == sizeof(std::uint64_t)) {
+      return std::memcmp(own, key.data(), sizeof(std::uint64_t)) == 0;
+    }
+    return std::string_view(own, key.size()) == key;
+  }
+
+  std::size_t value_bytes() const { return shape() & kValueMask; }
+  char* value_data() { return start() + value_offset(key_bytes(shape())); }
+  std::string_view value() const {
+    const std::uint64_t shape = this->shape();
+    return {start() + value_offset(key_bytes(shape)), shape & kValueMask};
+  }
+
+  /// The distance to the next entry.
+  std::size_t bytes() const {
+    const std::uint64_t shape = shape_.load(std::memory_order_acquire);
+    const std::size_t length = shape & kValueMask;
+    return shape >> kSpaceShift == 0 ? length : bytes_for(key_bytes(shape), length);
+  }
+  /// Changes the value's size to one that fits in place. Bytes that this frees become a gap.
+  void shrink(std::size_t value_bytes) {
+    const std::size_t now = bytes();
+    const std::size_t wanted = bytes_for(key().size(), value_bytes);
+    fill_gap(start() + wanted, now - wanted);
+    shape_.store((shape() & ~kValueMask) | value_bytes, std::memory_order_release);
+  }
+
+  char* start() { return reinterpret_cast<char*>(this); }
+  const char* start() const { return reinterpret_cast<const char*>(this); }
+
+  bool has(std::uint32_t bits) const { return (state.load(std::memory_order_acquire) & bits) != 0; }
+  /// For the holder of the write lock, whose state no one else changes.
+  void change_locked(std::uint32_t set, std::uint32_t clear) {
+    state.store((state.load(std::memory_order_relaxed) & ~clear) | set, std::memory_order_release);
+  }
+
+ private:
+  static constexpr int kKeyShift = 27;
+  static constexpr int kSpaceShift = 38;
+  static constexpr std::uint64_t kValueMask = (std::uint64_t{1} << kKeyShift) - 1;
+  static constexpr std::uint64_t kKeyMask = (std::uint64_t{1} << (kSpaceShift - kKeyShift)) - 1;
+
+  Entry(std::uint64_t shape, std::uint32_t initial) : shape_(shape), state(initial) {}
+  static constexpr std::uint64_t pack(SpaceIndex space, std::size_t key, std::size_t value) {
+    return std::uint64_t{space} << kSpaceShift | key << kKeyShift | value;
+  }
+  static constexpr std::size_t key_bytes(std::uint64_t shape) {
+    return shape >> kKeyShift & kKeyMask;
+  }
+  std::uint64_t shape() const { return shape_.load(std::memory_order_relaxed); }
+
+  std::atomic<std::uint64_t> shape_;
+
+ public:
+  std::atomic<std::uint32_t> state;
+  std::atomic<Ticket> ticket{0};
+};
+
+static_assert(sizeof(Entry) == Entry::kHeaderBytes);
+
+}  // namespace farheap::runtime

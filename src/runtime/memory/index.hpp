@@ -1,0 +1,174 @@
+// Finds resident entries, and fetches in progress, by hash. A remote object has no slot.
+//
+// The table is cut into partitions, each probed linearly and changed under its own lock. Lookups
+// take no lock: one may miss an entry that is being shifted, but never finds a wrong one. A resize
+// moves one partition at a time between two regions that stay mapped, so a late reader finds only
+// zeroes or slots that are valid.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "base/mapping.hpp"
+#include "base/spin_lock.hpp"
+#include "runtime/memory/entry.hpp"
+#include "runtime/memory/hazards.hpp"
+
+namespace farheap::runtime {
+
+class Index {
+ public:
+  /// 24 bits of the hash, a bit that marks a fetch, and an entry's offset or a fetch's number.
+  using Slot = std::atomic<std::uint64_t>;
+  static constexpr std::uint32_t kNoFetch = ~std::uint32_t{0};
+
+  /// A partition, locked.
+  class Locked {
+   public:
+    Locked(Index& index, std::uint64_t hash);
+
+    /// Returns the first slot of this hash whose content `matches` accepts, or null.
+    template <class Matches>
+    Slot* find(Matches matches) const {
+      return index_.probe(hash_, [&](Slot&, std::uint64_t content) { return matches(content); });
+    }
+    Slot* find_content(std::uint64_t content) const {
+      return find([&](std::uint64_t other) { return other == content; });
+    }
+    /// False if the partition is too full, and the index must grow first.
+    [[nodiscard]] bool insert(std::uint64_t content);
+    void erase(Slot& slot);
+
+   private:
+    Index& index_;
+    std::uint64_t hash_;
+    std::lock_guard<SpinLock> lock_;
+  };
+
+  /// Entries lie at or above `base`.
+  Index(char* base, std::size_t budget_bytes);
+
+  std::uint64_t content_of(const Entry& entry, std::uint64_t hash) const {
+    return tag_of(hash) << kTagShift |
+           static_cast<std::uint64_t>(entry.start() - base_) / Entry::kAlignment;
+  }
+  static std::uint64_t content_of_fetch(std::uint32_t fetch, std::uint64_t hash) {
+    return tag_of(hash) << kTagShift | kFetchBit | fetch;
+  }
+  static bool is_fetch(std::uint64_t content) { return (content & kFetchBit) != 0; }
+  static std::uint32_t fetch_of(std::uint64_t content) {
+    return static_cast<std::uint32_t>(content);
+  }
+  Entry* entry_of(std::uint64_t content) const {
+    return reinterpret_cast<Entry*>(base_ + ((content & (kFetchBit - 1)) * Entry::kAlignment) +
+                                    Entry::kStartOffset);
+  }
+
+  /// Finds the entry, and leaves it in `hazard`. The caller clears that, found or not.
+  [[gnu::always_inline]] Entry* protect(std::uint64_t hash, SpaceIndex space, std::string_view key,
+                                        HazardSlot& hazard) const {
+    Entry* entry = nullptr;
+    const Slot* found = probe(hash, [&](const Slot& slot, std::uint64_t content) {
+      if (is_fetch(content)) return false;
+      entry = entry_of(content);
+      hazard.exchange(entry);
+      return slot.load() == content && entry->is(space, key);
+    });
+    return found != nullptr ? entry : nullptr;
+  }
+  /// The content of a slot that is very likely this key's, or zero. No key is compared.
+  std::uint64_t peek(std::uint64_t hash) const {
+    std::uint64_t first = 0;
+    probe(hash, [&](const Slot&, std::uint64_t content) { return (first = content) != 0; });
+    return first;
+  }
+  bool contains(std::uint64_t hash, std::uint64_t content) const {
+    return probe(hash, [&](const Slot&, std::uint64_t other) { return other == content; }) !=
+           nullptr;
+  }
+  void prefetch(std::uint64_t hash) const { prefetch_for_read(home_of(hash)); }
+  void prefetch_lock(std::uint64_t hash) const { prefetch_for_write(&locks_[partition_of(hash)]); }
+  void prefetch_change(std::uint64_t hash) const {
+    prefetch_for_write(home_of(hash));
+    prefetch_lock(hash);
+  }
+
+  /// These two are for the holder of the entry's write lock.
+  void replace(std::uint64_t hash, const Entry& old_entry, const Entry& new_entry);
+  void erase(std::uint64_t hash, const Entry& entry);
+  /// Visits each entry with its partition locked, so `visit` must not use the index.
+  void for_each(std::size_t partition, FunctionRef<void(Entry&)> visit);
+  std::size_t partitions() const { return locks_.size(); }
+
+  std::size_t slots() const { return partitions() * partition_slots_.load(); }
+  bool is_crowded() const { return crowded_.load(std::memory_order_relaxed); }
+  bool is_misfit() const { return fitted_partition_slots() != partition_slots_; }
+  /// Resizes the table to suit its contents, if it does not. `on_change` is told the old and the
+  /// new number of slots beforehand.
+  void fit(FunctionRef<void(std::size_t from, std::size_t to)> on_change);
+
+ private:
+  static constexpr int kTagShift = 40;
+  static constexpr int kTagBits = 24;
+  static constexpr std::uint64_t kFetchBit = std::uint64_t{1} << (kTagShift - 1);
+
+  struct alignas(kCacheLineBytes) Partition {
+    SpinLock lock;
+    std::atomic<std::uint32_t> count{0};
+  };
+  struct Table {
+    Slot* slots;
+    std::uint32_t size;
+  };
+
+  // The pool's shards take the hash's top bits.
+  static std::uint64_t tag_of(std::uint64_t hash) { return hash & ((1U << kTagBits) - 1); }
+  std::size_t partition_of(std::uint64_t hash) const { return hash >> kTagBits & partition_mask_; }
+  static std::uint32_t home(std::uint64_t tag, std::uint32_t size) {
+    return static_cast<std::uint32_t>(tag * size >> kTagBits);
+  }
+  Table table(std::size_t partition) const {
+    const std::uint64_t packed = tables_[partition].load(std::memory_order_acquire);
+    return {first_slot_ + (packed >> kTagBits), static_cast<std::uint32_t>(tag_of(packed))};
+  }
+  const Slot* home_of(std::uint64_t hash) const {
+    const Table table = this->table(partition_of(hash));
+    return table.slots + home(tag_of(hash), table.size);
+  }
+
+  template <class Matches>
+  [[gnu::always_inline]] Slot* probe(std::uint64_t hash, Matches matches) const {
+    const Table table = this->table(partition_of(hash));
+    const std::uint64_t tag = tag_of(hash);
+    std::uint32_t at = home(tag, table.size);
+    for (std::uint32_t steps = table.size; steps != 0; --steps) {
+      const std::uint64_t content = table.slots[at].load(std::memory_order_acquire);
+      if (content == 0) break;
+      if (content >> kTagShift == tag && matches(table.slots[at], content)) return &table.slots[at];
+      if (++at == table.size) at = 0;
+    }
+    return nullptr;
+  }
+  static void place(Table table, std::uint64_t content);
+  std::uint32_t fitted_partition_slots() const;
+  void resize(std::uint32_t partition_slots);
+
+  char* base_;
+  std::vector<Partition> locks_;
+  std::size_t partition_mask_;
+  std::vector<std::atomic<std::uint64_t>> tables_;  // The first slot's number, and the size.
+  std::uint32_t max_partition_slots_;
+  Mapping memory_;
+  Slot* first_slot_;
+
+  alignas(kCacheLineBytes) std::atomic<bool> crowded_{false};
+  std::atomic<std::uint32_t> partition_slots_{0};
+  std::mutex resize_mutex_;
+  std::size_t region_ = 0;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,196 @@
+#include "runtime/memory/log.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+#include <mutex>
+#include <utility>
+
+#include "base/units.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
+constexpr std::size_t kProbationPercent = 10;
+constexpr std::size_t kOncePercent = 10;
+// Long enough for whoever fetched an object to use it.
+constexpr Duration kBorrowedLifetime = 50ms;
+constexpr Duration kOnceLifetime = 1s;
+
+}  // namespace
+
+Log::Log(Arena& arena, std::function<void()> on_taken)
+    : arena_(arena),
+      on_taken_(std::move(on_taken)),
+      read_reserve_bytes_(static_cast<std::int64_t>(std::clamp<std::size_t>(
+          arena.limit_bytes() / 256, 4 * arena.segment_bytes(), 256 * kMiB))),
+      lane_mask_(static_cast<std::uint32_t>(std::bit_floor(std::clamp<std::size_t>(
+                     arena.limit_bytes() / arena.segment_bytes() / 64, 1, 32))) -
+                 1) {
+  for (auto& lanes : lanes_) lanes = std::vector<Lane>(lane_mask_ + 1);
+}
+
+std::int64_t Log::reserve_bytes(Urgency urgency) const {
+  const auto segment = static_cast<std::int64_t>(arena_.segment_bytes());
+  switch (urgency) {
+    case Urgency::kNormal:
+      return read_reserve_bytes_ + (4 * segment);
+    case Urgency::kErase:
+      return read_reserve_bytes_ + (2 * segment);
+    case Urgency::kEviction:
+      return read_reserve_bytes_;
+    case Urgency::kReadMiss:
+      break;
+  }
+  return 0;
+}
+
+std::size_t Log::block_bytes_for(std::size_t entry_bytes) const {
+  return entry_bytes <= kMaxSharedEntryBytes
+             ? arena_.segment_bytes()
+             : Arena::large_block_bytes(entry_bytes + (2 * Entry::kStartOffset));
+}
+
+Entry* Log::try_allocate(Queue queue, Urgency urgency, std::uint32_t thread_number,
+                         SpaceIndex space, std::string_view key, std::size_t value_bytes) {
+  const std::size_t bytes = Entry::bytes_for(key.size(), value_bytes);
+  if (bytes > kMaxSharedEntryBytes) return allocate_large(queue, urgency, space, key, value_bytes);
+
+  // The reserves are too small to spread over many lanes.
+  const bool from_reserve = urgency == Urgency::kErase || urgency == Urgency::kReadMiss;
+  Lane& lane =
+      lanes_[static_cast<std::size_t>(queue)][from_reserve ? 0 : thread_number & lane_mask_];
+  Entry* entry = nullptr;
+  bool advanced = false;
+  {
+    const std::lock_guard lock(lane.lock);
+    while (std::cmp_less(lane.limit - lane.cursor, bytes)) {
+      if (!advance(lane, queue, urgency)) return nullptr;
+      advanced = true;
+    }
+    entry = Entry::create(lane.cursor, space, key, value_bytes);
+    lane.cursor += bytes;
+    for (std::size_t ahead = 0; ahead < std::min<std::size_t>(bytes, 512);
+         ahead += kCacheLineBytes) {
+      prefetch_for_write(lane.cursor + 1024 - ahead);
+    }
+  }
+  if (advanced) on_taken_();
+  return entry;
+}
+
+Entry* Log::allocate_large(Queue queue, Urgency urgency, SpaceIndex space, std::string_view key,
+                           std::size_t value_bytes) {
+  const std::size_t bytes = Entry::bytes_for(key.size(), value_bytes);
+  const std::optional<Block> block =
+      arena_.take_large(bytes + (2 * Entry::kStartOffset), reserve_bytes(urgency));
+  if (!block) return nullptr;
+  const QueuedBlock bounds{*block};
+  Entry* entry = Entry::create(bounds.first(), space, key, value_bytes);
+  Entry::fill_gap(bounds.first() + bytes,
+                  static_cast<std::size_t>(bounds.last() - bounds.first()) - bytes);
+  requeue(*block, queue);
+  on_taken_();
+  return entry;
+}
+
+// Moves the lane to its next gap, or else to another segment. On failure, it keeps what it has.
+bool Log::advance(Lane& lane, Queue queue, Urgency urgency) {
+  if (lane.more_gaps.empty()) {
+    Offer next;
+    if (urgency == Urgency::kNormal) {
+      const std::lock_guard lock(lock_);
+      if (!offers_.empty()) {
+        next = std::move(offers_.back());
+        offers_.pop_back();
+        offered_bytes_ -= next.bytes;
+      }
+    }
+    if (next.gaps.empty()) {
+      const std::optional<Block> segment = arena_.take_segment(
+          reserve_bytes(urgency) + (urgency == Urgency::kNormal ? demand_bytes() : 0));
+      if (!segment) return false;
+      const Block all{segment->begin + Entry::kStartOffset,
+                      segment->bytes - (2 * Entry::kStartOffset)};
+      next = {*segment, {all}};
+    }
+    seal(lane, queue);
+    lane.segment = next.segment;
+    lane.more_gaps = std::move(next.gaps);
+  }
+  Entry::fill_gap(lane.cursor, static_cast<std::size_t>(lane.limit - lane.cursor));
+  lane.cursor = lane.more_gaps.back().begin;
+  lane.limit = lane.more_gaps.back().end();
+  lane.more_gaps.pop_back();
+  return true;
+}
+
+void Log::seal(Lane& lane, Queue queue) {
+  if (lane.segment.begin == nullptr) return;
+  Entry::fill_gap(lane.cursor, static_cast<std::size_t>(lane.limit - lane.cursor));
+  lane.cursor = lane.limit = nullptr;
+  lane.more_gaps.clear();
+  requeue(std::exchange(lane.segment, {}), queue);
+}
+
+void Log::seal_all() {
+  for (std::size_t queue = 0; queue < kQueues; ++queue) {
+    for (Lane& lane : lanes_[queue]) {
+      const std::lock_guard lock(lane.lock);
+      seal(lane, static_cast<Queue>(queue));
+    }
+  }
+  std::vector<Offer> untaken;
+  {
+    const std::lock_guard lock(lock_);
+    untaken.swap(offers_);
+    offered_bytes_ = 0;
+  }
+  for (const Offer& offer : untaken) requeue(offer.segment, Queue::kProbation);
+}
+
+void Log::requeue(Block block, Queue queue) {
+  const Instant now = Clock::now();
+  const std::lock_guard lock(lock_);
+  fifo(queue).blocks.push_back({block, queue, now});
+  fifo(queue).bytes += block.bytes;
+}
+
+void Log::offer_gaps(Block segment, std::vector<Block> gaps) {
+  std::int64_t bytes = 0;
+  for (const Block& gap : gaps) bytes += static_cast<std::int64_t>(gap.bytes);
+  const std::lock_guard lock(lock_);
+  offers_.push_back({segment, std::move(gaps), bytes});
+  offered_bytes_ += bytes;
+}
+
+std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
+  const std::lock_guard lock(lock_);
+  const auto exceeds = [&](Queue queue, std::size_t percent) {
+    std::size_t total = 0;
+    for (const Fifo& each : fifos_) total += each.bytes;
+    return fifo(queue).bytes * 100 > total * percent;
+  };
+  const auto outlived = [&](Queue queue, Duration lifetime) {
+    return !fifo(queue).blocks.empty() && now >= fifo(queue).blocks.front().queued + lifetime;
+  };
+  Queue queue = Queue::kMain;
+  if (only_borrowed || outlived(Queue::kBorrowed, kBorrowedLifetime)) {
+    queue = Queue::kBorrowed;
+  } else if (exceeds(Queue::kOnce, kOncePercent) || outlived(Queue::kOnce, kOnceLifetime)) {
+    queue = Queue::kOnce;
+  } else if (exceeds(Queue::kProbation, kProbationPercent) || fifo(Queue::kMain).blocks.empty()) {
+    queue = Queue::kProbation;
+  }
+  Fifo& from = fifo(queue);
+  if (from.blocks.empty()) return std::nullopt;
+  const QueuedBlock victim = from.blocks.front();
+  from.blocks.pop_front();
+  from.bytes -= victim.block.bytes;
+  return victim;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,105 @@
+// Lays new entries end to end in segments, and queues full segments for eviction, oldest first.
+//
+// The queues are those of S3-FIFO, with segments for links: an entry costs no pointers, any mix of
+// sizes packs tightly, and eviction reads memory in order. Every call is thread-safe.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "runtime/memory/arena.hpp"
+#include "runtime/memory/entry.hpp"
+
+namespace farheap::runtime {
+
+enum class Queue : std::uint8_t {
+  kProbation,  // New objects. Most leave from here.
+  kMain,       // Those that were used again.
+  kOnce,       // Non-temporal.
+  kBorrowed,   // Read misses that found no other room. Never dirty.
+};
+
+/// How far into the reserves an allocation may reach.
+enum class Urgency : std::uint8_t { kNormal, kErase, kEviction, kReadMiss };
+
+struct QueuedBlock {
+  /// Entries fill the block except for a margin at each end.
+  char* first() const { return block.begin + Entry::kStartOffset; }
+  char* last() const { return block.end() - Entry::kStartOffset; }
+
+  Block block;
+  Queue queue = Queue::kProbation;
+  Instant queued;
+};
+
+class Log {
+ public:
+  /// `on_taken` is called, with no lock held, after memory is taken from the arena.
+  Log(Arena& arena, std::function<void()> on_taken);
+
+  /// Returns a write-locked entry with its key set, or null if there is no room.
+  Entry* try_allocate(Queue queue, Urgency urgency, std::uint32_t thread_number, SpaceIndex space,
+                      std::string_view key, std::size_t value_bytes);
+  /// What the arena must give for an entry of this size.
+  std::size_t block_bytes_for(std::size_t entry_bytes) const;
+  /// The room that allocations of this urgency leave alone.
+  std::int64_t reserve_bytes(Urgency urgency) const;
+
+  /// The next block to evict from. With `only_borrowed`, no cached object is put at risk.
+  std::optional<QueuedBlock> pop_victim(Instant now, bool only_borrowed);
+  void requeue(Block block, Queue queue);
+  /// Offers the unused parts of a segment whose other entries cannot leave.
+  void offer_gaps(Block segment, std::vector<Block> gaps);
+  /// Queues the segments that are still being filled.
+  void seal_all();
+  std::int64_t offered_bytes() const { return offered_bytes_.load(std::memory_order_relaxed); }
+
+  /// Room that large allocations are waiting for. Ordinary small ones leave it alone.
+  void add_demand(std::int64_t bytes) { demand_bytes_ += bytes; }
+  std::int64_t demand_bytes() const { return demand_bytes_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr std::size_t kQueues = 4;
+
+  /// Where one group of threads appends for one queue.
+  struct alignas(kCacheLineBytes) Lane {
+    SpinLock lock;
+    char* cursor = nullptr;
+    char* limit = nullptr;
+    Block segment;
+    std::vector<Block> more_gaps;
+  };
+  struct Fifo {
+    std::deque<QueuedBlock> blocks;
+    std::size_t bytes = 0;
+  };
+  struct Offer {
+    Block segment;
+    std::vector<Block> gaps;
+    std::int64_t bytes = 0;
+  };
+
+  Entry* allocate_large(Queue queue, Urgency urgency, SpaceIndex space, std::string_view key,
+                        std::size_t value_bytes);
+  bool advance(Lane& lane, Queue queue, Urgency urgency);
+  void seal(Lane& lane, Queue queue);
+  Fifo& fifo(Queue queue) { return fifos_[static_cast<std::size_t>(queue)]; }
+
+  Arena& arena_;
+  std::function<void()> on_taken_;
+  const std::int64_t read_reserve_bytes_;
+  const std::uint32_t lane_mask_;
+  std::array<std::vector<Lane>, kQueues> lanes_;
+
+  alignas(kCacheLineBytes) SpinLock lock_;
+  std::array<Fifo, kQueues> fifos_;
+  std::vector<Offer> offers_;
+  std::atomic<std::int64_t> offered_bytes_{0};
+  std::atomic<std::int64_t> demand_bytes_{0};
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,70 @@
+#include "runtime/memory/memory_limit.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+
+#include "base/cgroup.hpp"
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kMinBudgetBytes = 8 * kMiB;
+constexpr std::size_t kMaxBudgetBytes = 1024 * kGiB;
+
+std::size_t page_bytes() { return static_cast<std::size_t>(sysconf(_SC_PAGESIZE)); }
+
+std::size_t anonymous_bytes() {
+  std::size_t mapped = 0;
+  std::size_t resident = 0;
+  std::size_t from_files = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident >> from_files;
+  return (resident - from_files) * page_bytes();
+}
+
+}  // namespace
+
+MemoryLimit::MemoryLimit(const RuntimeOptions& options) : most_bytes_(options.budget_bytes) {
+  const char* source = "RuntimeOptions::budget_bytes";
+  const char* setting = std::getenv("FARHEAP_BUDGET");  // NOLINT(concurrency-mt-unsafe)
+  if (most_bytes_ == 0 && setting != nullptr) {
+    source = "FARHEAP_BUDGET";
+    try {
+      most_bytes_ = parse_bytes(setting);
+    } catch (const InvalidArgument& error) {
+      throw InvalidArgument(fmt::format("FARHEAP_BUDGET: {}", error.what()));
+    }
+  } else if (most_bytes_ == 0) {
+    source = "the memory cgroup's limit";
+    const std::size_t machine = static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES)) * page_bytes();
+    const std::size_t limit =
+        std::min<std::size_t>(cgroup_memory_limit().value_or(machine), machine);
+    follows_cgroup_ = limit < machine;
+    // For page tables, socket buffers, code, and growth between two looks.
+    const std::size_t margin = std::min(limit, std::max<std::size_t>(limit / 32, 14 * kMiB));
+    most_bytes_ = std::min(follows_cgroup_ ? limit - margin : machine / 2, kMaxBudgetBytes);
+  }
+  if (most_bytes_ < kMinBudgetBytes || most_bytes_ > kMaxBudgetBytes) {
+    throw InvalidArgument(fmt::format(
+        "{} gives a local budget of {}; it must be from {} to {}", source,
+        format_bytes(most_bytes_), format_bytes(kMinBudgetBytes), format_bytes(kMaxBudgetBytes)));
+  }
+}
+
+std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
+                                               std::size_t committed_bytes) const {
+  const std::size_t used = anonymous_bytes();
+  const std::size_t others = std::min(used - std::min(used, committed_bytes), most_bytes_);
+  const std::size_t allowed = most_bytes_ - others;
+  // Each change costs page faults, so it aims for the middle of a band.
+  const std::size_t band = most_bytes_ / 64;
+  if (budget_bytes <= allowed && budget_bytes + band >= allowed) return std::nullopt;
+  return std::max(allowed, kMinBudgetBytes + (band / 2)) - (band / 2);
+}
+
+}  // namespace farheap::runtime

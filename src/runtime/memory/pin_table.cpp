@@ -1,0 +1,128 @@
+#include "runtime/memory/pin_table.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::runtime {
+
+PinTable::Pin PinTable::remember(Entry& entry, bool write) {
+  if (holes_.empty()) {
+    held_.push_back({&entry, write});
+    return static_cast<Pin>(held_.size()) - 1 + kFirstCounted;
+  }
+  const Pin pin = holes_.back();
+  holes_.pop_back();
+  held_[pin - kFirstCounted] = {&entry, write};
+  return pin;
+}
+
+PinTable::Pin PinTable::try_read_counted(Entry& entry, std::uint32_t slot, bool counts_as_use) {
+  const HazardScope hazard(thread_.slots[slot]);
+  std::uint32_t state = entry.state.load();
+  std::uint32_t next = 0;
+  do {
+    if ((state & State::kDead) != 0) return kBusy;
+    if ((state & State::kWriter) != 0 && count_held(entry, true) == 0) return kBusy;
+    // One who holds a pin may be what the writer waits for, so it does not wait for the writer.
+    if ((state & State::kWanted) != 0 && !holds_any_of([](const Entry&) { return true; }))
+      return kBusy;
+    if ((state & State::kReaders) == State::kReaders) {
+      return count_held(entry, false) == State::kReaders ? kDeadlock : kBusy;
+    }
+    next = state + 1;
+    if (counts_as_use) {
+      next = State::after_use(next);
+      next = (next & State::kStreak) == State::kStreak ? next | State::kBiased
+                                                       : next + State::kStreakUnit;
+    }
+  } while (!entry.state.compare_exchange_weak(state, next));
+  return remember(entry, false);
+}
+
+PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist) {
+  std::uint32_t state = entry.state.load();
+  while (true) {
+    if ((state & State::kDead) != 0) return kBusy;
+    if ((state & State::kWriter) != 0) return count_held(entry, true) != 0 ? kDeadlock : kBusy;
+    const std::uint32_t readers = state & State::kReaders;
+    if (readers == 0 || readers == count_held(entry, false)) {
+      if (!entry.state.compare_exchange_weak(state, state | State::kWriter)) continue;
+      if ((state & State::kBiased) == 0 || !others_hold_biased(entry)) break;
+      entry.change_locked(0, State::kWriter);
+    }
+    if (!insist) return kBusy;
+    std::uint32_t marks = State::kWanted;
+    if (is_reading(entry)) {
+      if ((state & State::kUpgrading) != 0 && upgrading_ != &entry) return kDeadlock;
+      marks |= State::kUpgrading;
+    }
+    if (!entry.state.compare_exchange_weak(state, state | marks)) continue;
+    if ((marks & State::kUpgrading) != 0) upgrading_ = &entry;
+    return kBusy;
+  }
+  upgrading_ = nullptr;
+  state = (state | State::kWriter) & ~(State::kWanted | State::kUpgrading | State::kStreak);
+  // The caller's own biased pins must stay visible to later writers.
+  if ((state & State::kBiased) != 0 && !is_reading(entry)) state &= ~State::kBiased;
+  entry.state.store(counts_as_use ? State::after_use(state) : state, std::memory_order_relaxed);
+  return adopt_write(entry);
+}
+
+bool PinTable::others_hold_biased(const Entry& entry) const {
+  return ThreadHazards::any([&](const ThreadHazards& thread, std::uint32_t slot, Entry* held) {
+    if (held != &entry || slot == ThreadHazards::kLookupSlot) return false;
+    return &thread != &thread_ || thread.holders[slot] != this;
+  });
+}
+
+std::uint32_t PinTable::count_held(const Entry& entry, bool write) const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(
+      held_, [&](const Held& held) { return held.entry == &entry && held.write == write; }));
+}
+
+bool PinTable::holds_any_of(FunctionRef<bool(const Entry&)> matches) const {
+  for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
+    if (thread_.holders[slot] == this && matches(*thread_.slots[slot].load())) return true;
+  }
+  return std::ranges::any_of(
+      held_, [&](const Held& held) { return held.entry != nullptr && matches(*held.entry); });
+}
+
+bool PinTable::is_reading(const Entry& entry) const {
+  if (entry.has(State::kReaders) && count_held(entry, false) != 0) return true;
+  for (std::uint32_t slot = 0; entry.has(State::kBiased) && slot < ThreadHazards::kSlots; ++slot) {
+    if (thread_.holders[slot] == this && thread_.slots[slot] == &entry) return true;
+  }
+  return false;
+}
+
+void PinTable::run_after_writes() {
+  for (const auto& action : std::exchange(after_writes_, {})) action();
+}
+
+bool try_lock_unused(Entry& entry) {
+  std::uint32_t state = entry.state.load();
+  if ((state & (State::kReaders | State::kWriter | State::kDead)) != 0 ||
+      !entry.state.compare_exchange_strong(state, state | State::kWriter)) {
+    return false;
+  }
+  if ((state & State::kBiased) != 0 &&
+      ThreadHazards::any([&](const ThreadHazards&, std::uint32_t slot, Entry* held) {
+        return held == &entry && slot != ThreadHazards::kLookupSlot;
+      })) {
+    entry.change_locked(0, State::kWriter);
+    return false;
+  }
+  return true;
+}
+
+bool try_share(Entry& entry) {
+  std::uint32_t state = entry.state.load();
+  do {
+    if ((state & (State::kWriter | State::kDead)) != 0) return false;
+    if ((state & State::kReaders) == State::kReaders) return false;
+  } while (!entry.state.compare_exchange_weak(state, state + 1));
+  return true;
+}
+
+}  // namespace farheap::runtime

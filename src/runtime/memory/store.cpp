@@ -1,0 +1,83 @@
+#include "runtime/memory/store.hpp"
+
+#include <utility>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kMaxSpaces = std::size_t{1} << 22;
+
+}  // namespace
+
+Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
+    : arena(budget_bytes),
+      log(arena, std::move(on_pressure)),
+      index(arena.whole().begin, budget_bytes),
+      ghosts(budget_bytes / Entry::kHeaderBytes, arena.pages()),
+      dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
+      space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall) {
+  ghosts.resize(index.slots());
+  arena.charge(static_cast<std::int64_t>(index_bytes()));
+}
+
+SpaceIndex Store::add_space(EntryOwner& owner, const void* group, std::uint64_t seed) {
+  const std::lock_guard lock(spaces_mutex_);
+  if (free_spaces_.empty()) {
+    if (next_space_ == kMaxSpaces) {
+      throw BudgetExceeded("this runtime has 4 million containers open; use fewer, larger ones");
+    }
+    free_spaces_.push_back(next_space_++);
+  }
+  const SpaceIndex space = free_spaces_.back();
+  free_spaces_.pop_back();
+  spaces()[space].seed = seed;
+  spaces()[space].owner = &owner;
+  spaces()[space].group = group;
+  return space;
+}
+
+void Store::remove_space(SpaceIndex space) {
+  const std::lock_guard lock(spaces_mutex_);
+  spaces()[space].group = nullptr;
+  free_spaces_.push_back(space);
+}
+
+Entry* Store::protect_surely(std::uint64_t hash, SpaceIndex space, std::string_view key,
+                             HazardSlot& hazard) {
+  const Index::Locked partition(index, hash);
+  return index.protect(hash, space, key, hazard);
+}
+
+void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
+  constexpr std::uint32_t kLeftBehind = State::kWanted | State::kBorrowed;
+  const std::uint32_t state = old.state.load(std::memory_order_relaxed);
+  fresh.ticket.store(old.ticket.load(std::memory_order_relaxed), std::memory_order_relaxed);
+  fresh.state.store(state & ~kLeftBehind, std::memory_order_relaxed);
+  index.replace(hash, old, fresh);
+  // In this order, a barrier sees the old bit, sees the new one, or is told.
+  if ((state & State::kDirty) != 0) {
+    dirty.set(fresh);
+    owner_of(fresh).on_dirty_moved(fresh);
+    dirty.clear(old);
+  }
+  discard(old);
+}
+
+void Store::drop(Entry& entry, std::uint64_t hash) {
+  if (entry.has(State::kDirty)) dirty.clear(entry);
+  index.erase(hash, entry);
+  discard(entry);
+}
+
+void Store::fit_index(FunctionRef<void()> make_room) {
+  index.fit([&](std::size_t from, std::size_t to) {
+    arena.charge(static_cast<std::int64_t>(bytes_for_slots(to)) -
+                 static_cast<std::int64_t>(bytes_for_slots(from)));
+    make_room();
+    ghosts.resize(to);
+  });
+}
+
+}  // namespace farheap::runtime

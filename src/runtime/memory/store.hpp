@@ -1,0 +1,86 @@
+// Everything that is resident in one runtime, and the steps that change several parts of it at
+// once.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "protocol/object.hpp"
+#include "runtime/memory/arena.hpp"
+#include "runtime/memory/dirty_map.hpp"
+#include "runtime/memory/ghosts.hpp"
+#include "runtime/memory/index.hpp"
+#include "runtime/memory/log.hpp"
+
+namespace farheap::runtime {
+
+/// What eviction needs of the container that an entry belongs to. The caller has the entry pinned.
+class EntryOwner {
+ public:
+  virtual ~EntryOwner() = default;
+
+  /// Queues a dirty entry for the pool, unless too much is queued already.
+  virtual bool try_save(Entry& entry, std::uint64_t hash) = 0;
+  virtual bool is_saved(Ticket ticket) const = 0;
+  /// A barrier that is looking for dirty entries might pass this one by.
+  virtual void on_dirty_moved(const Entry& entry) = 0;
+};
+
+class Store {
+ public:
+  /// `on_pressure` is called whenever memory is taken.
+  Store(std::size_t budget_bytes, std::function<void()> on_pressure);
+
+  /// `group` tells whose an entry is without touching its owner. Remove a space's entries first.
+  SpaceIndex add_space(EntryOwner& owner, const void* group, std::uint64_t seed);
+  void remove_space(SpaceIndex space);
+  EntryOwner& owner_of(const Entry& entry) const { return *spaces()[entry.space()].owner.load(); }
+  const void* group_of(const Entry& entry) const { return spaces()[entry.space()].group.load(); }
+  std::uint64_t hash_of(const Entry& entry) const {
+    return protocol::key_hash(spaces()[entry.space()].seed.load(), entry.key());
+  }
+
+  /// Like `Index::protect`, but a null result is certain.
+  Entry* protect_surely(std::uint64_t hash, SpaceIndex space, std::string_view key,
+                        HazardSlot& hazard);
+  /// Puts `fresh` in the place of `old`, with its state. Both are write-locked, and `fresh` stays
+  /// so.
+  void supersede(Entry& old, Entry& fresh, std::uint64_t hash);
+  /// Removes a write-locked entry.
+  void drop(Entry& entry, std::uint64_t hash);
+  /// Gives up an entry that never reached the index.
+  static void discard(Entry& entry) { entry.state.store(State::kDead, std::memory_order_release); }
+
+  /// Resizes the index if it needs it. `make_room` runs once a larger one has been charged.
+  void fit_index(FunctionRef<void()> make_room);
+  /// What eviction cannot free.
+  std::size_t index_bytes() const { return bytes_for_slots(index.slots()); }
+
+  Arena arena;
+  Log log;
+  Index index;
+  Ghosts ghosts;
+  DirtyMap dirty;
+
+ private:
+  struct SpaceRow {
+    std::atomic<std::uint64_t> seed;
+    std::atomic<EntryOwner*> owner;
+    std::atomic<const void*> group;
+  };
+
+  static std::size_t bytes_for_slots(std::size_t slots) {
+    return slots * (sizeof(Index::Slot) + sizeof(Ghosts::Print));
+  }
+  SpaceRow* spaces() const { return reinterpret_cast<SpaceRow*>(space_rows_.data()); }
+
+  Mapping space_rows_;
+  std::mutex spaces_mutex_;
+  SpaceIndex next_space_ = 1;
+  std::vector<SpaceIndex> free_spaces_;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,35 @@
+#include "farheap/task.hpp"
+
+#include <utility>
+
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap {
+
+using runtime::Scheduler;
+
+TaskGroup::~TaskGroup() {
+  wait_until([this] { return running_ == 0; });
+}
+
+void TaskGroup::spawn(std::function<void()> body) {
+  Scheduler::of_this_thread().spawn(*this, std::move(body));
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+bool TaskGroup::poll() { return Scheduler::of_this_thread().poll(); }
+
+void TaskGroup::wait(std::size_t running) {
+  wait_until([&] { return running_ <= running; });
+  if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+}
+
+void yield() { Scheduler::of_this_thread().yield(); }
+
+void sleep_until(std::chrono::steady_clock::time_point time) {
+  runtime::wait({.ready = [] { return false; }, .deadline = time});
+}
+
+void wait_until(FunctionRef<bool()> ready) { runtime::wait({ready}); }
+
+}  // namespace farheap
