@@ -76,6 +76,7 @@ void CreditBook::tally() {
     account.issued = 0;
     account.reserve = 0;
     account.awaited = 0;
+    account.first_awaited = 0;
   }
   for (const Budget& budget : budgets_) {
     for (const auto& [server, account] : budget.accounts) {
@@ -152,8 +153,9 @@ void CreditBook::shrink_idle_targets() {
 void CreditBook::ask_if_needed(ServerId server, Account& account) {
   if (!links_.ready(server)) account.lapsed = true;
   if (account.asking || !links_.ready(server)) return;
-  const std::uint64_t needed = account.issued + account.awaited;
-  const std::uint64_t wanted = needed + account.reserve;
+  // A server that cannot meet the need gives little, so waiters make their case one at a time.
+  const std::uint64_t needed = account.issued + account.first_awaited;
+  const std::uint64_t wanted = account.issued + account.awaited + account.reserve;
   const bool awaited = account.awaited > 0 && context_.due(account.plead_at);
   const bool low = account.balance < needed + account.reserve / 2 && account.ask_at <= context_.now;
   const bool surplus = account.wanted > wanted + account.reserve;

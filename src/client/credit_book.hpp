@@ -59,6 +59,7 @@ class CreditBook {
     std::uint64_t issued = 0;
     std::uint64_t reserve = 0;  // The sum of its shards' targets.
     std::uint64_t awaited = 0;
+    std::uint64_t first_awaited = 0;  // By the oldest waiter.
 
     std::uint64_t spare() const { return balance > issued ? balance - issued : 0; }
   };

@@ -46,6 +46,7 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
   }
   for (const auto& [server, account] : budgets_[waiter.shard].accounts) {
     if (account->waived || account->spare() >= waiter.bytes) continue;
+    if (account->awaited == 0) account->first_awaited = waiter.bytes;
     account->awaited += waiter.bytes;
     if (account->refused_ask < waiter.fresh_from) continue;
     if (waiter.refusal.empty()) waiter.refusal = "a server is full, and no coordinator answers";

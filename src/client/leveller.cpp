@@ -54,6 +54,7 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
                      merge(*survey, *page);
                      tail.cursor = page->next;
                    } else {
+                     if (reply != nullptr) links_.note_behind(tail.server);
                      tail.ask_at = context_.now + kRetryPause;
                    }
                  });

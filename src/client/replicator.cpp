@@ -149,7 +149,8 @@ void Replicator::on_written(ServerId server, const std::vector<SentSection>& sec
     const SentSection& section = sections[index];
     ShardStream::Copy* copy = streams_[section.shard].find_copy(server);
     if (copy == nullptr || copy->attempt != section.attempt) continue;
-    const DataStatus status = written == nullptr ? DataStatus::kBehind : written->sections[index];
+    const DataStatus status =
+        written == nullptr ? DataStatus::kBadRequest : written->sections[index];
     if (status == DataStatus::kOk) {
       copy->acknowledged = section.position;
       copy->backoff = {};
@@ -162,6 +163,7 @@ void Replicator::on_written(ServerId server, const std::vector<SentSection>& sec
 
 void Replicator::on_refused(ShardIndex shard, ShardStream::Copy& copy, DataStatus status) {
   context_.heed(status);
+  if (status == DataStatus::kBehind) links_.note_behind(copy.server);
   if (status == DataStatus::kNoSpace) credit_.on_no_space(copy.server, shard);
   streams_[shard].rewind(copy);
   copy.backoff = std::clamp(2 * copy.backoff, kFirstBackoff, kLongestBackoff);

@@ -84,6 +84,17 @@ void ServerLinks::probe(ServerId server) {
   if (peer != nullptr && !owes(*peer)) request(server, protocol::Ping{}, [](const auto*) {});
 }
 
+void ServerLinks::note_behind(ServerId server) {
+  const auto found = peers_.find(server);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  if (context_.now - peer.last_behind > kReportAfter) peer.behind_since = context_.now;
+  peer.last_behind = context_.now;
+  if (context_.now >= std::max(peer.behind_since + kReportAfter, peer.report_at)) {
+    report(server, peer);
+  }
+}
+
 std::vector<RouteTable::Server> ServerLinks::ready_servers() const {
   std::vector<RouteTable::Server> servers;
   for (const auto& [server, peer] : peers_) {

@@ -42,6 +42,9 @@ class ServerLinks {
   /// Makes the server owe an answer, so that its silence will be noticed.
   void probe(protocol::ServerId server);
 
+  /// A server that stays behind cannot hear the coordinator, and is as useless as a silent one.
+  void note_behind(protocol::ServerId server);
+
   std::vector<RouteTable::Server> ready_servers() const;
   /// The error for something that timed out. It names a server that is out of reach, if one is.
   std::exception_ptr unavailable(const std::string& what) const;
@@ -73,6 +76,8 @@ class ServerLinks {
     Instant greet_at;
     Duration backoff{};
     Instant dialled_at;
+    Instant behind_since;
+    Instant last_behind;
     Instant report_at;
     bool report_pending = false;
   };

@@ -1,0 +1,1 @@
+farheap_test(client_test farheap_test_support)

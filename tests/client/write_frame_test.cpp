@@ -1,0 +1,47 @@
+// Batches, the runs that they are cut into, and the frames that carry those.
+#include "client/write_frame.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/checksum.hpp"
+
+namespace farheap::client {
+namespace {
+
+constexpr protocol::HeapId kHeap = 9;
+
+TEST(WriteFrame, CarriesEachShardsRecordsInOrderWhateverTheirSizes) {
+  const std::vector<std::size_t> sizes{0, 10, 100'000, 5, 20'000, 20'000, 20'000, 400'000, 7};
+  const auto batch = std::make_shared<PendingBatch>(PendingBatch{WriteBatch(kHeap, 3)});
+  for (const std::size_t bytes : sizes) {
+    batch->records.put(2, 1, "key", std::string(bytes, 'v'), 10);
+    batch->records.erase(0, 1, "another shard's");
+  }
+  std::vector<client::Run> runs;
+  cut_into_runs(batch, 2, runs);
+  std::vector<PlannedSection> sections{{}};
+  std::uint64_t charged_bytes = 0;
+  for (const client::Run& run : runs) {
+    sections.push_back({{.shard = 2}, &run});
+    charged_bytes += run.charged_bytes;
+  }
+  EXPECT_EQ(charged_bytes, 10 * sizes.size());
+  EXPECT_EQ(batch->unsaved_runs, runs.size());
+
+  std::string frame;
+  for (const transport::SharedBytes& part : encode_write(5, sections)) frame += part.bytes;
+  const auto request = protocol::decode<protocol::DataRequest>(frame).value();
+  EXPECT_EQ(request.id, 5);
+  std::vector<std::size_t> carried;
+  for (protocol::WriteSection section : std::get<protocol::Write>(request.body).sections) {
+    for (protocol::WriteRecord record; record.decode_from(section.records);) {
+      EXPECT_EQ(record.checksum, protocol::object_checksum(kHeap, 1, "key", record.value));
+      carried.push_back(record.value.size());
+    }
+    EXPECT_EQ(section.records, "");
+  }
+  EXPECT_EQ(carried, sizes);
+}
+
+}  // namespace
+}  // namespace farheap::client
