@@ -1,0 +1,31 @@
+find_package(CLI11 REQUIRED)
+
+farheap_sources(sources ${CMAKE_CURRENT_SOURCE_DIR})
+list(FILTER sources EXCLUDE REGEX "/main\\.cpp$|/hazards/")
+add_library(farheap_sim STATIC ${sources})
+farheap_internal(farheap_sim)
+target_include_directories(farheap_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(farheap_sim PUBLIC farheap_server farheap_coordinator)
+
+add_library(farheap_sim_main OBJECT main.cpp)
+farheap_internal(farheap_sim_main)
+target_link_libraries(farheap_sim_main PUBLIC farheap_sim PRIVATE CLI11::CLI11)
+
+add_executable(farheap-sim)
+add_executable(farheap-sim-planted ${PROJECT_SOURCE_DIR}/tests/support/planted/planted_rules.cpp)
+foreach(program farheap-sim farheap-sim-planted)
+  farheap_internal(${program})
+  target_link_libraries(${program} PRIVATE farheap_sim_main)
+endforeach()
+
+foreach(first RANGE 1 1000 250)
+  add_test(NAME Simulator.SeedsFrom${first} COMMAND farheap-sim --seed ${first} --seeds 250)
+endforeach()
+
+foreach(bug one-ack incomplete-read no-levelling)
+  add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)
+  set_tests_properties(Simulator.Catches.${bug} PROPERTIES ENVIRONMENT FARHEAP_PLANTED_BUG=${bug}
+                       PASS_REGULAR_EXPRESSION "seed [0-9]+: [ 0-9.]+ owner [0-9]+ read")
+endforeach()
+
+add_subdirectory(hazards)

@@ -1,0 +1,120 @@
+#include "sim/audit.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "sim/nodes/names.hpp"
+
+namespace farheap::sim {
+namespace {
+
+constexpr Duration kPatience = 25s;
+
+class Auditor {
+ public:
+  explicit Auditor(Simulation& simulation) : simulation_(simulation), world_(simulation.world) {}
+
+  void run() {
+    const auto idle = [](const auto& owner) {
+      return owner->pending_calls() == 0 && owner->opened() != Outcome::kPending;
+    };
+    if (!await("every call ends", [&] { return std::ranges::all_of(simulation_.owners, idle); })) {
+      return;
+    }
+    simulation_.owners.clear();
+    owner_ = &simulation_.start_owner();
+    if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; })) return;
+    read_everything();
+    check_counts();
+    await("every shard has two equal copies and nothing else",
+          [&] { return simulation_.healthy() && copies_agree(); });
+    await("an idle session sleeps", [&] { return owner_->asleep(); });
+    succeed("the heap is destroyed", owner_->close(true));
+    await("all space returns", [&] { return total_balance() == 0; });
+  }
+
+ private:
+  bool await(const std::string& goal, const std::function<bool()>& reached) {
+    for (const Instant end = world_.now() + kPatience; !reached(); world_.run_for(20ms)) {
+      if (world_.now() < end) continue;
+      world_.violate("after the faults, it never happened that " + goal);
+      return false;
+    }
+    return true;
+  }
+
+  void succeed(const std::string& goal, const Ticket& ticket) {
+    await(goal, [&] { return ticket->outcome == Outcome::kOk; });
+  }
+
+  /// It then erases the keys that were corrupted, whose copies need not agree.
+  void read_everything() {
+    std::map<Key, Ticket> reads;
+    for (const Key key : simulation_.model.keys()) reads[key] = owner_->read(key);
+    await("every read ends", [&] { return owner_->pending_calls() == 0; });
+    std::vector<Change> changes;
+    for (const auto& [key, read] : reads) {
+      if (read->outcome == Outcome::kUnavailable) world_.violate("a healthy pool was unavailable");
+      if (simulation_.model.excused(key)) {
+        changes.push_back({key});
+        values_[key] = std::nullopt;
+      } else {
+        values_[key] = read->value;
+      }
+    }
+    // One write to every shard, so that all of them get a watermark.
+    for (auto shard = owner_->record().shards.size(); shard-- > 0;) {
+      Key key = 1'000'000;
+      while (owner_->shard_of(key) != shard) ++key;
+      changes.push_back({key});
+    }
+    succeed("a write is saved", owner_->write(std::move(changes)));
+  }
+
+  void check_counts() {
+    for (protocol::ContainerId container = 1; container <= kContainers; ++container) {
+      const Ticket count = owner_->count(container);
+      succeed("a count is answered", count);
+      const auto expected = std::ranges::count_if(values_, [&](const auto& entry) {
+        return container_of(entry.first) == container && entry.second;
+      });
+      if (count->count != static_cast<std::uint64_t>(expected)) world_.violate("a count is wrong");
+    }
+  }
+
+  bool copies_agree() const {
+    const protocol::HeapRecord& record = simulation_.record();
+    std::uint64_t bytes = 0;
+    for (const auto& [key, value] : values_) {
+      for (const protocol::Member& member : record.shards[owner_->shard_of(key)].members) {
+        ServerNode& server = *simulation_.find_server(member.server);
+        if (server.stored(record.heap, key) != value || server.has_tombstone(record.heap, key)) {
+          return false;
+        }
+        if (value) bytes += protocol::footprint(bytes_of(key).size(), value->size());
+      }
+    }
+    for (const auto& server : simulation_.servers)
+      bytes -= server ? server->balance().used_bytes : 0;
+    return bytes == 0;
+  }
+
+  std::uint64_t total_balance() const {
+    std::uint64_t bytes = 0;
+    for (const auto& server : simulation_.servers) {
+      if (server) bytes += server->balance().used_bytes + server->balance().credit_bytes;
+    }
+    return bytes;
+  }
+
+  Simulation& simulation_;
+  World& world_;
+  Owner* owner_ = nullptr;
+  std::map<Key, Value> values_;
+};
+
+}  // namespace
+
+void audit(Simulation& simulation) { Auditor(simulation).run(); }
+
+}  // namespace farheap::sim

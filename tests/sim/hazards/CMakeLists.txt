@@ -1,0 +1,1 @@
+farheap_test(sim_test farheap_sim)

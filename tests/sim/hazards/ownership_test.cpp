@@ -1,0 +1,134 @@
+// Owners that crash, pause, close and compete. Hazards 3 and 4.
+#include "sim/hazards/hazard_test.hpp"
+#include "sim/random/seed_run.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class HalfWritten : public Hazard, public ::testing::WithParamInterface<std::size_t> {
+ protected:
+  /// Crashes the owner with key 0 overwritten and key 1 erased on one member only.
+  void SetUp() override {
+    start({.shards = 1});
+    lagging = holder(0, GetParam());
+    leading = holder(0, 1 - GetParam());
+    sim.network.block(owner->address(), server_address(lagging));
+    const Ticket write = owner->write({{0, 100}, {1}});
+    ASSERT_EQ(await(write, 10ms), Outcome::kPending);
+    ASSERT_NE(stored(lagging, 0), stored(leading, 0));
+    crash_owner();
+  }
+
+  std::size_t lagging = 0;
+  std::size_t leading = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(EitherMember, HalfWritten, ::testing::Values(0, 1));
+
+TEST_P(HalfWritten, AttachLevelsTheCopiesBeforeTheFirstRead) {
+  reopen();
+  EXPECT_EQ(stored(lagging, 0), stored(leading, 0));
+  EXPECT_EQ(stored(lagging, 1), std::nullopt);
+  const Value before = get(0);
+  sim.servers[leading] = nullptr;
+  EXPECT_EQ(get(0), before);
+  heal();
+  audit(sim);
+}
+
+TEST_P(HalfWritten, ACrashDuringLevellingLosesNoEvidence) {
+  const Value newest = stored(leading, 0);
+  Owner& second = sim.start_owner({.take_over = true});
+  ASSERT_TRUE(eventually([&] { return stored(lagging, 0) == newest; }));
+  ASSERT_EQ(second.opened(), Outcome::kPending);
+  sim.crash(second);
+  reopen({.take_over = true});
+  EXPECT_EQ(get(0), newest);
+  heal();
+  audit(sim);
+}
+
+TEST_P(HalfWritten, AnOustedCopyCannotBringItBackAfterTheFirstRead) {
+  hold_repairs();
+  sim.servers[leading]->pause();
+  owner = &sim.start_owner({.take_over = true});
+  ASSERT_TRUE(eventually([&] { return !sim.record().shards[0].ousted.empty(); }));
+  world.run_for(1s);
+  EXPECT_EQ(owner->opened(), Outcome::kPending);
+  sim.servers[lagging] = nullptr;
+  sim.servers[leading]->resume();
+  sim.start_server(lagging);
+  heal();
+  ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
+  read_all();
+  audit(sim);
+}
+
+TEST_F(Hazard, ACrashedOwnersLateWritesAreRefused) {
+  start({});
+  const Value before = get(0);
+  sim.network.block(owner->address(), "*");
+  owner->write({{0, 100}});
+  world.run_for(10ms);
+  crash_owner();
+  reopen();
+  heal();
+  world.run_for(1s);
+  EXPECT_EQ(stored(holder(0, 0), 0), before);
+  EXPECT_EQ(stored(holder(0, 1), 0), before);
+}
+
+TEST_F(Hazard, APausedOwnerIsReplacedAfterItsSilenceAndWakesFenced) {
+  start({});
+  Owner& first = *owner;
+  first.pause();
+  const Instant asked = world.now();
+  reopen();
+  EXPECT_GT(world.now() - asked, 2s);
+  put(0);
+  first.resume();
+  const Ticket write = first.write({{0, 100}});
+  const Ticket read = first.read(0);
+  EXPECT_EQ(await(write), Outcome::kFenced);
+  EXPECT_EQ(await(read), Outcome::kFenced);
+  read_all();
+}
+
+TEST_F(Hazard, AnOwnerThatAnswersKeepsTheHeapUnlessItIsTakenOver) {
+  start({});
+  Owner& first = *owner;
+  const Owner& rival = sim.start_owner();
+  ASSERT_TRUE(eventually([&] { return rival.ended(); }));
+  EXPECT_EQ(rival.opened(), Outcome::kInUse);
+  put(0);
+  reopen({.take_over = true});
+  EXPECT_EQ(await(first.write({{0, 100}})), Outcome::kFenced);
+}
+
+TEST_F(Hazard, AHeapOpensAtOnceWhenItsOwnersConnectionsHaveClosed) {
+  start({});
+  crash_owner();
+  const Instant asked = world.now();
+  reopen();
+  EXPECT_LT(world.now() - asked, 200ms);
+}
+
+TEST_F(Hazard, CloseFailsWhatIsOutstandingAndNeedsNoCoordinator) {
+  start({});
+  sim.network.block(owner->address(), "*");
+  const Ticket write = owner->write({{0, 100}});
+  const Ticket read = owner->read_by_stream(1);
+  EXPECT_EQ(await(owner->close(false), 2s), Outcome::kOk);
+  EXPECT_EQ(write->outcome, Outcome::kClosed);
+  EXPECT_EQ(read->outcome, Outcome::kClosed);
+}
+
+TEST(Simulator, ASeedReplaysExactly) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(run_seed(seed).fingerprint, run_seed(seed).fingerprint) << "seed " << seed;
+  }
+  EXPECT_NE(run_seed(1).fingerprint, run_seed(2).fingerprint);
+}
+
+}  // namespace
+}  // namespace farheap::sim

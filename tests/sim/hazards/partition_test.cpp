@@ -1,0 +1,138 @@
+// Nodes that cannot reach each other, and coordinators that are wrong or absent. Hazards 9 to 11.
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+enum class Cut : std::uint8_t { kToServer, kFromServer, kBothWays };
+
+class OneLinkCut : public Hazard, public ::testing::WithParamInterface<Cut> {
+ protected:
+  void cut(const std::string& peer, std::size_t server) {
+    if (GetParam() != Cut::kFromServer) sim.network.block(peer, server_address(server));
+    if (GetParam() != Cut::kToServer) sim.network.block(server_address(server), peer);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(EachWay, OneLinkCut,
+                         ::testing::Values(Cut::kToServer, Cut::kFromServer, Cut::kBothWays));
+
+TEST_P(OneLinkCut, AServerThatOnlyTheClientCannotReachIsReplaced) {
+  start({});
+  cut(owner->address(), holder(0, 0));
+  const Ticket write = owner->write({{0, 100}});
+  EXPECT_EQ(await(owner->read_by_stream(0), 100ms), Outcome::kOk);
+  EXPECT_EQ(await(write, 4s), Outcome::kOk);
+  read_all();
+  heal();
+  audit(sim);
+}
+
+TEST_P(OneLinkCut, AServerThatOnlyTheCoordinatorCannotReachBlocksNothingForLong) {
+  start({});
+  cut(coordinator_address(0), holder(0, 0));
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_EQ(await(owner->write({{0, 100}}), 100ms), Outcome::kOk);
+    world.run_for(500ms);
+  }
+  crash_owner();
+  reopen();
+  put(0);
+  read_all();
+  heal();
+  audit(sim);
+}
+
+TEST_F(Hazard, AMemberThatMissesANewEpochIsReplacedToo) {
+  start({.servers = 4, .shards = 1});
+  sim.network.block(coordinator_address(0), server_address(holder(0, 0)));
+  sim.drain(holder(0, 1), true);
+  ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 3; }));
+  world.run_for(10ms);
+  EXPECT_EQ(await(owner->write({{0, 100}}), 5s), Outcome::kOk);
+  heal();
+  audit(sim);
+}
+
+TEST_F(Hazard, ACoordinatorThatWakesFromAPauseReplacesNobody) {
+  start({.servers = 4});
+  const auto shards = sim.record().shards;
+  sim.coordinators[0]->pause();
+  world.run_for(20s);
+  sim.coordinators[0]->resume();
+  world.run_for(5s);
+  EXPECT_EQ(sim.record().shards, shards);
+}
+
+TEST_F(Hazard, ACoordinatorThatHearsNoHolderDropsNoCopy) {
+  start({.servers = 4, .shards = 1});
+  const auto shards = sim.record().shards;
+  for (const std::size_t member : {0, 1}) {
+    sim.network.block(server_address(holder(0, member)), coordinator_address(0));
+  }
+  world.run_for(20s);
+  EXPECT_EQ(sim.record().shards, shards);
+  read_all();
+  heal();
+  audit(sim);
+}
+
+TEST_F(Hazard, AHeapWorksWithEveryCoordinatorDown) {
+  start({});
+  sim.coordinators[0] = nullptr;
+  for (Key key = 0; key < kKeys; ++key) {
+    EXPECT_EQ(await(owner->write({{key, 40'000}}), 100ms), Outcome::kOk);
+  }
+  sim.servers[holder(0, 0)] = nullptr;
+  read_all();
+  sim.start_coordinator(0);
+  put(0);
+  audit(sim);
+}
+
+TEST_F(Hazard, AStandbyTakesOverAFailover) {
+  start({.coordinators = 3});
+  for (std::size_t index = 0; index < 3; ++index) {
+    const std::size_t victim = holder(0, 0);
+    sim.coordinators[index]->pause();
+    sim.start_server(victim);
+    EXPECT_EQ(await(owner->write({{0, 100}}), 8s), Outcome::kOk);
+    sim.coordinators[index]->resume();
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  }
+  audit(sim);
+}
+
+TEST_F(Hazard, AnOldOrEmptyEtcdCostsNoData) {
+  start({.servers = 4});
+  for (const testing::MemoryStore& backup : {sim.etcd, testing::MemoryStore{}}) {
+    sim.start_server(holder(0, 0));
+    crash_owner();
+    reopen();
+    put(0);
+    sim.etcd = backup;
+    crash_owner();
+    reopen();
+    read_all();
+  }
+  audit(sim);
+}
+
+TEST_F(Hazard, AnUnreachablePoolIsUnavailableAndThenWorksAgain) {
+  start({}, {.timeout = 2s});
+  sim.network.block(owner->address(), "*");
+  const Ticket write = owner->write({{0, 100}});
+  const Ticket allocation = owner->write({{kKeys, 1'000'000}});
+  const Ticket read = owner->read(1);
+  EXPECT_EQ(await(read, 1900ms), Outcome::kPending);
+  EXPECT_EQ(await(read, 200ms), Outcome::kUnavailable);
+  EXPECT_EQ(await(allocation, 200ms), Outcome::kUnavailable);
+  EXPECT_EQ(await(write, 30s), Outcome::kPending);
+  heal();
+  EXPECT_EQ(await(write), Outcome::kOk);
+  read_all();
+  audit(sim);
+}
+
+}  // namespace
+}  // namespace farheap::sim

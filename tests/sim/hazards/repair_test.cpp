@@ -1,0 +1,171 @@
+// Servers that die, return and are replaced. Hazards 5 to 8, 12, 13 and 15.
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+TEST_F(Hazard, AServerThatRestartsEmptyNeverSaysNotFound) {
+  start({.shards = 1});
+  sim.coordinators[0]->pause();
+  const std::size_t other = holder(0, 1);
+  sim.start_server(holder(0, 0));
+  sim.servers[other]->pause();
+  const Ticket read = owner->read(0);
+  EXPECT_EQ(await(read, 2s), Outcome::kPending);
+  sim.servers[other]->resume();
+  EXPECT_EQ(await(read), Outcome::kOk);
+  EXPECT_NE(read->value, std::nullopt);
+  sim.coordinators[0]->resume();
+  audit(sim);
+}
+
+TEST_F(Hazard, AnOustedCopyFinishesTheRepairWhenTheSurvivorDies) {
+  start({.servers = 4, .shards = 1});
+  const std::size_t sleeper = holder(0, 0);
+  const std::size_t survivor = holder(0, 1);
+  hold_repairs();
+  sim.servers[sleeper]->pause();
+  ASSERT_EQ(await(owner->write({{0, 100}, {1}, {kKeys, 100}})), Outcome::kOk);
+  ASSERT_FALSE(shard(0).settled());
+  sim.servers[survivor] = nullptr;
+  sim.servers[sleeper]->resume();
+  const Ticket early = owner->read(1);
+  EXPECT_EQ(await(early, 100ms), Outcome::kPending);
+  heal();
+  EXPECT_EQ(await(early), Outcome::kOk);
+  EXPECT_EQ(early->value, std::nullopt);
+  read_all();
+  audit(sim);
+}
+
+/// A repair of one shard that has copied some objects, but not all.
+class HalfRepaired : public Hazard {
+ protected:
+  void SetUp() override {
+    start({.servers = 4, .coordinators = 2, .shards = 1, .page_bytes = 64});
+    source = holder(0, 1);
+    sim.servers[holder(0, 0)] = nullptr;
+    ASSERT_TRUE(eventually([&] { return !shard(0).settled(); }));
+    target = holder(0, 0);
+    ASSERT_TRUE(eventually([&] { return copied() > kKeys / 4; }));
+    sim.network.block(server_address(source), server_address(target));
+    ASSERT_LT(copied(), kKeys);
+  }
+
+  Key copied() {
+    Key count = 0;
+    for (Key key = 0; key < kKeys; ++key) count += stored(target, key) ? 1 : 0;
+    return count;
+  }
+
+  /// With the source gone too, the repaired copy has to answer for everything.
+  void finish_and_check() {
+    heal();
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    sim.start_server(source);
+    read_all();
+    audit(sim);
+  }
+
+  std::size_t source = 0;
+  std::size_t target = 0;
+};
+
+TEST_F(HalfRepaired, APageInFlightUndoesNoWriteOrErase) {
+  world.run_for(10ms);  // The source has now read the next page.
+  std::vector<Change> changes;
+  for (Key key = 0; key < kKeys; ++key)
+    changes.push_back(key % 2 == 0 ? Change{key, 100} : Change{key});
+  ASSERT_EQ(await(owner->write(changes)), Outcome::kOk);
+  world.run_for(200ms);  // Time for the watermark to tempt anyone to forget the tombstones.
+  finish_and_check();
+}
+
+TEST_F(HalfRepaired, TheTargetAnswersNoRead) {
+  sim.servers[source]->pause();
+  for (Key key = 0; key < kKeys; ++key) owner->read(key);
+  world.run_for(500ms);
+  EXPECT_EQ(owner->pending_calls(), kKeys);
+  sim.servers[source]->resume();
+  finish_and_check();
+}
+
+TEST_F(HalfRepaired, TheTargetDies) {
+  sim.servers[target] = nullptr;
+  finish_and_check();
+}
+
+TEST_F(HalfRepaired, EveryCoordinatorDies) {
+  sim.coordinators[0] = nullptr;
+  sim.start_coordinator(1);
+  finish_and_check();
+}
+
+TEST_F(HalfRepaired, TheClientDies) {
+  owner->write({{0, 100}, {1}});
+  world.run_for(100us);
+  crash_owner();
+  heal();
+  reopen();
+  finish_and_check();
+}
+
+TEST_F(Hazard, LosingBothCopiesIsDataLostForThatShardAlone) {
+  start({.servers = 6, .shards = 6});
+  const std::array victims{holder(0, 0), holder(0, 1)};
+  std::map<Key, Outcome> expected;
+  for (Key key = 0; key < kKeys; ++key) {
+    const bool lost =
+        std::ranges::is_permutation(victims, std::array{holder(key, 0), holder(key, 1)});
+    expected[key] = lost ? Outcome::kDataLost : Outcome::kOk;
+    if (lost) sim.model.excuse_loss(key);
+  }
+  ASSERT_THAT(expected, ::testing::Contains(::testing::Pair(::testing::_, Outcome::kOk)));
+  for (const std::size_t victim : victims) sim.start_server(victim);
+  for (int life = 0; life < 2; ++life) {
+    for (const auto& [key, outcome] : expected) EXPECT_EQ(await(owner->read(key)), outcome);
+    EXPECT_EQ(await(owner->scan_around(0)), Outcome::kDataLost);
+    EXPECT_EQ(await(owner->count(container_of(0))), Outcome::kDataLost);
+    put(0);
+    crash_owner();
+    reopen();
+  }
+}
+
+TEST_F(Hazard, WithOneServerNothingIsSavedUntilASecondJoins) {
+  start({.servers = 2});
+  sim.servers[0] = nullptr;
+  const Ticket write = owner->write({{kKeys, 100'000}});
+  EXPECT_EQ(await(write, 60s), Outcome::kPending);
+  read_all();
+  sim.add_server(Shape{}.capacity_bytes);
+  EXPECT_EQ(await(write, 2s), Outcome::kOk);
+  audit(sim);
+}
+
+TEST_F(Hazard, ACorruptCopyIsMendedByEveryKindOfRead) {
+  start({});
+  const Value sound = get(0);
+  for (const auto read : {&Owner::read_by_stream, &Owner::scan_around, &Owner::call_agent_around}) {
+    ASSERT_TRUE(sim.servers[holder(0, 0)]->corrupt(sim.record().heap, 0));
+    EXPECT_EQ(await((owner->*read)(0)), Outcome::kOk);
+    EXPECT_TRUE(eventually([&] { return stored(holder(0, 0), 0) == sound; }));
+  }
+  ASSERT_TRUE(sim.servers[holder(0, 1)]->corrupt(sim.record().heap, 0));
+  for (int reads = 0; reads < 20; ++reads) EXPECT_EQ(await(owner->read(0)), Outcome::kOk);
+  audit(sim);
+}
+
+TEST_F(Hazard, TwoCorruptCopiesAreDataLostUntilOverwritten) {
+  start({});
+  sim.model.excuse_loss(0);
+  for (const std::size_t member : {0, 1})
+    sim.servers[holder(0, member)]->corrupt(sim.record().heap, 0);
+  EXPECT_EQ(await(owner->read(0)), Outcome::kDataLost);
+  EXPECT_EQ(await(owner->scan_around(0)), Outcome::kDataLost);
+  put(0);
+  read_all();
+}
+
+}  // namespace
+}  // namespace farheap::sim

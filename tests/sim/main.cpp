@@ -1,0 +1,39 @@
+// farheap-sim: runs seeds, and prints how to replay any that fails.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+
+#include "sim/random/seed_run.hpp"
+
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception is a failed run, with its own message.
+int main(int argc, char** argv) {
+  std::uint64_t first = 1;
+  std::uint64_t count = 1;
+  std::uint64_t most_failures = 10;
+  CLI::App app("Runs farheap's protocol code under simulated faults.");
+  app.footer("With FARHEAP_SIM_TRACE=1 it prints each fault, record, write and read.");
+  app.add_option("--seed", first, "The first seed")->capture_default_str();
+  app.add_option("--seeds", count, "How many to run")->capture_default_str();
+  app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+
+  std::uint64_t seed = first;
+  std::uint64_t failures = 0;
+  std::uint64_t faults = 0;
+  std::uint64_t reads = 0;
+  for (; seed - first < count && failures < most_failures; ++seed) {
+    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed);
+    faults += result.faults;
+    reads += result.reads_checked;
+    if (result.violations.empty()) continue;
+    ++failures;
+    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}\n", seed,
+               result.violations.front(), seed);
+    std::fflush(stdout);
+  }
+  fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}}})"
+             "\n",
+             seed - first, failures, faults, reads);
+  return failures == 0 ? 0 : 1;
+}

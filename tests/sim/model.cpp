@@ -1,0 +1,93 @@
+#include "sim/model.hpp"
+
+#include <algorithm>
+
+#include "protocol/object.hpp"
+
+namespace farheap::sim {
+namespace {
+
+std::uint64_t digest_of(const Value& value) {
+  return value ? protocol::key_hash(0, *value) | 1 : 0;
+}
+
+std::string describe(const Value& value) {
+  return value ? value->substr(0, value->find(';')) : "nothing";
+}
+
+}  // namespace
+
+Model::History& Model::history(Key key) {
+  return histories_.try_emplace(key, History{{Moment{}, Entry{.saved = true}}}).first->second;
+}
+
+std::vector<Key> Model::keys() const {
+  std::vector<Key> keys;
+  keys.reserve(histories_.size());
+  for (const auto& [key, history] : histories_) keys.push_back(key);
+  return keys;
+}
+
+std::string Model::fresh_value(Key key, std::size_t bytes) {
+  std::string value = fmt::format("{}#{};", key, ++last_call_);
+  value.resize(std::max(bytes, value.size()), static_cast<char>(last_call_));
+  return value;
+}
+
+Model::Moment Model::wrote(std::uint64_t owner, Key key, const Value& value) {
+  const Moment moment{owner, ++last_call_};
+  history(key)[moment] = {digest_of(value)};
+  world_.trace("owner {} writes {} to key {} (call {})", owner, describe(value), key, moment.call);
+  return moment;
+}
+
+bool Model::holds(const History& history, Moment first, Moment end, std::uint64_t digest) {
+  return std::any_of(history.lower_bound(first), history.lower_bound(end),
+                     [&](const auto& entry) { return entry.second.digest == digest; });
+}
+
+void Model::saved(Key key, Moment write) {
+  world_.trace("call {} to key {} is saved", write.call, key);
+  History& entries = history(key);
+  entries.at(write).saved = true;
+  // The news may reach an old owner only after its successor has read the key.
+  for (auto later = entries.upper_bound(write); later != entries.end(); ++later) {
+    if (later->first.call == 0 && !holds(entries, write, later->first, later->second.digest)) {
+      world_.violate(fmt::format("owner {} was told that key {} is saved, but owner {} missed it",
+                                 write.owner, key, later->first.owner));
+    }
+  }
+}
+
+Model::Moment Model::oldest_allowed(std::uint64_t owner, Key key) {
+  auto entry = history(key).lower_bound({owner + 1, 0});
+  while (!(--entry)->second.saved) {
+  }
+  return entry->first;
+}
+
+void Model::observed(std::uint64_t owner, Key key, Moment oldest, const Value& value) {
+  ++reads_checked_;
+  world_.trace("owner {} reads {} from key {}", owner, describe(value), key);
+  History& entries = history(key);
+  const Moment arrival{owner, 0};
+  const Moment departure{owner + 1, 0};
+  const std::uint64_t digest = digest_of(value);
+  if (entries.contains(arrival)) oldest = std::max(oldest, arrival);
+  if (!holds(entries, oldest, departure, digest)) {
+    world_.violate(fmt::format("owner {} read {} from key {}, after call {} of owner {} was saved",
+                               owner, describe(value), key, oldest.call, oldest.owner));
+  } else if (!holds(entries, arrival, departure, digest)) {
+    entries[arrival] = {digest, true};
+  }
+}
+
+void Model::reported_lost(const std::vector<Key>& keys) {
+  if (std::ranges::any_of(keys, [&](Key key) { return excused_.contains(key); })) {
+    return;
+  }
+  world_.violate(
+      fmt::format("DataLost for keys {}, of which a copy survives", fmt::join(keys, " ")));
+}
+
+}  // namespace farheap::sim

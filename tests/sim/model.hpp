@@ -1,0 +1,68 @@
+// What the promises allow a read of one heap to return. It knows nothing of servers or shards.
+//
+// Writes to a key are ordered by owner, then by call. A read may return any write from the newest
+// that was saved when the read began. A crash leaves a choice among the unsaved writes, but the
+// first read by a later owner makes that choice for good.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/world/world.hpp"
+
+namespace farheap::sim {
+
+using Key = std::uint32_t;
+/// Empty for a key that is absent.
+using Value = std::optional<std::string>;
+
+class Model {
+ public:
+  struct Moment {
+    std::uint64_t owner = 0;
+    std::uint64_t call = 0;
+    auto operator<=>(const Moment&) const = default;
+  };
+
+  explicit Model(World& world) : world_(world) {}
+
+  /// A value that no other write has.
+  std::string fresh_value(Key key, std::size_t bytes);
+  Moment wrote(std::uint64_t owner, Key key, const Value& value);
+  void saved(Key key, Moment write);
+
+  /// Call it as a read begins, and give the result to `observed`.
+  Moment oldest_allowed(std::uint64_t owner, Key key);
+  void observed(std::uint64_t owner, Key key, Moment oldest, const Value& value);
+
+  /// Says that a fault may really have destroyed the key.
+  void excuse_loss(Key key) { excused_.insert(key); }
+  bool excused(Key key) const { return excused_.contains(key); }
+  void reported_lost(const std::vector<Key>& keys);
+
+  std::vector<Key> keys() const;
+  std::uint64_t reads_checked() const { return reads_checked_; }
+
+ private:
+  struct Entry {
+    std::uint64_t digest = 0;  // Zero for an erasure.
+    bool saved = false;
+  };
+  /// A moment with call 0 is what an owner found on arrival.
+  using History = std::map<Moment, Entry>;
+
+  History& history(Key key);
+  static bool holds(const History& history, Moment first, Moment end, std::uint64_t digest);
+
+  World& world_;
+  std::map<Key, History> histories_;
+  std::uint64_t last_call_ = 0;
+  std::uint64_t reads_checked_ = 0;
+  std::set<Key> excused_;
+};
+
+}  // namespace farheap::sim

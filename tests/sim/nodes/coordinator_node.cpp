@@ -1,0 +1,93 @@
+#include "sim/nodes/coordinator_node.hpp"
+
+#include "sim/nodes/names.hpp"
+
+namespace farheap::sim {
+namespace {
+
+constexpr Duration kStoreTimeout = 1s;
+/// No socket has this number, so what is sent on it goes nowhere.
+constexpr coordinator::LinkId kOperatorLink = 1;
+
+}  // namespace
+
+CoordinatorNode::CoordinatorNode(Network& network, std::string address,
+                                 const coordinator::Policy& policy, Store store)
+    : Process(network, std::move(address)),
+      machine_(policy, this->address(), world().id(), world().now()),
+      store_(std::move(store)) {
+  tick();
+}
+
+void CoordinatorNode::tick() {
+  machine_.tick(world().now());
+  act();
+  after(coordinator::kTickInterval, [this] { tick(); });
+}
+
+void CoordinatorNode::call(std::string command, std::string arguments) {
+  after(0us, [this, request = protocol::OperatorCall{std::move(command), std::move(arguments)}] {
+    machine_.link_opened(kOperatorLink, "");
+    machine_.receive(kOperatorLink, request, world().now());
+    act();
+  });
+}
+
+void CoordinatorNode::on_accept(Socket socket, const std::string& peer_address) {
+  machine_.link_opened(socket, std::string(is_client(peer_address) ? kTenant : ""));
+}
+
+void CoordinatorNode::on_frame(Socket socket, std::string_view frame) {
+  machine_.receive(socket, protocol::decode_control(frame).value(), world().now());
+  act();
+}
+
+void CoordinatorNode::on_close(Socket socket) {
+  machine_.link_closed(socket, world().now());
+  act();
+}
+
+void CoordinatorNode::act() {
+  coordinator::Actions actions = machine_.take_actions();
+  for (const std::string& event : actions.events) world().trace("{}: {}", address(), event);
+  for (const auto& [link, message] : actions.sends) {
+    network().send(link, protocol::encode_control(message));
+  }
+  for (const Socket link : actions.closes) network().close(link);
+  for (const protocol::ServerAddress& server : actions.probes) probe(server);
+  if (actions.store) ask_store(std::move(*actions.store));
+}
+
+void CoordinatorNode::probe(const protocol::ServerAddress& server) {
+  const auto refused = guarded([this, id = server.server] {
+    machine_.probe_refused(id, world().now());
+    act();
+  });
+  network().carry(address(), server.address, [=, &net = network(), home = address()] {
+    if (!net.listens(server.address)) net.carry(server.address, home, refused);
+  });
+}
+
+// A request may be applied after its timeout, or with its answer lost.
+void CoordinatorNode::ask_store(coordinator::StoreRequest request) {
+  const auto answered = std::make_shared<bool>(false);
+  const auto reply = std::make_shared<std::optional<coordinator::StoreReply>>();
+  const auto answer = [this, answered](const std::optional<coordinator::StoreReply>& result) {
+    if (std::exchange(*answered, true)) return;
+    machine_.store_answered(result, world().now());
+    act();
+  };
+  after(kStoreTimeout, [answer] { answer(std::nullopt); });
+
+  const auto apply = [&net = network(), home = address(), store = store_, reply,
+                      request = std::move(request),
+                      deliver = guarded([answer, reply] { answer(*reply); })] {
+    *reply = store(request);
+    net.carry(kEtcdAddress, home, deliver);
+  };
+  const Duration commit_time = world().up_to(world().one_in(300) ? 2 * kStoreTimeout : 3ms);
+  network().carry(address(), kEtcdAddress,
+                  [=, &world = world()] { world.after(commit_time, apply); });
+}
+
+}  // namespace farheap::sim

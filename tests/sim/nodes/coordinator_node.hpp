@@ -1,0 +1,39 @@
+// A coordinator in the simulation: the production state machine, over a model of etcd.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "coordinator/coordinator.hpp"
+#include "sim/world/network.hpp"
+
+namespace farheap::sim {
+
+inline constexpr const char* kEtcdAddress = "etcd";
+
+class CoordinatorNode final : public Process {
+ public:
+  using Store = std::function<coordinator::StoreReply(const coordinator::StoreRequest&)>;
+
+  CoordinatorNode(Network& network, std::string address, const coordinator::Policy& policy,
+                  Store store);
+
+  /// Makes an operator's call, and ignores the answer.
+  void call(std::string command, std::string arguments);
+
+  void on_accept(Socket socket, const std::string& peer_address) override;
+  void on_frame(Socket socket, std::string_view frame) override;
+  void on_close(Socket socket) override;
+
+ private:
+  void tick();
+  void act();
+  void probe(const protocol::ServerAddress& server);
+  void ask_store(coordinator::StoreRequest request);
+
+  coordinator::Coordinator machine_;
+  Store store_;
+};
+
+}  // namespace farheap::sim

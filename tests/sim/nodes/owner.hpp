@@ -1,0 +1,86 @@
+// A program that owns a heap. It stands in for the runtime, and shows the model all that it does.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "sim/model.hpp"
+#include "sim/nodes/server_node.hpp"
+#include "sim/nodes/session_node.hpp"
+
+namespace farheap::sim {
+
+struct Call {
+  Outcome outcome = Outcome::kPending;
+  Value value;              // Of a read.
+  std::uint64_t count = 0;  // Of a count, or the objects that a scan listed.
+};
+using Ticket = std::shared_ptr<Call>;
+
+struct Change {
+  Key key = 0;
+  std::optional<std::size_t> value_bytes;  // Empty to erase.
+  /// False for an overwrite that is known to need no more room.
+  bool charged = true;
+};
+
+class Owner final : public SessionNode {
+ public:
+  using FindServer = std::function<ServerNode*(protocol::ServerId)>;
+
+  Owner(Network& network, std::string address, std::vector<std::string> coordinators,
+        const OpenOptions& options, Model& model, FindServer find_server);
+
+  /// Pays for the changes, then writes them as one batch. Ends when that is saved.
+  Ticket write(std::vector<Change> changes);
+  /// Asks either copy by datagram, and falls back on a stream.
+  Ticket read(Key key);
+  Ticket read_by_stream(Key key);
+  /// Reads every key in this one's shard and container, by a scan or through an agent.
+  Ticket scan_around(Key key);
+  Ticket call_agent_around(Key key);
+  Ticket count(protocol::ContainerId container);
+  Ticket close(bool destroy);
+
+  protocol::ShardIndex shard_of(Key key) const;
+  std::size_t pending_calls() const { return pending_calls_; }
+
+ private:
+  struct Purchase {
+    std::vector<Change> changes;
+    std::vector<Value> values;
+    std::vector<std::uint64_t> charges;  // Of the changes that are paid for.
+  };
+
+  /// Reads of several keys that began at one moment.
+  struct Sweep {
+    Key key = 0;
+    std::map<Key, Model::Moment> oldest;
+    std::map<Key, std::string> found;
+  };
+
+  Ticket begin();
+  void finish(const Ticket& ticket, Outcome outcome);
+  std::uint64_t epoch() const { return record().owner_epoch; }
+
+  void pay(const Ticket& ticket, const std::shared_ptr<Purchase>& purchase);
+  void submit(const Ticket& ticket, const Purchase& purchase);
+
+  void fetch(const Ticket& ticket, Key key, Model::Moment oldest);
+  void on_datagram(const Ticket& ticket, Key key, Model::Moment oldest, protocol::ServerId server,
+                   std::string_view reply);
+  void finish_read(const Ticket& ticket, Key key, Model::Moment oldest, Value value);
+
+  std::shared_ptr<Sweep> start_sweep(Key key);
+  void scan_page(const Ticket& ticket, const std::shared_ptr<Sweep>& sweep, std::uint64_t from);
+  void agent_page(const Ticket& ticket, const std::shared_ptr<Sweep>& sweep, std::uint64_t from);
+  void note_found(Sweep& sweep, std::string_view key, std::string_view value);
+  void finish_sweep(const Ticket& ticket, const Sweep& sweep, Outcome outcome);
+
+  Model& model_;
+  FindServer find_server_;
+  std::size_t pending_calls_ = 0;
+};
+
+}  // namespace farheap::sim

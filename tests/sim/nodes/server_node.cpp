@@ -1,0 +1,151 @@
+#include "sim/nodes/server_node.hpp"
+
+#include "sim/nodes/names.hpp"
+
+namespace farheap::sim {
+namespace {
+
+const agents::Registry& built_in_agents() {
+  static const agents::Registry kRegistry;
+  return kRegistry;
+}
+
+}  // namespace
+
+ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
+                       std::size_t page_bytes, const std::vector<std::string>& coordinators)
+    : Process(network, std::move(address)),
+      holdings_(world().id(), {.capacity_bytes = capacity_bytes}),
+      replica_(holdings_, 0, built_in_agents(), *this, page_bytes),
+      reporter_(holdings_),
+      reads_(holdings_.counts(0)) {
+  world().trace("{} starts as {:x}", this->address(), id());
+  beat();
+  for (const std::string& coordinator : coordinators) join(coordinator);
+}
+
+void ServerNode::join(const std::string& coordinator) {
+  const Socket link = network().dial(*this, coordinator);
+  coordinator_links_[link] = coordinator;
+  const protocol::Join join{id(), address(), address(), holdings_.capacity_bytes(), 1};
+  network().send(link, protocol::encode_control(join));
+  network().send(link, protocol::encode_control(reporter_.full_heartbeat()));
+}
+
+void ServerNode::beat() {
+  tell_coordinators(reporter_.heartbeat(world().now()));
+  after(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs), [this] { beat(); });
+}
+
+void ServerNode::report_soon() {
+  if (std::exchange(report_due_, true)) return;
+  after(world().up_to(10ms), [this] {
+    report_due_ = false;
+    tell_coordinators(reporter_.heartbeat(world().now()));
+  });
+}
+
+void ServerNode::tell_coordinators(const protocol::ControlMessage& message) {
+  const std::string frame = protocol::encode_control(message);
+  for (const auto& [link, address] : coordinator_links_) network().send(link, frame);
+}
+
+void ServerNode::on_accept(Socket socket, const std::string& peer_address) {
+  replica_.on_accept(socket, {std::string(is_client(peer_address) ? kTenant : "")});
+}
+
+void ServerNode::on_frame(Socket socket, std::string_view frame) {
+  replica_.tick(world().now());
+  if (coordinator_links_.contains(socket)) {
+    replica_.on_control(protocol::decode_control(frame).value());
+  } else {
+    replica_.on_frame(socket, frame);
+  }
+  work_soon();
+}
+
+void ServerNode::on_close(Socket socket) {
+  if (auto link = coordinator_links_.extract(socket)) {
+    after(200ms, [this, coordinator = std::move(link.mapped())] { join(coordinator); });
+    return;
+  }
+  channels_.erase(socket);
+  replica_.tick(world().now());
+  replica_.on_close(socket);
+  work_soon();
+}
+
+// Long requests run a few slices at a time, so that writes and records land in the middle of them.
+void ServerNode::work_soon() {
+  if (std::exchange(work_due_, true)) return;
+  after(world().up_to(100us), [this] {
+    work_due_ = false;
+    replica_.tick(world().now());
+    if (replica_.work()) {
+      work_soon();
+    } else if (replica_.wants_ticks() && !std::exchange(tick_due_, true)) {
+      after(20ms, [this] {
+        tick_due_ = false;
+        work_soon();
+      });
+    }
+  });
+}
+
+void ServerNode::send(server::ConnectionId connection, std::string frame) {
+  network().send(connection, std::move(frame));
+}
+
+server::ConnectionId ServerNode::dial(protocol::ServerId /*server*/, const std::string& address) {
+  return network().dial(*this, address);
+}
+
+void ServerNode::close(server::ConnectionId connection) {
+  channels_.erase(connection);
+  network().close(connection);
+}
+
+std::vector<protocol::ChannelOffer> ServerNode::open_channels(server::ConnectionId connection,
+                                                              const server::Owner& owner) {
+  channels_[connection] = owner;
+  return {{.id = connection}};
+}
+
+std::optional<std::string> ServerNode::answer_datagram(std::uint64_t channel,
+                                                       std::string_view request) {
+  const auto owner = channels_.find(channel);
+  if (owner == channels_.end()) return std::nullopt;
+  reads_.clear();
+  return std::string(reads_.answer(reads_.add(owner->second, request).value(), {.window = 1}));
+}
+
+const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {
+  const auto copy = holdings_.find(heap);
+  if (!copy) return nullptr;
+  const std::uint64_t hash = hash_of(heap, key);
+  const auto* tables = copy->shard(protocol::shard_of(hash, copy->shard_count())).held();
+  const server::Table* table = tables == nullptr ? nullptr : tables->find(container_of(key));
+  return table == nullptr ? nullptr : table->find(hash, bytes_of(key));
+}
+
+Value ServerNode::stored(protocol::HeapId heap, Key key) {
+  const server::Object* object = find(heap, key);
+  if (object == nullptr || object->erased()) return std::nullopt;
+  std::string scratch;
+  return std::string(object->value(scratch));
+}
+
+bool ServerNode::has_tombstone(protocol::HeapId heap, Key key) {
+  const server::Object* object = find(heap, key);
+  return object != nullptr && object->erased();
+}
+
+bool ServerNode::corrupt(protocol::HeapId heap, Key key) {
+  const server::Object* object = find(heap, key);
+  if (object == nullptr || object->erased()) return false;
+  // NOLINTNEXTLINE(*-const-cast): this stands for failing memory.
+  object->visit_value([](std::string_view part) { ++*const_cast<char*>(part.data()); });
+  return true;
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,63 @@
+// A memory server in the simulation: the production replica and store, with one worker.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/replica/datagram_reads.hpp"
+#include "server/replica/replica.hpp"
+#include "server/replica/reporter.hpp"
+#include "sim/model.hpp"
+#include "sim/world/network.hpp"
+
+namespace farheap::sim {
+
+class ServerNode final : public Process, private server::Outputs {
+ public:
+  ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
+             std::size_t page_bytes, const std::vector<std::string>& coordinators);
+
+  protocol::ServerId id() const { return holdings_.self(); }
+  /// Empty unless the channel is open.
+  std::optional<std::string> answer_datagram(std::uint64_t channel, std::string_view request);
+
+  // These look behind the protocol's back.
+  Value stored(protocol::HeapId heap, Key key);
+  /// Flips a bit of the stored value. False if there is none.
+  bool corrupt(protocol::HeapId heap, Key key);
+  bool has_tombstone(protocol::HeapId heap, Key key);
+  protocol::Balance balance() { return holdings_.ledger().server_balance(); }
+
+  void on_accept(Socket socket, const std::string& peer_address) override;
+  void on_frame(Socket socket, std::string_view frame) override;
+  void on_close(Socket socket) override;
+
+ private:
+  void send(server::ConnectionId connection, std::string frame) override;
+  server::ConnectionId dial(protocol::ServerId server, const std::string& address) override;
+  void close(server::ConnectionId connection) override;
+  void tell_coordinators(const protocol::ControlMessage& message) override;
+  void report_soon() override;
+  std::vector<protocol::ChannelOffer> open_channels(server::ConnectionId connection,
+                                                    const server::Owner& owner) override;
+
+  void join(const std::string& coordinator);
+  void beat();
+  void work_soon();
+  const server::Object* find(protocol::HeapId heap, Key key);
+
+  server::Holdings holdings_;
+  server::Replica replica_;
+  server::Reporter reporter_;
+  server::DatagramReads reads_;
+  std::map<Socket, std::string> coordinator_links_;
+  std::map<Socket, server::Owner> channels_;  // A channel has its connection's number.
+  bool work_due_ = false;
+  bool tick_due_ = false;
+  bool report_due_ = false;
+};
+
+}  // namespace farheap::sim

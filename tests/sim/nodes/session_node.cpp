@@ -1,0 +1,101 @@
+#include "sim/nodes/session_node.hpp"
+
+#include "farheap/errors.hpp"
+
+namespace farheap::sim {
+
+Outcome outcome_of(const std::exception_ptr& error) {
+  if (!error) return Outcome::kOk;
+  try {
+    std::rethrow_exception(error);
+  } catch (const PoolFull&) {
+    return Outcome::kPoolFull;
+  } catch (const Unavailable&) {
+    return Outcome::kUnavailable;
+  } catch (const DataLost&) {
+    return Outcome::kDataLost;
+  } catch (const Fenced&) {
+    return Outcome::kFenced;
+  } catch (const HeapInUse&) {
+    return Outcome::kInUse;
+  } catch (const NotFound&) {
+    return Outcome::kNotFound;
+  } catch (const UsageError&) {
+    return Outcome::kClosed;
+  } catch (const Error&) {
+    return Outcome::kOther;
+  }
+}
+
+SessionNode::SessionNode(Network& network, std::string address,
+                         std::vector<std::string> coordinators, const OpenOptions& options)
+    : Process(network, std::move(address)) {
+  client::CoreOptions settings{.coordinators = std::move(coordinators),
+                               .open = {.name = options.heap,
+                                        .take_over = options.take_over,
+                                        .token = world().id(),
+                                        .label = this->address()},
+                               .timeout = options.timeout,
+                               .on_low_credit = [this] { advance_soon(); }};
+  client::SessionIo& io = *this;
+  core_ = std::make_unique<client::SessionCore>(
+      io, std::move(settings), world().now(), [this](const std::exception_ptr& error) {
+        opened_ = outcome_of(error);
+        world().trace("{} opens as owner {}: outcome {}", this->address(), record().owner_epoch,
+                      static_cast<int>(opened_));
+      });
+  advance_soon();
+}
+
+client::SessionCore& SessionNode::core() {
+  core_->set_time(world().now());
+  advance_soon();
+  return *core_;
+}
+
+void SessionNode::advance_soon() {
+  if (std::exchange(advance_due_, true)) return;
+  after(world().up_to(30us), [this] {
+    advance_due_ = false;
+    advance();
+  });
+}
+
+void SessionNode::advance() {
+  core_->set_time(world().now());
+  const Instant next = core_->advance();
+  if (std::exchange(wake_at_, next) == next || next == Instant::max()) return;
+  after(next - world().now(), [this, next] {
+    if (wake_at_ == next) advance_soon();
+  });
+}
+
+void SessionNode::on_frame(Socket socket, std::string_view frame) {
+  core().on_frame(links_.at(socket), frame);
+}
+
+void SessionNode::on_close(Socket socket) {
+  core().on_end(links_.at(socket), {.message = "the connection closed"});
+}
+
+void SessionNode::dial(client::LinkId link, const std::string& address) {
+  sockets_[link] = network().dial(*this, address);
+  links_[sockets_[link]] = link;
+}
+
+void SessionNode::send(client::LinkId link, std::span<const transport::SharedBytes> parts) {
+  std::string frame;
+  for (const transport::SharedBytes& part : parts) frame += part.bytes;
+  network().send(sockets_.at(link), std::move(frame));
+}
+
+void SessionNode::hang_up(client::LinkId link) {
+  network().close(sockets_.at(link));
+  links_.erase(sockets_.extract(link).mapped());
+}
+
+void SessionNode::release() {
+  if (!sockets_.empty()) world().violate(address() + " ended with a link open");
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,74 @@
+// A client process in the simulation, up to and including the production session.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/session_core.hpp"
+#include "sim/world/network.hpp"
+
+namespace farheap::sim {
+
+/// How a call has gone so far.
+enum class Outcome : std::uint8_t {
+  kPending,
+  kOk,
+  kPoolFull,
+  kUnavailable,
+  kDataLost,
+  kFenced,
+  kInUse,
+  kNotFound,
+  kClosed,
+  kOther,
+};
+
+Outcome outcome_of(const std::exception_ptr& error);
+
+struct OpenOptions {
+  std::string heap = "heap";
+  bool take_over = false;
+  Duration timeout = 30s;
+};
+
+class SessionNode : public Process, private client::SessionIo {
+ public:
+  SessionNode(Network& network, std::string address, std::vector<std::string> coordinators,
+              const OpenOptions& options);
+
+  Outcome opened() const { return opened_; }
+  bool ended() const { return core_->ended(); }
+  const protocol::HeapRecord& record() const { return core_->record(); }
+  /// Whether the session waits for no timer.
+  bool asleep() const { return wake_at_ == Instant::max(); }
+
+  void on_frame(Socket socket, std::string_view frame) override;
+  void on_close(Socket socket) override;
+
+ protected:
+  /// Each use is followed by an `advance`.
+  client::SessionCore& core();
+  const client::RouteTable& routes() const { return routes_; }
+
+ private:
+  void dial(client::LinkId link, const std::string& address) override;
+  void send(client::LinkId link, std::span<const transport::SharedBytes> parts) override;
+  void hang_up(client::LinkId link) override;
+  void publish(const client::RouteTable& routes) override { routes_ = routes; }
+  void release() override;
+
+  void advance_soon();
+  void advance();
+
+  std::unique_ptr<client::SessionCore> core_;
+  Outcome opened_ = Outcome::kPending;
+  client::RouteTable routes_;
+  std::map<client::LinkId, Socket> sockets_;
+  std::map<Socket, client::LinkId> links_;
+  bool advance_due_ = false;
+  Instant wake_at_ = Instant::max();
+};
+
+}  // namespace farheap::sim

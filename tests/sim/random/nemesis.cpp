@@ -1,0 +1,175 @@
+#include "sim/random/nemesis.hpp"
+
+#include "sim/nodes/names.hpp"
+
+namespace farheap::sim {
+
+Nemesis::Nemesis(Simulation& simulation, Workload& workload)
+    : simulation_(simulation),
+      world_(simulation.world),
+      workload_(workload),
+      longest_gap_(world_.pick<Duration>({500ms, 1500ms, 3s})) {
+  // Each seed leaves about half of the kinds out, so that the rest meet each other more often.
+  for (const Fault fault :
+       {&Nemesis::kill_server, &Nemesis::pause_server, &Nemesis::kill_during_repair,
+        &Nemesis::kill_coordinator, &Nemesis::pause_coordinator, &Nemesis::cut_link,
+        &Nemesis::isolate_host, &Nemesis::reset_streams, &Nemesis::stop_etcd,
+        &Nemesis::restore_etcd, &Nemesis::drain_server, &Nemesis::corrupt_object,
+        &Nemesis::crash_owner, &Nemesis::crash_owner_mid_write, &Nemesis::close_owner,
+        &Nemesis::start_rival}) {
+    if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
+  }
+  world_.after(world_.up_to(2s), [this] { strike(); });
+}
+
+void Nemesis::strike() {
+  if (stopped_) return;
+  if (world_.one_in(4)) backup_ = simulation_.etcd;
+  (this->*world_.pick(menu_))();
+  ++faults_;
+  // Some follow so closely that the last has not been noticed.
+  world_.after(world_.up_to(world_.one_in(4) ? 5ms : longest_gap_), [this] { strike(); });
+}
+
+void Nemesis::undo_later(std::function<void()> undo) {
+  world_.after(world_.up_to(world_.one_in(3) ? 300ms : kLongestFault), std::move(undo));
+}
+
+void Nemesis::pause(Process& process) {
+  if (process.paused()) return;
+  world_.trace("FAULT: {} pauses", process.address());
+  undo_later(process.pause());
+}
+
+void Nemesis::block(const std::string& from, const std::string& to) {
+  world_.trace("FAULT: {} cannot reach {}", from, to);
+  simulation_.network.block(from, to);
+  undo_later([=, this] { simulation_.network.unblock(from, to); });
+}
+
+std::string Nemesis::random_server() {
+  return server_address(world_.below(simulation_.servers.size()));
+}
+
+std::string Nemesis::random_address() {
+  const Owner* owner = workload_.current();
+  if (owner != nullptr && world_.one_in(3)) return owner->address();
+  if (world_.one_in(3)) return coordinator_address(world_.below(simulation_.coordinators.size()));
+  return random_server();
+}
+
+void Nemesis::kill_server() {
+  const std::size_t index = world_.below(simulation_.servers.size());
+  auto& server = simulation_.servers[index];
+  if (!server || !simulation_.can_lose(server->id())) return;
+  world_.trace("FAULT: {} dies", server->address());
+  // A host that loses power closes no connection.
+  if (world_.one_in(4)) block(server->address(), "*");
+  server = nullptr;
+  if (world_.one_in(4)) {
+    simulation_.start_server(index);
+  } else {
+    undo_later([this, index] { simulation_.start_server(index); });
+  }
+}
+
+void Nemesis::pause_server() {
+  if (const auto& server = world_.pick(simulation_.servers)) pause(*server);
+}
+
+void Nemesis::kill_during_repair() {
+  pause_server();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const std::string source = random_server();
+    block(source, random_server());
+    world_.after(world_.up_to(2s), [this] {
+      if (!stopped_) kill_server();
+    });
+  }
+}
+
+void Nemesis::kill_coordinator() {
+  const std::size_t index = world_.below(simulation_.coordinators.size());
+  if (!simulation_.coordinators[index]) return;
+  world_.trace("FAULT: {} dies", coordinator_address(index));
+  simulation_.coordinators[index] = nullptr;
+  undo_later([this, index] { simulation_.start_coordinator(index); });
+}
+
+void Nemesis::pause_coordinator() {
+  if (const auto& coordinator = world_.pick(simulation_.coordinators)) pause(*coordinator);
+}
+
+void Nemesis::cut_link() {
+  const std::string one = random_address();
+  const std::string other = random_address();
+  block(one, other);
+  if (world_.one_in(2)) block(other, one);
+}
+
+void Nemesis::isolate_host() {
+  const std::string address = random_address();
+  const std::uint64_t ways = 1 + world_.below(3);
+  if (ways != 1) block(address, "*");
+  if (ways != 2) block("*", address);
+}
+
+void Nemesis::reset_streams() {
+  const std::string address = random_address();
+  world_.trace("FAULT: the streams of {} break", address);
+  simulation_.network.reset_streams(address);
+}
+
+void Nemesis::stop_etcd() {
+  if (world_.one_in(2)) {
+    block("*", kEtcdAddress);
+  } else {
+    block(kEtcdAddress, coordinator_address(world_.below(simulation_.coordinators.size())));
+  }
+}
+
+void Nemesis::restore_etcd() {
+  world_.trace("FAULT: etcd is restored from a backup");
+  simulation_.etcd = backup_;
+}
+
+void Nemesis::drain_server() {
+  const std::size_t index = world_.below(simulation_.servers.size());
+  world_.trace("FAULT: {} is drained", server_address(index));
+  simulation_.drain(index, true);
+  undo_later([this, index] { simulation_.drain(index, false); });
+}
+
+void Nemesis::corrupt_object() {
+  const auto& server = world_.pick(simulation_.servers);
+  const Key key = workload_.random_key();
+  if (!server || !server->corrupt(simulation_.record().heap, key)) return;
+  world_.trace("FAULT: key {} is corrupted on {}", key, server->address());
+  // The sound copy may go next. The answer must then be an error, and never the bad bytes.
+  simulation_.model.excuse_loss(key);
+}
+
+void Nemesis::crash_owner() {
+  if (!simulation_.owners.empty()) simulation_.crash(*world_.pick(simulation_.owners));
+}
+
+void Nemesis::crash_owner_mid_write() {
+  Owner* owner = workload_.current();
+  if (owner == nullptr || owner->paused()) return;
+  block(owner->address(), random_server());
+  workload_.write_some(*owner);
+  world_.after(world_.up_to(5ms), [this] { crash_owner(); });
+}
+
+void Nemesis::close_owner() {
+  Owner* owner = workload_.current();
+  if (owner != nullptr && !owner->paused()) owner->close(false);
+}
+
+void Nemesis::start_rival() {
+  Owner* owner = workload_.current();
+  if (owner != nullptr && world_.one_in(2)) pause(*owner);
+  simulation_.start_owner({.take_over = world_.one_in(2), .timeout = 20s});
+}
+
+}  // namespace farheap::sim

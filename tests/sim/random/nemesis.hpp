@@ -1,0 +1,61 @@
+// Injects random, overlapping faults, each of which ends by itself.
+//
+// Anything may be paused, cut off or restarted at any time. The one restraint is that a server
+// loses its memory only when the others still hold every saved write, so `DataLost` is a violation.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "sim/random/workload.hpp"
+
+namespace farheap::sim {
+
+class Nemesis {
+ public:
+  Nemesis(Simulation& simulation, Workload& workload);
+
+  /// No fault lasts longer than this.
+  static constexpr Duration kLongestFault = 6s;
+  void stop() { stopped_ = true; }
+  std::uint64_t faults() const { return faults_; }
+
+ private:
+  using Fault = void (Nemesis::*)();
+
+  void strike();
+  void undo_later(std::function<void()> undo);
+  void pause(Process& process);
+  void block(const std::string& from, const std::string& to);
+  std::string random_server();
+  std::string random_address();
+
+  void kill_server();
+  void pause_server();
+  void kill_during_repair();
+  void kill_coordinator();
+  void pause_coordinator();
+  void cut_link();
+  void isolate_host();
+  void reset_streams();
+  void stop_etcd();
+  void restore_etcd();
+  void drain_server();
+  void corrupt_object();
+  void crash_owner();
+  void crash_owner_mid_write();
+  void close_owner();
+  void start_rival();
+
+  Simulation& simulation_;
+  World& world_;
+  Workload& workload_;
+  std::vector<Fault> menu_;
+  Duration longest_gap_;
+  testing::MemoryStore backup_;
+  std::uint64_t faults_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace farheap::sim

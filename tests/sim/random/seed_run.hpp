@@ -1,0 +1,20 @@
+// One whole simulation from one seed: a random pool, a workload under faults, then the audit.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace farheap::sim {
+
+struct SeedResult {
+  std::vector<std::string> violations;
+  std::uint64_t faults = 0;
+  std::uint64_t reads_checked = 0;
+  /// Of every frame and its time of arrival.
+  std::uint64_t fingerprint = 0;
+};
+
+SeedResult run_seed(std::uint64_t seed);
+
+}  // namespace farheap::sim

@@ -1,0 +1,85 @@
+#include "sim/random/workload.hpp"
+
+#include <algorithm>
+
+namespace farheap::sim {
+namespace {
+
+constexpr std::size_t kMaxPendingCalls = 48;
+/// Too large for a datagram, or to be copied into a frame.
+constexpr std::size_t kLargeValueBytes = 60'000;
+
+bool is_working(const std::unique_ptr<Owner>& owner) {
+  return owner->opened() == Outcome::kOk && !owner->ended();
+}
+
+}  // namespace
+
+Workload::Workload(Simulation& simulation)
+    : simulation_(simulation),
+      world_(simulation.world),
+      key_count_(world_.pick<std::uint64_t>({4, 16, 64, 200})),
+      write_percent_(world_.pick<std::uint64_t>({10, 40, 80})),
+      longest_gap_(world_.pick<Duration>({40ms, 100ms, 400ms})),
+      timeout_(world_.pick<Duration>({2s, 20s})) {
+  step();
+}
+
+Owner* Workload::current() const {
+  const auto found =
+      std::find_if(simulation_.owners.rbegin(), simulation_.owners.rend(), is_working);
+  return found == simulation_.owners.rend() ? nullptr : found->get();
+}
+
+void Workload::step() {
+  if (stopped_) return;
+  supervise();
+  // An owner that has been replaced goes on until it finds out.
+  for (const auto& owner : simulation_.owners) {
+    if (is_working(owner) && !owner->paused()) make_call(*owner);
+  }
+  // Calls come in bursts, so that they overlap.
+  world_.after(world_.up_to(world_.one_in(4) ? longest_gap_ : 200us), [this] { step(); });
+}
+
+void Workload::supervise() {
+  std::erase_if(simulation_.owners, [this](const auto& owner) {
+    if (owner->opened() == Outcome::kOther) world_.violate("an open failed unexpectedly");
+    return owner->ended() && owner->pending_calls() == 0;
+  });
+  if (simulation_.owners.empty()) simulation_.start_owner({.timeout = timeout_});
+}
+
+void Workload::make_call(Owner& owner) {
+  if (owner.pending_calls() >= kMaxPendingCalls) return;
+  if (world_.below(100) < write_percent_) {
+    write_some(owner);
+    return;
+  }
+  const Key key = random_key();
+  switch (world_.below(16)) {
+    case 0:
+      owner.scan_around(key);
+      break;
+    case 1:
+      owner.call_agent_around(key);
+      break;
+    case 2:
+      owner.read_by_stream(key);
+      break;
+    default:
+      owner.read(key);
+  }
+}
+
+void Workload::write_some(Owner& owner) {
+  std::vector<Change> changes(1 + world_.below(5));
+  for (Change& change : changes) {
+    change.key = random_key();
+    if (world_.one_in(4)) continue;
+    change.value_bytes = world_.below(world_.one_in(200) ? kLargeValueBytes : 200);
+  }
+  owner.write(std::move(changes));
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,32 @@
+// Keeps a heap open and busy with random calls, as a supervised program would.
+#pragma once
+
+#include "sim/simulation.hpp"
+
+namespace farheap::sim {
+
+class Workload {
+ public:
+  explicit Workload(Simulation& simulation);
+
+  void stop() { stopped_ = true; }
+  Key random_key() { return static_cast<Key>(world_.below(key_count_)); }
+  void write_some(Owner& owner);
+  /// The latest owner to have opened the heap. Null if none is running.
+  Owner* current() const;
+
+ private:
+  void step();
+  void supervise();
+  void make_call(Owner& owner);
+
+  Simulation& simulation_;
+  World& world_;
+  std::uint64_t key_count_;
+  std::uint64_t write_percent_;
+  Duration longest_gap_;
+  Duration timeout_;
+  bool stopped_ = false;
+};
+
+}  // namespace farheap::sim

@@ -1,0 +1,121 @@
+#include "sim/simulation.hpp"
+
+#include <algorithm>
+
+#include "coordinator/spans.hpp"
+#include "sim/nodes/names.hpp"
+
+namespace farheap::sim {
+namespace {
+
+std::string describe(const protocol::HeapRecord& record) {
+  const auto name = [&](protocol::ServerId server) {
+    const std::string* address = record.address_of(server);
+    return address == nullptr ? "none" : fmt::format("{}/{:x}", *address, server >> 52);
+  };
+  std::string text = fmt::format("record {}, owner {}", record.epoch, record.owner_epoch);
+  for (const protocol::Shard& shard : record.shards) {
+    text += fmt::format("\n    at {}{}:", shard.epoch, shard.lost ? " LOST" : "");
+    for (const protocol::Member& member : shard.members) {
+      text += " " + name(member.server);
+      if (!member.complete())
+        text += fmt::format("(since {}, from {})", member.since, name(member.source));
+    }
+    for (const protocol::OustedCopy& copy : shard.ousted) {
+      text += fmt::format(" [{} {}..{}]", name(copy.server), copy.since, copy.until);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+void Simulation::start(const Shape& shape) {
+  shape_ = shape;
+  for (std::size_t index = 0; index < shape.coordinators; ++index) {
+    coordinator_addresses_.push_back(coordinator_address(index));
+    coordinators.emplace_back();
+    start_coordinator(index);
+  }
+  for (std::size_t index = 0; index < shape.servers; ++index) add_server(shape.capacity_bytes);
+}
+
+std::size_t Simulation::add_server(std::uint64_t capacity_bytes) {
+  servers.emplace_back();
+  capacities_.push_back(capacity_bytes);
+  start_server(servers.size() - 1);
+  return servers.size() - 1;
+}
+
+void Simulation::start_server(std::size_t index) {
+  servers[index] = nullptr;
+  servers[index] = std::make_unique<ServerNode>(network, server_address(index), capacities_[index],
+                                                shape_.page_bytes, coordinator_addresses_);
+}
+
+void Simulation::start_coordinator(std::size_t index) {
+  coordinators[index] = nullptr;
+  const coordinator::Policy policy{.shard_count = shape_.shards, .rebalance = shape_.rebalance};
+  coordinators[index] = std::make_unique<CoordinatorNode>(
+      network, coordinator_addresses_[index], policy,
+      [this](const coordinator::StoreRequest& request) { return apply(request); });
+}
+
+Owner& Simulation::start_owner(const OpenOptions& options) {
+  return *owners.emplace_back(std::make_unique<Owner>(
+      network, fmt::format("client{}", ++owners_started_), coordinator_addresses_, options, model,
+      [this](protocol::ServerId id) { return find_server(id); }));
+}
+
+void Simulation::crash(const Owner& owner) {
+  world.trace("{} exits", owner.address());
+  std::erase_if(owners, [&](const auto& other) { return other.get() == &owner; });
+}
+
+void Simulation::drain(std::size_t server, bool draining) {
+  const std::string arguments =
+      fmt::format(R"({{"server": "{}", "cancel": {}}})", server_address(server), !draining);
+  for (const auto& coordinator : coordinators) {
+    if (coordinator) coordinator->call("server.drain", arguments);
+  }
+}
+
+coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& request) {
+  coordinator::StoreReply reply = etcd.apply(request);
+  for (const coordinator::StoreEntry& entry : request.writes) {
+    auto stored = protocol::decode<protocol::HeapRecord>(entry.value);
+    if (!reply.applied || !stored) continue;
+    if (world.tracing()) world.trace("{}", describe(*stored));
+    if (stored->epoch >= record_.epoch) record_ = std::move(*stored);
+  }
+  return reply;
+}
+
+std::size_t Simulation::index_of(protocol::ServerId id) const {
+  const auto found = std::ranges::find_if(
+      servers, [&](const auto& server) { return server && server->id() == id; });
+  return static_cast<std::size_t>(found - servers.begin());
+}
+
+ServerNode* Simulation::find_server(protocol::ServerId id) const {
+  const std::size_t index = index_of(id);
+  return index < servers.size() ? servers[index].get() : nullptr;
+}
+
+bool Simulation::can_lose(protocol::ServerId victim) const {
+  return std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
+    return coordinator::covered(
+        shard, [&](protocol::ServerId id) { return id != victim && find_server(id) != nullptr; });
+  });
+}
+
+bool Simulation::healthy() const {
+  return std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
+    return shard.settled() && shard.members.size() == 2 &&
+           std::ranges::all_of(shard.members, [&](const protocol::Member& member) {
+             return find_server(member.server) != nullptr;
+           });
+  });
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,67 @@
+// A whole simulated deployment: etcd, coordinators, servers, and the successive owners of one heap.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/model.hpp"
+#include "sim/nodes/coordinator_node.hpp"
+#include "sim/nodes/owner.hpp"
+#include "sim/nodes/server_node.hpp"
+#include "support/memory_store.hpp"
+
+namespace farheap::sim {
+
+struct Shape {
+  std::size_t servers = 3;
+  std::size_t coordinators = 1;
+  std::uint32_t shards = 4;
+  std::uint64_t capacity_bytes = std::uint64_t{64} << 20;
+  /// Small, so that a repair of a few objects takes several steps.
+  std::size_t page_bytes = 512;
+  bool rebalance = false;
+};
+
+class Simulation {
+ public:
+  explicit Simulation(std::uint64_t seed) : world(seed) {}
+  void start(const Shape& shape);
+
+  /// Nodes keep their index and address. Each is null while dead, and a server comes back empty.
+  void start_server(std::size_t index);
+  std::size_t add_server(std::uint64_t capacity_bytes);
+  void start_coordinator(std::size_t index);
+  Owner& start_owner(const OpenOptions& options = {});
+  void crash(const Owner& owner);
+  void drain(std::size_t server, bool draining);
+
+  /// The newest record that has ever reached etcd.
+  const protocol::HeapRecord& record() const { return record_; }
+  /// Null if it is dead.
+  ServerNode* find_server(protocol::ServerId id) const;
+  std::size_t index_of(protocol::ServerId id) const;
+  /// Whether the other running servers hold, between them, every saved write.
+  bool can_lose(protocol::ServerId victim) const;
+  /// Every shard has just two copies, complete and on running servers.
+  bool healthy() const;
+
+  World world;
+  Network network{world};
+  Model model{world};
+  testing::MemoryStore etcd;
+  std::vector<std::unique_ptr<CoordinatorNode>> coordinators;
+  std::vector<std::unique_ptr<ServerNode>> servers;
+  std::vector<std::unique_ptr<Owner>> owners;
+
+ private:
+  coordinator::StoreReply apply(const coordinator::StoreRequest& request);
+
+  Shape shape_;
+  std::vector<std::string> coordinator_addresses_;
+  std::vector<std::uint64_t> capacities_;
+  std::size_t owners_started_ = 0;
+  protocol::HeapRecord record_;
+};
+
+}  // namespace farheap::sim
