@@ -93,12 +93,8 @@ int ChildProcess::run_body(const Body& body, Parent& parent) {
   return 0;
 }
 
-void ChildProcess::start(const std::vector<std::string>& environment) {
-  send_message(socket_, Kind::kStart, absl::StrJoin(environment, "\n"));
-}
-
 Report ChildProcess::run(const std::vector<std::string>& environment, const Answer& answer) {
-  start(environment);
+  send_message(socket_, Kind::kStart, absl::StrJoin(environment, "\n"));
   std::optional<Message> message = receive_message(socket_);
   for (; message && message->kind == Kind::kRequest; message = receive_message(socket_)) {
     Report reply = answer(message->text);

@@ -46,8 +46,6 @@ class ChildProcess {
   /// Starts the body with these "NAME=value" settings, answers its requests, and returns its
   /// report. Throws if the body threw or the process died, unless `answer` killed it.
   Report run(const std::vector<std::string>& environment, const Answer& answer = {});
-  /// Starts a body that runs until it is killed, and does not wait.
-  void start(const std::vector<std::string>& environment = {});
   pid_t pid() const { return pid_; }
   /// SIGKILL; returns once the process has gone.
   void kill();

@@ -1,6 +1,8 @@
 #include "harness/rig.hpp"
 
 #include <algorithm>
+#include <csignal>
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "farheap/errors.hpp"
@@ -67,12 +69,22 @@ std::uint64_t pool_memory_bytes(const cluster::LocalCluster& pool) {
   return bytes;
 }
 
+void signal_server(const cluster::LocalCluster& pool, std::size_t index, int signal) {
+  const pid_t pid = pool.pid(NodeKind::kServer, index);
+  if (pid > 0) ::kill(pid, signal);
+}
+
 std::size_t busiest_server(const cluster::LocalCluster& pool) {
-  const cluster::ClusterStatus status = pool.status();
-  const auto fullest = std::ranges::max(status.servers, {}, &cluster::ServerSummary::used_bytes);
-  std::size_t index = 0;
-  while (pool.address(NodeKind::kServer, index) != fullest.address) ++index;
-  return index;
+  const nlohmann::json status = nlohmann::json::parse(pool.status().json);
+  std::pair<double, std::size_t> busiest{-1, 0};
+  for (std::size_t i = 0; i < pool.count(NodeKind::kServer); ++i) {
+    for (const nlohmann::json& server : status.at("servers")) {
+      if (server.at("state") != "up" || server.at("address") != pool.address(NodeKind::kServer, i))
+        continue;
+      busiest = std::max(busiest, {server.at("reads_per_s").get<double>(), i});
+    }
+  }
+  return busiest.second;
 }
 
 }  // namespace farheap::bench

@@ -53,6 +53,8 @@ struct Rig {
 
 /// The resident memory of all servers that are running.
 std::uint64_t pool_memory_bytes(const cluster::LocalCluster& pool);
+/// Unlike `LocalCluster::kill`, this does not wait while gigabytes are torn down.
+void signal_server(const cluster::LocalCluster& pool, std::size_t index, int signal);
 /// The running server that answers the most reads.
 std::size_t busiest_server(const cluster::LocalCluster& pool);
 

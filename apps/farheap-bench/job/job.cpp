@@ -13,20 +13,6 @@
 namespace farheap::bench {
 namespace {
 
-Crew form_crew(const Store& store, const CrewOptions& options) {
-  if (options.tasks == 0) throw InvalidArgument("--tasks must be at least 1");
-  const Cpus cpus = allowed_cpus();
-  const auto cores = static_cast<unsigned>(cpus.size());
-  const unsigned free_cores = cores - std::min(cores - 1, store.background_cores());
-  Crew crew{.threads = options.threads == 0 ? free_cores : options.threads, .tasks = options.tasks};
-  crew.crowded = cores < 4 || crew.threads + store.background_cores() > cores;
-  if (crew.crowded || options.unpinned) return crew;
-  const auto first = cpus.end() - crew.threads;
-  crew.cpus.assign(first, cpus.end());
-  if (first != cpus.begin()) pin_process({cpus.begin(), first});
-  return crew;
-}
-
 // Steps of this size visit every rank once, with hot ones far apart. A store that lays values out
 // in the order of the load then gains nothing from it.
 std::uint64_t scattering_step(std::uint64_t keys) {
@@ -45,7 +31,7 @@ Bookkeeping::Bookkeeping(std::uint64_t data_bytes) {
 }
 
 Job::Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options)
-    : store_(store), checker_(versions), crew_(form_crew(store, options)) {}
+    : store_(store), checker_(versions), crew_(Crew::form(store, options)) {}
 
 void Job::for_each_batch(const Progress& progress, bool overlap,
                          const std::function<void(Batch&)>& visit) {

@@ -29,16 +29,8 @@ class Bookkeeping {
   std::span<Checker::Version> versions_;
 };
 
-struct CrewOptions {
-  /// Zero means one for each core that the store leaves free.
-  unsigned threads = 0;
-  unsigned tasks = Crew{}.tasks;
-  bool unpinned = false;
-};
-
 class Job {
  public:
-  /// Gives each query thread a core, and confines the process's other threads to the rest.
   Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options = {});
 
   /// Hears what fraction of a load or a check is done, from one of its threads.
@@ -54,7 +46,7 @@ class Job {
   void check_every_key(const Progress& progress = {});
 
   Checker& checker() { return checker_; }
-  Crew& crew() { return crew_; }
+  const Crew& crew() const { return crew_; }
 
  private:
   void for_each_batch(const Progress& progress, bool overlap,

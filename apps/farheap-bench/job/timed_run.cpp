@@ -95,7 +95,7 @@ class alignas(64) QueryThread {
   bool over(Instant now) {
     const Instant next = open_loop() ? stage_.arrivals.next() : now;
     if (now - next > stage_.plan.patience) stage_.given_up = true;
-    return next >= stage_.end.load(std::memory_order_relaxed) ||
+    return (stage_.plan.drains ? next : now) >= stage_.end.load(std::memory_order_relaxed) ||
            stage_.given_up.load(std::memory_order_relaxed);
   }
 
@@ -157,7 +157,7 @@ void run_event(Stage& stage) {
     throw;
   }
   const seconds so_far = std::chrono::ceil<seconds>(Clock::now() - stage.start);
-  stage.end = stage.start + std::max<Duration>(stage.plan.length, so_far + seconds(1));
+  stage.end = stage.start + std::max<Duration>(stage.plan.length, so_far);
 }
 
 StoreCounters since(const StoreCounters& before, const StoreCounters& now) {

@@ -8,21 +8,11 @@
 #include <cstdint>
 #include <functional>
 
-#include "harness/cpus.hpp"
+#include "job/crew.hpp"
 #include "job/run_result.hpp"
 #include "job/store.hpp"
 
 namespace farheap::bench {
-
-struct Crew {
-  unsigned threads = 1;
-  /// One for each thread, or empty to leave them unpinned.
-  Cpus cpus;
-  /// The most queries that a thread has in progress. Others wait in the shared stream.
-  unsigned tasks = 64;
-  /// Whether idle threads yield, because they share cores.
-  bool crowded = false;
-};
 
 struct RunPlan {
   /// Makes the query that a seed picks. Thread-safe.
@@ -33,10 +23,12 @@ struct RunPlan {
   Duration lead_in = std::chrono::milliseconds(500);
   /// The run is given up when a query has waited this long to be started.
   Duration patience = std::chrono::seconds(10);
+  /// Whether queries that are due before the end are still started after it.
+  bool drains = true;
   bool tasks = true;
   bool flush = true;
   std::uint64_t seed = 0;
-  /// Runs on a thread of its own, from the start. The run goes on until a second after it returns.
+  /// Runs on a thread of its own, from the start. The run goes on until it has returned.
   std::function<void()> event;
   /// Called each second with the accesses made so far.
   std::function<void(Duration elapsed, std::uint64_t accesses)> progress;

@@ -29,7 +29,7 @@ class Measurement {
       report = answer(request);
     }
     const auto resident_bytes = static_cast<double>(store_.resident_value_bytes());
-    const auto pool_bytes = static_cast<double>(pool_.memory_bytes ? pool_.memory_bytes() : 0);
+    const double pool_bytes = pool_.memory_bytes ? pool_.memory_bytes() : 0;
 
     const Instant check_began = Clock::now();
     if (!options_.skip_check) job_.check_every_key();

@@ -27,7 +27,7 @@ struct MainJobOptions {
 
 /// What a measurement needs done to the servers. Any may be empty if no run needs it.
 struct PoolControls {
-  std::function<std::uint64_t()> memory_bytes;
+  std::function<double()> memory_bytes;
   std::function<void(Duration)> set_delay;
   std::function<Report(Companion::Event)> cause;
   /// After an event: brings back all the servers, and waits for two copies of everything.

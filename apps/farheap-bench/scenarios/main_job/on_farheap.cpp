@@ -49,8 +49,7 @@ Report answer(LocalCluster& pool, const FaultFile& faults, const std::string& re
 
 Report measure(const MainJobOptions& options, Parent& parent, bool delay_changes) {
   PoolControls pool{
-      .memory_bytes =
-          [&] { return static_cast<std::uint64_t>(parent.ask("memory").number("bytes")); },
+      .memory_bytes = [&] { return parent.ask("memory").number("bytes"); },
       .cause =
           [&](Companion::Event event) {
             return parent.ask(event == Companion::Event::kKillServer ? "kill" : "restart");

@@ -1,0 +1,18 @@
+find_package(CLI11 REQUIRED)
+find_package(LibLZMA REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+# What scenarios share, and tests can link.
+farheap_sources(shared harness job)
+add_library(farheap_bench STATIC ${shared})
+farheap_internal(farheap_bench)
+target_include_directories(farheap_bench PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(farheap_bench PUBLIC farheap farheap_cluster
+                      PRIVATE nlohmann_json::nlohmann_json)
+
+# Each scenario registers itself, so a new one is just a new file under scenarios/.
+farheap_sources(scenarios scenarios)
+add_executable(farheap-bench main.cpp ${scenarios})
+farheap_internal(farheap-bench)
+target_link_libraries(farheap-bench PRIVATE farheap_bench CLI11::CLI11 LibLZMA::LibLZMA
+                      nlohmann_json::nlohmann_json)

@@ -1,0 +1,163 @@
+// `farheap-bench dirty-storm`: writes on flat keys at twice the rate that can be absorbed, with a
+// healthy pool and then with one slow server.
+#include <fmt/format.h>
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "job/loaded_job.hpp"
+#include "job/resident_probe.hpp"
+
+namespace farheap::bench {
+namespace {
+
+// Stops a server for half of every 4 ms, which halves its capacity and makes it late.
+std::jthread slow_down(const cluster::LocalCluster& pool, std::size_t server) {
+  const pid_t pid = pool.pid(cluster::NodeKind::kServer, server);
+  return std::jthread([pid](const std::stop_token& stop) {
+    while (pid > 0 && !stop.stop_requested()) {
+      for (const int signal : {SIGSTOP, SIGCONT}) {
+        ::kill(pid, signal);
+        std::this_thread::sleep_for(std::chrono::milliseconds(2));
+      }
+    }
+  });
+}
+
+// The longest time in which no thread finished a query.
+class StallWatch {
+ public:
+  void progress() {
+    const Instant now = Clock::now();
+    const Duration gap = now - last_.exchange(now, std::memory_order_relaxed);
+    for (Duration longest = longest_; gap > longest;) longest_.compare_exchange_weak(longest, gap);
+  }
+  /// Since the last call.
+  Duration take_longest() { return longest_.exchange({}); }
+
+ private:
+  std::atomic<Instant> last_{Clock::now()};
+  std::atomic<Duration> longest_{};
+};
+
+class Storm {
+ public:
+  Storm(const Rig& rig, double zipf, Duration length)
+      : loaded_(rig, {.zipf = zipf}),
+        probe_(loaded_.store.heap(), loaded_.job.checker(), loaded_.job.crew().observer_cpu),
+        zipf_(zipf),
+        length_(length) {}
+
+  Report run(Parent& parent) {
+    for (const double write_share : {0.4, 1.0}) {
+      const Traffic traffic(loaded_.store, loaded_.job.checker(),
+                            {.zipf = zipf_, .write_share = write_share});
+      const Report flat_out = phase(traffic, 0);
+      const double peak = flat_out.number("accesses_per_s");
+      const Report calm = phase(traffic, peak / 4);
+      record("flat out", write_share, flat_out, peak, calm);
+      record("calm", write_share, calm, peak, calm);
+      const Report storm = record("storm", write_share, phase(traffic, 2 * peak), peak, calm);
+      parent.ask("slow");
+      const Report slow = record("slow server", write_share, phase(traffic, 2 * peak), peak, calm);
+      parent.ask("restore");
+      least_share_ = std::min(least_share_, storm.number("share_of_peak"));
+      least_slow_share_ = std::min(least_slow_share_, slow.number("share_of_peak"));
+    }
+    return Report()
+        .set("wrong", loaded_.finish())
+        .set("share_of_peak", least_share_)
+        .set("share_of_peak_with_slow_server", least_slow_share_)
+        .set("longest_stall_ms", worst("longest_stall_ms"))
+        .set("resident_p99_ratio", worst("resident_p99_ratio"))
+        .set("phases", phases_);
+  }
+
+ private:
+  Report phase(const Traffic& traffic, double rate) {
+    StallWatch stalls;
+    Report resident;
+    RunPlan plan{.accesses_per_s = rate,
+                 .length = length_,
+                 .patience = Duration::max(),
+                 .drains = false,
+                 .seed = ++seeds_};
+    plan.query = [&](std::uint64_t seed) {
+      traffic.query(seed);
+      stalls.progress();
+    };
+    plan.event = [&] {
+      stalls.take_longest();
+      resident = probe_.sample(length_ * 9 / 10);
+    };
+    const RunResult result = timed_run(loaded_.store, loaded_.job.crew(), plan);
+    return Report()
+        .set("offered_per_s", rate)
+        .set("accesses_per_s", result.accesses_per_s())
+        .set("write_backs_per_access", result.per_access(result.counters.write_backs))
+        .set("flush_max_ms", to_ms(result.longest_flush))
+        .set("paced_ms", result.counters.paced_s * 1e3)
+        .set("longest_stall_ms", to_ms(stalls.take_longest()))
+        .set("resident_p99_us", resident.number("p99_us"))
+        .set("resident_max_us", resident.number("max_us"))
+        .set("resident_per_s", resident.number("accesses_per_s"));
+  }
+
+  Report record(std::string_view name, double write_share, const Report& figures, double peak,
+                const Report& calm) {
+    Report phase = Report().set("phase", name).set("write_share", write_share).merge(figures);
+    phase.set("share_of_peak", figures.number("accesses_per_s") / peak)
+        .set("resident_p99_ratio",
+             figures.number("resident_p99_us") / calm.number("resident_p99_us"));
+    note(phase.json());
+    return phases_.emplace_back(phase);
+  }
+
+  double worst(std::string_view field) const {
+    double most = 0;
+    for (const Report& phase : phases_) most = std::max(most, phase.number(field));
+    return most;
+  }
+
+  LoadedJob loaded_;
+  ResidentProbe probe_;
+  double zipf_;
+  Duration length_;
+  std::uint64_t seeds_ = 1000;
+  std::vector<Report> phases_;
+  double least_share_ = 1e9;
+  double least_slow_share_ = 1e9;
+};
+
+class DirtyStorm : public Scenario {
+  void declare(Flags& flags) override {
+    rig_.declare(flags);
+    flags.add("--zipf", zipf_, "The keys' skew; 0 is uniform");
+    flags.add("--seconds", seconds_, "The length of each of the eight phases");
+  }
+
+  Report run() override {
+    std::jthread slowing;
+    return rig_.run({
+        .measure =
+            [&](Parent& parent) { return Storm(rig_, zipf_, from_seconds(seconds_)).run(parent); },
+        .answer =
+            [&](cluster::LocalCluster& pool, const std::string& request) {
+              slowing = {};
+              if (request == "slow") slowing = slow_down(pool, busiest_server(pool));
+              return Report();
+            },
+        .bookkeeping_bytes = Bookkeeping::bytes_for(rig_.data_bytes),
+    });
+  }
+
+  Rig rig_;
+  double zipf_ = 0.8;
+  double seconds_ = 5;
+};
+
+const Registered<DirtyStorm> kDirtyStorm("dirty-storm", "Writes at twice what can be absorbed");
+
+}  // namespace
+}  // namespace farheap::bench

@@ -1,0 +1,24 @@
+farheap_test(bench_test farheap_bench)
+
+# Runs a scenario at a small size. It fails on a wrong answer or an error, and never on speed.
+function(farheap_bench_test name)
+  add_test(NAME Bench.${name} COMMAND farheap-bench ${ARGN})
+  set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600)
+endfunction()
+
+set(small --cap 32MiB --data 96MiB --cores 2)
+set(short --seconds 1 --turnovers 0.5)
+farheap_bench_test(MainJob main-job ${small} ${short} --servers 3
+                   --rate 2e4,max,dependent-tasks@2e4,plain-threads@2e4,far@2e4,failure@2e4)
+farheap_bench_test(MainJobInRam main-job --store ram ${small} --seconds 0.2 --rate 2e4)
+farheap_bench_test(MainJobOnMemcached main-job --store memcached ${small} ${short} --servers 2
+                   --rate max)
+farheap_bench_test(Demo demo --cap 32MiB --data 64MiB --cores 2 --seconds 1)
+farheap_bench_test(RollingRestart main-job ${small} ${short} --servers 3 --rate rolling-restart@2e4)
+farheap_bench_test(DirtyStorm dirty-storm ${small} --servers 2 --seconds 1)
+farheap_bench_test(PausedPool paused-pool ${small} --servers 2 --rate 2e4 --pause 1s)
+farheap_bench_test(Failover failover --held-gb 0.06 --cores 2 --workers 1 --rate 2e4)
+farheap_bench_test(Churn churn ${small} --servers 2 --seconds 1 --rate 2e4)
+farheap_bench_test(MissRatio miss-ratio --budget 8MiB --data 16MiB --accesses 1e5
+                   --workloads shifting,drifting)
+farheap_bench_test(Features features --sizes 8,64KiB --threads 2 --scale 0.01 --servers 2)
