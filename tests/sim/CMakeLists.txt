@@ -12,7 +12,7 @@ farheap_internal(farheap_sim_main)
 target_link_libraries(farheap_sim_main PUBLIC farheap_sim PRIVATE CLI11::CLI11)
 
 add_executable(farheap-sim)
-add_executable(farheap-sim-planted ${PROJECT_SOURCE_DIR}/tests/support/planted/planted_rules.cpp)
+add_executable(farheap-sim-planted ${PROJECT_SOURCE_DIR}/tests/planted/planted_rules.cpp)
 foreach(program farheap-sim farheap-sim-planted)
   farheap_internal(${program})
   target_link_libraries(${program} PRIVATE farheap_sim_main)

@@ -26,11 +26,12 @@ class Auditor {
     if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; })) return;
     read_everything();
     check_counts();
-    await("every shard has two equal copies and nothing else",
-          [&] { return simulation_.healthy() && copies_agree(); });
+    await("every shard has two copies", [&] { return simulation_.healthy(); });
+    await("the copies are equal, with no tombstone", [&] { return simulation_.healthy() && copies_agree(); });
+    await("no server holds more than its copies", [&] { return simulation_.balance().used_bytes == footprint(); });
     await("an idle session sleeps", [&] { return owner_->asleep(); });
     succeed("the heap is destroyed", owner_->close(true));
-    await("all space returns", [&] { return total_balance() == 0; });
+    await("all space returns", [&] { return simulation_.balance().used_bytes + simulation_.balance().credit_bytes == 0; });
   }
 
  private:
@@ -84,25 +85,22 @@ class Auditor {
 
   bool copies_agree() const {
     const protocol::HeapRecord& record = simulation_.record();
-    std::uint64_t bytes = 0;
     for (const auto& [key, value] : values_) {
       for (const protocol::Member& member : record.shards[owner_->shard_of(key)].members) {
         ServerNode& server = *simulation_.find_server(member.server);
         if (server.stored(record.heap, key) != value || server.has_tombstone(record.heap, key)) {
+          world_.trace("{} differs at key {}", server.address(), key);
           return false;
         }
-        if (value) bytes += protocol::footprint(bytes_of(key).size(), value->size());
       }
     }
-    for (const auto& server : simulation_.servers)
-      bytes -= server ? server->balance().used_bytes : 0;
-    return bytes == 0;
+    return true;
   }
 
-  std::uint64_t total_balance() const {
+  std::uint64_t footprint() const {
     std::uint64_t bytes = 0;
-    for (const auto& server : simulation_.servers) {
-      if (server) bytes += server->balance().used_bytes + server->balance().credit_bytes;
+    for (const auto& [key, value] : values_) {
+      if (value) bytes += 2 * protocol::footprint(bytes_of(key).size(), value->size());
     }
     return bytes;
   }

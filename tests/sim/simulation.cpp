@@ -109,6 +109,16 @@ bool Simulation::can_lose(protocol::ServerId victim) const {
   });
 }
 
+protocol::Balance Simulation::balance() const {
+  protocol::Balance sum;
+  for (const auto& server : servers) {
+    if (!server) continue;
+    sum.credit_bytes += server->balance().credit_bytes;
+    sum.used_bytes += server->balance().used_bytes;
+  }
+  return sum;
+}
+
 bool Simulation::healthy() const {
   return std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
     return shard.settled() && shard.members.size() == 2 &&

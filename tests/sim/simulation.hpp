@@ -45,6 +45,8 @@ class Simulation {
   bool can_lose(protocol::ServerId victim) const;
   /// Every shard has just two copies, complete and on running servers.
   bool healthy() const;
+  /// Summed over the running servers.
+  protocol::Balance balance() const;
 
   World world;
   Network network{world};

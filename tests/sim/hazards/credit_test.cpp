@@ -19,16 +19,6 @@ class Credit : public Hazard {
     return Outcome::kOk;
   }
 
-  protocol::Balance total() {
-    protocol::Balance sum;
-    for (const auto& server : sim.servers) {
-      if (!server) continue;
-      sum.credit_bytes += server->balance().credit_bytes;
-      sum.used_bytes += server->balance().used_bytes;
-    }
-    return sum;
-  }
-
   Key next = kKeys;
 };
 
@@ -36,7 +26,7 @@ TEST_F(Credit, AFullPoolStillReadsOverwritesFreesAndRepairs) {
   start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   ASSERT_EQ(fill(), Outcome::kPoolFull);
   // One server's worth is kept for repair.
-  EXPECT_GT(total().used_bytes, 12 * kMiB * 85 / 100);
+  EXPECT_GT(sim.balance().used_bytes, 12 * kMiB * 85 / 100);
   read_all();
   EXPECT_EQ(await(owner->write({{kKeys, kValueBytes, false}})), Outcome::kOk);
 
@@ -70,13 +60,13 @@ TEST_F(Credit, OverchargesComeBack) {
 TEST_F(Credit, AnIdleHeapHoldsLittleAndACrashedOneNone) {
   start({.shards = 64});
   ASSERT_EQ(fill(16 * kMiB), Outcome::kOk);
-  EXPECT_GT(total().credit_bytes, kMiB);
+  EXPECT_GT(sim.balance().credit_bytes, kMiB);
   world.run_for(3s);
-  EXPECT_LT(total().credit_bytes, kMiB);
+  EXPECT_LT(sim.balance().credit_bytes, kMiB);
   EXPECT_TRUE(owner->asleep());
   crash_owner();
   world.run_for(10ms);
-  EXPECT_EQ(total().credit_bytes, 0);
+  EXPECT_EQ(sim.balance().credit_bytes, 0);
 }
 
 }  // namespace
