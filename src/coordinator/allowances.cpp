@@ -33,8 +33,11 @@ Space measure_space(Roster& roster) {
     if (server.assigned.draining) continue;
     ++staying;
     space.capacity_bytes += server.about.capacity_bytes;
-    // The others can absorb any one server exactly when all the data fits without the largest.
-    space.headroom_bytes = std::max(space.headroom_bytes, server.about.capacity_bytes);
+    // The others can absorb any one server when all the data fits without the largest. Shards move
+    // whole, and never next to their other copy, so an exact fit would leave the last ones
+    // stranded.
+    const std::uint64_t capacity = server.about.capacity_bytes;
+    space.headroom_bytes = std::max(space.headroom_bytes, capacity + capacity / 8);
   }
   // With two servers there is nowhere to repair to.
   if (staying < 3) space.headroom_bytes = 0;

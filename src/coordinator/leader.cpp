@@ -39,9 +39,13 @@ void Leader::server_changed(Server& server) {
 void Leader::heard(Server& server, const std::vector<HeapId>& heaps) {
   for (const HeapId heap : heaps) {
     allowances_.note_report(server, heap);
-    // One that was sent every record is merely late, unless the store is the one behind.
+    // One that was sent every record is merely late, unless the store is the one behind. One
+    // that the record no longer names is sent no more, and may have missed the last.
     const Heap* known = pool_.catalog.find(heap);
-    if (known == nullptr || !pool_.confirmed(*known)) reconcile(pool_, server, heap);
+    if (known == nullptr || !pool_.confirmed(*known) ||
+        known->record.address_of(server.id()) == nullptr) {
+      reconcile(pool_, server, heap);
+    }
   }
   repairer_.note_fills(server);
 }
@@ -118,7 +122,6 @@ Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& reque
     return nullptr;
   }
   Heap& heap = *pool_.catalog.find(request.owner.heap);
-  heap.owner_answered = true;
   attach_owner(heap, link);
   return &heap;
 }

@@ -57,7 +57,7 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
   server.about = join;
   server.link = link;
   server.reported = false;
-  server.heard_at = now;
+  server.joined_at = server.heard_at = now;
   actions_.events.push_back(
       fmt::format("server {} at {} joined", hex_id(join.server), join.address));
   return server;
@@ -148,8 +148,17 @@ void Roster::count_silence(Duration elapsed, Instant now) {
 void Roster::judge(Server& server, Instant now) {
   if (server.audible || server.liveness == Liveness::kGone) return;
   if (server.superseded) {
-    declare_gone(server, "another server has its address");
-    return;
+    // A dead predecessor's join can arrive late, so being gone takes a later sign of life.
+    const auto outlives = [&](const auto& entry) {
+      const Server& other = entry.second;
+      return other.about.address == server.about.address && other.audible &&
+             other.heard_at > std::max(other.joined_at, server.heard_at) + kHeartbeatInterval / 2;
+    };
+    if (std::ranges::any_of(servers_, outlives)) {
+      declare_gone(server, "another server has its address");
+      return;
+    }
+    set_liveness(server, Liveness::kDown, "seems to have restarted");
   }
   if (server.up() && server.silence >= policy_.server_timeout) {
     set_liveness(server, Liveness::kDown, "is silent");

@@ -49,6 +49,7 @@ struct Server {
   bool reported = false;    // `heaps` is complete.
   bool audible = false;     // Its heartbeats are on time.
   bool superseded = false;  // A later server has its address.
+  Instant joined_at;
   Instant heard_at;
   Instant probe_at;
   Duration silence{};
