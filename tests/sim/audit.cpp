@@ -27,11 +27,15 @@ class Auditor {
     read_everything();
     check_counts();
     await("every shard has two copies", [&] { return simulation_.healthy(); });
-    await("the copies are equal, with no tombstone", [&] { return simulation_.healthy() && copies_agree(); });
-    await("no server holds more than its copies", [&] { return simulation_.balance().used_bytes == footprint(); });
+    await("the copies are equal, with no tombstone",
+          [&] { return simulation_.healthy() && copies_agree(); });
+    await("no server holds more than its copies",
+          [&] { return simulation_.balance().used_bytes == footprint(); });
     await("an idle session sleeps", [&] { return owner_->asleep(); });
     succeed("the heap is destroyed", owner_->close(true));
-    await("all space returns", [&] { return simulation_.balance().used_bytes + simulation_.balance().credit_bytes == 0; });
+    await("all space returns", [&] {
+      return simulation_.balance().used_bytes + simulation_.balance().credit_bytes == 0;
+    });
   }
 
  private:

@@ -103,7 +103,11 @@ ServerNode* Simulation::find_server(protocol::ServerId id) const {
 }
 
 bool Simulation::can_lose(protocol::ServerId victim) const {
-  return std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
+  // Nobody can tell which servers a heap that is being created will land on.
+  if (record_.heap == 0) return false;
+  return std::ranges::all_of(record_.shards, [&](protocol::Shard shard) {
+    // The order to drop the member that a move replaces may be on its way already.
+    if (shard.members.size() == 3) shard.members.erase(shard.members.begin() + 1);
     return coordinator::covered(
         shard, [&](protocol::ServerId id) { return id != victim && find_server(id) != nullptr; });
   });
