@@ -16,6 +16,8 @@ using LinkId = std::uint64_t;
 struct StoreEntry {
   std::string key;
   std::string value;  // In a write, empty deletes the key.
+
+  bool operator==(const StoreEntry&) const = default;
 };
 
 /// One atomic step on the store, which holds entries and one special value: the leader's claim.

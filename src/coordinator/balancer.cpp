@@ -173,10 +173,12 @@ std::size_t Balancer::width_allowed(const Heap& heap, Role role) const {
   const auto servers =
       static_cast<std::size_t>(std::ceil(share * static_cast<double>(ranked_.size())));
   const std::size_t needed = (std::min(servers, pool_.catalog.names().size()) * 5 + 7) / 8;
-  // Second copies cost no read packets, so they may spread a little to let a new server help.
+  const std::size_t read_width = pool_.policy.read_width;
+  if (role == Role::kPreferred) return std::max(needed, read_width);
+  // Second copies cost no read packets, so they spread a little if that puts every server to use.
   const std::size_t scatter = pool_.policy.scatter_width;
-  return std::max<std::size_t>(
-      needed, role == Role::kPreferred ? pool_.policy.read_width : scatter + scatter / 2);
+  const bool within_reach = ranked_.size() <= read_width + scatter + scatter / 2;
+  return std::max(needed, within_reach ? ranked_.size() : scatter);
 }
 
 }  // namespace farheap::coordinator

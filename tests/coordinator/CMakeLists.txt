@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+farheap_test(coordinator_test farheap_coordinator farheap_test_support nlohmann_json::nlohmann_json)

@@ -1,0 +1,94 @@
+// The etcd client against a real etcd, over TLS, beside the in-memory store that stands in for it.
+#include "coordinator/etcd_client.hpp"
+
+#include <random>
+
+#include "cluster/scratch.hpp"
+#include "farheap/errors.hpp"
+#include "support/memory_store.hpp"
+#include "support/pool_test.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using cluster::NodeKind;
+
+class Etcd : public testing::PoolTest {
+ protected:
+  cluster::ClusterOptions pool_options() const override { return {.servers = 0, .etcd_tls = true}; }
+
+  EtcdOptions options() {
+    return {.endpoints = {"https://" + pool().address(NodeKind::kEtcd, 0)},
+            .ca_file = pool().folder() / "ca.pem",
+            .cert_file = pool().folder() / "client.pem",
+            .key_file = pool().folder() / "client.key",
+            .prefix = "/test/"};
+  }
+
+  /// As a coordinator does, since a busy machine can outlast any one try.
+  static StoreReply apply(EtcdClient& client, const StoreRequest& request) {
+    for (int tries = 1;; ++tries) {
+      try {
+        return client.apply(request);
+      } catch (const Unavailable&) {
+        if (tries == 5) throw;
+      }
+    }
+  }
+};
+
+TEST_F(Etcd, BehavesLikeTheStoreInMemory) {
+  EtcdOptions compacting = options();
+  compacting.compact_after_writes = 500;
+  EtcdClient client(compacting);
+  testing::MemoryStore model;
+  std::mt19937_64 random(1);
+  for (int step = 0; step < 60; ++step) {
+    // A quarter of the steps expect a claim that is not there, and must change nothing.
+    const std::array<std::string, 8> claims{"", "wrong"};
+    const std::size_t pick = random() % claims.size();
+    StoreRequest request{.expected_claim = pick < 2 ? claims.at(pick) : model.claim,
+                         .new_claim = step % 7 == 0 ? "" : "claim " + std::to_string(step)};
+    for (std::uint64_t key = random() % 5; key < 500; key += 5) {
+      request.writes.push_back({"key/" + std::to_string(key), std::string(random() % 4, '\xff')});
+    }
+    request.read_from = step % 2 == 0 ? "" : std::string("key/3\0", 6);
+    const StoreReply expected = model.apply(request);
+    const StoreReply actual = apply(client, request);
+    ASSERT_EQ(actual.claim, expected.claim);
+    // Only a repeat finds its own claim already there.
+    if (actual.applied != expected.applied && actual.claim == request.new_claim) continue;
+    ASSERT_EQ(actual.applied, expected.applied);
+    ASSERT_EQ(actual.entries, expected.entries);
+  }
+}
+
+TEST_F(Etcd, NeedsTheClientCertificateAndChecksTheServers) {
+  EtcdOptions anonymous = options();
+  anonymous.cert_file = anonymous.key_file = "";
+  EXPECT_THROW(EtcdClient(anonymous).apply({}), Unavailable);
+  EtcdOptions distrustful = options();
+  distrustful.ca_file = distrustful.cert_file;
+  EXPECT_THROW(EtcdClient(distrustful).apply({}), Unavailable);
+}
+
+TEST_F(Etcd, MovesOnFromAMemberThatIsDown) {
+  const cluster::ReservedPort closed;
+  EtcdOptions two = options();
+  two.endpoints.insert(two.endpoints.begin(), "https://" + closed.address());
+  EtcdClient client(two);
+  EXPECT_THROW(client.apply({}), Unavailable);
+  EXPECT_EQ(apply(client, {.new_claim = "mine"}).claim, "mine");
+}
+
+TEST(EtcdOptions, ThatCannotWorkAreRefusedAtTheStart) {
+  EXPECT_THROW(EtcdClient({}), InvalidArgument);
+  EXPECT_THROW(EtcdClient({.endpoints = {"127.0.0.1:1"}}), InvalidArgument);
+  EXPECT_THROW(EtcdClient({.endpoints = {"http://127.0.0.1:1"}, .ca_file = "/dev/null"}),
+               InvalidArgument);
+  EXPECT_THROW(EtcdClient({.endpoints = {"https://127.0.0.1:1"}, .ca_file = "/no/such"}),
+               InvalidArgument);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

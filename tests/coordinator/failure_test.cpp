@@ -1,0 +1,214 @@
+// What coordinators do, and refrain from doing, when servers fail or only seem to.
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace protocol;
+using State = ModelServer::State;
+
+class Failure : public ModelPool {
+ protected:
+  /// One heap of one shard, on `first` and `second`.
+  void start_one_shard(std::size_t server_count) {
+    policy.shard_count = 1;
+    start(server_count);
+    heap = open("a", kMiB);
+    first = shard().members[0].server;
+    second = shard().members[1].server;
+  }
+  Shard shard() const { return record(heap).shards[0]; }
+  void set_fills(FillState state) {
+    for (ModelServer& model : servers) model.fills = state;
+  }
+  void complain_for(Duration duration, const std::set<ServerId>& ids) {
+    run_for(duration, [&] {
+      for (const ServerId id : ids) send(ReportUnreachable{.owner = owner(heap), .server = id});
+    });
+  }
+
+  HeapId heap = 0;
+  ServerId first = 0;
+  ServerId second = 0;
+};
+
+TEST_F(Failure, AKilledServerIsReplacedAtOnceAndOnlyItsShardsStall) {
+  start(8);
+  heap = open("a", kMiB);
+  const HeapRecord before = record(heap);
+  set_fills(FillState::kRunning);
+  kill(3);
+  run_for(kTickInterval);
+  const HeapRecord after = record(heap);
+  for (std::size_t i = 0; i < after.shards.size(); ++i) {
+    EXPECT_EQ(after.shards[i].find_member(3), nullptr);
+    EXPECT_EQ(after.shards[i].epoch != before.shards[i].epoch, before.shards[i].holds(3));
+  }
+  EXPECT_EQ(std::get<RecordUpdate>(inboxes[kClient].back()).record, after);
+  EXPECT_EQ(status().shards.degraded, 16U);
+  set_fills(FillState::kDone);
+  run_for(500ms);
+  EXPECT_TRUE(settled(heap));
+  EXPECT_LE(members(heap, 0).size(), 4U);
+}
+
+TEST_F(Failure, AServerRestartedAtItsAddressIsANewMember) {
+  start_one_shard(2);
+  set_fills(FillState::kRunning);
+  const ServerId successor = restart(first);
+  server(successor).fills = FillState::kRunning;
+  run_for(200ms);
+  ASSERT_NE(shard().find_member(successor), nullptr);
+  EXPECT_FALSE(shard().find_member(successor)->complete());
+  EXPECT_EQ(shard().find_member(successor)->source, second);
+}
+
+TEST_F(Failure, AShortPauseIsForgivenUnlessAClientIsWaiting) {
+  start_one_shard(4);
+  server(first).state = State::kPaused;
+  run_for(2s);
+  server(first).state = State::kRunning;
+  run_for(1s);
+  EXPECT_EQ(record(heap).epoch, 1U);
+  server(first).state = State::kPaused;
+  complain_for(900ms, {first});
+  EXPECT_EQ(shard().find_member(first), nullptr);
+  EXPECT_EQ(status().servers_up, 3U);
+}
+
+TEST_F(Failure, AnOustedCopyFinishesTheRepairWhenTheSurvivorDies) {
+  start_one_shard(4);
+  set_fills(FillState::kRunning);
+  server(first).state = State::kPaused;
+  run_for(4s);
+  ASSERT_NE(shard().find_ousted(first), nullptr);
+  const ServerId target = shard().members[0].server;
+  kill(second);
+  run_for(1s);
+  EXPECT_FALSE(shard().lost);
+  server(first).state = State::kRunning;
+  run_for(1s);
+  EXPECT_EQ(shard().find_member(target)->source, first);
+  set_fills(FillState::kDone);
+  run_for(2s);
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Failure, ARepairSurvivesTheDeathOfItsTargetAndOfItsCoordinator) {
+  start_one_shard(4);
+  set_fills(FillState::kRunning);
+  kill(first);
+  run_for(500ms);
+  kill(shard().members[0].server);
+  restart_coordinator(0);
+  set_fills(FillState::kDone);
+  run_for(2s);
+  EXPECT_TRUE(settled(heap));
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Failure, AFillThatGetsNowhereIsGivenToAnotherServer) {
+  start_one_shard(4);
+  kill(first);
+  run_for(kTickInterval);
+  const ServerId target = shard().members[0].server;
+  server(target).fills = FillState::kStalled;
+  run_for(4s);
+  EXPECT_FALSE(shard().holds(target));
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Failure, AServerThatOnlyOneClientCannotReachIsReplacedInThatHeapAlone) {
+  start(4);
+  heap = open("a");
+  const HeapId other = open("b");
+  complain_for(1s, {1});
+  EXPECT_GT(status().shards.degraded, 0U);
+  complain_for(1500ms, {1});
+  run_for(2s);
+  EXPECT_FALSE(members(heap).contains(1));
+  EXPECT_EQ(record(other).epoch, 1U);
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Failure, NobodyIsCondemnedByAStallOfTheCoordinator) {
+  start(8);
+  heap = open("a");
+  nodes[0].paused = true;
+  run_for(60s);
+  nodes[0].paused = false;
+  run_for(5s);
+  EXPECT_EQ(record(heap).epoch, 1U);
+}
+
+TEST_F(Failure, NobodyIsCondemnedByAStallOfEveryServer) {
+  start(8);
+  heap = open("a");
+  for (ModelServer& model : servers) model.state = State::kPaused;
+  complain_for(10s, members(heap));
+  for (ModelServer& model : servers) {
+    model.state = State::kRunning;
+    complain_for(kTickInterval, members(heap));
+  }
+  run_for(5s);
+  EXPECT_EQ(record(heap).epoch, 1U);
+}
+
+TEST_F(Failure, TwoSilentCopiesAreWaitedForUntilAnOperatorGivesThemUp) {
+  start_one_shard(6);
+  server(first).state = server(second).state = State::kPaused;
+  run_for(60s);
+  EXPECT_EQ(record(heap).epoch, 1U);
+  EXPECT_EQ(status().shards.degraded, 1U);
+  for (const ServerId id : {first, second}) call("server.forget", {{"server", hex_id(id)}});
+  EXPECT_TRUE(shard().lost);
+
+  // Even that is not final.
+  server(second).state = State::kRunning;
+  run_for(2s);
+  EXPECT_FALSE(shard().lost);
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Failure, OnlyShardsWithBothCopiesGoneAreLostAndTheyNeverBecomeComplete) {
+  start(4);
+  heap = open("a", kMiB);
+  const HeapRecord before = record(heap);
+  kill(1);
+  kill(2);
+  run_for(5s);
+  const HeapRecord after = record(heap);
+  for (std::size_t i = 0; i < after.shards.size(); ++i) {
+    const bool doomed = before.shards[i].holds(1) && before.shards[i].holds(2);
+    EXPECT_EQ(after.shards[i].lost, doomed);
+    EXPECT_EQ(std::ranges::count_if(after.shards[i].members, &Member::complete), doomed ? 0 : 2);
+  }
+  EXPECT_GT(status().shards.lost, 0U);
+}
+
+TEST_F(Failure, WithOneServerLeftEverythingWaitsForASecond) {
+  start_one_shard(2);
+  kill(first);
+  run_for(5s);
+  EXPECT_NE(shard().find_member(first), nullptr);
+  EXPECT_EQ(ask(OpenHeap{.name = "b", .token = 9}).verdict, Verdict::kRetry);
+  EXPECT_FALSE(status().healthy());
+  add_server();
+  run_for(1s);
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Failure, AMoveWhoseTargetDiesIsSimplyUndone) {
+  start_one_shard(4);
+  set_fills(FillState::kRunning);
+  call("server.drain", {{"server", hex_id(first)}});
+  call("server.drain", {{"server", hex_id(first)}, {"cancel", true}});
+  ASSERT_EQ(shard().members.size(), 3U);
+  kill(shard().members[0].server);
+  run_for(500ms);
+  EXPECT_EQ(shard().members, (std::vector<Member>{{first}, {second}}));
+  EXPECT_TRUE(settled(heap));
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

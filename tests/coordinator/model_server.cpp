@@ -1,0 +1,66 @@
+#include "coordinator/model_server.hpp"
+
+#include <algorithm>
+
+namespace farheap::coordinator {
+
+using namespace protocol;
+
+std::optional<ControlMessage> ModelServer::obey(const ControlMessage& message) {
+  if (const auto* allowed = std::get_if<Allowance>(&message)) allowance = *allowed;
+  if (const auto* want = std::get_if<WantRecord>(&message); want && records.contains(want->heap)) {
+    return RecordUpdate{records.at(want->heap)};
+  }
+  if (const auto* update = std::get_if<RecordUpdate>(&message)) {
+    const auto held = records.find(update->record.heap);
+    const Lineage lineage =
+        held == records.end() ? Lineage::kDescendant : lineage_of(update->record, held->second);
+    if (lineage == Lineage::kDescendant) {
+      adopt(update->record);
+    } else if (lineage != Lineage::kSame) {
+      return RecordUpdate{held->second};
+    }
+  }
+  return std::nullopt;
+}
+
+void ModelServer::adopt(const HeapRecord& record) {
+  records[record.heap] = record;
+  Holding& holding = holdings_[record.heap] = {};
+  for (ShardIndex index = 0; index < record.shards.size(); ++index) {
+    if (record.shards[index].holds(about.server)) holding.shards.push_back(index);
+    const Member* member = record.shards[index].find_member(about.server);
+    if (member != nullptr && !member->complete() && member->source != 0) {
+      holding.fills.push_back({record.heap, index, member->since, member->source});
+    }
+  }
+}
+
+std::uint64_t ModelServer::used_bytes(const ShardSizes& sizes) const {
+  std::uint64_t bytes = 0;
+  for (const auto& [heap, holding] : holdings_) {
+    if (sizes.contains(heap))
+      bytes += sizes.at(heap) * (holding.shards.size() - holding.fills.size());
+  }
+  return bytes;
+}
+
+Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
+                                 std::map<HeapId, HeapReport>& told) const {
+  Heartbeat beat{.used_bytes = used_bytes(sizes), .credit_bytes = credit_bytes};
+  for (const auto& [heap, holding] : holdings_) {
+    const HeapRecord& record = records.at(heap);
+    HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners};
+    const std::uint64_t bytes = sizes.contains(heap) ? sizes.at(heap) : 0;
+    for (const ShardIndex shard : holding.shards) report.shards.push_back({shard, bytes});
+    for (FillReport fill : holding.fills) {
+      std::ranges::find(report.shards, fill.shard, &ShardUsage::shard)->bytes = 0;
+      fill.state = fills;
+      beat.fills.push_back(fill);
+    }
+    if (told[heap] != report) beat.heaps.push_back(told[heap] = report);
+  }
+  return beat;
+}
+
+}  // namespace farheap::coordinator

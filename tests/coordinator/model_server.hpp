@@ -1,0 +1,44 @@
+// A server as coordinators see it: it obeys records and reports sizes, but stores no objects.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/control.hpp"
+
+namespace farheap::coordinator {
+
+/// The footprint of each shard of each heap.
+using ShardSizes = std::map<protocol::HeapId, std::uint64_t>;
+
+struct ModelServer {
+  enum class State : std::uint8_t { kRunning, kPaused, kDead };
+
+  /// Returns the answer, if there is one.
+  std::optional<protocol::ControlMessage> obey(const protocol::ControlMessage& message);
+  /// Names only the heaps that differ from `told`, which it updates.
+  protocol::Heartbeat heartbeat(const ShardSizes& sizes,
+                                std::map<protocol::HeapId, protocol::HeapReport>& told) const;
+  std::uint64_t used_bytes(const ShardSizes& sizes) const;
+
+  protocol::Join about;
+  State state = State::kRunning;
+  protocol::FillState fills = protocol::FillState::kDone;
+  bool sees_owners = false;
+  bool hears_owners = false;
+  std::uint64_t credit_bytes = 0;
+  std::map<protocol::HeapId, protocol::HeapRecord> records;
+  protocol::Allowance allowance;
+
+ private:
+  /// For each heap held, its shards and its fills, worked out when the record arrives.
+  struct Holding {
+    std::vector<protocol::ShardIndex> shards;
+    std::vector<protocol::FillReport> fills;
+  };
+  void adopt(const protocol::HeapRecord& record);
+
+  std::map<protocol::HeapId, Holding> holdings_;
+};
+
+}  // namespace farheap::coordinator

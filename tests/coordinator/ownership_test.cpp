@@ -1,0 +1,108 @@
+// Who may open a heap, and when.
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace protocol;
+
+class Ownerships : public ModelPool {
+ protected:
+  void SetUp() override {
+    start(3);
+    heap = open("a");
+    first = owner(heap);
+    for (ModelServer& model : servers) model.sees_owners = true;
+    run_for(300ms);
+  }
+
+  const OpenHeap rival{.name = "a", .token = 1000};
+  HeapId heap = 0;
+  Ownership first;
+};
+
+TEST_F(Ownerships, AnOwnerThatAnswersKeepsTheHeap) {
+  EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
+  send(std::get<OwnerPing>(inboxes[kClient].back()));
+  EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kInUse);
+  EXPECT_EQ(call("heap.remove", {{"heap", "a"}}).verdict, Verdict::kRetry);
+  send(std::get<OwnerPing>(inboxes[kClient].back()));
+  EXPECT_EQ(call("heap.remove", {{"heap", "a"}}).verdict, Verdict::kInUse);
+}
+
+TEST_F(Ownerships, AnOwnerThatOnlyTheServersHearKeepsTheHeap) {
+  nodes[0].machine->link_closed(kClient, now);
+  for (ModelServer& model : servers) model.hears_owners = true;
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
+}
+
+TEST_F(Ownerships, ASilentOwnerLosesItAfterAFewSeconds) {
+  const Instant asked = now;
+  EXPECT_EQ(insist(rival, kRival).record.value().owner_epoch, 2U);
+  EXPECT_GE(now - asked, policy.owner_timeout);
+  EXPECT_EQ(std::get<RecordUpdate>(inboxes[kClient].back()).record.owner_epoch, 2U);
+  EXPECT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kFenced);
+  EXPECT_EQ(ask(CloseHeap{.owner = first, .destroy = true}).verdict, Verdict::kFenced);
+}
+
+TEST_F(Ownerships, ItOpensAtOnceWhenTheOwnersConnectionsHaveClosed) {
+  nodes[0].machine->link_closed(kClient, now);
+  for (ModelServer& model : servers) model.sees_owners = false;
+  run_for(300ms);
+  EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, ItOpensAtOnceAfterACloseOrOnRequest) {
+  EXPECT_EQ(ask(CloseHeap{.owner = first}).verdict, Verdict::kOk);
+  EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kOk);
+  EXPECT_EQ(ask(OpenHeap{.name = "a", .take_over = true, .token = 7}, kThird).verdict,
+            Verdict::kOk);
+  EXPECT_EQ(record(heap).owner_epoch, 3U);
+}
+
+TEST_F(Ownerships, OfTwoSimultaneousOpensOneWins) {
+  send(OpenHeap{.name = "b", .token = 1}, kRival);
+  EXPECT_EQ(ask(OpenHeap{.name = "b", .token = 2}, kThird).verdict, Verdict::kRetry);
+  EXPECT_EQ(std::get<HeapReply>(inboxes[kRival].back()).verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, RepeatedRequestsChangeNothing) {
+  const OpenHeap again{.name = "a", .token = record(heap).owner_token};
+  EXPECT_EQ(ask(again).record.value().owner_epoch, 1U);
+  for (int i = 0; i < 2; ++i) {
+    EXPECT_EQ(ask(CloseHeap{.owner = first, .destroy = true}).verdict, Verdict::kOk);
+  }
+  EXPECT_EQ(ask(OpenHeap{.name = "a", .create = false, .token = 5}).verdict, Verdict::kNotFound);
+}
+
+TEST_F(Ownerships, AQuietOwnersHeapIsNeverDeleted) {
+  nodes[0].machine->link_closed(kClient, now);
+  run_for(15min);
+  EXPECT_EQ(open("a"), heap);
+}
+
+TEST_F(Ownerships, AnotherTenantCanNeitherSeeNorTouchIt) {
+  EXPECT_NE(ask(rival, kStranger).record.value().heap, heap);
+  EXPECT_FALSE(ask(Watch{.owner = first}, kStranger).record);
+  EXPECT_NE(ask(CloseHeap{.owner = first, .destroy = true}, kStranger).verdict, Verdict::kOk);
+  ask(OperatorCall{"heap.remove", R"({"heap":"a","force":true})"}, kStranger);
+  EXPECT_EQ(std::get<OperatorReply>(inboxes[kStranger].at(0)).verdict, Verdict::kDenied);
+  ask(Join{99, "elsewhere", "", kGiB, 1}, kStranger);
+  EXPECT_EQ(status().servers.size(), 3U);
+  EXPECT_EQ(record(heap).epoch, 1U);
+}
+
+TEST_F(Ownerships, BadRequestsAreRefused) {
+  for (const std::string& name : {std::string(), std::string(256, 'x'), std::string("a\nb")}) {
+    EXPECT_EQ(ask(OpenHeap{.name = name, .token = 1}).verdict, Verdict::kInvalid);
+  }
+  EXPECT_EQ(call("heap.show", {{"heap", 5}}).verdict, Verdict::kInvalid);
+  EXPECT_EQ(call("heap.digest", {{"heap", "a"}, {"shard", 64}}).verdict, Verdict::kInvalid);
+  EXPECT_EQ(call("tenant.quota", {{"tenant", "t"}, {"bytes", -1}}).verdict, Verdict::kInvalid);
+  EXPECT_EQ(call("dance", {}).verdict, Verdict::kInvalid);
+  open("not UTF-8: \xff");
+  EXPECT_EQ(call("heap.list", nlohmann::json::object()).verdict, Verdict::kOk);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

@@ -1,0 +1,163 @@
+// Where shards go: for new heaps, and as the pool grows, shrinks and fills unevenly.
+#include <cmath>
+
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace protocol;
+using Placement = ModelPool;
+
+TEST_F(Placement, AHeapReadsFromFourServersAndKeepsItsSecondCopiesOnFourOthers) {
+  start(80);
+  const HeapId heap = open("a", kMiB);
+  run_for(10s);
+  EXPECT_EQ(members(heap, 0).size(), 4U);
+  EXPECT_EQ(members(heap).size(), 8U);
+}
+
+TEST_F(Placement, WidthsAndShardCountAreSettings) {
+  policy = {.read_width = 2, .scatter_width = 10, .shard_count = 20};
+  start(16);
+  const HeapId heap = open("a");
+  EXPECT_EQ(record(heap).shards.size(), 20U);
+  EXPECT_EQ(members(heap, 0).size(), 2U);
+  EXPECT_EQ(members(heap, 1).size(), 10U);
+}
+
+TEST_F(Placement, EachServerHasSeveralPartnersToBeRepairedFrom) {
+  start(8);
+  std::map<ServerId, std::set<ServerId>> partners;
+  for (const Shard& shard : record(open("a")).shards) {
+    partners[shard.members[0].server].insert(shard.members[1].server);
+  }
+  for (const auto& [id, others] : partners) EXPECT_GE(others.size(), 3U);
+}
+
+TEST_F(Placement, ServersFillInProportionToTheirCapacity) {
+  add_server("", 2 * kGiB);
+  start(4);
+  open("a", kMiB);
+  EXPECT_LT(imbalance(), 1.06);
+}
+
+TEST_F(Placement, CopiesMoveApartWhenASecondDomainAppears) {
+  for (int i = 0; i < 4; ++i) add_server("east");
+  start(0);
+  const HeapId heap = open("a", kMiB);
+  EXPECT_TRUE(status().healthy());
+  for (int i = 0; i < 4; ++i) add_server("west");
+  run_for(10s);
+  for (const HeapId id : {heap, open("b")}) {
+    ASSERT_TRUE(settled(id));
+    for (const Shard& shard : record(id).shards) {
+      EXPECT_NE(shard.members[0].server <= 4, shard.members[1].server <= 4);
+    }
+  }
+}
+
+TEST_F(Placement, LosingAWholeDomainLosesNothing) {
+  for (int i = 0; i < 8; ++i) add_server(i < 4 ? "east" : "west");
+  start(0);
+  const HeapId heap = open("a", kMiB);
+  for (ServerId id = 1; id <= 4; ++id) server(id).state = ModelServer::State::kPaused;
+  run_for(15s);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{5, 6, 7, 8}));
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Placement, ANewServerTakesItsShareWithNeverFewerThanTwoCopies) {
+  start(3);
+  open("a", kMiB);
+  const ServerId added = add_server();
+  run_for(10s, [&] { EXPECT_EQ(status().shards.degraded, 0U); });
+  EXPECT_GT(server(added).used_bytes(sizes), 27 * kMiB);
+  EXPECT_LT(imbalance(), 1.1);
+}
+
+TEST_F(Placement, UnevenHeapsEndWithinFifteenPercentOfTheMeanAndThenStayPut) {
+  start(40);
+  std::vector<HeapId> heaps;
+  for (int rank = 1; rank <= 150; ++rank) heaps.push_back(open("h" + std::to_string(rank)));
+  for (std::size_t i = 0; i < heaps.size(); ++i) sizes[heaps[i]] = 16 * kMiB / (i + 1);
+  EXPECT_GT(imbalance(), 1.3);
+  run_for(30s);
+  EXPECT_LT(imbalance(), 1.15);
+  double width = 0;
+  for (const HeapId heap : heaps) width += static_cast<double>(members(heap, 0).size());
+  EXPECT_LT(width / static_cast<double>(heaps.size()), 4.5);
+  const std::size_t before = transactions_with_writes;
+  run_for(10s);
+  EXPECT_EQ(transactions_with_writes, before);
+}
+
+TEST_F(Placement, AHeapWidensWhenItOutgrowsItsServers) {
+  start(16);
+  const HeapId heap = open("a", 58 * kMiB);
+  run_for(20s);
+  EXPECT_GT(members(heap, 0).size(), 4U);
+  for (const ModelServer& model : servers) EXPECT_LT(model.used_bytes(sizes), kGiB * 3 / 4);
+}
+
+TEST_F(Placement, ADrainEmptiesAServerAndOutlivesTheCoordinator) {
+  start(5);
+  const HeapId heap = open("a", kMiB);
+  for (ModelServer& model : servers) model.fills = FillState::kRunning;
+  ASSERT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kOk);
+  restart_coordinator(0);
+  for (ModelServer& model : servers) model.fills = FillState::kDone;
+  run_for(5s, [&] {
+    for (const Shard& shard : record(heap).shards) {
+      EXPECT_GE(std::ranges::count_if(shard.members, &Member::complete), 2);
+    }
+  });
+  EXPECT_FALSE(members(heap).contains(1));
+  EXPECT_FALSE(members(open("b")).contains(1));
+}
+
+TEST_F(Placement, ADrainThatWouldLeaveOneServerIsRefused) {
+  start(2);
+  EXPECT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kPoolFull);
+}
+
+TEST_F(Placement, ARollingRestartLeavesAHeapAsNarrowAndEvenAsItWas) {
+  start(8);
+  const HeapId heap = open("a", 8 * kMiB);
+  for (ServerId id = 1; id <= 8; ++id) {
+    call("server.drain", {{"server", hex_id(id)}});
+    run_for(2s);
+    ASSERT_FALSE(members(heap).contains(id));
+    restart(id);
+    run_for(5s);
+  }
+  run_for(10s);
+  EXPECT_LE(members(heap, 0).size(), 4U);
+  EXPECT_LT(imbalance(), 1.15);
+}
+
+TEST_F(Placement, AFleetOpensInBatchesFailsOverInFewWritesAndIdlesInSilence) {
+  start(256);
+  for (std::uint64_t i = 1; i <= 1000; ++i) send(OpenHeap{.name = std::to_string(i), .token = i});
+  run_for(1s);
+  EXPECT_EQ(status().heaps, 1000U);
+  EXPECT_LE(transactions_with_writes, 10U);
+  for (const ServerStatus& each : status().servers) EXPECT_NEAR(each.shards, 500, 20);
+
+  const std::uint64_t touched = server(7).records.size();
+  const std::uint64_t changes = status().changes_stored;
+  transactions_with_writes = 0;
+  kill(7);
+  run_for(kTickInterval);
+  EXPECT_EQ(status().changes_stored - changes, touched);
+  EXPECT_EQ(transactions_with_writes, 1U);
+
+  run_for(1s);
+  transactions_with_writes = messages_to_servers = 0;
+  run_for(1s);
+  EXPECT_TRUE(status().healthy());
+  EXPECT_EQ(transactions_with_writes + messages_to_servers, 0U);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

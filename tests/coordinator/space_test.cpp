@@ -1,0 +1,97 @@
+// Allowances, repair headroom, quotas, and what happens when a server is full.
+#include <random>
+
+#include "coordinator/model_pool.hpp"
+#include "coordinator/ration.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace protocol;
+
+class Spaces : public ModelPool {
+ protected:
+  ReportFull refusal(HeapId heap, ServerId id) const {
+    return {.owner = owner(heap), .server = id, .bytes = 4096};
+  }
+};
+
+TEST_F(Spaces, CreditStopsShortOfWhatRepairWouldNeed) {
+  add_server("", 2 * kGiB);
+  start(4);
+  // Every server grants all that it may, as soon as it may.
+  run_for(20s, [&] {
+    std::uint64_t granted = 0;
+    for (ModelServer& model : servers) {
+      granted += model.credit_bytes = std::max(model.credit_bytes, model.allowance.limit_bytes);
+    }
+    ASSERT_LE(granted, 4 * kGiB);
+  });
+  EXPECT_GT(status().credit_bytes, 4 * kGiB * 99 / 100);
+}
+
+TEST_F(Spaces, AFullPoolSaysSoAndStillRepairs) {
+  start(4);
+  const HeapId heap = open("a", 24 * kMiB);
+  run_for(1s);
+  EXPECT_EQ(insist(refusal(heap, 1)).verdict, Verdict::kPoolFull);
+  kill(1);
+  run_for(2s);
+  EXPECT_GE(status().used_bytes, 126 * 24 * kMiB);
+}
+
+TEST_F(Spaces, OneFullServerInAPoolWithRoomShedsShards) {
+  policy.rebalance = false;
+  start(10);
+  const HeapId heap = open("a", 64 * kMiB);
+  run_for(1s);
+  const ServerId full = *members(heap).begin();
+  EXPECT_EQ(ask(refusal(heap, full)).verdict, Verdict::kRetry);
+  run_for(2s);
+  EXPECT_LT(server(full).used_bytes(sizes) + 4096, server(full).allowance.limit_bytes);
+}
+
+TEST_F(Spaces, AQuotaBindsOneTenantAndOutlivesTheCoordinator) {
+  start(4);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 128 * kMiB}});
+  restart_coordinator(0);
+  run_for(600ms);
+  const HeapId heap = open("a", kMiB / 2);
+  run_for(1s);
+  EXPECT_EQ(ask(refusal(heap, 1)).verdict, Verdict::kRetry);
+  sizes[heap] = kMiB;
+  run_for(1s);
+  const HeapReply reply = insist(refusal(heap, 1));
+  EXPECT_EQ(reply.verdict, Verdict::kPoolFull);
+  EXPECT_NE(reply.message.find("quota"), std::string::npos);
+  EXPECT_EQ(server(1).allowance.tenants.size(), 1U);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", nullptr}});
+  EXPECT_TRUE(server(1).allowance.tenants.empty());
+}
+
+TEST(Ration, IsNeverOverspentHoweverLateAndUnevenTheReports) {
+  constexpr std::uint64_t kBudget = 1'000'000;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    Ration ration;
+    std::array<std::uint64_t, 8> spent{};
+    std::vector<Ration::Demand> reports;
+    for (ServerId id = 0; id < spent.size(); ++id) reports.push_back({id, 0, kBudget});
+    for (std::uint64_t tick = 0; tick < 300; ++tick) {
+      const Instant now = Instant{} + 50ms * tick;
+      ration.want(random() % spent.size(), random() % 5000, now);
+      ration.divide(kBudget, reports, now);
+      std::uint64_t total = 0;
+      for (ServerId id = 0; id < spent.size(); ++id) {
+        if ((tick + id) % 5 == 0) reports[id].committed_bytes = spent[id];
+        if (random() % (2 + 4 * id) == 0) spent[id] = std::max(spent[id], ration.limit(id));
+        total += spent[id];
+      }
+      ASSERT_LE(total, kBudget) << "seed " << seed;
+    }
+    EXPECT_LT(ration.spare_bytes(), kBudget / 50);
+  }
+}
+
+}  // namespace
+}  // namespace farheap::coordinator
