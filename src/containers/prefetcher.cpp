@@ -71,8 +71,11 @@ PrefetchPlan Prefetcher::visit(std::uint64_t item, ItemRange items,
     size_window(stream, conditions());
     return top_up(stream, items);
   }
-  ++strays_;
-  if (searching) learn(item, chunk_start);
+  if (searching) {
+    learn(item, chunk_start);
+  } else {
+    ++strays_;
+  }
   return {};
 }
 
@@ -97,6 +100,7 @@ void Prefetcher::learn(std::uint64_t item, std::uint64_t chunk_start) {
                           [&](std::uint64_t at) { return at - chunk_start < chunk_items_; })) {
     return;
   }
+  ++strays_;
   const std::int64_t stride = find_stride(item, chunk_start);
   if (stride == 0) {
     history_[remembered_++ % kHistory] = item;

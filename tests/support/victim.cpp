@@ -2,22 +2,17 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
-#include <spawn.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
 #include <chrono>
-#include <csignal>
 #include <cstdlib>
 #include <iostream>
 #include <sstream>
 #include <stdexcept>
 #include <string>
 #include <thread>
-#include <vector>
+#include <utility>
 
 #include "base/file_descriptor.hpp"
 
@@ -34,20 +29,18 @@ Progress* map_progress(int descriptor) {
   return static_cast<Progress*>(memory);
 }
 
-// In a victim, this runs the role in place of the tests.
+// In a victim, this runs the role in place of the tests. Its input is the shared memory.
 class RoleRunner : public ::testing::Environment {
   void SetUp() override {
     const char* const orders = std::getenv(kVariable);
     if (orders == nullptr) return;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
     std::string name;
-    int descriptor = -1;
     std::uint64_t argument = 0;
-    std::istringstream(orders) >> name >> descriptor >> argument;
+    std::istringstream(orders) >> name >> argument;
     const VictimRole* role = roles;
     while (role->name != name) role = role->next;
     try {
-      role->body(*map_progress(descriptor), argument);
+      role->body(*map_progress(STDIN_FILENO), argument);
     } catch (const std::exception& error) {
       std::cerr << name << ": " << error.what() << '\n';
       _exit(1);
@@ -64,46 +57,26 @@ VictimRole::VictimRole(const char* role_name, Body role_body) noexcept
     : name(role_name), body(role_body), next(std::exchange(roles, this)) {}
 
 Victim::Victim(const VictimRole& role, std::uint64_t argument) {
-  const FileDescriptor memory(memfd_create("victim", 0));
+  const FileDescriptor memory(memfd_create("victim", MFD_CLOEXEC));
   if (ftruncate(memory.get(), sizeof(Progress)) != 0) throw std::runtime_error("no shared memory");
   progress_ = map_progress(memory.get());
-
-  std::string orders = fmt::format("{}={} {} {}", kVariable, role.name, memory.get(), argument);
-  std::vector<char*> environment{orders.data()};
-  for (char** setting = environ; *setting != nullptr; ++setting) {
-    if (!std::string_view(*setting).starts_with("GTEST_")) environment.push_back(*setting);
-  }
-  environment.push_back(nullptr);
-  std::string program = "/proc/self/exe";
-  std::string quiet = "--gtest_brief=1";
-  const std::array<char*, 3> command{program.data(), quiet.data(), nullptr};
-  if (posix_spawn(&pid_, program.c_str(), nullptr, nullptr, command.data(), environment.data()) !=
-      0) {
-    throw std::runtime_error("cannot start a victim");
-  }
+  process_.emplace(cluster::ChildOptions{
+      .command = {"/proc/self/exe", "--gtest_brief=1"},
+      .environment = {fmt::format("{}={} {}", kVariable, role.name, argument)},
+      .input_fd = memory.get()});
 }
 
-Victim::~Victim() {
-  kill();
-  munmap(progress_, sizeof(Progress));
-}
+Victim::~Victim() { munmap(progress_, sizeof(Progress)); }
 
 const Progress& Victim::kill_when(const std::function<bool(const Progress&)>& due) {
   while (!due(*progress_)) {
-    if (int status = 0; waitpid(pid_, &status, WNOHANG) == pid_) {
-      pid_ = 0;
-      throw std::runtime_error(fmt::format("the victim ended by itself, with status {}", status));
+    if (const std::optional<int> status = process_->poll()) {
+      throw std::runtime_error(fmt::format("the victim ended by itself, with status {}", *status));
     }
     std::this_thread::sleep_for(std::chrono::microseconds(200));
   }
-  kill();
+  process_->kill();
   return *progress_;
-}
-
-void Victim::kill() {
-  if (pid_ == 0) return;
-  ::kill(pid_, SIGKILL);
-  waitpid(std::exchange(pid_, 0), nullptr, 0);
 }
 
 }  // namespace farheap::testing

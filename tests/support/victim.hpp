@@ -5,11 +5,12 @@
 //   victim.kill_when([](const Progress& progress) { return progress.flushed > 0; });
 #pragma once
 
-#include <sys/types.h>
-
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
+
+#include "cluster/child_process.hpp"
 
 namespace farheap::testing {
 
@@ -43,10 +44,8 @@ class Victim {
   const Progress& kill_when(const std::function<bool(const Progress&)>& due);
 
  private:
-  void kill();
-
   Progress* progress_ = nullptr;
-  pid_t pid_ = 0;
+  std::optional<cluster::ChildProcess> process_;
 };
 
 }  // namespace farheap::testing

@@ -1,0 +1,36 @@
+// Owning pointers, in local variables and inside far objects.
+// Prints: serif has 4 owners, and then 1
+#include <farheap/farheap.hpp>
+#include <iostream>
+#include <string>
+#include <utility>
+
+struct Page {
+  int number = 0;
+  farheap::SharedField<std::string> style;
+  farheap::UniqueField<Page> next;
+
+  // Freeing a page gives up what it owns.
+  void for_each_owned(auto visit) const {
+    visit(style);
+    visit(next);
+  }
+};
+
+int main() {
+  auto heap = farheap::Heap::open("book");
+  const auto first = heap.root<farheap::UniqueField<Page>>("first page");
+
+  farheap::SharedPtr<std::string> style = farheap::make_shared<std::string>(heap, "serif");
+  farheap::UniquePtr<Page> pages;
+  for (int number = 3; number >= 1; --number) {
+    pages = farheap::make_unique<Page>(heap, number, style, std::move(pages));
+  }
+  first.write()->reset(std::move(pages));  // The root owns the chain now.
+  std::cout << style.load() << " has " << style.owners() << " owners";
+
+  first.write()->reset();  // Frees all three pages.
+  std::cout << ", and then " << style.owners() << '\n';
+  style.reset();  // Local owners must go before the heap closes.
+  heap.close();
+}
