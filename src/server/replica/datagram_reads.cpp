@@ -29,7 +29,7 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
         protocol::key_hash(protocol::container_seed(heap.id(), item.container), item.key);
     const TableMap* tables = heap.shard(protocol::shard_of(hash, heap.shard_count())).readable();
     const Table* table = tables != nullptr ? tables->find(item.container) : nullptr;
-    if (table != nullptr) table->prefetch_entry(hash);
+    if (table != nullptr) table->prefetch_link(hash);
     lookups_.push_back({item.key, hash, table, tables != nullptr});
   }
   heap.note_owner_activity();
@@ -38,6 +38,9 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
 }
 
 void DatagramReads::prefetch() const {
+  for (const Lookup& lookup : lookups_) {
+    if (lookup.table != nullptr) lookup.table->prefetch_entry(lookup.hash);
+  }
   for (const Lookup& lookup : lookups_) {
     if (lookup.table != nullptr) lookup.table->prefetch_object(lookup.hash, kGuessedObjectBytes);
   }

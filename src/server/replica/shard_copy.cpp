@@ -152,6 +152,7 @@ DataStatus ShardCopy::read_tail(Epochs epochs, std::optional<std::uint64_t>& cur
 
 bool ShardCopy::forget_some(Lane& lane) {
   const std::lock_guard hold(lock_);
+  prefetch_tombstones();
   for (int i = 0; i < kTombstonesPerSlice && settled_ && !saved_tombstones_.empty(); ++i) {
     const KeyLog::Entry entry = saved_tombstones_.front();
     if (Table* table = tables_->find(entry.container)) {
@@ -164,6 +165,19 @@ bool ShardCopy::forget_some(Lane& lane) {
   }
   forgetting_ = settled_ && !saved_tombstones_.empty();
   return forgetting_;
+}
+
+void ShardCopy::prefetch_tombstones() const {
+  absl::InlinedVector<std::pair<const Table*, std::uint64_t>, kTombstonesPerSlice> next;
+  int seen = 0;
+  saved_tombstones_.read_from(0, [&](const KeyLog::Entry& entry) {
+    if (const Table* table = tables_->find(entry.container)) {
+      next.emplace_back(table, table->hash_of(entry.key));
+      table->prefetch_entry(next.back().second);
+    }
+    return ++seen < kTombstonesPerSlice;
+  });
+  for (const auto& [table, hash] : next) table->prefetch_object(hash, kCacheLineBytes);
 }
 
 Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container) {

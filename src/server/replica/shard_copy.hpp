@@ -85,6 +85,7 @@ class ShardCopy {
   void merge(Lane& lane, const ContainerWrite& change, bool force, Applied& applied);
   void raise_watermark(protocol::Version saved);
   void offer_forgetting();
+  void prefetch_tombstones() const;
   std::uint64_t drop(Lane& lane);
 
   std::atomic<const TableMap*> readable_{nullptr};

@@ -29,7 +29,7 @@ class WriteRun {
     }
     const TableMap* tables = heap.shard(shard).held();
     tables_[size_] = tables != nullptr ? tables->find(change.container) : nullptr;
-    if (tables_[size_] != nullptr) tables_[size_]->prefetch_entry(write.hash);
+    if (tables_[size_] != nullptr) tables_[size_]->prefetch_link(write.hash);
     bytes_ += write.value.size();
     writes_[size_++] = change;
     return true;
@@ -37,6 +37,9 @@ class WriteRun {
 
   /// Fetches the objects to be replaced, whole: their slots are the next ones to be written.
   std::span<const ContainerWrite> prefetched() const {
+    for (std::size_t i = 0; i < size_; ++i) {
+      if (tables_[i] != nullptr) tables_[i]->prefetch_entry(writes_[i].write.hash);
+    }
     for (std::size_t i = 0; i < size_; ++i) {
       const Write& write = writes_[i].write;
       const std::size_t bytes = sizeof(Object) + write.key.size() + write.value.size();
@@ -49,7 +52,7 @@ class WriteRun {
   }
 
  private:
-  static constexpr std::size_t kMaxWrites = 32;
+  static constexpr std::size_t kMaxWrites = 24;
   static constexpr std::size_t kMaxBytes = std::size_t{16} << 10;
   static constexpr std::size_t kMaxPrefetchBytes = 512;
 

@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t kToleratedHoleDivisor = 64;
 constexpr std::uint64_t kToleratedPages = 16;
 constexpr int kVictimSamples = 8;
+constexpr std::size_t kAheadBytes = 6 * kCacheLineBytes;
 
 constexpr auto kSlotsPerPage = [] {
   std::array<std::uint16_t, kSizeClassCount> slots{};
@@ -48,15 +49,30 @@ Slot* Arena::allocate(std::size_t bytes) {
   }
   count_holes(size_class, -std::int64_t{kClassBytes[index]});
   if (++page.used == kSlotsPerPage[index]) unlink(page);
+  // The next hole may be an old one that has left the cache.
+  if (const Page* next = size_class.newest; next != nullptr && index != kWholePageClass) {
+    const std::size_t number = next->first_free != 0 ? next->first_free - 1 : next->carved;
+    prefetch_bytes(slot_at(*next, number), std::min<std::size_t>(kClassBytes[index], kAheadBytes));
+  }
   return slot;
 }
 
-void Arena::free(Slot* slot) {
+void Arena::free(PagePool& pool, std::span<Slot* const> slots) {
+  while (!slots.empty()) {
+    Arena& arena = *pool.page_of(slots.front()).arena;
+    const std::lock_guard hold(arena.lock_);
+    for (; !slots.empty() && pool.page_of(slots.front()).arena == &arena;
+         slots = slots.subspan(1)) {
+      arena.free_one(slots.front());
+    }
+  }
+}
+
+void Arena::free_one(Slot* slot) {
   Page& page = pool_.page_of(slot);
   const std::uint32_t slot_bytes = kClassBytes[page.size_class];
   const auto offset =
       static_cast<std::uint32_t>(reinterpret_cast<char*>(slot) - pool_.bytes_of(page));
-  const std::lock_guard hold(lock_);
   slot->label(SlotKind::kFree, page.first_free);
   page.first_free = static_cast<std::uint16_t>((offset / slot_bytes) + 1);
   if (!page.emptying && page.used < kSlotsPerPage[page.size_class]) unlink(page);

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 #include "server/store/page_pool.hpp"
 #include "server/store/size_classes.hpp"
@@ -20,7 +21,8 @@ class Arena {
 
   /// `bytes` is at most a page. The caller labels the slot before it next compacts.
   Slot* allocate(std::size_t bytes);
-  void free(Slot* slot);
+  /// Returns each slot to the arena that it came from.
+  static void free(PagePool& pool, std::span<Slot* const> slots);
 
   bool needs_compaction() const;
   /// The next slot that should move out of the page being emptied, or null. It may be dead already.
@@ -34,6 +36,7 @@ class Arena {
     std::uint64_t hole_bytes = 0;
   };
 
+  void free_one(Slot* slot);
   void link(Page& page);
   void unlink(Page& page);
   void release(Page& page);

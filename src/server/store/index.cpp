@@ -111,6 +111,7 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
     const Cell* node = new Cell[1]{build_leaf(lane, words, 0, position, depth)};
     cell_in(path.node(), position << path.level_start)
         .store(make_link(node, 0, kNodeMark), std::memory_order_release);
+    last_level_start_ = std::max(last_level_start_.load(), depth);
     lane.retire(path.place.leaf);
     return;
   }

@@ -45,6 +45,17 @@ class Index {
     }
   }
 
+  /// Fetches the cell that links to the position's leaf, which in a large index is rarely cached.
+  void prefetch_link(std::uint64_t position) const {
+    std::uint64_t link = root_.load(std::memory_order_acquire);
+    const int last_level = last_level_start_.load(std::memory_order_relaxed);
+    for (int level_start = 0; level_start < last_level; level_start += kLevelBits) {
+      link = cell_in(link, position << level_start).load(std::memory_order_acquire);
+      if (!is_node(link)) return;
+    }
+    __builtin_prefetch(&cell_in(link, position << last_level));
+  }
+
   /// Offers each object with the place's tag to `accept(Object*)`, and returns the accepted entry.
   template <class Accept>
   Leaf::Entry* probe(const Place& place, Accept&& accept) const {
@@ -114,6 +125,7 @@ class Index {
   Cell root_;
   char* base_;
   TableId table_;
+  std::atomic<int> last_level_start_{0};
 };
 
 }  // namespace farheap::server

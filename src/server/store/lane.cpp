@@ -71,7 +71,7 @@ std::uint64_t Lane::oldest_epoch_in_use() const {
 }
 
 void Lane::reclaim(Retired& retired) {
-  for (Slot* slot : retired.slots) store_.pages_.page_of(slot).arena->free(slot);
+  Arena::free(store_.pages_, retired.slots);
   retired.slots.clear();
   retired.others.clear();
   for (auto& table : retired.tables) discarded_.push_back(std::move(table));

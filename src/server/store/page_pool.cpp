@@ -11,12 +11,16 @@ namespace {
 constexpr std::size_t kPagesPerHugePage = kHugePageBytes / kPageBytes;
 constexpr std::size_t kMaxAheadBytes = std::size_t{32} << 20;
 
+Mapping::Pages pages_for(bool resident) {
+  return resident ? Mapping::Pages::kHuge : Mapping::Pages::kSmall;
+}
+
 }  // namespace
 
 PagePool::PagePool(std::uint64_t reserved_bytes, bool resident)
     : page_count_(((reserved_bytes / kHugePageBytes) + 1) * kPagesPerHugePage),
-      memory_(page_count_ * kPageBytes, resident ? Mapping::Pages::kHuge : Mapping::Pages::kSmall),
-      descriptors_(page_count_ * sizeof(Page), Mapping::Pages::kSmall),
+      memory_(page_count_ * kPageBytes, pages_for(resident)),
+      descriptors_(page_count_ * sizeof(Page), pages_for(resident)),
       pages_(reinterpret_cast<Page*>(descriptors_.data())) {
   if (resident) faulter_ = std::thread([this] { fault_ahead(); });
 }

@@ -42,7 +42,8 @@ class Table {
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
 
-  // A batch calls each of these three for all of its keys in turn, so that their misses overlap.
+  // A batch calls each of these four for all of its keys in turn, so that their misses overlap.
+  void prefetch_link(std::uint64_t hash) const { index_.prefetch_link(position_of(hash)); }
   void prefetch_entry(std::uint64_t hash) const {
     const Index::Place place = index_.place_of(position_of(hash));
     if (place.leaf == nullptr) return;
