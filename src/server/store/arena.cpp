@@ -1,34 +1,25 @@
 #include "server/store/arena.hpp"
 
+#include <algorithm>
 #include <mutex>
-
-#include "server/store/leaf.hpp"
 
 namespace farheap::server {
 namespace {
 
-// The most garbage that still leaves 256-byte values under 1.3 bytes a byte.
-constexpr std::uint64_t kToleratedGarbageDivisor = 11;
-constexpr std::size_t kReusableSlots = 64;
-constexpr int kVictimSamples = 32;
+// Holes are left alone while they are under this fraction of the arena: new objects refill them.
+constexpr std::uint64_t kToleratedHoleDivisor = 64;
+constexpr std::uint64_t kToleratedPages = 16;
+constexpr int kVictimSamples = 8;
+constexpr std::size_t kAheadBytes = 6 * kCacheLineBytes;
 
-std::uint32_t rounded(std::size_t bytes) {
-  if (bytes > kMaxSharedSlotBytes) return kPageBytes;
-  return (bytes + kSlotAlignment - 1) / kSlotAlignment * kSlotAlignment;
-}
+constexpr auto kSlotsPerPage = [] {
+  std::array<std::uint16_t, kSizeClassCount> slots{};
+  for (std::size_t i = 0; i < slots.size(); ++i) slots[i] = kPageBytes / kClassBytes[i];
+  return slots;
+}();
 
-std::uint32_t size_of(const Slot* slot) {
-  switch (slot->kind()) {
-    case SlotKind::kObject:
-      return rounded(static_cast<const Object*>(slot)->slot_bytes());
-    case SlotKind::kPiece:
-      return rounded(sizeof(Piece) + static_cast<const Piece*>(slot)->size);
-    case SlotKind::kLeaf:
-      return rounded(sizeof(Leaf) +
-                     (static_cast<const Leaf*>(slot)->capacity * sizeof(Leaf::Entry)));
-    default:
-      return slot->owner();
-  }
+std::int64_t hole_bytes_of(const Page& page) {
+  return std::int64_t{kSlotsPerPage[page.size_class] - page.used} * kClassBytes[page.size_class];
 }
 
 void add(std::atomic<std::uint64_t>& guarded, std::uint64_t amount) {
@@ -38,25 +29,32 @@ void add(std::atomic<std::uint64_t>& guarded, std::uint64_t amount) {
 }  // namespace
 
 Slot* Arena::allocate(std::size_t bytes) {
-  const std::uint32_t size = rounded(bytes);
+  const std::size_t index = size_class_of(bytes);
+  SizeClass& size_class = classes_[index];
   const std::lock_guard hold(lock_);
-  if (size < kPageBytes && !reusable_[size / kSlotAlignment].empty()) {
-    Slot* slot = reusable_[size / kSlotAlignment].back();
-    reusable_[size / kSlotAlignment].pop_back();
-    return slot;
+  if (size_class.newest == nullptr) {
+    Page& fresh = pool_.take();
+    fresh = Page{.arena = this, .size_class = static_cast<std::uint8_t>(index)};
+    add(held_bytes_, kPageBytes);
+    count_holes(size_class, hole_bytes_of(fresh));
+    link(fresh);
   }
-  if (size < kPageBytes && (head_ == nullptr || head_->filled_bytes + size > kPageBytes)) {
-    if (head_ != nullptr) seal(*head_);
-    head_ = &take_page();
+  Page& page = *size_class.newest;
+  Slot* slot = nullptr;
+  if (page.first_free != 0) {
+    slot = slot_at(page, page.first_free - 1);
+    page.first_free = static_cast<std::uint16_t>(slot->owner());
+  } else {
+    slot = slot_at(page, page.carved++);
   }
-  Page& page = size < kPageBytes ? *head_ : take_page();
-  char* start = pool_.bytes_of(page) + page.filled_bytes;
-  prefetch_bytes(start + 1024, std::min<std::size_t>(size, 512));
-  page.filled_bytes += size;
-  page.live_bytes += size;
-  add(live_bytes_, size);
-  if (size == kPageBytes) seal(page);
-  return reinterpret_cast<Slot*>(start);
+  count_holes(size_class, -std::int64_t{kClassBytes[index]});
+  if (++page.used == kSlotsPerPage[index]) unlink(page);
+  // The next hole may be an old one that has left the cache.
+  if (const Page* next = size_class.newest; next != nullptr && index != kWholePageClass) {
+    const std::size_t number = next->first_free != 0 ? next->first_free - 1 : next->carved;
+    prefetch_bytes(slot_at(*next, number), std::min<std::size_t>(kClassBytes[index], kAheadBytes));
+  }
+  return slot;
 }
 
 void Arena::free(PagePool& pool, std::span<Slot* const> slots) {
@@ -72,87 +70,88 @@ void Arena::free(PagePool& pool, std::span<Slot* const> slots) {
 
 void Arena::free_one(Slot* slot) {
   Page& page = pool_.page_of(slot);
-  const std::uint32_t size = size_of(slot);
-  slot->label(SlotKind::kFree, size);
-  if (size < kPageBytes && !page.emptying &&
-      reusable_[size / kSlotAlignment].size() < kReusableSlots) {
-    reusable_[size / kSlotAlignment].push_back(slot);
-    return;
+  const std::uint32_t slot_bytes = kClassBytes[page.size_class];
+  const auto offset =
+      static_cast<std::uint32_t>(reinterpret_cast<char*>(slot) - pool_.bytes_of(page));
+  slot->label(SlotKind::kFree, page.first_free);
+  page.first_free = static_cast<std::uint16_t>((offset / slot_bytes) + 1);
+  if (!page.emptying && page.used < kSlotsPerPage[page.size_class]) unlink(page);
+  --page.used;
+  if (!page.emptying) count_holes(classes_[page.size_class], slot_bytes);
+  if (page.used == 0) {
+    release(page);
+  } else if (!page.emptying) {
+    link(page);
   }
-  add(live_bytes_, -std::uint64_t{size});
-  drop(page, size);
-}
-
-void Arena::drop(Page& page, std::uint32_t bytes) {
-  page.live_bytes -= bytes;
-  if (page.live_bytes != 0) return;
-  if (!page.emptying) unlist(page);
-  add(held_bytes_, -kPageBytes);
-  pool_.give_back(page);
 }
 
 bool Arena::needs_compaction() const {
-  const std::uint64_t held = held_bytes_.load(std::memory_order_relaxed);
-  return victim_ != nullptr || held - live_bytes_.load(std::memory_order_relaxed) >
-                                   (held / kToleratedGarbageDivisor) + (16 * kPageBytes);
+  const std::uint64_t held_pages = held_bytes_.load(std::memory_order_relaxed) / kPageBytes;
+  return victim_ != nullptr || spare_pages_.load(std::memory_order_relaxed) >
+                                   std::max(held_pages / kToleratedHoleDivisor, kToleratedPages);
 }
 
 Slot* Arena::next_to_move() {
   const std::lock_guard hold(lock_);
   if (victim_ == nullptr) {
     victim_ = choose_victim();
-    victim_offset_ = 0;
+    victim_position_ = 0;
     if (victim_ == nullptr) return nullptr;
   }
-  while (victim_offset_ < victim_->filled_bytes) {
-    char* start = pool_.bytes_of(*victim_) + victim_offset_;
-    auto* slot = reinterpret_cast<Slot*>(start);
-    prefetch_bytes(start + 1024, size_of(slot));
-    victim_offset_ += size_of(slot);
+  while (victim_position_ < victim_->carved) {
+    Slot* slot = slot_at(*victim_, victim_position_++);
+    prefetch_bytes(slot_at(*victim_, victim_position_), kClassBytes[victim_->size_class]);
     if (slot->kind() != SlotKind::kFree) return slot;
   }
-  drop(*victim_, 1);
+  // Whatever is left in it has been retired, and the last of those frees releases the page.
+  if (--victim_->used == 0) release(*victim_);
   victim_ = nullptr;
   return nullptr;
 }
 
 Page* Arena::choose_victim() {
-  Page* victim = nullptr;
-  for (int i = 0; i < kVictimSamples && !sealed_.empty(); ++i) {
-    dice_ = (dice_ * 6364136223846793005U) + 1;
-    Page* sample = sealed_[(dice_ >> 33) % sealed_.size()];
-    if (victim == nullptr || sample->live_bytes < victim->live_bytes) victim = sample;
+  SizeClass& worst = *std::ranges::max_element(classes_, {}, &SizeClass::hole_bytes);
+  if (worst.hole_bytes < kPageBytes) return nullptr;
+  Page* victim = worst.oldest;
+  Page* sample = victim;
+  for (int i = 0; i < kVictimSamples && sample != nullptr; ++i, sample = sample->previous) {
+    if (sample->used < victim->used) victim = sample;
   }
-  if (victim == nullptr || victim->live_bytes >= kPageBytes) return nullptr;
-  unlist(*victim);
+  unlink(*victim);
+  count_holes(worst, -hole_bytes_of(*victim));
   victim->emptying = true;
-  ++victim->live_bytes;
-  for (std::size_t units = 0; units < reusable_.size(); ++units) {
-    const auto gone =
-        std::erase_if(reusable_[units], [&](Slot* slot) { return &pool_.page_of(slot) == victim; });
-    victim->live_bytes -= gone * units * kSlotAlignment;
-    add(live_bytes_, -(gone * units * kSlotAlignment));
-  }
+  ++victim->used;
   return victim;
 }
 
-Page& Arena::take_page() {
-  Page& page = pool_.take();
-  page = Page{.arena = this, .live_bytes = 1};
-  add(held_bytes_, kPageBytes);
-  return page;
+void Arena::link(Page& page) {
+  SizeClass& size_class = classes_[page.size_class];
+  page.previous = nullptr;
+  page.next = size_class.newest;
+  (page.next != nullptr ? page.next->previous : size_class.oldest) = &page;
+  size_class.newest = &page;
 }
 
-void Arena::seal(Page& page) {
-  page.place = static_cast<std::uint32_t>(sealed_.size());
-  sealed_.push_back(&page);
-  drop(page, 1);
+void Arena::unlink(Page& page) {
+  SizeClass& size_class = classes_[page.size_class];
+  (page.previous != nullptr ? page.previous->next : size_class.newest) = page.next;
+  (page.next != nullptr ? page.next->previous : size_class.oldest) = page.previous;
 }
 
-void Arena::unlist(Page& page) {
-  sealed_.back()->place = page.place;
-  sealed_[page.place] = sealed_.back();
-  sealed_.pop_back();
+void Arena::release(Page& page) {
+  if (!page.emptying) count_holes(classes_[page.size_class], -hole_bytes_of(page));
+  add(held_bytes_, -kPageBytes);
+  pool_.give_back(page);
+}
+
+void Arena::count_holes(SizeClass& size_class, std::int64_t bytes) {
+  const std::uint64_t pages_before = size_class.hole_bytes / kPageBytes;
+  size_class.hole_bytes += bytes;
+  add(spare_pages_, (size_class.hole_bytes / kPageBytes) - pages_before);
+}
+
+Slot* Arena::slot_at(const Page& page, std::size_t number) const {
+  return reinterpret_cast<Slot*>(pool_.bytes_of(page) + (number * kClassBytes[page.size_class]));
 }
 
 }  // namespace farheap::server

@@ -1,14 +1,14 @@
-// One worker's allocator: a log of one-page segments, with the emptiest ones compacted.
+// One worker's allocator: pages cut into slots of one size each.
 //
-// Only its worker allocates and compacts. Any thread may free. A few freed slots of each size are
-// kept for reuse, so that an overwrite of the same size leaves no garbage.
+// Only its worker allocates and compacts. Any thread may free. The slot freed last is the next one
+// handed out, so an overwrite lands in memory that is already in the cache. Emptying a page moves
+// its slots into the holes of others, so compaction copies at most one byte for each that it frees.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "server/store/page_pool.hpp"
 #include "server/store/size_classes.hpp"
@@ -19,31 +19,38 @@ class Arena {
  public:
   explicit Arena(PagePool& pool) : pool_(pool) {}
 
+  /// `bytes` is at most a page. The caller labels the slot before it next compacts.
   Slot* allocate(std::size_t bytes);
+  /// Returns each slot to the arena that it came from.
   static void free(PagePool& pool, std::span<Slot* const> slots);
 
   bool needs_compaction() const;
-  /// The next slot that should move out of the page being emptied, or null.
+  /// The next slot that should move out of the page being emptied, or null. It may be dead already.
+  /// It stays readable until the next call.
   Slot* next_to_move();
 
  private:
+  struct SizeClass {
+    Page* newest = nullptr;  // The pages that have room, by when they last gained some.
+    Page* oldest = nullptr;
+    std::uint64_t hole_bytes = 0;
+  };
+
   void free_one(Slot* slot);
-  void drop(Page& page, std::uint32_t bytes);
-  Page& take_page();
-  void seal(Page& page);
-  void unlist(Page& page);
+  void link(Page& page);
+  void unlink(Page& page);
+  void release(Page& page);
+  void count_holes(SizeClass& size_class, std::int64_t bytes);
   Page* choose_victim();
+  Slot* slot_at(const Page& page, std::size_t number) const;
 
   PagePool& pool_;
   SpinLock lock_;
-  Page* head_ = nullptr;
-  std::vector<Page*> sealed_;
-  std::array<std::vector<Slot*>, (kMaxSharedSlotBytes / kSlotAlignment) + 1> reusable_;
+  std::array<SizeClass, kSizeClassCount> classes_;
   std::atomic<std::uint64_t> held_bytes_{0};
-  std::atomic<std::uint64_t> live_bytes_{0};
+  std::atomic<std::uint64_t> spare_pages_{0};  // What compaction could gain.
   Page* victim_ = nullptr;
-  std::size_t victim_offset_ = 0;
-  std::uint64_t dice_ = 1;
+  std::size_t victim_position_ = 0;
 };
 
 }  // namespace farheap::server

@@ -164,7 +164,6 @@ std::uint64_t Index::build_leaf(Lane& lane, const Words& words, std::size_t room
   leaf->label(SlotKind::kLeaf, table_);
   leaf->occupied = 0;
   leaf->live = 0;
-  leaf->capacity = static_cast<std::uint8_t>(capacity);
   leaf->first_position = position & ~span_mask(depth);
   std::uninitialized_value_construct_n(leaf->entries(), capacity);
   for (const std::uint64_t word : words) put(*leaf, capacity, word);

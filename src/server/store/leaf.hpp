@@ -21,9 +21,8 @@ struct Leaf : Slot {
   static constexpr std::uint64_t kRemoved = 1;
   static constexpr std::size_t kMaxEntries = 254;
 
-  std::uint8_t occupied;  // Entries that are not vacant.
-  std::uint8_t live;
-  std::uint8_t capacity;
+  std::uint16_t occupied;  // Entries that are not vacant.
+  std::uint16_t live;
   std::uint64_t first_position;  // Where its range starts.
 
   Entry* entries() { return reinterpret_cast<Entry*>(this + 1); }

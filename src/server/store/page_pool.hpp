@@ -19,10 +19,12 @@ class Arena;
 /// Kept apart from the page's bytes, where all descriptors would share a few cache sets.
 struct Page {
   Arena* arena;
+  Page* previous;
   Page* next;
-  std::uint32_t live_bytes;  // Plus one while the page is being filled or emptied.
-  std::uint32_t filled_bytes;
-  std::uint32_t place;  // In its arena's list of full segments.
+  std::uint16_t used;        // Slots handed out, plus one while the page is being emptied.
+  std::uint16_t carved;      // Slots that have ever been handed out. The rest have no label.
+  std::uint16_t first_free;  // A slot's number plus one, or zero.
+  std::uint8_t size_class;
   bool emptying;
 };
 
