@@ -14,5 +14,5 @@ target_link_libraries(farheap_bench PUBLIC farheap farheap_cluster
 farheap_sources(scenarios scenarios)
 add_executable(farheap-bench main.cpp ${scenarios})
 farheap_internal(farheap-bench)
-target_link_libraries(farheap-bench PRIVATE farheap_bench CLI11::CLI11 LibLZMA::LibLZMA
+target_link_libraries(farheap-bench PRIVATE farheap_bench farheap_server CLI11::CLI11 LibLZMA::LibLZMA
                       nlohmann_json::nlohmann_json)

@@ -132,7 +132,11 @@ std::map<std::string, std::optional<std::string>> TestOwner::tail() {
 void TestOwner::hang_up() { server_.replica.on_close(connection_); }
 
 ReplicaTest::ReplicaTest()
-    : record{.heap = kHeap, .tenant = "blue", .owner_epoch = 1, .owner_token = 42, .shards = {protocol::Shard()}} {
+    : record{.heap = kHeap,
+             .tenant = "blue",
+             .owner_epoch = 1,
+             .owner_token = 42,
+             .shards = {protocol::Shard()}} {
   for (protocol::ServerId id = 1; id <= 4; ++id) {
     servers_[id] = std::make_unique<TestServer>(*this, id);
     record.servers.push_back({id, "unused"});
