@@ -1,0 +1,132 @@
+// Judges how each call ended and how long it took, given the faults that were in force.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "check/check.hpp"
+#include "check/tenure.hpp"
+
+namespace farheap::chaos {
+namespace {
+
+constexpr WallTime kSecond = 1'000'000;
+constexpr WallTime kFailoverLimit = 5 * kSecond;
+/// Far past the clients' deadline, at which a call has to throw.
+constexpr WallTime kHangLimit = 60 * kSecond;
+
+class OutcomeCheck {
+ public:
+  OutcomeCheck(std::string_view heap, std::span<const Event> events,
+               std::span<const Episode> episodes, Report& report)
+      : heap_(heap), events_(events), report_(report) {
+    for (const Episode& episode : episodes) {
+      if (episode.excuses_delay) excuses_.push_back(&episode);
+      if (std::ranges::count(episode.lost_heaps, heap) != 0)
+        lost_at_ = std::min(lost_at_, episode.begin_us);
+    }
+    std::ranges::sort(excuses_, {}, &Episode::begin_us);
+  }
+
+  /// From `contested` on, another process may have taken the heap.
+  void replay(const Tenure& tenure, Position contested, bool follows_failed_open) {
+    std::map<Position, WallTime> open_calls;
+    for (Position position = tenure.first; position <= tenure.last; ++position) {
+      const Event& event = events_[position];
+      if (event.owner != tenure.owner || event.outcome == Outcome::kUnwritten) continue;
+      if (event.outcome == Outcome::kBegun) {
+        open_calls.emplace(position, event.time);
+      } else if (event.call != Call::kScanned) {
+        open_calls.erase(event.began);
+        count(event);
+        // An owner that is losing its heap is promised nothing but `Fenced` in the end.
+        if (position < contested) check_time(position, events_[event.began].time, event.time);
+        check_error(position, position >= contested || follows_failed_open);
+      }
+    }
+    const WallTime died = events_[std::min(tenure.last, std::max(contested, tenure.first))].time;
+    for (const auto& [position, began] : open_calls) check_time(position, began, died);
+  }
+
+ private:
+  void count(const Event& event) {
+    ++report_.operations;
+    if (in_container(event.call)) {
+      ++report_.container_operations[event.key.container];
+    }
+    if (event.outcome > Outcome::kDeclined) ++report_.errors[event.outcome];
+  }
+
+  void check_time(Position position, WallTime began, WallTime ended) {
+    const Event& event = events_[position];
+    WallTime* longest = longest_of(event);
+    if (ended - began <= (longest == nullptr ? kFailoverLimit : std::min(*longest, kFailoverLimit)))
+      return;
+    const WallTime time = longest_unexcused(began, ended);
+    if (longest != nullptr) *longest = std::max(*longest, time);
+    if (time > kHangLimit) {
+      flag(Violation::kHang, position, time);
+    } else if (time > kFailoverLimit && event.outcome == Outcome::kUnavailable) {
+      flag(Violation::kUnavailable, position, time);
+    } else if (time > kFailoverLimit && longest == &report_.longest_miss_us) {
+      flag(Violation::kSlowMiss, position, time);
+    }
+  }
+
+  WallTime* longest_of(const Event& event) {
+    if (event.call == Call::kRead) return &report_.longest_miss_us;
+    if (event.call == Call::kFlush) return &report_.longest_flush_us;
+    if (event.call == Call::kOpen) return &report_.longest_open_us;
+    return nullptr;
+  }
+
+  WallTime longest_unexcused(WallTime began, WallTime ended) const {
+    WallTime longest = 0;
+    for (const Episode* excuse : excuses_) {
+      if (excuse->begin_us >= ended) break;
+      longest = std::max(longest, excuse->begin_us - began);
+      began = std::max(began, excuse->end_us);
+    }
+    return std::max(longest, ended - began);
+  }
+
+  void check_error(Position position, bool contested) {
+    const Event& event = events_[position];
+    const WallTime time = event.time - events_[event.began].time;
+    if (event.outcome == Outcome::kFenced && !contested)
+      flag(Violation::kWronglyFenced, position, time);
+    if (event.outcome == Outcome::kDataLost && event.time < lost_at_)
+      flag(Violation::kDataLost, position, time);
+    // The pool has room to spare, and no guard is held for long.
+    if (event.outcome == Outcome::kPoolFull || event.outcome == Outcome::kOtherError) {
+      flag(Violation::kUnexpectedError, position, time);
+    }
+  }
+
+  void flag(Violation violation, Position position, WallTime time) {
+    report_.add(violation, fmt::format("{}: {}, after {} ms", heap_,
+                                       describe(position, events_[position]), time / 1000));
+  }
+
+  std::string_view heap_;
+  std::span<const Event> events_;
+  Report& report_;
+  std::vector<const Episode*> excuses_;
+  WallTime lost_at_ = std::numeric_limits<WallTime>::max();
+};
+
+}  // namespace
+
+void check_outcomes(std::string_view heap, std::span<const Event> events,
+                    std::span<const Episode> episodes, Report& report) {
+  OutcomeCheck check(heap, events, episodes, report);
+  const std::vector<Tenure> tenures = find_tenures(events);
+  for (std::size_t i = 0; i < tenures.size(); ++i) {
+    const Position contested = i + 1 < tenures.size() ? tenures[i + 1].first : kNever;
+    // A process that died while opening may have left a request in the network.
+    const bool follows_failed_open = i > 0 && tenures[i - 1].opened == kNever;
+    check.replay(tenures[i], contested, follows_failed_open);
+  }
+}
+
+}  // namespace farheap::chaos

@@ -1,0 +1,59 @@
+// What a check found, summed over heaps.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "history/event.hpp"
+
+namespace farheap::chaos {
+
+enum class Violation : std::uint8_t {
+  kStaleRead,   // P2: a value that had been overwritten before the read began.
+  kLostSave,    // P1, P3: after a restart, older than what was saved or fetched.
+  kLostUpdate,  // Two atomic updates started from one value.
+  kTornValue,   // Bytes that nobody wrote to this key.
+  kDanglingPointer,
+  kReusedId,
+  kFencedOwnerSaved,
+  kWronglyFenced,
+  kDataLost,  // While a copy still existed.
+  kUnexpectedError,
+  kSlowMiss,     // P5
+  kUnavailable,  // A call timed out though at most one thing had failed.
+  kHang,
+  kCrash,
+};
+
+std::string_view name_of(Violation violation);
+
+struct Report {
+  void add(Violation violation, std::string_view detail);
+  std::uint64_t violations() const;
+  /// One line.
+  std::string json() const;
+
+  std::map<Violation, std::uint64_t> counts;
+  /// The first few of each kind.
+  std::vector<std::string> examples;
+
+  std::uint64_t faults = 0;
+  std::uint64_t operations = 0;
+  std::map<Container, std::uint64_t> container_operations;
+  std::map<Outcome, std::uint64_t> errors;
+  std::uint64_t opens = 0;
+  std::uint64_t flushes = 0;
+  /// Calls that showed a key to be saved without a flush.
+  std::uint64_t evictions = 0;
+  /// Reads whose answer came from an earlier owner.
+  std::uint64_t reads_across_restarts = 0;
+  /// These leave out time in episodes that excuse delay.
+  WallTime longest_miss_us = 0;
+  WallTime longest_flush_us = 0;
+  WallTime longest_open_us = 0;
+};
+
+}  // namespace farheap::chaos

@@ -1,0 +1,165 @@
+// Random faults, alone or overlapping, and sequences that chance would seldom put in order.
+#include "faults/scenarios.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace farheap::chaos {
+namespace {
+
+using cluster::NodeKind;
+using namespace std::chrono_literals;
+
+void any_fault(const Scene& scene) {
+  const std::uint32_t roll = scene.dice.below(10);
+  if (roll < 4) {
+    fault_server(scene);
+  } else if (roll < 6) {
+    fault_client(scene.any_client(), scene.chronicle, scene.dice);
+  } else if (roll < 8) {
+    fault_control_plane(scene);
+  } else {
+    fault_network(scene);
+  }
+}
+
+// Some outlast the five seconds of a failover, and a few the clients' deadline.
+void hold(const Scene& scene) { linger(scene.dice, 100, scene.dice.one_in(6) ? 13'000 : 3000); }
+
+void single(const Scene& scene) {
+  any_fault(scene);
+  hold(scene);
+}
+
+void overlap(const Scene& scene) {
+  for (std::uint32_t left = scene.dice.between(2, 4); left > 0; --left) {
+    any_fault(scene);
+    linger(scene.dice, 0, scene.dice.one_in(2) ? 50 : 1500);
+  }
+  hold(scene);
+}
+
+// Every owner dies with writes that one server has not received.
+void crash_with_lagging_copy(const Scene& scene, Node lagging) {
+  for (const auto& client : scene.clients) block(scene, client->name(), lagging.name());
+  linger(scene.dice, 50, 400);
+  for (const auto& client : scene.clients) {
+    scene.chronicle.note("kill " + client->name());
+    client->kill();
+  }
+}
+
+void start_owners(const Scene& scene) {
+  for (const auto& client : scene.clients) client->start();
+  for (const auto& client : scene.clients) client->wait_for_save(Clock::now() + 15s);
+}
+
+// What counted as saved has to be on the copy that lagged.
+void lose_leading_copy(const Scene& scene) {
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  crash_with_lagging_copy(scene, servers[0]);
+  kill(scene, servers[1]);
+  start_owners(scene);
+}
+
+// What the next owner fetched from one copy has to be on the other.
+void fail_over_after_attach(const Scene& scene) {
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  crash_with_lagging_copy(scene, servers[0]);
+  start_owners(scene);
+  kill(scene, servers[scene.dice.below(2)]);
+  hold(scene);
+}
+
+// New members stay incomplete, while late replies send reads looking for another copy.
+void stalled_repair(const Scene& scene) {
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  block(scene, "server-*", "server-*");
+  kill(scene, servers[0]);
+  impair(scene, "client-*");
+  linger(scene.dice, 1500, 3000);
+  any_fault(scene);
+  hold(scene);
+}
+
+// The only whole copy is split between an ousted server and its unfinished replacement.
+void survivor_dies(const Scene& scene) {
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  block(scene, "server-*", "server-*");
+  pause(scene, servers[0]);
+  linger(scene.dice, 1000, 3000);
+  kill(scene, servers[1]);
+  linger(scene.dice, 0, 2000);
+  if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);
+  linger(scene.dice, 0, 500);
+}
+
+// The network delivers a dead owner's last packets after its successor has started work.
+void late_packets(const Scene& scene) {
+  Supervisor& client = scene.any_client();
+  block(scene, client.name(), "server-*");
+  linger(scene.dice, 50, 400);
+  crash(client, scene.chronicle);
+  client.wait_for_save(Clock::now() + 15s);
+  linger(scene.dice, 0, 1000);
+}
+
+// Owners die while they open the heap, or soon after.
+void crash_loop(const Scene& scene) {
+  Supervisor& client = scene.any_client();
+  for (int i = 0; i < 5; ++i) {
+    crash(client, scene.chronicle);
+    linger(scene.dice, 0, scene.dice.one_in(2) ? 60 : 600);
+  }
+}
+
+// The pool has to rebuild its records from the servers, perhaps while something else is wrong.
+void etcd_forgets(const Scene& scene) {
+  scene.chronicle.note("restart every etcd member empty");
+  const std::vector<Node> members = scene.stage.shuffled(NodeKind::kEtcd, scene.dice);
+  for (const Node member : members) scene.stage.kill(member);
+  for (const Node member : members)
+    std::filesystem::remove_all(scene.stage.pool().etcd_data(member.index));
+  if (scene.dice.one_in(2)) fault_server(scene);
+  for (const Node member : members) scene.stage.restart(member);
+  if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);
+  hold(scene);
+}
+
+struct Scenario {
+  std::string_view name;
+  void (*play)(const Scene&);
+  unsigned weight;
+};
+
+constexpr std::array kScenarios{
+    Scenario{"single", single, 10},
+    Scenario{"overlap", overlap, 7},
+    Scenario{"lose-leading-copy", lose_leading_copy, 1},
+    Scenario{"fail-over-after-attach", fail_over_after_attach, 1},
+    Scenario{"stalled-repair", stalled_repair, 1},
+    Scenario{"survivor-dies", survivor_dies, 1},
+    Scenario{"late-packets", late_packets, 1},
+    Scenario{"crash-loop", crash_loop, 1},
+    Scenario{"etcd-forgets", etcd_forgets, 1},
+};
+
+}  // namespace
+
+std::vector<std::string> scenario_names() {
+  std::vector<std::string> names;
+  names.reserve(kScenarios.size());
+  for (const Scenario& scenario : kScenarios) names.emplace_back(scenario.name);
+  return names;
+}
+
+void play_scenario(std::string_view name, const Scene& scene) {
+  std::vector<const Scenario*> choices;
+  for (const Scenario& scenario : kScenarios) {
+    if (name.empty() || name == scenario.name)
+      choices.insert(choices.end(), scenario.weight, &scenario);
+  }
+  choices[scene.dice.below(choices.size())]->play(scene);
+}
+
+}  // namespace farheap::chaos

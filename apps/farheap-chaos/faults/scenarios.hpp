@@ -1,0 +1,48 @@
+// The faults, and the ways in which they are put together.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "faults/chronicle.hpp"
+#include "faults/stage.hpp"
+#include "faults/supervisor.hpp"
+
+namespace farheap::chaos {
+
+struct Scene {
+  Stage& stage;
+  std::vector<std::unique_ptr<Supervisor>>& clients;
+  Chronicle& chronicle;
+  Dice& dice;
+
+  Supervisor& any_client() const { return *clients[dice.below(clients.size())]; }
+  Node any(cluster::NodeKind kind) const { return stage.shuffled(kind, dice).front(); }
+};
+
+void linger(Dice& dice, std::uint32_t least_ms, std::uint32_t most_ms);
+
+/// Each starts one random fault, and leaves it in force.
+void fault_client(Supervisor& client, Chronicle& chronicle, Dice& dice);
+void fault_server(const Scene& scene);
+void fault_control_plane(const Scene& scene);
+void fault_network(const Scene& scene);
+
+/// These note the fault, and start it.
+void kill(const Scene& scene, Node node);
+void pause(const Scene& scene, Node node);
+void block(const Scene& scene, const std::string& from, const std::string& to);
+void partition(const Scene& scene, const std::string& one, const std::string& other);
+void impair(const Scene& scene, const std::string& name);
+void crash(Supervisor& client, Chronicle& chronicle);
+
+/// Kills two servers at once, and notes the heaps that this entitles the pool to lose data from.
+void lose_two_servers(const Scene& scene);
+
+std::vector<std::string> scenario_names();
+/// Plays the named scenario, or a random one if the name is empty. It leaves its faults in force.
+void play_scenario(std::string_view name, const Scene& scene);
+
+}  // namespace farheap::chaos

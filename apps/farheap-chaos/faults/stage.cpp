@@ -1,0 +1,72 @@
+#include "faults/stage.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::chaos {
+
+using cluster::NodeKind;
+
+std::vector<Node> Stage::shuffled(NodeKind kind, Dice& dice) const {
+  std::vector<Node> nodes;
+  for (std::size_t index = 0; index < pool_.count(kind); ++index) {
+    nodes.insert(nodes.begin() + dice.below(index + 1), {kind, index});
+  }
+  return nodes;
+}
+
+void Stage::kill(Node node) {
+  if (!dead_.insert(node).second) return;
+  paused_.erase(node);
+  if (node.kind == NodeKind::kServer)
+    lost_servers_.insert(server_ids_[pool_.address(node.kind, node.index)]);
+  pool_.kill(node.kind, node.index);
+}
+
+void Stage::restart(Node node) {
+  kill(node);
+  dead_.erase(node);
+  pool_.restart(node.kind, node.index);
+}
+
+void Stage::pause(Node node) {
+  if (!dead_.contains(node) && paused_.insert(node).second) pool_.pause(node.kind, node.index);
+}
+
+void Stage::resume(Node node) {
+  if (paused_.erase(node) != 0) pool_.resume(node.kind, node.index);
+}
+
+void Stage::heal() {
+  network_.heal();
+  while (!paused_.empty()) resume(*paused_.begin());
+  while (!dead_.empty()) restart(*dead_.begin());
+}
+
+std::vector<std::string> Stage::crashes() const {
+  std::vector<std::string> found;
+  for (const NodeKind kind : {NodeKind::kEtcd, NodeKind::kCoordinator, NodeKind::kServer}) {
+    for (Node node{kind, 0}; node.index < pool_.count(kind); ++node.index) {
+      const std::optional<int> status = pool_.exit_status(kind, node.index);
+      if (status && !dead_.contains(node))
+        found.push_back(node.name() + " ended with status " + std::to_string(*status));
+    }
+  }
+  return found;
+}
+
+void Stage::wait_until_whole(Duration timeout) {
+  // A pool that has not noticed a restart yet looks healthy, and is not.
+  const auto whole = [&](const cluster::ClusterStatus& status) {
+    return status.healthy && status.servers_up == pool_.count(NodeKind::kServer) &&
+           std::ranges::none_of(status.servers, [&](const cluster::ServerSummary& server) {
+             return server.up && lost_servers_.contains(server.id);
+           });
+  };
+  for (const cluster::ServerSummary& server : pool_.wait_until(whole, timeout).servers) {
+    if (server.up) server_ids_[server.address] = server.id;
+  }
+  lost_servers_.clear();
+}
+
+}  // namespace farheap::chaos

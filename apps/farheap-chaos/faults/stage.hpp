@@ -1,0 +1,58 @@
+// A local pool, with a record of what has been done to it, so that all of that can be undone.
+//
+// Within an episode at most one server loses its memory, and the next begins only when the pool
+// says that every shard has two copies again. So no episode gives the pool a reason to lose data.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/launch_plan.hpp"
+#include "faults/network.hpp"
+#include "workload/dice.hpp"
+
+namespace farheap::chaos {
+
+struct Node {
+  cluster::NodeKind kind = cluster::NodeKind::kServer;
+  std::size_t index = 0;
+
+  std::string name() const { return cluster::node_name(kind, index); }
+  auto operator<=>(const Node&) const = default;
+};
+
+class Stage {
+ public:
+  Stage(cluster::LocalCluster& pool, Network& network) : pool_(pool), network_(network) {}
+
+  cluster::LocalCluster& pool() { return pool_; }
+  Network& network() { return network_; }
+  /// Every node of the kind, in a random order.
+  std::vector<Node> shuffled(cluster::NodeKind kind, Dice& dice) const;
+
+  bool may_lose_memory() const { return lost_servers_.empty(); }
+  void kill(Node node);
+  void restart(Node node);
+  void pause(Node node);
+  void resume(Node node);
+
+  /// Ends every fault.
+  void heal();
+  /// Describes each node that has ended by itself.
+  std::vector<std::string> crashes() const;
+  /// Waits for two copies of everything. Throws `Unavailable` at the timeout.
+  void wait_until_whole(Duration timeout);
+
+ private:
+  cluster::LocalCluster& pool_;
+  Network& network_;
+  std::set<Node> paused_;
+  std::set<Node> dead_;
+  /// By address, the servers that were up when the pool was last whole.
+  std::map<std::string, std::uint64_t> server_ids_;
+  std::set<std::uint64_t> lost_servers_;
+};
+
+}  // namespace farheap::chaos

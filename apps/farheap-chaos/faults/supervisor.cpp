@@ -1,0 +1,146 @@
+#include "faults/supervisor.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <thread>
+#include <utility>
+
+namespace farheap::chaos {
+namespace {
+
+constexpr auto kPollInterval = std::chrono::milliseconds(20);
+
+}  // namespace
+
+Supervisor::Supervisor(ClientOptions options, std::vector<std::string> environment, Report& report)
+    : options_(std::move(options)),
+      environment_(std::move(environment)),
+      report_(report),
+      history_(History::path_for(options_.folder, options_.heap)) {
+  options_.owner = 0;
+  options_.create = true;
+  start();
+}
+
+std::string Supervisor::name() const { return owner_.name; }
+
+void Supervisor::kill() {
+  alive(owner_);  // It may have crashed first.
+  owner_.process.reset();
+}
+
+void Supervisor::start() {
+  // Once the heap exists, a pool that has forgotten it must not get away with making a new one.
+  if (options_.create && owner_did(Call::kOpen, owner_started_)) options_.create = false;
+  owner_started_ = history_.end();
+  closing_ = false;
+  owner_.name = fmt::format("client-{}-{}", options_.heap, ++options_.owner);
+  cluster::ChildOptions child{
+      .command = {std::filesystem::read_symlink("/proc/self/exe"), "client",
+                  "--folder=" + options_.folder.string(), "--heap=" + options_.heap,
+                  fmt::format("--owner={}", options_.owner),
+                  fmt::format("--seed={}", options_.seed),
+                  fmt::format("--rate={}", options_.steps_per_s),
+                  fmt::format("--create={}", options_.create),
+                  fmt::format("--take-over={}",
+                              std::exchange(options_.take_over, false) || !deposed_.empty()),
+                  fmt::format("--audit-only={}", options_.audit_only)},
+      .environment = environment_,
+      .log_file = options_.folder / (options_.heap + ".log")};
+  child.environment.push_back("FARHEAP_NAME=" + owner_.name);
+  owner_.process = std::make_unique<cluster::ChildProcess>(child);
+}
+
+void Supervisor::close() {
+  // Before its first call, it has no handler for the signal.
+  closing_ = alive(owner_) && owner_did(Call::kOpen, owner_started_);
+  if (closing_) owner_.process->signal(SIGTERM);
+}
+
+void Supervisor::pause() {
+  if (alive(owner_)) owner_.process->pause();
+}
+
+void Supervisor::resume() {
+  // A successor that is still waiting for silence would wait for ever. The next one takes over.
+  if (!deposed_.empty() && !owner_did(Call::kOpen, owner_started_)) {
+    kill();
+    start();
+  }
+  for (Child& child : deposed_) {
+    if (alive(child)) child.process->signal(SIGCONT);
+  }
+  if (alive(owner_)) owner_.process->signal(SIGCONT);
+}
+
+void Supervisor::depose(bool take_over) {
+  if (!owner_did(Call::kOpen, owner_started_)) kill();
+  Child old = std::move(owner_);
+  options_.take_over = take_over;
+  start();
+  deposed_.push_back(std::move(old));
+}
+
+bool Supervisor::wait_for_save(Instant deadline) {
+  for (const Position since = history_.end(); Clock::now() < deadline;
+       std::this_thread::sleep_for(kPollInterval)) {
+    if (!alive(owner_)) {
+      // An owner that can never open the heap would be replaced fifty times a second.
+      if (!owner_did(Call::kProbe, owner_started_))
+        std::this_thread::sleep_for(std::chrono::seconds(1));
+      start();
+    }
+    if (!closing_ && owner_did(Call::kProbe, since)) return true;
+  }
+  return false;
+}
+
+bool Supervisor::settle(Instant deadline) {
+  if (!wait_for_save(deadline)) {
+    report_.add(Violation::kHang, owner_.name + " saved nothing after every fault had ended");
+    return false;
+  }
+  for (Child& child : deposed_) {
+    if (!wait_for_exit(child, deadline)) return false;
+  }
+  deposed_.clear();
+  return true;
+}
+
+void Supervisor::finish(Instant deadline) {
+  kill();
+  options_.audit_only = true;
+  start();
+  wait_for_exit(owner_, deadline);
+}
+
+bool Supervisor::alive(Child& child) {
+  if (!child.process) return false;
+  const std::optional<int> status = child.process->poll();
+  if (!status) return true;
+  if (*status != 0)
+    report_.add(Violation::kCrash, fmt::format("{} ended with status {}", child.name, *status));
+  child.process.reset();
+  return false;
+}
+
+bool Supervisor::owner_did(Call call, Position since) const {
+  for (const Position end = history_.end(); since < end; ++since) {
+    const Event event = history_.at(since);
+    if (event.owner == options_.owner && event.outcome == Outcome::kOk && event.call == call)
+      return true;
+  }
+  return false;
+}
+
+bool Supervisor::wait_for_exit(Child& child, Instant deadline) {
+  for (; alive(child); std::this_thread::sleep_for(kPollInterval)) {
+    if (Clock::now() < deadline) continue;
+    report_.add(Violation::kHang, child.name + " did not end");
+    return false;
+  }
+  return true;
+}
+
+}  // namespace farheap::chaos

@@ -1,0 +1,65 @@
+// Starts, stops and replaces the client processes of one heap, and notices when one crashes.
+//
+// A new owner starts only when the last one has opened the heap or died, so owners take the heap in
+// the order of their numbers. Not thread-safe.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "check/report.hpp"
+#include "cluster/child_process.hpp"
+#include "history/history.hpp"
+#include "workload/client.hpp"
+
+namespace farheap::chaos {
+
+class Supervisor {
+ public:
+  /// Starts the first owner, with `environment` added to this process's.
+  Supervisor(ClientOptions options, std::vector<std::string> environment, Report& report);
+
+  const std::string& heap() const { return options_.heap; }
+  /// What the network calls the present owner.
+  std::string name() const;
+
+  /// `kill -9`, with no successor until `start`.
+  void kill();
+  void start();
+  /// Asks the owner to close the heap. `settle` starts its successor.
+  void close();
+  void pause();
+  void resume();
+  /// Starts a successor beside the owner, whether that is paused or running.
+  void depose(bool take_over);
+
+  /// Waits until the present owner has saved something. False at the deadline.
+  bool wait_for_save(Instant deadline);
+  /// The same, and waits for deposed owners to end. Reports a hang at the deadline.
+  bool settle(Instant deadline);
+  /// Kills the owner, and has a last one read everything.
+  void finish(Instant deadline);
+
+ private:
+  struct Child {
+    std::string name;
+    std::unique_ptr<cluster::ChildProcess> process;
+  };
+
+  bool alive(Child& child);
+  bool owner_did(Call call, Position since) const;
+  bool wait_for_exit(Child& child, Instant deadline);
+
+  ClientOptions options_;
+  std::vector<std::string> environment_;
+  Report& report_;
+  History history_;
+  Child owner_;
+  Position owner_started_ = 0;
+  bool closing_ = false;
+  std::vector<Child> deposed_;
+};
+
+}  // namespace farheap::chaos

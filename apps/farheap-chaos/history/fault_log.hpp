@@ -1,0 +1,30 @@
+// What was done to the pool and the clients, and when: one JSON object a line in `faults.jsonl`.
+//
+// Safety is promised whatever happens, so the checker needs this only to know when a call may be
+// slow and when data may be lost. Whoever injects faults from outside can add lines of their own.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "history/event.hpp"
+
+namespace farheap::chaos {
+
+/// One or more overlapping faults, from the first one's start until the pool is whole again.
+struct Episode {
+  WallTime begin_us = 0;
+  WallTime end_us = 0;
+  std::vector<std::string> faults;
+  /// More than one failure, or a client that was paused or cut off. No time bound applies.
+  bool excuses_delay = false;
+  /// Heaps of which some shard had every copy on servers that lost their memory.
+  std::vector<std::string> lost_heaps;
+};
+
+void append_episode(const std::filesystem::path& folder, const Episode& episode);
+/// Empty if there is no log. Throws `InvalidArgument` for a malformed line.
+std::vector<Episode> read_episodes(const std::filesystem::path& folder);
+
+}  // namespace farheap::chaos

@@ -1,0 +1,114 @@
+#include "run.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "faults/scenarios.hpp"
+
+namespace farheap::chaos {
+namespace {
+
+using namespace std::chrono_literals;
+using Clients = std::vector<std::unique_ptr<Supervisor>>;
+
+/// How long the system may take to work again once every fault has ended.
+constexpr auto kRecoveryLimit = 90s;
+
+Clients start_clients(const RunOptions& options, const std::vector<std::string>& environment,
+                      Report& report) {
+  Clients clients;
+  for (std::size_t i = 0; i < options.clients; ++i) {
+    ClientOptions client = options.client;
+    client.heap += std::to_string(i);
+    client.seed = Dice(client.seed, i).below(UINT32_MAX);
+    clients.push_back(std::make_unique<Supervisor>(client, environment, report));
+  }
+  return clients;
+}
+
+bool settle(const Clients& clients) {
+  for (const auto& client : clients) client->resume();
+  return std::ranges::all_of(
+      clients, [](const auto& client) { return client->settle(Clock::now() + kRecoveryLimit); });
+}
+
+bool recover(Stage& stage, const Clients& clients, Report& report) {
+  stage.heal();
+  const bool settled = settle(clients);
+  const std::vector<std::string> crashes = stage.crashes();
+  for (const std::string& crash : crashes) report.add(Violation::kCrash, crash);
+  if (!settled || !crashes.empty()) return false;
+  try {
+    stage.wait_until_whole(kRecoveryLimit);
+    return true;
+  } catch (const Unavailable& error) {
+    report.add(Violation::kHang,
+               fmt::format("the pool did not return to two copies: {}", error.what()));
+    return false;
+  }
+}
+
+void finish(const Clients& clients) {
+  for (const auto& client : clients) client->finish(Clock::now() + kRecoveryLimit);
+}
+
+// Each episode has dice of its own, so that what one draws does not depend on how another went.
+Dice dice_for(const RunOptions& options, std::uint64_t episode) {
+  return {options.client.seed, ~episode};
+}
+
+}  // namespace
+
+void run_with_faults(const RunOptions& options, Report& report) {
+  const std::filesystem::path& folder = options.client.folder;
+  Network network(folder / "network-rules");
+  cluster::LocalCluster pool(
+      {.etcd_members = 3,
+       .coordinators = 2,
+       .servers = options.servers,
+       .server = {.capacity_bytes = options.clients * 512 * kMiB, .workers = 2},
+       .folder = folder / "pool",
+       .before_launch = [&](cluster::Launch& launch) { network.connect(launch); }});
+  Stage stage(pool, network);
+  Clients clients = start_clients(options, pool.client_environment(), report);
+  Chronicle chronicle;
+
+  const Instant end = Clock::now() + options.seconds * 1s;
+  bool recovered = recover(stage, clients, report);
+  for (std::uint64_t episode = 0; recovered && Clock::now() < end; ++episode) {
+    Dice dice = dice_for(options, episode);
+    linger(dice, 200, 1500);
+    play_scenario(options.scenario, {stage, clients, chronicle, dice});
+    recovered = recover(stage, clients, report);
+    chronicle.close(folder);
+  }
+  if (!recovered) return;
+  if (options.lose_two) {
+    Dice dice = dice_for(options, 0);
+    lose_two_servers({stage, clients, chronicle, dice});
+    chronicle.close(folder);
+  }
+  finish(clients);
+}
+
+void run_workload(const RunOptions& options, Report& report) {
+  const Clients clients = start_clients(options, {}, report);
+  Chronicle chronicle;
+
+  const Instant end = Clock::now() + options.seconds * 1s;
+  bool recovered = settle(clients);
+  for (std::uint64_t episode = 0; recovered && Clock::now() < end; ++episode) {
+    Dice dice = dice_for(options, episode);
+    linger(dice, 2000, 15'000);
+    fault_client(*clients[dice.below(clients.size())], chronicle, dice);
+    linger(dice, 100, 5000);
+    recovered = settle(clients);
+    chronicle.close(options.client.folder);
+  }
+  if (recovered) finish(clients);
+}
+
+}  // namespace farheap::chaos

@@ -1,0 +1,31 @@
+// The two ways to make histories: against a pool of one's own, or against one that exists.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "check/report.hpp"
+#include "workload/client.hpp"
+
+namespace farheap::chaos {
+
+struct RunOptions {
+  /// For every client. Each gets the heap's name with a number added.
+  ClientOptions client{.heap = "heap"};
+  unsigned seconds = 60;
+  std::size_t clients = 2;
+  std::size_t servers = 4;
+  /// Empty: a random one for each episode.
+  std::string scenario;
+  /// Ends by killing two servers at once, which may lose data.
+  bool lose_two = false;
+};
+
+/// Starts a pool and clients, and plays episodes of faults on them. Reports only crashes and hangs:
+/// the rest is in the histories.
+void run_with_faults(const RunOptions& options, Report& report);
+
+/// Runs clients against the pool that the environment names, and faults only the clients.
+void run_workload(const RunOptions& options, Report& report);
+
+}  // namespace farheap::chaos

@@ -1,0 +1,151 @@
+#include "workload/client.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <thread>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "base/units.hpp"
+#include "farheap/task.hpp"
+#include "workload/subject.hpp"
+
+namespace farheap::chaos {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBudgetBytes = 8 * kMiB;
+/// Past the five seconds of a failover, but short enough for overlapping faults to reach it.
+constexpr auto kDeadline = 10s;
+constexpr unsigned kThreads = 4;
+constexpr unsigned kTasksPerThread = 4;
+constexpr unsigned kStepsPerBurst = 64;
+
+std::atomic<bool> terminated{false};
+
+struct SubjectKind {
+  std::unique_ptr<Subject> (*open)(Heap&, Recorder&);
+  unsigned weight;
+};
+constexpr std::array kSubjectKinds{SubjectKind{open_map, 20},   SubjectKind{open_pointers, 8},
+                                   SubjectKind{open_owners, 2}, SubjectKind{open_vector, 2},
+                                   SubjectKind{open_cache, 3},  SubjectKind{open_queues, 2},
+                                   SubjectKind{open_lists, 2}};
+
+class Client {
+ public:
+  explicit Client(const ClientOptions& options)
+      : options_(options),
+        history_(History::path_for(options.folder, options.heap)),
+        recorder_(history_, options.owner),
+        dice_(options.seed, options.owner) {}
+
+  void run() {
+    std::optional<Heap> heap;
+    if (!insist(Call::kOpen, [&] { heap = open(); })) return;
+    if (!insist(Call::kOther, [&] { open_subjects(*heap); })) return;
+    // An audit settles what the last owner left open, so some owners go without.
+    if (options_.audit_only || !dice_.one_in(3)) {
+      for (const auto& subject : subjects_) subject->audit();
+    }
+    if (!options_.audit_only) work(*heap);
+    subjects_.clear();
+    insist(Call::kFlush, [&] { heap->close(); });
+  }
+
+ private:
+  Heap open() const {
+    return Heap::open(options_.heap, {.create = options_.create,
+                                      .take_over = options_.take_over,
+                                      .timeout = kDeadline,
+                                      .runtime = Runtime({.budget_bytes = kBudgetBytes})});
+  }
+
+  void open_subjects(Heap& heap) {
+    subjects_.clear();
+    weighted_.clear();
+    for (const SubjectKind& kind : kSubjectKinds) {
+      subjects_.push_back(kind.open(heap, recorder_));
+      weighted_.insert(weighted_.end(), kind.weight, subjects_.back().get());
+    }
+  }
+
+  /// Repeats a call for as long as its error says that it may work later.
+  bool insist(Call call, FunctionRef<void()> body) {
+    while (true) {
+      const Outcome outcome = recorder_.act(call, {}, [&](Token) { body(); });
+      if (outcome != Outcome::kUnavailable && outcome != Outcome::kHeapInUse)
+        return outcome == Outcome::kOk;
+      std::this_thread::sleep_for(200ms);
+    }
+  }
+
+  bool running() const { return !terminated && !recorder_.fenced(); }
+
+  void work(Heap& heap) {
+    std::vector<std::jthread> threads;
+    threads.reserve(kThreads);
+    for (unsigned i = 0; i < kThreads; ++i) {
+      threads.emplace_back(
+          [this, i, seed = dice_.below(UINT32_MAX)] { run_thread(seed, i % 2 == 0); });
+    }
+    // Some owners leave all saving to eviction.
+    const std::uint32_t longest_gap_ms = std::array{0U, 100U, 1000U, 4000U}.at(dice_.below(4));
+    for (Instant next = Clock::now(); running(); std::this_thread::sleep_for(20ms)) {
+      if (dice_.one_in(10))
+        recorder_.call(Call::kProbe, {}, [&](Token token) { return probe(heap, token); });
+      if (longest_gap_ms == 0 || Clock::now() < next) continue;
+      recorder_.act(Call::kFlush, {}, [&](Token) { heap.flush(); });
+      next = Clock::now() + 1ms * dice_.below(longest_gap_ms);
+    }
+  }
+
+  // Shows the supervisor that saves and misses work, whether or not this owner flushes.
+  static Seen probe(Heap& heap, Token token) {
+    const Ptr<Token> object = heap.root<Token>("probe");
+    object.store(token);
+    object.evict();
+    return object.load() == token ? kAbsent : kTorn;
+  }
+
+  void run_thread(std::uint64_t seed, bool with_tasks) {
+    if (!with_tasks) {
+      run_steps(Dice(seed, 0), kThreads);
+      return;
+    }
+    TaskGroup tasks;
+    for (unsigned i = 0; i < kTasksPerThread; ++i) {
+      tasks.spawn([this, seed, i] { run_steps(Dice(seed, i), kThreads * kTasksPerThread); });
+    }
+    tasks.wait();
+  }
+
+  // Bursts start on shared ticks, so that a modest rate still makes threads collide.
+  void run_steps(Dice dice, unsigned sharing) {
+    const Duration tick = Duration(1s) * kStepsPerBurst * kThreads / options_.steps_per_s;
+    while (running()) {
+      for (unsigned i = 0; i < kStepsPerBurst * kThreads / sharing && running(); ++i) {
+        weighted_[dice.below(weighted_.size())]->step(dice);
+      }
+      sleep_for(tick - Clock::now().time_since_epoch() % tick);
+    }
+  }
+
+  const ClientOptions& options_;
+  History history_;
+  Recorder recorder_;
+  Dice dice_;
+  std::vector<std::unique_ptr<Subject>> subjects_;
+  std::vector<Subject*> weighted_;
+};
+
+}  // namespace
+
+void run_client(const ClientOptions& options) {
+  std::signal(SIGTERM, [](int) { terminated = true; });
+  Client(options).run();
+}
+
+}  // namespace farheap::chaos

@@ -1,0 +1,28 @@
+// One owner of a heap: a process that opens it, works on it from threads and tasks, and records
+// every call. It runs until it is killed, fenced or sent SIGTERM, which closes the heap.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "history/event.hpp"
+
+namespace farheap::chaos {
+
+struct ClientOptions {
+  std::filesystem::path folder;
+  std::string heap;
+  Owner owner = 1;
+  std::uint64_t seed = 1;
+  unsigned steps_per_s = 10'000;
+  bool create = false;
+  bool take_over = false;
+  /// Reads everything, closes the heap and exits.
+  bool audit_only = false;
+};
+
+/// The pool comes from the environment.
+void run_client(const ClientOptions& options);
+
+}  // namespace farheap::chaos

@@ -1,0 +1,50 @@
+#include "workload/recorder.hpp"
+
+#include <fmt/format.h>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::chaos {
+namespace {
+
+Outcome outcome_of(const std::exception& error) {
+  if (dynamic_cast<const Unavailable*>(&error) != nullptr) return Outcome::kUnavailable;
+  if (dynamic_cast<const PoolFull*>(&error) != nullptr) return Outcome::kPoolFull;
+  if (dynamic_cast<const HeapInUse*>(&error) != nullptr) return Outcome::kHeapInUse;
+  if (dynamic_cast<const Fenced*>(&error) != nullptr) return Outcome::kFenced;
+  if (dynamic_cast<const DataLost*>(&error) != nullptr) return Outcome::kDataLost;
+  return Outcome::kOtherError;
+}
+
+}  // namespace
+
+Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
+  Event event{
+      .time = wall_time(), .key = key, .owner = owner_, .call = call, .outcome = Outcome::kBegun};
+  event.began = history_.append(event);
+  try {
+    const Seen seen = body(event.began);
+    event.seen = seen.value_or(kAbsent);
+    event.outcome = seen ? Outcome::kOk : Outcome::kDeclined;
+  } catch (const std::exception& error) {
+    event.outcome = outcome_of(error);
+    fmt::print(stderr, "{}: {}\n", describe(event.began, event), error.what());
+  }
+  event.time = wall_time();
+  history_.append(event);
+  if (event.outcome == Outcome::kFenced) fenced_ = true;
+  return event.outcome;
+}
+
+Outcome Recorder::act(Call call, Key key, FunctionRef<void(Token)> body) {
+  return this->call(call, key, [&](Token token) {
+    body(token);
+    return Seen(kAbsent);
+  });
+}
+
+void Recorder::scanned(Token scan, Key key, Token seen) {
+  history_.append({scan, seen, wall_time(), key, owner_, Call::kScanned, Outcome::kOk});
+}
+
+}  // namespace farheap::chaos

@@ -1,0 +1,34 @@
+// Makes calls, and records the beginning and the end of each. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "farheap/function_ref.hpp"
+#include "history/history.hpp"
+
+namespace farheap::chaos {
+
+/// What a call saw, or nothing if it declined. A call that only writes sees `kAbsent`.
+using Seen = std::optional<Token>;
+
+class Recorder {
+ public:
+  Recorder(History& history, Owner owner) : history_(history), owner_(owner) {}
+
+  /// Runs `body` with the token for anything that it writes. Its exceptions become the outcome.
+  Outcome call(Call call, Key key, FunctionRef<Seen(Token)> body);
+  /// The same, for a call that sees nothing.
+  Outcome act(Call call, Key key, FunctionRef<void(Token)> body);
+  /// From inside a `kScan` call, whose token is `scan`.
+  void scanned(Token scan, Key key, Token seen);
+
+  bool fenced() const { return fenced_; }
+
+ private:
+  History& history_;
+  Owner owner_;
+  std::atomic<bool> fenced_{false};
+};
+
+}  // namespace farheap::chaos

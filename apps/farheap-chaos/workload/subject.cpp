@@ -1,0 +1,40 @@
+#include "workload/subject.hpp"
+
+#include <utility>
+#include <vector>
+
+#include "farheap/task.hpp"
+
+namespace farheap::chaos {
+
+void Subject::audit() {
+  constexpr std::size_t kReadsAtOnce = 32;
+  std::uint32_t next = 0;
+  TaskGroup tasks;
+  for (std::size_t i = 0; i < kReadsAtOnce; ++i) {
+    tasks.spawn([&] {
+      while (next < keys_ && !recorder_.fenced()) read(key_at(next++));
+    });
+  }
+  tasks.wait();
+}
+
+void Subject::read(Key key) {
+  recorder_.call(Call::kRead, key, [&](Token) { return look_up(key); });
+}
+
+void Subject::scan(FunctionRef<void(FunctionRef<void(Key, Token)>)> body) {
+  recorder_.act(Call::kScan, key_at(0), [&](Token token) {
+    std::vector<Token> found(keys_, kAbsent);
+    body([&](Key key, Token seen) {
+      // A key that is erased and put back may be visited twice, but one value never is.
+      const bool wrong = key.index >= keys_ || std::exchange(found[key.index], seen) == seen;
+      recorder_.scanned(token, key, wrong ? kTorn : seen);
+    });
+    for (std::uint32_t index = 0; index < keys_; ++index) {
+      if (found[index] == kAbsent) recorder_.scanned(token, key_at(index), kAbsent);
+    }
+  });
+}
+
+}  // namespace farheap::chaos

@@ -1,0 +1,64 @@
+// A container under test, seen as numbered keys that each hold one value.
+#pragma once
+
+#include <memory>
+
+#include "farheap/heap.hpp"
+#include "workload/dice.hpp"
+#include "workload/recorder.hpp"
+
+namespace farheap::chaos {
+
+class Subject {
+ public:
+  Subject(Recorder& recorder, Container container, std::uint32_t keys)
+      : recorder_(recorder), container_(container), keys_(keys) {}
+  Subject(const Subject&) = delete;
+  Subject& operator=(const Subject&) = delete;
+  virtual ~Subject() = default;
+
+  /// Makes a random call or a few. Thread-safe.
+  void step(Dice& dice) { step(key_at(dice.key(keys_)), dice); }
+  /// Reads every key, while nothing else runs.
+  virtual void audit();
+
+ protected:
+  virtual void step(Key key, Dice& dice) = 0;
+  virtual Seen look_up(Key key) = 0;
+
+  void read(Key key);
+  /// Evicts what `reference` names, or asks whether it has been evicted.
+  template <class Reference>
+  void save(Key key, const Reference& reference, Dice& dice) {
+    recorder_.call(Call::kSave, key, [&](Token) -> Seen {
+      if (dice.one_in(3)) {
+        reference.evict();
+      } else if (reference.is_local()) {
+        return std::nullopt;
+      }
+      return kAbsent;
+    });
+  }
+  /// Records a scan. `body` reports each key that it finds, and the rest count as absent.
+  void scan(FunctionRef<void(FunctionRef<void(Key, Token)> found)> body);
+
+  Key key_at(std::uint32_t index) const { return {container_, index & Key::kMaxIndex}; }
+  std::uint32_t keys() const { return keys_; }
+  Recorder& recorder() const { return recorder_; }
+
+ private:
+  Recorder& recorder_;
+  Container container_;
+  std::uint32_t keys_;
+};
+
+/// Each opens its roots, and throws what that throws.
+std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_pointers(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_owners(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_vector(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_cache(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_queues(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_lists(Heap& heap, Recorder& recorder);
+
+}  // namespace farheap::chaos

@@ -1,0 +1,23 @@
+farheap_test(chaos_test farheap_chaos)
+
+add_test(NAME Chaos.ShortRunHasNoViolation COMMAND farheap-chaos --seed 1 --seconds 15 --rate 3000)
+set_tests_properties(Chaos.ShortRunHasNoViolation PROPERTIES TIMEOUT 600)
+
+# Both programs again, in bin/planted/, with safety rules that FARHEAP_PLANTED_BUG can break.
+foreach(package CLI11 nlohmann_json spdlog tomlplusplus)
+  find_package(${package} REQUIRED)
+endforeach()
+add_library(chaos_planted_rules OBJECT ../planted/planted_rules.cpp)
+farheap_internal(chaos_planted_rules)
+target_link_libraries(chaos_planted_rules PRIVATE farheap)
+function(farheap_planted target name)
+  add_executable(planted_${target} $<TARGET_OBJECTS:${target}>)
+  target_link_libraries(planted_${target} PRIVATE chaos_planted_rules
+                                                  $<TARGET_PROPERTY:${target},LINK_LIBRARIES>)
+  set_target_properties(
+    planted_${target} PROPERTIES LINKER_LANGUAGE CXX OUTPUT_NAME ${name}
+                                 RUNTIME_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/planted)
+endfunction()
+farheap_planted(farheap_cli farheap)
+farheap_planted(farheap-chaos farheap-chaos)
+add_dependencies(planted_farheap-chaos planted_farheap_cli)

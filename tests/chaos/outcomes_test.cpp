@@ -1,0 +1,72 @@
+// Slow calls and errors are violations unless the faults in force explain them.
+#include <gmock/gmock.h>
+
+#include "chaos/script.hpp"
+
+namespace farheap::chaos {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr WallTime kSecond = 1'000'000;
+
+class CheckOutcomes : public ::testing::Test, public Script {
+ protected:
+  void take(WallTime seconds, Call call, Outcome outcome = Outcome::kOk) {
+    const Position began = begin(call);
+    now_us += seconds * kSecond;
+    end(began, kAbsent, outcome);
+  }
+};
+
+TEST_F(CheckOutcomes, OneFailureDoesNotExcuseASlowMiss) {
+  episodes = {{.end_us = 100 * kSecond, .faults = {"kill server-0"}}};
+  take(4, Call::kRead);
+  EXPECT_THAT(violations(), IsEmpty());
+  take(6, Call::kRead);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kSlowMiss));
+  EXPECT_EQ(check().longest_miss_us, 6 * kSecond);
+}
+
+TEST_F(CheckOutcomes, AnExcuseCoversOnlyItsOwnTime) {
+  episodes = {{.begin_us = kSecond, .end_us = 20 * kSecond, .excuses_delay = true}};
+  take(22, Call::kRead);
+  EXPECT_THAT(violations(), IsEmpty());
+  EXPECT_EQ(check().longest_miss_us, 2 * kSecond);
+  take(10, Call::kFlush, Outcome::kUnavailable);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kUnavailable));
+}
+
+TEST_F(CheckOutcomes, ACallThatNeverEndsIsAHang) {
+  begin(Call::kPut);
+  for (int i = 0; i < 100; ++i) take(1, Call::kFlush);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kHang));
+}
+
+TEST_F(CheckOutcomes, DataIsLostOnlyAfterEveryHolderOfThatHeapLostItsMemory) {
+  episodes = {{.begin_us = 0, .lost_heaps = {"another"}},
+              {.begin_us = 2 * kSecond, .lost_heaps = {"heap"}}};
+  take(1, Call::kRead, Outcome::kDataLost);
+  take(2, Call::kRead, Outcome::kDataLost);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kDataLost));
+}
+
+TEST_F(CheckOutcomes, AnOwnerIsFencedOnlyByAnother) {
+  restart();
+  owner = 1;
+  take(0, Call::kRead, Outcome::kFenced);
+  EXPECT_THAT(violations(), IsEmpty());
+  owner = 2;
+  take(0, Call::kRead, Outcome::kFenced);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kWronglyFenced));
+}
+
+TEST_F(CheckOutcomes, ErrorsWithNoCauseAreViolations) {
+  take(0, Call::kPut, Outcome::kPoolFull);
+  take(0, Call::kRead, Outcome::kOtherError);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kUnexpectedError, Violation::kUnexpectedError));
+}
+
+}  // namespace
+}  // namespace farheap::chaos
