@@ -122,7 +122,8 @@ void Evictor::advance(Sweep sweep, Instant now, std::uint32_t thread_number) {
   const Queue queue = sweep.victim.queue;
   unsigned fates = settle_each(sweep, [&](const Resident& at) { return evict_if_cold(at, queue); });
   // Hot entries move last, so that the room they take is given back at once.
-  if (fates == bit(Fate::kHot) && store_.arena.is_segment(sweep.victim.block)) {
+  if (fates == bit(Fate::kHot) &&
+      (store_.arena.is_segment(sweep.victim.block) || sweep.left[0].entry->has(State::kHeld))) {
     fates =
         settle_each(sweep, [&](const Resident& at) { return promote(at, queue, thread_number); });
   }
@@ -164,6 +165,8 @@ unsigned Evictor::settle_each(Sweep& sweep, Settle settle) {
 Evictor::Fate Evictor::evict_if_cold(const Resident& resident, Queue queue) {
   Entry& entry = *resident.entry;
   if (entry.has(State::kDead)) return Fate::kGone;
+  // A held erasure waits for a barrier, so it moves out of the way instead of keeping its block.
+  if (entry.has(State::kHeld)) return Fate::kHot;
   if (entry.has(State::kUses) && queue != Queue::kBorrowed) return Fate::kHot;
   return try_lock_unused(entry) ? evict_locked(resident, queue) : Fate::kPinned;
 }
