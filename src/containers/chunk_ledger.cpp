@@ -66,8 +66,7 @@ void ChunkLedger::publish(ItemRange positions, ItemRange unchanged) {
     save_first({saved.end, positions.end});
   }
   if (positions != published_) space_.put(kHeaderKey, bytes_of(positions));
-  published_ = positions;
-  free_all_but(chunks_of(positions));
+  free_all_but(chunks_of(positions), chunks_of(std::exchange(published_, positions)));
 }
 
 void ChunkLedger::save_first(ItemRange positions) const {
@@ -78,20 +77,23 @@ void ChunkLedger::save_first(ItemRange positions) const {
   }
 }
 
-void ChunkLedger::free_all_but(ItemRange chunks) {
-  const bool ordered = held_.size() - overlap(held_, chunks).size() <= kMaxOrderedErases;
-  if (!ordered) wait_for_header();
+// `covered` are the chunks of the header before this one. A chunk that no header has covered needs
+// no order, so what passes through a short queue never reaches the pool.
+void ChunkLedger::free_all_but(ItemRange chunks, ItemRange covered) {
+  if (erased_below_) covered.begin = 0;
+  if (erased_above_) covered.end = UINT64_MAX;
+  const ItemRange suspect = overlap(held_, covered);
+  erased_below_ = erased_below_ || (!suspect.empty() && suspect.begin < chunks.begin);
+  erased_above_ = erased_above_ || (!suspect.empty() && suspect.end > chunks.end);
+  if (suspect.size() - overlap(suspect, chunks).size() > kMaxOrderedErases) {
+    wait_for_header();
+    covered = {};
+  }
   const auto erase = [&](std::uint64_t chunk) {
-    ordered ? space_.erase_last(bytes_of(chunk)) : space_.erase(bytes_of(chunk));
+    covered.contains(chunk) ? space_.erase_last(bytes_of(chunk)) : space_.erase(bytes_of(chunk));
   };
-  for (; !held_.empty() && held_.begin < chunks.begin; ++held_.begin) {
-    erased_below_ = erased_below_ || ordered;
-    erase(held_.begin);
-  }
-  for (; !held_.empty() && held_.end > chunks.end; --held_.end) {
-    erased_above_ = erased_above_ || ordered;
-    erase(held_.end - 1);
-  }
+  for (; !held_.empty() && held_.begin < chunks.begin; ++held_.begin) erase(held_.begin);
+  for (; !held_.empty() && held_.end > chunks.end; --held_.end) erase(held_.end - 1);
 }
 
 void ChunkLedger::wait_for_header() {

@@ -34,7 +34,7 @@ class ChunkLedger {
  private:
   ItemRange chunks_of(ItemRange positions) const;
   void save_first(ItemRange positions) const;
-  void free_all_but(ItemRange chunks);
+  void free_all_but(ItemRange chunks, ItemRange covered);
   void wait_for_header();
 
   ObjectSpace space_;

@@ -105,7 +105,7 @@ void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
   if (packing_.packed()) return write_run(position, element, Access::kNormal);
   require_stored({position, position + 1});
   // A blind put could bring back an element that another thread has just removed.
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_after_flush();
   if (!ItemRange{begin(), end()}.contains(position)) throw_removed();
   space().put(bytes_of(position), element);
 }

@@ -49,13 +49,21 @@ void ChunkedSequence::close() {
 
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
+  flush_waits_ = true;
   const std::lock_guard lock(mutex_);
+  flush_waits_ = false;
   publish();
 }
 
-std::uint64_t ChunkedSequence::settle() {
+// The lock is not fair, and a flush must finish however busy the sequence is.
+std::lock_guard<Mutex> ChunkedSequence::lock_after_flush() {
   require_open();
-  const std::lock_guard lock(mutex_);
+  if (flush_waits_) wait_until([this] { return !flush_waits_; });
+  return std::lock_guard(mutex_);
+}
+
+std::uint64_t ChunkedSequence::settle() {
+  const auto lock = lock_after_flush();
   drain();
   return end();
 }
@@ -90,9 +98,8 @@ std::uint64_t ChunkedSequence::place(std::uint64_t position, std::string_view el
 }
 
 void ChunkedSequence::append(std::string_view elements) {
-  require_open();
+  const auto lock = lock_after_flush();
   if (packing_.packed() && elements.empty()) return;
-  const std::lock_guard lock(mutex_);
   drain();
   std::uint64_t position = end();
   do {
@@ -108,8 +115,7 @@ void ChunkedSequence::append(std::string_view elements) {
 }
 
 void ChunkedSequence::push_front(std::string_view element) {
-  require_open();
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_after_flush();
   const std::uint64_t position = begin() - 1;
   highest_begin_ = std::max(highest_begin_, begin());
   if (position >= stored_end()) {
@@ -121,8 +127,7 @@ void ChunkedSequence::push_front(std::string_view element) {
 }
 
 bool ChunkedSequence::pop(End side, Take take) {
-  require_open();
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_after_flush();
   if (begin() == end()) return false;
   publish_if_much_is_dead();
   const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
@@ -142,8 +147,7 @@ bool ChunkedSequence::pop(End side, Take take) {
 }
 
 void ChunkedSequence::truncate(std::uint64_t size) {
-  require_open();
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_after_flush();
   if (size >= end() - begin()) return;
   cut_back(begin() + size);
   // The sizes of these elements are unknown, so they might be worth freeing at once.

@@ -189,6 +189,7 @@ class ChunkedSequence final : public SharedState {
   void store_run(WritePin& chunk, std::uint64_t first, std::string_view elements);
   void invalidate(ItemRange positions);
 
+  std::lock_guard<Mutex> lock_after_flush();
   void drain();
   std::uint64_t place(std::uint64_t position, std::string_view elements);
   void publish();
@@ -207,6 +208,7 @@ class ChunkedSequence final : public SharedState {
   alignas(kCacheLineBytes) Mutex mutex_;
   std::atomic<std::uint64_t> begin_{0};
   std::atomic<std::uint64_t> end_{0};
+  std::atomic<bool> flush_waits_{false};
   /// Positions below this fit the stage, and their chunk exists.
   std::uint64_t stage_limit_ = 0;
   /// Since the last publication, stored positions outside these two may have been refilled.

@@ -1,0 +1,1 @@
+farheap_test(containers_test farheap_test_support)

@@ -1,0 +1,79 @@
+// After SIGKILL, a cache has no stale entry, exact totals, and every entry in its line.
+#include <set>
+
+#include "containers/crash_test.hpp"
+#include "farheap/cache.hpp"
+
+namespace farheap::testing {
+namespace {
+
+using Blobs = Cache<std::uint64_t, std::string>;
+
+constexpr std::uint64_t kFlushPeriod = 3000;
+constexpr std::uint64_t kKeys = 4000;
+// One cache can hold every key, and so must. The other drops entries all the time.
+constexpr std::uint64_t kRoomyBytes = std::uint64_t{1} << 30;
+constexpr std::uint64_t kTightBytes = 2'000'000;
+
+// The value that a step stores, or nothing if it erases.
+std::optional<std::string> value_of(std::uint64_t round, std::uint64_t step) {
+  if (step % 5 == 0) return std::nullopt;
+  return pattern(round << 32 | step, 8 + step * 7919 % 6000);
+}
+
+void play(Progress& progress, std::uint64_t round) {
+  Heap heap = open_small_heap();
+  std::array caches{heap.root<Blobs>("roomy", kRoomyBytes), heap.root<Blobs>("tight", kTightBytes)};
+  Dice dice(round);
+  run_until_killed(heap, progress, kFlushPeriod, [&](std::uint64_t step) {
+    const std::uint64_t key = dice.below(kKeys);
+    const std::optional<std::string> value = value_of(round, step);
+    for (Blobs& cache : caches) value ? cache.put(key, *value) : (void)cache.erase(key);
+  });
+}
+const VictimRole kCache("cache", play);
+
+using Allowed = std::vector<std::set<std::optional<std::string>>>;
+
+// Leaves in `allowed` what it finds.
+void check(const Blobs& cache, Allowed& allowed, bool may_drop) {
+  std::uint64_t entries = 0;
+  std::uint64_t bytes = 0;
+  for (std::uint64_t key = 0; key < kKeys; ++key) {
+    const std::optional<std::string> value = cache.get(key);
+    ASSERT_TRUE(allowed[key].contains(value) || (may_drop && !value)) << key;
+    allowed[key] = {value};
+    entries += value ? 1 : 0;
+    bytes += value ? sizeof key + value->size() + kCacheEntryOverheadBytes : 0;
+  }
+  ASSERT_EQ(cache.size(), entries);
+  ASSERT_EQ(cache.used_bytes(), bytes);
+}
+
+using CacheCrashTest = CrashTest;
+
+TEST_F(CacheCrashTest, KeepsFlushedEntriesAndExactTotals) {
+  Allowed roomy(kKeys, {std::nullopt});
+  Allowed tight = roomy;
+  for (std::uint64_t round = 0; round < kRounds / 2 && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    const Crash end = crash(kCache, round, kFlushPeriod);
+    Dice dice(round);
+    for (std::uint64_t step = 1; step <= end.started; ++step) {
+      const std::uint64_t key = dice.below(kKeys);
+      for (Allowed* allowed : {&roomy, &tight}) {
+        if (step <= end.flushed) (*allowed)[key].clear();
+        (*allowed)[key].insert(value_of(round, step));
+      }
+    }
+    check(heap().root<Blobs>("roomy", kRoomyBytes), roomy, /*may_drop=*/false);
+    check(heap().root<Blobs>("tight", kTightBytes), tight, /*may_drop=*/true);
+  }
+  // Clearing goes by the line, so it would miss an entry that had fallen out of that.
+  auto cache = heap().root<Blobs>("roomy", kRoomyBytes);
+  cache.clear();
+  EXPECT_EQ(cache.used_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace farheap::testing

@@ -1,0 +1,107 @@
+// Unique and shared owners free exactly what nothing owns any more.
+#include <memory>
+
+#include "farheap/shared_ptr.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing {
+namespace {
+
+struct Branch {
+  UniqueField<Branch> next;
+  SharedField<std::string> label;
+
+  void for_each_owned(auto visit) const {
+    visit(next);
+    visit(label);
+  }
+};
+static_assert(Flat<Branch> && sizeof(Branch) == 32);
+
+class OwnersTest : public SmallHeapTest {
+ protected:
+  // Counts and marks included.
+  std::uint64_t objects() { return heap().objects().count(); }
+};
+
+TEST_F(OwnersTest, AUniquePtrFreesItsObjectOnce) {
+  UniquePtr<int> first = make_unique<int>(heap(), 1);
+  const Ptr<int> one = first.get();
+  UniquePtr<int> second = std::move(first);
+  *second.write() += 1;
+  EXPECT_EQ(one.load(), 2);
+  second = make_unique<int>(heap(), 3);
+  EXPECT_FALSE(one.exists());
+
+  const Ptr<int> kept = second.release();
+  EXPECT_EQ(second, nullptr);
+  EXPECT_EQ(kept.load(), 3);
+  UniquePtr<int>(kept).reset();
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(OwnersTest, FreeingAFieldFreesAWholeChainAfterReopening) {
+  constexpr std::uint64_t kLength = 5000;
+  {
+    const SharedPtr<std::string> label = make_shared<std::string>(heap(), "shared");
+    UniquePtr<Branch> chain;
+    for (std::uint64_t i = 0; i < kLength; ++i) {
+      chain = make_unique<Branch>(heap(), std::move(chain), i % 10 == 0 ? label : nullptr);
+    }
+    heap().root<Branch>("root").write()->next.reset(std::move(chain));
+    EXPECT_EQ(label.owners(), kLength / 10 + 1);
+  }
+  close_heap();
+  const auto root = heap().root<Branch>("root");
+  Ptr<Branch> at = root;
+  while (!at->label) at = at->next.get();
+  SharedPtr<std::string> label = at->label.share();
+  root.write()->next.reset();
+  EXPECT_EQ(label.owners(), 1U);
+  EXPECT_EQ(label.load(), "shared");
+  label.reset();
+  EXPECT_LE(objects(), 1U);
+}
+
+TEST_F(OwnersTest, SharedOwnersFollowAModel) {
+  constexpr std::size_t kSlots = 2000;
+  Dice dice(1);
+  std::vector<Ptr<Branch>> holders(kSlots);
+  std::ranges::generate(holders, [&] { return heap().make<Branch>(); });
+  std::vector<std::shared_ptr<std::string>> model(kSlots);
+  for (int step = 0; step < 8000; ++step) {
+    const std::size_t to = dice.below(kSlots);
+    const std::size_t from = dice.below(kSlots);
+    const std::weak_ptr<std::string> old_model = model[to];
+    const Ptr<std::string> old = holders[to]->label.get();
+    SharedPtr<std::string> owner;
+    if (dice.one_in(2)) {
+      model[to] = std::make_shared<std::string>(pattern(step, 16'000));
+      owner = make_shared<std::string>(heap(), *model[to]);
+    } else {
+      model[to] = model[from];
+      owner = holders[from]->label.share();
+    }
+    holders[to].write()->label.reset(owner);
+    if (old) {
+      ASSERT_EQ(old.exists(), !old_model.expired());
+    }
+    if (!owner) continue;
+    ASSERT_EQ(owner.owners(), model[to].use_count() + 1U);
+    ASSERT_TRUE(holders[to]->label.load() == *model[to]);
+  }
+  for (const Ptr<Branch>& holder : holders) UniquePtr<Branch>(holder).reset();
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(OwnersTest, ThreadsShareOneObject) {
+  const auto holder =
+      heap().make<Branch>(UniquePtr<Branch>(), make_shared<std::string>(heap(), "text"));
+  on_threads(4, [&](unsigned) {
+    for (int i = 0; i < 300; ++i) EXPECT_EQ(holder->label.share().load(), "text");
+  });
+  EXPECT_EQ(holder->label.share().owners(), 2U);
+}
+
+}  // namespace
+}  // namespace farheap::testing
