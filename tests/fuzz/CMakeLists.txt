@@ -9,7 +9,8 @@ foreach(source ${sources})
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
   farheap_internal(${name})
-  target_link_libraries(${name} PRIVATE farheap -fsanitize=fuzzer)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE farheap_coordinator farheap_server -fsanitize=fuzzer)
   add_dependencies(fuzzers ${name})
   add_test(NAME Fuzz.${name}
            COMMAND ${name} -seed=1 -runs=100000 -max_len=4096 -malloc_limit_mb=128 -timeout=60

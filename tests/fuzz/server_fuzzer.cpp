@@ -1,0 +1,110 @@
+// A memory server, asked anything at all by a heap's owner. Every reply must be well-formed.
+#include "arbitrary.hpp"
+#include "base/units.hpp"
+#include "protocol/checksum.hpp"
+#include "protocol/write_record.hpp"
+#include "server/replica/datagram_reads.hpp"
+#include "server/replica/replica.hpp"
+
+namespace farheap {
+namespace {
+
+constexpr protocol::HeapId kHeap = 1;
+constexpr protocol::Hello kHello{.server = 1, .heap = kHeap, .owner_epoch = 1, .owner_token = 1};
+
+class CheckedOutputs final : public server::Outputs {
+  void send(server::ConnectionId /*connection*/, std::string frame) override {
+    FARHEAP_CHECK(protocol::decode<protocol::DataReply>(frame).has_value());
+  }
+  server::ConnectionId dial(protocol::ServerId /*server*/,
+                            const std::string& /*address*/) override {
+    return 99;
+  }
+  void close(server::ConnectionId /*connection*/) override {}
+  void tell_coordinators(const protocol::ControlMessage& /*message*/) override {}
+  void report_soon() override {}
+};
+
+protocol::RecordUpdate first_record() {
+  const protocol::Shard shard{.epoch = 1, .members = {{1}, {2}}};
+  return {{.heap = kHeap,
+           .tenant = "blue",
+           .epoch = 1,
+           .id = 1,
+           .owner_epoch = 1,
+           .owner_token = 1,
+           .shards = {shard, shard},
+           .servers = {{1, "one"}, {2, "two"}}}};
+}
+
+/// Mostly sound records, since arbitrary bytes would never be stored.
+std::string_view make_records(Arbitrary& arbitrary) {
+  std::string records;
+  for (std::size_t count = arbitrary.below(8); count > 0; --count) {
+    const auto object = arbitrary.make<protocol::StoredObject>();
+    std::string value(object.erased ? "" : object.value);
+    if (!object.erased && arbitrary.below(8) == 7) value.resize(arbitrary.below(300 * kKiB));
+    const protocol::WriteRecord record{
+        object.container,
+        protocol::object_checksum(kHeap, object.container, object.key, value) ^
+            (object.checksum == 5 ? 1U : 0U),
+        object.erased, object.key, value};
+    records.resize(records.size() + record.encoded_bytes());
+    record.encode(records.data() + records.size() - record.encoded_bytes());
+  }
+  return arbitrary.keep(std::move(records));
+}
+
+protocol::DataRequest make_request(Arbitrary& arbitrary) {
+  auto request = arbitrary.make<protocol::DataRequest>();
+  if (auto* write = std::get_if<protocol::Write>(&request.body)) {
+    for (protocol::WriteSection& section : write->sections) {
+      if (section.records.empty()) section.records = make_records(arbitrary);
+    }
+  } else if (auto* call = std::get_if<protocol::CallAgent>(&request.body);
+             call != nullptr && call->agent.empty()) {
+    call->agent = "slice";
+  }
+  return request;
+}
+
+void read_by_datagram(server::Holdings& holdings, Arbitrary& arbitrary) {
+  std::array<char, protocol::kMaxReadRequestBytes> buffer{};
+  protocol::ReadRequestBuilder request(buffer);
+  for (const auto& read : arbitrary.make<std::vector<protocol::Read>>())
+    (void)request.add(read.container, read.key);
+  const server::Owner owner{holdings.find(kHeap), 1};
+  server::DatagramReads reads(holdings.counts(0));
+  const auto number = reads.add(owner, request.finish(1));
+  reads.prefetch();
+  if (number)
+    FARHEAP_CHECK(protocol::ReadReplyParser(reads.answer(*number, {})).count() == request.count());
+}
+
+}  // namespace
+
+void fuzz(std::string_view input) {
+  static const agents::Registry kAgents;
+  CheckedOutputs outputs;
+  server::Holdings holdings(kHello.server, {.capacity_bytes = 2 * kMiB});
+  server::Replica replica(holdings, 0, kAgents, outputs, 256);
+  replica.tick(Instant() + std::chrono::hours(1));
+  replica.on_control(first_record());
+  replica.on_accept(1, {"blue"});
+  replica.on_frame(1, protocol::encode(protocol::DataRequest{0, kHello}));
+
+  for (Arbitrary arbitrary(input); !arbitrary.exhausted();) {
+    const std::size_t action = arbitrary.below(8);
+    if (action == 6) {
+      read_by_datagram(holdings, arbitrary);
+    } else if (action == 7) {
+      while (replica.work()) continue;
+    } else {
+      replica.on_frame(1, protocol::encode(make_request(arbitrary)));
+    }
+  }
+  replica.on_close(1);
+  while (replica.work()) continue;
+}
+
+}  // namespace farheap
