@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(CURL REQUIRED)
 find_package(LibLZMA REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
@@ -14,5 +15,6 @@ target_link_libraries(farheap_bench PUBLIC farheap farheap_cluster
 farheap_sources(scenarios scenarios)
 add_executable(farheap-bench main.cpp ${scenarios})
 farheap_internal(farheap-bench)
-target_link_libraries(farheap-bench PRIVATE farheap_bench farheap_server CLI11::CLI11 LibLZMA::LibLZMA
+target_link_libraries(farheap-bench PRIVATE farheap_bench farheap_server CLI11::CLI11 CURL::libcurl
+                      LibLZMA::LibLZMA
                       nlohmann_json::nlohmann_json)

@@ -22,3 +22,9 @@ farheap_bench_test(Churn churn ${small} --servers 2 --seconds 1 --rate 2e4)
 farheap_bench_test(MissRatio miss-ratio --budget 8MiB --data 16MiB --accesses 1e5
                    --workloads shifting,drifting)
 farheap_bench_test(Features features --sizes 8,64KiB --threads 2 --scale 0.01 --servers 2)
+farheap_bench_test(HotServer hot-server --clients 40 --rate 4000 --workers 2 --second-workers 1
+                   --cores 1 --background-cores 1 --light --heavy 2 --data 8MiB --warm-up 0.2
+                   --seconds 1)
+farheap_bench_test(HotMemcached hot-server --store memcached --clients 10 --rate 2000 --workers 1
+                   --cores 1 --background-cores 1 --data 4MiB --warm-up 0.2 --seconds 0.5)
+farheap_bench_test(ServerStore server-store --data 16MiB)

@@ -40,6 +40,14 @@ void pin_process(const Cpus& cpus) {
   }
 }
 
+void keep_awake(const std::stop_token& stop, int cpu) {
+  pin_thread({cpu});
+  const sched_param none{};
+  ::sched_setscheduler(0, SCHED_IDLE, &none);
+  while (!stop.stop_requested()) {
+  }
+}
+
 CpuPlan CpuPlan::share_out(unsigned process_cores, unsigned server_cores) {
   if (process_cores == 0) throw InvalidArgument("the process needs at least one core");
   const Cpus all = allowed_cpus();

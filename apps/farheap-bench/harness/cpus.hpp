@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 #include <vector>
 
 namespace farheap::bench {
@@ -14,6 +15,9 @@ Cpus allowed_cpus();
 void pin_thread(const Cpus& cpus);
 /// Confines every thread that this process has now.
 void pin_process(const Cpus& cpus);
+
+/// Spins at the lowest priority, so that a server that sleeps never pays for waking an idle core.
+void keep_awake(const std::stop_token& stop, int cpu);
 
 struct CpuPlan {
   /// Gives the first allowed CPUs to the process, the next to the servers, and the rest (or else

@@ -29,6 +29,7 @@ class MemcachedConnection {
   /// Asks for the server's number of items, with nothing else in flight.
   std::uint64_t count_items();
 
+  int fd() const { return socket_.get(); }
   /// Since the last call.
   std::uint64_t take_bytes_moved() { return std::exchange(bytes_moved_, 0); }
 

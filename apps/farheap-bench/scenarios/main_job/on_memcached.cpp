@@ -1,6 +1,5 @@
 // The main job on pairs of memcached servers, each with one core that is kept awake.
 #include <fmt/format.h>
-#include <sched.h>
 #include <bit>
 #include <deque>
 #include <string>
@@ -30,15 +29,6 @@ std::vector<std::string> memcached_command(const Rig& rig, const std::string& ad
           "--slab-growth-factor=1.1",
           fmt::format("--memory-limit={}", (share_bytes * 3 / 2 / kMiB) + 128),
           fmt::format("--extended=hashpower={},no_lru_crawler,no_lru_maintainer", index_bits)};
-}
-
-// A server that sleeps between requests would otherwise pay for waking an idle core.
-void keep_awake(const std::stop_token& stop, int cpu) {
-  pin_thread({cpu});
-  const sched_param none{};
-  ::sched_setscheduler(0, SCHED_IDLE, &none);
-  while (!stop.stop_requested()) {
-  }
 }
 
 Report measure(const MainJobOptions& options, std::vector<Endpoint> servers, Parent& parent) {

@@ -1,0 +1,50 @@
+#include <string>
+
+#include "base/units.hpp"
+#include "farheap/farheap.hpp"
+#include "scenarios/hot_server/client.hpp"
+
+namespace farheap::bench {
+namespace {
+
+using Map = HashMap<std::uint64_t, std::string>;
+
+class FarheapClient final : public HotClient {
+ public:
+  explicit FarheapClient(unsigned number)
+      : heap_(Heap::open("client-" + std::to_string(number),
+                         {.runtime = Runtime({.budget_bytes = 8 * kMiB})})),
+        map_(heap_.root<Map>("values")) {}
+
+  void read(Keys keys, Found found) override {
+    if (keys.size() > 1) map_.prefetch(keys);
+    for (const std::uint64_t& key : keys) {
+      if (const ReadPin pin = map_.space().read(bytes_of(key))) found(key, pin.bytes());
+    }
+  }
+
+  void write(Keys keys, ValueOf value_of) override {
+    for (const std::uint64_t key : keys) map_.put(key, value_of(key));
+    heap_.flush();
+  }
+
+  void forget(Keys keys) override {
+    for (const std::uint64_t& key : keys) map_.space().evict(bytes_of(key));
+  }
+
+ private:
+  static std::string_view bytes_of(const std::uint64_t& key) {
+    return {reinterpret_cast<const char*>(&key), sizeof key};
+  }
+
+  Heap heap_;
+  Map map_;
+};
+
+}  // namespace
+
+std::unique_ptr<HotClient> open_farheap_client(unsigned number) {
+  return std::make_unique<FarheapClient>(number);
+}
+
+}  // namespace farheap::bench

@@ -1,0 +1,144 @@
+// `farheap-bench hot-server`: many clients whose misses all go to one server.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+#include "cluster/child_process.hpp"
+#include "cluster/local_cluster.hpp"
+#include "farheap/errors.hpp"
+#include "harness/child_process.hpp"
+#include "harness/scenario.hpp"
+#include "scenarios/hot_server/load.hpp"
+#include "scenarios/hot_server/server_meter.hpp"
+
+namespace farheap::bench {
+namespace {
+
+class HotServer : public Scenario {
+  void declare(Flags& flags) override {
+    flags.add("--clients", load_.clients, "Clients, each with its own runtime, heap and sockets");
+    flags.add("--rate", load_.requests_per_s, "Requests offered a second, in all");
+    flags.add("--objects", load_.objects_per_request, "Objects in each request");
+    flags.add("--writes", load_.writes_per_read, "Objects written back for each one asked for");
+    flags.add("--heavy", load_.heavy_clients, "This many clients send nine requests in ten");
+    flags.add("--light", load_.light_client, "Times one more client, which asks for little");
+    flags.add("--workers", workers_, "The hot server's worker cores");
+    flags.add("--second-workers", second_workers_, "Those of the server with the second copies");
+    flags.add("--shards", shards_, "Shards in each heap");
+    flags.add("--cores", reader_cores_, "Cores that send the clients' requests");
+    flags.add("--background-cores", background_cores_, "Cores for the clients' write-back");
+    flags.add("--store", store_, "farheap or memcached");
+    flags.add_bytes("--data", load_.data_bytes, "Bytes of values that are read");
+    flags.add("--warm-up", load_.warm_up_s, "Seconds before the timed ones");
+    flags.add("--seconds", load_.seconds, "Seconds that are timed");
+  }
+
+  Report run() override {
+    check_flags();
+    // Each client has about ten descriptors.
+    rlimit files{};
+    ::getrlimit(RLIMIT_NOFILE, &files);
+    files.rlim_cur = files.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &files);
+    share_out_cpus();
+    Report report = store_ == "farheap" ? on_farheap() : on_memcached();
+    return report.set("store", store_)
+        .set("workers", workers_)
+        .set("cores", load_.reader_cpus.size());
+  }
+
+  void check_flags() const {
+    if (store_ != "farheap" && store_ != "memcached") {
+      throw InvalidArgument("--store is farheap or memcached");
+    }
+    if (std::min({load_.clients, load_.objects_per_request, workers_, second_workers_,
+                  reader_cores_, background_cores_}) == 0 ||
+        load_.requests_per_s <= 0 || load_.seconds <= 0 || load_.writes_per_read < 0) {
+      throw InvalidArgument(
+          "clients, objects, workers, cores, --rate and --seconds must be positive");
+    }
+    if (load_.heavy_clients > load_.clients) throw InvalidArgument("--heavy is over --clients");
+  }
+
+  /// Splits the CPUs in the given proportion. One CPU serves both.
+  static std::pair<Cpus, Cpus> split(const Cpus& cpus, unsigned first, unsigned second) {
+    if (cpus.size() < 2) return {cpus, cpus};
+    const auto count =
+        std::clamp<std::size_t>(cpus.size() * first / (first + second), 1, cpus.size() - 1);
+    const auto middle = cpus.begin() + static_cast<std::ptrdiff_t>(count);
+    return {{cpus.begin(), middle}, {middle, cpus.end()}};
+  }
+
+  void share_out_cpus() {
+    const unsigned readers = reader_cores_ + (load_.light_client ? 1 : 0);
+    plan_ = CpuPlan::share_out(readers + background_cores_, workers_ + second_workers_);
+    std::tie(load_.reader_cpus, load_.background_cpus) =
+        split(plan_.process, readers, background_cores_);
+    if (load_.light_client && load_.reader_cpus.size() == 1) {
+      load_.reader_cpus.push_back(load_.reader_cpus.front());
+    }
+    std::tie(hot_cpus_, second_cpus_) = split(plan_.servers, workers_, second_workers_);
+  }
+
+  std::uint64_t room_bytes() const {
+    return (4 * load_.data_bytes) +
+           (std::uint64_t{load_.clients} * (load_.objects_per_request + 16) * 256 * kKiB);
+  }
+
+  Report on_farheap() {
+    ChildProcess child([&](Parent& parent) {
+      return run_hot_load(load_, open_farheap_client, [&] { return parent.ask("mark"); });
+    });
+    ServerMeter hot;
+    ServerMeter second;
+    // A heap reads from one server, and the roomier one is always chosen.
+    cluster::LocalCluster pool(
+        {.uneven_servers = {{8 * room_bytes(), workers_, hot_cpus_, {}, {hot.flag()}},
+                            {room_bytes(), second_workers_, second_cpus_, {}, {second.flag()}}},
+         .control_cpus = plan_.control,
+         .coordinator_flags = {"--read-width=1", "--rebalance=false",
+                               fmt::format("--shards={}", shards_)}});
+    pin_process(plan_.control);
+    return child.run(pool.client_environment(), [&](const std::string& /*mark*/) {
+      return Report().set("hot_server", hot.read()).set("second_server", second.read());
+    });
+  }
+
+  Report on_memcached() {
+    const cluster::ReservedPort port;
+    ChildProcess child([&](Parent& /*parent*/) {
+      const auto server = transport::Endpoint::parse(port.address());
+      return run_hot_load(
+          load_, [&](unsigned /*number*/) { return open_memcached_client(server); },
+          [] { return Report(); });
+    });
+    const cluster::ChildProcess server(
+        {.command = {"memcached", "--listen=" + port.address(), "--user=root",
+                     "--disable-evictions", fmt::format("--threads={}", workers_),
+                     fmt::format("--conn-limit={}", (8 * load_.clients) + 2048),
+                     fmt::format("--memory-limit={}", room_bytes() / kMiB)},
+         .cpus = hot_cpus_});
+    std::vector<std::jthread> spinners;
+    if (plan_.servers != plan_.process) {
+      for (const int cpu : hot_cpus_) spinners.emplace_back(keep_awake, cpu);
+    }
+    return child.run({});
+  }
+
+  HotLoad load_;
+  unsigned workers_ = 8;
+  unsigned second_workers_ = 2;
+  unsigned shards_ = 64;
+  unsigned reader_cores_ = 17;
+  unsigned background_cores_ = 4;
+  std::string store_ = "farheap";
+  CpuPlan plan_;
+  Cpus hot_cpus_;
+  Cpus second_cpus_;
+};
+
+const Registered<HotServer> kHotServer("hot-server", "Sends many clients' misses to one server");
+
+}  // namespace
+}  // namespace farheap::bench

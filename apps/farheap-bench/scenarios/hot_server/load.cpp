@@ -1,0 +1,234 @@
+#include "scenarios/hot_server/load.hpp"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <future>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "farheap/task.hpp"
+#include "harness/histogram.hpp"
+#include "scenarios/hot_server/key_range.hpp"
+
+namespace farheap::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Later arrivals wait for a task to end, and their latency still runs from their intended start.
+constexpr std::size_t kMaxTasksPerThread = 64;
+constexpr std::size_t kStackBytes = 64 * kKiB;
+constexpr double kLightRequestsPerS = 2000;
+constexpr std::size_t kMaxBurst = 1000;
+constexpr std::size_t kWrittenKeys = 2 * kMaxBurst;
+constexpr unsigned kSetUpThreads = 16;
+
+struct Period {
+  Instant start;
+  Instant timed_from;
+  Instant end;
+};
+
+/// One polling thread, and the clients that it sends for.
+struct alignas(64) Reader {
+  void run(const Period& period, std::uint64_t seed) {
+    Random random(seed);
+    TaskGroup tasks(kStackBytes);
+    Instant due = period.start;
+    for (Instant now = Clock::now(); now < period.end; now = Clock::now()) {
+      if (now >= due && tasks.running() < kMaxTasksPerThread) {
+        auto& from = !heavy.empty() && random.below(10) != 0 ? heavy : ranges;
+        next = {&from[random.below(from.size())], due};
+        tasks.spawn([this, &period] { request(next, period); });
+        due += from_seconds(random.exponential(1 / requests_per_s));
+      }
+      tasks.poll();
+    }
+    tasks.wait();
+  }
+
+  struct Arrival {
+    KeyRange* range;
+    Instant due;
+  };
+
+  void request(Arrival arrival, const Period& period) {
+    const KeyRange::Keys keys = arrival.range->next(objects_per_request);
+    wrong += arrival.range->read(keys);
+    const Instant now = Clock::now();
+    if (now >= period.timed_from && now < period.end) latency.record(now - arrival.due);
+    arrival.range->client().forget(keys);
+  }
+
+  double requests_per_s = 0;
+  std::size_t objects_per_request = 1;
+  std::vector<KeyRange> ranges;
+  std::vector<KeyRange> heavy;
+  Arrival next{};
+  Histogram latency;
+  std::uint64_t wrong = 0;
+};
+
+/// Its clients take turns to write a burst and flush it: each of them once a second, or more often.
+struct Writer {
+  void run(const Period& period, double writes_per_s) {
+    if (ranges.empty() || writes_per_s == 0) return;
+    const auto burst =
+        std::clamp<std::size_t>(static_cast<std::size_t>(writes_per_s) / ranges.size(), 1,
+                                std::min(kMaxBurst, ranges.front().size()));
+    TaskGroup tasks(kStackBytes);
+    std::vector<Mutex> busy(ranges.size());
+    Instant due = period.start;
+    for (std::size_t turn = 0; Clock::now() < period.end; turn = (turn + 1) % ranges.size()) {
+      sleep_until(due);
+      due += from_seconds(static_cast<double>(burst) / writes_per_s);
+      busy[turn].lock();
+      tasks.spawn([&, turn] {
+        const std::lock_guard hold(busy[turn], std::adopt_lock);
+        ranges[turn].write(ranges[turn].next(burst));
+        const Instant now = Clock::now();
+        if (now >= period.timed_from && now < period.end) written += burst;
+      });
+    }
+    tasks.wait();
+  }
+
+  std::vector<KeyRange> ranges;
+  std::uint64_t written = 0;
+};
+
+class Run {
+ public:
+  Run(const HotLoad& load, const OpenClient& open)
+      : load_(load),
+        clients_(load.clients + (load.light_client ? 1 : 0)),
+        readers_(load.reader_cpus.size()),
+        writers_(std::max<std::size_t>(load.background_cpus.size() / 2, 1)) {
+    const Instant start = Clock::now();
+    in_parallel(clients_.size(),
+                [&](std::size_t i) { clients_[i] = open(static_cast<unsigned>(i)); });
+    deal_keys();
+    for_each_range([](KeyRange& range) {
+      range.for_all([&](const KeyRange::Keys& keys) {
+        range.write(keys);
+        range.client().forget(keys);
+      });
+    });
+    note(fmt::format("{} clients opened and loaded in {:.1f} s", clients_.size(),
+                     to_seconds(Clock::now() - start)));
+  }
+
+  Report measure(const MarkServers& mark) {
+    const Instant start = Clock::now() + 50ms;
+    const Instant timed_from = start + from_seconds(load_.warm_up_s);
+    const Period period{start, timed_from, timed_from + from_seconds(load_.seconds)};
+    const double writes_per_s =
+        load_.requests_per_s * load_.objects_per_request * load_.writes_per_read;
+    auto writing = std::async(std::launch::async, [&] {
+      run_threads(writers_.size(), {}, [&](unsigned i) {
+        writers_[i].run(period, writes_per_s / static_cast<double>(std::min(
+                                                   writers_.size(), std::size_t{load_.clients})));
+      });
+    });
+    auto reading = std::async(std::launch::async, [&] {
+      run_threads(readers_.size(), load_.reader_cpus,
+                  [&](unsigned i) { readers_[i].run(period, i); });
+    });
+    std::this_thread::sleep_until(period.timed_from);
+    mark();
+    std::this_thread::sleep_until(period.end);
+    const Report servers = mark();
+    reading.get();
+    writing.get();
+    return report().merge(servers);
+  }
+
+ private:
+  std::size_t shared_readers() const { return readers_.size() - (load_.light_client ? 1 : 0); }
+
+  void in_parallel(std::size_t count, const std::function<void(std::size_t)>& body) const {
+    std::atomic<std::size_t> next{0};
+    run_threads(kSetUpThreads, {}, [&](unsigned /*thread*/) {
+      for (std::size_t i = next++; i < count; i = next++) body(i);
+    });
+  }
+
+  void for_each_range(const std::function<void(KeyRange&)>& body) {
+    std::vector<KeyRange*> all;
+    const auto add = [&](std::vector<KeyRange>& ranges) {
+      for (KeyRange& range : ranges) all.push_back(&range);
+    };
+    for (Reader& reader : readers_) {
+      add(reader.ranges);
+      add(reader.heavy);
+    }
+    for (Writer& writer : writers_) add(writer.ranges);
+    in_parallel(all.size(), [&](std::size_t i) { body(*all[i]); });
+  }
+
+  // With fewer clients than threads, several threads send for one client.
+  void deal_keys() {
+    const std::size_t threads = shared_readers();
+    const std::size_t seats = std::max<std::size_t>(load_.clients, threads);
+    const std::size_t keys = std::max<std::size_t>(
+        load_.data_bytes / 256 / seats, 2 * kMaxTasksPerThread * load_.objects_per_request);
+    std::uint64_t number = 0;
+    for (std::size_t seat = 0; seat < seats; ++seat) {
+      Reader& reader = readers_[seat % threads];
+      reader.ranges.emplace_back(*clients_[seat % load_.clients], ++number, keys);
+      if (seat >= threads) continue;
+      reader.requests_per_s = load_.requests_per_s / static_cast<double>(threads);
+      reader.objects_per_request = load_.objects_per_request;
+      if (load_.heavy_clients == 0) continue;
+      reader.heavy.emplace_back(*clients_[seat % load_.heavy_clients], ++number, keys);
+    }
+    for (std::size_t client = 0; client < load_.clients; ++client) {
+      writers_[client % writers_.size()].ranges.emplace_back(*clients_[client], ++number,
+                                                             std::min(keys / 4 + 1, kWrittenKeys));
+    }
+    if (!load_.light_client) return;
+    readers_.back().ranges.emplace_back(*clients_.back(), ++number, keys);
+    readers_.back().requests_per_s = kLightRequestsPerS;
+  }
+
+  Report report() {
+    std::atomic<std::uint64_t> wrong{0};
+    for_each_range([&](KeyRange& range) {
+      range.for_all([&](const KeyRange::Keys& keys) {
+        range.client().forget(keys);
+        wrong += range.read(keys);
+      });
+    });
+    Histogram latency;
+    std::uint64_t written = 0;
+    for (std::size_t i = 0; i < shared_readers(); ++i) latency.merge(readers_[i].latency);
+    for (const Reader& reader : readers_) wrong += reader.wrong;
+    for (const Writer& writer : writers_) written += writer.written;
+
+    Report report;
+    report.set("clients", load_.clients)
+        .set("offered_per_s", load_.requests_per_s)
+        .set("requests_per_s", static_cast<double>(latency.count()) / load_.seconds)
+        .set("writes_per_s", static_cast<double>(written) / load_.seconds)
+        .merge(latency.report())
+        .set("wrong", wrong.load());
+    if (load_.light_client) report.set("light_client", readers_.back().latency.report());
+    return report;
+  }
+
+  const HotLoad& load_;
+  std::vector<std::unique_ptr<HotClient>> clients_;
+  std::vector<Reader> readers_;
+  std::vector<Writer> writers_;
+};
+
+}  // namespace
+
+Report run_hot_load(const HotLoad& load, const OpenClient& open, const MarkServers& mark) {
+  pin_thread(load.background_cpus);
+  return Run(load, open).measure(mark);
+}
+
+}  // namespace farheap::bench

@@ -1,0 +1,35 @@
+// Open-loop misses and write-back from many clients, on a few polling threads.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/units.hpp"
+#include "harness/cpus.hpp"
+#include "harness/report.hpp"
+#include "scenarios/hot_server/client.hpp"
+
+namespace farheap::bench {
+
+struct HotLoad {
+  unsigned clients = 1000;
+  double requests_per_s = 1e6;
+  unsigned objects_per_request = 1;
+  double writes_per_read = 0.1;
+  unsigned heavy_clients = 0;  // These few send nine requests in ten.
+  bool light_client = false;   // One more, on a core of its own, which is timed apart.
+  std::uint64_t data_bytes = 512 * kMiB;
+  double warm_up_s = 2;
+  double seconds = 10;
+
+  Cpus reader_cpus;
+  Cpus background_cpus;  // For the writers, and the runtimes' own threads.
+};
+
+using OpenClient = std::function<std::unique_ptr<HotClient>(unsigned number)>;
+/// Called when the timed part starts and again when it ends. The second answer joins the report.
+using MarkServers = std::function<Report()>;
+
+Report run_hot_load(const HotLoad& load, const OpenClient& open, const MarkServers& mark);
+
+}  // namespace farheap::bench

@@ -1,0 +1,75 @@
+#include "scenarios/hot_server/server_meter.hpp"
+
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <memory>
+#include <numeric>
+
+#include "farheap/errors.hpp"
+#include "harness/histogram.hpp"
+
+namespace farheap::bench {
+namespace {
+
+std::string fetch(const std::string& url) {
+  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl(curl_easy_init(),
+                                                                 curl_easy_cleanup);
+  std::string body;
+  const curl_write_callback append = [](char* bytes, std::size_t /*one*/, std::size_t count,
+                                        void* out) {
+    static_cast<std::string*>(out)->append(bytes, count);
+    return count;
+  };
+  curl_easy_setopt(curl.get(), CURLOPT_URL, url.c_str());
+  curl_easy_setopt(curl.get(), CURLOPT_NOPROXY, "*");
+  curl_easy_setopt(curl.get(), CURLOPT_TIMEOUT, 30L);
+  curl_easy_setopt(curl.get(), CURLOPT_WRITEFUNCTION, append);
+  curl_easy_setopt(curl.get(), CURLOPT_WRITEDATA, &body);
+  if (const CURLcode code = curl_easy_perform(curl.get()); code != CURLE_OK) {
+    throw Error("cannot read " + url + ": " + curl_easy_strerror(code));
+  }
+  return body;
+}
+
+}  // namespace
+
+ServerMeter::Counters ServerMeter::scrape() const {
+  Counters counters;
+  const std::string page = fetch("http://" + port_.address() + "/metrics");
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(page, '\n'))) {
+    if (const std::size_t end = line.find("_total{worker="); end != std::string::npos) {
+      counters[line.substr(0, end)].push_back(std::stod(line.substr(line.rfind(' '))));
+    }
+  }
+  return counters;
+}
+
+Report ServerMeter::read() {
+  Counters counters = scrape();
+  const Instant now = Clock::now();
+  const auto rates = [&](const std::string& name) {
+    std::vector<double> by_worker = counters.at("farheap_server_" + name);
+    std::vector<double>& before = last_["farheap_server_" + name];
+    before.resize(by_worker.size());
+    std::ranges::transform(by_worker, before, by_worker.begin(), [&](double is, double was) {
+      return (is - was) / to_seconds(now - last_at_);
+    });
+    return by_worker;
+  };
+  const auto sum = [&](const std::string& name) {
+    const std::vector<double> by_worker = rates(name);
+    return std::reduce(by_worker.begin(), by_worker.end());
+  };
+  Report report;
+  report.set("datagrams_per_s", sum("read_requests"))
+      .set("reads_per_s", sum("objects_read"))
+      .set("writes_per_s", sum("objects_written"))
+      .set("busy", rates("busy_seconds"));
+  last_ = std::move(counters);
+  last_at_ = now;
+  return report;
+}
+
+}  // namespace farheap::bench
