@@ -5,6 +5,7 @@
 #include <array>
 #include <thread>
 
+#include "copy_comparison.hpp"
 #include "operator_session.hpp"
 
 namespace farheap::cli {
@@ -33,34 +34,6 @@ std::string heap_table(const Json& heaps) {
                      text_of(heap["owner"]) + (away ? " (not connected)" : "")});
   }
   return format_table(table);
-}
-
-struct Finding {
-  enum Kind : std::uint8_t { kSame, kUnchecked, kDamaged } kind;
-  std::string detail;
-};
-
-Finding compare(const Json& copies) {
-  for (const Json& copy : copies) {
-    if (copy["corrupt"] > 0) {
-      return {Finding::kDamaged, fmt::format("{} objects on {} fail their checksums",
-                                             text_of(copy["corrupt"]), text_of(copy["address"]))};
-    }
-  }
-  if (copies.size() < 2) return {Finding::kUnchecked, "it has fewer than two complete copies"};
-  const Json& first = copies.front();
-  for (const Json& copy : copies) {
-    const auto agree = [&](const char* field) { return copy[field] == first[field]; };
-    const bool same = agree("objects") && agree("sum");
-    const bool comparable = copy["steady"] == true && first["steady"] == true &&
-                            agree("owner_epoch") && agree("write_number");
-    if (same) continue;
-    if (!comparable) return {Finding::kUnchecked, "it has writes under way"};
-    return {Finding::kDamaged, fmt::format("the copies differ: {} objects on {}, and {} on {}",
-                                           text_of(first["objects"]), text_of(first["address"]),
-                                           text_of(copy["objects"]), text_of(copy["address"]))};
-  }
-  return {Finding::kSame};
 }
 
 }  // namespace
@@ -113,7 +86,7 @@ int verify_heap(const Access& access, const HeapName& name) {
     for (int tries = 0; tries < kComparisonTries && finding.kind == Finding::kUnchecked; ++tries) {
       std::this_thread::sleep_for(tries * 20ms);
       copies = call(patient, "heap.digest", {{"heap", heap["id"]}, {"shard", shard}});
-      finding = compare(copies);
+      finding = compare_copies(copies);
     }
     ++counts.at(finding.kind);
     if (finding.kind == Finding::kSame) {

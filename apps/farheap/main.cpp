@@ -2,7 +2,7 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
+#include <cstdlib>
 #include <functional>
 #include <iostream>
 
@@ -15,6 +15,11 @@ namespace farheap::cli {
 namespace {
 
 constexpr std::uint32_t kMaxShardCount = 1024;
+
+std::string environment_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
 
 /// Adds an option whose text goes through `parse`.
 template <class Value>
@@ -61,6 +66,10 @@ class Program {
   }
 
   int run(int argc, char** argv) {
+    // Not CLI11's envname: commands share these fields, and it would let the environment of one
+    // that was not chosen overwrite the flags of the one that was.
+    access_.pool = environment_variable("FARHEAP_POOL");
+    access_.secret_file = environment_variable("FARHEAP_SECRET_FILE");
     try {
       app_.parse(argc, argv);
       return chosen_();
@@ -85,8 +94,7 @@ class Program {
   CLI::App& operator_command(CLI::App& parent, const std::string& name, const std::string& help,
                              std::function<int()> action) {
     CLI::App& added = command(parent, name, help, std::move(action));
-    added.add_option("--pool", access_.pool, "Coordinators' addresses, separated by commas")
-        ->envname("FARHEAP_POOL");
+    added.add_option("--pool", access_.pool, "Coordinators' addresses (default: $FARHEAP_POOL)");
     add_secret(added);
     add_duration(added, "--timeout", access_.timeout, "How long to wait for a coordinator");
     added.add_flag("--json", access_.json, "Print JSON");
@@ -94,8 +102,8 @@ class Program {
   }
 
   void add_secret(CLI::App& command) {
-    command.add_option("--secret-file", access_.secret_file, "The pool's secret")
-        ->envname("FARHEAP_SECRET_FILE");
+    command.add_option("--secret-file", access_.secret_file,
+                       "The pool's secret (default: $FARHEAP_SECRET_FILE)");
   }
 
   /// A node's settings come from its flags, and failing those from its file.

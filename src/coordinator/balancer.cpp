@@ -25,7 +25,7 @@ double fullness(const Server& server, double more_bytes = 0) {
 
 bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) {
   const auto amount = static_cast<double>(bytes);
-  return bytes > 0 && target.assigned.transfers < kMaxTransfers &&
+  return bytes > 0 && !busy_moving(target) &&
          fullness(target, amount) <= fullness(source, -amount / 2);
 }
 
@@ -103,7 +103,7 @@ bool Balancer::unload(Server& source, bool urgent) {
   const auto heaps = heaps_by_size(source);
   for (const bool whole : {true, false}) {
     for (const auto& [bytes, id] : heaps) {
-      if (fullness(source) <= mean_fullness_ || source.assigned.transfers >= kMaxTransfers) {
+      if (fullness(source) <= mean_fullness_ || busy_moving(source)) {
         return moved;
       }
       Heap& heap = *pool_.catalog.find(id);
@@ -144,7 +144,7 @@ bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIn
                           width_allowed(heap, Role::kSecond)};
   bool moved = false;
   for (const ShardIndex index : shards) {
-    if (fullness(source) <= mean_fullness_ || source.assigned.transfers >= kMaxTransfers) break;
+    if (fullness(source) <= mean_fullness_ || busy_moving(source)) break;
     const Shard& shard = heap.record.shards[index];
     const Role role = role_of(shard, source.id());
     const std::uint64_t bytes = pool_.shard_bytes(heap, index);

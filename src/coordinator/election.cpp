@@ -61,8 +61,10 @@ bool Election::should_take_over(std::size_t audible, Instant now) {
   // A leader that is cut off from servers that this one hears would replace them for nothing.
   if (audible <= leader.audible) outheard_since_ = now;
   const bool stale = answered_at_ && *answered_at_ - claim_since_ >= kTakeOverAfter;
-  return claim_->empty() || leader.name == name_ || stale ||
-         now - outheard_since_ >= kTakeOverAfter;
+  // A restarted coordinator need not wait for its former self. Only once, though, or two with the
+  // same name would depose each other for ever.
+  const bool predecessor = leader.name == name_ && steps_ == 0;
+  return claim_->empty() || predecessor || stale || now - outheard_since_ >= kTakeOverAfter;
 }
 
 Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant now) {

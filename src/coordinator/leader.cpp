@@ -42,7 +42,7 @@ void Leader::heard(Server& server, const std::vector<HeapId>& heaps) {
     // One that was sent every record is merely late, unless the store is the one behind. One
     // that the record no longer names is sent no more, and may have missed the last.
     const Heap* known = pool_.catalog.find(heap);
-    if (known == nullptr || !pool_.confirmed(*known) ||
+    if (known == nullptr || contradicts(server, known->record) ||
         known->record.address_of(server.id()) == nullptr) {
       reconcile(pool_, server, heap);
     }

@@ -30,12 +30,15 @@ std::uint64_t Pool::heap_bytes(const Heap& heap, bool with_credit) const {
 bool Pool::confirmed(const Heap& heap) const {
   return std::ranges::all_of(heap.record.servers, [&](const protocol::ServerAddress& named) {
     const Server* server = roster.find(named.server);
-    if (server == nullptr || !server->up()) return true;
-    const protocol::HeapReport* report = server->report_on(heap.id());
-    return server->reported &&
-           (report == nullptr || protocol::lineage_of(report->epoch, report->record, heap.record) !=
-                                     protocol::Lineage::kFork);
+    return server == nullptr || !server->up() ||
+           (server->reported && !contradicts(*server, heap.record));
   });
+}
+
+bool contradicts(const Server& server, const HeapRecord& record) {
+  const protocol::HeapReport* report = server.report_on(record.heap);
+  return report != nullptr &&
+         protocol::lineage_of(report->epoch, report->record, record) == protocol::Lineage::kFork;
 }
 
 }  // namespace farheap::coordinator

@@ -38,4 +38,7 @@ struct Pool {
   bool confirmed(const Heap& heap) const;
 };
 
+/// Whether the server holds a version of the record that is neither it nor one of its ancestors.
+bool contradicts(const Server& server, const HeapRecord& record);
+
 }  // namespace farheap::coordinator

@@ -43,9 +43,7 @@ HeapRecord join_histories(Pool& pool, const HeapRecord& ours, const HeapRecord& 
 void reconcile(Pool& pool, const Server& server, HeapId heap) {
   const protocol::HeapReport* report = server.report_on(heap);
   const Heap* known = pool.catalog.find(heap);
-  if (report != nullptr &&
-      (known == nullptr ||
-       protocol::lineage_of(report->epoch, report->record, known->record) == Lineage::kFork)) {
+  if (report != nullptr && (known == nullptr || contradicts(server, known->record))) {
     pool.actions.send(server.link, protocol::WantRecord{heap});
     return;
   }

@@ -15,6 +15,9 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kSweepInterval = 250ms;
+constexpr std::uint32_t kMostTransfers = 32;
+constexpr std::uint32_t kMostSmallTransfers = 256;
+constexpr std::uint64_t kSmallRoundBytes = std::uint64_t{32} << 20;
 
 void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
   const Shard& shard = heap.record.shards[index];
@@ -44,6 +47,13 @@ bool spans_domains(Roster& roster) {
 }
 
 }  // namespace
+
+bool busy_moving(const Server& server) {
+  // Each round of moves takes a heartbeat however small they are, so small ones go in crowds.
+  const Assignment& assigned = server.assigned;
+  const bool small = assigned.incoming_bytes + assigned.outgoing_bytes < kSmallRoundBytes;
+  return assigned.transfers >= (small ? kMostSmallTransfers : kMostTransfers);
+}
 
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
   Shard shard = heap.record.shards[index];

@@ -11,8 +11,8 @@
 
 namespace farheap::coordinator {
 
-/// How many moves a server takes part in at once. Repairs are not limited.
-inline constexpr std::uint32_t kMaxTransfers = 32;
+/// Whether the server takes part in as many planned moves as it should. Repairs are not limited.
+bool busy_moving(const Server& server);
 
 /// Starts a planned move of one copy.
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to);

@@ -125,7 +125,7 @@ class Review {
   }
 
   void move_away(ShardIndex index, Server& leaver) {
-    if (leaver.assigned.transfers >= kMaxTransfers) return;
+    if (busy_moving(leaver)) return;
     const Shard& shard = heap_.record.shards[index];
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
     Server* target = placer().choose(shard, leaver.id(), bytes, false);

@@ -17,6 +17,8 @@ class Spaces : public ModelPool {
 };
 
 TEST_F(Spaces, CreditStopsShortOfWhatRepairWouldNeed) {
+  // All but the largest server, and an eighth more.
+  constexpr std::uint64_t kUsableBytes = 4 * kGiB - kGiB / 4;
   add_server("", 2 * kGiB);
   start(4);
   // Every server grants all that it may, as soon as it may.
@@ -25,9 +27,9 @@ TEST_F(Spaces, CreditStopsShortOfWhatRepairWouldNeed) {
     for (ModelServer& model : servers) {
       granted += model.credit_bytes = std::max(model.credit_bytes, model.allowance.limit_bytes);
     }
-    ASSERT_LE(granted, 4 * kGiB);
+    ASSERT_LE(granted, kUsableBytes);
   });
-  EXPECT_GT(status().credit_bytes, 4 * kGiB * 99 / 100);
+  EXPECT_GT(status().credit_bytes, kUsableBytes * 99 / 100);
 }
 
 TEST_F(Spaces, AFullPoolSaysSoAndStillRepairs) {

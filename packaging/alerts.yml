@@ -1,0 +1,84 @@
+# Prometheus alert rules for a farheap pool. docs/operations.md says what to do for each.
+# They assume one pool for each Prometheus; for several, add your pool's label to each aggregation.
+groups:
+  - name: farheap
+    rules:
+      - alert: FarheapDataLost
+        expr: max(farheap_pool_lost_shards) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have lost every complete copy."
+
+      - alert: FarheapCannotSave
+        expr: max(farheap_pool_servers_up) < 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than two servers are up, so nothing can be saved.
+
+      - alert: FarheapNoLeader
+        expr: absent(farheap_coordinator_leading * farheap_coordinator_etcd_reachable == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads, so heaps cannot open and failed servers are not replaced.
+
+      - alert: FarheapDegraded
+        expr: max(farheap_pool_degraded_shards) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have fewer than two usable copies."
+
+      - alert: FarheapRepairStuck
+        expr: >-
+          max(farheap_pool_degraded_shards) > 0
+          unless sum(rate(farheap_server_repaired_bytes_total[2m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Shards are degraded, and nothing is being copied.
+
+      - alert: FarheapEtcdUnreachable
+        expr: farheap_coordinator_etcd_reachable == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Coordinator {{ $labels.instance }} cannot reach etcd."
+
+      - alert: FarheapServerDown
+        expr: farheap_pool_server_up == 0 unless on (server) farheap_pool_server_up == 1
+          unless on (id) max_over_time(farheap_pool_server_draining[15m]) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} has stopped without being drained."
+
+      - alert: FarheapPoolNearlyFull
+        expr: >-
+          (farheap_pool_used_bytes + farheap_pool_credit_bytes)
+          / (farheap_pool_capacity_bytes - farheap_pool_headroom_bytes) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the space outside the repair headroom is used."
+
+      - alert: FarheapTenantNearQuota
+        expr: farheap_tenant_committed_bytes / farheap_tenant_quota_bytes > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tenant {{ $labels.tenant }} has used {{ $value | humanizePercentage }} of its quota."
+
+      - alert: FarheapServerHot
+        expr: farheap_pool_server_busy_ratio > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The workers of server {{ $labels.server }} are nearly always busy."
+
+      - alert: FarheapCorruptObjects
+        expr: sum by (instance) (increase(farheap_server_mend_requests_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Objects read from {{ $labels.instance }} have failed their checksums."

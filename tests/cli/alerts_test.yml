@@ -1,0 +1,40 @@
+# For `promtool test rules`: each alert fires when it should, and none fires on a healthy pool.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - name: healthy, with a drained server and a restarted one
+    interval: 1m
+    input_series:
+      - {series: farheap_coordinator_leading, values: 1x20}
+      - {series: farheap_coordinator_etcd_reachable, values: 1x20}
+      - {series: farheap_pool_servers_up, values: 3x20}
+      - {series: farheap_pool_lost_shards, values: 0x20}
+      - {series: farheap_pool_degraded_shards, values: 0x20}
+      - {series: 'farheap_pool_server_up{server="a", id="1"}', values: 0x20}
+      - {series: 'farheap_pool_server_up{server="a", id="2"}', values: 1x20}
+      - {series: 'farheap_pool_server_up{server="b", id="3"}', values: 1x9 0x10}
+      - {series: 'farheap_pool_server_draining{server="b", id="3"}', values: 1x9 0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 15m, exp_samples: []}
+
+  - name: everything wrong
+    interval: 1m
+    input_series:
+      - {series: farheap_coordinator_leading, values: 1x20}
+      - {series: farheap_coordinator_etcd_reachable, values: 0x20}
+      - {series: farheap_pool_servers_up, values: 1x20}
+      - {series: farheap_pool_lost_shards, values: 1x20}
+      - {series: farheap_pool_degraded_shards, values: 5x20}
+      - {series: farheap_pool_used_bytes, values: 60x20}
+      - {series: farheap_pool_credit_bytes, values: 10x20}
+      - {series: farheap_pool_capacity_bytes, values: 100x20}
+      - {series: farheap_pool_headroom_bytes, values: 25x20}
+      - {series: 'farheap_pool_server_up{server="a", id="1"}', values: 0x20}
+      - {series: 'farheap_pool_server_busy_ratio{server="b", id="2"}', values: 1x20}
+      - {series: 'farheap_tenant_committed_bytes{tenant="t"}', values: 95x20}
+      - {series: 'farheap_tenant_quota_bytes{tenant="t"}', values: 100x20}
+      - {series: farheap_server_repaired_bytes_total, values: 7x20}
+      - {series: farheap_server_mend_requests_total, values: 0+1x20}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 15m
+        exp_samples: [{labels: '{}', value: 11}]

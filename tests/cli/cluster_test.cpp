@@ -1,0 +1,61 @@
+// `farheap cluster up` and `down`, and what a local pool leaves behind.
+#include "cli/shell.hpp"
+
+namespace farheap::testing {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// How many processes have the folder on their command line.
+std::size_t processes_in(const fs::path& folder) {
+  std::size_t count = 0;
+  for (const fs::directory_entry& process : fs::directory_iterator("/proc")) {
+    if (contents_of(process.path() / "cmdline").find(folder.string()) != std::string::npos) ++count;
+  }
+  return count;
+}
+
+class ClusterCommand : public ::testing::Test {
+ protected:
+  Outcome in_folder(const std::string& script) {
+    return run({"/bin/sh", "-c", R"(cd "$1" && farheap=$2 && )" + script, "sh", scratch.path(),
+                cluster::sibling_program("farheap")},
+               {"FARHEAP_POOL=", "FARHEAP_SECRET_FILE="});
+  }
+  void TearDown() override { in_folder(R"("$farheap" cluster down)"); }
+
+  const cluster::ScratchFolder scratch;
+  const fs::path folder = scratch.path() / ".farheap-cluster";
+};
+
+TEST_F(ClusterCommand, UpPrintsHowToConnectAndDownEndsEverything) {
+  const Outcome up =
+      in_folder(R"sh(eval "$("$farheap" cluster up --servers 2)" && cd / && "$farheap" status)sh");
+  EXPECT_EQ(up.status, 0) << up.output;
+  EXPECT_EQ(in_folder(R"("$farheap" status --json)").json()["servers_up"], 2);
+  EXPECT_EQ(fs::status(folder).permissions(), fs::perms::owner_all);
+  EXPECT_THAT(in_folder(R"("$farheap" cluster up)").output, HasSubstr("exists"));
+
+  EXPECT_EQ(in_folder(R"("$farheap" cluster down)").status, 0);
+  EXPECT_FALSE(fs::exists(folder));
+  EXPECT_EQ(processes_in(folder), 0U);
+  EXPECT_THAT(in_folder(R"("$farheap" cluster down)").output, HasSubstr("no pool"));
+}
+
+TEST_F(ClusterCommand, KillingThePoolsParentLeavesNothingBehind) {
+  cluster::ChildProcess keeper({farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
+                                {},
+                                scratch.path() / "log"});
+  ASSERT_TRUE(eventually([&] { return fs::exists(folder / "pool"); }));
+  EXPECT_GE(processes_in(folder), 5U);
+  keeper.kill();
+  EXPECT_TRUE(eventually([&] { return !fs::exists(folder) && processes_in(folder) == 0; }));
+}
+
+TEST(LocalCluster, ANodeThatCannotStartIsQuoted) {
+  EXPECT_THAT([] { const cluster::LocalCluster pool({.coordinator_flags = {"--no-such-flag"}}); },
+              ::testing::ThrowsMessage<Error>(HasSubstr("--no-such-flag")));
+}
+
+}  // namespace
+}  // namespace farheap::testing

@@ -1,0 +1,68 @@
+// Metrics and alert rules, judged by a real Prometheus.
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+#include "cli/shell.hpp"
+
+namespace farheap::testing {
+namespace {
+
+constexpr const char* kRules = FARHEAP_SOURCE_DIR "/packaging/alerts.yml";
+
+TEST(Alerts, PromtoolAcceptsTheRulesAndTheyFireWhenTheyShould) {
+  const Outcome checked = run({"promtool", "check", "rules", kRules});
+  EXPECT_EQ(checked.status, 0) << checked.output;
+  const Outcome tested =
+      run({"promtool", "test", "rules", FARHEAP_SOURCE_DIR "/tests/cli/alerts_test.yml"});
+  EXPECT_EQ(tested.status, 0) << tested.output;
+}
+
+class Metrics : public ShellTest {
+ protected:
+  cluster::ClusterOptions pool_options() const override { return {.metrics = true}; }
+
+  /// Whether the expression comes to have a result.
+  bool finds(const std::string& expression) const {
+    return eventually([&] {
+      const Outcome outcome =
+          run({"promtool", "query", "instant", "http://" + port.address(), expression});
+      return outcome.status == 0 && outcome.output.find("=>") != std::string::npos;
+    });
+  }
+
+  const cluster::ReservedPort port;
+};
+
+TEST_F(Metrics, PrometheusScrapesEverySeriesThatTheAlertsUse) {
+  const std::filesystem::path& folder = pool().folder();
+  std::ofstream(folder / "prometheus.yml")
+      << "global: {scrape_interval: 1s, evaluation_interval: 1s}\nrule_files: ['" << kRules
+      << "']\nscrape_configs: [{job_name: farheap, static_configs: " << pool().metrics_targets()
+      << "}]\n";
+  const cluster::ChildProcess prometheus(
+      {{"prometheus", "--config.file", folder / "prometheus.yml", "--storage.tsdb.path",
+        folder / "tsdb", "--web.listen-address", port.address()},
+       {},
+       folder / "prometheus.log"});
+  fill(1000);
+  pool().call("tenant.quota", R"({"tenant": "default", "bytes": 1000000000})");
+  pool().call("tenant.quota", R"({"tenant": "a\"b\\c", "bytes": 1})");
+
+  ASSERT_TRUE(finds("sum(up) == 4")) << contents_of(folder / "prometheus.log");
+  EXPECT_TRUE(finds("farheap_pool_used_bytes == scalar(sum(farheap_server_used_bytes)) > 2e6"));
+  EXPECT_TRUE(finds(R"(farheap_tenant_quota_bytes{tenant="a\"b\\c"} == 1)"));
+  const Words words = absl::StrSplit(contents_of(kRules), absl::ByAnyChar(" \n()["));
+  for (const std::string& word : std::set(words.begin(), words.end())) {
+    ASSERT_TRUE(!word.starts_with("farheap_") || finds(word)) << word;
+  }
+
+  close_heap();
+  pool().kill(NodeKind::kServer, 0);
+  pool().kill(NodeKind::kServer, 1);
+  EXPECT_TRUE(
+      finds(R"(ALERTS{alertname="FarheapDegraded"} or ALERTS{alertname="FarheapDataLost"})"));
+}
+
+}  // namespace
+}  // namespace farheap::testing
