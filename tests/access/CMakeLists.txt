@@ -1,0 +1,1 @@
+farheap_test(access_test farheap_test_support)
