@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "agents/query_agent.hpp"
 #include "agents/slice_agent.hpp"
 
 namespace farheap::agents {
@@ -13,7 +14,9 @@ constexpr const char* kEntryPoint = "farheap_register_agents_v1";
 
 }  // namespace
 
-Registry::Registry() { factories_.emplace(kSliceAgent, start_slice_agent); }
+Registry::Registry()
+    : factories_{{std::string(kQueryAgent), start_query_agent},
+                 {std::string(kSliceAgent), start_slice_agent}} {}
 
 void Registry::add(std::string_view name, AgentFactory factory) {
   if (name.empty() || factory == nullptr) {

@@ -1,0 +1,27 @@
+// The stored form of one column of one row group. docs/dataframe-format.md describes it.
+//
+// Every value comes back bit for bit. Decoding checks all that it reads, because a server decodes
+// whatever a tenant has stored.
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "agents/packed_ints.hpp"
+#include "farheap/batch.hpp"
+
+namespace farheap::agents {
+
+/// Unless it has only one row, a row group decodes to no more than this.
+inline constexpr std::size_t kMaxDecodedBytes = std::size_t{512} << 10;
+
+/// Appends rows [begin, end) to `out`.
+void encode_column(const Column& column, std::size_t begin, std::size_t end, std::string& out);
+
+/// Replaces `out` with the selected ones of the `rows` rows. False if the bytes are malformed, or
+/// are not of the type that `out` has.
+[[nodiscard]] bool decode_column(std::string_view bytes, std::size_t rows, Selection selection,
+                                 Column& out);
+
+}  // namespace farheap::agents

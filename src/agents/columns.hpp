@@ -1,0 +1,43 @@
+// Moving rows between columns. Operators borrow their input as `Rows` and own what they keep as
+// `Columns`. Both have at least one column, and all columns of either have the same size.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "farheap/batch.hpp"
+
+namespace farheap::agents {
+
+using Types = std::vector<ColumnType>;
+using Columns = std::vector<Column>;
+using Rows = std::span<const Column* const>;
+using Indices = std::span<const std::uint32_t>;
+
+inline std::size_t row_count(Rows rows) { return rows.front()->size(); }
+inline std::size_t row_count(const Columns& columns) { return columns.front().size(); }
+std::vector<const Column*> borrow(const Columns& columns);
+
+Types types_of(const Schema& schema);
+Columns empty_columns(const Types& types);
+/// Throws `InvalidArgument`, listing the names that there are.
+std::size_t find_field(const Schema& schema, std::string_view name);
+
+/// What rows [begin, end) take in memory, counting 9 bytes a cell and the text.
+std::size_t decoded_bytes(Rows rows, std::size_t begin, std::size_t end);
+std::size_t decoded_bytes(const Columns& columns);
+
+void append_range(Column& to, const Column& from, std::size_t begin, std::size_t end);
+void append_picked(Column& to, const Column& from, Indices picked);
+void append_range(Columns& to, Rows from, std::size_t begin, std::size_t end);
+void append_picked(Columns& to, Rows from, Indices picked);
+inline void append_all(Columns& to, Rows from) { append_range(to, from, 0, row_count(from)); }
+void clear_rows(Columns& columns);
+
+/// Makes each NaN null.
+void null_nans(Column& column);
+
+}  // namespace farheap::agents

@@ -1,0 +1,250 @@
+#include "agents/kernels.hpp"
+
+#include <chrono>
+#include <cmath>
+#include <functional>
+
+#include "agents/columns.hpp"
+
+namespace farheap::agents {
+namespace {
+
+using Int = std::int64_t;
+using Bits = std::uint64_t;
+
+constexpr Int kMinute = 60'000'000;
+constexpr Int kHour = 60 * kMinute;
+constexpr Int kDay = 24 * kHour;
+
+template <class Out, class F, class... In>
+void map(std::vector<Out>& out, F f, const std::vector<In>&... in) {
+  const std::size_t rows = std::max({in.size()...});
+  out.resize(rows);
+  [=](Out* __restrict to, const In*... from) {
+    for (std::size_t i = 0; i < rows; ++i) to[i] = static_cast<Out>(f(from[i]...));
+  }(out.data(), in.data()...);
+}
+
+template <class F>
+void map_texts(Column& out, F f, const Column& a, const Column& b) {
+  out.ints.resize(a.size());
+  for (std::size_t i = 0; i < a.size(); ++i)
+    out.ints[i] = static_cast<Int>(f(a.text(i), b.text(i)));
+}
+
+void inherit_nulls(Column& out, const Column& a, const Column& b) {
+  if (a.valid.empty() || b.valid.empty()) {
+    out.valid = a.valid.empty() ? b.valid : a.valid;
+  } else {
+    map(out.valid, std::bit_and(), a.valid, b.valid);
+  }
+}
+
+template <class Undefined>
+void null_where(Column& out, Undefined undefined) {
+  for (std::size_t i = 0; i < out.size(); ++i) {
+    if (!undefined(i)) continue;
+    out.valid.resize(out.size(), 1);
+    out.valid[i] = 0;
+  }
+}
+
+template <class F>
+void real(Column& out, const Column& a, F f) {
+  map(out.floats, f, a.floats);
+  null_nans(out);
+}
+
+template <class F>
+void arithmetic(Column& out, const Column& a, const Column& b, F f) {
+  if (out.type == ColumnType::kInt64) {
+    return map(out.ints, [f](Bits x, Bits y) { return f(x, y); }, a.ints, b.ints);
+  }
+  map(out.floats, f, a.floats, b.floats);
+  null_nans(out);
+}
+
+/// Takes the sign of the divisor, as in Python.
+Int floor_modulo(Int x, Int y) {
+  if (y == 0 || y == -1) return 0;
+  const Int rest = x % y;
+  return rest != 0 && (rest < 0) != (y < 0) ? rest + y : rest;
+}
+
+template <Int kUnit>
+Int floor_divide(Int x) {
+  return x / kUnit - (x % kUnit < 0 ? 1 : 0);
+}
+
+template <Int kUnit, Int kCycle, Int kStart = 0>
+void clock_part(Column& out, const Column& a) {
+  const auto part = [](Int x) {
+    const Int units = floor_divide<kUnit>(x) + kStart;
+    return units - floor_divide<kCycle>(units) * kCycle;
+  };
+  map(out.ints, part, a.ints);
+}
+
+template <class Part>
+void date_part(Column& out, const Column& a, Part part) {
+  const auto of_time = [part](Int x) {
+    const std::chrono::sys_days day{std::chrono::days(floor_divide<kDay>(x))};
+    return part(std::chrono::year_month_day(day));
+  };
+  map(out.ints, of_time, a.ints);
+}
+
+void sign_change(Column& out, const Column& a, bool only_negatives) {
+  if (a.type == ColumnType::kFloat64) {
+    return map(out.floats, [=](double x) { return only_negatives ? std::abs(x) : -x; }, a.floats);
+  }
+  const auto change = [=](Int x) {
+    return only_negatives && x >= 0 ? static_cast<Bits>(x) : 0 - static_cast<Bits>(x);
+  };
+  map(out.ints, change, a.ints);
+}
+
+void to_int(Column& out, const Column& a) {
+  if (a.type != ColumnType::kFloat64) return map(out.ints, std::identity(), a.ints);
+  const auto fits = [](double x) { return x >= -0x1p63 && x < 0x1p63; };
+  map(out.ints, [fits](double x) { return fits(x) ? x : 0; }, a.floats);
+  null_where(out, [&](std::size_t i) { return !fits(a.floats[i]); });
+}
+
+template <class F>
+void compare(Column& out, const Column& a, const Column& b, F f) {
+  if (a.type == ColumnType::kString) return map_texts(out, f, a, b);
+  if (a.type == ColumnType::kFloat64) return map(out.ints, f, a.floats, b.floats);
+  map(out.ints, f, a.ints, b.ints);
+}
+
+/// An operand that is `decisive` settles the answer even when the other is null.
+template <class F>
+void logic(Column& out, const Column& a, const Column& b, F f, Int decisive) {
+  map(out.ints, f, a.ints, b.ints);
+  for (std::size_t i = 0; i < out.valid.size(); ++i) {
+    if (out.valid[i] != 0) continue;
+    if ((!a.is_null(i) && a.ints[i] == decisive) || (!b.is_null(i) && b.ints[i] == decisive)) {
+      out.ints[i] = decisive;
+      out.valid[i] = 1;
+    }
+  }
+}
+
+template <class TakeFirst>
+void choose(Column& out, const Column& first, const Column& second, TakeFirst take_first) {
+  out.clear();
+  for (std::size_t i = 0; i < first.size(); ++i) {
+    const Column& from = take_first(i) ? first : second;
+    if (from.is_null(i)) {
+      out.push_null();
+    } else if (out.type == ColumnType::kString) {
+      out.push_text(from.text(i));
+    } else if (out.type == ColumnType::kFloat64) {
+      out.push_float(from.floats[i]);
+    } else {
+      out.push_int(from.ints[i]);
+    }
+  }
+}
+
+void is_null(Column& out, const Column& a) {
+  out.valid.clear();
+  if (a.valid.empty()) return out.ints.assign(a.size(), 0);
+  map(out.ints, std::logical_not(), a.valid);
+}
+
+}  // namespace
+
+void run_kernel(Op op, const Operands& operands, Column& out) {
+  using Date = std::chrono::year_month_day;
+  using Text = std::string_view;
+  const Column& a = *operands[0];
+  const Column& b = operands[1] != nullptr ? *operands[1] : a;
+  inherit_nulls(out, a, b);
+  switch (op) {
+    case Op::kAdd:
+      return arithmetic(out, a, b, std::plus());
+    case Op::kSubtract:
+      return arithmetic(out, a, b, std::minus());
+    case Op::kMultiply:
+      return arithmetic(out, a, b, std::multiplies());
+    case Op::kDivide:
+      map(out.floats, std::divides(), a.floats, b.floats);
+      return null_nans(out);
+    case Op::kModulo:
+      map(out.ints, floor_modulo, a.ints, b.ints);
+      return null_where(out, [&](std::size_t i) { return b.ints[i] == 0; });
+    case Op::kNegate:
+    case Op::kAbs:
+      return sign_change(out, a, op == Op::kAbs);
+    case Op::kSqrt:
+      return real(out, a, [](double x) { return std::sqrt(x); });
+    case Op::kFloor:
+      return real(out, a, [](double x) { return std::floor(x); });
+    case Op::kSin:
+      return real(out, a, [](double x) { return std::sin(x); });
+    case Op::kCos:
+      return real(out, a, [](double x) { return std::cos(x); });
+    case Op::kAsin:
+      return real(out, a, [](double x) { return std::asin(x); });
+    case Op::kLog:
+      return real(out, a, [](double x) { return std::log(x); });
+    case Op::kExp:
+      return real(out, a, [](double x) { return std::exp(x); });
+    case Op::kToFloat:
+      return map(out.floats, std::identity(), a.ints);
+    case Op::kToInt:
+      return to_int(out, a);
+    case Op::kEqual:
+      return compare(out, a, b, std::equal_to());
+    case Op::kNotEqual:
+      return compare(out, a, b, std::not_equal_to());
+    case Op::kLess:
+      return compare(out, a, b, std::less());
+    case Op::kLessEqual:
+      return compare(out, a, b, std::less_equal());
+    case Op::kAnd:
+      return logic(out, a, b, std::bit_and(), 0);
+    case Op::kOr:
+      return logic(out, a, b, std::bit_or(), 1);
+    case Op::kNot:
+      return map(out.ints, [](Int x) { return x ^ 1; }, a.ints);
+    case Op::kIsNull:
+      return is_null(out, a);
+    case Op::kFillNull:
+      return choose(out, a, b, [&](std::size_t i) { return !a.is_null(i); });
+    case Op::kIfElse:
+      return choose(out, b, *operands[2],
+                    [&](std::size_t i) { return !a.is_null(i) && a.ints[i] != 0; });
+    case Op::kYear:
+      return date_part(out, a, [](Date date) { return static_cast<int>(date.year()); });
+    case Op::kMonth:
+      return date_part(out, a, [](Date date) { return static_cast<unsigned>(date.month()); });
+    case Op::kDay:
+      return date_part(out, a, [](Date date) { return static_cast<unsigned>(date.day()); });
+    case Op::kWeekday:
+      return clock_part<kDay, 7, 3>(out, a);  // 1970 began on a Thursday.
+    case Op::kHour:
+      return clock_part<kHour, 24>(out, a);
+    case Op::kMinute:
+      return clock_part<kMinute, 60>(out, a);
+    case Op::kSecondsBetween:
+      return map(
+          out.floats,
+          [](Bits x, Bits y) { return static_cast<double>(static_cast<Int>(x - y)) / 1e6; }, a.ints,
+          b.ints);
+    case Op::kLength:
+      return map_texts(out, [](Text x, Text /*same*/) { return x.size(); }, a, a);
+    case Op::kStartsWith:
+      return map_texts(out, [](Text x, Text y) { return x.starts_with(y); }, a, b);
+    case Op::kContains:
+      return map_texts(out, [](Text x, Text y) { return x.find(y) != Text::npos; }, a, b);
+    case Op::kLoad:
+    case Op::kConstant:
+    case Op::kRowNumber:
+      return;
+  }
+}
+
+}  // namespace farheap::agents

@@ -1,0 +1,107 @@
+#include "agents/query_agent.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "agents/evaluator.hpp"
+#include "agents/reducer.hpp"
+#include "agents/row_group.hpp"
+
+namespace farheap::agents {
+namespace {
+
+constexpr std::size_t kMaxResultBytes = std::size_t{4} << 20;
+constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20;
+/// About a millisecond of work.
+constexpr std::size_t kMaxCellsAnObject = std::size_t{1} << 20;
+
+/// The input columns that are the plan's outputs, if that is all that the plan does.
+std::vector<std::uint32_t> plain_projection(const Plan& plan) {
+  if (plan.layout.shape != Shape::kRowGroups || plan.rows || !plan.filters.empty() ||
+      !std::holds_alternative<Select>(plan.reduction)) {
+    return {};
+  }
+  std::vector<std::uint32_t> columns;
+  for (const Register output : plan.outputs) {
+    const auto column = static_cast<std::uint32_t>(plan.program[output].number);
+    if (plan.program[output].op != Op::kLoad || std::ranges::count(columns, column) > 0) return {};
+    columns.push_back(column);
+  }
+  return columns;
+}
+
+class QueryAgent final : public Agent {
+ public:
+  explicit QueryAgent(Plan plan)
+      : plan_(std::move(plan)),
+        projection_(plain_projection(plan_)),
+        evaluator_(plan_),
+        reducer_(make_reducer(plan_)) {}
+
+  void feed(std::string_view key, std::string_view value) override {
+    if (value.size() > kMaxValueBytes ||
+        result_bytes() >= std::min<std::uint64_t>(plan_.max_result_bytes, kMaxResultBytes)) {
+      return decline(key);
+    }
+    if (!projection_.empty()) {
+      add_piece(key, RowGroup(value).project(projection_));
+    } else if (evaluator_.reader().feed(key, value)) {
+      const bool one_object = plan_.layout.shape != Shape::kEntries;
+      if (one_object && evaluator_.reader().rows() * evaluator_.cells_a_row() > kMaxCellsAnObject) {
+        return decline(key);
+      }
+      process_block(one_object ? key : "");
+    }
+    partial_.bytes_read += value.size();
+  }
+
+  std::size_t result_bytes() const override {
+    return bytes_ + (reducer_ ? reducer_->memory_bytes() : 0);
+  }
+
+  std::string finish() override {
+    if (evaluator_.reader().drain()) process_block("");
+    if (reducer_) add_rows("", borrow(reducer_->take()));
+    return protocol::encode(partial_);
+  }
+
+ private:
+  void process_block(std::string_view key) {
+    if (!evaluator_.filter()) return;
+    reducer_ ? reducer_->add(evaluator_) : add_rows(key, evaluator_.outputs());
+  }
+
+  void add_rows(std::string_view key, Rows rows) {
+    for (EncodedGroup& group : encoder_.encode_all(rows)) add_piece(key, std::move(group.bytes));
+  }
+
+  void add_piece(std::string_view key, std::string group) {
+    bytes_ += key.size() + group.size();
+    partial_.pieces.push_back({std::string(key), std::move(group)});
+  }
+
+  void decline(std::string_view key) {
+    bytes_ += key.size();
+    partial_.declined.emplace_back(key);
+  }
+
+  Plan plan_;
+  std::vector<std::uint32_t> projection_;
+  Evaluator evaluator_;
+  std::unique_ptr<Reducer> reducer_;
+  GroupEncoder encoder_;
+  Partial partial_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Agent> start_query_agent(std::string_view arguments) {
+  std::optional<Plan> plan = protocol::decode<Plan>(arguments);
+  if (!plan || !is_valid(*plan)) {
+    throw InvalidArgument("the query's plan is malformed; do client and server versions match?");
+  }
+  return std::make_unique<QueryAgent>(std::move(*plan));
+}
+
+}  // namespace farheap::agents

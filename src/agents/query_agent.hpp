@@ -1,0 +1,19 @@
+// The agent behind filter, aggregate, group-by, distinct, top-k and gather. Its arguments are a
+// `Plan`, and its result is a `Partial`.
+//
+// It declines an object that would keep a server busy for long, and every object once its result
+// has reached the plan's limit. So a query that reduces little cannot swell a reply.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "farheap/agent.hpp"
+
+namespace farheap::agents {
+
+inline constexpr std::string_view kQueryAgent = "query";
+
+std::unique_ptr<Agent> start_query_agent(std::string_view arguments);
+
+}  // namespace farheap::agents

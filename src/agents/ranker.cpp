@@ -1,0 +1,63 @@
+// Top-k. Once k rows are known, a block is first tested on its leading sort key alone, so the other
+// columns are decoded only for the few rows that might still qualify.
+#include <utility>
+
+#include "agents/reducer.hpp"
+#include "agents/row_order.hpp"
+
+namespace farheap::agents {
+namespace {
+
+class Ranker final : public Reducer {
+ public:
+  Ranker(const TopK& top, const Types& outputs)
+      : k_(top.k), order_(top.order), best_(empty_columns(outputs)) {}
+
+  void add(Evaluator& block) override {
+    order_.prefixes(block.output(order_.first_column()), prefixes_);
+    contenders_.clear();
+    for (std::uint32_t row = 0; const std::uint64_t prefix : prefixes_) {
+      if (prefix <= worst_prefix_) contenders_.push_back(row);
+      ++row;
+    }
+    if (block.narrow(contenders_)) merge(block.outputs());
+  }
+
+  void merge(Rows state) override {
+    append_all(best_, state);
+    if (row_count(best_) / 2 >= k_) trim();
+  }
+
+  std::size_t memory_bytes() const override { return decoded_bytes(best_); }
+
+  Columns take() override {
+    trim();
+    Columns state = best_;
+    clear_rows(best_);
+    worst_prefix_ = UINT64_MAX;
+    return state;
+  }
+
+ private:
+  void trim() {
+    best_ = order_.sorted(borrow(best_), k_);
+    if (row_count(best_) < k_) return;
+    order_.prefixes(best_[order_.first_column()], prefixes_);
+    worst_prefix_ = prefixes_.back();
+  }
+
+  std::uint64_t k_;
+  RowOrder order_;
+  Columns best_;
+  std::uint64_t worst_prefix_ = UINT64_MAX;
+  std::vector<std::uint64_t> prefixes_;
+  std::vector<std::uint32_t> contenders_;
+};
+
+}  // namespace
+
+std::unique_ptr<Reducer> make_ranker(const TopK& top, const Types& outputs) {
+  return std::make_unique<Ranker>(top, outputs);
+}
+
+}  // namespace farheap::agents

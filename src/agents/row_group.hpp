@@ -1,0 +1,66 @@
+// A row group: consecutive rows with all their columns, stored column by column in one object.
+//
+// An agent sees one object at a time, so this is what lets it filter on one column and sum another.
+// A group fits `kMaxChunkBytes`, unless it has one large row or hundreds of columns.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "agents/column_codec.hpp"
+#include "agents/columns.hpp"
+
+namespace farheap::agents {
+
+inline constexpr std::size_t kMaxGroupRows = 4096;
+
+/// Borrows its bytes, and throws `InvalidArgument` on finding them malformed.
+class RowGroup {
+ public:
+  RowGroup() = default;
+  explicit RowGroup(std::string_view bytes);
+
+  /// The position of its first row in its frame.
+  std::uint64_t first_row() const { return first_row_; }
+  std::size_t rows() const { return rows_; }
+  /// `out` must have the column's type.
+  void decode(std::size_t column, Selection selection, Column& out) const;
+  /// Appends its first columns, as many as `out` has.
+  void append_to(Columns& out) const;
+  /// A group of just these columns, made without decoding them.
+  std::string project(Indices columns) const;
+
+ private:
+  std::string_view column_bytes(std::size_t column) const;
+
+  std::uint64_t first_row_ = 0;
+  std::uint32_t rows_ = 0;
+  std::string_view ends_;
+  std::string_view body_;
+};
+
+void set_first_row(std::string& group, std::uint64_t first_row);
+
+struct EncodedGroup {
+  std::string bytes;
+  std::size_t rows = 0;
+  std::size_t decoded_bytes = 0;
+};
+
+/// Cuts rows into groups that are nearly full. It learns how many rows fill one as it goes.
+class GroupEncoder {
+ public:
+  /// One group that starts at row `begin`, which must exist.
+  EncodedGroup encode_next(Rows rows, std::size_t begin);
+  std::vector<EncodedGroup> encode_all(Rows rows);
+  /// Whether the rows from `begin` on are likely to fill a group.
+  bool fills_group(Rows rows, std::size_t begin) const;
+
+ private:
+  std::size_t rows_a_group_ = 1024;
+};
+
+}  // namespace farheap::agents
