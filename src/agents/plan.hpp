@@ -100,8 +100,9 @@ struct Partial {
   std::vector<Piece> pieces;
   /// Objects that the agent did not read, and that the caller must process itself.
   std::vector<std::string> declined;
+  std::uint64_t objects_read = 0;
   std::uint64_t bytes_read = 0;
-  FARHEAP_FIELDS(pieces, declined, bytes_read)
+  FARHEAP_FIELDS(pieces, declined, objects_read, bytes_read)
 };
 
 }  // namespace farheap::agents

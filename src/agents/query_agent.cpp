@@ -32,26 +32,29 @@ std::vector<std::uint32_t> plain_projection(const Plan& plan) {
 
 class QueryAgent final : public Agent {
  public:
-  explicit QueryAgent(Plan plan)
+  QueryAgent(Plan plan, bool may_decline)
       : plan_(std::move(plan)),
+        may_decline_(may_decline),
         projection_(plain_projection(plan_)),
         evaluator_(plan_),
         reducer_(make_reducer(plan_)) {}
 
   void feed(std::string_view key, std::string_view value) override {
-    if (value.size() > kMaxValueBytes ||
-        result_bytes() >= std::min<std::uint64_t>(plan_.max_result_bytes, kMaxResultBytes)) {
+    const std::uint64_t limit = std::min<std::uint64_t>(plan_.max_result_bytes, kMaxResultBytes);
+    if (may_decline_ && (value.size() > kMaxValueBytes || result_bytes() >= limit)) {
       return decline(key);
     }
     if (!projection_.empty()) {
       add_piece(key, RowGroup(value).project(projection_));
     } else if (evaluator_.reader().feed(key, value)) {
       const bool one_object = plan_.layout.shape != Shape::kEntries;
-      if (one_object && evaluator_.reader().rows() * evaluator_.cells_a_row() > kMaxCellsAnObject) {
+      if (may_decline_ && one_object &&
+          evaluator_.reader().rows() * evaluator_.cells_a_row() > kMaxCellsAnObject) {
         return decline(key);
       }
       process_block(one_object ? key : "");
     }
+    ++partial_.objects_read;
     partial_.bytes_read += value.size();
   }
 
@@ -86,6 +89,7 @@ class QueryAgent final : public Agent {
   }
 
   Plan plan_;
+  bool may_decline_;
   std::vector<std::uint32_t> projection_;
   Evaluator evaluator_;
   std::unique_ptr<Reducer> reducer_;
@@ -101,7 +105,11 @@ std::unique_ptr<Agent> start_query_agent(std::string_view arguments) {
   if (!plan || !is_valid(*plan)) {
     throw InvalidArgument("the query's plan is malformed; do client and server versions match?");
   }
-  return std::make_unique<QueryAgent>(std::move(*plan));
+  return std::make_unique<QueryAgent>(std::move(*plan), true);
+}
+
+std::unique_ptr<Agent> start_local_query(const Plan& plan) {
+  return std::make_unique<QueryAgent>(plan, false);
 }
 
 }  // namespace farheap::agents

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string_view>
 
+#include "agents/plan.hpp"
 #include "farheap/agent.hpp"
 
 namespace farheap::agents {
@@ -15,5 +16,7 @@ namespace farheap::agents {
 inline constexpr std::string_view kQueryAgent = "query";
 
 std::unique_ptr<Agent> start_query_agent(std::string_view arguments);
+/// The same agent for a client's own use, which declines nothing.
+std::unique_ptr<Agent> start_local_query(const Plan& plan);
 
 }  // namespace farheap::agents

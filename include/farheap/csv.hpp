@@ -1,0 +1,82 @@
+// CSV in and out of dataframes, as a stream: neither the file nor the frame has to fit in memory.
+//
+// Reading either appends every row of the file, or throws `InvalidArgument` with the line and the
+// cause and leaves the frame as it was. docs/csv.md gives the rules.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <iosfwd>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "farheap/dataframe.hpp"
+
+namespace farheap {
+
+struct CsvProgress {
+  /// Of the text, so far.
+  std::uint64_t bytes = 0;
+  std::uint64_t rows = 0;
+  /// From 0 to 1. It stays at 0 for as long as the size of the work is unknown.
+  double fraction = 0;
+};
+
+/// Runs on the calling thread, often, and last with a fraction of 1. It may throw to cancel, and
+/// must not append to the frame that is being loaded.
+using CsvProgressCallback = std::function<void(const CsvProgress&)>;
+
+struct CsvReadOptions {
+  /// Zero means whichever of comma, semicolon, tab and '|' the first line has most of.
+  char delimiter = 0;
+  /// '.' or ','. Zero means whichever the numbers show, and an error if they could be either.
+  char decimal = 0;
+  /// What separates the thousands in numbers, if anything does.
+  char thousands = 0;
+  /// Any name that iconv knows, such as "UTF-16" or "WINDOWS-1252".
+  std::string encoding = "UTF-8";
+  /// Lines above the header, such as a title.
+  std::uint64_t skip_lines = 0;
+  /// For a file that has no header.
+  std::vector<std::string> column_names;
+  /// A column that is not here, or in the frame already, gets the type that all its cells fit.
+  std::map<std::string, ColumnType> types;
+  /// Like "%d/%m/%Y %H:%M", for timestamps that are not ISO 8601.
+  std::string timestamp_format;
+  /// These are null, except in a string column. An empty cell with no quotes is always null.
+  std::vector<std::string> null_words = {"NA", "N/A", "n/a", "#N/A", "NULL", "null", "NaN", "nan"};
+  /// Whether a line of nothing but delimiters is a row of nulls. Blank lines are always skipped.
+  bool keep_empty_rows = false;
+  /// Removes the apostrophe that the writer's option of this name adds.
+  bool guard_formulas = true;
+  CsvProgressCallback on_progress;
+};
+
+struct CsvWriteOptions {
+  char delimiter = ',';
+  bool header = true;
+  /// Puts an apostrophe before text that a spreadsheet would run as a formula.
+  bool guard_formulas = true;
+  CsvProgressCallback on_progress;
+};
+
+struct CsvSummary {
+  std::uint64_t rows = 0;
+  /// Lines that were skipped for being blank, or nothing but delimiters.
+  std::uint64_t empty_rows = 0;
+};
+
+CsvSummary read_csv(DataFrame& frame, const std::filesystem::path& file,
+                    const CsvReadOptions& options = {});
+CsvSummary read_csv(DataFrame& frame, std::istream& input, const CsvReadOptions& options = {});
+
+/// These return the number of rows, and throw `Error` if the text cannot be written. A file is
+/// replaced only once the new one is complete.
+std::uint64_t write_csv(const FrameView& rows, const std::filesystem::path& file,
+                        const CsvWriteOptions& options = {});
+std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
+                        const CsvWriteOptions& options = {});
+
+}  // namespace farheap

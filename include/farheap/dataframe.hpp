@@ -1,0 +1,40 @@
+// A far table of typed, nullable columns. Rows are added at its end and never change.
+//
+// A handle is cheap to copy and thread-safe, and frame_view.hpp has its queries. Each append is
+// atomic: a query, or a restart after a crash, sees all of its rows or none, and if it throws, the
+// frame is as it was. Appends to one frame take turns, and do not hold up queries.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "farheap/batch.hpp"
+#include "farheap/frame_view.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap {
+
+class DataFrame : public FrameView {
+ public:
+  /// Get one from `Heap::root` or `Heap::temporary`. With no schema, a new frame takes that of its
+  /// first append. Throws `TypeMismatch` if the frame already has another.
+  explicit DataFrame(ObjectSpace space, const Schema& schema = {});
+  static std::string type_tag() { return "DataFrame"; }
+
+  /// The rows must have the frame's columns, in its order.
+  void append(const Batch& rows);
+  void append(const FrameView& rows);
+  /// Much slower for each row than a batch of thousands.
+  void append_row(const std::vector<Cell>& cells);
+
+  const ObjectSpace& space() const { return space_; }
+
+ private:
+  friend class FrameView;
+  /// A result, which inherits the options of its query.
+  DataFrame(const QueryOptions& options, ObjectSpace space);
+
+  ObjectSpace space_;
+};
+
+}  // namespace farheap

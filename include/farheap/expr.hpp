@@ -1,0 +1,135 @@
+// Expressions over a frame's columns, such as `col("tip") / col("fare") > 0.2`.
+//
+// An expression is an immutable value. Names and types are checked when a frame takes it, which
+// throws `InvalidArgument`. Integers become floating point where the two meet, and otherwise wrap
+// on overflow. A null operand gives null, except that `&&` and `||` follow SQL, and so does an
+// undefined result such as 0/0. A timestamp may be compared with ISO 8601 text.
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/batch.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap {
+
+namespace frame {
+struct ExprNode;
+}
+
+struct Aggregate;
+
+class Expr {
+ public:
+  // NOLINTBEGIN(google-explicit-constructor): a constant is an expression.
+  template <std::integral T>
+  Expr(T value) : Expr(constant(integer_cell(value))) {}
+  Expr(double value) : Expr(constant(value)) {}
+  Expr(const char* text) : Expr(constant(std::string(text))) {}
+  Expr(std::string_view text) : Expr(constant(std::string(text))) {}
+  Expr(const std::string& text) : Expr(constant(text)) {}
+  Expr(Timestamp time) : Expr(constant(time)) {}
+  // NOLINTEND(google-explicit-constructor)
+
+  Expr is_null() const;
+  Expr fill_null(const Expr& other) const;
+  /// Rounds towards zero, and gives null if the result does not fit.
+  Expr to_int() const;
+  Expr to_float() const;
+
+  Expr abs() const;
+  Expr floor() const;
+  Expr sqrt() const;
+  Expr log() const;
+  Expr exp() const;
+  Expr sin() const;
+  Expr cos() const;
+  Expr asin() const;
+
+  /// Of a timestamp, in UTC. Monday is weekday 0.
+  Expr year() const;
+  Expr month() const;
+  Expr day() const;
+  Expr weekday() const;
+  Expr hour() const;
+  Expr minute() const;
+
+  /// Of a string, in bytes.
+  Expr length() const;
+  Expr starts_with(const Expr& prefix) const;
+  Expr contains(const Expr& part) const;
+
+  /// These skip nulls. Over no values, `count` and `sum` are 0 and the others are null.
+  Aggregate count() const;
+  Aggregate sum() const;
+  Aggregate mean() const;
+  Aggregate min() const;
+  Aggregate max() const;
+
+  friend Expr operator+(const Expr& a, const Expr& b);
+  /// Two timestamps give seconds, in floating point.
+  friend Expr operator-(const Expr& a, const Expr& b);
+  friend Expr operator*(const Expr& a, const Expr& b);
+  /// Always in floating point.
+  friend Expr operator/(const Expr& a, const Expr& b);
+  /// Of integers. The result has the divisor's sign.
+  friend Expr operator%(const Expr& a, const Expr& b);
+  friend Expr operator==(const Expr& a, const Expr& b);
+  friend Expr operator!=(const Expr& a, const Expr& b);
+  friend Expr operator<(const Expr& a, const Expr& b);
+  friend Expr operator<=(const Expr& a, const Expr& b);
+  friend Expr operator>(const Expr& a, const Expr& b) { return b < a; }
+  friend Expr operator>=(const Expr& a, const Expr& b) { return b <= a; }
+  friend Expr operator&&(const Expr& a, const Expr& b);
+  friend Expr operator||(const Expr& a, const Expr& b);
+  Expr operator-() const;
+  Expr operator!() const;
+
+  /// For the library's own use.
+  explicit Expr(std::shared_ptr<const frame::ExprNode> node) : node_(std::move(node)) {}
+  const frame::ExprNode& internal() const { return *node_; }
+
+ private:
+  static Expr constant(Cell value);
+  template <class T>
+  static Cell integer_cell(T value) {
+    if constexpr (std::same_as<T, bool>) {
+      return value;
+    } else {
+      if (!std::in_range<std::int64_t>(value))
+        throw InvalidArgument("a constant must fit an int64");
+      return static_cast<std::int64_t>(value);
+    }
+  }
+
+  std::shared_ptr<const frame::ExprNode> node_;
+};
+
+Expr col(std::string name);
+/// A row's position in the frame or vector that it is stored in.
+Expr row_number();
+/// A null condition counts as false.
+Expr if_else(const Expr& condition, const Expr& then, const Expr& otherwise);
+
+struct Aggregate {
+  enum class Kind : std::uint8_t { kCount, kSum, kMean, kMin, kMax };
+
+  Kind kind;
+  Expr input;
+};
+
+/// Counts rows, whatever nulls they hold.
+inline Aggregate count_rows() { return Expr(1).count(); }
+
+struct NamedAggregate {
+  std::string name;
+  Aggregate aggregate;
+};
+
+}  // namespace farheap

@@ -1,0 +1,188 @@
+#include "containers/frame/appender.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "containers/frame/row_scan.hpp"
+#include "farheap/codec.hpp"
+
+namespace farheap::frame {
+
+struct AppendState final : SpaceAttachment {
+  Mutex turn;
+  /// Whether this process has looked for what a crashed append left behind.
+  bool swept = false;
+};
+
+namespace {
+
+using agents::Columns;
+
+/// While a long append runs, this object says how far its groups may reach.
+constexpr std::string_view kReservationKey = "r";
+constexpr std::uint64_t kReserveGroups = 64;
+constexpr std::size_t kMaxHeaderBytes = 2 * kMaxChunkBytes;
+constexpr std::size_t kMaxTailAppendRows = 256;
+
+std::shared_ptr<AppendState> state_of(const ObjectSpace& space) {
+  return std::static_pointer_cast<AppendState>(
+      space.attachment([] { return std::make_shared<AppendState>(); }));
+}
+
+/// Adds a group to the tail, and returns the bytes that go after the rest of it.
+std::string extend_tail(Header& header, agents::EncodedGroup& group) {
+  if (group.rows == 0) return {};
+  agents::set_first_row(group.bytes, header.stored.rows + header.tail_rows);
+  header.tail_rows += group.rows;
+  header.tail_decoded_bytes += group.decoded_bytes;
+  return protocol::encode(group.bytes);
+}
+
+}  // namespace
+
+Appender::Appender(const ObjectSpace& space, const Schema& schema)
+    : space_(space), state_(state_of(space)), turn_(state_->turn) {
+  check_schema(schema);
+  const Source now = snapshot_table(space_, &header_);
+  if (now.schema.empty()) {
+    for (const Field& field : schema) header_.names.push_back(field.name);
+    header_.types = agents::types_of(schema);
+  } else if (now.schema != schema) {
+    throw TypeMismatch(
+        fmt::format("the frame's columns are {}, not {}", describe(now.schema), describe(schema)));
+  }
+  const std::uint64_t groups = header_.stored.objects;
+  if (!state_->swept) {
+    if (ReadPin pin = space_.read(kReservationKey)) {
+      const auto reserved = Stored<std::uint64_t>::load(pin.bytes());
+      pin.reset();
+      erase_leftovers(reserved);
+    }
+    state_->swept = true;
+  }
+  page_number_ = groups / kPageGroups;
+  page_ = read_index_page(space_, page_number_, groups);
+  writer_.emplace(space_, header_.types, header_.stored,
+                  [this](const Extent& stored) { before_put(stored); });
+  Columns tail = agents::empty_columns(header_.types);
+  for (const std::string& group : now.tail) agents::RowGroup(group).append_to(tail);
+  add(tail);
+}
+
+Appender::~Appender() {
+  if (committed_) return;
+  try {
+    erase_leftovers(writer_->stored().objects);
+  } catch (const std::exception&) {
+    state_->swept = false;  // No header counts them, so they can wait for the next append.
+  }
+}
+
+void Appender::erase_leftovers(std::uint64_t end) {
+  for (std::uint64_t group = header_.stored.objects; group < end; ++group) {
+    space_.erase(header_.stored.key(group));
+    if (group % kPageGroups == 0) space_.erase(index_page_key(group / kPageGroups));
+  }
+  space_.erase_last(kReservationKey);
+}
+
+void Appender::before_put(const Extent& stored) {
+  const std::uint64_t written = stored.objects - header_.stored.objects;
+  if (written > 0 && stored.objects + kReserveGroups > reserved_groups_) {
+    reserved_groups_ = stored.objects + 2 * kReserveGroups + written / 4;
+    space_.put_first(kReservationKey, protocol::encode(reserved_groups_));
+  }
+  if (page_.size() == kPageGroups) {
+    put_index_page();
+    page_.clear();
+    ++page_number_;
+  }
+  page_.push_back(stored.rows);
+}
+
+void Appender::put_index_page() {
+  std::string scratch;
+  space_.put_first(index_page_key(page_number_),
+                   Stored<std::vector<std::uint64_t>>::bytes(page_, scratch));
+}
+
+void Appender::add(const Columns& rows) {
+  const std::scoped_lock lock(writing_);
+  writer_->add(agents::borrow(rows));
+}
+
+void Appender::add(PackedRows rows) {
+  const std::scoped_lock lock(writing_);
+  writer_->add(std::move(rows));
+}
+
+void Appender::add(const Job& job, std::uint64_t limit) {
+  if (limit != UINT64_MAX) {
+    visit_rows(job, [&](const Columns& rows) {
+      Columns first = agents::empty_columns(header_.types);
+      agents::append_range(first, agents::borrow(rows), 0,
+                           std::min<std::uint64_t>(limit, agents::row_count(rows)));
+      add(first);
+      if ((limit -= agents::row_count(first)) == 0) throw StopScan();
+    });
+    return;
+  }
+  std::vector<agents::GroupEncoder> encoders(job.resources.threads);
+  scan_rows(job, [&](unsigned thread, const Columns& rows) -> Delivery {
+    return [this, packed = pack_rows(rows, encoders[thread])]() mutable { add(std::move(packed)); };
+  });
+}
+
+void Appender::commit() {
+  agents::EncodedGroup last = writer_->finish();
+  if (last.bytes.size() > kMaxChunkBytes) writer_->put(std::exchange(last, {}));
+  if (writer_->stored().objects > header_.stored.objects) put_index_page();
+
+  Header header{.stored = writer_->stored(), .names = header_.names, .types = header_.types};
+  const std::string tail = extend_tail(header, last);
+  space_.put(kHeaderKey, protocol::encode(header) + tail);
+  committed_ = true;
+  if (reserved_groups_ == 0) return;
+  try {
+    space_.erase_last(kReservationKey);
+  } catch (const Error&) {
+    state_->swept = false;  // The append has happened, so it must not appear to fail.
+  }
+}
+
+bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
+  if (rows.size() == 0 || rows.size() > kMaxTailAppendRows) return false;
+  agents::EncodedGroup group = agents::GroupEncoder().encode_next(agents::borrow(rows.columns), 0);
+  if (group.rows < rows.size()) return false;
+
+  const std::shared_ptr<AppendState> state = state_of(space);
+  const std::scoped_lock turn(state->turn);
+  WritePin pin = space.write(kHeaderKey);
+  if (!pin.exists()) return false;
+  const std::size_t old_bytes = pin.view().size();
+  protocol::WireReader input(pin.view());
+  Header header = parse_header(input);
+  const std::string added = extend_tail(header, group);
+  if (old_bytes + added.size() > kMaxHeaderBytes || header.tail_rows > agents::kMaxGroupRows ||
+      header.tail_decoded_bytes > agents::kMaxDecodedBytes || header.schema() != rows.schema) {
+    return false;
+  }
+  const std::string fixed = protocol::encode(header);
+  pin.resize(old_bytes + added.size());
+  protocol::store_bytes(pin.bytes().data(), fixed);
+  protocol::store_bytes(pin.bytes().data() + old_bytes, added);
+  return true;
+}
+
+ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill) {
+  ObjectSpace space = job.source.space.make_temporary();
+  if (schema.empty()) return space;
+  state_of(space)->swept = true;
+  Appender appender(space, schema);
+  fill(appender);
+  appender.commit();
+  return space;
+}
+
+}  // namespace farheap::frame

@@ -1,0 +1,59 @@
+// One append to a dataframe. Nothing shows until `commit`, and without it the rows are dropped.
+//
+// It holds the frame's turn to append for its whole life. `add` is thread-safe.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "containers/frame/group_writer.hpp"
+#include "containers/frame/job.hpp"
+#include "containers/frame/table.hpp"
+#include "farheap/task.hpp"
+
+namespace farheap::frame {
+
+struct AppendState;
+
+class Appender {
+ public:
+  /// Throws `TypeMismatch` if the frame has another schema.
+  Appender(const ObjectSpace& space, const Schema& schema);
+  Appender(const Appender&) = delete;
+  Appender& operator=(const Appender&) = delete;
+  ~Appender();
+
+  void add(const agents::Columns& rows);
+  void add(PackedRows rows);
+  /// Adds a job's rows in order, or only the first `limit` of them.
+  void add(const Job& job, std::uint64_t limit = UINT64_MAX);
+  void commit();
+
+ private:
+  void erase_leftovers(std::uint64_t end);
+  void before_put(const Extent& stored);
+  void put_index_page();
+
+  ObjectSpace space_;
+  std::shared_ptr<AppendState> state_;
+  std::unique_lock<Mutex> turn_;
+  Header header_;
+
+  Mutex writing_;
+  std::optional<GroupWriter> writer_;
+  std::vector<std::uint64_t> page_;
+  std::uint64_t page_number_ = 0;
+  std::uint64_t reserved_groups_ = 0;
+  bool committed_ = false;
+};
+
+/// Adds a few rows to the frame's tail, which is much cheaper than an `Appender`. Returns false,
+/// having done nothing, if they do not fit there or the frame does not have this schema.
+bool try_append_to_tail(const ObjectSpace& space, const Batch& rows);
+
+/// A new temporary frame beside the job's source, with the rows that `fill` adds.
+ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill);
+
+}  // namespace farheap::frame

@@ -1,0 +1,147 @@
+// Writes CSV. Threads format batches, and the caller writes them in order.
+//
+// A null is an empty cell, and an empty string is "". Numbers read back exactly.
+#include <absl/cleanup/cleanup.h>
+#include <csv.h>
+#include <fmt/compile.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <fstream>
+#include <iterator>
+#include <system_error>
+
+#include "base/random_id.hpp"
+#include "containers/frame/csv/cells.hpp"
+#include "containers/frame/row_scan.hpp"
+#include "containers/frame/timestamp_text.hpp"
+
+namespace farheap {
+namespace frame {
+namespace {
+
+using agents::Columns;
+
+/// Other delimiters could occur in numbers and timestamps.
+constexpr std::string_view kDelimiters = ",;\t|";
+
+void format_text(std::string_view text, const CsvWriteOptions& options, std::string& out) {
+  std::string guarded;
+  if (options.guard_formulas && looks_like_formula(text)) text = (guarded = "'").append(text);
+  // Every possible delimiter is quoted, so that a reader cannot detect the wrong one.
+  if (!text.empty() && text.find_first_of("\"\r\n,;\t|") == std::string_view::npos) {
+    out += text;
+    return;
+  }
+  const std::size_t before = out.size();
+  out.resize(before + 2 * text.size() + 2);
+  out.resize(before + csv_write(&out[before], out.size() - before, text.data(), text.size()));
+}
+
+void format_cell(const Column& column, std::size_t row, const CsvWriteOptions& options,
+                 std::string& out) {
+  if (column.is_null(row)) return;
+  const std::size_t before = out.size();
+  switch (column.type) {
+    case ColumnType::kString:
+      return format_text(column.text(row), options, out);
+    case ColumnType::kTimestamp:
+      return format_timestamp(std::get<Timestamp>(column.at(row)), out);
+    case ColumnType::kBool:
+      out += column.ints[row] != 0 ? "true" : "false";
+      return;
+    case ColumnType::kInt64:
+      fmt::format_to(std::back_inserter(out), FMT_COMPILE("{}"), column.ints[row]);
+      return;
+    case ColumnType::kFloat64:
+      fmt::format_to(std::back_inserter(out), FMT_COMPILE("{}"), column.floats[row]);
+      if (out.find_first_not_of("-0123456789", before) == std::string::npos) out += ".0";
+      return;
+  }
+}
+
+std::string format_rows(const Columns& columns, const CsvWriteOptions& options) {
+  // Readers skip a line of nothing but delimiters, so a row of nulls quotes one cell. That stays
+  // null in any column but one of strings.
+  const auto quotable = static_cast<std::size_t>(
+      std::ranges::find_if(columns, [](auto& c) { return c.type != ColumnType::kString; }) -
+      columns.begin());
+  std::string out;
+  for (std::size_t row = 0; row < agents::row_count(columns); ++row) {
+    const std::size_t before = out.size();
+    for (const Column& column : columns) {
+      format_cell(column, row, options, out);
+      out += options.delimiter;
+    }
+    out.back() = '\n';
+    if (out.size() - before == columns.size())
+      out.insert(before + quotable % columns.size(), "\"\"");
+  }
+  return out;
+}
+
+}  // namespace
+}  // namespace frame
+
+std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
+                        const CsvWriteOptions& options) {
+  if (frame::kDelimiters.find(options.delimiter) == std::string_view::npos) {
+    throw InvalidArgument("the option `delimiter` must be a comma, a semicolon, a tab or '|'");
+  }
+  const frame::Job job = rows.internal().start();
+  const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
+  CsvProgress progress;
+  const auto write = [&](std::string_view text, std::size_t count, bool is_last) {
+    output.write(text.data(), std::ssize(text));
+    if (is_last) output.flush();
+    if (!output) throw Error("writing the CSV text failed; is the disk full?");
+    progress.bytes += text.size();
+    progress.rows += count;
+    progress.fraction = total_rows == 0 ? 0 : 1.0 * progress.rows / (total_rows + 1);
+    if (is_last) progress.fraction = 1;
+    if (options.on_progress) options.on_progress(progress);
+  };
+
+  if (options.header && !job.schema.empty()) {
+    agents::Columns names(job.schema.size(), {.type = ColumnType::kString});
+    for (std::size_t i = 0; i < names.size(); ++i) names[i].push_text(job.schema[i].name);
+    write(frame::format_rows(names, options), 0, false);
+  }
+  frame::scan_rows(job, [&](unsigned /*thread*/, const agents::Columns& batch) {
+    return [&write, text = frame::format_rows(batch, options), count = agents::row_count(batch)] {
+      write(text, count, false);
+    };
+  });
+  write("", 0, true);
+  return progress.rows;
+}
+
+std::uint64_t write_csv(const FrameView& rows, const std::filesystem::path& file,
+                        const CsvWriteOptions& options) {
+  namespace fs = std::filesystem;
+  const auto fail = [&](std::error_code cause) {
+    throw Error(fmt::format("cannot write {:?}: {}", file.string(), cause.message()));
+  };
+  // A device, a pipe or a link is written through, and must not be replaced.
+  std::error_code error;
+  const fs::file_status old = fs::symlink_status(file, error);
+  const bool replace = !fs::exists(old) || fs::is_regular_file(old);
+  const fs::path draft =
+      replace ? file.parent_path() / fmt::format(".farheap-{:x}.csv", random_id()) : file;
+  std::ofstream output(draft, std::ios::binary);
+  if (!output) fail({errno, std::generic_category()});
+  const absl::Cleanup discard = [&] {
+    if (replace) fs::remove(draft, error);
+  };
+  if (fs::is_regular_file(old)) fs::permissions(draft, old.permissions(), error);
+
+  const std::uint64_t count = write_csv(rows, output, options);
+  output.close();
+  if (!output) fail({errno, std::generic_category()});
+  if (!replace) return count;
+  fs::rename(draft, file, error);
+  if (error) fail(error);
+  return count;
+}
+
+}  // namespace farheap

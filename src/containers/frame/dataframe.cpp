@@ -1,0 +1,66 @@
+#include "farheap/dataframe.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "containers/frame/appender.hpp"
+#include "containers/frame/check_batch.hpp"
+
+namespace farheap {
+namespace {
+
+std::shared_ptr<const frame::View> view_of_table(const ObjectSpace& space,
+                                                 const QueryOptions& options) {
+  return std::make_shared<frame::View>(
+      frame::View{[space] { return frame::snapshot_table(space); }, options});
+}
+
+bool has_nan(const Column& column) {
+  for (std::size_t row = 0; row < column.floats.size(); ++row) {
+    if (std::isnan(column.floats[row]) && !column.is_null(row)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+DataFrame::DataFrame(ObjectSpace space, const Schema& schema)
+    : DataFrame(QueryOptions{}, std::move(space)) {
+  if (!schema.empty() && frame::read_schema(space_) != schema) append(Batch(schema));
+}
+
+DataFrame::DataFrame(const QueryOptions& options, ObjectSpace space)
+    : FrameView(view_of_table(space, options)), space_(std::move(space)) {}
+
+void DataFrame::append(const Batch& rows) {
+  frame::check_batch(rows);
+  if (std::ranges::any_of(rows.columns, has_nan)) {
+    Batch cleaned = rows;
+    for (Column& column : cleaned.columns) agents::null_nans(column);
+    return append(cleaned);
+  }
+  if (frame::try_append_to_tail(space_, rows)) return;
+  frame::Appender appender(space_, rows.schema);
+  appender.add(rows.columns);
+  appender.commit();
+}
+
+void DataFrame::append(const FrameView& rows) {
+  const frame::Job job = rows.internal().start();
+  if (job.schema.empty()) return;
+  frame::Appender appender(space_, job.schema);
+  appender.add(job);
+  appender.commit();
+}
+
+void DataFrame::append_row(const std::vector<Cell>& cells) {
+  Batch row(frame::read_schema(space_));
+  if (row.schema.empty()) {
+    throw UsageError("the frame has no columns yet; open it with a schema, or append a batch");
+  }
+  row.push_back(cells);
+  append(row);
+}
+
+}  // namespace farheap

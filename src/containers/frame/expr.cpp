@@ -1,0 +1,95 @@
+#include "farheap/expr.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "containers/frame/expr_node.hpp"
+
+namespace farheap {
+namespace {
+
+using agents::Op;
+using frame::ExprNode;
+
+/// Binding and destruction recurse, and may do so on a task's small stack.
+constexpr unsigned kMaxDepth = 200;
+
+Expr leaf(Op op, Cell value) {
+  return Expr(std::make_shared<ExprNode>(ExprNode{.op = op, .value = std::move(value)}));
+}
+
+Expr node(Op op, std::vector<Expr> operands) {
+  unsigned depth = 0;
+  for (const Expr& operand : operands) depth = std::max(depth, operand.internal().depth + 1);
+  if (depth > kMaxDepth) {
+    throw InvalidArgument(fmt::format(
+        "an expression may nest {} deep; name parts of it with with_column()", kMaxDepth));
+  }
+  return Expr(std::make_shared<ExprNode>(ExprNode{op, {}, std::move(operands), depth}));
+}
+
+}  // namespace
+
+Expr Expr::constant(Cell value) {
+  if (const auto* real = std::get_if<double>(&value); real != nullptr && std::isnan(*real)) {
+    return Expr(0.0) / Expr(0.0);
+  }
+  const auto* text = std::get_if<std::string>(&value);
+  if (text != nullptr && text->size() > agents::kMaxConstantBytes) {
+    throw InvalidArgument(fmt::format("a constant has {} bytes, and the limit is {}", text->size(),
+                                      agents::kMaxConstantBytes));
+  }
+  return leaf(Op::kConstant, std::move(value));
+}
+
+Expr col(std::string name) { return leaf(Op::kLoad, std::move(name)); }
+Expr row_number() { return leaf(Op::kRowNumber, {}); }
+Expr if_else(const Expr& condition, const Expr& then, const Expr& otherwise) {
+  return node(Op::kIfElse, {condition, then, otherwise});
+}
+
+Expr Expr::is_null() const { return node(Op::kIsNull, {*this}); }
+Expr Expr::fill_null(const Expr& other) const { return node(Op::kFillNull, {*this, other}); }
+Expr Expr::to_int() const { return node(Op::kToInt, {*this}); }
+Expr Expr::to_float() const { return node(Op::kToFloat, {*this}); }
+Expr Expr::abs() const { return node(Op::kAbs, {*this}); }
+Expr Expr::floor() const { return node(Op::kFloor, {*this}); }
+Expr Expr::sqrt() const { return node(Op::kSqrt, {*this}); }
+Expr Expr::log() const { return node(Op::kLog, {*this}); }
+Expr Expr::exp() const { return node(Op::kExp, {*this}); }
+Expr Expr::sin() const { return node(Op::kSin, {*this}); }
+Expr Expr::cos() const { return node(Op::kCos, {*this}); }
+Expr Expr::asin() const { return node(Op::kAsin, {*this}); }
+Expr Expr::year() const { return node(Op::kYear, {*this}); }
+Expr Expr::month() const { return node(Op::kMonth, {*this}); }
+Expr Expr::day() const { return node(Op::kDay, {*this}); }
+Expr Expr::weekday() const { return node(Op::kWeekday, {*this}); }
+Expr Expr::hour() const { return node(Op::kHour, {*this}); }
+Expr Expr::minute() const { return node(Op::kMinute, {*this}); }
+Expr Expr::length() const { return node(Op::kLength, {*this}); }
+Expr Expr::starts_with(const Expr& prefix) const { return node(Op::kStartsWith, {*this, prefix}); }
+Expr Expr::contains(const Expr& part) const { return node(Op::kContains, {*this, part}); }
+Expr Expr::operator-() const { return node(Op::kNegate, {*this}); }
+Expr Expr::operator!() const { return node(Op::kNot, {*this}); }
+
+Aggregate Expr::count() const { return {Aggregate::Kind::kCount, *this}; }
+Aggregate Expr::sum() const { return {Aggregate::Kind::kSum, *this}; }
+Aggregate Expr::mean() const { return {Aggregate::Kind::kMean, *this}; }
+Aggregate Expr::min() const { return {Aggregate::Kind::kMin, *this}; }
+Aggregate Expr::max() const { return {Aggregate::Kind::kMax, *this}; }
+
+Expr operator+(const Expr& a, const Expr& b) { return node(Op::kAdd, {a, b}); }
+Expr operator-(const Expr& a, const Expr& b) { return node(Op::kSubtract, {a, b}); }
+Expr operator*(const Expr& a, const Expr& b) { return node(Op::kMultiply, {a, b}); }
+Expr operator/(const Expr& a, const Expr& b) { return node(Op::kDivide, {a, b}); }
+Expr operator%(const Expr& a, const Expr& b) { return node(Op::kModulo, {a, b}); }
+Expr operator==(const Expr& a, const Expr& b) { return node(Op::kEqual, {a, b}); }
+Expr operator!=(const Expr& a, const Expr& b) { return node(Op::kNotEqual, {a, b}); }
+Expr operator<(const Expr& a, const Expr& b) { return node(Op::kLess, {a, b}); }
+Expr operator<=(const Expr& a, const Expr& b) { return node(Op::kLessEqual, {a, b}); }
+Expr operator&&(const Expr& a, const Expr& b) { return node(Op::kAnd, {a, b}); }
+Expr operator||(const Expr& a, const Expr& b) { return node(Op::kOr, {a, b}); }
+
+}  // namespace farheap

@@ -1,0 +1,19 @@
+// An expression before it is bound to columns. Nodes are immutable, and may be shared.
+#pragma once
+
+#include <vector>
+
+#include "agents/program.hpp"
+#include "farheap/expr.hpp"
+
+namespace farheap::frame {
+
+struct ExprNode {
+  agents::Op op = agents::Op::kConstant;
+  /// A constant's value, or a column's name.
+  Cell value;
+  std::vector<Expr> operands;
+  unsigned depth = 0;
+};
+
+}  // namespace farheap::frame

@@ -1,0 +1,162 @@
+// Aggregates and group-by. Threads and servers group what they see. If the groups outgrow memory,
+// their partial states are dealt out by key, and each partition is grouped again on its own.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <mutex>
+#include <optional>
+
+#include "agents/reducer.hpp"
+#include "containers/frame/appender.hpp"
+#include "containers/frame/binder.hpp"
+#include "containers/frame/operators.hpp"
+#include "containers/frame/partitions.hpp"
+#include "containers/frame/reduction.hpp"
+
+namespace farheap::frame {
+namespace {
+
+using agents::Columns;
+using agents::Fold;
+using Kind = Aggregate::Kind;
+
+/// Only a single enormous group could still be too large by then.
+constexpr unsigned kMaxLevel = 12;
+
+class Grouping {
+ public:
+  /// Turns the job's plan into a group-by.
+  Grouping(Job& job, const std::vector<std::string>& keys,
+           const std::vector<NamedAggregate>& aggregates)
+      : keys_(keys.size()) {
+    Binder binder(job.schema, job.plan);
+    for (const std::string& key : keys) {
+      schema_.push_back({key, binder.type_of(outputs_.emplace_back(binder.bind(col(key))))});
+    }
+    for (const auto& [name, aggregate] : aggregates) {
+      schema_.push_back({name, add_folds(binder, name, aggregate)});
+      kinds_.push_back(aggregate.kind);
+    }
+    check_schema(schema_);
+    job.plan.outputs = outputs_;
+    job.plan.reduction = agents::GroupBy{folds_};
+    for (const ColumnType type : agents::state_types(job.plan)) state_schema_.push_back({"", type});
+  }
+
+  const Schema& schema() const { return schema_; }
+
+  /// From a reducer's state to the user's columns.
+  Columns finalize(Columns state) const {
+    Columns result(std::move_iterator(state.begin()),
+                   std::move_iterator(state.begin() + static_cast<std::ptrdiff_t>(keys_)));
+    for (std::size_t next = keys_; const Kind kind : kinds_) {
+      Column& value = result.emplace_back(std::move(state[next++]));
+      if (kind == Kind::kMean) {
+        const std::vector<std::int64_t>& counts = state[next++].ints;
+        for (std::size_t row = 0; row < counts.size(); ++row) {
+          value.floats[row] = counts[row] == 0 ? NAN : value.floats[row] / counts[row];
+        }
+      }
+      agents::null_nans(value);
+    }
+    return result;
+  }
+
+  void run(const Job& job, unsigned level, Appender& out) const {
+    const Resources& resources = job.resources;
+    Mutex making;
+    std::optional<Partitions> partitions;
+    const auto spill = [&](const Columns& state) {
+      if (const std::scoped_lock lock(making); !partitions) {
+        const std::uint64_t bound =
+            job.source.is_map() ? UINT64_MAX
+                                : job.source.extent.rows *
+                                      (agents::decoded_bytes(state) / agents::row_count(state));
+        partitions.emplace(job, state_schema_, fan_out(resources, bound));
+      }
+      const std::vector<const Column*> rows = agents::borrow(state);
+      partitions->add_by_hash(rows, std::span(rows).first(keys_), level);
+    };
+    const std::size_t limit = std::max(resources.thread_bytes() / 3, kMaxChunkBytes);
+    Columns state = level < kMaxLevel ? reduce(job, limit, spill) : reduce(job);
+    if (!partitions) return emit(std::move(state), out);
+    spill(std::exchange(state, {}));
+
+    std::vector<Job> parts = partitions->finish();
+    for (Job& part : parts) part.plan.reduction = merging();
+    const auto fits = [&](std::size_t i) {
+      return parts[i].source.extent.decoded_bytes <= leaf_bytes(resources);
+    };
+    const auto finish = [&](std::size_t i) {
+      parts[i].resources = parts[i].resources.one_thread();
+      emit(reduce(parts[i]), out);
+      return nullptr;
+    };
+    for_each_partition(parts.size(), resources.threads, fits, finish,
+                       [&](std::size_t i) { run(parts[i], level + 1, out); });
+  }
+
+ private:
+  ColumnType add_folds(Binder& binder, const std::string& name, const Aggregate& aggregate) {
+    const Expr& input = aggregate.input;
+    const ColumnType type = binder.type_of(binder.bind(input));
+    const auto add = [&](Fold fold, const Expr& value) {
+      folds_.push_back(fold);
+      return binder.type_of(outputs_.emplace_back(binder.bind(value)));
+    };
+    if (aggregate.kind == Kind::kMin) return add(Fold::kMin, input);
+    if (aggregate.kind == Kind::kMax) return add(Fold::kMax, input);
+    if (aggregate.kind == Kind::kCount) {
+      add(Fold::kCount, input);
+      return ColumnType::kInt64;
+    }
+    if (type == ColumnType::kString || type == ColumnType::kTimestamp) {
+      throw InvalidArgument(
+          fmt::format("{:?} adds up a column of type {}; it needs numbers", name, type_name(type)));
+    }
+    if (aggregate.kind == Kind::kSum) {
+      return add(Fold::kSum, type == ColumnType::kBool ? input.to_int() : input);
+    }
+    add(Fold::kSum, input.to_float());
+    add(Fold::kCount, input);
+    return ColumnType::kFloat64;
+  }
+
+  /// The group-by whose input is states.
+  agents::GroupBy merging() const {
+    agents::GroupBy group_by{folds_};
+    std::ranges::replace(group_by.folds, Fold::kCount, Fold::kSum);
+    return group_by;
+  }
+
+  void emit(Columns state, Appender& out) const {
+    agents::GroupEncoder encoder;
+    out.add(pack_rows(finalize(std::move(state)), encoder));
+  }
+
+  std::size_t keys_;
+  std::vector<Kind> kinds_;
+  std::vector<agents::Register> outputs_;
+  std::vector<Fold> folds_;
+  Schema schema_;
+  Schema state_schema_;
+};
+
+}  // namespace
+
+Batch aggregate(Job job, const std::vector<NamedAggregate>& aggregates) {
+  const Grouping grouping(job, {}, aggregates);
+  Batch result(grouping.schema());
+  result.columns = grouping.finalize(reduce(job));
+  return result;
+}
+
+ObjectSpace group_by(Job job, const std::vector<std::string>& keys,
+                     const std::vector<NamedAggregate>& aggregates) {
+  if (keys.empty()) throw InvalidArgument("group_by needs a key; with none, call aggregate");
+  const Grouping grouping(job, keys, aggregates);
+  return make_result(job, grouping.schema(), [&](Appender& out) { grouping.run(job, 0, out); });
+}
+
+}  // namespace farheap::frame

@@ -1,0 +1,48 @@
+// Stores a stream of rows as full row groups under consecutive keys.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "agents/row_group.hpp"
+#include "containers/frame/source.hpp"
+
+namespace farheap::frame {
+
+/// Rows that a thread has encoded ahead of their turn to be written, if they fill a group.
+struct PackedRows {
+  std::vector<agents::EncodedGroup> groups;
+  agents::Columns loose;
+};
+
+PackedRows pack_rows(const agents::Columns& rows, agents::GroupEncoder& encoder);
+
+/// Not thread-safe. It writes with `put_first`, so a later write may refer to its groups.
+class GroupWriter {
+ public:
+  /// Continues `stored`. `before_put` is told of each group, as what is stored up to it.
+  GroupWriter(ObjectSpace space, const agents::Types& types, Extent stored,
+              std::function<void(const Extent&)> before_put = {});
+
+  void add(agents::Rows rows);
+  void add_picked(agents::Rows rows, agents::Indices picked);
+  void add(PackedRows rows);
+  /// Stores every row but those of the last group, which it returns. That may have no rows.
+  agents::EncodedGroup finish();
+  void put(agents::EncodedGroup group);
+
+  const ObjectSpace& space() const { return space_; }
+  const Extent& stored() const { return stored_; }
+
+ private:
+  void put_full_groups();
+
+  ObjectSpace space_;
+  Extent stored_;
+  std::function<void(const Extent&)> before_put_;
+  agents::GroupEncoder encoder_;
+  agents::Columns pending_;
+};
+
+}  // namespace farheap::frame

@@ -1,0 +1,76 @@
+#include "containers/frame/job.hpp"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::frame {
+namespace {
+
+constexpr std::size_t kLeastThreadBytes = std::size_t{1} << 20;
+constexpr unsigned kMaxThreads = 256;
+
+std::size_t usable_cores() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : kMaxThreads;
+}
+
+Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
+  auto memory = std::make_shared<WorkingMemory>(space, options.memory_bytes);
+  const std::size_t memory_bytes = memory->limit_bytes();
+  const std::size_t threads = options.threads != 0
+                                  ? options.threads
+                                  : std::min(usable_cores(), memory_bytes / kLeastThreadBytes);
+  return {options.placement,
+          static_cast<unsigned>(std::clamp<std::size_t>(threads, 1, kMaxThreads)), memory_bytes,
+          std::move(memory)};
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> Job::list_parts(std::uint64_t begin, std::uint64_t end) const {
+  std::vector<std::uint64_t> list;
+  list.reserve(end - begin);
+  for (std::uint64_t i = begin; i < end; ++i) list.push_back(only ? (*only)[i] : i);
+  return list;
+}
+
+bool Job::is_plain() const {
+  if (source.layout.shape != agents::Shape::kRowGroups || !plan.filters.empty() || plan.rows ||
+      plan.outputs.size() != source.schema.size()) {
+    return false;
+  }
+  // The first registers are the source's columns.
+  for (std::size_t i = 0; i < plan.outputs.size(); ++i) {
+    if (plan.outputs[i] != i) return false;
+  }
+  return true;
+}
+
+Job plain_job(Source source, const Resources& resources) {
+  agents::Plan plan{.layout = source.layout};
+  for (agents::Register column = 0; column < source.schema.size(); ++column) {
+    plan.program.push_back(
+        {.op = agents::Op::kLoad, .type = source.schema[column].type, .number = column});
+    plan.outputs.push_back(column);
+  }
+  Schema schema = source.schema;
+  return {std::move(source), std::move(plan), std::move(schema), resources};
+}
+
+Job View::start() const {
+  Job job = start({});
+  job.resources = resolve(options, job.source.space);
+  return job;
+}
+
+Job View::start(const Resources& resources) const {
+  Source source = snapshot();
+  if (!plan) return plain_job(std::move(source), resources);
+  Job job{std::move(source), *plan, schema, resources};
+  job.plan.layout = job.source.layout;
+  return job;
+}
+
+}  // namespace farheap::frame

@@ -1,0 +1,60 @@
+// One query, ready to run: what it reads, what it computes, and what it may use.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "agents/plan.hpp"
+#include "containers/frame/source.hpp"
+#include "containers/frame/working_memory.hpp"
+#include "farheap/dataframe.hpp"
+
+namespace farheap::frame {
+
+struct Resources {
+  Placement placement = Placement::kAuto;
+  unsigned threads = 1;
+  std::size_t memory_bytes = 0;
+  std::shared_ptr<WorkingMemory> memory;
+
+  std::size_t thread_bytes() const { return memory_bytes / threads; }
+  /// One thread's share, for work that runs beside other work.
+  Resources one_thread() const { return {placement, 1, thread_bytes(), memory}; }
+};
+
+struct Job {
+  Source source;
+  agents::Plan plan;
+  /// Names the plan's outputs.
+  Schema schema;
+  Resources resources;
+  /// If set, only these parts of the source are read. They ascend.
+  std::optional<std::vector<std::uint64_t>> only;
+
+  std::uint64_t parts() const { return only ? only->size() : source.parts(); }
+  /// The source's numbers for parts [begin, end) of the job.
+  std::vector<std::uint64_t> list_parts(std::uint64_t begin, std::uint64_t end) const;
+  /// Whether it gives the stored rows just as they are.
+  bool is_plain() const;
+};
+
+/// Every column of every row.
+Job plain_job(Source source, const Resources& resources);
+
+/// What a `FrameView` points to.
+struct View {
+  std::function<Source()> snapshot;
+  QueryOptions options;
+  /// Empty unless something was derived, because a new frame does not yet know its columns.
+  std::optional<agents::Plan> plan;
+  Schema schema;
+
+  Job start() const;
+  /// As part of a query that has its resources already.
+  Job start(const Resources& resources) const;
+};
+
+}  // namespace farheap::frame

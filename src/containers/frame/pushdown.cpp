@@ -1,0 +1,130 @@
+#include "containers/frame/pushdown.hpp"
+
+#include <algorithm>
+
+#include "agents/query_agent.hpp"
+#include "agents/registry.hpp"
+#include "runtime/agent_calls.hpp"
+
+namespace farheap::frame {
+namespace {
+
+/// Fewer objects than this arrive in one round trip anyway.
+constexpr std::uint64_t kLeastParts = 8;
+constexpr std::uint64_t kFirstCallParts = 256;
+constexpr std::uint64_t kMaxCallParts = 8192;
+/// A call becomes about this many requests, one for each shard.
+constexpr std::size_t kRequestsACall = 64;
+
+bool may_reduce(const Job& job) {
+  const agents::Plan& plan = job.plan;
+  return !plan.filters.empty() || plan.rows ||
+         plan.outputs.size() * 2 <= job.source.schema.size() ||
+         !std::holds_alternative<agents::Select>(plan.reduction);
+}
+
+agents::Partial decode_partial(std::string_view bytes) {
+  std::optional<agents::Partial> partial = protocol::decode<agents::Partial>(bytes);
+  if (!partial)
+    throw InvalidArgument("a server's agent gave a malformed result; check its version");
+  return std::move(*partial);
+}
+
+}  // namespace
+
+Pushdown::Pushdown(const Job& job, std::size_t reply_bytes)
+    : job_(job), reply_bytes_(reply_bytes), call_parts_(kFirstCallParts) {
+  agents::Plan plan = job.plan;
+  if (!job.source.is_map()) {
+    plan.max_result_bytes = std::max(reply_bytes / kRequestsACall, kMaxChunkBytes);
+  }
+  arguments_ = protocol::encode(plan);
+  const bool promising = job.source.is_map() || (job.parts() >= kLeastParts && may_reduce(job));
+  worthwhile_ = arguments_.size() <= agents::kMaxArgumentBytes &&
+                (job.resources.placement == Placement::kServers ||
+                 (job.resources.placement == Placement::kAuto && promising));
+}
+
+std::vector<std::uint64_t> Pushdown::run(std::span<const std::uint64_t> parts,
+                                         VisitObject on_resident, VisitPiece on_piece) {
+  const Extent& extent = job_.source.extent;
+  std::vector<std::uint64_t> rest;
+  std::vector<std::string> keys;
+  for (const std::uint64_t part : parts) {
+    part < extent.objects ? keys.push_back(extent.key(part)) : rest.push_back(part);
+  }
+  if (keys.empty()) return rest;
+
+  std::uint64_t accounted = 0;
+  std::uint64_t bytes_read = 0;
+  std::uint64_t reply_bytes = 0;
+  const auto resident = [&](std::string_view key, std::string_view value) {
+    ++accounted;
+    on_resident(key, value);
+  };
+  const auto replied = [&](std::string_view bytes) {
+    agents::Partial partial = decode_partial(bytes);
+    accounted += partial.objects_read + partial.declined.size();
+    // What was declined will be fetched whole.
+    bytes_read += partial.bytes_read + partial.declined.size() * kMaxChunkBytes;
+    reply_bytes += bytes.size() + partial.declined.size() * kMaxChunkBytes;
+    for (const std::string& key : partial.declined) rest.push_back(extent.object_of(key));
+    for (agents::Piece& piece : partial.pieces) on_piece(piece);
+  };
+  runtime::run_agent(job_.source.space, agents::kQueryAgent, arguments_, keys, resident, replied);
+  if (accounted != keys.size() && job_.plan.layout.shape == agents::Shape::kRowGroups) {
+    throw_missing_object();
+  }
+  learn(keys.size(), bytes_read, reply_bytes);
+  std::ranges::sort(rest);
+  return rest;
+}
+
+void Pushdown::learn(std::uint64_t parts, std::uint64_t bytes_read, std::uint64_t reply_bytes) {
+  if (job_.resources.placement == Placement::kAuto && reply_bytes * 2 > bytes_read) {
+    worthwhile_ = false;
+  }
+  const std::uint64_t affordable = parts * reply_bytes_ / (2 * reply_bytes + 1);
+  call_parts_ = std::clamp(std::min(affordable, call_parts() * 4), kLeastParts, kMaxCallParts);
+}
+
+void Pushdown::run_on_map(VisitPiece on_piece) const {
+  const ObjectSpace& space = job_.source.space;
+  if (!is_worthwhile()) {
+    const auto feed_all = [&](VisitObject feed) {
+      for (ObjectScan scan = space.scan(); scan.next();) feed(scan.key(), scan.value());
+    };
+    return run_locally(feed_all, on_piece);
+  }
+  runtime::run_agent(space, agents::kQueryAgent, arguments_, [&](std::string_view bytes) {
+    agents::Partial partial = decode_partial(bytes);
+    for (agents::Piece& piece : partial.pieces) on_piece(piece);
+    if (partial.declined.empty()) return;
+    const auto feed_declined = [&](VisitObject feed) {
+      for (const std::string& key : partial.declined) {
+        ReadPin pin = space.read(key, Access::kOnce);
+        if (!pin) continue;
+        const std::string value(pin.bytes());
+        pin.reset();  // The caller's code may run inside `feed`.
+        feed(key, value);
+      }
+    };
+    run_locally(feed_declined, on_piece);
+  });
+}
+
+void Pushdown::run_locally(FunctionRef<void(VisitObject)> feed_all, VisitPiece on_piece) const {
+  std::unique_ptr<Agent> agent = agents::start_local_query(job_.plan);
+  const auto finish = [&] {
+    for (agents::Piece& piece : decode_partial(agent->finish()).pieces) on_piece(piece);
+  };
+  feed_all([&](std::string_view key, std::string_view value) {
+    agent->feed(key, value);
+    if (agent->result_bytes() < agents::kPageResultBytes) return;
+    finish();
+    agent = agents::start_local_query(job_.plan);
+  });
+  finish();
+}
+
+}  // namespace farheap::frame

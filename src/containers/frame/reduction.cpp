@@ -1,0 +1,111 @@
+#include "containers/frame/reduction.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "agents/reducer.hpp"
+#include "agents/row_group.hpp"
+#include "containers/frame/parallel.hpp"
+#include "containers/frame/pushdown.hpp"
+
+namespace farheap::frame {
+namespace {
+
+using agents::Columns;
+using Spill = FunctionRef<void(const Columns&)>;
+
+/// A thread is not worth starting for less.
+constexpr std::uint64_t kLeastThreadParts = 16;
+constexpr std::uint64_t kFetchParts = 256;
+/// A reducer has spare capacity, and copies itself when it grows or is taken.
+constexpr std::size_t kGrowthFactor = 3;
+
+class ThreadReducer {
+ public:
+  ThreadReducer(const Job& job, std::size_t limit_bytes, Spill spill)
+      : resources_(job.resources),
+        evaluator_(job.plan),
+        reducer_(agents::make_reducer(job.plan)),
+        received_(agents::empty_columns(agents::state_types(job.plan))),
+        limit_bytes_(limit_bytes),
+        spill_(spill) {}
+
+  void add_object(std::string_view key, std::string_view value) {
+    if (!evaluator_.reader().feed(key, value) || !evaluator_.filter()) return;
+    reducer_->add(evaluator_);
+    spill_if_full();
+  }
+  void add_piece(const agents::Piece& piece) {
+    agents::clear_rows(received_);
+    agents::RowGroup(piece.group).append_to(received_);
+    merge(received_);
+  }
+  void merge(const Columns& state) {
+    reducer_->merge(agents::borrow(state));
+    spill_if_full();
+  }
+  Columns take() { return reducer_->take(); }
+
+ private:
+  void spill_if_full() {
+    const std::size_t bytes = reducer_->memory_bytes();
+    resources_.memory->expect(bytes * resources_.threads * kGrowthFactor);
+    if (bytes > limit_bytes_) spill_(take());
+  }
+
+  const Resources& resources_;
+  agents::Evaluator evaluator_;
+  std::unique_ptr<agents::Reducer> reducer_;
+  Columns received_;
+  std::size_t limit_bytes_;
+  Spill spill_;
+};
+
+/// Claims runs of parts until none is left. They shrink near the end, so threads finish together.
+void take_share(const Job& job, Pushdown& pushdown, std::atomic<std::uint64_t>& cursor,
+                ThreadReducer& reducer) {
+  const std::uint64_t total = job.parts();
+  const absl::Cleanup stop_others_on_error = [&] { cursor = total; };
+  const auto add_object = [&](auto key, auto value) { reducer.add_object(key, value); };
+  const auto add_piece = [&](const agents::Piece& piece) { reducer.add_piece(piece); };
+  while (true) {
+    const bool remote = pushdown.is_worthwhile();
+    const std::uint64_t fair = (total - std::min(total, cursor.load())) / job.resources.threads;
+    const std::uint64_t count = remote
+                                    ? std::min(pushdown.call_parts(), std::max(fair, kFetchParts))
+                                    : std::clamp(fair, kLeastThreadParts, kFetchParts);
+    const std::uint64_t begin = cursor.fetch_add(count);
+    if (begin >= total) return;
+    std::vector<std::uint64_t> parts = job.list_parts(begin, std::min(total, begin + count));
+    if (remote) parts = pushdown.run(parts, add_object, add_piece);
+    job.source.read(parts, add_object);
+  }
+}
+
+}  // namespace
+
+Columns reduce(const Job& job) {
+  return reduce(job, SIZE_MAX, [](const Columns& /*state*/) {});
+}
+
+Columns reduce(const Job& job, std::size_t limit_bytes, Spill spill) {
+  Pushdown pushdown(job, job.resources.thread_bytes() / 4);
+  ThreadReducer total(job, limit_bytes, spill);
+  if (job.source.is_map()) {
+    pushdown.run_on_map([&](const agents::Piece& piece) { total.add_piece(piece); });
+    return total.take();
+  }
+  std::atomic<std::uint64_t> cursor = 0;
+  const std::uint64_t shares =
+      std::min<std::uint64_t>(job.resources.threads, job.parts() / kLeastThreadParts + 1);
+  run_ordered(shares, job.resources.threads, [&](unsigned /*thread*/, std::uint64_t /*share*/) {
+    ThreadReducer mine(job, limit_bytes, spill);
+    take_share(job, pushdown, cursor, mine);
+    return [&total, state = mine.take()] { total.merge(state); };
+  });
+  return total.take();
+}
+
+}  // namespace farheap::frame

@@ -1,0 +1,81 @@
+#include "farheap/remote.hpp"
+
+#include <utility>
+
+#include "agents/slice_agent.hpp"
+#include "containers/frame/job.hpp"
+#include "containers/frame/table.hpp"
+#include "runtime/agent_calls.hpp"
+
+namespace farheap {
+namespace {
+
+frame::Source source_of(const ObjectSpace& space, agents::Shape shape,
+                        const std::vector<detail::FieldPlace>& fields) {
+  frame::Source source{.space = space, .layout = {.shape = shape}};
+  for (const detail::FieldPlace& field : fields) {
+    source.layout.columns.push_back({field.in_key, field.encoding, field.offset, field.bytes});
+    source.schema.push_back({field.name, source.layout.columns.back().type()});
+  }
+  frame::check_schema(source.schema);
+  return source;
+}
+
+FrameView make_view(std::function<frame::Source()> snapshot) {
+  return FrameView(std::make_shared<frame::View>(frame::View{std::move(snapshot)}));
+}
+
+}  // namespace
+
+FrameView detail::view_of_chunks(const ObjectSpace& space, std::uint64_t chunk_records,
+                                 std::function<std::uint64_t()> size,
+                                 const std::vector<FieldPlace>& fields) {
+  return make_view([empty = source_of(space, agents::Shape::kChunks, fields), chunk_records,
+                    size = std::move(size)] {
+    frame::Source source = empty;
+    const std::uint64_t rows = size();
+    source.layout.chunk_records = static_cast<std::uint32_t>(chunk_records);
+    source.layout.records = rows;
+    source.extent = {.objects = (rows + chunk_records - 1) / chunk_records,
+                     .rows = rows,
+                     .decoded_bytes = rows * source.schema.size() * sizeof(std::int64_t)};
+    return source;
+  });
+}
+
+FrameView detail::view_of_entries(const ObjectSpace& space, const std::vector<FieldPlace>& fields) {
+  return make_view([source = source_of(space, agents::Shape::kEntries, fields)] { return source; });
+}
+
+std::optional<std::string> read_part(const ObjectSpace& space, std::string_view key,
+                                     std::uint64_t offset, std::uint64_t length) {
+  const AgentCall call{std::string(agents::kSliceAgent),
+                       protocol::encode(agents::SliceArguments{offset, length})};
+  std::optional<std::string> part;
+  call_agent(space, call, std::array{std::string(key)}, agents::start_slice_agent,
+             [&](std::string_view bytes) {
+               auto slices = protocol::decode<agents::SliceResult>(bytes);
+               if (!slices) throw InvalidArgument("a server's slice agent gave a malformed result");
+               if (!slices->empty()) part = std::move(slices->front().bytes);
+             });
+  return part;
+}
+
+void call_agent(const ObjectSpace& space, const AgentCall& call, std::span<const std::string> keys,
+                AgentFactory local, OnPartial on_partial) {
+  if (local == nullptr) throw InvalidArgument("call_agent needs an agent for resident objects");
+  std::unique_ptr<Agent> agent;
+  const auto on_resident = [&](std::string_view key, std::string_view value) {
+    if (!agent) agent = local(call.arguments);
+    if (!agent) throw InvalidArgument("the agent refused its arguments");
+    agent->feed(key, value);
+  };
+  runtime::run_agent(space, call.name, call.arguments, keys, on_resident, on_partial);
+  if (agent) on_partial(agent->finish());
+}
+
+void call_agent(const ObjectSpace& space, const AgentCall& call, OnPartial on_partial) {
+  runtime::run_agent(space, call.name, call.arguments, on_partial);
+}
+
+}  // namespace farheap

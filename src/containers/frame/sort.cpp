@@ -1,0 +1,166 @@
+// Sort and top-k. A sample picks splitters, rows are dealt into ranges, and each range is sorted on
+// one thread or split again. A row's number is its last key. That makes the sort stable, and means
+// that a range can always be split, however many rows have the same value.
+#include <algorithm>
+
+#include "agents/evaluator.hpp"
+#include "agents/row_order.hpp"
+#include "containers/frame/appender.hpp"
+#include "containers/frame/binder.hpp"
+#include "containers/frame/operators.hpp"
+#include "containers/frame/partitions.hpp"
+#include "containers/frame/reduction.hpp"
+#include "containers/frame/row_scan.hpp"
+
+namespace farheap::frame {
+namespace {
+
+using agents::borrow;
+using agents::Columns;
+using agents::row_count;
+using agents::RowOrder;
+
+constexpr std::size_t kSamplePartsARange = 4;
+constexpr std::size_t kSampleRowsAPart = 16;
+
+/// Adds the row number as the job's last column, and returns the order with it as the last key.
+std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys) {
+  if (keys.empty()) throw InvalidArgument("sorting needs at least one key");
+  std::vector<agents::OrderKey> order;
+  for (const SortKey& key : keys) {
+    const auto column = static_cast<std::uint32_t>(agents::find_field(job.schema, key.column));
+    if (std::ranges::count(order, column, &agents::OrderKey::column) > 0) continue;
+    order.push_back({column, key.descending});
+  }
+  order.push_back({static_cast<std::uint32_t>(job.schema.size())});
+  const Expr number = job.source.is_map() ? Expr(0) : row_number();
+  job.plan.outputs.push_back(Binder(job.schema, job.plan).bind(number));
+  job.schema.push_back({"", ColumnType::kInt64});
+  return order;
+}
+
+PackedRows pack_without_numbers(Columns rows) {
+  rows.pop_back();
+  agents::GroupEncoder encoder;
+  return pack_rows(rows, encoder);
+}
+
+class Sorter {
+ public:
+  Sorter(std::vector<agents::OrderKey> order, Appender& out)
+      : order_(std::move(order)), out_(out) {}
+
+  void run(std::vector<Job> ranges) const {
+    const Resources resources = ranges.front().resources;
+    const auto fits = [&](std::size_t i) {
+      const Source& source = ranges[i].source;
+      return source.parts() <= 1 || source.extent.decoded_bytes <= leaf_bytes(resources);
+    };
+    for_each_partition(
+        ranges.size(), resources.threads, fits, [&](std::size_t i) { return finish(ranges[i]); },
+        [&](std::size_t i) { run(split(ranges[i])); });
+  }
+
+ private:
+  Delivery finish(Job& range) const {
+    range.resources = range.resources.one_thread();
+    Columns rows = agents::empty_columns(range.plan.output_types());
+    scan_rows(range, [&](unsigned /*thread*/, const Columns& batch) {
+      agents::append_all(rows, borrow(batch));
+      return nullptr;
+    });
+    return [this, packed = pack_without_numbers(order_.sorted(borrow(rows)))]() mutable {
+      out_.add(std::move(packed));
+    };
+  }
+
+  /// Rows spread through the range, in order. There are at least two.
+  Columns sample(const Job& range, std::size_t ranges) const {
+    const std::uint64_t count = std::min(range.parts(), ranges * kSamplePartsARange);
+    std::vector<std::uint64_t> parts;
+    for (std::uint64_t i = 0; i < count; ++i) parts.push_back(i * range.parts() / count);
+    agents::Evaluator evaluator(range.plan);
+    Columns rows = agents::empty_columns(range.plan.output_types());
+    range.source.read(parts, [&](std::string_view key, std::string_view value) {
+      if (row_count(rows) >= 2 && agents::decoded_bytes(rows) > range.resources.memory_bytes / 4) {
+        return;
+      }
+      evaluator.reader().feed(key, value);
+      evaluator.filter();
+      const std::size_t size = evaluator.reader().rows();
+      std::vector<std::uint32_t> picked;
+      for (std::uint32_t row = 0; row < size; row += size / kSampleRowsAPart + 1) {
+        picked.push_back(row);
+      }
+      evaluator.narrow(picked);
+      agents::append_all(rows, evaluator.outputs());
+    });
+    return order_.sorted(borrow(rows));
+  }
+
+  std::vector<Job> split(const Job& range) const {
+    const std::size_t wanted = fan_out(range.resources, range.source.extent.decoded_bytes);
+    const Columns sampled = sample(range, wanted);
+    const std::vector<const Column*> samples = borrow(sampled);
+    std::vector<std::uint64_t> sample_prefixes;
+    order_.prefixes(sampled[order_.first_column()], sample_prefixes);
+    // Each range starts at a splitter. The least sample is never one, so every range shrinks.
+    const std::size_t ranges = std::min(wanted, row_count(sampled));
+    std::vector<std::size_t> splitters;
+    for (std::size_t i = 1; i < ranges; ++i) splitters.push_back(i * row_count(sampled) / ranges);
+
+    Partitions partitions(range, range.schema, ranges);
+    scan_rows(range, [&](unsigned /*thread*/, const Columns& batch) {
+      const std::vector<const Column*> rows = borrow(batch);
+      std::vector<std::uint64_t> prefixes;
+      order_.prefixes(batch[order_.first_column()], prefixes);
+      std::vector<std::uint32_t> targets(prefixes.size());
+      for (std::size_t row = 0; row < targets.size(); ++row) {
+        const auto is_reached = [&](std::size_t splitter) {
+          if (sample_prefixes[splitter] != prefixes[row]) {
+            return sample_prefixes[splitter] < prefixes[row];
+          }
+          return !order_.less(rows, row, samples, splitter);
+        };
+        targets[row] = std::ranges::partition_point(splitters, is_reached) - splitters.begin();
+      }
+      partitions.add(rows, targets);
+      return nullptr;
+    });
+    return partitions.finish();
+  }
+
+  RowOrder order_;
+  Appender& out_;
+};
+
+}  // namespace
+
+ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
+  for (const SortKey& key : keys) agents::find_field(job.schema, key.column);
+  // Stored rows have a known size, and can be sampled.
+  const Schema schema = job.schema;
+  if (!job.is_plain()) job = plain_job(snapshot_table(collect(job)), job.resources);
+  job.resources.placement = Placement::kLocal;
+  job.resources.memory->expect(job.source.extent.decoded_bytes * 3);
+  const std::vector<agents::OrderKey> order = number_rows(job, keys);
+  return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}); });
+}
+
+ObjectSpace top_k(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
+  Job ranking = job;
+  const std::vector<agents::OrderKey> order = number_rows(ranking, keys);
+  ranking.plan.reduction = agents::TopK{k, order};
+  return make_result(job, job.schema, [&](Appender& out) {
+    if (k == 0) return;
+    try {
+      const auto give_up = [](const Columns& /*state*/) { throw StopScan(); };
+      out.add(pack_without_numbers(reduce(ranking, job.resources.thread_bytes() / 2, give_up)));
+      return;
+    } catch (const StopScan&) {  // NOLINT(bugprone-empty-catch): k rows do not fit in memory.
+    }
+    out.add(plain_job(snapshot_table(sort(job, keys)), job.resources), k);
+  });
+}
+
+}  // namespace farheap::frame

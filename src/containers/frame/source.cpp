@@ -1,0 +1,52 @@
+#include "containers/frame/source.hpp"
+
+#include <algorithm>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::frame {
+namespace {
+
+constexpr std::size_t kMaxAhead = 32;
+/// What is fetched ahead stays resident, for each of many threads.
+constexpr std::size_t kBudgetShare = 64;
+
+void prefetch(const Source& source, std::span<const std::uint64_t> parts) {
+  std::vector<std::string> keys;
+  for (const std::uint64_t part : parts) {
+    if (part < source.extent.objects) keys.push_back(source.extent.key(part));
+  }
+  source.space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
+}
+
+}  // namespace
+
+void Source::read(std::span<const std::uint64_t> parts, VisitObject visit) const {
+  const std::size_t ahead = std::clamp<std::size_t>(
+      space.local_budget_bytes() / kBudgetShare / kMaxChunkBytes, 2, kMaxAhead);
+  std::size_t asked = 0;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    if (asked < parts.size() && asked <= i + ahead / 2) {
+      const std::size_t end = std::min(parts.size(), i + ahead);
+      prefetch(*this, parts.subspan(asked, end - asked));
+      asked = end;
+    }
+    const std::string key = extent.key(parts[i]);
+    if (parts[i] >= extent.objects) {
+      visit(key, tail.at(parts[i] - extent.objects));
+      continue;
+    }
+    const ReadPin pin = space.read(key, Access::kOnce);
+    if (pin) {
+      visit(key, pin.bytes());
+    } else if (layout.shape == agents::Shape::kRowGroups) {
+      throw_missing_object();  // A vector, on the other hand, may have shrunk.
+    }
+  }
+}
+
+void throw_missing_object() {
+  throw DataLost("part of the dataframe is not in the pool; load the frame again");
+}
+
+}  // namespace farheap::frame

@@ -1,0 +1,51 @@
+// The objects that one query reads, fixed when it starts: a frame's row groups, a partition of an
+// operator's own, a vector's chunks or a map's entries.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "agents/plan.hpp"
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap::frame {
+
+/// Rows in objects whose keys are consecutive numbers.
+struct Extent {
+  std::uint64_t first_key = 0;
+  std::uint64_t objects = 0;
+  std::uint64_t rows = 0;
+  std::uint64_t decoded_bytes = 0;
+  FARHEAP_FIELDS(first_key, objects, rows, decoded_bytes)
+
+  std::string key(std::uint64_t object) const { return protocol::encode(first_key + object); }
+  /// Not below `objects` if the key is no object's.
+  std::uint64_t object_of(std::string_view key) const {
+    return protocol::decode<std::uint64_t>(key).value_or(first_key + objects) - first_key;
+  }
+};
+
+using VisitObject = FunctionRef<void(std::string_view key, std::string_view value)>;
+
+struct Source {
+  ObjectSpace space;
+  Schema schema;
+  agents::Layout layout;
+  /// Empty for a map. Its rows and bytes include the tail's.
+  Extent extent;
+  /// A frame's newest rows, as row groups that are numbered after its objects.
+  std::vector<std::string> tail;
+
+  bool is_map() const { return layout.shape == agents::Shape::kEntries; }
+  std::uint64_t parts() const { return extent.objects + tail.size(); }
+  /// Visits these objects or tail groups in order, non-temporally, fetching ahead.
+  void read(std::span<const std::uint64_t> parts, VisitObject visit) const;
+};
+
+[[noreturn]] void throw_missing_object();
+
+}  // namespace farheap::frame

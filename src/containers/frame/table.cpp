@@ -1,0 +1,141 @@
+#include "containers/frame/table.hpp"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "agents/row_group.hpp"
+#include "farheap/codec.hpp"
+
+namespace farheap::frame {
+namespace {
+
+[[noreturn]] void throw_not_a_frame() {
+  throw TypeMismatch("the container does not hold a dataframe of this version");
+}
+
+/// Finds the parts that hold rows, reading each index page once if the rows ascend.
+class RowLocator {
+ public:
+  explicit RowLocator(const Source& source) : source_(source) {
+    for (const std::string& group : source.tail) {
+      tail_starts_.push_back(agents::RowGroup(group).first_row());
+    }
+  }
+
+  std::uint64_t part_of(std::uint64_t row) {
+    if (source_.layout.shape == agents::Shape::kChunks) return row / source_.layout.chunk_records;
+    const std::uint64_t groups = source_.extent.objects;
+    if (!tail_starts_.empty() && row >= tail_starts_[0])
+      return groups + last_start(tail_starts_, row);
+    if (starts_.empty() || row >= page_end_row_) {
+      const std::uint64_t pages = (groups + kPageGroups - 1) / kPageGroups;
+      const auto later = std::views::iota(page_ + 1, pages);
+      page_ += static_cast<std::uint64_t>(
+          std::ranges::partition_point(later, [&](auto page) { return read(page)[0] <= row; }) -
+          later.begin());
+      starts_ = read(page_);
+      page_end_row_ = page_ + 1 < pages ? read(page_ + 1)[0] : UINT64_MAX;
+    }
+    return page_ * kPageGroups + last_start(starts_, row);
+  }
+
+ private:
+  static std::uint64_t last_start(const std::vector<std::uint64_t>& starts, std::uint64_t row) {
+    return static_cast<std::uint64_t>(std::ranges::upper_bound(starts, row) - starts.begin()) - 1;
+  }
+  std::vector<std::uint64_t> read(std::uint64_t page) const {
+    return read_index_page(source_.space, page, source_.extent.objects);
+  }
+
+  const Source& source_;
+  std::vector<std::uint64_t> tail_starts_;
+  std::uint64_t page_ = 0;
+  std::vector<std::uint64_t> starts_;
+  std::uint64_t page_end_row_ = 0;
+};
+
+}  // namespace
+
+Schema Header::schema() const {
+  Schema schema;
+  schema.reserve(names.size());
+  for (std::size_t i = 0; i < names.size(); ++i) schema.push_back({names[i], types[i]});
+  return schema;
+}
+
+Header parse_header(protocol::WireReader& input) {
+  Header header;
+  if (!input.get(header) || header.names.size() != header.types.size()) throw_not_a_frame();
+  return header;
+}
+
+Schema read_schema(const ObjectSpace& space) {
+  const ReadPin pin = space.read(kHeaderKey);
+  if (!pin) return {};
+  protocol::WireReader input(pin.bytes());
+  return parse_header(input).schema();
+}
+
+Source snapshot_table(const ObjectSpace& space, Header* header) {
+  const ReadPin pin = space.read(kHeaderKey);
+  if (!pin) return {.space = space};
+  protocol::WireReader input(pin.bytes());
+  Header parsed = parse_header(input);
+  Source source{.space = space, .schema = parsed.schema(), .extent = parsed.stored};
+  source.extent.rows += parsed.tail_rows;
+  source.extent.decoded_bytes += parsed.tail_decoded_bytes;
+  while (!input.rest().empty()) {
+    if (!input.get(source.tail.emplace_back())) throw_not_a_frame();
+  }
+  if (header != nullptr) *header = std::move(parsed);
+  return source;
+}
+
+std::string index_page_key(std::uint64_t page) { return "i" + protocol::encode(page); }
+
+std::vector<std::uint64_t> read_index_page(const ObjectSpace& space, std::uint64_t page,
+                                           std::uint64_t groups) {
+  const std::uint64_t entries = std::min(groups - page * kPageGroups, kPageGroups);
+  if (entries == 0) return {};
+  const ReadPin pin = space.read(index_page_key(page));
+  const std::size_t bytes = entries * sizeof(std::uint64_t);
+  if (!pin || pin.bytes().size() < bytes) throw_missing_object();
+  return Stored<std::vector<std::uint64_t>>::load(pin.bytes().substr(0, bytes));
+}
+
+std::vector<std::uint64_t> parts_holding(const Source& source,
+                                         std::span<const std::uint64_t> rows) {
+  RowLocator locator(source);
+  std::vector<std::uint64_t> parts;
+  for (const std::uint64_t row : rows) {
+    const std::uint64_t part = locator.part_of(row);
+    if (parts.empty() || parts.back() != part) parts.push_back(part);
+  }
+  return parts;
+}
+
+void check_schema(const Schema& schema) {
+  if (schema.empty() || schema.size() > kMaxColumns) {
+    throw InvalidArgument(
+        fmt::format("a frame needs from 1 to {} columns, not {}", kMaxColumns, schema.size()));
+  }
+  absl::flat_hash_set<std::string_view> names;
+  for (const Field& field : schema) {
+    if (!names.insert(field.name).second) {
+      throw InvalidArgument(fmt::format("two columns are named {:?}; rename one", field.name));
+    }
+  }
+}
+
+std::string describe(const Schema& schema) {
+  std::string text;
+  for (const Field& field : schema) {
+    text += fmt::format("{}{:?} {}", text.empty() ? "" : ", ", field.name, type_name(field.type));
+  }
+  return "(" + text + ")";
+}
+
+}  // namespace farheap::frame

@@ -1,0 +1,102 @@
+#include "containers/frame/timestamp_text.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/civil_time.h>
+#include <fmt/compile.h>
+
+#include <iterator>
+
+namespace farheap::frame {
+namespace {
+
+namespace chrono = std::chrono;
+
+/// Consumes text from the front. After one step has failed, `ok()` stays false.
+class Cursor {
+ public:
+  explicit Cursor(std::string_view text) : rest_(text) {}
+
+  bool ok() const { return ok_; }
+  bool at_end() const { return rest_.empty(); }
+  bool at_digit() const { return !at_end() && absl::ascii_isdigit(rest_.front()); }
+
+  bool take(char expected) {
+    if (!rest_.starts_with(expected)) return false;
+    rest_.remove_prefix(1);
+    return true;
+  }
+  void require(bool condition) { ok_ = ok_ && condition; }
+  int number(int least_digits, int most_digits, int most) {
+    int value = 0;
+    int digits = 0;
+    for (; digits < most_digits && at_digit(); ++digits) {
+      value = value * 10 + (rest_.front() - '0');
+      rest_.remove_prefix(1);
+    }
+    require(digits >= least_digits && value <= most);
+    return value;
+  }
+
+ private:
+  std::string_view rest_;
+  bool ok_ = true;
+};
+
+chrono::microseconds parse_time_of_day(Cursor& text) {
+  chrono::microseconds time = chrono::hours(text.number(1, 2, 23));
+  text.require(text.take(':'));
+  time += chrono::minutes(text.number(2, 2, 59));
+  if (!text.take(':')) return time;
+  time += chrono::seconds(text.number(2, 2, 59));
+  if (!text.take('.')) return time;
+  text.require(text.at_digit());
+  for (int unit = 100'000; text.at_digit(); unit /= 10) {
+    time += chrono::microseconds(unit * text.number(1, 1, unit == 0 ? 0 : 9));
+  }
+  return time;
+}
+
+chrono::minutes parse_offset(Cursor& text) {
+  if (text.at_end() || text.take('Z')) return {};
+  const bool behind = text.take('-');
+  text.require(behind || text.take('+'));
+  chrono::minutes offset = chrono::hours(text.number(2, 2, 23));
+  if (text.take(':') || text.at_digit()) offset += chrono::minutes(text.number(2, 2, 59));
+  return behind ? -offset : offset;
+}
+
+}  // namespace
+
+std::optional<Timestamp> parse_timestamp(std::string_view text) {
+  Cursor cursor(text);
+  const chrono::year year(cursor.number(4, 4, 9999));
+  const char separator = cursor.take('/') ? '/' : '-';
+  cursor.require(separator == '/' || cursor.take('-'));
+  const chrono::month month(static_cast<unsigned>(cursor.number(1, 2, 12)));
+  cursor.require(cursor.take(separator));
+  const chrono::day day(static_cast<unsigned>(cursor.number(1, 2, 31)));
+  const chrono::year_month_day date(year, month, day);
+  if (!cursor.ok() || !date.ok()) return std::nullopt;
+
+  Timestamp time = chrono::sys_days(date);
+  if (cursor.take(' ') || cursor.take('T')) {
+    time += parse_time_of_day(cursor);
+    time -= parse_offset(cursor);
+  }
+  if (!cursor.ok() || !cursor.at_end()) return std::nullopt;
+  return time;
+}
+
+void format_timestamp(Timestamp time, std::string& out) {
+  constexpr std::int64_t kSecond = 1'000'000;
+  const std::int64_t micros = time.time_since_epoch().count();
+  const bool borrow = micros % kSecond < 0;
+  const absl::CivilSecond civil = absl::CivilSecond() + (micros / kSecond - (borrow ? 1 : 0));
+  fmt::format_to(std::back_inserter(out), FMT_COMPILE("{:04}-{:02}-{:02} {:02}:{:02}:{:02}"),
+                 civil.year(), civil.month(), civil.day(), civil.hour(), civil.minute(),
+                 civil.second());
+  const std::int64_t fraction = micros % kSecond + (borrow ? kSecond : 0);
+  if (fraction != 0) fmt::format_to(std::back_inserter(out), FMT_COMPILE(".{:06}"), fraction);
+}
+
+}  // namespace farheap::frame

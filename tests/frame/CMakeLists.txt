@@ -1,0 +1,1 @@
+farheap_test(frame_test farheap_test_support)

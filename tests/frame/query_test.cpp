@@ -1,0 +1,118 @@
+// Every query against the model, on a frame larger than the budget, wherever the work is placed.
+#include "frame/model.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing {
+namespace {
+
+constexpr std::int64_t kRows = 70'000;  // About 10 MB as stored.
+
+class QueryTest : public SmallHeapTest, public ::testing::WithParamInterface<QueryOptions> {
+ protected:
+  FrameView load(const std::string& name, const Schema& schema, const Table& rows) {
+    auto frame = heap().root<DataFrame>(name);
+    frame.append(batch_of(schema, rows));
+    return frame.with_options(GetParam());
+  }
+  FrameView load_sample() { return load("sample", sample_schema(), rows); }
+
+  const Table rows = sample_table(1, 0, kRows);
+};
+
+TEST_P(QueryTest, FiltersProjectsAndGathers) {
+  const FrameView frame = load_sample();
+  EXPECT_TRUE(same_rows(table_of(frame), rows));
+  EXPECT_TRUE(same_rows(table_of(frame.select({"time", "id"})), projected(rows, {kTime, kId})));
+  for (const double least : {-1000.0, 500.0, 870.0, 5000.0}) {
+    const FrameView dear = frame.filter(col("price") > least && col("paid"));
+    const Table expected = filtered(rows, [&](const Row& row) {
+      return row[kPrice] > Cell(least) && row[kPaid] == Cell(true);
+    });
+    EXPECT_EQ(dear.size(), expected.size());
+    EXPECT_TRUE(same_rows(table_of(dear.collect()), expected));
+    const auto first = std::min<std::ptrdiff_t>(10, std::ssize(expected));
+    EXPECT_TRUE(same_rows(table_of(dear.head(10)), {expected.begin(), expected.begin() + first}));
+  }
+  // Nothing passes for a long time, and then everything does.
+  EXPECT_TRUE(same_rows(table_of(frame.filter(row_number() >= kRows / 2)),
+                        {rows.begin() + kRows / 2, rows.end()}));
+
+  Dice dice(2);
+  std::vector<std::uint64_t> positions = {kRows - 1, 0, 0};
+  while (positions.size() < 3000) positions.push_back(dice.below(kRows));
+  Table expected;
+  for (const std::uint64_t position : positions) expected.push_back(rows[position]);
+  EXPECT_TRUE(same_rows(table_of(frame.gather(positions)), expected));
+}
+
+TEST_P(QueryTest, AggregatesAndGroups) {
+  const FrameView frame = load_sample();
+  const std::vector<NamedAggregate> aggregates = all_aggregates("price");
+  EXPECT_TRUE(same_rows(table_of(frame.aggregate(aggregates)), grouped(rows, {}, kPrice)));
+  EXPECT_TRUE(same_rows(table_of(frame.filter(col("id") < 0).aggregate(aggregates)),
+                        grouped({}, {}, kPrice)));
+  const std::vector<std::vector<std::size_t>> key_sets = {
+      {kKind}, {kUser}, {kNote}, {kPrice}, {kPaid, kKind, kUser}};
+  for (const std::vector<std::size_t>& keys : key_sets) {
+    std::vector<std::string> names;
+    for (const std::size_t key : keys) names.push_back(sample_schema()[key].name);
+    EXPECT_TRUE(same_rows_in_any_order(table_of(frame.group_by(names, aggregates)),
+                                       grouped(rows, keys, kPrice)))
+        << names.front();
+  }
+  EXPECT_TRUE(same_rows_in_any_order(table_of(frame.select({"kind", "paid"}).distinct()),
+                                     projected(grouped(rows, {kKind, kPaid}, kPrice), {0, 1})));
+  EXPECT_EQ(frame.aggregate(col("note").max()), sorted(rows, {{kNote, true}})[0][kNote]);
+  EXPECT_EQ(frame.aggregate(col("time").min()), sorted(rows, {{kTime}})[0][kTime]);
+}
+
+TEST_P(QueryTest, SortsStablyAndRanks) {
+  const FrameView frame = load_sample();
+  const Table by_kind = sorted(rows, {{kKind, true}, {kPaid}});
+  EXPECT_TRUE(same_rows(table_of(frame.sort({descending("kind"), "paid"})), by_kind));
+  const Table paid = filtered(rows, [](const Row& row) { return row[kPaid] == Cell(true); });
+  EXPECT_TRUE(
+      same_rows(table_of(frame.filter(col("paid")).sort({"note"})), sorted(paid, {{kNote}})));
+
+  const Table by_price = sorted(rows, {{kPrice, true}});
+  for (const std::ptrdiff_t k : {0, 1, 50, 20'000}) {
+    EXPECT_TRUE(same_rows(table_of(frame.top_k(k, {descending("price")})),
+                          {by_price.begin(), by_price.begin() + k}));
+  }
+  EXPECT_EQ(frame.filter(col("id") < 5).top_k(UINT64_MAX, {"time"}).size(), 5);
+}
+
+TEST_P(QueryTest, JoinsSmallLargeAndSkewedSides) {
+  const FrameView frame = load_sample().select({"id", "kind", "user"});
+  const Table left = projected(rows, {kId, kKind, kUser});
+  const Table kinds = {{1, "one"}, {2, "two"}, {2, "deux"}, {{}, "none"}, {99, "unused"}};
+  const FrameView names =
+      load("kinds", {{"kind", ColumnType::kInt64}, {"id", ColumnType::kString}}, kinds);
+  EXPECT_EQ(frame.join(names, {"kind"}).schema().back().name, "id_right");
+
+  // One user has more rows than fit in memory, so no partitioning can separate them.
+  Table users = projected(sample_table(2, 3000, 12'000), {kUser, kNote});
+  for (std::size_t i = 0; i < users.size(); i += 2) users[i][0] = rows[2500][kUser];
+  const FrameView notes =
+      load("users", {{"user", ColumnType::kInt64}, {"note", ColumnType::kString}}, users);
+  for (const JoinKind kind : {JoinKind::kInner, JoinKind::kLeft}) {
+    EXPECT_TRUE(same_rows_in_any_order(table_of(frame.join(names, {"kind"}, kind)),
+                                       joined(left, 1, kinds, kind)));
+    EXPECT_TRUE(same_rows_in_any_order(table_of(frame.join(notes, {"user"}, kind)),
+                                       joined(left, 2, users, kind)));
+  }
+  EXPECT_EQ(frame.join(frame, {"id", "kind"}).size(), frame.filter(!col("kind").is_null()).size());
+}
+
+std::string placement_name(const ::testing::TestParamInfo<QueryOptions>& info) {
+  return std::array{"Auto", "Local", "Servers"}[static_cast<std::size_t>(info.param.placement)];
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Placements, QueryTest,
+    ::testing::Values(QueryOptions{}, QueryOptions{Placement::kLocal, 3, std::size_t{1} << 20},
+                      QueryOptions{Placement::kServers, 2, std::size_t{512} << 10}),
+    placement_name);
+
+}  // namespace
+}  // namespace farheap::testing
