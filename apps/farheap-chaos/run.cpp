@@ -51,6 +51,14 @@ bool recover(Stage& stage, const Clients& clients, Report& report) {
   }
 }
 
+// The pool's own folder goes with the pool.
+void keep_logs(const cluster::LocalCluster& pool, const std::filesystem::path& folder) {
+  for (const auto& file : std::filesystem::directory_iterator(pool.folder())) {
+    if (file.path().extension() == ".log")
+      std::filesystem::create_hard_link(file, folder / file.path().filename());
+  }
+}
+
 void finish(const Clients& clients) {
   for (const auto& client : clients) client->finish(Clock::now() + kRecoveryLimit);
 }
@@ -72,6 +80,7 @@ void run_with_faults(const RunOptions& options, Report& report) {
        .server = {.capacity_bytes = options.clients * 512 * kMiB, .workers = 2},
        .folder = folder / "pool",
        .before_launch = [&](cluster::Launch& launch) { network.connect(launch); }});
+  keep_logs(pool, folder);
   Stage stage(pool, network);
   Clients clients = start_clients(options, pool.client_environment(), report);
   Chronicle chronicle;

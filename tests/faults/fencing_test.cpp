@@ -1,0 +1,85 @@
+// A heap has one owner, and an old one changes nothing.
+#include "faults/fault_test.hpp"
+#include "faults/other_owner.hpp"
+
+namespace farheap::faults {
+namespace {
+
+class Fencing : public FaultTest {
+ protected:
+  /// Leaves version 2 of every key on its way to the servers.
+  void strand_writes(OtherOwner& other) {
+    other.run({"write 0 2000 1", "flush"});
+    network().block("client-other", "server-*");
+    other.run({"write 0 2000 2"});
+    other.start("flush");
+    std::this_thread::sleep_for(100ms);
+  }
+
+  void write_then_deliver() {
+    table().write({0, 500}, 3);
+    table().write({500, 1000}, kAbsent);
+    heap().flush();
+    stage().heal();
+    std::this_thread::sleep_for(200ms);
+  }
+
+  void expect_no_trace_of_them() {
+    std::vector<Version> expected(kKeys.size(), 1);
+    std::fill_n(expected.begin(), 500, 3);
+    std::fill_n(expected.begin() + 500, 500, kAbsent);
+    EXPECT_TRUE(read_without(0, kKeys) == expected);
+    EXPECT_TRUE(read_without(1, kKeys) == expected);
+  }
+};
+
+TEST_F(Fencing, RefusesACrashedOwnersLatePackets) {
+  start(2);
+  OtherOwner other(pool());
+  strand_writes(other);
+  other.kill();
+  open({.take_over = true});
+  write_then_deliver();
+  expect_no_trace_of_them();
+}
+
+TEST_F(Fencing, RefusesAPausedOwnerThatWakes) {
+  start(2);
+  OtherOwner other(pool());
+  strand_writes(other);
+  other.pause();
+  open();  // Its silence is enough.
+  write_then_deliver();
+  other.resume();
+  EXPECT_EQ(other.answer(), "fenced");
+  expect_no_trace_of_them();
+}
+
+TEST_F(Fencing, AnOwnerThatAnswersKeepsItsHeapUnlessTakenOver) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  EXPECT_THROW(open_heap(), HeapInUse);
+  other.run({"write 0 2000 2", "flush"});
+
+  open({.take_over = true});
+  other.start("churn 0 2000");
+  EXPECT_EQ(other.answer(), "fenced");
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+}
+
+TEST_F(Fencing, AQuietOwnerLosesNothing) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  other.pause();
+  std::this_thread::sleep_for(5s);
+  other.resume();
+  other.run({"write 0 1000 2", "flush"});
+  other.kill();
+  open({.create = false});
+  EXPECT_EQ(table().tally(kKeys), (Tally{{1, 1000}, {2, 1000}}));
+}
+
+}  // namespace
+}  // namespace farheap::faults

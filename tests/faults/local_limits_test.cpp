@@ -1,0 +1,100 @@
+// The local budget, guards and tasks at their limits. None of this may hang.
+#include <sched.h>
+#include "faults/fault_test.hpp"
+
+namespace farheap::faults {
+namespace {
+
+using LocalLimits = FaultTest;
+
+TEST_F(LocalLimits, PinningTheWholeBudgetIsAnError) {
+  start(2);
+  open_with(kManyKeys);
+  std::vector<ReadGuard<std::string>> pins;
+  EXPECT_THROW(for (std::uint32_t key = 0; key < kManyKeys.end; ++key)
+                   pins.push_back(table().map().find(key)),
+               BudgetExceeded);
+  EXPECT_GT(pins.size() * 500, kBudgetBytes / 4);
+  pins.clear();
+  EXPECT_EQ(table().tally(kManyKeys), all(kManyKeys, 1));
+}
+
+TEST_F(LocalLimits, AnObjectLargerThanTheBudgetIsAnError) {
+  start(2);
+  const std::string large(2 * kBudgetBytes, 'x');
+  {
+    Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 16 * kBudgetBytes})});
+    Table(roomy).map().put(5000, large);
+  }
+  open_with(kKeys);
+  EXPECT_THROW(table().map().get(5000), BudgetExceeded);
+  EXPECT_THROW(table().map().put(0, large), BudgetExceeded);
+  EXPECT_THROW(table().map().find_for_write(1).resize(large.size()), BudgetExceeded);
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
+}
+
+TEST_F(LocalLimits, TasksOfOneThreadShareAGuardAndFlushPastIt) {
+  start(2);
+  open_with(kKeys);
+  const Ptr<int> counter = heap().make<int>(0);
+  TaskGroup tasks;
+  for (std::uint32_t task = 0; task < 4; ++task) {
+    tasks.spawn([&, task] {
+      for (std::uint32_t i = 0; i < 50; ++i) {
+        auto guard = counter.write();
+        const int before = *guard;
+        EXPECT_EQ(table().read(task * 50 + i), 1);  // A miss, so the other tasks run.
+        *guard = before + 1;
+      }
+    });
+  }
+  tasks.spawn([&] {
+    for (int i = 0; i < 20; ++i) heap().flush();
+  });
+  tasks.wait();
+  EXPECT_EQ(counter.load(), 200);
+  const auto guard = counter.write();
+  EXPECT_THROW(heap().flush(), UsageError);
+}
+
+class BulkLoad : public FaultTest, public ::testing::WithParamInterface<int> {
+ protected:
+  /// Threads that this one starts, the runtime's included, keep to that many of its cores.
+  void keep_to_cores(int cores) {
+    ASSERT_EQ(::sched_getaffinity(0, sizeof allowed_, &allowed_), 0);
+    cpu_set_t chosen = allowed_;
+    for (int cpu = 0; cpu < CPU_SETSIZE && CPU_COUNT(&chosen) > cores; ++cpu) CPU_CLR(cpu, &chosen);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof chosen, &chosen), 0);
+  }
+  void TearDown() override {
+    ::sched_setaffinity(0, sizeof allowed_, &allowed_);
+    FaultTest::TearDown();
+  }
+
+ private:
+  cpu_set_t allowed_{};
+};
+
+TEST_P(BulkLoad, OfTwentyTimesTheBudgetReadsBack) {
+  start(3);
+  keep_to_cores(GetParam());
+  open();
+  constexpr std::size_t kValueBytes = 2048;
+  const auto share = static_cast<std::uint32_t>(20 * kBudgetBytes / kValueBytes / GetParam());
+  Table bulk(heap(), kValueBytes);
+  std::vector<std::jthread> loaders;
+  Keys loaded;
+  for (int i = 0; i < GetParam(); ++i, loaded.end += share) {
+    loaders.emplace_back([&bulk, keys = Keys{loaded.end, loaded.end + share}] {
+      EXPECT_NO_THROW(bulk.write(keys, 1));
+    });
+  }
+  loaders.clear();
+  EXPECT_EQ(bulk.tally(loaded), all(loaded, 1));
+}
+
+INSTANTIATE_TEST_SUITE_P(Cores, BulkLoad, ::testing::Values(1, 2, 8),
+                         ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace farheap::faults

@@ -1,0 +1,111 @@
+// Servers that die, come back empty or wake up late.
+#include "faults/fault_test.hpp"
+
+namespace farheap::faults {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Key;
+
+using ServerLoss = FaultTest;
+
+TEST_F(ServerLoss, AnUnnoticedEmptyRestartNeverAnswersNotFound) {
+  start(2);
+  open_with(kKeys, {.timeout = kShortDeadline});
+  stage().pause(kCoordinator);
+  stage().restart(server(0));
+  EXPECT_EQ(table().tally(kFirstHalf), all(kFirstHalf, 1));
+  stage().pause(server(1));
+  EXPECT_EQ(table().tally(kSecondHalf), all(kSecondHalf, kUnreachable));
+
+  stage().heal();
+  wait_until_whole();
+  lose_server(1, kKeys);
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
+}
+
+TEST_F(ServerLoss, AnIncompleteMemberAnswersNoRead) {
+  start(2);
+  open_with(kKeys, {.timeout = kShortDeadline});
+  hold_repairs();
+  stage().restart(server(0));
+  insist([&] { table().write(kFirstHalf, 2); });
+  insist([&] { table().push_out(kKeys); });
+  EXPECT_EQ(table().tally(kFirstHalf), all(kFirstHalf, 2));
+  network().partition(kMe, "server-1");
+  EXPECT_EQ(table().tally(kSecondHalf), all(kSecondHalf, kUnreachable));
+}
+
+TEST_F(ServerLoss, AnOustedCopyFinishesTheRepairWhenTheSurvivorDies) {
+  start(2);
+  open_with(kKeys);
+  hold_repairs();
+  stage().pause(server(0));
+  wait_for_servers(1);
+  pool().add_server();
+  table().write({0, 500}, 2);
+  table().write({500, 1000}, kAbsent);
+  table().push_out(kKeys);
+
+  stage().kill(server(1));
+  stage().resume(server(0));
+  network().heal();
+  const Tally expected{{2, 500}, {kAbsent, 500}, {1, 1000}};
+  EXPECT_EQ(table().tally(kKeys), expected);
+  pool().wait_until_healthy();
+  lose_server(2, kKeys);
+  EXPECT_EQ(table().tally(kKeys), expected);
+}
+
+TEST_F(ServerLoss, OfBothCopiesIsDataLostWhileOtherShardsWork) {
+  start(3);
+  open_with(kKeys);
+  hold_repairs();
+  stage().kill(server(0));
+  stage().kill(server(1));
+  const std::vector<Version> found = table().read(kKeys);
+  EXPECT_THAT(table().tally(kKeys), ElementsAre(Key(1), Key(kLost)));
+
+  // Empty servers at the old addresses do not turn the loss into "not found".
+  stage().heal();
+  wait_for_servers(3);
+  table().push_out(kKeys);
+  EXPECT_TRUE(table().read(kKeys) == found);
+  EXPECT_GT(pool().status().lost_shards, 0);
+}
+
+TEST_F(ServerLoss, WithOneLeftNothingIsSavedUntilAnotherJoins) {
+  start(2);
+  open_with(kKeys, {.timeout = kShortDeadline});
+  stage().kill(server(0));
+  wait_for_servers(1);
+  table().write({0, 100}, 2);
+  EXPECT_THROW(heap().flush(), Unavailable);
+  EXPECT_THROW(table().map().ref(0).evict(), Unavailable);
+  EXPECT_EQ(table().count_local({0, 100}), 100);
+  const Tally expected{{2, 100}, {1, 1900}};
+  EXPECT_EQ(table().tally(kKeys), expected);
+
+  pool().add_server();
+  pool().wait_until_healthy();
+  lose_server(1, kKeys);
+  EXPECT_EQ(table().tally(kKeys), expected);
+}
+
+TEST_F(ServerLoss, WithEtcdDownAndEverythingDirtyMissesStillSucceed) {
+  start(2);
+  open_with(kManyKeys, {.timeout = kShortDeadline});
+  stage().kill(kEtcd);
+  stage().kill(server(0));
+  const Keys fresh{kManyKeys.end, 3 * kManyKeys.end};
+  EXPECT_THROW(table().write(fresh, 2), Unavailable);
+  const Keys sample{0, 8000};
+  EXPECT_EQ(table().tally(sample), all(sample, 1));
+
+  stage().heal();
+  insist([&] { heap().flush(); });
+  EXPECT_EQ(table().read(fresh.begin), 2);
+}
+
+}  // namespace
+}  // namespace farheap::faults

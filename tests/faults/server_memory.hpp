@@ -1,0 +1,20 @@
+// Looks into a server that this process started, from outside, through /proc.
+#pragma once
+
+#include <gtest/gtest.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace farheap::faults {
+
+/// Whether its resident memory never passed its capacity by more than a fixed allowance.
+::testing::AssertionResult stayed_within(pid_t server, std::uint64_t capacity_bytes);
+
+/// Every address at which its writable memory holds these bytes. Pause it first.
+std::vector<std::uint64_t> find_in_memory(pid_t server, std::string_view bytes);
+void overwrite_memory(pid_t server, std::uint64_t address, std::string_view bytes);
+
+}  // namespace farheap::faults
