@@ -91,7 +91,9 @@ void Leader::link_closed(LinkId link) {
   if (node.empty()) return;
   for (const HeapId id : node.mapped()) {
     Heap* heap = pool_.catalog.find(id);
-    if (heap != nullptr && heap->owner_link == link) heap->owner_link = 0;
+    if (heap == nullptr || heap->owner_link != link) continue;
+    heap->owner_link = 0;
+    heap->owner_answered = false;
   }
 }
 

@@ -40,6 +40,17 @@ Sightings sightings_of_owner(Pool& pool, const Heap& heap) {
 }
 
 HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
+  std::erase_if(pool.unrecovered, [&](const auto& entry) {
+    const Server* holder = pool.roster.find(entry.second);
+    return pool.catalog.find(entry.first) != nullptr || holder == nullptr || !holder->up() ||
+           holder->report_on(entry.first) == nullptr;
+  });
+  // The newest heaps appear only in the servers' next heartbeats.
+  const bool heard_all =
+      pool.now - pool.elected_at > std::chrono::milliseconds(protocol::kHeartbeatIntervalMs + 100);
+  if (!heard_all || !pool.unrecovered.empty()) {
+    return refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
+  }
   if (!request.create) {
     return refusal(Verdict::kNotFound,
                    fmt::format("tenant '{}' has no heap named '{}'", tenant, request.name));

@@ -17,10 +17,14 @@ struct Pool {
   Actions& actions;
   std::mt19937_64& random;
   const Instant& now;
+  Instant elected_at = now;
   Catalog catalog{roster, actions, random};
   /// Heaps with a shard in repair or on the move, or waiting for a place. Periodic work looks at
   /// these alone.
   std::set<HeapId> unsettled;
+  /// Heaps that a server holds and the store lacks, with that server. Any of them may bear the name
+  /// that a client is about to create.
+  std::set<std::pair<HeapId, ServerId>> unrecovered;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
 

@@ -44,6 +44,7 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
   const protocol::HeapReport* report = server.report_on(heap);
   const Heap* known = pool.catalog.find(heap);
   if (report != nullptr && (known == nullptr || contradicts(server, known->record))) {
+    if (known == nullptr) pool.unrecovered.emplace(heap, server.id());
     pool.actions.send(server.link, protocol::WantRecord{heap});
     return;
   }

@@ -87,11 +87,6 @@ class Review {
     Server* target = placer().choose(shard, leaver, bytes, !server(leaver).up());
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) return;
-    // An ousted copy is wiped when its server is admitted again.
-    const auto stays_complete = [&](const Member& member) {
-      return member.server != leaver && member.complete() && server(member.server).audible;
-    };
-    if (shard.holds(target->id()) && std::ranges::none_of(shard.members, stays_complete)) return;
     placer().book(*target, role_of(shard, leaver), bytes);
     oust(shard, leaver, target->id(), heap_.next_epoch());
   }

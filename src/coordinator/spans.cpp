@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <tuple>
+#include <utility>
 
 namespace farheap::coordinator {
 
@@ -12,11 +13,10 @@ using protocol::OustedCopy;
 using protocol::ServerId;
 using protocol::Shard;
 
-bool covered(const Shard& shard, const ServerTest& usable) {
-  Epoch since = std::numeric_limits<Epoch>::max();
-  for (const Member& member : shard.members) {
-    if (usable(member.server)) since = std::min(since, member.since);
-  }
+namespace {
+
+/// Where a span that starts at `since` starts once the usable ousted copies are merged into it.
+Epoch reach(const Shard& shard, Epoch since, const ServerTest& usable) {
   for (bool extended = true; extended && since > 0;) {
     extended = false;
     for (const OustedCopy& copy : shard.ousted) {
@@ -26,7 +26,17 @@ bool covered(const Shard& shard, const ServerTest& usable) {
       }
     }
   }
-  return since == 0;
+  return since;
+}
+
+}  // namespace
+
+bool covered(const Shard& shard, const ServerTest& usable) {
+  Epoch since = std::numeric_limits<Epoch>::max();
+  for (const Member& member : shard.members) {
+    if (usable(member.server)) since = std::min(since, member.since);
+  }
+  return reach(shard, since, usable) == 0;
 }
 
 ServerId best_source(const Shard& shard, const Member& member, const ServerTest& usable) {
@@ -44,7 +54,8 @@ ServerId best_source(const Shard& shard, const Member& member, const ServerTest&
     if (other.complete()) consider(other.server, 0, false);
   }
   for (const OustedCopy& copy : shard.ousted) {
-    if (copy.until >= member.since) consider(copy.server, copy.since, true);
+    if (copy.until >= member.since && copy.server != member.server)
+      consider(copy.server, copy.since, true);
   }
   return best;
 }
@@ -52,22 +63,24 @@ ServerId best_source(const Shard& shard, const Member& member, const ServerTest&
 void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
   if (member == shard.members.end() || *member != Member{server, since, source}) return;
-  if (const OustedCopy* copy = shard.find_ousted(source)) {
-    *member = {server, std::min(since, copy->since)};
-  } else if (const Member* peer = shard.find_member(source); peer != nullptr && peer->complete()) {
-    *member = {server};
-  }
+  const Member* peer = shard.find_member(source);
+  const auto merged = [&](ServerId id) { return id == source || id == server; };
+  *member = {server, peer != nullptr && peer->complete() ? 0 : reach(shard, since, merged)};
 }
 
 void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
-  std::erase_if(shard.ousted, [&](const OustedCopy& copy) { return copy.server == replacement; });
   shard.ousted.push_back({server, member->since, epoch});
-  if (replacement != 0) {
-    *member = {replacement, epoch};
-  } else {
+  if (replacement == 0) {
     shard.members.erase(member);
+    return;
   }
+  *member = {replacement, reach(shard, epoch, [&](ServerId id) { return id == replacement; })};
+  // Only its oldest span stays on record, so that a server that comes and goes cannot swell it.
+  bool seen = false;
+  std::erase_if(shard.ousted, [&](const OustedCopy& copy) {
+    return copy.server == replacement && std::exchange(seen, true);
+  });
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {

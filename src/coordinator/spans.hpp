@@ -23,6 +23,7 @@ void finish_fill(protocol::Shard& shard, protocol::ServerId server, protocol::Ep
                  protocol::ServerId source);
 
 /// Takes a member out as of `epoch`, keeping its copy. `replacement`, unless zero, gets its place.
+/// If that has an ousted copy it keeps it, which may yet turn out to be the last of what it holds.
 void oust(protocol::Shard& shard, protocol::ServerId server, protocol::ServerId replacement,
           protocol::Epoch epoch);
 

@@ -54,8 +54,8 @@ struct Shard {
   /// Two, or three during a planned move. Reads prefer the first complete one.
   std::vector<Member> members;
   /// A server keeps its data when it moves between the two lists, and drops it when in neither.
-  /// An entry whose `since` is later than the epoch of the server's last record is a new
-  /// admission: the server starts that shard empty, or erased objects would come back.
+  /// It is in both when it has been admitted again. If its earliest `since` is later than the epoch
+  /// of its last record, it starts that shard empty, or erased objects would come back.
   std::vector<OustedCopy> ousted;
   /// The copies that could complete the shard are known to be gone. Reads throw `DataLost`; writes
   /// are still saved.
