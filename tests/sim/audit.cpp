@@ -25,6 +25,7 @@ class Auditor {
     owner_ = &simulation_.start_owner();
     if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; })) return;
     read_everything();
+    if (simulation_.model.all_excused()) return;
     check_counts();
     await("every shard has two copies", [&] { return simulation_.healthy(); });
     await("the copies are equal, with no tombstone",

@@ -22,8 +22,10 @@ int main(int argc, char** argv) {
   std::uint64_t failures = 0;
   std::uint64_t faults = 0;
   std::uint64_t reads = 0;
+  std::uint64_t lost_two = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
     const farheap::sim::SeedResult result = farheap::sim::run_seed(seed);
+    lost_two += result.lost_two ? 1 : 0;
     faults += result.faults;
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
@@ -32,8 +34,9 @@ int main(int argc, char** argv) {
                result.violations.front(), seed);
     std::fflush(stdout);
   }
-  fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}}})"
+  fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"
+             R"("seeds_that_lost_two": {}}})"
              "\n",
-             seed - first, failures, faults, reads);
+             seed - first, failures, faults, reads, lost_two);
   return failures == 0 ? 0 : 1;
 }

@@ -83,7 +83,7 @@ void Model::observed(std::uint64_t owner, Key key, Moment oldest, const Value& v
 }
 
 void Model::reported_lost(const std::vector<Key>& keys) {
-  if (std::ranges::any_of(keys, [&](Key key) { return excused_.contains(key); })) {
+  if (all_excused_ || std::ranges::any_of(keys, [&](Key key) { return excused_.contains(key); })) {
     return;
   }
   world_.violate(

@@ -39,9 +39,11 @@ class Model {
   Moment oldest_allowed(std::uint64_t owner, Key key);
   void observed(std::uint64_t owner, Key key, Moment oldest, const Value& value);
 
-  /// Says that a fault may really have destroyed the key.
+  /// Says that a fault may really have destroyed the key, or any key.
   void excuse_loss(Key key) { excused_.insert(key); }
   bool excused(Key key) const { return excused_.contains(key); }
+  void excuse_every_loss() { all_excused_ = true; }
+  bool all_excused() const { return all_excused_; }
   void reported_lost(const std::vector<Key>& keys);
 
   std::vector<Key> keys() const;
@@ -63,6 +65,7 @@ class Model {
   std::uint64_t last_call_ = 0;
   std::uint64_t reads_checked_ = 0;
   std::set<Key> excused_;
+  bool all_excused_ = false;
 };
 
 }  // namespace farheap::sim

@@ -86,9 +86,18 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     auto stored = protocol::decode<protocol::HeapRecord>(entry.value);
     if (!reply.applied || !stored) continue;
     if (world.tracing()) world.trace("{}", describe(*stored));
-    if (stored->epoch >= record_.epoch) record_ = std::move(*stored);
+    if (stored->epoch < record_.epoch) continue;
+    if (admits_the_dead(*stored) && !survives(*stored, 0)) model.excuse_every_loss();
+    record_ = std::move(*stored);
   }
   return reply;
+}
+
+bool Simulation::etcd_is_behind() const {
+  const std::string newest = protocol::encode(record_);
+  return record_.heap != 0 && std::ranges::none_of(etcd.entries, [&](const auto& entry) {
+           return entry.second == newest;
+         });
 }
 
 std::size_t Simulation::index_of(protocol::ServerId id) const {
@@ -102,15 +111,31 @@ ServerNode* Simulation::find_server(protocol::ServerId id) const {
   return index < servers.size() ? servers[index].get() : nullptr;
 }
 
-bool Simulation::can_lose(protocol::ServerId victim) const {
-  // Nobody can tell which servers a heap that is being created will land on.
-  if (record_.heap == 0) return false;
-  return std::ranges::all_of(record_.shards, [&](protocol::Shard shard) {
-    // The order to drop the member that a move replaces may be on its way already.
-    if (shard.members.size() == 3) shard.members.erase(shard.members.begin() + 1);
+bool Simulation::survives(const protocol::HeapRecord& record, protocol::ServerId victim) const {
+  return std::ranges::all_of(record.shards, [&](const protocol::Shard& shard) {
     return coordinator::covered(
         shard, [&](protocol::ServerId id) { return id != victim && find_server(id) != nullptr; });
   });
+}
+
+bool Simulation::admits_the_dead(const protocol::HeapRecord& record) const {
+  for (std::size_t index = 0; index < record.shards.size(); ++index) {
+    for (const protocol::Member& member : record.shards[index].members) {
+      const bool admitted =
+          record_.shards.empty() || record_.shards[index].find_member(member.server) == nullptr;
+      if (admitted && find_server(member.server) == nullptr) return true;
+    }
+  }
+  return false;
+}
+
+bool Simulation::can_lose(protocol::ServerId victim) const {
+  protocol::HeapRecord record = record_;
+  for (protocol::Shard& shard : record.shards) {
+    // The order to drop the member that a move replaces may be on its way already.
+    if (shard.members.size() == 3) shard.members.erase(shard.members.begin() + 1);
+  }
+  return survives(record, victim);
 }
 
 protocol::Balance Simulation::balance() const {

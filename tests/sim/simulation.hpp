@@ -38,6 +38,7 @@ class Simulation {
 
   /// The newest record that has ever reached etcd.
   const protocol::HeapRecord& record() const { return record_; }
+  bool etcd_is_behind() const;
   /// Null if it is dead.
   ServerNode* find_server(protocol::ServerId id) const;
   std::size_t index_of(protocol::ServerId id) const;
@@ -58,6 +59,10 @@ class Simulation {
 
  private:
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
+  bool survives(const protocol::HeapRecord& record, protocol::ServerId victim) const;
+  /// An order can be long on its way. If the server that it admits and the shard's other member
+  /// have both died meanwhile, that is two lost memories, though no fault could foresee it.
+  bool admits_the_dead(const protocol::HeapRecord& record) const;
 
   Shape shape_;
   std::vector<std::string> coordinator_addresses_;

@@ -38,6 +38,25 @@ TEST_F(Hazard, AnOustedCopyFinishesTheRepairWhenTheSurvivorDies) {
   audit(sim);
 }
 
+TEST_F(Hazard, AnOustedCopyThatIsAdmittedAgainKeepsWhatItHad) {
+  start({.shards = 1});
+  const std::size_t sleeper = holder(0, 0);
+  const std::size_t survivor = holder(0, 1);
+  hold_repairs();
+  sim.servers[sleeper]->pause();
+  ASSERT_EQ(await(owner->write({{0, 100}, {1}})), Outcome::kOk);
+  const std::size_t stand_in = holder(0, 0);
+  sim.servers[sleeper]->resume();
+  sim.servers[stand_in]->pause();
+  ASSERT_EQ(await(owner->write({{2, 100}, {3}})), Outcome::kOk);
+  ASSERT_EQ(holder(0, 0), sleeper);
+  sim.servers[survivor] = nullptr;
+  sim.servers[stand_in]->resume();
+  heal();
+  read_all();
+  audit(sim);
+}
+
 /// A repair of one shard that has copied some objects, but not all.
 class HalfRepaired : public Hazard {
  protected:

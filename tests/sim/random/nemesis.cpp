@@ -32,7 +32,9 @@ void Nemesis::strike() {
 }
 
 void Nemesis::undo_later(std::function<void()> undo) {
-  world_.after(world_.up_to(world_.one_in(3) ? 300ms : kLongestFault), std::move(undo));
+  const Duration length = world_.up_to(world_.one_in(3) ? 300ms : kLongestFault);
+  calm_at_ = std::max(calm_at_, world_.now() + length);
+  world_.after(length, std::move(undo));
 }
 
 void Nemesis::pause(Process& process) {
@@ -42,6 +44,7 @@ void Nemesis::pause(Process& process) {
 }
 
 void Nemesis::block(const std::string& from, const std::string& to) {
+  if (truce()) return;
   world_.trace("FAULT: {} cannot reach {}", from, to);
   simulation_.network.block(from, to);
   undo_later([=, this] { simulation_.network.unblock(from, to); });
@@ -61,7 +64,7 @@ std::string Nemesis::random_address() {
 void Nemesis::kill_server() {
   const std::size_t index = world_.below(simulation_.servers.size());
   auto& server = simulation_.servers[index];
-  if (!server || !simulation_.can_lose(server->id())) return;
+  if (!server || truce() || !simulation_.can_lose(server->id())) return;
   world_.trace("FAULT: {} dies", server->address());
   // A host that loses power closes no connection.
   if (world_.one_in(4)) block(server->address(), "*");
@@ -74,7 +77,8 @@ void Nemesis::kill_server() {
 }
 
 void Nemesis::pause_server() {
-  if (const auto& server = world_.pick(simulation_.servers)) pause(*server);
+  const auto& server = world_.pick(simulation_.servers);
+  if (server && !truce()) pause(*server);
 }
 
 void Nemesis::kill_during_repair() {
@@ -115,6 +119,7 @@ void Nemesis::isolate_host() {
 }
 
 void Nemesis::reset_streams() {
+  if (truce()) return;
   const std::string address = random_address();
   world_.trace("FAULT: the streams of {} break", address);
   simulation_.network.reset_streams(address);
@@ -129,8 +134,13 @@ void Nemesis::stop_etcd() {
 }
 
 void Nemesis::restore_etcd() {
-  world_.trace("FAULT: etcd is restored from a backup");
-  simulation_.etcd = backup_;
+  if (std::exchange(restore_planned_, true)) return;
+  world_.after(calm_at_ + 1s - world_.now(), [this] {
+    restore_planned_ = false;
+    if (stopped_) return;
+    world_.trace("FAULT: etcd is restored from a backup");
+    simulation_.etcd = backup_;
+  });
 }
 
 void Nemesis::drain_server() {

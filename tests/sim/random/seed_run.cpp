@@ -26,7 +26,7 @@ SeedResult run_seed(std::uint64_t seed) {
   world.run_for(Nemesis::kLongestFault / 2);
   audit(simulation);
   return {world.violations(), nemesis.faults(), simulation.model.reads_checked(),
-          world.fingerprint()};
+          simulation.model.all_excused(), world.fingerprint()};
 }
 
 }  // namespace farheap::sim

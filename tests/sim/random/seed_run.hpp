@@ -11,6 +11,8 @@ struct SeedResult {
   std::vector<std::string> violations;
   std::uint64_t faults = 0;
   std::uint64_t reads_checked = 0;
+  /// Two servers lost their memory together, so only the reads were audited.
+  bool lost_two = false;
   /// Of every frame and its time of arrival.
   std::uint64_t fingerprint = 0;
 };
