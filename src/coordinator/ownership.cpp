@@ -130,7 +130,10 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   const Sightings seen = sightings_of_owner(pool, heap);
   if (heap.owner_link == 0 && seen.any_witness && !seen.connected) return OwnerState::kAbsent;
   if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
-  return seen.active ? OwnerState::kAnswering : OwnerState::kAbsent;
+  if (!seen.active) return OwnerState::kAbsent;
+  // The next to ask gets a fresh look, since the owner may die meanwhile.
+  heap.contest = {};
+  return OwnerState::kAnswering;
 }
 
 Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,

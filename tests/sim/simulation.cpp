@@ -130,6 +130,8 @@ bool Simulation::admits_the_dead(const protocol::HeapRecord& record) const {
 }
 
 bool Simulation::can_lose(protocol::ServerId victim) const {
+  // Nobody can tell which servers a heap that is being created will land on.
+  if (record_.heap == 0) return false;
   protocol::HeapRecord record = record_;
   for (protocol::Shard& shard : record.shards) {
     // The order to drop the member that a move replaces may be on its way already.

@@ -24,6 +24,10 @@ SeedResult run_seed(std::uint64_t seed) {
   world.run_for(Nemesis::kLongestFault / 2);
   workload.stop();
   world.run_for(Nemesis::kLongestFault / 2);
+  // The call that ended a drain may have found no leader.
+  world.run_for(2s);
+  for (std::size_t server = 0; server < simulation.servers.size(); ++server)
+    simulation.drain(server, false);
   audit(simulation);
   return {world.violations(), nemesis.faults(), simulation.model.reads_checked(),
           simulation.model.all_excused(), world.fingerprint()};
