@@ -51,7 +51,7 @@ TEST_F(ControlPlane, CoordinatorThatSeesEveryServerDeadDropsNoCopy) {
   stage().pause(kCoordinator);
   for (const std::size_t index : {0, 1, 2})
     network().partition("coordinator-*", server(index).name());
-  std::this_thread::sleep_for(2s);
+  std::this_thread::sleep_for(4s);
   stage().resume(kCoordinator);
   wait_for_servers(0);
   // Empty servers that it can reach are a tempting place for every shard.

@@ -21,7 +21,7 @@ TEST_P(OneLinkDown, StopsNeitherReadsNorSaves) {
   if (GetParam().both_ways) network().block(GetParam().to, GetParam().from);
   // Long enough for the pool to act on the silence, whichever side notices it.
   Version version = 1;
-  for (const Instant end = Clock::now() + 2s; Clock::now() < end;
+  for (const Instant end = Clock::now() + 4s; Clock::now() < end;
        std::this_thread::sleep_for(100ms)) {
     ASSERT_EQ(table().tally(kKeys), all(kKeys, version));
     table().write(kKeys, ++version);

@@ -23,8 +23,9 @@ void any_fault(const Scene& scene) {
   }
 }
 
-// Some outlast the five seconds of a failover, and a few the clients' deadline.
-void hold(const Scene& scene) { linger(scene.dice, 100, scene.dice.one_in(6) ? 13'000 : 3000); }
+// Many outlast the coordinators' patience, some the five seconds of a failover, and a few the
+// clients' deadline.
+void hold(const Scene& scene) { linger(scene.dice, 100, scene.dice.one_in(6) ? 13'000 : 5000); }
 
 void single(const Scene& scene) {
   any_fault(scene);
@@ -87,7 +88,7 @@ void survivor_dies(const Scene& scene) {
   const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
   block(scene, "server-*", "server-*");
   pause(scene, servers[0]);
-  linger(scene.dice, 1000, 3000);
+  linger(scene.dice, 1000, 4500);
   kill(scene, servers[1]);
   linger(scene.dice, 0, 2000);
   if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);

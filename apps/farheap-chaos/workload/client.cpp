@@ -32,7 +32,7 @@ struct SubjectKind {
 constexpr std::array kSubjectKinds{SubjectKind{open_map, 20},   SubjectKind{open_pointers, 8},
                                    SubjectKind{open_owners, 2}, SubjectKind{open_vector, 2},
                                    SubjectKind{open_cache, 3},  SubjectKind{open_queues, 2},
-                                   SubjectKind{open_lists, 2}};
+                                   SubjectKind{open_lists, 2},  SubjectKind{open_frames, 1}};
 
 class Client {
  public:

@@ -60,5 +60,6 @@ std::unique_ptr<Subject> open_vector(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_cache(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_queues(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_lists(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_frames(Heap& heap, Recorder& recorder);
 
 }  // namespace farheap::chaos
