@@ -16,7 +16,8 @@ constexpr std::uint64_t kLeastTargetBytes = std::uint64_t{2} << 10;
 constexpr std::uint64_t kMostTargetBytes = std::uint64_t{1} << 20;
 constexpr Duration kShrinkInterval = 500ms;
 /// After a server has given less than was wanted, only a waiting allocation asks again sooner.
-constexpr Duration kPauseWhenShort = 20ms;
+constexpr Duration kPauseWhenShort = 5ms;
+constexpr Duration kPauseWhenRefused = 20ms;
 
 }  // namespace
 
@@ -38,8 +39,6 @@ void CreditBook::follow_record() {
 }
 
 void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done) {
-  set_target(shard, std::max(budgets_[shard].target, std::min(4 * bytes, kMostTargetBytes)));
-  budgets_[shard].busy = true;
   waiters_.push_back(
       {shard, bytes, std::move(done), context_.now, context_.deadline(), context_.now});
 }
@@ -74,13 +73,19 @@ void CreditBook::tally() {
     // Its writes will go to its replacement, which the pool's repair headroom pays for.
     account.waived = links_.unreachable(server);
     account.issued = 0;
+    account.in_purse = 0;
+    account.shards = 0;
     account.reserve = 0;
     account.awaited = 0;
     account.first_awaited = 0;
   }
-  for (const Budget& budget : budgets_) {
+  for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
+    const Budget& budget = budgets_[shard];
+    const std::uint64_t in_purse = purse_->balance(shard);
     for (const auto& [server, account] : budget.accounts) {
       account->issued += budget.issued;
+      account->in_purse += in_purse;
+      ++account->shards;
       account->reserve += budget.target;
     }
   }
@@ -107,6 +112,7 @@ void CreditBook::reclaim(ShardIndex shard) {
   budget.filled = false;
   for (const auto& [server, account] : budget.accounts) {
     account->issued -= std::min(account->issued, bytes);
+    account->in_purse -= std::min(account->in_purse, bytes);
   }
 }
 
@@ -116,29 +122,37 @@ void CreditBook::set_target(ShardIndex shard, std::uint64_t bytes) {
   if (bytes > kLeastTargetBytes) shrink_at_ = std::min(shrink_at_, context_.now + kShrinkInterval);
 }
 
-void CreditBook::refill(ShardIndex shard) {
-  Budget& budget = budgets_[shard];
-  const std::uint64_t balance = purse_->balance(shard);
-  if (balance > 2 * budget.target) {
-    reclaim(shard);
-    refill_to_target(shard, 0);
-  } else if (balance < budget.target / 2) {
-    if (budget.filled) {
-      set_target(shard, 2 * budget.target);
-      budget.busy = true;
-    }
-    refill_to_target(shard, balance);
+// When a server is short, the first shards to be refilled must not take all that it gave.
+std::uint64_t CreditBook::fair_share(const Budget& budget) {
+  std::uint64_t share = kMostTargetBytes;
+  for (const auto& [server, account] : budget.accounts) {
+    if (!account->scarce || account->waived) continue;
+    share = std::min(share, (account->spare() + account->in_purse) / account->shards);
   }
+  return share;
 }
 
-void CreditBook::refill_to_target(ShardIndex shard, std::uint64_t balance) {
+void CreditBook::refill(ShardIndex shard) {
   Budget& budget = budgets_[shard];
+  std::uint64_t balance = purse_->balance(shard);
+  const std::uint64_t missed = purse_->take_missed(shard);
+  if (missed > 0 || (budget.filled && balance < budget.target / 2)) {
+    set_target(shard, std::max(2 * budget.target, 4 * missed));
+    budget.busy = true;
+  }
+  const std::uint64_t level = std::min(budget.target, fair_share(budget));
+  if (balance > 2 * level) {
+    reclaim(shard);
+    balance = 0;
+  }
+  if (2 * balance >= level) return;
+
   const bool awaited = std::ranges::any_of(
       budget.accounts, [](const auto& entry) { return entry.second->awaited > 0; });
-  const std::uint64_t bytes = awaited ? 0 : std::min(budget.target - balance, available(budget));
+  const std::uint64_t bytes = awaited ? 0 : std::min(level - balance, available(budget));
   budget.filled = balance + bytes == budget.target;
-  if (bytes == 0) return;
   issue(budget, bytes);
+  for (const auto& [server, account] : budget.accounts) account->in_purse += bytes;
   purse_->add(shard, bytes);
 }
 
@@ -154,10 +168,15 @@ void CreditBook::ask_if_needed(ServerId server, Account& account) {
   if (!links_.ready(server)) account.lapsed = true;
   if (account.asking || !links_.ready(server)) return;
   // A server that cannot meet the need gives little, so waiters make their case one at a time.
-  const std::uint64_t needed = account.issued + account.first_awaited;
+  const std::uint64_t needed =
+      account.issued - std::min(account.issued, account.in_purse) + account.first_awaited;
   const std::uint64_t wanted = account.issued + account.awaited + account.reserve;
   const bool awaited = account.awaited > 0 && context_.due(account.plead_at);
-  const bool low = account.balance < needed + account.reserve / 2 && account.ask_at <= context_.now;
+  // Only a heap that is spending is woken to ask again.
+  const bool low =
+      account.balance + account.reserve / 2 < wanted &&
+      (account.reserve > account.shards * kLeastTargetBytes ? context_.due(account.ask_at)
+                                                            : account.ask_at <= context_.now);
   const bool surplus = account.wanted > wanted + account.reserve;
   if (!account.lapsed && !awaited && !low && !surplus) return;
 
@@ -178,8 +197,9 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
   Account& account = found->second;
   account.asking = false;
   const std::uint64_t granted = grant == nullptr ? 0 : grant->balance.credit_bytes;
-  if (granted < request.wanted_bytes) account.ask_at = context_.now + kPauseWhenShort;
-  if (granted < request.needed_bytes) account.plead_at = account.ask_at;
+  account.scarce = granted < request.wanted_bytes;
+  if (account.scarce) account.ask_at = context_.now + kPauseWhenShort;
+  if (granted < request.needed_bytes) account.plead_at = context_.now + kPauseWhenRefused;
   if (grant == nullptr) return;
   account.refused_ask = granted < request.needed_bytes ? asked : Instant::min();
   on_balance(server, grant->balance);

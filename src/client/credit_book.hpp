@@ -48,15 +48,18 @@ class CreditBook {
     std::uint64_t used = 0;
     std::uint64_t wanted = 0;  // As last asked.
     bool asking = false;
-    bool lapsed = true;  // Nothing has been asked on the present link.
-    Instant ask_at;      // The earliest time to ask in the background,
-    Instant plead_at;    // and on behalf of a waiter.
+    bool scarce = false;  // The last grant was less than that.
+    bool lapsed = true;   // Nothing has been asked on the present link.
+    Instant ask_at;       // The earliest time to ask in the background,
+    Instant plead_at;     // and on behalf of a waiter.
     /// When the last request was sent, if it was given less than it needed.
     Instant refused_ask = Instant::min();
 
     // Worked out afresh in each `advance()`.
     bool waived = false;
     std::uint64_t issued = 0;
+    std::uint64_t in_purse = 0;
+    std::uint64_t shards = 0;
     std::uint64_t reserve = 0;  // The sum of its shards' targets.
     std::uint64_t awaited = 0;
     std::uint64_t first_awaited = 0;  // By the oldest waiter.
@@ -91,7 +94,7 @@ class CreditBook {
   void reclaim(protocol::ShardIndex shard);
   void set_target(protocol::ShardIndex shard, std::uint64_t bytes);
   void refill(protocol::ShardIndex shard);
-  void refill_to_target(protocol::ShardIndex shard, std::uint64_t balance);
+  static std::uint64_t fair_share(const Budget& budget);
   void shrink_idle_targets();
   void ask_if_needed(protocol::ServerId server, Account& account);
   void on_grant(protocol::ServerId server, const protocol::AskCredit& request, Instant asked,

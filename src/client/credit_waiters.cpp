@@ -25,7 +25,7 @@ bool CreditBook::try_cover(const Waiter& waiter) {
   if (available(budget) < waiter.bytes) reclaim(waiter.shard);
   // Other shards keep their purses unless a server has no more to give.
   for (const auto& [server, account] : budget.accounts) {
-    if (account->spare() >= waiter.bytes || account->refused_ask == Instant::min()) continue;
+    if (account->spare() >= waiter.bytes || !account->scarce) continue;
     for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
       if (context_.record.shards[shard].find_member(server) != nullptr) reclaim(shard);
     }

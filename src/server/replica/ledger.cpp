@@ -54,8 +54,8 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     room = std::min(room, quota_room);
   }
   const std::int64_t available = held + room;
-  const std::int64_t credit =
-      std::max({held, available / kSpareShareDivisor, needed <= available ? needed : 0});
+  const std::int64_t met = needed <= available ? needed : 0;
+  const std::int64_t credit = std::max(held, met + ((available - met) / kSpareShareDivisor));
   book(account, 0, std::min(credit, account.wanted_bytes));
   return {balance_of(account.totals), quota_binds && credit < account.wanted_bytes};
 }

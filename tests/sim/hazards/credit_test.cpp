@@ -48,6 +48,20 @@ TEST_F(Credit, OneFullServerInAPoolWithRoomFailsNoAllocation) {
   audit(sim);
 }
 
+TEST_F(Credit, ASteadyLoadSoonStopsWaitingEvenInASmallPool) {
+  start({.shards = 64, .capacity_bytes = 16 * kMiB});
+  const auto load = [&](int objects) {
+    for (int index = 0; index < objects; ++index) {
+      owner->write({{next++, 300}});
+      world.run_for(20us);
+    }
+  };
+  load(5000);
+  const std::uint64_t waits_at_first = owner->credit_waits();
+  load(15'000);
+  EXPECT_EQ(owner->credit_waits(), waits_at_first);
+}
+
 TEST_F(Credit, OverchargesComeBack) {
   start({.capacity_bytes = kMiB});
   for (int round = 0; round < 200; ++round) {

@@ -50,6 +50,7 @@ void Owner::pay(const Ticket& ticket, const std::shared_ptr<Purchase>& purchase)
       charges.push_back(bytes);
       continue;
     }
+    ++credit_waits_;
     core().charge(shard_of(change.key), bytes, [=, this](const std::exception_ptr& error) {
       if (!error) {
         purchase->charges.push_back(bytes);

@@ -44,6 +44,7 @@ class Owner final : public SessionNode {
   Ticket close(bool destroy);
 
   protocol::ShardIndex shard_of(Key key) const;
+  std::uint64_t credit_waits() const { return credit_waits_; }
   std::size_t pending_calls() const { return pending_calls_; }
 
  private:
@@ -81,6 +82,7 @@ class Owner final : public SessionNode {
   Model& model_;
   FindServer find_server_;
   std::size_t pending_calls_ = 0;
+  std::uint64_t credit_waits_ = 0;
 };
 
 }  // namespace farheap::sim
