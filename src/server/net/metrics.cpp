@@ -35,6 +35,8 @@ constexpr std::array kCounters{
             &WorkerCounts::refused_connections},
     Counter{"rejected_datagrams", "Datagrams that were unknown, altered or replayed",
             &WorkerCounts::rejected_datagrams},
+    Counter{"shed_requests", "Datagram requests dropped under overload",
+            &WorkerCounts::shed_requests},
     Counter{"busy_seconds", "Time spent working", &WorkerCounts::busy_ns, 1e-9},
 };
 

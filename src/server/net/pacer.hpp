@@ -20,6 +20,8 @@ class Pacer {
   /// Accounts for the turn that ends now.
   void end_turn(Instant now, Turn turn);
   bool should_sleep() const { return now_ >= poll_until_; }
+  /// A poller that has found nothing for a while offers its core to any thread that waits for it.
+  bool should_yield() const { return now_ >= yield_from_; }
   /// Leaves the time since the last turn out of the accounts.
   void woke(Instant now) { now_ = now; }
 
@@ -29,6 +31,7 @@ class Pacer {
   WorkerCounts& counts_;
   Instant now_;
   Instant poll_until_;
+  Instant yield_from_;
   Instant sharing_until_;
   Duration sharing_for_{};
   Duration awake_{};

@@ -3,6 +3,17 @@
 #include <array>
 
 namespace farheap::server {
+namespace {
+
+using transport::DatagramRequest;
+
+/// The most that are answered before the socket is looked at again.
+constexpr std::size_t kTurnRequests = 8;
+constexpr int kMaxReceivesPerTurn = 4;
+/// Beyond this, the oldest request is dropped: its client has asked the other copy by then.
+constexpr std::size_t kMaxWaiting = 512;
+
+}  // namespace
 
 ReadPort::ReadPort(const transport::Endpoint& address, transport::FaultInjector& faults,
                    WorkerCounts& counts)
@@ -10,29 +21,80 @@ ReadPort::ReadPort(const transport::Endpoint& address, transport::FaultInjector&
 
 void ReadPort::add_channel(const transport::ChannelKeys& keys, Owner owner,
                            const std::string& client_name) {
-  socket_.add_channel(keys, &(channels_[keys.id] = std::move(owner)), client_name);
+  socket_.add_channel(keys, &(channels_[keys.id] = {std::move(owner)}), client_name);
 }
 
 void ReadPort::remove_channel(transport::ChannelId id) {
+  for (auto* queue : {&light_, &heavy_}) {
+    std::erase_if(*queue, [id](const Waiting& waiting) { return waiting.path.channel == id; });
+  }
   socket_.remove_channel(id);
   channels_.erase(id);
 }
 
 bool ReadPort::serve() {
-  const auto requests = socket_.receive();
-  std::array<std::optional<std::size_t>, transport::DatagramServer::kBatch> numbers;
-  reads_.clear();
-  for (std::size_t i = 0; i < requests.size(); ++i) {
-    numbers[i] = reads_.add(*static_cast<const Owner*>(requests[i].context), requests[i].message);
-  }
-  reads_.prefetch();
-  const auto load = static_cast<std::uint8_t>(requests.size() * 255 / numbers.size());
-  for (std::size_t i = 0; i < requests.size(); ++i) {
-    if (numbers[i]) socket_.reply(requests[i].path, reads_.answer(*numbers[i], {64, load}));
+  std::span<const DatagramRequest> requests = socket_.receive();
+  const std::size_t waiting = requests.size() + light_.size() + heavy_.size();
+  if (waiting > 0) shares_.observe(Clock::now(), waiting);
+  if (waiting > requests.size() || waiting > kTurnRequests) {
+    hold(requests);
+    for (int i = 1; i < kMaxReceivesPerTurn && requests.size() == transport::DatagramServer::kBatch;
+         ++i) {
+      hold(requests = socket_.receive());
+    }
+    answer_held();
+  } else if (waiting > 0) {
+    for (const DatagramRequest& request : requests) {
+      shares_.admit(static_cast<Channel*>(request.context)->share);
+    }
+    answer(requests);
   }
   socket_.flush();
   counts_.rejected_datagrams.add(socket_.counters().rejected - counts_.rejected_datagrams.get());
-  return !requests.empty();
+  return waiting > 0;
+}
+
+void ReadPort::hold(std::span<const DatagramRequest> requests) {
+  for (const DatagramRequest& request : requests) {
+    auto* channel = static_cast<Channel*>(request.context);
+    std::deque<Waiting>& queue = shares_.admit(channel->share) ? light_ : heavy_;
+    if (queue.size() == kMaxWaiting) {
+      queue.pop_front();
+      counts_.shed_requests.add(1);
+    }
+    queue.push_back({channel, request.path, {request.message.begin(), request.message.end()}});
+  }
+}
+
+void ReadPort::answer_held() {
+  // Heavy clients keep one place in each turn, so they are never starved.
+  const std::size_t light = std::min(light_.size(), kTurnRequests - 1);
+  const std::size_t heavy = std::min(heavy_.size(), kTurnRequests - light);
+  std::array<DatagramRequest, kTurnRequests> turn;
+  for (std::size_t i = 0; i < light + heavy; ++i) {
+    const Waiting& next = i < light ? light_[i] : heavy_[i - light];
+    turn[i] = {{next.message.data(), next.message.size()}, next.channel, next.path};
+  }
+  answer(std::span(turn).first(light + heavy));
+  light_.erase(light_.begin(), light_.begin() + static_cast<std::ptrdiff_t>(light));
+  heavy_.erase(heavy_.begin(), heavy_.begin() + static_cast<std::ptrdiff_t>(heavy));
+}
+
+void ReadPort::answer(std::span<const DatagramRequest> requests) {
+  std::array<std::optional<std::size_t>, kTurnRequests> numbers;
+  reads_.clear();
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    numbers[i] = reads_.add(static_cast<Channel*>(requests[i].context)->owner, requests[i].message);
+  }
+  reads_.prefetch();
+  const protocol::LoadSignal signal = shares_.signal();
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    const std::optional<std::size_t> number = numbers[i];
+    if (!number) continue;
+    const std::string_view reply = reads_.answer(*number, signal);
+    shares_.charge_reply(static_cast<Channel*>(requests[i].context)->share, reply.size());
+    socket_.reply(requests[i].path, reply);
+  }
 }
 
 }  // namespace farheap::server

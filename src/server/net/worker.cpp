@@ -71,7 +71,12 @@ void Worker::run() {
     replica_.tick(now);
     using Turn = Pacer::Turn;
     pacer_.end_turn(now, has_read_ ? Turn::kRead : worked ? Turn::kWorked : Turn::kIdle);
-    if (!has_read_ && !worked && pacer_.should_sleep()) sleep();
+    if (has_read_ || worked) continue;
+    if (pacer_.should_sleep()) {
+      sleep();
+    } else if (pacer_.should_yield()) {
+      std::this_thread::yield();
+    }
   }
 }
 

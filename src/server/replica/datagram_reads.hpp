@@ -23,7 +23,7 @@ class DatagramReads {
   void clear();
   /// Returns the request's number in the batch, or nothing if it is malformed.
   std::optional<std::size_t> add(const Owner& owner, std::string_view request);
-  std::size_t key_count() const { return lookups_.size(); }
+
   /// Optional, between the last `add` and the first `answer`.
   void prefetch() const;
   /// The view lasts until the next call.

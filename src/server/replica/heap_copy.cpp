@@ -9,13 +9,13 @@ using protocol::DataStatus;
 
 HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& first)
     : id_(first.heap),
+      shards_(first.shards.size()),
       ledger_(ledger),
       account_(ledger.open(first.tenant)),
       record_(std::make_shared<protocol::HeapRecord>()) {
   const auto count = static_cast<std::uint32_t>(first.shards.size());
   for (protocol::ShardIndex index = 0; index < count; ++index) {
-    shards_.push_back(
-        std::make_unique<ShardCopy>(store, id_, index, HashRange::of_shard(index, count)));
+    shards_[index].emplace(store, id_, index, HashRange::of_shard(index, count));
   }
 }
 
@@ -29,8 +29,8 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
     ledger_.cancel_credit(account_);
   }
   std::uint64_t dropped_bytes = 0;
-  for (const auto& shard : shards_) {
-    dropped_bytes += shard->adopt(lane, record, record_->epoch, self);
+  for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
+    dropped_bytes += shard(index).adopt(lane, record, record_->epoch, self);
   }
   ledger_.adjust(account_, -static_cast<std::int64_t>(dropped_bytes));
   record_ = std::move(adopted);

@@ -25,7 +25,9 @@ class HeapCopy {
   protocol::HeapId id() const { return id_; }
   const std::string& tenant() const { return account_.tenant; }
   std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
-  ShardCopy& shard(protocol::ShardIndex index) const { return *shards_[index]; }
+  ShardCopy& shard(protocol::ShardIndex index) const {
+    return *shards_[index];  // NOLINT(bugprone-unchecked-optional-access)
+  }
   bool holds_any() const;
 
   /// Counts a connection of the owner, if that is who the greeting names.
@@ -54,8 +56,8 @@ class HeapCopy {
 
  private:
   const protocol::HeapId id_;
-  std::atomic<protocol::Epoch> owner_epoch_{0};  // Zero once the heap is removed.
-  std::vector<std::unique_ptr<ShardCopy>> shards_;
+  std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.
+  mutable std::vector<std::optional<ShardCopy>> shards_;  // All set. In place, to spare a miss.
   std::atomic<bool> active_{false};
 
   alignas(kCacheLineBytes) Ledger& ledger_;

@@ -43,6 +43,7 @@ struct alignas(kCacheLineBytes) WorkerCounts {
   Count refused_requests;
   Count refused_connections;
   Count rejected_datagrams;
+  Count shed_requests;
   Count busy_ns;
 };
 

@@ -7,23 +7,21 @@ namespace farheap::server {
 
 const TableMap::Cell TableMap::kNone;
 
-TableMap::TableMap() : owned_cells_(std::make_unique<Cells>(2)), cells_(owned_cells_.get()) {}
-
 Table& TableMap::add(Lane& lane, protocol::ContainerId container, std::unique_ptr<Table> table) {
   Table& added = *(tables_[container] = std::move(table));
-  if ((owned_cells_->taken + 1) * 2 <= owned_cells_->cells.size()) {
-    owned_cells_->set(container, &added);
+  if (Cells& now = *cells_; (now.taken + 1) * 4 <= now.cells.size() * 3) {
+    now.set(container, &added);
     return added;
   }
   auto fresh = std::make_unique<Cells>(std::bit_ceil(tables_.size() * 3));
   for (const auto& [id, each] : tables_) fresh->set(id, each.get());
   cells_.store(fresh.get(), std::memory_order_release);
-  lane.retire(std::exchange(owned_cells_, std::move(fresh)));
+  lane.retire(std::exchange(later_cells_, std::move(fresh)));
   return added;
 }
 
 void TableMap::discard(Lane& lane, protocol::ContainerId container) {
-  owned_cells_->set(container, nullptr);
+  cells_.load()->set(container, nullptr);
   lane.discard(std::move(tables_.extract(container).mapped()));
 }
 

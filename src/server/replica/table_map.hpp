@@ -1,11 +1,12 @@
 // One shard's tables, by container. One writer at a time; readers inside a lane take no lock.
 #pragma once
 
+#include <absl/container/fixed_array.h>
+
 #include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "server/store/table.hpp"
 
@@ -13,8 +14,6 @@ namespace farheap::server {
 
 class TableMap {
  public:
-  TableMap();
-
   Table* find(protocol::ContainerId container) const {
     return cells_.load(std::memory_order_acquire)
         ->cell_for(container)
@@ -29,6 +28,8 @@ class TableMap {
   std::optional<protocol::ContainerId> first_from(protocol::ContainerId container) const;
 
  private:
+  static constexpr std::size_t kFirstCells = 4;
+
   /// A cell keeps its container for good, so a reader never finds another one's table in it.
   struct Cell {
     std::atomic<bool> taken{false};
@@ -51,14 +52,16 @@ class TableMap {
       return (protocol::container_seed(0, container) >> 32) & (cells.size() - 1);
     }
 
-    std::vector<Cell> cells;
+    absl::FixedArray<Cell, kFirstCells> cells;
     std::size_t taken = 0;
   };
 
   static const Cell kNone;
 
-  std::unique_ptr<Cells> owned_cells_;
-  std::atomic<const Cells*> cells_;
+  // Most shards have few containers, and their reads find the table without leaving this object.
+  std::atomic<Cells*> cells_{&first_cells_};
+  Cells first_cells_{kFirstCells};
+  std::unique_ptr<Cells> later_cells_;
   std::map<protocol::ContainerId, std::unique_ptr<Table>> tables_;
 };
 

@@ -29,6 +29,8 @@ class HotClient {
   virtual void write(Keys keys, ValueOf value_of) = 0;
   /// Makes the next read of each key a miss.
   virtual void forget(Keys keys) = 0;
+  /// Touches all of its local memory, as a client that has been running for a while has.
+  virtual void turn_over() {}
 };
 
 /// With a runtime, a heap and sockets of its own. Its background thread takes the caller's CPUs.

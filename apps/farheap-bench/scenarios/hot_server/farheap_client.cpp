@@ -7,13 +7,15 @@
 namespace farheap::bench {
 namespace {
 
+constexpr std::size_t kBudgetBytes = 8 * kMiB;
+
 using Map = HashMap<std::uint64_t, std::string>;
 
 class FarheapClient final : public HotClient {
  public:
   explicit FarheapClient(unsigned number)
       : heap_(Heap::open("client-" + std::to_string(number),
-                         {.runtime = Runtime({.budget_bytes = 8 * kMiB})})),
+                         {.runtime = Runtime({.budget_bytes = kBudgetBytes})})),
         map_(heap_.root<Map>("values")) {}
 
   void read(Keys keys, Found found) override {
@@ -30,6 +32,16 @@ class FarheapClient final : public HotClient {
 
   void forget(Keys keys) override {
     for (const std::uint64_t& key : keys) map_.space().evict(bytes_of(key));
+  }
+
+  void turn_over() override {
+    constexpr std::uint64_t kUnusedKey = 0;
+    constexpr std::size_t kBytes = 8 * kKiB;
+    map_.put(kUnusedKey, std::string(kBytes, '-'));
+    for (std::size_t fetched = 0; fetched < kBudgetBytes; fetched += kBytes) {
+      map_.ref(kUnusedKey).evict();
+      map_.contains(kUnusedKey);
+    }
   }
 
  private:

@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 // Later arrivals wait for a task to end, and their latency still runs from their intended start.
 constexpr std::size_t kMaxTasksPerThread = 64;
 constexpr std::size_t kStackBytes = 64 * kKiB;
-constexpr double kLightRequestsPerS = 2000;
+constexpr double kLightRequestsPerS = 250;
 constexpr std::size_t kMaxBurst = 1000;
 constexpr std::size_t kWrittenKeys = 2 * kMaxBurst;
 constexpr unsigned kSetUpThreads = 16;
@@ -109,6 +109,10 @@ class Run {
     const Instant start = Clock::now();
     in_parallel(clients_.size(),
                 [&](std::size_t i) { clients_[i] = open(static_cast<unsigned>(i)); });
+    Cpus all = load.reader_cpus;
+    all.insert(all.end(), load.background_cpus.begin(), load.background_cpus.end());
+    pin_thread(all);
+    in_parallel(clients_.size(), [&](std::size_t i) { clients_[i]->turn_over(); });
     deal_keys();
     for_each_range([](KeyRange& range) {
       range.for_all([&](const KeyRange::Keys& keys) {
@@ -127,6 +131,7 @@ class Run {
     const double writes_per_s =
         load_.requests_per_s * load_.objects_per_request * load_.writes_per_read;
     auto writing = std::async(std::launch::async, [&] {
+      pin_thread(load_.background_cpus);
       run_threads(writers_.size(), {}, [&](unsigned i) {
         writers_[i].run(period, writes_per_s / static_cast<double>(std::min(
                                                    writers_.size(), std::size_t{load_.clients})));
