@@ -96,7 +96,8 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
     if (steps == kEvictionStepsToHelp || !evictor_.step(Clock::now(), thread)) break;
   }
   background_.wake(*this);
-  if (wanted.urgency == Urgency::kErase) return from(Queue::kOnce, Urgency::kErase);
+  // While the pool is behind, erasures would pile up in the room that read misses need.
+  if (wanted.urgency == Urgency::kErase && write_back_bytes_ == 0) return from(Queue::kErased, Urgency::kErase);
   if (wanted.urgency != Urgency::kReadMiss) return nullptr;
   for (int steps = 0; steps < kEvictionStepsToHelp; ++steps) {
     if (Entry* entry = from(Queue::kBorrowed, Urgency::kReadMiss)) {

@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kBatchBytes = client::WriteBatch::kUsualBytes;
 // A batch that is not full waits this long for more. Each one costs a send to every server.
 constexpr Duration kGatherTime = 1ms;
+// However little it holds, a batch may occupy a whole buffer.
+constexpr std::size_t kSmallBatchesInFlight = 2;
 
 // The allowance covers ordinary batches. One that holds a large object is charged on top.
 std::int64_t excess(std::size_t batch_bytes) {
@@ -91,7 +93,7 @@ Job::Progress Outbox::pump(Instant now) {
     const std::lock_guard lock(lock_);
     open_since_ =
         open_.bytes() == 0 || !sealed_.empty() ? Instant::max() : std::min(open_since_, now);
-    if (open_since_ <= now - kGatherTime) seal_locked();
+    if (open_since_ <= now - kGatherTime && sending_.size() < kSmallBatchesInFlight) seal_locked();
     std::ranges::move(sealed_, std::back_inserter(sending_));
     sealed_.clear();
   }

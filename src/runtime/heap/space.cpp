@@ -78,7 +78,8 @@ void Space::evict(std::string_view key) {
     if (pins.is_reading(entry)) throw UsageError("evict() needs the caller's own guard released");
     const bool held = entry.has(State::kHeld);
     if (!held && !entry.has(State::kDirty) && is_saved(entry.ticket)) {
-      store_.drop(entry, lookup.hash);
+      store_.log.note_waste(entry, entry.bytes());
+ store_.drop(entry, lookup.hash);
       std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
       return;
     }

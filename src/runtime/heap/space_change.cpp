@@ -120,7 +120,9 @@ bool Space::leave_reserve(WritePin& pin) {
 }
 
 void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
-  store_.supersede(pin.table_->entry(pin.slot_), fresh, hash);
+  Entry& old = pin.table_->entry(pin.slot_);
+ store_.log.note_waste(old, old.bytes());
+ store_.supersede(old, fresh, hash);
   pin.table_->move_write(pin.slot_, fresh);
   pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
 }
@@ -151,7 +153,8 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
   if (Entry::bytes_for(key.size(), value_bytes) <= entry->bytes()) {
     fill(*entry);
-    entry->shrink(value_bytes);
+    store_.log.note_waste(*entry, entry->bytes() - Entry::bytes_for(key.size(), value_bytes));
+ entry->shrink(value_bytes);
   } else {
     Entry* fresh = allocate({Queue::kProbation, Urgency::kNormal, index_, key, value_bytes});
     fill(*fresh);
@@ -184,7 +187,8 @@ void Space::erase(WritePin& pin) {
   if (entry.has(State::kDirty)) {
     count_dirty(*pin.table_, -static_cast<std::int64_t>(entry.value_bytes()));
   }
-  entry.shrink(0);
+  store_.log.note_waste(entry, entry.bytes());
+ entry.shrink(0);
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
   pin.bytes_ = {};
   pin.exists_ = false;

@@ -165,6 +165,8 @@ void Arena::trim(std::int64_t wanted_bytes) {
 
 void Arena::release(Block block) {
   const auto offset = static_cast<std::size_t>(block.begin - memory_.data());
+  // This splits a huge page. The cgroup would otherwise go on counting all of it.
+  if (is_segment(block)) madvise(block.begin, block.bytes, MADV_COLD);
   memory_.release(offset, block.bytes);
   account(-cost(block.bytes), -cost(block.bytes));
   if (is_segment(block)) {

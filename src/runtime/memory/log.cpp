@@ -29,20 +29,20 @@ Log::Log(Arena& arena, std::function<void()> on_taken)
           arena.limit_bytes() / 256, 4 * arena.segment_bytes(), 256 * kMiB))),
       lane_mask_(static_cast<std::uint32_t>(std::bit_floor(std::clamp<std::size_t>(
                      arena.limit_bytes() / arena.segment_bytes() / 64, 1, 32))) -
-                 1) {
-  for (auto& lanes : lanes_) lanes = std::vector<Lane>(lane_mask_ + 1);
+                 1), waste_(arena.most_segments()) {
+ for (auto& lanes : lanes_) lanes = std::vector<Lane>(lane_mask_ + 1);
 }
 
 std::int64_t Log::reserve_bytes(Urgency urgency) const {
   const auto segment = static_cast<std::int64_t>(arena_.segment_bytes());
   switch (urgency) {
     case Urgency::kNormal:
-      return read_reserve_bytes_ + (4 * segment);
-    case Urgency::kErase:
-      return read_reserve_bytes_ + (2 * segment);
+      return read_reserve_bytes_ + (5 * segment);
     case Urgency::kEviction:
-      return read_reserve_bytes_;
+      return read_reserve_bytes_ + (2 * segment);
     case Urgency::kReadMiss:
+      return 2 * segment + segment / 8;
+    case Urgency::kErase:
       break;
   }
   return 0;
@@ -118,7 +118,8 @@ bool Log::advance(Lane& lane, Queue queue, Urgency urgency) {
       next = {*segment, {all}};
     }
     seal(lane, queue);
-    lane.segment = next.segment;
+    waste_of(next.segment.begin) = 0;
+ lane.segment = next.segment;
     lane.more_gaps = std::move(next.gaps);
   }
   Entry::fill_gap(lane.cursor, static_cast<std::size_t>(lane.limit - lane.cursor));
@@ -167,6 +168,30 @@ void Log::offer_gaps(Block segment, std::vector<Block> gaps) {
   offered_bytes_ += bytes;
 }
 
+void Log::note_waste(const Entry& entry, std::size_t bytes) {
+  if (!arena_.is_segment({const_cast<char*>(entry.start())})) return;
+  waste_of(entry.start()).fetch_add(static_cast<std::uint32_t>(bytes), std::memory_order_relaxed);
+}
+
+// The main queue moves only when objects are promoted, so without this its waste could stay for good.
+std::optional<QueuedBlock> Log::pop_wasteful() {
+  constexpr int kBlocksToCheck = 4;
+  Fifo& main = fifo(Queue::kMain);
+  for (int i = 0; i < kBlocksToCheck && !main.blocks.empty(); ++i) {
+    waste_cursor_ = (waste_cursor_ + 1) % main.blocks.size();
+    const QueuedBlock found = main.blocks[waste_cursor_];
+    const auto& first = *reinterpret_cast<const Entry*>(found.first());
+    const std::size_t waste = arena_.is_segment(found.block) ? waste_of(found.block.begin).load()
+                              : first.has(State::kDead | State::kAbsent) ? found.block.bytes : 0;
+    if (waste < found.block.bytes / 2) continue;
+    if (arena_.is_segment(found.block)) waste_of(found.block.begin) = 0;
+    main.blocks.erase(main.blocks.begin() + static_cast<std::ptrdiff_t>(waste_cursor_));
+    main.bytes -= found.block.bytes;
+    return found;
+  }
+  return std::nullopt;
+}
+
 std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
   const std::lock_guard lock(lock_);
   const auto exceeds = [&](Queue queue, std::size_t percent) {
@@ -180,6 +205,10 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
   Queue queue = Queue::kMain;
   if (only_borrowed || outlived(Queue::kBorrowed, kBorrowedLifetime)) {
     queue = Queue::kBorrowed;
+  } else if (!fifo(Queue::kErased).blocks.empty()) {
+    queue = Queue::kErased;
+  } else if (const std::optional<QueuedBlock> wasteful = pop_wasteful()) {
+    return wasteful;
   } else if (exceeds(Queue::kOnce, kOncePercent) || outlived(Queue::kOnce, kOnceLifetime)) {
     queue = Queue::kOnce;
   } else if (exceeds(Queue::kProbation, kProbationPercent) || fifo(Queue::kMain).blocks.empty()) {
