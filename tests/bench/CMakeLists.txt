@@ -18,6 +18,7 @@ farheap_bench_test(RollingRestart main-job ${small} ${short} --servers 3 --rate 
 farheap_bench_test(DirtyStorm dirty-storm ${small} --servers 2 --seconds 1)
 farheap_bench_test(PausedPool paused-pool ${small} --servers 2 --rate 2e4 --pause 1s)
 farheap_bench_test(Failover failover --held-gb 0.06 --cores 2 --workers 1 --rate 2e4)
+farheap_bench_test(Repair repair --cap 32MiB --data 32MiB --servers 3)
 farheap_bench_test(Churn churn ${small} --servers 2 --seconds 1 --rate 2e4)
 farheap_bench_test(MissRatio miss-ratio --budget 8MiB --data 16MiB --accesses 1e5
                    --workloads shifting,drifting)

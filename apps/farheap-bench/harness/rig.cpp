@@ -1,5 +1,7 @@
 #include "harness/rig.hpp"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -17,6 +19,7 @@ void Rig::declare(Flags& flags) {
   flags.add("--cores", cores, "Cores for the measured process");
   flags.add("--servers", servers, "Memory servers, with one core each");
   flags.add("--delay", delay, "Injected into each round trip");
+  flags.add("--coordinator-flags", coordinator_flags, "Such as '--read-width=8 --shards=128'");
 }
 
 cluster::ClusterOptions Rig::pool_options() const {
@@ -28,6 +31,7 @@ cluster::ClusterOptions Rig::pool_options() const {
   options.server.cpus = plan.servers;
   options.control_cpus = plan.control;
   options.injected_delay = delay;
+  options.coordinator_flags = absl::StrSplit(coordinator_flags, ' ', absl::SkipEmpty());
   return options;
 }
 

@@ -33,7 +33,7 @@ struct Rig {
     std::uint64_t bookkeeping_bytes = 0;
   };
 
-  /// Adds --cap, --data, --cores, --servers and --delay.
+  /// Adds --cap, --data, --cores, --servers, --delay and --coordinator-flags.
   void declare(Flags& flags);
   CpuPlan cpus() const { return CpuPlan::share_out(cores, servers); }
   /// Has room for two copies of the data after the loss of a server.
@@ -49,6 +49,7 @@ struct Rig {
   unsigned cores = 8;
   unsigned servers = 8;
   Duration delay = std::chrono::microseconds(10);
+  std::string coordinator_flags;
 };
 
 /// The resident memory of all servers that are running.
