@@ -179,6 +179,7 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
   stats_.bytes_received += bytes;
   last_reply_ = now;
   window_ = std::max<std::uint16_t>(reply.signal().window, 1);
+  store_if_changed(load_, reply.signal().load);
   store_if_changed(suspect_, false);
 
   const std::size_t slot = reply.id() % kSlots;

@@ -58,6 +58,8 @@ class Link {
   bool is_suspect() const { return suspect_.load(std::memory_order_relaxed); }
   /// More is queued than the server will take.
   bool is_backed_up() const { return backed_up_.load(std::memory_order_relaxed); }
+  /// The more loaded the server says it is, the more reads go to the other copy, up to half.
+  bool sheds(std::uint8_t dice) const { return dice < load_.load(std::memory_order_relaxed) / 2; }
   protocol::ServerId server() const { return server_; }
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
   void add_stats(LinkStats& total);
@@ -111,6 +113,7 @@ class Link {
   std::size_t max_bytes_in_flight_;
   std::atomic<bool> suspect_{false};
   std::atomic<bool> backed_up_{false};
+  std::atomic<std::uint8_t> load_{0};
 
   // What a poll checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};

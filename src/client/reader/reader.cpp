@@ -76,6 +76,10 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
         if (doubtful == nullptr || doubtful == avoid) doubtful = link;
         break;
       }
+      if (backed_up == nullptr && link->sheds(static_cast<std::uint8_t>(read.hash >> 8))) {
+        backed_up = link;
+        break;
+      }
       if (!link->is_backed_up()) return link;
       if (backed_up == nullptr || (read.hash >> channel & 1U) != 0) backed_up = link;
     }

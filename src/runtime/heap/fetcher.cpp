@@ -40,7 +40,6 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
   if (!Index::is_fetch(content)) {
     Start started = start(space, {key, hash}, access, now);
     reader_.send_ready(now);
-    engine_.background().keep_awake(heap_);
     if (started == Start::kNoFetchFree) {
       const auto retry = [&] {
         return start(space, {key, hash}, access, Clock::now()) != Start::kNoFetchFree;
@@ -58,7 +57,8 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
       const auto ended = [&] {
         return fetch.generation.load(std::memory_order_acquire) != generation;
       };
-      wait({ended, &reader_, patience.deadline});
+      // A waiter polls for itself, so the background thread is needed only once it gives up.
+      if (!wait({ended, &reader_, patience.deadline})) engine_.background().keep_awake(heap_);
     }
   }
   if (failure_serial_.load() != failures_before) throw_if_failed(hash, failures_before);

@@ -45,12 +45,15 @@ class FairShares {
   }
   void charge_reply(Client& client, std::size_t bytes) { charge(client, Duration(bytes / 2)); }
 
-  /// While requests queue, the windows of all clients add up to a short queue, or to one each.
+  /// The load is zero until requests queue. Then the windows of all clients add up to a short
+  /// queue, or to one each.
   protocol::LoadSignal signal() const {
     const std::int64_t window =
         mean_waiting_ < kQueueing ? kWindow : std::max<std::int64_t>(kWindow / active_, 1);
-    return {static_cast<std::uint16_t>(window),
-            static_cast<std::uint8_t>(std::min(mean_waiting_ / kSaturated, 1.0F) * 255)};
+    return {
+        static_cast<std::uint16_t>(window),
+        static_cast<std::uint8_t>(
+            std::clamp((mean_waiting_ - kQueueing) / (kSaturated - kQueueing), 0.0F, 1.0F) * 255)};
   }
 
  private:
