@@ -57,6 +57,10 @@ bool ServerLinks::unreachable(ServerId server) const {
   return peer != nullptr && owes(*peer) && overdue_at(*peer, kReportAfter) <= context_.now;
 }
 
+std::size_t ServerLinks::unanswered_requests(ServerId server) const {
+  return peers_.at(server).pending.size();
+}
+
 std::size_t ServerLinks::unanswered_bytes(ServerId server) const {
   return peers_.at(server).unanswered_bytes;
 }

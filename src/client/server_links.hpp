@@ -31,7 +31,7 @@ class ServerLinks {
   bool responsive(protocol::ServerId server) const;
   /// Out of reach for long enough to be reported.
   bool unreachable(protocol::ServerId server) const;
-  /// The bytes of the requests that the server has not answered.
+  std::size_t unanswered_requests(protocol::ServerId server) const;
   std::size_t unanswered_bytes(protocol::ServerId server) const;
 
   void request(protocol::ServerId server, protocol::DataRequest::Body body, OnReply on_reply);

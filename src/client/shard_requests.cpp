@@ -21,6 +21,11 @@ bool contains(const ServerSet& servers, ServerId server) {
   return std::ranges::find(servers, server) != servers.end();
 }
 
+bool is_long(const protocol::DataRequest::Body& request) {
+  return std::holds_alternative<protocol::CallAgent>(request) ||
+         std::holds_alternative<protocol::Scan>(request);
+}
+
 }  // namespace
 
 void ShardRequests::submit(ShardRequest request) {
@@ -63,6 +68,10 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     return !links_.ready(copy) || contains(progress->asked, copy) ||
            contains(progress->refused, copy);
   });
+  if (is_long(request.body) && copies.size() > 1 &&
+      links_.unanswered_requests(copies[1]) < links_.unanswered_requests(copies[0])) {
+    std::swap(copies[0], copies[1]);
+  }
   const auto best = std::ranges::find_if(copies, responsive);
   if (best != copies.end()) copies = {*best};
   for (const ServerId copy : copies) ask(progress, copy);

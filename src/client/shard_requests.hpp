@@ -1,7 +1,8 @@
 // Gets one answer to a read-only request from whichever complete copy of a shard can give it.
 //
-// The preferred copy is asked first. The next is asked too when that one refuses, disconnects or
-// goes quiet, and the first answer wins. No coordinator is involved.
+// The preferred copy is asked first, or for a long request the less busy one. The next is asked too
+// when that one refuses, disconnects or goes quiet, and the first answer wins. No coordinator is
+// involved.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
