@@ -77,10 +77,10 @@ void set_first_row(std::string& group, std::uint64_t first_row) {
   protocol::store(group.data(), first_row);
 }
 
-EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin) {
+EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t end) {
   const std::size_t limit = std::max(kMaxChunkBytes, rows.size() * kLeastBytesAColumn);
   while (true) {
-    std::size_t count = std::min(rows_a_group_, row_count(rows) - begin);
+    std::size_t count = std::min(rows_a_group_, end - begin);
     while (count > 1 && decoded_bytes(rows, begin, begin + count) > kMaxDecodedBytes) {
       count = count * 3 / 4;
     }
@@ -99,10 +99,11 @@ EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin) {
   }
 }
 
-std::vector<EncodedGroup> GroupEncoder::encode_all(Rows rows) {
+std::vector<EncodedGroup> GroupEncoder::encode_range(Rows rows, std::size_t begin,
+                                                     std::size_t end) {
   std::vector<EncodedGroup> groups;
-  for (std::size_t begin = 0; begin < row_count(rows); begin += groups.back().rows) {
-    groups.push_back(encode_next(rows, begin));
+  for (; begin < end; begin += groups.back().rows) {
+    groups.push_back(encode_next(rows, begin, end));
   }
   return groups;
 }

@@ -53,9 +53,10 @@ struct EncodedGroup {
 /// Cuts rows into groups that are nearly full. It learns how many rows fill one as it goes.
 class GroupEncoder {
  public:
-  /// One group that starts at row `begin`, which must exist.
-  EncodedGroup encode_next(Rows rows, std::size_t begin);
-  std::vector<EncodedGroup> encode_all(Rows rows);
+  /// One group, of the first of rows [begin, end). There must be some.
+  EncodedGroup encode_next(Rows rows, std::size_t begin, std::size_t end);
+  std::vector<EncodedGroup> encode_range(Rows rows, std::size_t begin, std::size_t end);
+  std::vector<EncodedGroup> encode_all(Rows rows) { return encode_range(rows, 0, row_count(rows)); }
   /// Whether the rows from `begin` on are likely to fill a group.
   bool fills_group(Rows rows, std::size_t begin) const;
 

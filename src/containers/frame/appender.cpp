@@ -153,7 +153,8 @@ void Appender::commit() {
 
 bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
   if (rows.size() == 0 || rows.size() > kMaxTailAppendRows) return false;
-  agents::EncodedGroup group = agents::GroupEncoder().encode_next(agents::borrow(rows.columns), 0);
+  agents::EncodedGroup group =
+      agents::GroupEncoder().encode_next(agents::borrow(rows.columns), 0, rows.size());
   if (group.rows < rows.size()) return false;
 
   const std::shared_ptr<AppendState> state = state_of(space);

@@ -6,9 +6,23 @@
 
 #include "containers/frame/appender.hpp"
 #include "containers/frame/check_batch.hpp"
+#include "containers/frame/parallel.hpp"
 
 namespace farheap {
 namespace {
+
+constexpr std::size_t kSliceRows = 16'384;
+
+std::vector<frame::PackedRows> pack_slices(const Batch& batch, unsigned threads) {
+  const std::vector<const Column*> rows = agents::borrow(batch.columns);
+  std::vector<frame::PackedRows> slices(batch.size() / kSliceRows);
+  frame::run_ordered(slices.size(), threads, [&](unsigned /*thread*/, std::uint64_t slice) {
+    const std::size_t end = slice + 1 == slices.size() ? batch.size() : (slice + 1) * kSliceRows;
+    slices[slice].groups = agents::GroupEncoder().encode_range(rows, slice * kSliceRows, end);
+    return nullptr;
+  });
+  return slices;
+}
 
 std::shared_ptr<const frame::View> view_of_table(const ObjectSpace& space,
                                                  const QueryOptions& options) {
@@ -41,8 +55,12 @@ void DataFrame::append(const Batch& rows) {
     return append(cleaned);
   }
   if (frame::try_append_to_tail(space_, rows)) return;
+  // A large batch is encoded before its turn, so that appending threads overlap.
+  std::vector<frame::PackedRows> slices;
+  if (rows.size() >= kSliceRows) slices = pack_slices(rows, internal().start().resources.threads);
   frame::Appender appender(space_, rows.schema);
-  appender.add(rows.columns);
+  if (slices.empty()) appender.add(rows.columns);
+  for (frame::PackedRows& slice : slices) appender.add(std::move(slice));
   appender.commit();
 }
 

@@ -49,7 +49,7 @@ void GroupWriter::put_full_groups() {
   const std::vector<const Column*> rows = agents::borrow(pending_);
   std::size_t done = 0;
   while (encoder_.fills_group(rows, done)) {
-    EncodedGroup group = encoder_.encode_next(rows, done);
+    EncodedGroup group = encoder_.encode_next(rows, done, row_count(rows));
     done += group.rows;
     put(std::move(group));
   }
