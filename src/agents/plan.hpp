@@ -69,7 +69,9 @@ struct OrderKey {
 struct TopK {
   std::uint64_t k = 0;
   std::vector<OrderKey> order;
-  FARHEAP_FIELDS(k, order)
+  /// Rows with a larger prefix (see row_order.hpp) are already known to be beaten.
+  std::uint64_t worst_prefix = UINT64_MAX;
+  FARHEAP_FIELDS(k, order, worst_prefix)
 };
 
 struct Plan {

@@ -1,6 +1,6 @@
 // Top-k. Once k rows are known, a block is first tested on its leading sort key alone, so the other
 // columns are decoded only for the few rows that might still qualify.
-#include <utility>
+#include <algorithm>
 
 #include "agents/reducer.hpp"
 #include "agents/row_order.hpp"
@@ -11,7 +11,10 @@ namespace {
 class Ranker final : public Reducer {
  public:
   Ranker(const TopK& top, const Types& outputs)
-      : k_(top.k), order_(top.order), best_(empty_columns(outputs)) {}
+      : k_(top.k),
+        order_(top.order),
+        best_(empty_columns(outputs)),
+        worst_prefix_(top.worst_prefix) {}
 
   void add(Evaluator& block) override {
     order_.prefixes(block.output(order_.first_column()), prefixes_);
@@ -30,11 +33,14 @@ class Ranker final : public Reducer {
 
   std::size_t memory_bytes() const override { return decoded_bytes(best_); }
 
+  void tighten(Plan& plan) const override {
+    std::get<TopK>(plan.reduction).worst_prefix = worst_prefix_;
+  }
+
   Columns take() override {
     trim();
     Columns state = best_;
     clear_rows(best_);
-    worst_prefix_ = UINT64_MAX;
     return state;
   }
 
@@ -43,13 +49,13 @@ class Ranker final : public Reducer {
     best_ = order_.sorted(borrow(best_), k_);
     if (row_count(best_) < k_) return;
     order_.prefixes(best_[order_.first_column()], prefixes_);
-    worst_prefix_ = prefixes_.back();
+    worst_prefix_ = std::min(worst_prefix_, prefixes_.back());
   }
 
   std::uint64_t k_;
   RowOrder order_;
   Columns best_;
-  std::uint64_t worst_prefix_ = UINT64_MAX;
+  std::uint64_t worst_prefix_;
   std::vector<std::uint64_t> prefixes_;
   std::vector<std::uint32_t> contenders_;
 };

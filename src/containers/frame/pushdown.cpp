@@ -11,7 +11,7 @@ namespace {
 
 /// Fewer objects than this arrive in one round trip anyway.
 constexpr std::uint64_t kLeastParts = 8;
-constexpr std::uint64_t kFirstCallParts = 256;
+constexpr std::uint64_t kFirstCallParts = 512;
 constexpr std::uint64_t kMaxCallParts = 8192;
 /// A call becomes about this many requests, one for each shard.
 constexpr std::size_t kRequestsACall = 64;
@@ -34,18 +34,13 @@ agents::Partial decode_partial(std::string_view bytes) {
 
 Pushdown::Pushdown(const Job& job, std::size_t reply_bytes)
     : job_(job), reply_bytes_(reply_bytes), call_parts_(kFirstCallParts) {
-  agents::Plan plan = job.plan;
-  if (!job.source.is_map()) {
-    plan.max_result_bytes = std::max(reply_bytes / kRequestsACall, kMaxChunkBytes);
-  }
-  arguments_ = protocol::encode(plan);
   const bool promising = job.source.is_map() || (job.parts() >= kLeastParts && may_reduce(job));
-  worthwhile_ = arguments_.size() <= agents::kMaxArgumentBytes &&
+  worthwhile_ = protocol::encode(job.plan).size() <= agents::kMaxArgumentBytes &&
                 (job.resources.placement == Placement::kServers ||
                  (job.resources.placement == Placement::kAuto && promising));
 }
 
-std::vector<std::uint64_t> Pushdown::run(std::span<const std::uint64_t> parts,
+std::vector<std::uint64_t> Pushdown::run(agents::Plan plan, std::span<const std::uint64_t> parts,
                                          VisitObject on_resident, VisitPiece on_piece) {
   const Extent& extent = job_.source.extent;
   std::vector<std::uint64_t> rest;
@@ -71,7 +66,12 @@ std::vector<std::uint64_t> Pushdown::run(std::span<const std::uint64_t> parts,
     for (const std::string& key : partial.declined) rest.push_back(extent.object_of(key));
     for (agents::Piece& piece : partial.pieces) on_piece(piece);
   };
-  runtime::run_agent(job_.source.space, agents::kQueryAgent, arguments_, keys, resident, replied);
+  // Rows are held until the call ends, but states are merged as they come.
+  const bool held = std::holds_alternative<agents::Select>(plan.reduction);
+  plan.max_result_bytes =
+      std::max(reply_bytes_ / kRequestsACall, held ? kMaxChunkBytes : agents::kPageResultBytes);
+  runtime::run_agent(job_.source.space, agents::kQueryAgent, protocol::encode(plan), keys, resident,
+                     replied);
   if (accounted != keys.size() && job_.plan.layout.shape == agents::Shape::kRowGroups) {
     throw_missing_object();
   }
@@ -96,21 +96,22 @@ void Pushdown::run_on_map(VisitPiece on_piece) const {
     };
     return run_locally(feed_all, on_piece);
   }
-  runtime::run_agent(space, agents::kQueryAgent, arguments_, [&](std::string_view bytes) {
-    agents::Partial partial = decode_partial(bytes);
-    for (agents::Piece& piece : partial.pieces) on_piece(piece);
-    if (partial.declined.empty()) return;
-    const auto feed_declined = [&](VisitObject feed) {
-      for (const std::string& key : partial.declined) {
-        ReadPin pin = space.read(key, Access::kOnce);
-        if (!pin) continue;
-        const std::string value(pin.bytes());
-        pin.reset();  // The caller's code may run inside `feed`.
-        feed(key, value);
-      }
-    };
-    run_locally(feed_declined, on_piece);
-  });
+  runtime::run_agent(space, agents::kQueryAgent, protocol::encode(job_.plan),
+                     [&](std::string_view bytes) {
+                       agents::Partial partial = decode_partial(bytes);
+                       for (agents::Piece& piece : partial.pieces) on_piece(piece);
+                       if (partial.declined.empty()) return;
+                       const auto feed_declined = [&](VisitObject feed) {
+                         for (const std::string& key : partial.declined) {
+                           ReadPin pin = space.read(key, Access::kOnce);
+                           if (!pin) continue;
+                           const std::string value(pin.bytes());
+                           pin.reset();  // The caller's code may run inside `feed`.
+                           feed(key, value);
+                         }
+                       };
+                       run_locally(feed_declined, on_piece);
+                     });
 }
 
 void Pushdown::run_locally(FunctionRef<void(VisitObject)> feed_all, VisitPiece on_piece) const {

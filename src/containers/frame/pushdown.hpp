@@ -27,9 +27,9 @@ class Pushdown {
   std::uint64_t call_parts() const { return call_parts_.load(std::memory_order_relaxed); }
 
   /// Has the servers process those of the parts that they can. Returns, in order, the others that
-  /// `on_resident` was not given.
-  std::vector<std::uint64_t> run(std::span<const std::uint64_t> parts, VisitObject on_resident,
-                                 VisitPiece on_piece);
+  /// `on_resident` was not given. `plan` is the job's, or one that has been tightened.
+  std::vector<std::uint64_t> run(agents::Plan plan, std::span<const std::uint64_t> parts,
+                                 VisitObject on_resident, VisitPiece on_piece);
   /// Processes the whole of a map, wherever the job's placement says.
   void run_on_map(VisitPiece on_piece) const;
 
@@ -40,7 +40,7 @@ class Pushdown {
 
   const Job& job_;
   const std::size_t reply_bytes_;
-  std::string arguments_;
+
   std::atomic<bool> worthwhile_;
   std::atomic<std::uint64_t> call_parts_;
 };

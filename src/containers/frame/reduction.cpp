@@ -19,6 +19,8 @@ using Spill = FunctionRef<void(const Columns&)>;
 /// A thread is not worth starting for less.
 constexpr std::uint64_t kLeastThreadParts = 16;
 constexpr std::uint64_t kFetchParts = 256;
+/// A call is split among the shards, and each request has a cost of its own.
+constexpr std::uint64_t kLeastCallParts = 2048;
 /// A reducer has spare capacity, and copies itself when it grows or is taken.
 constexpr std::size_t kGrowthFactor = 3;
 
@@ -45,6 +47,10 @@ class ThreadReducer {
   void merge(const Columns& state) {
     reducer_->merge(agents::borrow(state));
     spill_if_full();
+  }
+  agents::Plan tightened(agents::Plan plan) const {
+    reducer_->tighten(plan);
+    return plan;
   }
   Columns take() { return reducer_->take(); }
 
@@ -73,13 +79,13 @@ void take_share(const Job& job, Pushdown& pushdown, std::atomic<std::uint64_t>& 
   while (true) {
     const bool remote = pushdown.is_worthwhile();
     const std::uint64_t fair = (total - std::min(total, cursor.load())) / job.resources.threads;
-    const std::uint64_t count = remote
-                                    ? std::min(pushdown.call_parts(), std::max(fair, kFetchParts))
-                                    : std::clamp(fair, kLeastThreadParts, kFetchParts);
+    const std::uint64_t count =
+        remote ? std::min(pushdown.call_parts(), std::max(fair, kLeastCallParts))
+               : std::clamp(fair, kLeastThreadParts, kFetchParts);
     const std::uint64_t begin = cursor.fetch_add(count);
     if (begin >= total) return;
     std::vector<std::uint64_t> parts = job.list_parts(begin, std::min(total, begin + count));
-    if (remote) parts = pushdown.run(parts, add_object, add_piece);
+    if (remote) parts = pushdown.run(reducer.tightened(job.plan), parts, add_object, add_piece);
     job.source.read(parts, add_object);
   }
 }

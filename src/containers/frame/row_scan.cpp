@@ -82,7 +82,7 @@ class RowScan {
     const auto resident = [&](std::string_view key, std::string_view /*value*/) {
       live.push_back(extent.object_of(key));
     };
-    window_ = pushdown_.run(window_, resident, [&](agents::Piece& piece) {
+    window_ = pushdown_.run(job_.plan, window_, resident, [&](agents::Piece& piece) {
       std::vector<std::string>& groups = reduced_[extent.object_of(piece.key)];
       if (groups.empty()) live.push_back(extent.object_of(piece.key));
       groups.push_back(std::move(piece.group));

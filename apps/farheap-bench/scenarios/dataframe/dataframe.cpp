@@ -30,25 +30,28 @@ class Analyst {
     return to_seconds(Clock::now() - began);
   }
 
-  /// Each step's median time and mean traffic, and the time of the median and the worst pass.
+  /// Each step's median time and traffic, and the time of the median and the worst pass.
   Report time(std::span<const Step> steps, std::string_view label, Placement placement) {
     std::vector<std::vector<double>> seconds(steps.size());
-    std::vector<double> moved(steps.size());
+    std::vector<std::vector<double>> moved_mib(steps.size());
     std::vector<double> passes(passes_);
     for (double& pass : passes) {
       for (std::size_t i = 0; i < steps.size(); ++i) {
         const std::uint64_t before = bytes_moved();
         pass += seconds[i].emplace_back(once(steps[i], {placement}));
-        moved[i] += static_cast<double>(bytes_moved() - before) / passes_;
+        moved_mib[i].push_back(static_cast<double>(bytes_moved() - before) / kMiB);
       }
     }
-    Report report = Report().set("seconds", median(passes)).set("worst_seconds", passes.back());
+    Report report;
+    report.set("seconds", median(passes));
+    report.set("worst_seconds", std::ranges::max(passes));
     for (std::size_t i = 0; i < steps.size(); ++i) {
       const double typical = median(seconds[i]);
+      const double moved = median(moved_mib[i]);
       report.set(fmt::format("{}_s", steps[i].name), typical)
-          .set(fmt::format("{}_mib", steps[i].name), moved[i] / kMiB);
-      note(fmt::format("{}, {}: {:.3f} s, moving {:.1f} MiB", label, steps[i].name, typical,
-                       moved[i] / kMiB));
+          .set(fmt::format("{}_mib", steps[i].name), moved);
+      note(
+          fmt::format("{}, {}: {:.3f} s, moving {:.1f} MiB", label, steps[i].name, typical, moved));
     }
     return report;
   }
@@ -76,6 +79,7 @@ class DataFrameScenario : public Scenario {
     rig_.declare(flags);
     flags.add("--passes", passes_, "Passes of the analysis; the median counts");
     flags.add("--spill", spill_, "Time a sort, a group-by and a join of every row instead");
+    flags.add("--step", step_, "Time only this step");
     flags.add("--beside", beside_per_s_, "Run agents beside the main job at this many accesses/s");
     flags.add_bytes("--frame", frame_bytes_, "The size of the frame beside the main job");
     flags.add("--seconds", seconds_, "The length of a run of the main job");
@@ -83,6 +87,7 @@ class DataFrameScenario : public Scenario {
 
   Report run() override {
     if (passes_ == 0) throw InvalidArgument("--passes must be above zero");
+    const std::size_t step_count = steps().size();
     Rig rig = rig_;
     if (beside_per_s_ > 0) {
       rig.data_bytes += frame_bytes_;
@@ -93,18 +98,25 @@ class DataFrameScenario : public Scenario {
     Report far = rig.run({.measure = [&](Parent&) { return on_far_data(); }});
     rig.cap_bytes = 0;
     const Report ram = rig.run({.measure = [&](Parent&) { return in_ram(); }});
-    return far.set("ram", ram)
+    return far.set("steps", step_count)
+        .set("ram", ram)
         .set("ratio_to_ram", ram.number("seconds") / far.number("seconds"))
         .set("wrong", static_cast<std::uint64_t>(far.number("wrong") + ram.number("wrong")));
   }
 
-  std::span<const Step> steps() const { return spill_ ? spilling_steps() : analysis_steps(); }
+  std::span<const Step> steps() const {
+    const std::span<const Step> all = spill_ ? spilling_steps() : analysis_steps();
+    if (step_.empty()) return all;
+    const auto step = std::ranges::find(all, step_, &Step::name);
+    if (step == all.end()) throw InvalidArgument("--step must be a name that a full run prints");
+    return {step, 1};
+  }
 
   Report on_far_data() const {
     Heap heap = Heap::open("taxi");
     Analyst analyst(heap, rig_.data_bytes, passes_);
     Report report = analyst.time(steps(), "far", Placement::kAuto);
-    if (!spill_) {
+    if (steps().data() == analysis_steps().data()) {
       const Report fetching = analyst.time(steps(), "fetching", Placement::kLocal);
       report.set("fetching", fetching)
           .set("agent_bytes_share",
@@ -160,6 +172,7 @@ class DataFrameScenario : public Scenario {
   Rig rig_;
   unsigned passes_ = 3;
   bool spill_ = false;
+  std::string step_;
   double beside_per_s_ = 0;
   std::uint64_t frame_bytes_ = kGiB;
   double seconds_ = 20;
