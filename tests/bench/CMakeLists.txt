@@ -1,9 +1,10 @@
 farheap_test(bench_test farheap_bench)
 
 # Runs a scenario at a small size. It fails on a wrong answer or an error, and never on speed.
+# Scenarios pin themselves to the first CPUs, so they take turns.
 function(farheap_bench_test name)
   add_test(NAME Bench.${name} COMMAND farheap-bench ${ARGN})
-  set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600)
+  set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600 RESOURCE_LOCK first_cpus)
 endfunction()
 
 set(small --cap 32MiB --data 96MiB --cores 2)
