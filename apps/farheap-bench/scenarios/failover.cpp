@@ -42,7 +42,11 @@ class Failover : public Scenario {
   Report run() override {
     rig_.data_bytes = static_cast<std::uint64_t>(held_gb_ * 1e9);
     rig_.cap_bytes = std::max(rig_.data_bytes * 2 / 25, 32 * kMiB);
-    rig_.servers = (kSurvivors + 1) * workers_;  // For its share of the cores.
+    // The servers get the cores that the process leaves.
+    const auto cores = static_cast<unsigned>(allowed_cpus().size());
+    rig_.servers =
+        (kSurvivors + 1) * std::clamp((cores - std::min(cores, rig_.cores)) / (kSurvivors + 1), 1U,
+                                      std::max(workers_, 1U));
     return rig_.run({
         .measure = [&](Parent& parent) { return measure(parent); },
         .answer = answer,

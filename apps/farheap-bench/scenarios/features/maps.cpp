@@ -94,7 +94,9 @@ class MapRows {
     const auto touch_near = [&](std::size_t i) { ++near_.at(keys_[i]).back(); };
     sheet_.once("put new", put, put_near());
     sheet_.heap().flush();
-    sheet_.repeated("find", [&](std::size_t i) { is_value(*far.find(keys_[i])); }, find_near());
+    const auto find = [&](std::size_t i) { is_value(*far.find(keys_[i])); };
+    sheet_.cached("find", find, find_near());
+    sheet_.repeated("find", find, find_near());
     sheet_.repeated(
         "get", [&](std::size_t i) { is_value(far.get(keys_[i]).value_or("")); }, get_near());
     sheet_.repeated(

@@ -18,13 +18,15 @@ void time_plain(Sheet& sheet, const Text& value) {
   };
   const auto touch = [](Text& text) { ++text.back(); };
   const auto read = [&](std::size_t i) { is_value(*far[i].read()); };
+  const auto read_near = [&](std::size_t i) { is_value(*near[i]); };
   const auto write = [&](std::size_t i) { ++(*far[i].write()).back(); };
 
   sheet.once(
       "make", [&](std::size_t i) { far[i] = sheet.heap().make<Text>(value); },
       [&](std::size_t i) { near[i] = std::make_unique<Text>(value); });
   sheet.heap().flush();
-  sheet.repeated("read", read, [&](std::size_t i) { is_value(*near[i]); });
+  sheet.cached("read", read, read_near);
+  sheet.repeated("read", read, read_near);
   sheet.repeated(
       "load", [&](std::size_t i) { is_value(far[i].load()); },
       [&](std::size_t i) { is_value(Text(*near[i])); });

@@ -123,9 +123,10 @@ class SequenceRows {
 };
 
 template <class T>
-void time_each(Sheet& sheet, const Subject& subject, std::size_t packed_objects, const T& value) {
+void time_each(Sheet& sheet, const Subject& subject, const T& value) {
   Subject packed = subject;
-  packed.objects = packed_objects;
+  packed.packed = std::is_integral_v<T>;
+  if (packed.packed) packed.objects *= 20;
   sheet.begin(packed.named("Vector", "std::vector"));
   SequenceRows(sheet, value).time_vector();
   sheet.begin(packed.named("Queue", "std::deque"));
@@ -138,9 +139,9 @@ void time_each(Sheet& sheet, const Subject& subject, std::size_t packed_objects,
 
 void time_sequences(Sheet& sheet, const Subject& subject) {
   if (subject.object_bytes == sizeof(std::uint64_t)) {
-    time_each<std::uint64_t>(sheet, subject, 20 * subject.objects, 7);
+    time_each<std::uint64_t>(sheet, subject, 7);
   } else {
-    time_each(sheet, subject, subject.objects, std::string(subject.object_bytes, 'v'));
+    time_each(sheet, subject, std::string(subject.object_bytes, 'v'));
   }
 }
 

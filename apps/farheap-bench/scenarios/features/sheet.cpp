@@ -60,9 +60,11 @@ void Sheet::whole(std::string_view operation, const std::function<void()>& far,
 
 void Sheet::streaming(std::string_view operation, const std::function<void()>& far, int copies) {
   const double ns = ns_each(subject_.objects, far);
-  const double floor_ns = floor_.fetched_ns(copies * subject_.objects * subject_.object_bytes);
   if (subject_.threads > 1) return;
-  add(operation, "remote", ns, "stream", floor_ns / static_cast<double>(subject_.objects));
+  const double floor_ns = floor_.fetched_ns(copies * subject_.objects * subject_.object_bytes) /
+                          static_cast<double>(subject_.objects);
+  add(operation, "remote", ns, "stream",
+      subject_.packed ? floor_ns : std::max(floor_ns, floor_.round_trip_ns / 64));
 }
 
 void Sheet::single(std::string_view operation, const std::function<void()>& far, int repeats) {

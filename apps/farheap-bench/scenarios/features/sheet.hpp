@@ -25,7 +25,7 @@ namespace farheap::bench {
 /// What the rows that follow have in common.
 struct Subject {
   Subject named(std::string far, std::string standard) const {
-    return {std::move(far), std::move(standard), object_bytes, objects, threads};
+    return {std::move(far), std::move(standard), object_bytes, objects, threads, packed};
   }
 
   std::string name;
@@ -33,6 +33,8 @@ struct Subject {
   std::size_t object_bytes = 0;
   std::size_t objects = 0;
   unsigned threads = 1;
+  /// Whether many objects travel as one.
+  bool packed = false;
 };
 
 class Sheet {
@@ -60,6 +62,16 @@ class Sheet {
     add(operation, "resident", time(scattered(far), passes), subject_.counterpart,
         time(scattered(standard), passes));
   }
+  /// So few objects that they stay in the CPU's cache. All threads share them.
+  template <class Far, class Standard>
+  void cached(std::string_view operation, Far far, Standard standard) {
+    constexpr std::size_t kFew = 16;
+    if (subject_.objects < kFew || subject_.object_bytes > kMaxChunkBytes) return;
+    const auto ns = [&](auto call) {
+      return time([call](std::size_t i) { call(i % kFew); }, 1, kSteadyCalls * subject_.threads);
+    };
+    add(operation, "cached", ns(far), subject_.counterpart, ns(standard));
+  }
   /// One call on this thread that covers all the objects.
   void whole(std::string_view operation, const std::function<void()>& far,
              const std::function<void()>& standard);
@@ -70,7 +82,8 @@ class Sheet {
     add(operation, "remote", time(scattered(far), 1, calls), "round trip",
         floor_.fetched_ns(subject_.object_bytes));
   }
-  /// One call that moves all the objects `copies` times, beside a bare stream.
+  /// One call that moves all the objects `copies` times, beside a bare stream. Objects that
+  /// are fetched by key cannot beat a round trip for each 64 either.
   void streaming(std::string_view operation, const std::function<void()>& far, int copies = 1);
   /// A call whose time should not depend on the objects, beside one round trip.
   void single(std::string_view operation, const std::function<void()>& far, int repeats = 1);
