@@ -93,8 +93,8 @@ void Barrier::save_dirty() {
   Store& store = heap_.engine().store();
   std::vector<Object> later;
   {
-    scanning_ = true;
-    const absl::Cleanup stop = [this] { scanning_ = false; };
+    scanned_to_ = 0;
+    const absl::Cleanup stop = [this] { scanned_to_ = UINTPTR_MAX; };
     std::vector<Entry*> entries;
     const auto save_collected = [&] {
       while (!save_some(entries, later)) wait_for([&] { return heap_.outbox().has_room(false); });
@@ -105,7 +105,8 @@ void Barrier::save_dirty() {
         store.dirty.collect(at / DirtyMap::kCardBytes, entries);
         if (entries.size() < kEntriesPerTurn) continue;
         save_collected();
-        yield();
+ scanned_to_ = reinterpret_cast<std::uintptr_t>(store.arena.whole().begin + at);
+ yield();
       }
     }
     save_collected();
@@ -194,8 +195,7 @@ void Barrier::wait_until_saved() {
   wait_for([&] { return heap_.outbox().is_saved(ticket); });
 }
 
-void Barrier::on_dirty_moved(Space& space, std::string_view key) {
-  if (!scanning_ || !space.is_flushed()) return;
+void Barrier::save_by_key(Space& space, std::string_view key) {
   const std::lock_guard lock(lock_);
   moved_.push_back({&space, std::string(key)});
 }

@@ -33,7 +33,11 @@ class Barrier {
   std::uint32_t hold_erasure(Space& space, std::string_view key, PinTable& pins);
   /// Waits if too many erasures are held.
   void pace_erasures(Space& space);
-  void on_dirty_moved(Space& space, std::string_view key);
+  bool has_yet_to_reach(const Entry& entry) const {
+    return reinterpret_cast<std::uintptr_t>(&entry) >= scanned_to_.load();
+  }
+  /// Adds an object to the pass that is under way.
+  void save_by_key(Space& space, std::string_view key);
 
   /// On the background thread: starts a barrier for erasures that have waited. True if any wait.
   bool tick(Instant now);
@@ -62,7 +66,8 @@ class Barrier {
   void wait_until_saved();
 
   OpenHeap& heap_;
-  std::atomic<bool> scanning_{false};
+  /// The pass goes in order of address.
+ std::atomic<std::uintptr_t> scanned_to_{UINTPTR_MAX};
   std::atomic<bool> running_{false};
 
   alignas(kCacheLineBytes) std::atomic<std::uint32_t> next_serial_{0};

@@ -55,9 +55,11 @@ std::optional<std::uint64_t> Space::saved_version() const {
   return version;
 }
 
-void Space::on_dirty_moved(const Entry& entry) {
-  heap_.barrier().on_dirty_moved(*this, entry.key());
+bool Space::is_awaited(const Entry& entry) const {
+  return heap_.barrier().has_yet_to_reach(entry) && is_flushed();
 }
+
+void Space::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key(*this, key); }
 
 void Space::wait_for_outbox() {
   if (heap_.outbox().has_room(false)) return;

@@ -73,7 +73,8 @@ class Space final : public EntryOwner {
   void save(Entry& entry, std::uint64_t hash, Outbox::Order order, bool only_if_dirty);
   bool try_save(Entry& entry, std::uint64_t hash) override;
   bool is_saved(Ticket ticket) const override;
-  void on_dirty_moved(const Entry& entry) override;
+  bool is_awaited(const Entry& entry) const override;
+ void on_awaited_moved(std::string_view key) override;
   /// Whether a barrier should save this container's entries.
   bool is_flushed() const { return !temporary_ || saving_all_; }
   /// Changes whenever an entry is copied out.

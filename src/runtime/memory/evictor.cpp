@@ -187,6 +187,12 @@ Evictor::Fate Evictor::evict_locked(const Resident& resident, Queue queue) {
 Evictor::Fate Evictor::promote(const Resident& resident, Queue queue, std::uint32_t thread_number) {
   Entry& entry = *resident.entry;
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
+  // Saving it now, while it is in the cache, spares the barrier a search.
+  EntryOwner& owner = store_.owner_of(entry);
+  if (entry.has(State::kDirty) && owner.is_awaited(entry) && !owner.try_save(entry, resident.hash)) {
+    entry.change_locked(0, State::kWriter);
+    return Fate::kUnsaved;
+  }
   const std::string_view value = entry.value();
   Entry* fresh = store_.log.try_allocate(Queue::kMain, Urgency::kEviction, thread_number,
                                          entry.space(), entry.key(), value.size());

@@ -59,7 +59,7 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
   // In this order, a barrier sees the old bit, sees the new one, or is told.
   if ((state & State::kDirty) != 0) {
     dirty.set(fresh);
-    owner_of(fresh).on_dirty_moved(fresh);
+    if (owner_of(old).is_awaited(old)) owner_of(old).on_awaited_moved(old.key());
     dirty.clear(old);
   }
   discard(old);

@@ -25,8 +25,10 @@ class EntryOwner {
   /// Queues a dirty entry for the pool, unless too much is queued already.
   virtual bool try_save(Entry& entry, std::uint64_t hash) = 0;
   virtual bool is_saved(Ticket ticket) const = 0;
-  /// A barrier that is looking for dirty entries might pass this one by.
-  virtual void on_dirty_moved(const Entry& entry) = 0;
+  /// Whether a barrier is under way that has yet to reach this dirty entry.
+  virtual bool is_awaited(const Entry& entry) const = 0;
+  /// Such an entry has moved, perhaps to where the barrier has already been.
+  virtual void on_awaited_moved(std::string_view key) = 0;
 };
 
 class Store {
