@@ -5,6 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <thread>
 
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
@@ -53,6 +54,8 @@ class Repair : public Scenario {
 
   /// Picks the victim, which holds the first shard's preferred copy.
   Report survey(const LocalCluster& pool) {
+    // Sizes arrive with the next heartbeats.
+    std::this_thread::sleep_for(std::chrono::milliseconds(400));
     const auto heap = nlohmann::json::parse(pool.call("heap.show", R"({"heap": "repair"})"));
     const std::string address = heap["shards"][0]["copies"][0]["address"];
     std::set<std::set<std::string>> pairs;
