@@ -55,6 +55,9 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
   }
   Server& server = servers_[join.server];
   server.about = join;
+  if (join.failure_domain.empty()) {
+    server.about.failure_domain = join.address.substr(0, join.address.rfind(':'));
+  }
   server.link = link;
   server.reported = false;
   server.joined_at = server.heard_at = now;

@@ -19,7 +19,7 @@ inline constexpr std::uint32_t kHeartbeatIntervalMs = 250;
 struct Join {
   ServerId server = 0;
   std::string address;  // Where clients and other servers dial it.
-  /// Copies of a shard go to different domains while the pool has two. Empty: one of its own.
+  /// Copies of a shard go to different domains while the pool has two. Empty: the address's host.
   std::string failure_domain;
   std::uint64_t capacity_bytes = 0;  // In footprint bytes.
   std::uint32_t workers = 0;

@@ -57,6 +57,16 @@ TEST_F(Placement, CopiesMoveApartWhenASecondDomainAppears) {
   }
 }
 
+TEST_F(Placement, ServersOnOneHostShareADomainUnlessToldOtherwise) {
+  for (const char* address : {"left:1", "left:2", "right:1", "right:2"}) {
+    server(add_server()).about.address = address;
+  }
+  start(0);
+  for (const Shard& shard : record(open("a")).shards) {
+    EXPECT_NE(shard.members[0].server <= 2, shard.members[1].server <= 2);
+  }
+}
+
 TEST_F(Placement, LosingAWholeDomainLosesNothing) {
   for (int i = 0; i < 8; ++i) add_server(i < 4 ? "east" : "west");
   start(0);

@@ -5,9 +5,9 @@ namespace farheap::testing {
 namespace {
 
 namespace fs = std::filesystem;
-using ControlPlane = ShellTest;
+using PoolChanges = ShellTest;
 
-TEST_F(ControlPlane, OutlivesItsLeaderAndAnEtcdMemberTogether) {
+TEST_F(PoolChanges, OutlivesItsLeaderAndAnEtcdMemberTogether) {
   start_pool({.etcd_members = 3, .coordinators = 3, .etcd_tls = true});
   fill(1000);
   const std::string leader = nlohmann::json::parse(pool().status().json)["leader"];
@@ -23,7 +23,7 @@ TEST_F(ControlPlane, OutlivesItsLeaderAndAnEtcdMemberTogether) {
   expect_filled(2000);
 }
 
-TEST_F(ControlPlane, RebuildsAnEtcdThatComesBackOldAndThenEmpty) {
+TEST_F(PoolChanges, RebuildsAnEtcdThatComesBackOldAndThenEmpty) {
   const auto replace_etcd_data = [&](const fs::path& with) {
     pool().kill(NodeKind::kEtcd, 0);
     pool().kill(NodeKind::kCoordinator, 0);
@@ -50,7 +50,7 @@ TEST_F(ControlPlane, RebuildsAnEtcdThatComesBackOldAndThenEmpty) {
   expect_filled(1500);
 }
 
-TEST_F(ControlPlane, ANewServerTakesItsShare) {
+TEST_F(PoolChanges, ANewServerTakesItsShare) {
   fill(5000);
   pool().add_server();
   pool().wait_until([](const cluster::ClusterStatus& now) {
@@ -60,7 +60,7 @@ TEST_F(ControlPlane, ANewServerTakesItsShare) {
   expect_filled(5000);
 }
 
-TEST_F(ControlPlane, OneHeapCanFillMoreServersThanItStartedOn) {
+TEST_F(PoolChanges, OneHeapCanFillMoreServersThanItStartedOn) {
   start_pool({.servers = 6,
               .server = {.capacity_bytes = 16 * kMiB},
               .coordinator_flags = {"--read-width=2", "--scatter-width=2"}});
