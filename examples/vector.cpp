@@ -19,7 +19,8 @@ int main() {
 
   // An element is a stand-in for a reference: `->` reads a field, and `update` changes one.
   trips[0].update([](Trip& trip) { trip.cents = 0; });
-  std::ranges::sort(trips, {}, &Trip::metres);
+  std::ranges::sort(trips.begin(), trips.begin() + 1000, {}, &Trip::metres);
+  trips.sort([](Trip a, Trip b) { return a.metres < b.metres; });  // Much faster for the whole.
   std::cout << "the median trip is " << trips[trips.size() / 2]->metres << " m\n";
 
   trips.update_chunks([](std::span<Trip> run) {
@@ -30,7 +31,7 @@ int main() {
     for (const Trip& trip : run) cents += trip.cents;
   });
 
-  // scan() is non-temporal: it does not push other data out of local memory.
+  // scan() is the fastest pass, and does not push other data out of local memory.
   const auto far =
       std::ranges::count_if(trips.scan(), [](Trip trip) { return trip.metres >= 15'000; });
   std::cout << far << " trips are long, and all cost " << cents << " cents\n";

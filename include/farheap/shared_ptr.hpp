@@ -7,8 +7,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <utility>
 
+#include "farheap/task.hpp"
 #include "farheap/unique_ptr.hpp"
 
 namespace farheap {
@@ -23,7 +25,7 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
  public:
   SharedPtr() = default;
   SharedPtr(std::nullptr_t) {}
-  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release()) {}
+  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release(), /*alone=*/true) {}
   SharedPtr(const SharedPtr&) = default;
   SharedPtr& operator=(const SharedPtr&) = default;
   SharedPtr(SharedPtr&& other) noexcept { *this = std::move(other); }
@@ -37,30 +39,39 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
   void reset() { *this = nullptr; }
   /// The fields that own the object, plus one for each family of local copies. `UINT64_MAX` means
   /// that a crash has left the number unknown.
-  std::uint64_t owners() const { return detail::count_owners(this->id()); }
+  std::uint64_t owners() const {
+    if (!holder_) return 0;
+    const std::lock_guard lock(holder_->mutex);
+    return holder_->alone ? 1 : detail::count_owners(this->id());
+  }
 
  private:
   friend class SharedField<T>;
 
   struct Holder {
-    explicit Holder(Ptr<T> owned) : pointer(owned) {}
+    Holder(Ptr<T> owned, bool only_owner) : pointer(owned), alone(only_owner) {}
     Holder(const Holder&) = delete;
     Holder& operator=(const Holder&) = delete;
-    ~Holder() { detail::give_up_quietly(detail::claim_on(pointer, /*shared=*/true)); }
+    ~Holder() { detail::give_up_quietly(detail::claim_on(pointer, /*shared=*/!alone)); }
 
     Ptr<T> pointer;
+    /// No field has ever owned the object, so its count is known without asking the pool.
+    bool alone;
+    Mutex mutex;
   };
 
   // Takes over one count.
-  explicit SharedPtr(Ptr<T> counted)
-      : holder_(counted ? std::make_shared<Holder>(counted) : nullptr) {
+  SharedPtr(Ptr<T> counted, bool alone)
+      : holder_(counted ? std::make_shared<Holder>(counted, alone) : nullptr) {
     this->exchange_pointer(counted);
   }
   // Returns the object with one count for the caller, which is this one's if it has no copies.
   Ptr<T> into_counted() && {
     if (!holder_) return nullptr;
+    const std::lock_guard lock(holder_->mutex);
     if (holder_.use_count() == 1) return std::exchange(holder_->pointer, nullptr);
-    detail::add_owner(this->id());
+    holder_->alone ? detail::add_second_owner(this->id()) : detail::add_owner(this->id());
+    holder_->alone = false;
     return this->get();
   }
 
@@ -88,7 +99,7 @@ class SharedField : public detail::Owner<SharedField<T>, T> {
   /// A new owner of the object.
   SharedPtr<T> share() const {
     if (*this) detail::add_owner(this->id());
-    return SharedPtr<T>(this->get());
+    return SharedPtr<T>(this->get(), /*alone=*/false);
   }
 
   /// For the library's own use.

@@ -6,14 +6,14 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <utility>
-#include <vector>
 
+#include "farheap/detail/block_sort.hpp"
 #include "farheap/detail/indexed.hpp"
 
 namespace farheap {
@@ -31,10 +31,14 @@ class Vector : public detail::Indexed<T> {
   void resize(std::uint64_t size, const T& value = T{}) {
     this->sequence().truncate(size);
     if constexpr (detail::Packed<T>) {
-      Buffer buffer(size - std::min(size, this->size()));
-      std::ranges::fill(buffer.first(kChunkElements), value);
-      for (std::uint64_t at = this->size(); at < size; at += rest_of_chunk(at, size)) {
-        this->append(buffer.first(rest_of_chunk(at, size)));
+      std::uint64_t at = std::min(size, this->size());
+      detail::ElementBuffer<T> buffer(std::min(size - at, kChunkElements));
+      const std::span<T> fill = buffer.first(std::min(size - at, kChunkElements));
+      std::uninitialized_fill(fill.begin(), fill.end(), value);
+      while (at < size) {
+        const std::uint64_t count = std::min(detail::kPackingOf<T>.rest_of_chunk(at), size - at);
+        this->append(fill.first(count));
+        at += count;
       }
     } else {
       for (std::uint64_t at = this->size(); at < size; ++at) this->push_back(value);
@@ -51,7 +55,7 @@ class Vector : public detail::Indexed<T> {
   void write(std::uint64_t first, std::span<const T> values, Access access = Access::kNormal)
     requires detail::Packed<T>
   {
-    this->sequence().write_run(first, this->as_chars(values), access);
+    this->sequence().write_run(first, detail::as_chars(values), access);
   }
 
   /// For tight loops: calls `visit(std::span<const T>)` on each chunk's part of a range, in order.
@@ -59,7 +63,8 @@ class Vector : public detail::Indexed<T> {
   template <class Visit>
     requires detail::Packed<T>
   void for_each_chunk(ItemRange range, Visit visit, Access access = Access::kNormal) const {
-    walk(range, access, [&](std::span<const T> values) { visit(values); });
+    detail::ChunkScan<T> scan(this->sequence(), range, access);
+    for (std::span<const T> run = scan.next(); !run.empty(); run = scan.next()) visit(run);
   }
   template <class Visit>
     requires detail::Packed<T>
@@ -70,12 +75,12 @@ class Vector : public detail::Indexed<T> {
   template <class Change>
     requires detail::Packed<T>
   void update_chunks(ItemRange range, Change change, Access access = Access::kNormal) {
-    std::uint64_t at = range.begin;
-    walk(range, access, [&](std::span<T> values) {
-      change(values);
-      write(at, values, access);
-      at += values.size();
-    });
+    detail::ChunkScan<T> scan(this->sequence(), range, access);
+    for (std::span<T> run = scan.next(); !run.empty(); run = scan.next()) {
+      change(run);
+      write(range.begin, run, access);
+      range.begin += run.size();
+    }
   }
   template <class Change>
     requires detail::Packed<T>
@@ -83,37 +88,21 @@ class Vector : public detail::Indexed<T> {
     update_chunks({0, this->size()}, change, access);
   }
 
+  /// Many times faster than `std::sort`, which works too. It borrows up to an eighth of the local
+  /// budget. Like any sort in place, it may lose elements if an exception or a crash cuts it short.
+  template <class Compare = std::less<>>
+    requires detail::Packed<T>
+  void sort(Compare less = {}) {
+    const std::uint64_t size = this->size();
+    const std::uint64_t at_once =
+        std::min(size, this->space().local_budget_bytes() / 8 / sizeof(T));
+    const auto room = this->space().reserve_local(at_once * sizeof(T));
+    detail::BlockSort<T, Compare>(this->sequence(), std::move(less), at_once).sort({0, size});
+  }
+
   /// The size, once every element that it counts is in a chunk of `space()`. A chunk's key is its
   /// number as eight native bytes, and its slots past the end of the vector mean nothing.
   std::uint64_t settled_size() const { return this->sequence().settle(); }
-
- private:
-  // Room for one chunk at most. `T` need not have a default constructor.
-  class Buffer {
-   public:
-    explicit Buffer(std::uint64_t count) : slots_(std::min(count, kChunkElements)) {}
-    std::span<T> first(std::uint64_t count) {
-      return {reinterpret_cast<T*>(slots_.data()), std::min<std::size_t>(count, slots_.size())};
-    }
-
-   private:
-    struct alignas(T) Slot {
-      std::array<std::byte, sizeof(T)> bytes;
-    };
-    std::vector<Slot> slots_;
-  };
-
-  static std::uint64_t rest_of_chunk(std::uint64_t at, std::uint64_t end) {
-    return std::min(detail::kPackingOf<T>.rest_of_chunk(at), end - at);
-  }
-  void walk(ItemRange range, Access access, FunctionRef<void(std::span<T>)> visit) const {
-    Buffer buffer(range.size());
-    for (std::uint64_t at = range.begin; at < range.end; at += rest_of_chunk(at, range.end)) {
-      const std::span<T> values = buffer.first(rest_of_chunk(at, range.end));
-      read(at, values, access);
-      visit(values);
-    }
-  }
 };
 
 }  // namespace farheap

@@ -65,8 +65,16 @@ void ChunkLedger::publish(ItemRange positions, ItemRange unchanged) {
     save_first({positions.begin, saved.begin});
     save_first({saved.end, positions.end});
   }
-  if (positions != published_) space_.put(kHeaderKey, bytes_of(positions));
-  free_all_but(chunks_of(positions), chunks_of(std::exchange(published_, positions)));
+  write_header(positions, positions);
+}
+
+void ChunkLedger::trim(ItemRange positions) {
+  write_header(published_.empty() ? published_ : overlap(published_, positions), positions);
+}
+
+void ChunkLedger::write_header(ItemRange header, ItemRange positions) {
+  if (header != published_) space_.put(kHeaderKey, bytes_of(header));
+  free_all_but(chunks_of(positions), chunks_of(std::exchange(published_, header)));
 }
 
 void ChunkLedger::save_first(ItemRange positions) const {

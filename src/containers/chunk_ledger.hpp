@@ -30,10 +30,13 @@ class ChunkLedger {
   /// Makes `positions` what a restart sees once the header is saved, and frees the dead chunks.
   /// `unchanged` are the published positions that have been neither removed nor refilled since.
   void publish(ItemRange positions, ItemRange unchanged);
+  /// Frees the dead chunks. It publishes removals only, so it sends no new element to the pool.
+  void trim(ItemRange positions);
 
  private:
   ItemRange chunks_of(ItemRange positions) const;
   void save_first(ItemRange positions) const;
+  void write_header(ItemRange header, ItemRange positions);
   void free_all_but(ItemRange chunks, ItemRange covered);
   void wait_for_header();
 

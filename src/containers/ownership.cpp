@@ -14,17 +14,33 @@
 namespace farheap::detail {
 namespace {
 
+using containers::bytes_of;
+
 constexpr std::uint64_t kUnknown = UINT64_MAX;
+
+std::string count_key(ObjectId id) { return std::string(id.key()) + 'c'; }
+std::string mark_key(ObjectId id) { return std::string(id.key()) + 'm'; }
+
+void change_count(ObjectId id, FunctionRef<void()> change) {
+  const ObjectSpace space = objects_of(id.heap);
+  space.put_first(mark_key(id), {});
+  try {
+    change();
+  } catch (...) {
+    space.erase_last(mark_key(id));
+    throw;
+  }
+  space.erase_last(mark_key(id));
+}
 
 // Holds an object's count exclusively.
 class Count {
  public:
-  explicit Count(ObjectId id)
-      : space_(objects_of(id.heap)), mark_key_(std::string(id.key()) + 'm') {
-    const std::string key = std::string(id.key()) + 'c';
-    space_.prefetch(std::array<std::string_view, 2>{key, mark_key_});
-    pin_ = space_.write(key);
-    if (space_.read(mark_key_)) {
+  explicit Count(ObjectId id) : id_(id) {
+    const ObjectSpace space = objects_of(id.heap);
+    space.prefetch(std::array<std::string_view, 2>{count_key(id), mark_key(id)});
+    pin_ = space.write(count_key(id));
+    if (space.read(mark_key(id))) {
       owners_ = kUnknown;
     } else if (pin_.exists()) {
       owners_ = Stored<std::uint64_t>::load(pin_.view());
@@ -32,22 +48,13 @@ class Count {
   }
 
   std::uint64_t owners() const { return owners_; }
-
   void set(std::uint64_t owners) {
     if (owners_ == kUnknown) return;
-    space_.put_first(mark_key_, {});
-    try {
-      owners == 1 ? pin_.erase() : pin_.assign(containers::bytes_of(owners));
-    } catch (...) {
-      space_.erase_last(mark_key_);
-      throw;
-    }
-    space_.erase_last(mark_key_);
+    change_count(id_, [&] { owners == 1 ? pin_.erase() : pin_.assign(bytes_of(owners)); });
   }
 
  private:
-  ObjectSpace space_;
-  std::string mark_key_;
+  ObjectId id_;
   WritePin pin_;
   std::uint64_t owners_ = 1;
 };
@@ -88,6 +95,10 @@ void add_owner(ObjectId id) {
   count.set(count.owners() + 1);
 }
 
-std::uint64_t count_owners(ObjectId id) { return id.number == 0 ? 0 : Count(id).owners(); }
+void add_second_owner(ObjectId id) {
+  change_count(id, [&] { objects_of(id.heap).put(count_key(id), bytes_of(std::uint64_t{2})); });
+}
+
+std::uint64_t count_owners(ObjectId id) { return Count(id).owners(); }
 
 }  // namespace farheap::detail

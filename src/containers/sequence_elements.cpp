@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/spin_lock.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
@@ -21,22 +22,35 @@ using containers::bytes_of;
   throw std::out_of_range("the element has been removed from its sequence");
 }
 
-void check_chunk(std::string_view bytes, Packing packing) {
+[[noreturn]] void throw_wrong_chunk(std::size_t bytes, Packing packing) {
+  throw TypeMismatch(fmt::format(
+      "a chunk of this sequence has {} bytes, not {}; open it with the type that wrote it", bytes,
+      packing.chunk_bytes()));
+}
+
+void check_chunk(std::string_view bytes, const Packing& packing) {
   if (packing.packed() && bytes.size() != packing.chunk_bytes()) {
-    throw TypeMismatch(fmt::format(
-        "a chunk of this sequence has {} bytes, not {}; open it with the type that wrote it",
-        bytes.size(), packing.chunk_bytes()));
+    throw_wrong_chunk(bytes.size(), packing);
+  }
+}
+
+// The hardware sees one short copy at a time, and would leave each to wait for memory.
+void warm_next_line(std::string_view chunk, std::uint64_t position, const Packing& packing) {
+  const std::size_t offset = packing.line_offset(position);
+  const std::size_t start = packing.chunk_offset(position) - offset;
+  const bool forward = 2 * offset < packing.line_bytes();
+  const std::size_t next = forward ? start + packing.line_bytes() : start - packing.line_bytes();
+  if (next >= chunk.size()) return;
+  for (std::size_t at = 0; at < packing.line_bytes(); at += kCacheLineBytes) {
+    prefetch_for_read(&chunk[next + at]);
   }
 }
 
 }  // namespace
 
-void ChunkedSequence::require_stored(ItemRange positions) {
+void ChunkedSequence::settle_or_throw(ItemRange positions) {
   require_open();
-  if (positions.begin >= begin() && positions.begin < positions.end &&
-      (positions.end <= stored_end() || positions.end <= settle())) [[likely]] {
-    return;
-  }
+  if (positions.begin >= begin() && !positions.empty() && positions.end <= settle()) return;
   const std::uint64_t first =
       positions.size() > 1 && positions.begin < end() ? end() : positions.begin;
   throw std::out_of_range(fmt::format("index {} is outside a sequence of {} elements",
@@ -60,6 +74,22 @@ Access ChunkedSequence::look_ahead(Prefetcher& prefetcher, std::uint64_t positio
   return access;
 }
 
+// A run shows as a second access to a line, or as a first access at either edge of it.
+ChunkedSequence::Visit ChunkedSequence::visit(std::uint64_t position, Access access,
+                                              Prefetcher* prefetcher) const {
+  const auto ahead = [&] {
+    return look_ahead(prefetcher != nullptr ? *prefetcher : own_prefetcher(), position, access);
+  };
+  if (packing_.line_shift == 0) return {ahead()};
+  const std::uint64_t name = (position >> packing_.line_shift) + id_;
+  LineCache::Tag& tag = own_lines().tags[LineCache::slot_of(name)];
+  if (tag.visited == name) return {std::max(access, tag.access), true};
+  tag.access = ahead();
+  tag.visited = name;
+  const std::size_t offset = packing_.line_offset(position);
+  return {tag.access, offset == 0 || offset + packing_.element_bytes == packing_.line_bytes()};
+}
+
 ReadPin ChunkedSequence::read_chunk(std::uint64_t position, Access access) const {
   ReadPin chunk = space().read(bytes_of(packing_.chunk_of(position)), access);
   if (!chunk) throw_removed();
@@ -76,34 +106,37 @@ WritePin ChunkedSequence::write_chunk(std::uint64_t position, Access access) con
 
 void ChunkedSequence::read(std::uint64_t position, Access access, Take take) {
   require_stored({position, position + 1});
-  access = look_ahead(own_prefetcher(), position, access);
-  read_stored(position, access, [&](std::string_view element) {
-    if (!packing_.packed()) own_prefetcher().saw_chunk_bytes(element.size());
-    take(element);
-  });
+  read_stored(position, visit(position, access), take);
 }
 
-void ChunkedSequence::read_stored(std::uint64_t position, Access access, Take take) {
+void ChunkedSequence::read_stored(std::uint64_t position, Visit visit, Take take) {
   const std::uint64_t line = position >> packing_.line_shift;
   const std::uint64_t seen = version(line).load(std::memory_order_acquire);
-  const ReadPin chunk = read_chunk(position, access);
-  if (!packing_.packed()) return take(chunk.bytes());
+  const ReadPin chunk = read_chunk(position, visit.access);
+  if (!packing_.packed()) {
+    own_prefetcher().saw_chunk_bytes(chunk.bytes().size());
+    return take(chunk.bytes());
+  }
   const char* const element = chunk.bytes().data() + packing_.chunk_offset(position);
-  if (packing_.line_shift != 0) {
-    LineCache& lines = LineCache::for_this_thread();
+  if (visit.in_run) {
+    LineCache& lines = own_lines();
     const std::size_t slot = LineCache::slot_of(line + id_);
-    if (std::exchange(lines.tags[slot].wanted, line + id_) == line + id_) {
-      std::memcpy(lines.bytes[slot].data(), element - packing_.line_offset(position),
-                  packing_.element_bytes << packing_.line_shift);
-      lines.tags[slot] = {.name = line + id_, .owner = id_, .version = seen};
-    }
+    std::memcpy(lines.bytes[slot].data(), element - packing_.line_offset(position),
+                packing_.line_bytes());
+    lines.tags[slot].name = line + id_;
+    lines.tags[slot].owner = id_;
+    lines.tags[slot].version = seen;
+    warm_next_line(chunk.bytes(), position, packing_);
   }
   take({element, packing_.element_bytes});
 }
 
 void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
-  if (packing_.packed()) return write_run(position, element, Access::kNormal);
   require_stored({position, position + 1});
+  if (packing_.packed()) {
+    WritePin chunk = write_chunk(position, visit(position, Access::kNormal).access);
+    return store_one(chunk, position, element);
+  }
   // A blind put could bring back an element that another thread has just removed.
   const auto lock = lock_after_flush();
   if (!ItemRange{begin(), end()}.contains(position)) throw_removed();
@@ -113,9 +146,9 @@ void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
 void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
   require_stored({position, position + 1});
-  WritePin chunk = write_chunk(position, look_ahead(own_prefetcher(), position, Access::kNormal));
+  WritePin chunk = write_chunk(position, visit(position, Access::kNormal).access);
   if (!packing_.packed()) return chunk.assign(change(chunk.view()));
-  store_run(chunk, position,
+  store_one(chunk, position,
             change(chunk.view().substr(packing_.chunk_offset(position), packing_.element_bytes)));
 }
 
@@ -142,18 +175,20 @@ void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, 
 }
 
 void ChunkedSequence::store_run(WritePin& chunk, std::uint64_t first, std::string_view elements) {
-  elements.copy(chunk.bytes().data() + packing_.chunk_offset(first), elements.size());
+  std::memcpy(&chunk.bytes()[packing_.chunk_offset(first)], elements.data(), elements.size());
+  invalidate({first, first + packing_.count(elements.size())});
+}
+
+// The writer's own copy of the line stays current, which is what makes std::sort bearable.
+void ChunkedSequence::store_one(WritePin& chunk, std::uint64_t position, std::string_view element) {
+  std::memcpy(&chunk.bytes()[packing_.chunk_offset(position)], element.data(), element.size());
   if (packing_.line_shift == 0) return;
-  if (elements.size() != packing_.element_bytes) {
-    return invalidate({first, first + packing_.count(elements.size())});
-  }
-  // The writer's own copy stays current, which is what makes std::sort bearable.
-  const std::uint64_t line = first >> packing_.line_shift;
+  const std::uint64_t line = position >> packing_.line_shift;
   const std::uint64_t before = version(line).fetch_add(1, std::memory_order_acq_rel);
-  LineCache& lines = LineCache::for_this_thread();
+  LineCache& lines = own_lines();
   const std::size_t slot = LineCache::slot_of(line + id_);
   if (!holds(lines.tags[slot], line, before)) return;
-  elements.copy(lines.bytes[slot].data() + packing_.line_offset(first), elements.size());
+  std::memcpy(&lines.bytes[slot][packing_.line_offset(position)], element.data(), element.size());
   lines.tags[slot].version = before + 1;
 }
 

@@ -52,7 +52,10 @@ void ChunkedSequence::before_flush() {
   flush_waits_ = true;
   const std::lock_guard lock(mutex_);
   flush_waits_ = false;
-  publish();
+  prepare_to_free();
+  ledger_->publish({begin(), end()}, {highest_begin_, lowest_end_});
+  highest_begin_ = begin();
+  lowest_end_ = end();
 }
 
 // The lock is not fair, and a flush must finish however busy the sequence is.
@@ -129,18 +132,18 @@ void ChunkedSequence::push_front(std::string_view element) {
 bool ChunkedSequence::pop(End side, Take take) {
   const auto lock = lock_after_flush();
   if (begin() == end()) return false;
-  publish_if_much_is_dead();
+  trim_if_much_is_dead();
   const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
   if (position >= stored_end()) {
     take({staged(position, packing_), packing_.element_bytes});
   } else {
-    const Access access = look_ahead(pop_prefetcher_, position, Access::kNormal);
-    read_stored(position, access, [&](std::string_view element) {
-      take(element);
-      if (packing_.packed()) return;
-      pop_prefetcher_.saw_chunk_bytes(element.size());
-      popped_bytes_ += element.size();
-    });
+    read_stored(position, visit(position, Access::kNormal, &pop_prefetcher_),
+                [&](std::string_view element) {
+                  take(element);
+                  if (packing_.packed()) return;
+                  pop_prefetcher_.saw_chunk_bytes(element.size());
+                  popped_bytes_ += element.size();
+                });
   }
   remove(side, position);
   return true;
@@ -152,21 +155,20 @@ void ChunkedSequence::truncate(std::uint64_t size) {
   cut_back(begin() + size);
   // The sizes of these elements are unknown, so they might be worth freeing at once.
   if (!packing_.packed()) popped_bytes_ = kMaxDeadBytes;
-  publish_if_much_is_dead();
+  trim_if_much_is_dead();
 }
 
-void ChunkedSequence::publish_if_much_is_dead() {
+void ChunkedSequence::trim_if_much_is_dead() {
   const std::uint64_t dead = ledger_->dead_chunks({begin(), end()});
   const std::uint64_t bytes = packing_.packed() ? dead * packing_.chunk_bytes() : popped_bytes_;
-  if (dead >= kMaxDeadChunks || bytes >= kMaxDeadBytes) publish();
+  if (dead < kMaxDeadChunks && bytes < kMaxDeadBytes) return;
+  prepare_to_free();
+  ledger_->trim({begin(), end()});
 }
 
-void ChunkedSequence::publish() {
+void ChunkedSequence::prepare_to_free() {
   drain();
-  stage_limit_ = 0;  // The chunk that the stage was for may be freed.
-  ledger_->publish({begin(), end()}, {highest_begin_, lowest_end_});
-  highest_begin_ = begin();
-  lowest_end_ = end();
+  stage_limit_ = 0;  // The chunk that the stage was for may be among the dead.
   popped_bytes_ = 0;
 }
 

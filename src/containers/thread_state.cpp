@@ -43,7 +43,7 @@ ThreadState& thread_state() {
 
 thread_local constinit detail::LineCache* detail::thread_lines = nullptr;
 
-detail::LineCache& detail::LineCache::for_this_thread() { return thread_state().lines; }
+detail::LineCache& detail::make_thread_lines() { return thread_state().lines; }
 
 std::uint64_t containers::new_owner_id() {
   // An odd step visits every number once, and puts neighbours far apart.

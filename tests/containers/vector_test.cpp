@@ -1,6 +1,7 @@
 // What a `Vector` does beyond the model: algorithms, spans, prefetching, threads and errors.
 #include "farheap/vector.hpp"
 
+#include <functional>
 #include <numeric>
 
 #include "farheap/hash_map.hpp"
@@ -49,6 +50,26 @@ TEST_F(VectorTest, SortsWhenLargerThanTheBudget) {
   EXPECT_EQ(std::ranges::lower_bound(trips, 500'000U, {}, &Trip::metres) - trips.begin(),
             std::ranges::lower_bound(model, 500'000U, {}, &Trip::metres) - model.begin());
   EXPECT_EQ(trips[77]->metres, model[77].metres);
+}
+
+TEST_F(VectorTest, ItsOwnSortHandlesAnyOrderAndRepeats) {
+  Dice dice(2);
+  auto numbers = heap().temporary<Numbers>();
+  const auto check = [&](std::uint64_t size, const std::function<std::uint64_t()>& next) {
+    std::vector<std::uint64_t> model(size);
+    std::ranges::generate(model, next);
+    numbers.clear();
+    numbers.append(model);
+    numbers.sort(std::greater());
+    std::ranges::sort(model, std::greater());
+    EXPECT_TRUE(std::ranges::equal(numbers.scan(), model)) << size;
+  };
+  for (const std::uint64_t size : {0UL, 1UL, 5000UL, kLarge / 2}) check(size, std::ref(dice));
+  std::uint64_t counter = 0;
+  check(400'001, [&] { return ++counter; });
+  check(400'002, [&] { return --counter; });
+  check(400'003, [&] { return dice.below(3); });
+  check(400'004, [] { return 7; });
 }
 
 TEST_F(VectorTest, WorksWithAlgorithmsAndViews) {

@@ -50,16 +50,17 @@ struct Packing {
   constexpr bool packed() const { return element_bytes != 0; }
   constexpr std::uint64_t chunk_elements() const { return std::uint64_t{1} << chunk_shift; }
   constexpr std::size_t chunk_bytes() const { return element_bytes << chunk_shift; }
+  constexpr std::size_t line_bytes() const { return element_bytes << line_shift; }
   constexpr std::uint64_t count(std::size_t bytes) const {
     return bytes == element_bytes ? 1 : bytes / element_bytes;
   }
   constexpr std::uint64_t chunk_of(std::uint64_t position) const { return position >> chunk_shift; }
   /// The elements from `position` to the end of its chunk.
   constexpr std::uint64_t rest_of_chunk(std::uint64_t position) const {
-    return chunk_elements() - position % chunk_elements();
+    return chunk_elements() - (position & (chunk_elements() - 1));
   }
   constexpr std::size_t chunk_offset(std::uint64_t position) const {
-    return position % chunk_elements() * element_bytes;
+    return (position & (chunk_elements() - 1)) * element_bytes;
   }
   constexpr std::size_t line_offset(std::uint64_t position) const {
     return (position & ((std::uint64_t{1} << line_shift) - 1)) * element_bytes;
@@ -154,6 +155,12 @@ class ChunkedSequence final : public SharedState {
   static constexpr std::size_t kVersions = 256;
   static constexpr std::size_t kCacheLineBytes = 64;
 
+  struct Visit {
+    Access access = Access::kNormal;
+    /// Whether the element's neighbours are likely to be wanted next.
+    bool in_run = false;
+  };
+
   std::uint64_t stored_end() const { return stored_end_.load(std::memory_order_acquire); }
   std::atomic<std::uint64_t>& version(std::uint64_t line) const {
     return versions_[line % kVersions];
@@ -180,20 +187,28 @@ class ChunkedSequence final : public SharedState {
     lowest_end_ = std::min(lowest_end_, new_end);
   }
 
-  void require_stored(ItemRange positions);
+  void require_stored(ItemRange positions) {
+    if (positions.begin < begin() || positions.empty() || positions.end > stored_end())
+        [[unlikely]] {
+      settle_or_throw(positions);
+    }
+  }
+  void settle_or_throw(ItemRange positions);
   Access look_ahead(Prefetcher& prefetcher, std::uint64_t position, Access access) const;
   Prefetcher& own_prefetcher() const;
-  void read_stored(std::uint64_t position, Access access, Take take);
+  Visit visit(std::uint64_t position, Access access, Prefetcher* prefetcher = nullptr) const;
+  void read_stored(std::uint64_t position, Visit visit, Take take);
   ReadPin read_chunk(std::uint64_t position, Access access) const;
   WritePin write_chunk(std::uint64_t position, Access access) const;
   void store_run(WritePin& chunk, std::uint64_t first, std::string_view elements);
+  void store_one(WritePin& chunk, std::uint64_t position, std::string_view element);
   void invalidate(ItemRange positions);
 
   std::lock_guard<Mutex> lock_after_flush();
   void drain();
   std::uint64_t place(std::uint64_t position, std::string_view elements);
-  void publish();
-  void publish_if_much_is_dead();
+  void prepare_to_free();
+  void trim_if_much_is_dead();
 
   const Packing packing_;
   const std::uint64_t id_;
@@ -214,7 +229,7 @@ class ChunkedSequence final : public SharedState {
   /// Since the last publication, stored positions outside these two may have been refilled.
   std::uint64_t lowest_end_ = 0;
   std::uint64_t highest_begin_ = 0;
-  /// Of elements that are chunks by themselves, since the last publication.
+  /// Of elements that are chunks by themselves, since dead chunks were last freed.
   std::uint64_t popped_bytes_ = 0;
   std::unique_ptr<containers::ChunkLedger> ledger_;
   /// Pops from all threads make one stream.

@@ -14,7 +14,7 @@
 #include <string>
 #include <utility>
 
-#include "farheap/detail/sequence_iterator.hpp"
+#include "farheap/detail/chunk_scan.hpp"
 
 namespace farheap::detail {
 
@@ -54,10 +54,15 @@ class Indexed {
   auto rend() { return std::reverse_iterator(begin()); }
   auto rbegin() const { return std::reverse_iterator(end()); }
   auto rend() const { return std::reverse_iterator(begin()); }
-  /// The elements as a non-temporal range, which leaves what is resident alone.
-  std::ranges::subrange<const_iterator> scan() const {
-    return {const_iterator({sequence_.get(), sequence_->begin(), Access::kOnce}),
-            const_iterator({sequence_.get(), sequence_->end(), Access::kOnce})};
+  /// The fastest way through the elements: one pass, which leaves what is resident alone.
+  auto scan() const {
+    const ItemRange all{sequence_->begin(), sequence_->end()};
+    if constexpr (Packed<T>) {
+      return ChunkScan<T>(*sequence_, all, Access::kOnce);
+    } else {
+      return std::ranges::subrange(const_iterator({sequence_.get(), all.begin, Access::kOnce}),
+                                   const_iterator({sequence_.get(), all.end, Access::kOnce}));
+    }
   }
 
   void push_back(Value value) {
@@ -76,7 +81,7 @@ class Indexed {
   void append(Range&& values) {
     if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
                   std::same_as<std::ranges::range_value_t<Range>, T>) {
-      sequence_->append(as_chars(values));
+      sequence_->append(as_chars<T>(values));
     } else {
       for (auto&& value : values) push_back(static_cast<const T&>(value));
     }
@@ -96,9 +101,6 @@ class Indexed {
   }
 
   ChunkedSequence& sequence() const { return *sequence_; }
-  static std::string_view as_chars(std::span<const T> values) {
-    return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
-  }
   std::optional<T> pop(End side) {
     if constexpr (Packed<T>) {
       std::array<char, sizeof(T)> bytes;

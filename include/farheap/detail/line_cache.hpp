@@ -8,9 +8,11 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "farheap/object_space.hpp"
+
 namespace farheap::detail {
 
-inline constexpr std::size_t kLineBytes = 512;
+inline constexpr std::size_t kLineBytes = 1024;
 
 struct LineCache {
   static constexpr unsigned kSlotBits = 5;
@@ -21,22 +23,26 @@ struct LineCache {
     std::uint64_t name = 0;
     std::uint64_t owner = 0;
     std::uint64_t version = 0;
-    /// The line that missed here last. A line is copied only if it misses twice running.
-    std::uint64_t wanted = 0;
+    /// The line that was last reached through its chunk, and how. Further accesses to it have
+    /// nothing to tell the prefetcher.
+    std::uint64_t visited = 0;
+    Access access = Access::kNormal;
   };
 
   /// Scattered, so that streams a power of two apart do not keep colliding.
   static std::size_t slot_of(std::uint64_t name) {
     return (name * 0x9E3779B97F4A7C15ULL) >> (64 - kSlotBits);
   }
-  /// This thread's cache, which the first call allocates.
-  static LineCache& for_this_thread();
 
   std::array<Tag, kSlots> tags{};
   std::array<std::array<char, kLineBytes>, kSlots> bytes{};
 };
 
-/// Null until the thread's first slow read.
+/// Null until the thread's first call of `own_lines`.
 extern thread_local constinit LineCache* thread_lines;
+LineCache& make_thread_lines();
+inline LineCache& own_lines() {
+  return thread_lines != nullptr ? *thread_lines : make_thread_lines();
+}
 
 }  // namespace farheap::detail

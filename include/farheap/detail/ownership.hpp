@@ -24,6 +24,8 @@ void give_up(Claim claim);
 void give_up_quietly(Claim claim) noexcept;
 /// Adds one shared owner. A new object starts with one.
 void add_owner(ObjectId id);
+/// The same with no round trip, for an object that is known to have just one.
+void add_second_owner(ObjectId id);
 /// `UINT64_MAX` if a crash has left the number unknown.
 std::uint64_t count_owners(ObjectId id);
 

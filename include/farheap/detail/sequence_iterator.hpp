@@ -31,7 +31,7 @@ struct SequencePlace {
   std::uint64_t position = 0;
   Access access = Access::kNormal;
 
-  T load() const {
+  [[gnu::always_inline]] T load() const {
     if constexpr (Packed<T>) {
       std::array<char, sizeof(T)> bytes;
       const char* const cached = sequence->cached<kPackingOf<T>>(position);
