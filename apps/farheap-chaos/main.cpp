@@ -19,6 +19,8 @@ constexpr int kFailed = 2;
 
 void add_workload_options(CLI::App& command, ClientOptions& options) {
   command.add_option("--seed", options.seed, "Chooses the calls and the faults");
+  command.add_option("--only", options.only, "Use just this container")
+      ->check(CLI::IsMember(container_names()));
   command.add_option("--rate", options.steps_per_s, "Steps a second for each client")
       ->check(CLI::Range(100, 10'000'000));
   command.add_option("--heap", options.heap, "What the heaps' names start with")

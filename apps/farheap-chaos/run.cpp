@@ -85,8 +85,8 @@ void run_with_faults(const RunOptions& options, Report& report) {
   Clients clients = start_clients(options, pool.client_environment(), report);
   Chronicle chronicle;
 
-  const Instant end = Clock::now() + options.seconds * 1s;
   bool recovered = recover(stage, clients, report);
+  const Instant end = Clock::now() + options.seconds * 1s;
   for (std::uint64_t episode = 0; recovered && Clock::now() < end; ++episode) {
     Dice dice = dice_for(options, episode);
     linger(dice, 200, 1500);
@@ -107,8 +107,8 @@ void run_workload(const RunOptions& options, Report& report) {
   const Clients clients = start_clients(options, {}, report);
   Chronicle chronicle;
 
-  const Instant end = Clock::now() + options.seconds * 1s;
   bool recovered = settle(clients);
+  const Instant end = Clock::now() + options.seconds * 1s;
   for (std::uint64_t episode = 0; recovered && Clock::now() < end; ++episode) {
     Dice dice = dice_for(options, episode);
     linger(dice, 2000, 15'000);

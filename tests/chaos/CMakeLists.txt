@@ -21,3 +21,12 @@ endfunction()
 farheap_planted(farheap_cli farheap)
 farheap_planted(farheap-chaos farheap-chaos)
 add_dependencies(planted_farheap-chaos planted_farheap_cli)
+
+function(farheap_catches bug scenario)
+  add_test(NAME Chaos.Catches.${bug} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/catches
+                                             $<TARGET_FILE:planted_farheap-chaos> ${bug} ${scenario})
+  set_tests_properties(Chaos.Catches.${bug} PROPERTIES TIMEOUT 600)
+endfunction()
+farheap_catches(one-ack lose-leading-copy)
+farheap_catches(incomplete-read stalled-repair)
+farheap_catches(no-levelling fail-over-after-attach)

@@ -50,6 +50,10 @@ void crash_with_lagging_copy(const Scene& scene, Node lagging) {
   }
 }
 
+void audit_heaps(const Scene& scene) {
+  for (const auto& client : scene.clients) client->audit(Clock::now() + 30s);
+}
+
 void start_owners(const Scene& scene) {
   for (const auto& client : scene.clients) client->start();
   for (const auto& client : scene.clients) client->wait_for_save(Clock::now() + 15s);
@@ -60,16 +64,18 @@ void lose_leading_copy(const Scene& scene) {
   const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
   crash_with_lagging_copy(scene, servers[0]);
   kill(scene, servers[1]);
-  start_owners(scene);
+  audit_heaps(scene);
 }
 
 // What the next owner fetched from one copy has to be on the other.
 void fail_over_after_attach(const Scene& scene) {
   const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
   crash_with_lagging_copy(scene, servers[0]);
+  audit_heaps(scene);
   start_owners(scene);
   kill(scene, servers[scene.dice.below(2)]);
-  hold(scene);
+  linger(scene.dice, 0, 1000);
+  audit_heaps(scene);
 }
 
 // New members stay incomplete, while late replies send reads looking for another copy.

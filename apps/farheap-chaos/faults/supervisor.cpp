@@ -10,6 +10,7 @@ namespace farheap::chaos {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
+constexpr int kMostStarts = 5;
 
 }  // namespace
 
@@ -45,9 +46,10 @@ void Supervisor::start() {
                   fmt::format("--create={}", options_.create),
                   fmt::format("--take-over={}",
                               std::exchange(options_.take_over, false) || !deposed_.empty()),
-                  fmt::format("--audit-only={}", options_.audit_only)},
+                  fmt::format("--audit-only={}", std::exchange(options_.audit_only, false))},
       .environment = environment_,
       .log_file = options_.folder / (options_.heap + ".log")};
+  if (!options_.only.empty()) child.command.push_back("--only=" + options_.only);
   child.environment.push_back("FARHEAP_NAME=" + owner_.name);
   owner_.process = std::make_unique<cluster::ChildProcess>(child);
 }
@@ -83,12 +85,10 @@ void Supervisor::depose(bool take_over) {
 }
 
 bool Supervisor::wait_for_save(Instant deadline) {
-  for (const Position since = history_.end(); Clock::now() < deadline;
-       std::this_thread::sleep_for(kPollInterval)) {
+  const Position since = history_.end();
+  for (int starts = 0; Clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
     if (!alive(owner_)) {
-      // An owner that can never open the heap would be replaced fifty times a second.
-      if (!owner_did(Call::kProbe, owner_started_))
-        std::this_thread::sleep_for(std::chrono::seconds(1));
+      if (++starts > kMostStarts) return false;
       start();
     }
     if (!closing_ && owner_did(Call::kProbe, since)) return true;
@@ -102,17 +102,25 @@ bool Supervisor::settle(Instant deadline) {
     return false;
   }
   for (Child& child : deposed_) {
-    if (!wait_for_exit(child, deadline)) return false;
+    if (wait_for_exit(child, deadline)) continue;
+    report_.add(Violation::kHang, child.name + " lost its heap, and was never fenced");
+    return false;
   }
   deposed_.clear();
   return true;
 }
 
-void Supervisor::finish(Instant deadline) {
+bool Supervisor::audit(Instant deadline) {
   kill();
   options_.audit_only = true;
   start();
-  wait_for_exit(owner_, deadline);
+  const bool ended = wait_for_exit(owner_, deadline);
+  kill();
+  return ended;
+}
+
+void Supervisor::finish(Instant deadline) {
+  if (!audit(deadline)) report_.add(Violation::kHang, owner_.name + " did not finish reading");
 }
 
 bool Supervisor::alive(Child& child) {
@@ -135,12 +143,8 @@ bool Supervisor::owner_did(Call call, Position since) const {
 }
 
 bool Supervisor::wait_for_exit(Child& child, Instant deadline) {
-  for (; alive(child); std::this_thread::sleep_for(kPollInterval)) {
-    if (Clock::now() < deadline) continue;
-    report_.add(Violation::kHang, child.name + " did not end");
-    return false;
-  }
-  return true;
+  while (alive(child) && Clock::now() < deadline) std::this_thread::sleep_for(kPollInterval);
+  return !alive(child);
 }
 
 }  // namespace farheap::chaos

@@ -35,11 +35,14 @@ class Supervisor {
   /// Starts a successor beside the owner, whether that is paused or running.
   void depose(bool take_over);
 
-  /// Waits until the present owner has saved something. False at the deadline.
+  /// Waits until the present owner has saved something. False at the deadline, or if one owner
+  /// after another gives up.
   bool wait_for_save(Instant deadline);
   /// The same, and waits for deposed owners to end. Reports a hang at the deadline.
   bool settle(Instant deadline);
-  /// Kills the owner, and has a last one read everything.
+  /// Kills the owner, and has another read everything and write nothing. False at the deadline.
+  bool audit(Instant deadline);
+  /// The same, but reports a hang at the deadline.
   void finish(Instant deadline);
 
  private:

@@ -26,13 +26,18 @@ constexpr unsigned kStepsPerBurst = 64;
 std::atomic<bool> terminated{false};
 
 struct SubjectKind {
+  Container container;
   std::unique_ptr<Subject> (*open)(Heap&, Recorder&);
   unsigned weight;
 };
-constexpr std::array kSubjectKinds{SubjectKind{open_map, 20},   SubjectKind{open_pointers, 8},
-                                   SubjectKind{open_owners, 2}, SubjectKind{open_vector, 2},
-                                   SubjectKind{open_cache, 3},  SubjectKind{open_queues, 2},
-                                   SubjectKind{open_lists, 2},  SubjectKind{open_frames, 1}};
+constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
+                                   SubjectKind{Container::kPointers, open_pointers, 12},
+                                   SubjectKind{Container::kOwners, open_owners, 4},
+                                   SubjectKind{Container::kVector, open_vector, 4},
+                                   SubjectKind{Container::kCache, open_cache, 6},
+                                   SubjectKind{Container::kQueues, open_queues, 4},
+                                   SubjectKind{Container::kLists, open_lists, 4},
+                                   SubjectKind{Container::kFrames, open_frames, 2}};
 
 class Client {
  public:
@@ -45,12 +50,12 @@ class Client {
   void run() {
     std::optional<Heap> heap;
     if (!insist(Call::kOpen, [&] { heap = open(); })) return;
-    if (!insist(Call::kOther, [&] { open_subjects(*heap); })) return;
+    open_subjects(*heap);
     // An audit settles what the last owner left open, so some owners go without.
     if (options_.audit_only || !dice_.one_in(3)) {
       for (const auto& subject : subjects_) subject->audit();
     }
-    if (!options_.audit_only) work(*heap);
+    if (!options_.audit_only && !subjects_.empty()) work(*heap);
     subjects_.clear();
     insist(Call::kFlush, [&] { heap->close(); });
   }
@@ -63,12 +68,17 @@ class Client {
                                       .runtime = Runtime({.budget_bytes = kBudgetBytes})});
   }
 
+  // Containers that order their writes hold back everything else while a copy lags, which hides
+  // what a crash does to unordered writes. So each owner works on a mix of its own, often the map
+  // alone.
   void open_subjects(Heap& heap) {
-    subjects_.clear();
-    weighted_.clear();
+    const bool map_alone = dice_.one_in(3);
     for (const SubjectKind& kind : kSubjectKinds) {
-      subjects_.push_back(kind.open(heap, recorder_));
-      weighted_.insert(weighted_.end(), kind.weight, subjects_.back().get());
+      if (!options_.only.empty() && options_.only != name_of(kind.container)) continue;
+      if (!insist(Call::kOther, [&] { subjects_.push_back(kind.open(heap, recorder_)); })) continue;
+      if (weighted_.empty() || (!map_alone && !dice_.one_in(3))) {
+        weighted_.insert(weighted_.end(), kind.weight, subjects_.back().get());
+      }
     }
   }
 
@@ -142,6 +152,13 @@ class Client {
 };
 
 }  // namespace
+
+std::vector<std::string> container_names() {
+  std::vector<std::string> names;
+  names.reserve(kSubjectKinds.size());
+  for (const SubjectKind& kind : kSubjectKinds) names.emplace_back(name_of(kind.container));
+  return names;
+}
 
 void run_client(const ClientOptions& options) {
   std::signal(SIGTERM, [](int) { terminated = true; });

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "history/event.hpp"
 
@@ -16,11 +17,15 @@ struct ClientOptions {
   Owner owner = 1;
   std::uint64_t seed = 1;
   unsigned steps_per_s = 10'000;
+  /// The one container to use. Empty: all.
+  std::string only;
   bool create = false;
   bool take_over = false;
   /// Reads everything, closes the heap and exits.
   bool audit_only = false;
 };
+
+std::vector<std::string> container_names();
 
 /// The pool comes from the environment.
 void run_client(const ClientOptions& options);
