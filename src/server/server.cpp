@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/cpus.hpp"
 #include "base/random_id.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
@@ -72,7 +73,12 @@ struct Server::Parts {
     crew.control = &*control;
     if (!options.metrics_listen.empty())
       metrics.emplace(options.metrics_listen, holdings, *control);
-    for (const auto& worker : crew.workers) worker->start();
+    // With exactly one CPU for each worker, two must never share one. Otherwise the kernel knows
+    // best.
+    const Cpus cpus = allowed_cpus();
+    for (std::size_t index = 0; index < options.workers; ++index) {
+      crew.workers[index]->start(cpus.size() == options.workers ? Cpus{cpus[index]} : cpus);
+    }
   }
 
   Parts(const Parts&) = delete;

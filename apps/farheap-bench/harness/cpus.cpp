@@ -9,34 +9,10 @@
 #include "base/system_error.hpp"
 
 namespace farheap::bench {
-namespace {
-
-void pin(pid_t thread, const Cpus& cpus) {
-  cpu_set_t mask;
-  CPU_ZERO(&mask);
-  for (const int cpu : cpus) CPU_SET(cpu, &mask);
-  if (sched_setaffinity(thread, sizeof mask, &mask) != 0 && errno != ESRCH) {
-    throw_errno("cannot pin a thread");
-  }
-}
-
-}  // namespace
-
-Cpus allowed_cpus() {
-  cpu_set_t mask;
-  if (sched_getaffinity(0, sizeof mask, &mask) != 0) throw_errno("cannot read the CPU mask");
-  Cpus cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
-void pin_thread(const Cpus& cpus) { pin(0, cpus); }
 
 void pin_process(const Cpus& cpus) {
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
-    pin(std::stoi(thread.path().filename()), cpus);
+    pin_thread(cpus, std::stoi(thread.path().filename()));
   }
 }
 

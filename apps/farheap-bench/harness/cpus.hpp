@@ -3,16 +3,11 @@
 
 #include <functional>
 #include <stop_token>
-#include <vector>
+
+#include "base/cpus.hpp"
 
 namespace farheap::bench {
 
-using Cpus = std::vector<int>;
-
-/// This thread's affinity mask.
-Cpus allowed_cpus();
-/// Confines this thread, and the threads and processes that it starts later.
-void pin_thread(const Cpus& cpus);
 /// Confines every thread that this process has now.
 void pin_process(const Cpus& cpus);
 

@@ -37,6 +37,9 @@ constexpr std::array kCounters{
             &WorkerCounts::rejected_datagrams},
     Counter{"shed_requests", "Datagram requests dropped under overload",
             &WorkerCounts::shed_requests},
+    Counter{"sleeps", "Times that a worker stopped polling", &WorkerCounts::sleeps},
+    Counter{"stalled_seconds", "Time in gaps of over 50 us between looks for reads",
+            &WorkerCounts::stalled_ns, 1e-9},
     Counter{"busy_seconds", "Time spent working", &WorkerCounts::busy_ns, 1e-9},
 };
 

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace farheap::server {
 namespace {
@@ -12,11 +13,16 @@ using namespace std::chrono_literals;
 constexpr Duration kPollAfterRead = 2ms;
 constexpr Duration kPollAfterWork = 100us;
 constexpr Duration kYieldAfter = 30us;
+constexpr Duration kStall = 50us;
 constexpr Duration kCheckEvery = 20ms;
 // The server's own other threads and the kernel's take the core a few times in each check.
 constexpr std::int64_t kUsualPreemptions = 10;
 constexpr Duration kShortestSharing = 100ms;
 constexpr Duration kLongestSharing = 3200ms;
+
+std::uint64_t nanoseconds_in(Duration time) {
+  return static_cast<std::uint64_t>(std::chrono::nanoseconds(time).count());
+}
 
 Duration duration_of(const timeval& time) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
@@ -24,16 +30,21 @@ Duration duration_of(const timeval& time) {
 
 }  // namespace
 
-void Pacer::end_turn(Instant now, Turn turn) {
-  const Duration took = now - now_;
-  now_ = now;
-  if (turn != Turn::kIdle) {
-    counts_.busy_ns.add(static_cast<std::uint64_t>(std::chrono::nanoseconds(took).count()));
+void Pacer::looked_for_reads(Instant now, bool found) {
+  // Answering reads is no stall, so a look that found some counts up to its start.
+  const Duration gap = (found ? now_ : now) - std::exchange(last_look_, now);
+  if (gap > kStall) counts_.stalled_ns.add(nanoseconds_in(gap));
+  advance(now, found ? kPollAfterRead : Duration::zero());
+}
+
+void Pacer::worked(Instant now) { advance(now, kPollAfterWork); }
+
+void Pacer::advance(Instant now, Duration poll_for) {
+  const Duration took = now - std::exchange(now_, now);
+  if (poll_for > Duration::zero()) {
+    counts_.busy_ns.add(nanoseconds_in(took));
     yield_from_ = now + kYieldAfter;
-    if (now >= sharing_until_) {
-      poll_until_ =
-          std::max(poll_until_, now + (turn == Turn::kRead ? kPollAfterRead : kPollAfterWork));
-    }
+    if (now >= sharing_until_) poll_until_ = std::max(poll_until_, now + poll_for);
   }
   awake_ += took;
   if (awake_ >= kCheckEvery) check_for_rivals();
@@ -45,8 +56,10 @@ void Pacer::check_for_rivals() {
   const Duration cpu_time = duration_of(usage.ru_utime) + duration_of(usage.ru_stime);
   // Time that a hypervisor takes comes with no preemption, and sleeping would not win it back.
   const std::int64_t preemptions = usage.ru_nivcsw - preemptions_;
-  const bool shared = preemptions > kUsualPreemptions ||
-                      (preemptions > 1 && (cpu_time - cpu_time_) * 4 < awake_ * 3);
+  const bool contended = preemptions > kUsualPreemptions ||
+                         (preemptions > 1 && (cpu_time - cpu_time_) * 4 < awake_ * 3);
+  // Once is not enough: a large heartbeat or a scrape of the metrics can take milliseconds.
+  const bool shared = std::exchange(was_contended_, contended) && contended;
   if (now_ >= sharing_until_) {
     sharing_for_ = shared ? std::clamp(2 * sharing_for_, kShortestSharing, kLongestSharing)
                           : sharing_for_ * 7 / 8;

@@ -13,23 +13,26 @@ namespace farheap::server {
 
 class Pacer {
  public:
-  enum class Turn : std::uint8_t { kIdle, kWorked, kRead };
-
   explicit Pacer(WorkerCounts& counts) : counts_(counts) {}
 
-  /// Accounts for the turn that ends now.
-  void end_turn(Instant now, Turn turn);
+  Instant now() const { return now_; }
+  /// Each accounts for the time since the last call.
+  void looked_for_reads(Instant now, bool found);
+  void worked(Instant now);
+
   bool should_sleep() const { return now_ >= poll_until_; }
   /// A poller that has found nothing for a while offers its core to any thread that waits for it.
   bool should_yield() const { return now_ >= yield_from_; }
-  /// Leaves the time since the last turn out of the accounts.
-  void woke(Instant now) { now_ = now; }
+  /// Leaves the time since the last call out of the accounts.
+  void woke(Instant now) { now_ = last_look_ = now; }
 
  private:
+  void advance(Instant now, Duration poll_for);
   void check_for_rivals();
 
   WorkerCounts& counts_;
   Instant now_;
+  Instant last_look_;
   Instant poll_until_;
   Instant yield_from_;
   Instant sharing_until_;
@@ -37,6 +40,7 @@ class Pacer {
   Duration awake_{};
   Duration cpu_time_{};
   std::int64_t preemptions_ = 0;
+  bool was_contended_ = false;
 };
 
 }  // namespace farheap::server

@@ -32,10 +32,10 @@ void ReadPort::remove_channel(transport::ChannelId id) {
   channels_.erase(id);
 }
 
-bool ReadPort::serve() {
+bool ReadPort::serve(Instant now) {
   std::span<const DatagramRequest> requests = socket_.receive();
   const std::size_t waiting = requests.size() + light_.size() + heavy_.size();
-  if (waiting > 0) shares_.observe(Clock::now(), waiting);
+  if (waiting > 0) shares_.observe(now, waiting);
   if (waiting > requests.size() || waiting > kTurnRequests) {
     hold(requests);
     for (int i = 1; i < kMaxReceivesPerTurn && requests.size() == transport::DatagramServer::kBatch;

@@ -26,7 +26,7 @@ class ReadPort {
   void remove_channel(transport::ChannelId id);
 
   /// Answers a few requests, and sends what is due. Returns whether there was any request.
-  bool serve();
+  bool serve(Instant now);
 
   const transport::DatagramServer& socket() const { return socket_; }
 

@@ -38,8 +38,11 @@ Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address
 
 Worker::~Worker() { stop(); }
 
-void Worker::start() {
-  thread_ = std::thread([this] { run(); });
+void Worker::start(const Cpus& cpus) {
+  thread_ = std::thread([this, cpus] {
+    pin_thread(cpus);
+    run();
+  });
   ::pthread_setname_np(thread_.native_handle(), "farheap-worker");
 }
 
@@ -61,17 +64,13 @@ void Worker::run() {
   pacer_.woke(Clock::now());
   port_watcher_.watch({});
   while (!stopping_.load(std::memory_order_relaxed)) {
-    has_read_ = false;
-    serve_reads();
-    bool worked = loop_.run_once(Duration::zero());
-    if (worked) serve_reads();
-    worked = replica_.work() || worked;
-
-    const Instant now = Clock::now();
-    replica_.tick(now);
-    using Turn = Pacer::Turn;
-    pacer_.end_turn(now, has_read_ ? Turn::kRead : worked ? Turn::kWorked : Turn::kIdle);
-    if (has_read_ || worked) continue;
+    bool worked = look_for_reads();
+    replica_.tick(pacer_.now());
+    if (loop_.run_once(Duration::zero())) {
+      worked = true;
+      serve_reads();
+    }
+    if (replica_.work() || worked) continue;
     if (pacer_.should_sleep()) {
       sleep();
     } else if (pacer_.should_yield()) {
@@ -87,6 +86,7 @@ void Worker::sleep() {
   if (limit < 50us) return;
   port_watcher_.watch({.readable = true});
   lane_.leave();
+  counts_.sleeps.add(1);
   asleep_ = true;
   loop_.run_once(limit);
   wake_up();
@@ -103,8 +103,15 @@ void Worker::wake_up() {
 }
 
 void Worker::serve_reads() {
+  pacer_.worked(Clock::now());
+  look_for_reads();
+}
+
+bool Worker::look_for_reads() {
   if (has_port_changes_.load(std::memory_order_relaxed)) apply_port_changes();
-  has_read_ = port_.serve() || has_read_;
+  const bool found = port_.serve(pacer_.now());
+  pacer_.looked_for_reads(Clock::now(), found);
+  return found;
 }
 
 void Worker::change_port(PortChange change) {

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/cpus.hpp"
 #include "server/net/pacer.hpp"
 #include "server/net/read_port.hpp"
 #include "server/replica/replica.hpp"
@@ -39,7 +40,7 @@ class Worker final : private Outputs {
   ~Worker() override;
 
   const transport::Endpoint& endpoint() const { return listener_.endpoint(); }
-  void start();
+  void start(const Cpus& cpus);
   /// Every worker stops before any is destroyed.
   void stop();
   /// From any thread.
@@ -56,6 +57,7 @@ class Worker final : private Outputs {
   void run();
   void sleep();
   void wake_up();
+  bool look_for_reads();
   void change_port(PortChange change);
   void apply_port_changes();
   void accept(std::unique_ptr<transport::Connection> connection);
@@ -86,7 +88,6 @@ class Worker final : private Outputs {
   absl::flat_hash_map<ConnectionId, Link> links_;
   ConnectionId last_connection_ = 0;
   bool asleep_ = false;
-  bool has_read_ = false;
 
   // Apart from the loop's own queue, so that a new channel is known before its first datagram.
   std::mutex port_changes_mutex_;

@@ -44,6 +44,8 @@ struct alignas(kCacheLineBytes) WorkerCounts {
   Count refused_connections;
   Count rejected_datagrams;
   Count shed_requests;
+  Count sleeps;
+  Count stalled_ns;
   Count busy_ns;
 };
 

@@ -57,6 +57,7 @@ class ShardCopy {
   std::uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   Progress progress();
 
+  void prefetch_for_writing() const { prefetch_bytes(this, sizeof *this); }
   /// Applies part of the owner's stream. Without `may_grow`, it stops at a write that needs room.
   Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
                 std::span<const ContainerWrite> writes, bool may_grow);

@@ -32,13 +32,13 @@ DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write
       part.saved.number > Object::kMaxNumber) {
     return DataStatus::kBadRequest;
   }
+  if (stretches_.size() == kMaxStretches) end_slice(owner, write);
+  owner.heap->shard(part.shard).prefetch_for_writing();
   stretches_.push_back({section, run_.size()});
   std::uint64_t number = part.first_number;
   for (std::string_view rest = part.records; !rest.empty(); ++number) {
     if (run_.full()) {
-      apply_run(owner, write);
-      lane_.quiesce();
-      outputs_.serve_reads();
+      end_slice(owner, write);
       if (written_.sections[section] != DataStatus::kOk) break;
       stretches_.push_back({section, 0});
     }
@@ -54,6 +54,12 @@ DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write
     }
   }
   return DataStatus::kOk;
+}
+
+void StreamWriter::end_slice(const Owner& owner, const protocol::Write& write) {
+  apply_run(owner, write);
+  lane_.quiesce();
+  outputs_.serve_reads();
 }
 
 void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {

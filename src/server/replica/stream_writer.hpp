@@ -16,6 +16,9 @@ class StreamWriter {
   protocol::Written apply(const Owner& owner, const protocol::Write& write);
 
  private:
+  /// Each section may meet a shard that has left the cache, which costs as much as several writes.
+  static constexpr std::size_t kMaxStretches = 8;
+
   /// The part of the run that belongs to one section.
   struct Stretch {
     std::size_t section;
@@ -24,6 +27,7 @@ class StreamWriter {
 
   protocol::DataStatus gather(const Owner& owner, const protocol::Write& write,
                               std::size_t section);
+  void end_slice(const Owner& owner, const protocol::Write& write);
   void apply_run(const Owner& owner, const protocol::Write& write);
 
   Ledger& ledger_;

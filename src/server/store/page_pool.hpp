@@ -10,7 +10,6 @@
 
 #include "base/mapping.hpp"
 #include "server/store/slot.hpp"
-#include "server/store/spin_lock.hpp"
 
 namespace farheap::server {
 

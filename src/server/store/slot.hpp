@@ -7,11 +7,12 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/spin_lock.hpp"
+
 namespace farheap::server {
 
 using TableId = std::uint32_t;
 
-inline constexpr std::size_t kCacheLineBytes = 64;
 inline constexpr std::size_t kSlotAlignment = 16;
 inline constexpr std::size_t kPageBytes = std::size_t{64} << 10;
 /// Slots up to this size share pages. The only larger size is a whole page.

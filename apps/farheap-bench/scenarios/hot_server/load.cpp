@@ -23,6 +23,8 @@ constexpr std::size_t kStackBytes = 64 * kKiB;
 constexpr double kLightRequestsPerS = 250;
 constexpr std::size_t kMaxBurst = 1000;
 constexpr std::size_t kWrittenKeys = 2 * kMaxBurst;
+// A sending thread that takes this long over one turn has lost its core, which delays its requests.
+constexpr Duration kStall = 100us;
 constexpr unsigned kSetUpThreads = 16;
 
 struct Period {
@@ -37,7 +39,9 @@ struct alignas(64) Reader {
     Random random(seed);
     TaskGroup tasks(kStackBytes);
     Instant due = period.start;
-    for (Instant now = Clock::now(); now < period.end; now = Clock::now()) {
+    for (Instant now = Clock::now(), before = now; now < period.end;
+         before = std::exchange(now, Clock::now())) {
+      if (now - before > kStall && before >= period.timed_from) stalled += now - before;
       if (now >= due && tasks.running() < kMaxTasksPerThread) {
         auto& from = !heavy.empty() && random.below(10) != 0 ? heavy : ranges;
         next = {&from[random.below(from.size())], due};
@@ -68,6 +72,7 @@ struct alignas(64) Reader {
   std::vector<KeyRange> heavy;
   Arrival next{};
   Histogram latency;
+  Duration stalled{};
   std::uint64_t wrong = 0;
 };
 
@@ -209,7 +214,11 @@ class Run {
     Histogram latency;
     std::uint64_t written = 0;
     for (std::size_t i = 0; i < shared_readers(); ++i) latency.merge(readers_[i].latency);
-    for (const Reader& reader : readers_) wrong += reader.wrong;
+    Duration stalled{};
+    for (const Reader& reader : readers_) {
+      wrong += reader.wrong;
+      stalled += reader.stalled;
+    }
     for (const Writer& writer : writers_) written += writer.written;
 
     Report report;
@@ -218,6 +227,8 @@ class Run {
         .set("requests_per_s", static_cast<double>(latency.count()) / load_.seconds)
         .set("writes_per_s", static_cast<double>(written) / load_.seconds)
         .merge(latency.report())
+        .set("senders_stalled",
+             to_seconds(stalled) / load_.seconds / static_cast<double>(readers_.size()))
         .set("wrong", wrong.load());
     if (load_.light_client) report.set("light_client", readers_.back().latency.report());
     return report;

@@ -66,6 +66,9 @@ Report ServerMeter::read() {
   report.set("datagrams_per_s", sum("read_requests"))
       .set("reads_per_s", sum("objects_read"))
       .set("writes_per_s", sum("objects_written"))
+      .set("shed_per_s", sum("shed_requests"))
+      .set("sleeps_per_s", sum("sleeps"))
+      .set("stalled", sum("stalled_seconds"))
       .set("busy", rates("busy_seconds"));
   last_ = std::move(counters);
   last_at_ = now;
