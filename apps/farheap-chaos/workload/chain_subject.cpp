@@ -58,13 +58,13 @@ class ChainSubject final : public Subject {
   Seen look_up(Key key) override {
     const Sequence& chain = chains_[key.index];
     std::vector<Token> tokens;
-    for (const Link link : chain) {
+    for (const Link& link : chain) {
       if (!tokens.empty() && link.previous != tokens.back()) return kTorn;
       tokens.push_back(link.cell.token(key));
       if (tokens.back() == kAbsent || tokens.back() == kTorn) return kTorn;
     }
     std::vector<Token> backwards;
-    for (const Link link : chain | std::views::reverse) backwards.push_back(link.cell.token(key));
+    for (const Link& link : chain | std::views::reverse) backwards.push_back(link.cell.token(key));
     if (chain.size() != tokens.size() ||
         !std::ranges::equal(tokens, backwards | std::views::reverse))
       return kTorn;

@@ -42,7 +42,7 @@ class VectorSubject final : public Subject {
   void iterate() {
     scan([&](FunctionRef<void(Key, Token)> found) {
       std::uint32_t index = 0;
-      for (const Cell cell : cells_.scan()) {
+      for (const Cell& cell : cells_.scan()) {
         const Key key = key_at(index++);
         if (const Token token = cell.token(key); token != kAbsent) found(key, token);
       }
