@@ -33,6 +33,14 @@ StoreOptions store_options(const ServerOptions& options) {
   return {.capacity_bytes = options.capacity_bytes, .lanes = options.workers, .resident = true};
 }
 
+// Workers share their port, so the kernel would just as quietly let a second server share it.
+Endpoint unused_address(const ServerOptions& options, const transport::Credentials& secret) {
+  const Endpoint wanted = Endpoint::parse(options.listen);
+  if (options.workers == 1) return wanted;
+  transport::EventLoop loop;
+  return transport::Listener(loop, wanted, secret, {}).endpoint();
+}
+
 std::string advertised(const ServerOptions& options, const Endpoint& listening) {
   Endpoint address = options.advertise.empty() ? listening : Endpoint::parse(options.advertise);
   if (address.is_wildcard()) {
@@ -59,7 +67,7 @@ struct Server::Parts {
              faults_for(options, own_faults)} {
     const std::vector<Endpoint> coordinators = Endpoint::parse_list(options.coordinators);
     for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
-    Endpoint listening = Endpoint::parse(options.listen);
+    Endpoint listening = unused_address(options, crew.secret);
     for (std::size_t index = 0; index < options.workers; ++index) {
       crew.workers.push_back(std::make_unique<Worker>(crew, index, listening));
       listening = crew.workers.front()->endpoint();

@@ -1,1 +1,1 @@
-farheap_test(server_test farheap_server)
+farheap_test(server_test farheap_server farheap_cluster)

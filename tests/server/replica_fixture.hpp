@@ -42,6 +42,7 @@ class TestServer final : public Outputs {
   void close(ConnectionId connection) override;
   void tell_coordinators(const protocol::ControlMessage& message) override;
   void report_soon() override {}
+  void serve_reads() override { ++read_turns; }
 
   ReplicaTest& pool;
   Holdings holdings;
@@ -50,6 +51,7 @@ class TestServer final : public Outputs {
   Reporter reporter{holdings};
   std::vector<protocol::ControlMessage> told;
   bool paused = false;
+  std::size_t read_turns = 0;
 };
 
 /// An owner's connection to one server. It writes to shard 0.

@@ -81,6 +81,19 @@ TEST_F(ReplicaTest, ALateRepeatDoesNotBringBackAForgottenErasure) {
   EXPECT_EQ(server(1).holdings.store().pages().taken_bytes(), 0U);
 }
 
+TEST_F(ReplicaTest, ALargeWriteLetsReadsInAndLeaksNothingIfRefused) {
+  TestOwner owner = owner_at(1);
+  const std::string large = std::string(kMiB, 'a') + std::string(kMiB + 12345, 'b');
+  owner.write(1, {{"small", "v"}, {"large", large}});
+  EXPECT_GE(server(1).read_turns, large.size() / kPageBytes);
+  EXPECT_TRUE(owner.read("large") == large);
+  const std::uint64_t taken = server(1).holdings.store().pages().taken_bytes();
+  EXPECT_EQ(owner.write(2, {{"large", large}}), DataStatus::kOk);
+  owner.shard_epoch = 0;
+  EXPECT_EQ(owner.write(3, {{"large", large}}), DataStatus::kStale);
+  EXPECT_EQ(server(1).holdings.store().pages().taken_bytes(), taken);
+}
+
 TEST_F(ReplicaTest, RefusesARecordFromAnotherHistoryAndKeepsItsData) {
   owner_at(1).write(1, {{"k", "v"}});
   const protocol::HeapRecord backup = record;

@@ -34,6 +34,7 @@ void Pacer::looked_for_reads(Instant now, bool found) {
   // Answering reads is no stall, so a look that found some counts up to its start.
   const Duration gap = (found ? now_ : now) - std::exchange(last_look_, now);
   if (gap > kStall) counts_.stalled_ns.add(nanoseconds_in(gap));
+  if (found) last_read_ = now;
   advance(now, found ? kPollAfterRead : Duration::zero());
 }
 

@@ -21,18 +21,26 @@ class Pacer {
   void worked(Instant now);
 
   bool should_sleep() const { return now_ >= poll_until_; }
+  /// With no read for a while, other work need not keep stopping to look for one.
+  bool may_skip_look() const {
+    return now_ - last_read_ > kQuietAfter && now_ - last_look_ < kQuietGap;
+  }
   /// A poller that has found nothing for a while offers its core to any thread that waits for it.
   bool should_yield() const { return now_ >= yield_from_; }
   /// Leaves the time since the last call out of the accounts.
   void woke(Instant now) { now_ = last_look_ = now; }
 
  private:
+  static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
+  static constexpr Duration kQuietGap = std::chrono::microseconds(30);
+
   void advance(Instant now, Duration poll_for);
   void check_for_rivals();
 
   WorkerCounts& counts_;
   Instant now_;
   Instant last_look_;
+  Instant last_read_;
   Instant poll_until_;
   Instant yield_from_;
   Instant sharing_until_;

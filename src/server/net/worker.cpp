@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 20ms;
 // Other workers' frees can leave this one's arena in need of compaction, and do not wake it.
 constexpr Duration kLongestSleep = 2s;
+// Background work serves reads between its slices, but leaves the streams alone for this long.
+constexpr Duration kWorkPerTurn = 30us;
 // Decrypting this much keeps a read waiting for under 10 us.
 constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 16 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
@@ -65,12 +67,17 @@ void Worker::run() {
   port_watcher_.watch({});
   while (!stopping_.load(std::memory_order_relaxed)) {
     bool worked = look_for_reads();
-    replica_.tick(pacer_.now());
+    const Instant turn_start = pacer_.now();
+    replica_.tick(turn_start);
     if (loop_.run_once(Duration::zero())) {
       worked = true;
       serve_reads();
     }
-    if (replica_.work() || worked) continue;
+    while (replica_.work()) {
+      worked = true;
+      if (pacer_.now() - turn_start > kWorkPerTurn) break;
+    }
+    if (worked) continue;
     if (pacer_.should_sleep()) {
       sleep();
     } else if (pacer_.should_yield()) {
@@ -104,7 +111,7 @@ void Worker::wake_up() {
 
 void Worker::serve_reads() {
   pacer_.worked(Clock::now());
-  look_for_reads();
+  if (!pacer_.may_skip_look()) look_for_reads();
 }
 
 bool Worker::look_for_reads() {

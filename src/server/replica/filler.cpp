@@ -20,7 +20,8 @@ Filler::Filler(Holdings& holdings, std::size_t worker, Outputs& outputs)
     : holdings_(holdings),
       worker_(worker),
       lane_(holdings.store().lane(worker)),
-      outputs_(outputs) {}
+      outputs_(outputs),
+      run_(lane_, outputs) {}
 
 void Filler::tick(Instant now) {
   now_ = now;
@@ -150,12 +151,15 @@ bool Filler::merge(const Fill& fill, const protocol::ObjectPage& page) {
   std::size_t next = 0;
   // Even an empty page carries the watermark.
   for (bool more = true; more; more = next < page.objects.size()) {
-    run_.clear();
     while (next < page.objects.size() && !run_.full()) {
-      if (!run_.add(*fill.heap, fill.shard, write_of(page.objects[next++]))) return false;
+      if (!run_.add(*fill.heap, fill.shard, write_of(page.objects[next++]))) {
+        run_.clear();
+        return false;
+      }
     }
     const Applied applied =
-        fill.heap->shard(fill.shard).fill(lane_, fill.generation, page.saved, run_.prefetched());
+        fill.heap->shard(fill.shard).fill(lane_, fill.generation, page.saved, run_.prepare());
+    run_.clear();
     fill.heap->book_repair(applied.growth_bytes);
     holdings_.counts(worker_).repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
     if (applied.status != protocol::DataStatus::kOk) return false;

@@ -133,13 +133,14 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
 
 void Replica::serve(const Call& call, const protocol::Mend& mend) {
   const Owner& owner = call.peer.owner;
-  WriteRun run;
+  WriteRun run(lane_, outputs_);
   if (!run.add(*owner.heap, mend.shard, write_of(mend.object))) {
     refuse(call, DataStatus::kBadRequest);
     return;
   }
   const Applied applied =
-      owner.heap->shard(mend.shard).mend(lane_, owner.epoch, mend.as_of, run.prefetched().front());
+      owner.heap->shard(mend.shard).mend(lane_, owner.epoch, mend.as_of, run.prepare().front());
+  run.clear();
   owner.heap->book_repair(applied.growth_bytes);
   counts_.mend_requests.add(1);
   claim_forgetting(owner.heap, mend.shard);

@@ -10,7 +10,8 @@ StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outp
     : ledger_(holdings.ledger()),
       lane_(holdings.store().lane(worker)),
       counts_(holdings.counts(worker)),
-      outputs_(outputs) {}
+      outputs_(outputs),
+      run_(lane_, outputs) {}
 
 protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write& write) {
   written_.sections.assign(write.sections.size(), DataStatus::kOk);
@@ -63,7 +64,7 @@ void StreamWriter::end_slice(const Owner& owner, const protocol::Write& write) {
 }
 
 void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
-  const std::span<const ContainerWrite> writes = run_.prefetched();
+  const std::span<const ContainerWrite> writes = run_.prepare();
   for (std::size_t i = 0; i < stretches_.size(); ++i) {
     const auto [section, first] = stretches_[i];
     const std::size_t end = i + 1 < stretches_.size() ? stretches_[i + 1].first : writes.size();

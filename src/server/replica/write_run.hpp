@@ -3,17 +3,25 @@
 
 #include <array>
 #include <span>
+#include <utility>
 
 #include "server/replica/heap_copy.hpp"
+#include "server/replica/outputs.hpp"
 
 namespace farheap::server {
 
 class WriteRun {
  public:
+  WriteRun(Lane& lane, Outputs& outputs) : lane_(lane), outputs_(outputs) {}
+
   /// A full run takes a few microseconds to apply.
   bool full() const { return size_ == kMaxWrites || bytes_ >= kMaxBytes; }
   std::size_t size() const { return size_; }
-  void clear() { size_ = bytes_ = 0; }
+  /// Call it after each `prepare()`.
+  void clear() {
+    size_ = bytes_ = 0;
+    retire_chain(lane_, std::exchange(pages_, nullptr));
+  }
 
   /// Fills in the hash. Returns false if the write is out of bounds, or belongs to another shard.
   [[nodiscard]] bool add(const HeapCopy& heap, protocol::ShardIndex shard, ContainerWrite change) {
@@ -36,7 +44,13 @@ class WriteRun {
   }
 
   /// Fetches the objects to be replaced, whole: their slots are the next ones to be written.
-  std::span<const ContainerWrite> prefetched() const {
+  std::span<const ContainerWrite> prepare() {
+    // A large value ends its run. Reads are served while it is copied.
+    if (bytes_ >= kPageBytes) {
+      Write& last = writes_[size_ - 1].write;
+      pages_ = make_pages(lane_, last.value, [this] { outputs_.serve_reads(); });
+      last.pages = &pages_;
+    }
     for (std::size_t i = 0; i < size_; ++i) {
       if (tables_[i] != nullptr) tables_[i]->prefetch_entry(writes_[i].write.hash);
     }
@@ -56,6 +70,9 @@ class WriteRun {
   static constexpr std::size_t kMaxBytes = std::size_t{16} << 10;
   static constexpr std::size_t kMaxPrefetchBytes = 512;
 
+  Lane& lane_;
+  Outputs& outputs_;
+  Piece* pages_ = nullptr;
   std::array<ContainerWrite, kMaxWrites> writes_;
   std::array<const Table*, kMaxWrites> tables_{};
   std::size_t size_ = 0;

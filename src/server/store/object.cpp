@@ -1,6 +1,7 @@
 #include "server/store/object.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "server/store/lane.hpp"
 
@@ -21,19 +22,35 @@ Piece* make_piece(Lane& lane, TableId table, std::uint64_t hash, std::string_vie
   return piece;
 }
 
-Piece* make_chain(Lane& lane, TableId table, const Write& write) {
-  Piece* first = nullptr;
-  for (std::string_view rest = write.value; !rest.empty();) {
-    // A value that all but fills a page takes it, rather than 32 small pieces.
-    const bool whole = rest.size() > kWholePieceBytes - kSmallPieceBytes;
-    const std::size_t size = std::min(rest.size(), whole ? kWholePieceBytes : kSmallPieceBytes);
-    first = make_piece(lane, table, write.hash, rest.substr(rest.size() - size), first);
-    rest.remove_suffix(size);
+/// The leading bytes that go in small pieces. A remainder that all but fills a page takes one.
+std::size_t small_part_of(std::size_t value_bytes) {
+  const std::size_t remainder = value_bytes % kWholePieceBytes;
+  return remainder > kWholePieceBytes - kSmallPieceBytes ? 0 : remainder;
+}
+
+/// Pieces are allocated in the order of reading, which suits the processor's prefetcher.
+Piece* make_chain(Lane& lane, TableId table, std::uint64_t hash, std::string_view bytes,
+                  std::size_t piece_bytes, Piece* rest, absl::FunctionRef<void()> between) {
+  std::atomic<Piece*> first{rest};
+  for (std::atomic<Piece*>* link = &first; !bytes.empty(); between()) {
+    Piece* piece = make_piece(lane, table, hash, bytes.substr(0, piece_bytes), rest);
+    bytes.remove_prefix(piece->size);
+    std::exchange(link, &piece->next)->store(piece, std::memory_order_relaxed);
   }
   return first;
 }
 
 }  // namespace
+
+Piece* make_pages(Lane& lane, std::string_view value, absl::FunctionRef<void()> between) {
+  // Compaction never moves a whole page, so these need not name their table or object.
+  return make_chain(lane, 0, 0, value.substr(small_part_of(value.size())), kWholePieceBytes,
+                    nullptr, between);
+}
+
+void retire_chain(Lane& lane, Piece* first) {
+  for (Piece* piece = first; piece != nullptr; piece = piece->next) lane.retire(piece);
+}
 
 Object* Object::make(Lane& lane, TableId table, const Write& write) {
   const std::size_t inline_bytes = sizeof(Object) + write.key.size() + write.value.size();
@@ -49,7 +66,12 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
   object->key_bytes_ = write.key.size();
   if (chained) {
     std::ranges::copy(write.key, object->body() + sizeof(Link));
-    object->first_piece().store(make_chain(lane, table, write), std::memory_order_relaxed);
+    Piece* pages = write.pages != nullptr ? std::exchange(*write.pages, nullptr)
+                                          : make_pages(lane, write.value, [] {});
+    const std::string_view start = write.value.substr(0, small_part_of(write.value.size()));
+    object->first_piece().store(
+        make_chain(lane, table, write.hash, start, kSmallPieceBytes, pages, [] {}),
+        std::memory_order_relaxed);
   } else {
     std::ranges::copy(write.value, std::ranges::copy(write.key, object->body()).out);
   }
@@ -80,9 +102,7 @@ bool Object::move_piece(Lane& lane, Piece* piece) {
 }
 
 void Object::retire(Lane& lane) {
-  if (chained()) {
-    for (Piece* piece = first_piece(); piece != nullptr; piece = piece->next) lane.retire(piece);
-  }
+  if (chained()) retire_chain(lane, first_piece());
   lane.retire(this);
 }
 

@@ -5,6 +5,8 @@
 // pages. So objects of every size draw on one pool of pages.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <cstring>
@@ -17,6 +19,7 @@
 namespace farheap::server {
 
 class Lane;
+struct Piece;
 
 /// One version of an object, or the record of its erasure, on its way into the store.
 struct Write {
@@ -26,6 +29,9 @@ struct Write {
   protocol::Version version;
   std::uint32_t checksum = 0;
   bool erased = false;
+  /// Optional: the result of `make_pages(value)`. If the write is applied, that is taken and
+  /// nulled.
+  Piece** pages = nullptr;
 };
 
 struct Piece : Slot {
@@ -35,6 +41,11 @@ struct Piece : Slot {
 
   std::string_view bytes() const { return {reinterpret_cast<const char*>(this + 1), size}; }
 };
+
+/// Copies the part of a value that goes in whole pages, calling `between` after each. It needs no
+/// lock, so a large write can do most of its work before it takes one.
+Piece* make_pages(Lane& lane, std::string_view value, absl::FunctionRef<void()> between);
+void retire_chain(Lane& lane, Piece* first);
 
 class Object : public Slot {
  public:
@@ -71,7 +82,7 @@ class Object : public Slot {
     }
     for (const Piece* piece = first_piece().load(std::memory_order_acquire); piece != nullptr;) {
       const Piece* next = piece->next.load(std::memory_order_acquire);
-      __builtin_prefetch(next);
+      if (next != nullptr) prefetch_bytes(next, kMaxSharedSlotBytes);
       visit(piece->bytes());
       piece = next;
     }

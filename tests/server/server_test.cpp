@@ -1,0 +1,80 @@
+// A whole server on real sockets, with no coordinator: settings, strangers and bad frames.
+#include "server/server.hpp"
+
+#include <gmock/gmock.h>
+
+#include <optional>
+
+#include "base/units.hpp"
+#include "cluster/scratch.hpp"
+#include "farheap/errors.hpp"
+#include "protocol/data_messages.hpp"
+#include "transport/connection.hpp"
+
+namespace farheap::server {
+namespace {
+
+class ServerTest : public testing::Test {
+ protected:
+  ServerTest() { secret.save(options.key_file); }
+
+  /// Returns the answer, or nothing if the server hangs up.
+  static std::optional<std::string> ask(const Server& server, const transport::Credentials& key,
+                                        std::string frame) {
+    transport::EventLoop loop;
+    std::optional<std::string> answer;
+    const auto connection = transport::Connection::connect(
+        loop, transport::Endpoint::parse(server.address()), key,
+        {.on_frame =
+             [&](std::string_view reply) {
+               answer = reply;
+               loop.stop();
+             },
+         .on_close = [&](const transport::CloseReason& /*reason*/) { loop.stop(); }});
+    connection->send(std::move(frame));
+    loop.run();
+    return answer;
+  }
+
+  cluster::ScratchFolder folder;
+  cluster::ReservedPort absent_coordinator;
+  transport::Credentials secret = transport::Credentials::generate_pool_secret();
+  ServerOptions options{.coordinators = absent_coordinator.address(),
+                        .key_file = folder.path() / "secret",
+                        .capacity_bytes = 8 * kMiB,
+                        .workers = 2};
+};
+
+TEST_F(ServerTest, NamesTheSettingThatCannotWork) {
+  const auto expect_refusal = [&](auto edit, const std::string& naming) {
+    ServerOptions edited = options;
+    edit(edited);
+    EXPECT_THAT([&] { const Server server(edited); },
+                testing::ThrowsMessage<InvalidArgument>(testing::HasSubstr(naming)));
+  };
+  expect_refusal([](auto& edited) { edited.capacity_bytes = 10; }, "capacity");
+  expect_refusal([](auto& edited) { edited.capacity_bytes = UINT64_MAX; }, "capacity");
+  expect_refusal([](auto& edited) { edited.workers = 0; }, "workers");
+  expect_refusal([](auto& edited) { edited.advertise = "0.0.0.0:1"; }, "advertise");
+  expect_refusal([](auto& edited) { edited.key_file += "-absent"; }, "secret-absent");
+  expect_refusal([](auto& edited) { edited.plugins = {"/absent.so"}; }, "/absent.so");
+}
+
+TEST_F(ServerTest, RefusesAnAddressThatAnotherServerListensAt) {
+  const Server first(options);
+  options.listen = first.address();
+  EXPECT_THROW(const Server second(options), InvalidArgument);
+}
+
+TEST_F(ServerTest, HangsUpOnAWrongKeyOrAMalformedFrameAndGoesOnServing) {
+  const Server server(options);
+  const std::string ping = protocol::encode(protocol::DataRequest{7, protocol::Ping{}});
+  const transport::Credentials tenant = secret.for_tenant("blue");
+  EXPECT_EQ(ask(server, transport::Credentials::generate_pool_secret(), ping), std::nullopt);
+  EXPECT_EQ(ask(server, tenant, "not a request"), std::nullopt);
+  EXPECT_EQ(ask(server, tenant, ping),
+            protocol::encode(protocol::DataReply{7, protocol::Acknowledged{}}));
+}
+
+}  // namespace
+}  // namespace farheap::server
