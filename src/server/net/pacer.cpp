@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollAfterRead = 2ms;
 constexpr Duration kPollAfterWork = 100us;
+constexpr Duration kReadsExpectedFor = 1s;
 constexpr Duration kYieldAfter = 30us;
 constexpr Duration kStall = 50us;
 constexpr Duration kCheckEvery = 20ms;
@@ -38,7 +39,10 @@ void Pacer::looked_for_reads(Instant now, bool found) {
   advance(now, found ? kPollAfterRead : Duration::zero());
 }
 
-void Pacer::worked(Instant now) { advance(now, kPollAfterWork); }
+void Pacer::worked(Instant now) {
+  // A server of second copies sees few reads, but each is a late one that must not wait again.
+  advance(now, now - last_read_ < kReadsExpectedFor ? kPollAfterRead : kPollAfterWork);
+}
 
 void Pacer::advance(Instant now, Duration poll_for) {
   const Duration took = now - std::exchange(now_, now);
