@@ -108,7 +108,8 @@ class Program {
 
   /// A node's settings come from its flags, and failing those from its file.
   CLI::App& node_command(const std::string& name, const std::string& help,
-                         std::vector<std::string> required, std::function<int()> action) {
+                         const std::vector<std::string>& required,
+                         const std::function<int()>& action) {
     CLI::App& added = command(app_, name, help, [=, this] {
       complete_settings(*app_.get_subcommand(name), required);
       return action();

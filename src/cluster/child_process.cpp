@@ -83,12 +83,11 @@ struct Plan {
   _exit(127);
 }
 
-/// Unlike fork, vfork neither copies nor write-protects a large parent's memory.
+/// posix_spawn cannot tie the child's life to the parent's, and fork would write-protect all of a
+/// large parent's memory.
 [[gnu::noinline]] pid_t start(const Plan& plan) {
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) become(plan);
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
   if (pid < 0) throw_errno(std::string("cannot start ") + plan.program);
   return pid;
 }

@@ -44,6 +44,7 @@ std::string node_name(NodeKind kind, std::size_t index) {
 
 Launch plan_etcd(const ClusterOptions& options, const Layout& layout, std::size_t index) {
   std::vector<std::string> members;
+  members.reserve(layout.etcd_peers.size());
   for (const std::string& peer : layout.etcd_peers) {
     members.push_back(node_name(NodeKind::kEtcd, members.size()) + "=" + url_of(options, peer));
   }

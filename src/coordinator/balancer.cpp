@@ -75,7 +75,13 @@ void Balancer::tick() {
   if (pool_.now < due_at_ || !pool_.policy.rebalance) return;
   due_at_ = pool_.now + kInterval;
   survey();
-  if (ranked_.size() < 3) return;
+  // Moves would take bandwidth from a repair. One that is stuck may need the room that they make.
+  const auto repairs = [](const Server* server) {
+    return server->assigned.repairing &&
+           std::ranges::count(server->latest.fills, protocol::FillState::kRunning,
+                              &protocol::FillReport::state) > 0;
+  };
+  if (ranked_.size() < 3 || std::ranges::any_of(ranked_, repairs)) return;
   std::erase_if(overloaded_, [&](const auto& entry) { return !entry.second.active(pool_.now); });
   const double least = fullness(*ranked_.front());
   // A server far below the mean, such as a new one, draws from every server above it.

@@ -177,9 +177,9 @@ void Catalog::count_copies(HeapId heap, const Shard& shard, int step) {
   for_each_holder(shard, [&](ServerId id) {
     Assignment& assigned = roster_.at(id).assigned;
     assigned.copies += static_cast<std::uint64_t>(step);
-    if ((assigned.copies_by_heap[heap] += static_cast<std::uint32_t>(step)) == 0) {
-      assigned.copies_by_heap.erase(heap);
-    }
+    std::uint32_t& of_heap = assigned.copies_by_heap[heap];
+    of_heap += static_cast<std::uint32_t>(step);
+    if (of_heap == 0) assigned.copies_by_heap.erase(heap);
   });
 }
 

@@ -28,6 +28,7 @@ void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
     Server& target = pool.roster.at(member.server);
     target.assigned.incoming_bytes += bytes - target.bytes_in(heap.id(), index);
     ++target.assigned.transfers;
+    if (shard.members.size() == 2 && member.source != 0) target.assigned.repairing = true;
   }
   if (shard.members.size() > 2) {
     Assignment& leaver = pool.roster.at(shard.members[1].server).assigned;
@@ -132,6 +133,7 @@ void Repairer::recount_transfers() {
   for (auto& [id, server] : pool_.roster.servers()) {
     server.assigned.incoming_bytes = server.assigned.outgoing_bytes = 0;
     server.assigned.transfers = 0;
+    server.assigned.repairing = false;
   }
   for (const HeapId id : pool_.unsettled) {
     const Heap* heap = pool_.catalog.find(id);

@@ -52,6 +52,21 @@ TEST_F(Failure, AKilledServerIsReplacedAtOnceAndOnlyItsShardsStall) {
   EXPECT_LE(members(heap, 0).size(), 4U);
 }
 
+TEST_F(Failure, RebalancingWaitsUntilARepairHasEnded) {
+  start(8);
+  heap = open("a", kMiB);
+  run_for(1s);
+  set_fills(FillState::kRunning);
+  kill(3);
+  run_for(500ms);
+  const ServerId added = add_server();
+  run_for(10s);
+  EXPECT_FALSE(members(heap).contains(added));
+  set_fills(FillState::kDone);
+  run_for(10s);
+  EXPECT_TRUE(members(heap).contains(added));
+}
+
 TEST_F(Failure, AServerRestartedAtItsAddressIsANewMember) {
   start_one_shard(2);
   set_fills(FillState::kRunning);

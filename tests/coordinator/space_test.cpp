@@ -77,8 +77,8 @@ TEST(Ration, IsNeverOverspentHoweverLateAndUnevenTheReports) {
     std::mt19937_64 random(seed);
     Ration ration;
     std::array<std::uint64_t, 8> spent{};
-    std::vector<Ration::Demand> reports;
-    for (ServerId id = 0; id < spent.size(); ++id) reports.push_back({id, 0, kBudget});
+    std::vector<Ration::Demand> reports(spent.size());
+    for (ServerId id = 0; id < spent.size(); ++id) reports[id] = {id, 0, kBudget};
     for (std::uint64_t tick = 0; tick < 300; ++tick) {
       const Instant now = Instant{} + 50ms * tick;
       ration.want(random() % spent.size(), random() % 5000, now);
