@@ -137,7 +137,10 @@ void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
     WritePin chunk = write_chunk(position, visit(position, Access::kNormal).access);
     return store_one(chunk, position, element);
   }
-  // A blind put could bring back an element that another thread has just removed.
+  if (space().is_local(bytes_of(position))) {
+    return write_chunk(position, Access::kNormal).assign(element);
+  }
+  // Without the lock, a blind put could bring back an element that another thread has just removed.
   const auto lock = lock_after_flush();
   if (!ItemRange{begin(), end()}.contains(position)) throw_removed();
   space().put(bytes_of(position), element);
