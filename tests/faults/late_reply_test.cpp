@@ -52,6 +52,7 @@ TEST_F(LateReply, ForAFreedObjectNeverFillsAnother) {
   open();
   const auto make_all = [&](Version version) {
     std::vector<Ptr<std::string>> made;
+    made.reserve(kFew.size());
     for (std::uint32_t key = 0; key < kFew.end; ++key)
       made.push_back(heap().make<std::string>(table().value(key, version)));
     return made;

@@ -11,7 +11,7 @@ namespace {
 bool has_shard_only_on(const nlohmann::json& heap, const std::set<std::string>& addresses) {
   return std::ranges::any_of(heap.at("shards"), [&](const nlohmann::json& shard) {
     return std::ranges::all_of(shard.at("copies"), [&](const nlohmann::json& copy) {
-      return copy.at("state") != "complete" ||
+      return copy.at("state").get<std::string>() != "complete" ||
              addresses.contains(copy.at("address").get<std::string>());
     });
   });
