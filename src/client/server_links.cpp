@@ -15,6 +15,7 @@ using protocol::DataReply;
 using protocol::DataStatus;
 using protocol::ServerId;
 
+constexpr Duration kPingAfter = 25ms;
 constexpr Duration kSuspectAfter = 50ms;
 constexpr Duration kReportAfter = 250ms;
 constexpr Duration kRedialAfter = 10s;
@@ -84,8 +85,25 @@ void ServerLinks::request(ServerId server, std::uint64_t id,
 }
 
 void ServerLinks::probe(ServerId server) {
-  const Peer* peer = find(server);
-  if (peer != nullptr && !owes(*peer)) request(server, protocol::Ping{}, [](const auto*) {});
+  const auto found = peers_.find(server);
+  if (found != peers_.end() && !owes(found->second)) ping(server, found->second);
+}
+
+void ServerLinks::ping(ServerId server, Peer& peer) {
+  if (std::exchange(peer.pinged, true)) return;
+  request(server, protocol::Ping{}, [&peer](const auto*) { peer.pinged = false; });
+}
+
+// A server that is busy with a long request still answers a ping, and one that is sending a long
+// reply over a slow link cannot, but its bytes keep coming. Neither should be taken for dead.
+void ServerLinks::seek_life(ServerId server, Peer& peer) {
+  if (!peer.welcomed || !owes(peer) || !context_.due(overdue_at(peer, kPingAfter))) return;
+  const std::uint64_t received = context_.io.received_bytes(peer.link);
+  if (std::exchange(peer.received_bytes, received) != received) {
+    peer.owing_since = context_.now;
+  } else {
+    ping(server, peer);
+  }
 }
 
 void ServerLinks::note_behind(ServerId server) {
@@ -146,6 +164,7 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
     return;
   }
   if (peer->welcomed) peer->owing_since = context_.now;
+  peer->received_bytes = context_.io.received_bytes(link);
   if (const auto* refusal = answer_in<protocol::Refusal>(&reply->body)) {
     context_.heed(refusal->status);
   }
@@ -215,6 +234,7 @@ void ServerLinks::disconnect(Peer& peer) {
 
 void ServerLinks::connect() {
   for (auto& [server, peer] : peers_) {
+    seek_life(server, peer);
     if (peer.link != 0 && owes(peer) &&
         context_.due(std::max(overdue_at(peer, kRedialAfter), peer.dialled_at + kRedialAfter))) {
       disconnect(peer);
@@ -225,6 +245,7 @@ void ServerLinks::connect() {
 
 void ServerLinks::watch() {
   for (auto& [server, peer] : peers_) {
+    if (owes(peer)) context_.due(overdue_at(peer, kPingAfter));
     if (owes(peer) && context_.due(overdue_at(peer, kReportAfter)) &&
         context_.due(peer.report_at)) {
       report(server, peer);

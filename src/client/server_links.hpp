@@ -73,6 +73,8 @@ class ServerLinks {
     std::size_t unanswered_bytes = 0;
     /// Since when it has owed us a sign of life: a welcome, or else any answer.
     Instant owing_since;
+    std::uint64_t received_bytes = 0;  // As of then.
+    bool pinged = false;
     Instant greet_at;
     Duration backoff{};
     Instant dialled_at;
@@ -91,6 +93,8 @@ class ServerLinks {
   void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
   void back_off(Peer& peer) const;
   void disconnect(Peer& peer);
+  void ping(protocol::ServerId server, Peer& peer);
+  void seek_life(protocol::ServerId server, Peer& peer);
   void report(protocol::ServerId server, Peer& peer);
 
   SessionContext& context_;

@@ -94,6 +94,10 @@ void SessionDriver::send(LinkId link, std::span<const transport::SharedBytes> pa
   sends_.fetch_add(slices(queued + bytes) - slices(queued), std::memory_order_relaxed);
 }
 
+std::uint64_t SessionDriver::received_bytes(LinkId link) const {
+  return links_.at(link).connection->received_bytes();
+}
+
 void SessionDriver::hang_up(LinkId link) { links_.erase(link); }
 
 void SessionDriver::publish(const RouteTable& table) {

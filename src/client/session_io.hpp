@@ -45,6 +45,8 @@ class SessionIo {
   virtual void dial(LinkId link, const std::string& address) = 0;
   /// Sends the concatenation of `parts` as one frame.
   virtual void send(LinkId link, std::span<const transport::SharedBytes> parts) = 0;
+  /// Any count that rises as bytes arrive, within a frame too.
+  virtual std::uint64_t received_bytes(LinkId link) const = 0;
   /// No event follows for this link.
   virtual void hang_up(LinkId link) = 0;
   virtual void publish(const RouteTable& routes) = 0;

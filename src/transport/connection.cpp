@@ -29,6 +29,8 @@ void Connection::send(std::span<const SharedBytes> parts) { stream_->send(parts)
 
 void Connection::flush() { stream_->flush(); }
 
+std::uint64_t Connection::received_bytes() const { return stream_->received_bytes(); }
+
 std::size_t Connection::queued_bytes() const { return stream_->queued_bytes(); }
 
 void Connection::pause_reading(bool paused) { stream_->pause_reading(paused); }

@@ -86,6 +86,8 @@ class Connection {
   /// Writes one slice now, instead of in the loop's next turn.
   void flush();
   std::size_t queued_bytes() const;
+  /// Rises while a long frame is still arriving.
+  std::uint64_t received_bytes() const;
 
   /// While paused, no frame is delivered, and TCP pushes back on the peer.
   void pause_reading(bool paused);

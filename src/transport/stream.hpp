@@ -32,6 +32,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void close();
 
   bool is_open() const { return opened_ && !closed(); }
+  std::uint64_t received_bytes() const { return wire_ ? wire_->bytes_received() : 0; }
   std::size_t queued_bytes() const { return queue_.bytes() + (wire_ ? wire_->unsent_bytes() : 0); }
   const TlsSession& tls() const { return tls_; }
   const Endpoint& peer() const { return peer_; }

@@ -54,6 +54,14 @@ TEST_F(Hazard, AMemberThatMissesANewEpochIsReplacedToo) {
   audit(sim);
 }
 
+TEST_F(Hazard, AServerThatIsSlowOverALongRequestIsNotReplaced) {
+  start({});
+  const auto shards = sim.record().shards;
+  for (const auto& server : sim.servers) server->keep_busy(10s);
+  EXPECT_EQ(await(owner->call_agent_around(0)), Outcome::kOk);
+  EXPECT_EQ(sim.record().shards, shards);
+}
+
 TEST_F(Hazard, ACoordinatorThatWakesFromAPauseReplacesNobody) {
   start({.servers = 4});
   const auto shards = sim.record().shards;

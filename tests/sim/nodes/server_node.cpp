@@ -78,7 +78,7 @@ void ServerNode::on_close(Socket socket) {
 // Long requests run a few slices at a time, so that writes and records land in the middle of them.
 void ServerNode::work_soon() {
   if (std::exchange(work_due_, true)) return;
-  after(world().up_to(100us), [this] {
+  after(std::max(busy_until_ - world().now(), world().up_to(100us)), [this] {
     work_due_ = false;
     replica_.tick(world().now());
     if (replica_.work()) {

@@ -29,6 +29,8 @@ class ServerNode final : public Process, private server::Outputs {
   /// Flips a bit of the stored value. False if there is none.
   bool corrupt(protocol::HeapId heap, Key key);
   bool has_tombstone(protocol::HeapId heap, Key key);
+  /// Puts off scans, agent calls and other long requests.
+  void keep_busy(Duration duration) { busy_until_ = world().now() + duration; }
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;
@@ -55,6 +57,7 @@ class ServerNode final : public Process, private server::Outputs {
   server::DatagramReads reads_;
   std::map<Socket, std::string> coordinator_links_;
   std::map<Socket, server::Owner> channels_;  // A channel has its connection's number.
+  Instant busy_until_;
   bool work_due_ = false;
   bool tick_due_ = false;
   bool report_due_ = false;

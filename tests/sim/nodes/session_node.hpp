@@ -55,6 +55,7 @@ class SessionNode : public Process, private client::SessionIo {
  private:
   void dial(client::LinkId link, const std::string& address) override;
   void send(client::LinkId link, std::span<const transport::SharedBytes> parts) override;
+  std::uint64_t received_bytes(client::LinkId /*link*/) const override { return 0; }
   void hang_up(client::LinkId link) override;
   void publish(const client::RouteTable& routes) override { routes_ = routes; }
   void release() override;
