@@ -64,6 +64,29 @@ TEST_P(HalfWritten, AnOustedCopyCannotBringItBackAfterTheFirstRead) {
   audit(sim);
 }
 
+TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {
+  start({.shards = 1});
+  const std::size_t leading = holder(0, 0);
+  const std::size_t lagging = holder(0, 1);
+  // Each takes a frame of its own, and they are levelled in this order.
+  const std::vector<Key> keys{10, 12, 14, 16, 18, 20, 22, 24, 26, 28};
+  sim.network.block(owner->address(), server_address(lagging));
+  for (const Key key : keys) owner->write({{key, 80'000, false}});
+  world.run_for(10ms);
+  crash_owner();
+
+  owner = &sim.start_owner({.take_over = true});
+  const auto levelled = [&](std::size_t server, Key key) {
+    return sim.servers[server]->version(sim.record().heap, key).owner_epoch == 2;
+  };
+  ASSERT_TRUE(eventually([&] { return levelled(leading, keys.front()); }));
+  sim.network.block(owner->address(), "*");
+  ASSERT_FALSE(levelled(leading, keys.back()) || levelled(lagging, keys.back()));
+  crash_owner();
+  reopen({.take_over = true});
+  EXPECT_TRUE(stored(leading, keys.back()) == stored(lagging, keys.back()));
+}
+
 TEST_F(Hazard, ACrashedOwnersLateWritesAreRefused) {
   start({});
   const Value before = get(0);

@@ -135,6 +135,11 @@ Value ServerNode::stored(protocol::HeapId heap, Key key) {
   return std::string(object->value(scratch));
 }
 
+protocol::Version ServerNode::version(protocol::HeapId heap, Key key) {
+  const server::Object* object = find(heap, key);
+  return object == nullptr ? protocol::Version{} : object->version();
+}
+
 bool ServerNode::has_tombstone(protocol::HeapId heap, Key key) {
   const server::Object* object = find(heap, key);
   return object != nullptr && object->erased();

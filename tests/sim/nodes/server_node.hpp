@@ -26,7 +26,8 @@ class ServerNode final : public Process, private server::Outputs {
 
   // These look behind the protocol's back.
   Value stored(protocol::HeapId heap, Key key);
-  /// Flips a bit of the stored value. False if there is none.
+  protocol::Version version(protocol::HeapId heap, Key key);
+  /// Changes a byte of the stored value. False if there is none.
   bool corrupt(protocol::HeapId heap, Key key);
   bool has_tombstone(protocol::HeapId heap, Key key);
   /// Puts off scans, agent calls and other long requests.
