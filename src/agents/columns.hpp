@@ -30,6 +30,17 @@ std::size_t find_field(const Schema& schema, std::string_view name);
 std::size_t decoded_bytes(Rows rows, std::size_t begin, std::size_t end);
 std::size_t decoded_bytes(const Columns& columns);
 
+inline void append_cell(Column& to, const Column& from, std::size_t row) {
+  if (from.is_null(row)) {
+    to.push_null();
+  } else if (to.type == ColumnType::kString) {
+    to.push_text(from.text(row));
+  } else if (to.type == ColumnType::kFloat64) {
+    to.push_float(from.floats[row]);
+  } else {
+    to.push_int(from.ints[row]);
+  }
+}
 void append_range(Column& to, const Column& from, std::size_t begin, std::size_t end);
 void append_picked(Column& to, const Column& from, Indices picked);
 void append_range(Columns& to, Rows from, std::size_t begin, std::size_t end);

@@ -135,16 +135,7 @@ template <class TakeFirst>
 void choose(Column& out, const Column& first, const Column& second, TakeFirst take_first) {
   out.clear();
   for (std::size_t i = 0; i < first.size(); ++i) {
-    const Column& from = take_first(i) ? first : second;
-    if (from.is_null(i)) {
-      out.push_null();
-    } else if (out.type == ColumnType::kString) {
-      out.push_text(from.text(i));
-    } else if (out.type == ColumnType::kFloat64) {
-      out.push_float(from.floats[i]);
-    } else {
-      out.push_int(from.ints[i]);
-    }
+    append_cell(out, take_first(i) ? first : second, i);
   }
 }
 

@@ -87,7 +87,7 @@ bool KeyTable::hash_is_key(Rows keys) const {
 
 std::uint32_t KeyTable::add(Rows keys, std::size_t row, std::uint64_t hash, std::size_t slot) {
   const auto id = static_cast<std::uint32_t>(size_++);
-  append_range(keys_, keys, row, row + 1);
+  for (std::size_t i = 0; i < keys_.size(); ++i) append_cell(keys_[i], *keys[i], row);
   slots_[slot] = {hash, id};
   if (size_ * (size_ < kSmallInts ? 4 : 2) <= slots_.size()) return id;
   std::vector<Slot> larger(slots_.size() * 2);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "agents/plan.hpp"
+#include "agents/word_sort.hpp"
 
 namespace farheap::agents {
 
@@ -25,6 +26,10 @@ class RowOrder {
   Columns sorted(Rows rows, std::size_t limit = SIZE_MAX) const;
 
  private:
+  /// Sorts rows that agree before this byte of this key, and then each run that agrees there too.
+  void sort(Rows rows, std::span<RowWord> entries, std::size_t key, std::size_t offset,
+            std::vector<RowWord>& scratch) const;
+
   std::vector<OrderKey> keys_;
 };
 

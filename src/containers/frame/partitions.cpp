@@ -10,7 +10,8 @@ namespace farheap::frame {
 namespace {
 
 /// More would only leave the processor's caches, and threads without work.
-constexpr std::size_t kMaxLeafBytes = std::size_t{32} << 20;
+constexpr std::size_t kMaxLeafBytes = std::size_t{16} << 20;
+constexpr std::size_t kAimedPartitionBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxFanOut = 256;
 constexpr int kPartitionKeyShift = 48;
 
@@ -21,10 +22,11 @@ std::size_t leaf_bytes(const Resources& resources) {
 }
 
 std::size_t fan_out(const Resources& resources, std::uint64_t decoded_bytes) {
-  // Each partition holds up to a group's worth of rows that it has not yet stored.
+  // Each partition holds rows that it has not yet stored, on average under half a full group.
   const std::size_t most =
-      std::clamp<std::size_t>(resources.memory_bytes / 2 / agents::kMaxDecodedBytes, 4, kMaxFanOut);
-  return std::clamp<std::size_t>(decoded_bytes / (leaf_bytes(resources) / 2 + 1), 2, most);
+      std::clamp<std::size_t>(resources.memory_bytes / agents::kMaxDecodedBytes, 4, kMaxFanOut);
+  return std::clamp<std::size_t>(
+      decoded_bytes / std::min(leaf_bytes(resources) / 2 + 1, kAimedPartitionBytes), 2, most);
 }
 
 Partitions::Partitions(const Job& job, const Schema& schema, std::size_t count)

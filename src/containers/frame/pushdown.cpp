@@ -4,6 +4,7 @@
 
 #include "agents/query_agent.hpp"
 #include "agents/registry.hpp"
+#include "base/pause_point.hpp"
 #include "runtime/agent_calls.hpp"
 
 namespace farheap::frame {
@@ -24,6 +25,7 @@ bool may_reduce(const Job& job) {
 }
 
 agents::Partial decode_partial(std::string_view bytes) {
+  pause_point("agent.replied");
   std::optional<agents::Partial> partial = protocol::decode<agents::Partial>(bytes);
   if (!partial)
     throw InvalidArgument("a server's agent gave a malformed result; check its version");

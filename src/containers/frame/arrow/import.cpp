@@ -142,7 +142,7 @@ Column import_column(const ArrowSchema& schema, const ArrowArray& array, std::in
     }
     const auto entry = static_cast<std::size_t>(values.ints[row]);
     require(entry < entries.size(), "has an index outside its dictionary");
-    agents::append_range(column, entries, entry, entry + 1);
+    agents::append_cell(column, entries, entry);
   }
   return column;
 }
