@@ -35,3 +35,8 @@ farheap_bench_test(ScanBesideMainJob scan --cap 32MiB --data 32MiB --vector 32Mi
                    --servers 2 --beside 2e4 --seconds 0.5)
 farheap_bench_test(Containers containers --cap 128MiB --data 64MiB --cores 2 --servers 2
                    --elements 65536 --threads 2)
+farheap_bench_test(DataFrame dataframe --cap 64MiB --data 96MiB --cores 2 --servers 3 --passes 1)
+farheap_bench_test(DataFrameSpilling dataframe --spill --cap 64MiB --data 16MiB --cores 2 --servers 3
+                   --passes 1)
+farheap_bench_test(DataFrameBeside dataframe ${small} --servers 3 --frame 16MiB --beside 2e4
+                   --seconds 1)

@@ -1,1 +1,12 @@
-farheap_test(frame_test farheap_test_support)
+find_package(nlohmann_json REQUIRED)
+find_program(FARHEAP_PYTHON python3 PATHS /usr/bin NO_DEFAULT_PATH DOC "A Python that has pandas")
+
+farheap_test(frame_test farheap_test_support nlohmann_json::nlohmann_json)
+target_include_directories(frame_test PRIVATE ${PROJECT_SOURCE_DIR}/examples)
+add_dependencies(frame_test grep-agent example-agent-plugin)
+target_compile_definitions(
+  frame_test
+  PRIVATE FARHEAP_PYTHON="${FARHEAP_PYTHON}"
+          FARHEAP_PANDAS_SCRIPT="${CMAKE_CURRENT_SOURCE_DIR}/pandas_answers.py"
+          FARHEAP_GREP_PLUGIN="$<TARGET_FILE:grep-agent>"
+          FARHEAP_GREP_EXAMPLE="$<TARGET_FILE:example-agent-plugin>")

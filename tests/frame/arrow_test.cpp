@@ -1,0 +1,107 @@
+#include "farheap/arrow.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cstring>
+
+#include "frame/model.hpp"
+
+namespace farheap::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+/// A column as another library would export it, over buffers that the test owns.
+struct Foreign {
+  Foreign(const char* format, std::int64_t length, std::vector<const void*> data)
+      : buffers(std::move(data)),
+        schema{.format = format, .name = "c"},
+        array{.length = length,
+              .null_count = -1,
+              .n_buffers = std::ssize(buffers),
+              .buffers = buffers.data()} {}
+
+  /// Imports it as the one child of a struct array, and checks that both were released.
+  Table import(std::int64_t struct_offset = 0) {
+    ArrowSchema* field = &schema;
+    ArrowArray* child = &array;
+    const void* no_nulls = nullptr;
+    const auto release = [](auto* structure) { structure->release = nullptr; };
+    outer_schema = {.format = "+s", .n_children = 1, .children = &field, .release = release};
+    outer_array = {.length = array.length - struct_offset,
+                   .offset = struct_offset,
+                   .n_buffers = 1,
+                   .n_children = 1,
+                   .buffers = &no_nulls,
+                   .children = &child,
+                   .release = release};
+    return table_of(import_arrow(&outer_schema, &outer_array));
+  }
+  ~Foreign() {
+    EXPECT_EQ(outer_schema.release, nullptr);
+    EXPECT_EQ(outer_array.release, nullptr);
+  }
+
+  std::vector<const void*> buffers;
+  ArrowSchema schema;
+  ArrowArray array;
+  ArrowSchema outer_schema{};
+  ArrowArray outer_array{};
+};
+
+TEST(ArrowTest, ExportsTheStandardLayoutAndImportsItAgain) {
+  for (const std::int64_t count : {0, 1, 1000}) {
+    const Table rows = sample_table(9, 0, count);
+    ArrowSchema schema{};
+    ArrowArray array{};
+    export_arrow(batch_of(sample_schema(), rows), &schema, &array);
+    const Batch back = import_arrow(&schema, &array);
+    EXPECT_EQ(back.schema, sample_schema());
+    EXPECT_TRUE(same_rows(table_of(back), rows));
+    EXPECT_THAT(refusal([&] { import_arrow(&schema, &array); }), HasSubstr("released"));
+  }
+}
+
+TEST(ArrowTest, AChildThatIsMovedOutOutlivesItsParent) {
+  ArrowSchema schema{};
+  ArrowArray array{};
+  export_arrow(batch_of({{"s", ColumnType::kString}}, {{"ab"}, {Cell{}}, {"c"}}), &schema, &array);
+  EXPECT_STREQ(schema.children[0]->format, "U");
+  ArrowArray child = *array.children[0];
+  array.children[0]->release = nullptr;
+  array.release(&array);
+  schema.release(&schema);
+
+  EXPECT_EQ(child.null_count, 1);
+  EXPECT_EQ(*static_cast<const std::uint8_t*>(child.buffers[0]), 0b101);
+  EXPECT_THAT(std::span(static_cast<const std::int64_t*>(child.buffers[1]), 4),
+              ::testing::ElementsAre(0, 2, 2, 3));
+  EXPECT_EQ(std::memcmp(child.buffers[2], "abc", 3), 0);
+  child.release(&child);
+}
+
+TEST(ArrowTest, ImportsOtherWidthsOffsetsAndDictionaries) {
+  const std::array<std::int16_t, 5> shorts = {9, 9, 1, 9, 0};
+  const std::uint8_t validity = 0b10111;
+  Foreign indices("s", 4, {&validity, shorts.data()});
+  indices.array.offset = 1;
+  EXPECT_TRUE(same_rows(indices.import(1), {{1}, {Cell{}}, {0}}));
+
+  const std::array<std::int32_t, 3> offsets = {0, 2, 5};
+  Foreign words("u", 2, {nullptr, offsets.data(), "noyes"});
+  indices.schema.dictionary = &words.schema;
+  indices.array.dictionary = &words.array;
+  EXPECT_TRUE(same_rows(indices.import(1), {{"yes"}, {Cell{}}, {"no"}}));
+  EXPECT_THAT(refusal([&] { indices.import(); }), HasSubstr("outside its dictionary"));
+
+  const std::int64_t big = -2000;
+  EXPECT_EQ(Foreign("tsn:UTC", 1, {nullptr, &big}).import()[0][0],
+            Cell(Timestamp(std::chrono::microseconds(-2))));
+  const std::int64_t fine = 1;
+  EXPECT_THAT(refusal([&] { Foreign("tsn:", 1, {nullptr, &fine}).import(); }), HasSubstr("finer"));
+  EXPECT_THAT(refusal([&] { Foreign("L", 1, {nullptr, &big}).import(); }), HasSubstr("too large"));
+  EXPECT_THAT(refusal([&] { Foreign("+l", 1, {}).import(); }), HasSubstr("\"c\" has the format"));
+}
+
+}  // namespace
+}  // namespace farheap::testing

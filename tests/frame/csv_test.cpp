@@ -1,0 +1,185 @@
+// CSV as people save it: it loads correctly, or fails with the line and the cause.
+#include "farheap/csv.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <fstream>
+#include <sstream>
+
+#include "frame/model.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing {
+namespace {
+
+using namespace std::chrono;
+using namespace std::string_literals;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+class CsvTest : public SmallHeapTest {
+ protected:
+  DataFrame load(const std::string& text, const CsvReadOptions& options = {}) {
+    auto frame = heap().temporary<DataFrame>();
+    std::istringstream input(text);
+    read_csv(frame, input, options);
+    return frame;
+  }
+  Table rows(const std::string& text, const CsvReadOptions& options = {}) {
+    return table_of(load(text, options));
+  }
+  std::string fault(const std::string& text, const CsvReadOptions& options = {}) {
+    return refusal([&] { load(text, options); });
+  }
+};
+
+std::string repeat(const std::string& line, int times) {
+  std::string text;
+  while (times-- > 0) text += line;
+  return text;
+}
+
+TEST_F(CsvTest, LoadsTheSameRowsHoweverTheyWereSaved) {
+  const Table expected = {{1, 2.5, "a;b"}, {2, {}, "two\nlines"}, {{}, -0.125, {}}};
+  for (const std::string& text : {
+           "n,x,s\n1,2.5,a;b\n2,,\"two\nlines\"\n,-0.125,\n"s,
+           "\xEF\xBB\xBFn,x,s\r\n1,2.5,a;b\r\n2,NA,\"two\nlines\"\r\n,-.125,"s,
+           "n,x,s\r1,2.5,a;b\r2,,\"two\nlines\"\r,-125e-3,\r"s,
+           "n;x;s\n1;2,5;\"a;b\"\n2;;\"two\nlines\"\n;-0,125;\n;;\n;;\n"s,
+           "sep=|\nn|x|s\n1|2.5|a;b\n2||\"two\nlines\"\n|-0.125|\n"s,
+           "\n\nn\tx\ts\n\n1\t2.5\ta;b\n  \n2\t\t\"two\nlines\"\n\t-0.125\t\n\n"s,
+           " n , x ,s\n\"1\", +2.5 ,\"a;b\"\n2,\"\",\"two\nlines\"\n\"\",-0.125,\n"s,
+       }) {
+    const DataFrame frame = load(text);
+    EXPECT_EQ(frame.schema(), (Schema{{"n", ColumnType::kInt64},
+                                      {"x", ColumnType::kFloat64},
+                                      {"s", ColumnType::kString}}))
+        << text;
+    EXPECT_TRUE(same_rows(table_of(frame), expected)) << text;
+  }
+}
+
+TEST_F(CsvTest, InfersTypesFromEveryRowAndLosesNothing) {
+  EXPECT_EQ(rows("a\n" + repeat("1\n", 200'000) + "0.5\n").back(), Row{0.5});
+  EXPECT_EQ(rows("zip\n" + repeat("12345\n", 99) + "08123\n").back(), Row{"08123"});
+  EXPECT_EQ(rows("a\n9007199254740993\n")[0], Row{9'007'199'254'740'993});
+  EXPECT_EQ(rows("a\n9007199254740993\n0.5\n")[0], Row{"9007199254740993"});
+  EXPECT_EQ(rows("a,b,c,d\n99999999999999999999,+14155550123,1e999,01/02/2024\n")[0],
+            (Row{"99999999999999999999", "+14155550123", "1e999", "01/02/2024"}));
+  EXPECT_TRUE(same_rows(rows("country,ok\nNA,TRUE\n\"\",false\n FR ,\n"),
+                        {{"NA", true}, {"", false}, {" FR ", {}}}));
+  const Timestamp noon = sys_days(2024y / February / 29) + 12h;
+  EXPECT_TRUE(same_rows(rows("t\n2024-02-29\n2024/2/29 12:00\n2024-02-29T13:30:00.25+01:30\n"),
+                        {{noon - 12h}, {noon}, {noon + 250ms}}));
+  EXPECT_EQ(rows("t\n2024-02-29 12:00:00.0000001\n")[0], Row{"2024-02-29 12:00:00.0000001"});
+  EXPECT_EQ(load("a,b\n").schema().size(), 2);
+}
+
+TEST_F(CsvTest, TakesOptionsForWhatItCannotKnow) {
+  EXPECT_EQ(rows("a;b\n1.234;x\n", {.thousands = '.'})[0], (Row{1234, "x"}));
+  EXPECT_EQ(rows("a;b\n1.234,5;x\n", {.thousands = '.'})[0], (Row{1234.5, "x"}));
+  EXPECT_EQ(rows("a;b\n1,234;x\n", {.decimal = ','})[0], (Row{1.234, "x"}));
+  EXPECT_EQ(rows("a\n\xE9\n", {.encoding = "WINDOWS-1252"})[0], Row{"é"});
+  EXPECT_EQ(rows("\xFF\xFE"
+                 "a\0\n\0"
+                 "7\0"s,
+                 {.encoding = "UTF-16"})[0],
+            Row{7});
+  EXPECT_EQ(rows("The \"title\r\n\r\na,b\n1,2\n", {.skip_lines = 1})[0], (Row{1, 2}));
+  EXPECT_EQ(rows("1,2\n", {.column_names = {"a", "b"}, .types = {{"b", ColumnType::kString}}})[0],
+            (Row{1, "2"}));
+  EXPECT_EQ(rows("t\n01/02/2024\n", {.timestamp_format = "%d/%m/%Y"})[0],
+            Row{Timestamp(sys_days(2024y / February / 1))});
+  EXPECT_EQ(rows("a,b\n1,2\n,\n", {.keep_empty_rows = true}).size(), 2);
+}
+
+TEST_F(CsvTest, NamesTheLineAndTheCause) {
+  const std::string start = "a,b\r\n1,\"x\r\ny\"\r\n\r\n";  // Four lines.
+  EXPECT_THAT(fault(start + "1,2,3\n"), StartsWith("line 5: the row has 3 cells"));
+  EXPECT_THAT(fault(start + "1"), StartsWith("line 5: the row has 1 cells"));
+  EXPECT_THAT(fault(start + "1,5\" pipe\n"), StartsWith("line 5: a quote is out of place"));
+  EXPECT_THAT(fault(start + "1,\"open\n2,b\n"), StartsWith("line 5: a quote is never closed"));
+  EXPECT_THAT(fault(start + "1,\"" + std::string(17 << 20, 'x')),
+              StartsWith("line 5: the row is lo"));
+  EXPECT_THAT(fault(start + "1,caf\xE9\n"), StartsWith("line 5: this is not UTF-8"));
+  EXPECT_THAT(fault(start + "1,a\0b\n"s), StartsWith("line 5: this is not UTF-8"));
+  EXPECT_THAT(fault(start + "x,y\n", {.types = {{"a", ColumnType::kInt64}}}),
+              StartsWith("line 5: \"x\" does not fit the column \"a\""));
+  EXPECT_THAT(fault(start + repeat("1,é\n", 100'000) + "Total,\n"),
+              StartsWith("line 100005: \"Total\" is not a number"));
+  EXPECT_THAT(fault("a;b\n1;2\n1.234;3\n"), StartsWith("line 3: the mark in \"1.234\""));
+  EXPECT_THAT(fault("a;b\n1.5;2\n1,5;3\n"), StartsWith("line 3: \"1,5\" has a decimal comma"));
+  EXPECT_THAT(fault("Report,,\na,b,c\n"), StartsWith("line 1: this looks like a title"));
+  EXPECT_THAT(fault("\na,a\n"), StartsWith("line 2: two columns are named"));
+  EXPECT_THAT(fault("a\n", {.types = {{"b", ColumnType::kBool}}}), HasSubstr("no column \"b\""));
+  EXPECT_THAT(fault(""), HasSubstr("before any header"));
+  EXPECT_THAT(fault("a\n", {.encoding = "Klingon"}), HasSubstr("\"Klingon\" is unknown"));
+  auto frame = heap().temporary<DataFrame>();
+  EXPECT_THAT(refusal([&] { read_csv(frame, pool().folder() / "none"); }),
+              HasSubstr("No such file"));
+  EXPECT_THAT(refusal([&] { read_csv(frame, pool().folder()); }), HasSubstr("Is a directory"));
+}
+
+TEST_F(CsvTest, AFailedOrCancelledLoadLeavesTheFrameAsItWas) {
+  DataFrame frame = load("a,b\n1,x\n");
+  const std::string many = "a,b\n" + repeat("2,y\n", 300'000);
+  std::istringstream bad(many + "z,z\n");
+  EXPECT_THAT(refusal([&] { read_csv(frame, bad); }), StartsWith("line 300002"));
+  std::istringstream other("b,a\n1,2\n");
+  EXPECT_THAT(refusal([&] { read_csv(frame, other); }), HasSubstr("the frame's columns"));
+  std::istringstream good(many);
+  const auto cancel = [](const CsvProgress& progress) {
+    if (progress.rows > 200'000) throw std::range_error("cancelled");
+  };
+  EXPECT_THROW(read_csv(frame, good, {.on_progress = cancel}), std::range_error);
+  EXPECT_TRUE(same_rows(table_of(frame), {{1, "x"}}));
+  EXPECT_EQ(frame.space().count(), 1);  // Only the header is left.
+}
+
+TEST_F(CsvTest, WritesWhatReadsBackExactlyAndReportsProgress) {
+  Table table = sample_table(8, 0, 40'000);
+  const std::array<Cell, 9> notes = {"",    {},  "=1+1", "'=x", "'tis", "-", "a,b;\"c\"\r\n",
+                                     " é ", "NA"};
+  const std::array<Cell, 6> prices = {0.1, 1e300, 5e-324, INFINITY, 3.0, 1e15};
+  for (std::size_t i = 0; i < table.size(); ++i) {
+    table[i][kNote] = notes[i % notes.size()];
+    if (i % 2 == 0) table[i][kPrice] = prices[i / 2 % prices.size()];
+  }
+  table[5] = Row(sample_schema().size());
+  table[6][kTime] = Timestamp(-1us);
+  auto frame = heap().temporary<DataFrame>();
+  frame.append(batch_of(sample_schema(), table));
+
+  const std::filesystem::path file = pool().folder() / "out.csv";
+  for (const char delimiter : {',', ';'}) {
+    std::vector<double> fractions;
+    const auto record = [&](const CsvProgress& progress) {
+      fractions.push_back(progress.fraction);
+    };
+    const auto expect_steady_progress = [&] {
+      EXPECT_GT(fractions.size(), 3);
+      EXPECT_TRUE(std::ranges::is_sorted(fractions));
+      EXPECT_EQ(std::exchange(fractions, {}).back(), 1);
+    };
+    EXPECT_EQ(write_csv(frame, file, {.delimiter = delimiter, .on_progress = record}),
+              table.size());
+    expect_steady_progress();
+    auto back = heap().temporary<DataFrame>();
+    EXPECT_EQ(read_csv(back, file, {.on_progress = record}).rows, table.size());
+    expect_steady_progress();
+    EXPECT_EQ(back.schema(), sample_schema());
+    EXPECT_TRUE(same_rows(table_of(back), table));
+  }
+  std::ostringstream text;
+  write_csv(frame.filter(col("id") == 2).select({"note"}), text);
+  EXPECT_EQ(text.str(), "note\n'=1+1\n");
+
+  const auto old_bytes = std::filesystem::file_size(file);
+  EXPECT_THROW(write_csv(frame, file, {.on_progress = [](auto&) { throw Error("stop"); }}), Error);
+  EXPECT_EQ(std::filesystem::file_size(file), old_bytes);
+  EXPECT_THROW(write_csv(frame, pool().folder() / "none" / "out.csv"), Error);
+}
+
+}  // namespace
+}  // namespace farheap::testing
