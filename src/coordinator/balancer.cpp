@@ -12,9 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Shard;
 
-constexpr Duration kInterval = 500ms;
+constexpr Duration kInterval = 250ms;
 /// Reports are taken at different instants, so a pool that is filling always looks uneven.
 constexpr Duration kUnevenFor = 1500ms;
+constexpr Duration kReportLag = 300ms;
 constexpr double kTolerance = 0.08;
 constexpr double kLeastGapBytes = 128 << 10;
 constexpr std::size_t kSourcesInOneRound = 32;
@@ -67,8 +68,24 @@ void Balancer::survey() {
     total_bytes_ += server.settled_bytes();
     capacity += server.capacity();
   }
+  taker_count_ = ranked_.size();
   mean_fullness_ = total_bytes_ / capacity;
   std::ranges::stable_sort(ranked_, {}, [](const Server* server) { return fullness(*server); });
+}
+
+void Balancer::leave_out_unsteady() {
+  // As a transfer ends, reports and records disagree about its bytes, and moves that trusted either
+  // would overshoot.
+  const auto unsteady = [&](const Server* server) {
+    const Assignment& assigned = server->assigned;
+    return assigned.transfers > 0 || pool_.now - assigned.transferring_at < kReportLag;
+  };
+  // One that is being unloaded need not prove its case again.
+  for (auto& [id, streak] : overloaded_) {
+    const Server* server = pool_.roster.find(id);
+    if (server != nullptr && unsteady(server)) streak.extend(pool_.now);
+  }
+  std::erase_if(ranked_, unsteady);
 }
 
 void Balancer::tick() {
@@ -82,6 +99,8 @@ void Balancer::tick() {
                               &protocol::FillReport::state) > 0;
   };
   if (ranked_.size() < 3 || std::ranges::any_of(ranked_, repairs)) return;
+  leave_out_unsteady();
+  if (ranked_.empty()) return;
   std::erase_if(overloaded_, [&](const auto& entry) { return !entry.second.active(pool_.now); });
   const double least = fullness(*ranked_.front());
   // A server far below the mean, such as a new one, draws from every server above it.
@@ -177,14 +196,14 @@ std::size_t Balancer::width_allowed(const Heap& heap, Role role) const {
   // even. With few heaps in the pool, evenness is not worth the packets.
   const double share = static_cast<double>(pool_.heap_bytes(heap)) / std::max(total_bytes_, 1.0);
   const auto servers =
-      static_cast<std::size_t>(std::ceil(share * static_cast<double>(ranked_.size())));
+      static_cast<std::size_t>(std::ceil(share * static_cast<double>(taker_count_)));
   const std::size_t needed = (std::min(servers, pool_.catalog.names().size()) * 5 + 7) / 8;
   const std::size_t read_width = pool_.policy.read_width;
   if (role == Role::kPreferred) return std::max(needed, read_width);
   // Second copies cost no read packets, so they spread a little if that puts every server to use.
   const std::size_t scatter = pool_.policy.scatter_width;
-  const bool within_reach = ranked_.size() <= read_width + scatter + scatter / 2;
-  return std::max(needed, within_reach ? ranked_.size() : scatter);
+  const bool within_reach = taker_count_ <= read_width + scatter + scatter / 2;
+  return std::max(needed, within_reach ? taker_count_ : scatter);
 }
 
 }  // namespace farheap::coordinator

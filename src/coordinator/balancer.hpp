@@ -29,12 +29,14 @@ class Balancer {
   bool move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards, bool urgent);
   std::size_t width_allowed(const Heap& heap, Role role) const;
   void survey();
+  void leave_out_unsteady();
 
   Pool& pool_;
   Instant due_at_;
   std::map<ServerId, Streak> overloaded_;
   /// From the last survey: the servers that take shards, emptiest first, and their totals.
   std::vector<Server*> ranked_;
+  std::size_t taker_count_ = 0;
   double total_bytes_ = 0;
   double mean_fullness_ = 0;
 };

@@ -131,6 +131,7 @@ void Repairer::run() {
 
 void Repairer::recount_transfers() {
   for (auto& [id, server] : pool_.roster.servers()) {
+    if (server.assigned.transfers > 0) server.assigned.transferring_at = pool_.now;
     server.assigned.incoming_bytes = server.assigned.outgoing_bytes = 0;
     server.assigned.transfers = 0;
     server.assigned.repairing = false;

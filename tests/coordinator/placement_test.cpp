@@ -102,6 +102,19 @@ TEST_F(Placement, UnevenHeapsEndWithinFifteenPercentOfTheMeanAndThenStayPut) {
   EXPECT_EQ(transactions_with_writes, before);
 }
 
+TEST_F(Placement, ACrowdedPoolEvensOutTooAndThenStaysPut) {
+  start(40);
+  std::vector<HeapId> heaps;
+  heaps.reserve(100);
+  for (int rank = 1; rank <= 100; ++rank) heaps.push_back(open("h" + std::to_string(rank)));
+  for (std::size_t i = 0; i < heaps.size(); ++i) sizes[heaps[i]] = 46 * kMiB / (i + 1);
+  run_for(30s);
+  const std::size_t before = transactions_with_writes;
+  run_for(10s);
+  EXPECT_EQ(transactions_with_writes, before);
+  EXPECT_LT(imbalance(), 1.15);
+}
+
 TEST_F(Placement, AHeapWidensWhenItOutgrowsItsServers) {
   start(16);
   const HeapId heap = open("a", 58 * kMiB);
