@@ -187,7 +187,11 @@ protocol::Member ReplicaTest::filling(protocol::ServerId server, protocol::Serve
 
 bool ReplicaTest::step() {
   now_ += kStep;
-  for (const auto& [id, each] : servers_) each->replica.tick(now_);
+  for (const auto& [id, each] : servers_) {
+    each->replica.tick(now_);
+    while (each->replica.work()) {
+    }
+  }
   const bool any = !in_flight_.empty();
   for (Packet& packet : std::exchange(in_flight_, {})) {
     if (packet.to->paused) {

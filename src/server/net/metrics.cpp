@@ -56,7 +56,7 @@ class Collector final : public prometheus::Collectable {
 
   std::vector<MetricFamily> Collect() const override {
     const protocol::Balance balance = holdings_.ledger().server_balance();
-    const auto fills = holdings_.fill_reports();
+    const auto fills = holdings_.fills().reports();
     const auto count_fills = [&](protocol::FillState state) {
       return std::ranges::count(fills, state, &protocol::FillReport::state);
     };

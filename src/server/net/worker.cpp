@@ -69,11 +69,12 @@ void Worker::run() {
     bool worked = look_for_reads();
     const Instant turn_start = pacer_.now();
     replica_.tick(turn_start);
-    if (loop_.run_once(Duration::zero())) {
+    const bool streams_idle = !loop_.run_once(Duration::zero());
+    if (!streams_idle) {
       worked = true;
       serve_reads();
     }
-    while (replica_.work()) {
+    while (replica_.work(streams_idle)) {
       worked = true;
       if (pacer_.now() - turn_start > kWorkPerTurn) break;
     }

@@ -1,6 +1,7 @@
 #include "server/replica/filler.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace farheap::server {
 namespace {
@@ -8,142 +9,125 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::FillState;
 
-constexpr Duration kStalledAfter = 2s;
-// A silent source gets twice as long each time, in case the page is only large and the link slow.
-constexpr Duration kMaxPatience = 64s;
+constexpr std::ptrdiff_t kMaxPages = 4;
+// So that one silent source cannot hold every place.
+constexpr std::ptrdiff_t kMaxPagesFromOneSource = 2;
+constexpr std::uint64_t kPullId = 1;
+
+constexpr Duration kTickInterval = 4ms;
+constexpr Duration kClaimPause = 200us;
 constexpr Duration kRetryPause = 20ms;
-constexpr Duration kLookInterval = 5ms;
+constexpr Duration kStalledAfter = 2s;
+constexpr Duration kUnusedConnectionLife = 500ms;
+// A silent source gets twice as long each time, in case the page is only large and the link slow.
+constexpr int kMaxDoublings = 5;
 
 }  // namespace
 
 Filler::Filler(Holdings& holdings, std::size_t worker, Outputs& outputs)
-    : holdings_(holdings),
-      worker_(worker),
+    : ledger_(holdings.ledger()),
+      board_(holdings.fills()),
+      counts_(holdings.counts(worker)),
       lane_(holdings.store().lane(worker)),
       outputs_(outputs),
       run_(lane_, outputs) {}
 
 void Filler::tick(Instant now) {
   now_ = now;
-  if (const std::uint64_t dealt = holdings_.fills_dealt(); dealt != fills_seen_) {
-    fills_seen_ = dealt;
-    for (auto& fill : holdings_.take_new_fills(worker_)) {
-      waiting_.push_back({.fill = std::move(fill), .patience = kStalledAfter});
-    }
-  } else if (!busy_ || now < next_look_) {
-    return;
+  if (!wants_ticks() || now < next_tick_) return;
+  next_tick_ = now + kTickInterval;
+  for (auto next = pullers_.begin(); next != pullers_.end();) {
+    const auto puller = next++;
+    if (!should_hang_up(*puller)) continue;
+    outputs_.close(puller->connection);
+    forget(puller);
   }
-  next_look_ = now + kLookInterval;
-  std::erase_if(waiting_, [](const Progress& progress) { return progress.fill->ended.load(); });
-  busy_ = !waiting_.empty();
-  for (Puller& puller : pullers_) {
-    if (puller.progress) watch(puller);
-    if (!puller.progress) start_next(puller);
-    busy_ = busy_ || puller.progress || !waiting_.empty();
+  pull_next();
+}
+
+bool Filler::use_idle_time() {
+  if (!board_.any() || now_ < next_claim_) return false;
+  if (pull_next()) return true;
+  next_claim_ = now_ + kClaimPause;
+  return false;
+}
+
+bool Filler::pull_next() {
+  const auto pages_from = [this](std::optional<protocol::ServerId> source) {
+    return std::ranges::count_if(pullers_, [&](const Puller& puller) {
+      return puller.fill && puller.source == source.value_or(puller.source);
+    });
+  };
+  if (pages_from(std::nullopt) == kMaxPages) return false;
+  std::shared_ptr<Fill> fill = board_.claim([&](const Fill& waiting) {
+    return waiting.not_before <= now_ && pages_from(waiting.member.source) < kMaxPagesFromOneSource;
+  });
+  if (!fill) return false;
+  if (!fill->unanswered_since) fill->unanswered_since = now_;
+  if (!ledger_.has_room_to_repair()) {
+    retry_later(std::move(fill));
+    return true;
   }
+  const protocol::Pull pull{.heap = fill->heap->id(),
+                            .shard = fill->shard,
+                            .shard_epoch = fill->heap->shard(fill->shard).progress().epoch,
+                            .from_container = fill->next_container,
+                            .from_hash = fill->next_hash};
+  Puller& puller = free_puller_for(*fill);
+  puller.fill = std::move(fill);
+  puller.asked_at = now_;
+  outputs_.send(puller.connection, protocol::encode(protocol::DataRequest{kPullId, pull}));
+  return true;
+}
+
+Filler::Puller& Filler::free_puller_for(const Fill& fill) {
+  const protocol::ServerId source = fill.member.source;
+  const auto found = std::ranges::find_if(
+      pullers_, [&](const Puller& puller) { return !puller.fill && puller.source == source; });
+  if (found != pullers_.end()) return *found;
+  const ConnectionId connection = outputs_.dial(source, fill.source_address);
+  outputs_.send(connection,
+                protocol::encode(protocol::DataRequest{0, protocol::Hello{.server = source}}));
+  return pullers_.emplace_back(Puller{connection, source});
 }
 
 bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
-  Puller* puller = puller_of(connection);
-  if (puller == nullptr) return false;
+  const auto puller = std::ranges::find(pullers_, connection, &Puller::connection);
+  if (puller == pullers_.end()) return false;
   const auto reply = protocol::decode<protocol::DataReply>(frame);
-  if (!puller->progress || (reply && reply->id != puller->request)) return true;
+  if (!puller->fill || (reply && reply->id != kPullId)) return true;
+  next_claim_ = {};
+  const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
   if (const auto* page = reply ? std::get_if<protocol::ObjectPage>(&reply->body) : nullptr) {
-    take_page(*puller, *page);
+    take_page(std::exchange(puller->fill, nullptr), *page);
+  } else if (refusal != nullptr && refusal->status == protocol::DataStatus::kBehind) {
+    retry_later(std::exchange(puller->fill, nullptr));
   } else {
-    const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
-    if (refusal == nullptr || refusal->status != protocol::DataStatus::kBehind) hang_up(*puller);
-    put_back(*puller);
+    outputs_.close(connection);
+    forget(puller);
   }
   return true;
 }
 
 bool Filler::on_close(ConnectionId connection) {
-  Puller* puller = puller_of(connection);
-  if (puller == nullptr) return false;
-  puller->connection = 0;
-  if (puller->progress) put_back(*puller);
+  const auto puller = std::ranges::find(pullers_, connection, &Puller::connection);
+  if (puller == pullers_.end()) return false;
+  forget(puller);
   return true;
 }
 
-Filler::Puller* Filler::puller_of(ConnectionId connection) {
-  auto* found = std::ranges::find(pullers_, connection, &Puller::connection);
-  return found == pullers_.end() ? nullptr : found;
-}
-
-void Filler::watch(Puller& puller) {
-  Progress& progress = *puller.progress;
-  note_silence(progress);
-  if (!progress.fill->ended && now_ - puller.asked_at < progress.patience) return;
-  progress.patience = std::min(2 * progress.patience, kMaxPatience);
-  // The other fills from this source would each have to wait as long to learn the same.
-  for (Progress& other : waiting_) {
-    if (!progress.fill->ended && other.fill->member.source == puller.source) {
-      other.fill->state = FillState::kStalled;
-    }
-  }
-  hang_up(puller);
-  put_back(puller);
-}
-
-void Filler::start_next(Puller& puller) {
-  // Those with the same source come first, to spare a handshake, and stalled ones last.
-  const auto rank = [&](const Progress& progress) {
-    if (progress.not_before > now_ || progress.fill->ended) return 3;
-    if (progress.fill->state == FillState::kStalled) return 2;
-    return puller.connection != 0 && progress.fill->member.source == puller.source ? 0 : 1;
-  };
-  const auto next = std::ranges::min_element(waiting_, {}, rank);
-  if (next == waiting_.end() || rank(*next) == 3) {
-    if (waiting_.empty()) hang_up(puller);
-    return;
-  }
-  puller.progress = std::move(*next);
-  waiting_.erase(next);
-  ask(puller);
-}
-
-void Filler::ask(Puller& puller) {
-  Progress& progress = *puller.progress;
-  Fill& fill = *progress.fill;
-  if (!progress.unanswered_since) progress.unanswered_since = now_;
-  if (!holdings_.ledger().has_room_to_repair()) {
-    put_back(puller);
-    return;
-  }
-  if (puller.source != fill.member.source) hang_up(puller);
-  if (puller.connection == 0) {
-    puller.source = fill.member.source;
-    puller.connection = outputs_.dial(puller.source, fill.source_address);
-    outputs_.send(puller.connection, protocol::encode(protocol::DataRequest{
-                                         0, protocol::Hello{.server = puller.source}}));
-  }
-  puller.request = ++last_request_;
-  puller.asked_at = now_;
-  const protocol::Pull pull{.heap = fill.heap->id(),
-                            .shard = fill.shard,
-                            .shard_epoch = fill.heap->shard(fill.shard).progress().epoch,
-                            .from_container = progress.container,
-                            .from_hash = progress.hash};
-  outputs_.send(puller.connection, protocol::encode(protocol::DataRequest{puller.request, pull}));
-}
-
-void Filler::take_page(Puller& puller, const protocol::ObjectPage& page) {
-  Progress& progress = *puller.progress;
-  if (!merge(*progress.fill, page)) {
-    put_back(puller);
-    return;
-  }
-  progress.unanswered_since.reset();
-  progress.fill->state = page.next ? FillState::kRunning : FillState::kDone;
-  if (page.next) {
-    progress.container = page.next_container;
-    progress.hash = *page.next;
-    ask(puller);
+void Filler::take_page(std::shared_ptr<Fill> fill, const protocol::ObjectPage& page) {
+  if (!merge(*fill, page)) {
+    retry_later(std::move(fill));
+  } else if (page.next) {
+    fill->state = FillState::kRunning;
+    fill->unanswered_since.reset();
+    fill->next_container = page.next_container;
+    fill->next_hash = *page.next;
+    board_.put_back(std::move(fill));
   } else {
-    puller.progress.reset();
+    fill->state = FillState::kDone;
     outputs_.report_soon();
-    start_next(puller);
   }
 }
 
@@ -161,7 +145,7 @@ bool Filler::merge(const Fill& fill, const protocol::ObjectPage& page) {
         fill.heap->shard(fill.shard).fill(lane_, fill.generation, page.saved, run_.prepare());
     run_.clear();
     fill.heap->book_repair(applied.growth_bytes);
-    holdings_.counts(worker_).repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
+    counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
     if (applied.status != protocol::DataStatus::kOk) return false;
     lane_.quiesce();
     outputs_.serve_reads();
@@ -169,23 +153,33 @@ bool Filler::merge(const Fill& fill, const protocol::ObjectPage& page) {
   return true;
 }
 
-void Filler::note_silence(Progress& progress) const {
-  if (now_ - progress.unanswered_since.value_or(now_) >= kStalledAfter) {
-    progress.fill->state = FillState::kStalled;
+bool Filler::should_hang_up(const Puller& puller) {
+  const Duration waited = now_ - puller.asked_at;
+  if (!puller.fill) return waited >= kUnusedConnectionLife;
+  Fill& fill = *puller.fill;
+  if (fill.ended) return true;
+  note_silence(fill);
+  if (waited < kStalledAfter * (1 << fill.timeouts)) return false;
+  fill.timeouts = std::min(fill.timeouts + 1, kMaxDoublings);
+  board_.mark_stalled(puller.source);
+  return true;
+}
+
+void Filler::note_silence(Fill& fill) const {
+  if (now_ - fill.unanswered_since.value_or(now_) >= kStalledAfter) {
+    fill.state = FillState::kStalled;
   }
 }
 
-void Filler::put_back(Puller& puller) {
-  Progress& progress = *puller.progress;
-  note_silence(progress);
-  progress.not_before = now_ + kRetryPause;
-  waiting_.push_back(std::move(progress));
-  puller.progress.reset();
+void Filler::retry_later(std::shared_ptr<Fill> fill) {
+  note_silence(*fill);
+  fill->not_before = now_ + kRetryPause;
+  board_.put_back(std::move(fill));
 }
 
-void Filler::hang_up(Puller& puller) {
-  if (puller.connection != 0) outputs_.close(puller.connection);
-  puller.connection = 0;
+void Filler::forget(Pullers::iterator puller) {
+  if (puller->fill) retry_later(std::move(puller->fill));
+  pullers_.erase(puller);
 }
 
 }  // namespace farheap::server

@@ -1,14 +1,13 @@
-// Completes the shards that one worker has been dealt, by pulling them from their sources.
+// One worker's part in completing shards: it claims a fill, pulls one page of it, and merges that.
 //
-// A few fills run at once, each with one page in flight on a connection of its own: that is the
-// throttle, and it bounds the memory. A fill that is interrupted resumes from its cursor.
+// It asks for a page when the worker has nothing else to do, and otherwise only every few
+// milliseconds. That is the throttle: a repair takes the idle time, and owners' writes go first.
+// Each page in flight has a connection of its own, which spreads them over the source's workers.
 #pragma once
 
-#include <array>
-#include <deque>
+#include <list>
 #include <memory>
 
-#include "base/clock.hpp"
 #include "server/replica/holdings.hpp"
 #include "server/replica/outputs.hpp"
 #include "server/replica/write_run.hpp"
@@ -19,54 +18,44 @@ class Filler {
  public:
   Filler(Holdings& holdings, std::size_t worker, Outputs& outputs);
 
-  /// Starts, retries and gives up fills. Call it every few tens of milliseconds while `busy()`.
+  /// Notices silent sources, and keeps fills going on a worker that is never idle.
   void tick(Instant now);
-  bool busy() const { return busy_; }
+  bool wants_ticks() const { return board_.any() || !pullers_.empty(); }
+  /// Asks for one more page, if there is room for it. Returns whether it did.
+  bool use_idle_time();
 
   /// Both return false if the connection is not one of the filler's.
   bool on_frame(ConnectionId connection, std::string_view frame);
   bool on_close(ConnectionId connection);
 
  private:
-  struct Progress {
-    std::shared_ptr<Fill> fill;
-    protocol::ContainerId container = 0;
-    std::uint64_t hash = 0;
-    std::optional<Instant> unanswered_since;
-    Instant not_before;
-    Duration patience{};
-  };
-
   struct Puller {
     ConnectionId connection = 0;
     protocol::ServerId source = 0;
-    std::optional<Progress> progress;
-    std::uint64_t request = 0;
+    std::shared_ptr<Fill> fill;  // Set while a page is awaited.
     Instant asked_at;
   };
+  using Pullers = std::list<Puller>;
 
-  Puller* puller_of(ConnectionId connection);
-  void watch(Puller& puller);
-  void start_next(Puller& puller);
-  void ask(Puller& puller);
-  void take_page(Puller& puller, const protocol::ObjectPage& page);
+  bool pull_next();
+  Puller& free_puller_for(const Fill& fill);
+  void take_page(std::shared_ptr<Fill> fill, const protocol::ObjectPage& page);
   bool merge(const Fill& fill, const protocol::ObjectPage& page);
-  void note_silence(Progress& progress) const;
-  void put_back(Puller& puller);
-  void hang_up(Puller& puller);
+  bool should_hang_up(const Puller& puller);
+  void note_silence(Fill& fill) const;
+  void retry_later(std::shared_ptr<Fill> fill);
+  void forget(Pullers::iterator puller);
 
-  Holdings& holdings_;
-  const std::size_t worker_;
+  Ledger& ledger_;
+  FillBoard& board_;
+  WorkerCounts& counts_;
   Lane& lane_;
   Outputs& outputs_;
-  std::array<Puller, 4> pullers_;
-  std::deque<Progress> waiting_;
   WriteRun run_;
+  Pullers pullers_;
   Instant now_;
-  Instant next_look_;
-  std::uint64_t fills_seen_ = 0;
-  std::uint64_t last_request_ = 0;
-  bool busy_ = false;
+  Instant next_tick_;
+  Instant next_claim_;  // After finding nothing to claim.
 };
 
 }  // namespace farheap::server

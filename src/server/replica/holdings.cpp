@@ -23,8 +23,7 @@ Holdings::Holdings(protocol::ServerId self, const StoreOptions& options)
       capacity_bytes_(options.capacity_bytes),
       store_(options),
       ledger_(store_, options.capacity_bytes),
-      counts_(options.lanes),
-      new_fills_(options.lanes) {}
+      counts_(options.lanes) {}
 
 std::uint64_t Holdings::total(WorkerCounts::Count WorkerCounts::* count) const {
   std::uint64_t sum = 0;
@@ -42,31 +41,9 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
 
   const std::lock_guard hold(mutex_);
   heaps_[record.heap] = heap;
-  update_fills(heap, record);
   if (held_before && !heap->holds_any()) dropped_.push_back(record.heap);
   forget_old_heaps();
   return heap;
-}
-
-void Holdings::update_fills(const std::shared_ptr<HeapCopy>& heap,
-                            const protocol::HeapRecord& record) {
-  for (protocol::ShardIndex index = 0; index < heap->shard_count(); ++index) {
-    const std::uint64_t generation = heap->shard(index).progress().generation;
-    if (const auto running = fills_.find({record.heap, index}); running != fills_.end()) {
-      if (running->second->generation == generation) continue;
-      running->second->ended = true;
-      fills_.erase(running);
-    }
-    const protocol::Member* member =
-        record.removed ? nullptr : record.shards[index].find_member(self_);
-    if (member == nullptr || member->complete()) continue;
-    const std::string* address = record.address_of(member->source);
-    if (address == nullptr) continue;
-    const std::shared_ptr<Fill> fill(new Fill{heap, index, *member, *address, generation});
-    fills_[{record.heap, index}] = fill;
-    new_fills_[fills_dealt_ % new_fills_.size()].push_back(fill);
-    ++fills_dealt_;
-  }
 }
 
 void Holdings::forget_old_heaps() {
@@ -94,21 +71,6 @@ std::vector<std::shared_ptr<HeapCopy>> Holdings::heaps() const {
   all.reserve(heaps_.size());
   for (const auto& [id, heap] : heaps_) all.push_back(heap);
   return all;
-}
-
-std::vector<std::shared_ptr<Fill>> Holdings::take_new_fills(std::size_t worker) {
-  const std::lock_guard hold(mutex_);
-  return std::exchange(new_fills_[worker], {});
-}
-
-std::vector<protocol::FillReport> Holdings::fill_reports() const {
-  std::vector<protocol::FillReport> reports;
-  const std::lock_guard hold(mutex_);
-  for (const auto& [name, fill] : fills_) {
-    reports.push_back(
-        {name.first, name.second, fill->member.since, fill->member.source, fill->state});
-  }
-  return reports;
 }
 
 }  // namespace farheap::server

@@ -9,20 +9,9 @@
 #include <mutex>
 #include <vector>
 
-#include "server/replica/heap_copy.hpp"
+#include "server/replica/fill_board.hpp"
 
 namespace farheap::server {
-
-/// One attempt to complete a shard. A record that changes its `since` or source ends it.
-struct Fill {
-  std::shared_ptr<HeapCopy> heap;
-  protocol::ShardIndex shard = 0;
-  protocol::Member member;
-  std::string source_address;
-  std::uint64_t generation = 0;
-  std::atomic<protocol::FillState> state{protocol::FillState::kRunning};
-  std::atomic<bool> ended{false};
-};
 
 /// Written by one worker, and read by anyone.
 struct alignas(kCacheLineBytes) WorkerCounts {
@@ -58,6 +47,7 @@ class Holdings {
   std::uint64_t capacity_bytes() const { return capacity_bytes_; }
   Store& store() { return store_; }
   Ledger& ledger() { return ledger_; }
+  FillBoard& fills() { return fills_; }
   std::size_t worker_count() const { return counts_.size(); }
   WorkerCounts& counts(std::size_t worker) { return counts_[worker]; }
   std::uint64_t total(WorkerCounts::Count WorkerCounts::* count) const;
@@ -69,28 +59,19 @@ class Holdings {
   /// Includes heaps that were dropped lately.
   std::vector<std::shared_ptr<HeapCopy>> heaps() const;
 
-  /// The fills that have been dealt to the worker since it last asked.
-  std::vector<std::shared_ptr<Fill>> take_new_fills(std::size_t worker);
-  /// Changes whenever a fill is dealt.
-  std::uint64_t fills_dealt() const { return fills_dealt_.load(std::memory_order_acquire); }
-  std::vector<protocol::FillReport> fill_reports() const;
-
  private:
-  void update_fills(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record);
   void forget_old_heaps();
 
   const protocol::ServerId self_;
   const std::uint64_t capacity_bytes_;
   Store store_;
   Ledger ledger_;
+  FillBoard fills_;
   std::vector<WorkerCounts> counts_;
 
   mutable std::mutex mutex_;
   std::map<protocol::HeapId, std::shared_ptr<HeapCopy>> heaps_;
   std::deque<protocol::HeapId> dropped_;
-  std::map<std::pair<protocol::HeapId, protocol::ShardIndex>, std::shared_ptr<Fill>> fills_;
-  std::vector<std::vector<std::shared_ptr<Fill>>> new_fills_;
-  std::atomic<std::uint64_t> fills_dealt_{0};
 };
 
 }  // namespace farheap::server

@@ -50,7 +50,7 @@ class Outputs {
   virtual bool congested(ConnectionId /*connection*/) { return false; }
   /// Called every few microseconds during longer work, with no lock held.
   virtual void serve_reads() {}
-  /// Other workers have been dealt fills.
+  /// There are new fills, which any worker may take.
   virtual void wake_workers() {}
 };
 

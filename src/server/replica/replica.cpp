@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kWantInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxWantsPerInterval = 256;
+constexpr std::uint32_t kTurnsPerPullWhenBusy = 8;
 /// Digests wait in a line of their own.
 constexpr ConnectionId kCoordinators = 0;
 
@@ -35,6 +36,7 @@ void Replica::on_close(ConnectionId connection) {
   const auto peer = peers_.extract(connection);
   if (peer.empty()) return;
   jobs_.drop(connection);
+  pulls_.drop(connection);
   const Owner& owner = peer.mapped().owner;
   if (owner.heap && owner.heap->disconnect_owner(owner.epoch)) outputs_.report_soon();
 }
@@ -58,13 +60,15 @@ void Replica::tick(Instant now) {
   filler_.tick(now);
 }
 
-bool Replica::work() {
+bool Replica::work(bool streams_idle) {
   bool worked = false;
   const auto note = [&](bool did) {
     if (did) outputs_.serve_reads();
     worked = worked || did;
   };
-  note(run_job());
+  note(run_job(jobs_));
+  if (streams_idle || ++turns_without_pulls_ % kTurnsPerPullWhenBusy == 0) note(run_job(pulls_));
+  if (streams_idle) note(filler_.use_idle_time());
   note(forget_tombstones());
   lane_.quiesce();
   note(lane_.tidy());
@@ -72,20 +76,17 @@ bool Replica::work() {
 }
 
 void Replica::adopt(const protocol::HeapRecord& record) {
-  const std::uint64_t fills_before = holdings_.fills_dealt();
   const std::shared_ptr<HeapCopy> heap = holdings_.offer(lane_, record);
   if (!heap) return;
-  if (const auto held = heap->record(); held->epoch != record.epoch || held->id != record.id) {
+  const auto held = heap->record();
+  if (held->epoch != record.epoch || held->id != record.id) {
     outputs_.tell_coordinators(protocol::RecordUpdate{*held});
     return;
   }
   for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard) {
     claim_forgetting(heap, shard);
   }
-  if (holdings_.fills_dealt() != fills_before) {
-    outputs_.wake_workers();
-    filler_.tick(now_);
-  }
+  if (holdings_.fills().follow(heap, *held, holdings_.self())) outputs_.wake_workers();
 }
 
 void Replica::start_digest(const protocol::WantDigest& request) {
@@ -116,7 +117,7 @@ void Replica::refuse(const Call& call, protocol::DataStatus status, std::string_
 }
 
 void Replica::enqueue(const Call& call, std::unique_ptr<Job> job) {
-  if (!jobs_.add(call.connection, call.bytes, std::move(job))) {
+  if (!(call.peer.is_server ? pulls_ : jobs_).add(call.connection, call.bytes, std::move(job))) {
     refuse(call, protocol::DataStatus::kNoSpace, "too many long requests are waiting");
   }
 }
@@ -139,9 +140,9 @@ bool Replica::forget_tombstones() {
   return true;
 }
 
-bool Replica::run_job() {
+bool Replica::run_job(JobQueue& jobs) {
   std::optional<JobQueue::Finished> finished;
-  const bool worked = jobs_.step(outputs_, finished);
+  const bool worked = jobs.step(outputs_, finished);
   if (!finished) return worked;
   if (finished->connection != kCoordinators) {
     outputs_.send(finished->connection, std::move(finished->frame));

@@ -32,9 +32,10 @@ class Replica {
 
   /// Gives the time. Call it before other input, and every 20 ms or so while `wants_ticks()`.
   void tick(Instant now);
-  bool wants_ticks() const { return filler_.busy() || lane_.awaits_others(); }
+  bool wants_ticks() const { return filler_.wants_ticks() || lane_.awaits_others(); }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
-  bool work();
+  /// Repairs give way unless the streams have nothing waiting.
+  bool work(bool streams_idle = true);
 
  private:
   struct Peer {
@@ -79,7 +80,7 @@ class Replica {
   void start_digest(const protocol::WantDigest& request);
   void claim_forgetting(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard);
   bool forget_tombstones();
-  bool run_job();
+  bool run_job(JobQueue& jobs);
 
   Holdings& holdings_;
   Lane& lane_;
@@ -91,6 +92,8 @@ class Replica {
   StreamWriter writer_;
   Filler filler_;
   JobQueue jobs_;
+  JobQueue pulls_;
+  std::uint32_t turns_without_pulls_ = 0;
   std::deque<ShardName> forgetting_;
   std::set<protocol::HeapId> wanted_lately_;
   Instant wanted_since_;

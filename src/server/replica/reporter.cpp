@@ -48,7 +48,7 @@ protocol::Heartbeat Reporter::totals() const {
           .objects_written = holdings_.total(&WorkerCounts::objects_written),
           .repaired_bytes = holdings_.total(&WorkerCounts::repaired_bytes),
           .busy_percent = busy_percent_,
-          .fills = holdings_.fill_reports()};
+          .fills = holdings_.fills().reports()};
 }
 
 void Reporter::measure_load(Instant now) {

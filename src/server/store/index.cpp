@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t limit_of(std::size_t capacity) { return capacity * 4 / 5; }
 constexpr std::size_t kSplitAt = limit_of(Leaf::kMaxEntries) * 7 / 8;
 constexpr std::size_t kMinEntries = 6;
+constexpr std::size_t kDoubleBelow = 64;
 // The last level whose tags are all real bits of the position.
 constexpr int kMaxDepth = 64 - Leaf::kTagBits + 8;
 
@@ -71,7 +72,9 @@ std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,
       if (place.depth == kMaxDepth) return std::nullopt;
       split(lane, position, position_of);
     } else {
-      rebuild(lane, position, 1);
+      // A repair fills each leaf from nothing, so small ones double.
+      const std::size_t live = place.leaf != nullptr ? place.leaf->live : 0;
+      rebuild(lane, position, live < kDoubleBelow ? live + 1 : 1);
     }
   }
 }

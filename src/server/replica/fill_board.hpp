@@ -1,0 +1,62 @@
+// The shards that this server has to complete. Thread-safe.
+//
+// A fill belongs to no worker. Whichever has time claims it for one page and puts it back, so a
+// worker that is busy with reads holds no repair up.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "server/replica/heap_copy.hpp"
+
+namespace farheap::server {
+
+/// One attempt to complete a shard. A record that changes its `since` or source ends it.
+struct Fill {
+  std::shared_ptr<HeapCopy> heap;
+  protocol::ShardIndex shard = 0;
+  protocol::Member member;
+  std::string source_address;
+  std::uint64_t generation = 0;
+  std::atomic<protocol::FillState> state{protocol::FillState::kRunning};
+  std::atomic<bool> ended{false};
+
+  // These belong to whoever has claimed it.
+  protocol::ContainerId next_container = 0;
+  std::uint64_t next_hash = 0;
+  std::optional<Instant> unanswered_since;
+  Instant not_before;
+  int timeouts = 0;
+};
+
+class FillBoard {
+ public:
+  /// Follows a record that the heap has just adopted. Returns whether any fill began.
+  bool follow(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record,
+              protocol::ServerId self);
+
+  /// The longest waiting fill that `suits`, or null. Put it back, unless it is done.
+  std::shared_ptr<Fill> claim(absl::FunctionRef<bool(const Fill&)> suits);
+  void put_back(std::shared_ptr<Fill> fill);
+  /// Spares the waiting fills from a silent source each having to find that out.
+  void mark_stalled(protocol::ServerId source);
+
+  /// Whether there is any fill, done or not, that no record has ended yet.
+  bool any() const { return any_.load(std::memory_order_acquire); }
+  std::vector<protocol::FillReport> reports() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::pair<protocol::HeapId, protocol::ShardIndex>, std::shared_ptr<Fill>> fills_;
+  std::deque<std::shared_ptr<Fill>> waiting_;
+  std::atomic<bool> any_{false};
+};
+
+}  // namespace farheap::server
