@@ -19,6 +19,7 @@ void* RamStore::Arena::do_allocate(std::size_t bytes, std::size_t /*alignment*/)
 
 RamStore::RamStore(std::uint64_t keys) : arena_((2 * keys * Checker::kMeanValueBytes) + kMiB) {
   for (std::size_t i = 0; i < kShards; ++i) {
+    // NOLINTNEXTLINE(modernize-make-unique): it cannot take designated initialisers.
     shards_.push_back(std::unique_ptr<Shard>(new Shard{.index = Index(keys / kShards, &arena_)}));
   }
 }

@@ -105,8 +105,8 @@ void Barrier::save_dirty() {
         store.dirty.collect(at / DirtyMap::kCardBytes, entries);
         if (entries.size() < kEntriesPerTurn) continue;
         save_collected();
- scanned_to_ = reinterpret_cast<std::uintptr_t>(store.arena.whole().begin + at);
- yield();
+        scanned_to_ = reinterpret_cast<std::uintptr_t>(store.arena.whole().begin + at);
+        yield();
       }
     }
     save_collected();
@@ -204,12 +204,13 @@ std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable
   const std::uint32_t serial = ++next_serial_;
   // An open write may be the one that unlinks this object.
   pins.after_writes([this, object = Object{&space, std::string(key), serial}]() mutable {
+    Space& erased_from = *object.space;
     {
       const std::lock_guard lock(lock_);
       held_.push_back(std::move(object));
       ++held_count_;
     }
-    object.space->mark_unsaved();
+    erased_from.mark_unsaved();
     heap_.engine().background().keep_awake(heap_);
   });
   return serial;

@@ -152,6 +152,7 @@ bool Scheduler::run_round(Instant now, client::Reader* reader, bool& replies_due
   // Oldest first. Tasks that are spawned meanwhile wait for the next round.
   bool ran = false;
   bool ended = false;
+  // NOLINTNEXTLINE(modernize-loop-convert): a task that runs may add to the vector.
   for (std::size_t i = 0, count = waiting_.size(); i < count; ++i) {
     Task& task = *waiting_[i];
     task.timed_out = !task.wait->ready();

@@ -30,7 +30,7 @@ const CsvReadOptions& checked(const CsvReadOptions& options) {
                                options.decimal == options.thousands)) {
     throw InvalidArgument("the option `decimal` must be '.' or ',', and differ from `thousands`");
   }
-  return options;
+  return options;  // NOLINT(bugprone-return-const-ref-from-parameter): the caller copies it.
 }
 
 class Loader {
