@@ -23,7 +23,7 @@ class ValuePool {
     SizeClass& size_class = classes_.at(class_of(bytes));
     if (const std::scoped_lock lock(size_class.lock); size_class.first_free != nullptr) {
       char* block = size_class.first_free;
-      std::memcpy(static_cast<void*>(&size_class.first_free), block, sizeof block);
+      std::memcpy(static_cast<void*>(&size_class.first_free), block, sizeof(char*));
       return block;
     }
     const std::size_t rounded = (class_of(bytes) + 1) * kStepBytes;
