@@ -2,6 +2,13 @@
 function(farheap_sources result)
   list(TRANSFORM ARGN APPEND /*.cpp OUTPUT_VARIABLE patterns)
   file(GLOB_RECURSE found CONFIGURE_DEPENDS ${patterns})
+  # With CMAKE_UNITY_BUILD, each folder's files compile as one.
+  foreach(source ${found})
+    cmake_path(GET source PARENT_PATH folder)
+    cmake_path(RELATIVE_PATH folder BASE_DIRECTORY ${PROJECT_SOURCE_DIR})
+    string(MAKE_C_IDENTIFIER ${folder} group)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+  endforeach()
   set(${result} ${found} PARENT_SCOPE)
 endfunction()
 
@@ -18,6 +25,7 @@ endfunction()
 
 # Gives a target the private headers, the library's dependencies and the project's warnings.
 function(farheap_internal target)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD_MODE GROUP)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${target} PRIVATE ${FARHEAP_DEPENDENCIES})
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers)

@@ -11,7 +11,7 @@
 namespace farheap::cli {
 namespace {
 
-std::string text_of(const toml::node& value, const std::string& place) {
+std::string setting_text(const toml::node& value, const std::string& place) {
   if (const auto* text = value.as_string()) return text->get();
   if (const auto* number = value.as_integer()) return std::to_string(number->get());
   if (const auto* flag = value.as_boolean()) return flag->get() ? "true" : "false";
@@ -39,9 +39,10 @@ std::vector<Setting> read_settings(const std::string& path) {
                     .place = fmt::format("{}:{}: {}", path, key.source().begin.line, key.str())};
     std::ranges::replace(setting.flag, '_', '-');
     if (const toml::array* list = value.as_array()) {
-      for (const toml::node& item : *list) setting.values.push_back(text_of(item, setting.place));
+      for (const toml::node& item : *list)
+        setting.values.push_back(setting_text(item, setting.place));
     } else {
-      setting.values.push_back(text_of(value, setting.place));
+      setting.values.push_back(setting_text(value, setting.place));
     }
     if (!setting.values.empty()) settings.push_back(std::move(setting));
   }

@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::ShardIndex;
 
-constexpr Duration kRetryPause = 10ms;
+constexpr Duration kTailRetryPause = 10ms;
 
 }  // namespace
 
@@ -55,7 +55,7 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
                      tail.cursor = page->next;
                    } else {
                      if (reply != nullptr) links_.note_behind(tail.server);
-                     tail.ask_at = context_.now + kRetryPause;
+                     tail.ask_at = context_.now + kTailRetryPause;
                    }
                  });
 }

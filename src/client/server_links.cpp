@@ -19,8 +19,8 @@ constexpr Duration kPingAfter = 25ms;
 constexpr Duration kSuspectAfter = 50ms;
 constexpr Duration kReportAfter = 250ms;
 constexpr Duration kRedialAfter = 10s;
-constexpr Duration kFirstBackoff = 2ms;
-constexpr Duration kLongestBackoff = 200ms;
+constexpr Duration kFirstRedialPause = 2ms;
+constexpr Duration kLongestRedialPause = 200ms;
 /// A server cannot answer a large request before it has all of it. This allows for 50 MB/s.
 constexpr Duration kTimePerByte = 20ns;
 
@@ -218,7 +218,7 @@ void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
 }
 
 void ServerLinks::back_off(Peer& peer) const {
-  peer.backoff = std::clamp(2 * peer.backoff, kFirstBackoff, kLongestBackoff);
+  peer.backoff = std::clamp(2 * peer.backoff, kFirstRedialPause, kLongestRedialPause);
   peer.greet_at = context_.now + peer.backoff;
 }
 

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 using protocol::DataStatus;
 using protocol::ServerId;
 
-constexpr Duration kRetryPause = 5ms;
+constexpr Duration kRequestRetryPause = 5ms;
 
 bool contains(const ServerSet& servers, ServerId server) {
   return std::ranges::find(servers, server) != servers.end();
@@ -97,7 +97,7 @@ void ShardRequests::on_reply(Progress& progress, ServerId server,
     progress.request = {};
   } else {
     progress.refused.push_back(server);
-    progress.retry_at = context_.now + kRetryPause;
+    progress.retry_at = context_.now + kRequestRetryPause;
   }
 }
 

@@ -40,7 +40,7 @@ struct Links {
   Id& on(Side side) { return side == Side::kNext ? next : previous; }
 };
 
-struct Summary {
+struct ListSummary {
   std::uint64_t size = 0;
   ItemRange end_ids{kFirstEndId, kFirstEndId};
   Id next_middle_id = kFirstMiddleId;
@@ -70,12 +70,12 @@ void require_element(Id id) {
 class Ring final : public LinkedNodes, public SharedState {
  public:
   explicit Ring(const ObjectSpace& space)
-      : SharedState(space), checkpoint_(space.borrow(), sizeof(Summary)) {}
+      : SharedState(space), checkpoint_(space.borrow(), sizeof(ListSummary)) {}
 
   void recover() {
     checkpoint_.recover(
         [&](std::string_view summary) {
-          summary_ = Stored<Summary>::load(summary);
+          summary_ = Stored<ListSummary>::load(summary);
           // Besides the elements, there are the end and the summary.
           return space().count() == summary_.size + 2;
         },
@@ -207,7 +207,7 @@ class Ring final : public LinkedNodes, public SharedState {
   const std::uint64_t owner_ = containers::new_owner_id();
   Checkpoint checkpoint_;
   Mutex mutex_;
-  Summary summary_;
+  ListSummary summary_;
   std::atomic<std::uint64_t> size_{0};
 };
 

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Shard;
 
-constexpr Duration kInterval = 250ms;
+constexpr Duration kBalanceInterval = 250ms;
 /// Reports are taken at different instants, so a pool that is filling always looks uneven.
 constexpr Duration kUnevenFor = 1500ms;
 constexpr Duration kReportLag = 300ms;
@@ -90,7 +90,7 @@ void Balancer::leave_out_unsteady() {
 
 void Balancer::tick() {
   if (pool_.now < due_at_ || !pool_.policy.rebalance) return;
-  due_at_ = pool_.now + kInterval;
+  due_at_ = pool_.now + kBalanceInterval;
   survey();
   // Moves would take bandwidth from a repair. One that is stuck may need the room that they make.
   const auto repairs = [](const Server* server) {

@@ -15,7 +15,7 @@
 namespace farheap::coordinator {
 namespace {
 
-using Json = nlohmann::json;
+using EtcdJson = nlohmann::json;
 
 /// Shorter than a standby's patience, so that one stalled member does not depose the leader.
 constexpr long kTimeoutMs = 1000;
@@ -26,25 +26,25 @@ constexpr const char* kEntriesEnd = "data0";
 
 std::string to_base64(const std::string& bytes) { return absl::Base64Escape(bytes); }
 
-std::string field_of(const Json& pair, const char* name) {
+std::string field_of(const EtcdJson& pair, const char* name) {
   std::string bytes;
   if (!absl::Base64Unescape(pair.value(name, ""), &bytes))
     throw Unavailable("bad base64 from etcd");
   return bytes;
 }
 
-Json transaction_for(const StoreRequest& request, const std::string& prefix) {
+EtcdJson transaction_for(const StoreRequest& request, const std::string& prefix) {
   const std::string claim_key = to_base64(prefix + kClaimKey);
-  const Json read_claim = Json::array({{{"request_range", {{"key", claim_key}}}}});
+  const EtcdJson read_claim = EtcdJson::array({{{"request_range", {{"key", claim_key}}}}});
   if (request.new_claim.empty()) return {{"success", read_claim}};
 
-  Json compare{{"key", claim_key}, {"result", "EQUAL"}};
+  EtcdJson compare{{"key", claim_key}, {"result", "EQUAL"}};
   if (request.expected_claim.empty()) {
     compare.update({{"target", "CREATE"}, {"create_revision", 0}});
   } else {
     compare.update({{"target", "VALUE"}, {"value", to_base64(request.expected_claim)}});
   }
-  Json steps = Json::array();
+  EtcdJson steps = EtcdJson::array();
   steps.push_back({{"request_put", {{"key", claim_key}, {"value", to_base64(request.new_claim)}}}});
   for (const StoreEntry& write : request.writes) {
     const std::string key = to_base64(prefix + kEntriesKey + write.key);
@@ -60,17 +60,19 @@ Json transaction_for(const StoreRequest& request, const std::string& prefix) {
                        {"range_end", to_base64(prefix + kEntriesEnd)},
                        {"limit", kStorePageEntries}}}});
   }
-  return {
-      {"compare", Json::array({compare})}, {"success", std::move(steps)}, {"failure", read_claim}};
+  return {{"compare", EtcdJson::array({compare})},
+          {"success", std::move(steps)},
+          {"failure", read_claim}};
 }
 
-StoreReply reply_from(const Json& answer, const StoreRequest& request, const std::string& prefix) {
+StoreReply reply_from(const EtcdJson& answer, const StoreRequest& request,
+                      const std::string& prefix) {
   StoreReply reply{.applied = !request.new_claim.empty() && answer.value("succeeded", false)};
   if (reply.applied) reply.claim = request.new_claim;
   if (reply.applied && !request.read_from) return reply;
-  const Json& responses = answer.at("responses");
-  for (const Json& pair :
-       responses.at(responses.size() - 1).at("response_range").value("kvs", Json::array())) {
+  const EtcdJson& responses = answer.at("responses");
+  for (const EtcdJson& pair :
+       responses.at(responses.size() - 1).at("response_range").value("kvs", EtcdJson::array())) {
     if (reply.applied) {
       reply.entries.push_back(
           {field_of(pair, "key").substr((prefix + kEntriesKey).size()), field_of(pair, "value")});
@@ -131,8 +133,8 @@ EtcdClient::EtcdClient(EtcdOptions options)
 
 StoreReply EtcdClient::apply(const StoreRequest& request) {
   try {
-    const Json answer =
-        Json::parse(post("/v3/kv/txn", transaction_for(request, options_.prefix).dump()));
+    const EtcdJson answer =
+        EtcdJson::parse(post("/v3/kv/txn", transaction_for(request, options_.prefix).dump()));
     StoreReply reply = reply_from(answer, request, options_.prefix);
     if (reply.applied && options_.compact_after_writes > 0) {
       writes_since_compaction_ += 1 + request.writes.size();
@@ -141,7 +143,7 @@ StoreReply EtcdClient::apply(const StoreRequest& request) {
       }
     }
     return reply;
-  } catch (const Json::exception& error) {
+  } catch (const EtcdJson::exception& error) {
     const std::string& endpoint = options_.endpoints[endpoint_];
     endpoint_ = (endpoint_ + 1) % options_.endpoints.size();
     throw Unavailable(fmt::format("{} does not answer like etcd: {}", endpoint, error.what()));
@@ -151,7 +153,7 @@ StoreReply EtcdClient::apply(const StoreRequest& request) {
 void EtcdClient::compact(const std::string& revision) {
   // A failure makes the caller repeat a step that has happened, which it is built to do.
   writes_since_compaction_ = 0;
-  post("/v3/kv/compaction", Json{{"revision", revision}}.dump());
+  post("/v3/kv/compaction", EtcdJson{{"revision", revision}}.dump());
 }
 
 std::string EtcdClient::post(const std::string& path, const std::string& body) {

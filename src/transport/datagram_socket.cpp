@@ -13,8 +13,8 @@ namespace farheap::transport {
 namespace {
 
 /// More than a packet, so that a longer datagram shows as too long instead of being cut to fit.
-constexpr std::size_t kSlotBytes = 1536;
-constexpr int kSocketBufferBytes = 4 << 20;
+constexpr std::size_t kRequestSlotBytes = 1536;
+constexpr int kServerBufferBytes = 4 << 20;
 
 FileDescriptor open_datagram_socket(const Endpoint& address) {
   FileDescriptor socket = open_socket(address, SOCK_DGRAM);
@@ -39,8 +39,8 @@ DatagramSocket::DatagramSocket(const Endpoint& address)
     : socket_(open_datagram_socket(address)),
       endpoint_(bind_socket(socket_, address)),
       wildcard_(address.is_wildcard()),
-      buffers_(kBatch * kSlotBytes, Mapping::Pages::kSmall) {
-  grow_buffers(socket_, kSocketBufferBytes);
+      buffers_(kBatch * kRequestSlotBytes, Mapping::Pages::kSmall) {
+  grow_buffers(socket_, kServerBufferBytes);
   if (wildcard_ && address.family() == AF_INET) set_option(socket_, IPPROTO_IP, IP_PKTINFO, 1);
   if (wildcard_ && address.family() == AF_INET6)
     set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
@@ -48,7 +48,7 @@ DatagramSocket::DatagramSocket(const Endpoint& address)
 
 void DatagramSocket::prepare_to_receive(std::size_t index) {
   Envelope& envelope = envelopes_[index];
-  envelope.bytes = {buffers_.data() + (index * kSlotBytes), kSlotBytes};
+  envelope.bytes = {buffers_.data() + (index * kRequestSlotBytes), kRequestSlotBytes};
   received_[index].msg_hdr = {.msg_name = &envelope.peer,
                               .msg_namelen = sizeof envelope.peer,
                               .msg_iov = &envelope.bytes,
@@ -64,7 +64,7 @@ std::size_t DatagramSocket::receive(std::size_t most) {
 }
 
 std::span<char> DatagramSocket::packet(std::size_t index) const {
-  return {buffers_.data() + (index * kSlotBytes), received_[index].msg_len};
+  return {buffers_.data() + (index * kRequestSlotBytes), received_[index].msg_len};
 }
 
 ReturnPath DatagramSocket::path(std::size_t index) const {

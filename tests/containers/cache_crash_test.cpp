@@ -4,7 +4,7 @@
 #include "containers/crash_test.hpp"
 #include "farheap/cache.hpp"
 
-namespace farheap::testing {
+namespace farheap::testing::cache_crash {
 namespace {
 
 using Blobs = Cache<std::uint64_t, std::string>;
@@ -76,4 +76,4 @@ TEST_F(CacheCrashTest, KeepsFlushedEntriesAndExactTotals) {
 }
 
 }  // namespace
-}  // namespace farheap::testing
+}  // namespace farheap::testing::cache_crash

@@ -5,7 +5,7 @@
 #include "containers/crash_test.hpp"
 #include "farheap/list.hpp"
 
-namespace farheap::testing {
+namespace farheap::testing::list_crash {
 namespace {
 
 constexpr std::uint64_t kFlushPeriod = 3000;
@@ -88,4 +88,4 @@ TEST_F(ListCrashTest, KeepsOrderAndEveryLastingElement) {
 }
 
 }  // namespace
-}  // namespace farheap::testing
+}  // namespace farheap::testing::list_crash

@@ -5,7 +5,7 @@
 #include "farheap/hash_map.hpp"
 #include "farheap/shared_ptr.hpp"
 
-namespace farheap::testing {
+namespace farheap::testing::owners_crash {
 namespace {
 
 constexpr std::uint64_t kFlushPeriod = 1500;
@@ -57,4 +57,4 @@ TEST_F(OwnersCrashTest, CountsOnlyErrHigh) {
 }
 
 }  // namespace
-}  // namespace farheap::testing
+}  // namespace farheap::testing::owners_crash

@@ -5,7 +5,7 @@
 #include "farheap/queue.hpp"
 #include "farheap/vector.hpp"
 
-namespace farheap::testing {
+namespace farheap::testing::sequence_crash {
 namespace {
 
 constexpr std::uint64_t kFlushPeriod = 150;
@@ -68,7 +68,7 @@ Script script_for(const Far& far, std::uint64_t round) {
 , 2 * kSmallBudgetBytes / sizeof(typename Far::value_type), begin,
     begin + static_cast<std::int64_t>(far.size())
 };  // namespace
-}  // namespace farheap::testing
+}  // namespace farheap::testing::sequence_crash
 
 std::uint64_t stamp_of(std::uint64_t round, std::uint64_t step) { return round << 32 | step; }
 
@@ -159,4 +159,4 @@ TEST_F(SequenceCrashTest, Queue) { check<Queue<Packed>>(kQueue); }
 TEST_F(SequenceCrashTest, QueueOfSeparateObjects) { check<Queue<Loose>>(kLooseQueue); }
 
 }  // namespace
-}  // namespace farheap::testing
+}  // namespace farheap::testing::sequence_crash

@@ -11,12 +11,12 @@
 namespace farheap::chaos {
 namespace {
 
-constexpr std::uint32_t kKeys = 40'000;
+constexpr std::uint32_t kMapKeys = 40'000;
 
 class MapSubject final : public Subject {
  public:
   MapSubject(Heap& heap, Recorder& recorder)
-      : Subject(recorder, Container::kMap, kKeys), map_(heap.root<Map>("map")) {}
+      : Subject(recorder, Container::kMap, kMapKeys), map_(heap.root<Map>("map")) {}
 
  private:
   using Map = HashMap<std::uint32_t, std::string>;

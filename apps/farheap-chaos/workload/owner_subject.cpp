@@ -10,7 +10,7 @@
 namespace farheap::chaos {
 namespace {
 
-constexpr std::uint32_t kKeys = 2000;
+constexpr std::uint32_t kOwnerKeys = 2000;
 
 struct Node {
   void for_each_owned(auto visit) const { visit(body); }
@@ -22,7 +22,7 @@ struct Node {
 class OwnerSubject final : public Subject {
  public:
   OwnerSubject(Heap& heap, Recorder& recorder)
-      : Subject(recorder, Container::kOwners, kKeys),
+      : Subject(recorder, Container::kOwners, kOwnerKeys),
         heap_(heap),
         slots_(heap.root<Fields>("owners")),
         mirrors_(heap.root<Fields>("mirrors")) {}

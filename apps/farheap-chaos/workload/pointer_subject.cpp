@@ -13,12 +13,12 @@
 namespace farheap::chaos {
 namespace {
 
-constexpr std::uint32_t kKeys = 8000;
+constexpr std::uint32_t kPointerKeys = 8000;
 
 class PointerSubject final : public Subject {
  public:
   PointerSubject(Heap& heap, Recorder& recorder)
-      : Subject(recorder, Container::kPointers, kKeys),
+      : Subject(recorder, Container::kPointers, kPointerKeys),
         heap_(heap),
         slots_(heap.root<Slots>("pointers")) {}
 

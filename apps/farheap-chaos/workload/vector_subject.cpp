@@ -6,14 +6,15 @@
 namespace farheap::chaos {
 namespace {
 
-constexpr std::uint32_t kKeys = 20'000;
+constexpr std::uint32_t kVectorKeys = 20'000;
 
 class VectorSubject final : public Subject {
  public:
   VectorSubject(Heap& heap, Recorder& recorder)
-      : Subject(recorder, Container::kVector, kKeys), cells_(heap.root<Vector<Cell>>("vector")) {
-    if (cells_.size() == kKeys) return;
-    cells_.resize(kKeys);
+      : Subject(recorder, Container::kVector, kVectorKeys),
+        cells_(heap.root<Vector<Cell>>("vector")) {
+    if (cells_.size() == kVectorKeys) return;
+    cells_.resize(kVectorKeys);
     heap.flush();
   }
 

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRedialPause = 200ms;
 // Long enough to gather a burst of events into one heartbeat.
 constexpr Duration kEarlyHeartbeatDelay = 5ms;
-constexpr transport::StreamOptions kStreamOptions{.handshake_timeout = 5s};
+constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s};
 
 }  // namespace
 
@@ -65,7 +65,7 @@ void ControlLink::dial(Link& link) {
       .on_close = [this,
                    &link](const transport::CloseReason& reason) { lose(link, reason.message); }};
   link.connection = transport::Connection::connect(loop_, link.coordinator, secret_,
-                                                   std::move(handlers), kStreamOptions);
+                                                   std::move(handlers), kControlStreamOptions);
 }
 
 void ControlLink::join(Link& link) {

@@ -47,31 +47,31 @@ struct Trip {
   bool forwarded;
 };
 
-Batch empty_trips() {
+farheap::Batch empty_trips() {
   using enum ColumnType;
-  return Batch({{"vendor", kInt64},
-                {"pickup", kTimestamp},
-                {"dropoff", kTimestamp},
-                {"passengers", kInt64},
-                {"miles", kFloat64},
-                {"rate", kInt64},
-                {"forwarded", kString},
-                {"zone", kInt64},
-                {"to_zone", kInt64},
-                {"payment", kInt64},
-                {"fare", kFloat64},
-                {"extra", kFloat64},
-                {"tax", kFloat64},
-                {"tip", kFloat64},
-                {"tolls", kFloat64},
-                {"surcharge", kFloat64},
-                {"total", kFloat64},
-                {"congestion", kFloat64}});
+  return farheap::Batch({{"vendor", kInt64},
+                         {"pickup", kTimestamp},
+                         {"dropoff", kTimestamp},
+                         {"passengers", kInt64},
+                         {"miles", kFloat64},
+                         {"rate", kInt64},
+                         {"forwarded", kString},
+                         {"zone", kInt64},
+                         {"to_zone", kInt64},
+                         {"payment", kInt64},
+                         {"fare", kFloat64},
+                         {"extra", kFloat64},
+                         {"tax", kFloat64},
+                         {"tip", kFloat64},
+                         {"tolls", kFloat64},
+                         {"surcharge", kFloat64},
+                         {"total", kFloat64},
+                         {"congestion", kFloat64}});
 }
 
 double hundredths(std::int64_t count) { return static_cast<double>(count) / 100; }
 
-void add_row(const Trip& trip, Batch& batch) {
+void add_row(const Trip& trip, farheap::Batch& batch) {
   auto column = batch.columns.begin();
   const auto whole = [&](std::int64_t value) { column++->push_int(value); };
   const auto decimal = [&](std::int64_t value) { column++->push_float(hundredths(value)); };
@@ -103,7 +103,7 @@ void add_answers(const Trip& trip, TripAnswers& answers) {
   answers.all_trips.add(seconds);
 }
 
-TripAnswers make_block(std::uint64_t block, Batch& batch) {
+TripAnswers make_block(std::uint64_t block, farheap::Batch& batch) {
   Random random(block);
   TripAnswers answers;
   agents::clear_rows(batch.columns);
@@ -116,7 +116,7 @@ TripAnswers make_block(std::uint64_t block, Batch& batch) {
 }
 
 std::uint64_t stored_block_bytes() {
-  Batch batch = empty_trips();
+  farheap::Batch batch = empty_trips();
   make_block(0, batch);
   std::uint64_t bytes = 0;
   for (const auto& group : agents::GroupEncoder().encode_all(agents::borrow(batch.columns))) {
@@ -155,7 +155,7 @@ Trips::Trips(Heap& heap, std::uint64_t stored_bytes, unsigned threads)
   std::atomic<std::uint64_t> next = 0;
   std::mutex merging;
   run_threads(threads, {}, [&](unsigned /*thread*/) {
-    Batch batch = empty_trips();
+    farheap::Batch batch = empty_trips();
     for (std::uint64_t block = next++; block < blocks; block = next++) {
       const TripAnswers more = make_block(block, batch);
       trips.append(batch);
