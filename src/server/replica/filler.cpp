@@ -94,13 +94,16 @@ Filler::Puller& Filler::free_puller_for(const Fill& fill) {
 bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
   const auto puller = std::ranges::find(pullers_, connection, &Puller::connection);
   if (puller == pullers_.end()) return false;
-  const auto reply = protocol::decode<protocol::DataReply>(frame);
-  if (!puller->fill || (reply && reply->id != kPullId)) return true;
+  if (!puller->fill) return true;
   next_claim_ = {};
-  const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
-  if (const auto* page = reply ? std::get_if<protocol::ObjectPage>(&reply->body) : nullptr) {
+  if (std::optional<PageDecoder> page = PageDecoder::open(frame)) {
     take_page(std::exchange(puller->fill, nullptr), *page);
-  } else if (refusal != nullptr && refusal->status == protocol::DataStatus::kBehind) {
+    return true;
+  }
+  const auto reply = protocol::decode<protocol::DataReply>(frame);
+  if (reply && reply->id != kPullId) return true;
+  const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
+  if (refusal != nullptr && refusal->status == protocol::DataStatus::kBehind) {
     retry_later(std::exchange(puller->fill, nullptr));
   } else {
     outputs_.close(connection);
@@ -116,14 +119,16 @@ bool Filler::on_close(ConnectionId connection) {
   return true;
 }
 
-void Filler::take_page(std::shared_ptr<Fill> fill, const protocol::ObjectPage& page) {
-  if (!merge(*fill, page)) {
+void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
+  std::optional<std::uint64_t> next_hash;
+  protocol::ContainerId next_container = 0;
+  if (!merge(*fill, page) || !page.finish(next_hash, next_container)) {
     retry_later(std::move(fill));
-  } else if (page.next) {
+  } else if (next_hash) {
     fill->state = FillState::kRunning;
     fill->unanswered_since.reset();
-    fill->next_container = page.next_container;
-    fill->next_hash = *page.next;
+    fill->next_container = next_container;
+    fill->next_hash = *next_hash;
     board_.put_back(std::move(fill));
   } else {
     fill->state = FillState::kDone;
@@ -131,18 +136,18 @@ void Filler::take_page(std::shared_ptr<Fill> fill, const protocol::ObjectPage& p
   }
 }
 
-bool Filler::merge(const Fill& fill, const protocol::ObjectPage& page) {
-  std::size_t next = 0;
+bool Filler::merge(const Fill& fill, PageDecoder& page) {
   // Even an empty page carries the watermark.
-  for (bool more = true; more; more = next < page.objects.size()) {
-    while (next < page.objects.size() && !run_.full()) {
-      if (!run_.add(*fill.heap, fill.shard, write_of(page.objects[next++]))) {
+  for (bool more = true; more; more = page.has_objects()) {
+    while (page.has_objects() && !run_.full()) {
+      protocol::StoredObject object;
+      if (!page.next(object) || !run_.add(*fill.heap, fill.shard, write_of(object))) {
         run_.clear();
         return false;
       }
     }
     const Applied applied =
-        fill.heap->shard(fill.shard).fill(lane_, fill.generation, page.saved, run_.prepare());
+        fill.heap->shard(fill.shard).fill(lane_, fill.generation, page.saved(), run_.prepare());
     run_.clear();
     fill.heap->book_repair(applied.growth_bytes);
     counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));

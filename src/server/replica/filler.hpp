@@ -10,6 +10,7 @@
 
 #include "server/replica/holdings.hpp"
 #include "server/replica/outputs.hpp"
+#include "server/replica/replies.hpp"
 #include "server/replica/write_run.hpp"
 
 namespace farheap::server {
@@ -39,8 +40,8 @@ class Filler {
 
   bool pull_next();
   Puller& free_puller_for(const Fill& fill);
-  void take_page(std::shared_ptr<Fill> fill, const protocol::ObjectPage& page);
-  bool merge(const Fill& fill, const protocol::ObjectPage& page);
+  void take_page(std::shared_ptr<Fill> fill, PageDecoder& page);
+  bool merge(const Fill& fill, PageDecoder& page);
   bool should_hang_up(const Puller& puller);
   void note_silence(Fill& fill) const;
   void retry_later(std::shared_ptr<Fill> fill);
