@@ -8,7 +8,7 @@
 namespace farheap::coordinator {
 namespace {
 
-constexpr Duration kReportLag = 2 * std::chrono::milliseconds(protocol::kHeartbeatIntervalMs);
+constexpr Duration kUsageReportLag = 2 * std::chrono::milliseconds(protocol::kHeartbeatIntervalMs);
 
 }  // namespace
 
@@ -42,7 +42,7 @@ void Ration::divide(std::uint64_t budget_bytes, const std::vector<Demand>& deman
     // Limits are left alone while they are about right, so that a steady pool sends nothing.
     if (has > due + due / 2) {
       share.limit = demand.committed_bytes + due;
-      share.claimed_until = now + kReportLag;
+      share.claimed_until = now + kUsageReportLag;
     } else if (has < due - due / 4 || has < std::min(share.wanted, due)) {
       const std::uint64_t held = std::max(share.claimed, demand.committed_bytes);
       share.limit = std::min(demand.committed_bytes + due, held + unclaimed);
@@ -55,7 +55,7 @@ void Ration::divide(std::uint64_t budget_bytes, const std::vector<Demand>& deman
 void Ration::want(protocol::ServerId server, std::uint64_t bytes, Instant now) {
   Share& share = shares_[server];
   share.wanted = std::max(share.wanted, bytes);
-  share.wanted_until = now + kReportLag;
+  share.wanted_until = now + kUsageReportLag;
 }
 
 std::uint64_t Ration::limit(protocol::ServerId server) const {

@@ -63,12 +63,10 @@ struct Script {
 template <class Far>
 Script script_for(const Far& far, std::uint64_t round) {
   const std::int64_t begin = far.empty() ? 0 : far.front().position;
-  return {Dice(round), requires(Far queue){queue.pop_front();
+  constexpr bool kIsQueue = requires(Far queue) { queue.pop_front(); };
+  return {Dice(round), kIsQueue, 2 * kSmallBudgetBytes / sizeof(typename Far::value_type), begin,
+          begin + static_cast<std::int64_t>(far.size())};
 }
-, 2 * kSmallBudgetBytes / sizeof(typename Far::value_type), begin,
-    begin + static_cast<std::int64_t>(far.size())
-};  // namespace
-}  // namespace farheap::testing::sequence_crash
 
 std::uint64_t stamp_of(std::uint64_t round, std::uint64_t step) { return round << 32 | step; }
 
