@@ -182,6 +182,7 @@ TEST(Table, EveryLaneReadsWholeAndFreshValuesWhileAllWriteAndCompact) {
     lane.leave();
   };
   std::vector<std::jthread> threads;
+  threads.reserve(kLanes);
   for (std::size_t index = 0; index < kLanes; ++index) threads.emplace_back(run, index);
 }
 

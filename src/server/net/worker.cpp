@@ -220,9 +220,10 @@ std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connectio
     link.channels.push_back(keys.id);
     offers.push_back({keys.id, worker->read_port_});
   }
-  // Owners take turns at being first on each worker.
-  const auto first = static_cast<std::ptrdiff_t>(crew_.owners_greeted++ % offers.size());
-  std::ranges::rotate(offers, offers.begin() + first);
+  // Workers take turns at being an owner's first choice, but this one has its writes already.
+  std::size_t first = crew_.owners_greeted++ % offers.size();
+  if (crew_.workers[first].get() == this) first = crew_.owners_greeted++ % offers.size();
+  std::ranges::rotate(offers, offers.begin() + static_cast<std::ptrdiff_t>(first));
   return offers;
 }
 
