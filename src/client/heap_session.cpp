@@ -128,7 +128,7 @@ transport::Credentials load_credentials(const std::string& key_file) {
 }  // namespace
 
 void HeapSession::open(transport::EventLoop& loop, SessionOptions options,
-                       Reply<std::shared_ptr<HeapSession>> opened) {
+                       const Reply<std::shared_ptr<HeapSession>>& opened) {
   try {
     CoreOptions core = to_core_options(options);
     auto driver = std::make_shared<SessionDriver>(loop, load_credentials(options.key_file),

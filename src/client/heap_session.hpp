@@ -87,7 +87,7 @@ class HeapSession {
  public:
   /// Attaches: takes ownership, then fences and levels the copies.
   static void open(transport::EventLoop& loop, SessionOptions options,
-                   Reply<std::shared_ptr<HeapSession>> opened);
+                   const Reply<std::shared_ptr<HeapSession>>& opened);
 
   virtual ~HeapSession() = default;
 

@@ -65,10 +65,10 @@ class Session : public testing::PoolTest {
 
   std::shared_ptr<HeapSession> open(SessionOptions chosen) {
     return wait_for<std::shared_ptr<HeapSession>>(
-        [&](auto reply) { HeapSession::open(loop_, std::move(chosen), reply); });
+        [&](const auto& reply) { HeapSession::open(loop_, std::move(chosen), reply); });
   }
   void close() {
-    wait_for<void>([&](auto done) { session_->close(done); });
+    wait_for<void>([&](const auto& done) { session_->close(done); });
     session_ = nullptr;
   }
 
@@ -81,16 +81,16 @@ class Session : public testing::PoolTest {
       const auto shard = protocol::shard_of(protocol::key_hash(seed, key), session_->shard_count());
       const std::uint64_t cost = protocol::footprint(key.size(), bytes);
       if (!session_->try_charge(shard, cost)) {
-        wait_for<void>([&](auto done) { session_->charge(shard, cost, done); });
+        wait_for<void>([&](const auto& done) { session_->charge(shard, cost, done); });
       }
       batch.put(shard, kContainer, key, value_of(number, bytes), cost);
     }
-    wait_for<void>([&](auto done) { session_->write(std::move(batch), done); });
+    wait_for<void>([&](const auto& done) { session_->write(std::move(batch), done); });
   }
 
   std::optional<std::string> get(int number) {
     return wait_for<std::optional<std::string>>(
-        [&](auto reply) { session_->read(kContainer, std::to_string(number), reply); });
+        [&](const auto& reply) { session_->read(kContainer, std::to_string(number), reply); });
   }
 
   /// Checks by scanning and counting that the heap holds just what `put(0, end, bytes)` saves.
@@ -99,7 +99,7 @@ class Session : public testing::PoolTest {
     for (protocol::ShardIndex shard = 0; shard < session_->shard_count(); ++shard) {
       for (std::optional<std::uint64_t> from = 0; from;) {
         const auto page = wait_for<ScanPage>(
-            [&](auto reply) { session_->scan({kContainer, shard, *from}, reply); });
+            [&](const auto& reply) { session_->scan({kContainer, shard, *from}, reply); });
         for (const auto& [key, value] : page.objects) {
           ASSERT_EQ(value, value_of(std::stoi(std::string(key)), bytes));
           ++listed;
@@ -108,8 +108,9 @@ class Session : public testing::PoolTest {
       }
     }
     EXPECT_EQ(listed, end);
-    EXPECT_EQ(wait_for<std::uint64_t>([&](auto reply) { session_->count(kContainer, reply); }),
-              end);
+    EXPECT_EQ(
+        wait_for<std::uint64_t>([&](const auto& reply) { session_->count(kContainer, reply); }),
+        end);
   }
 
   ReadRoutes routes() {
@@ -167,7 +168,7 @@ TEST_F(Session, ATakeoverFencesTheOwner) {
   EXPECT_THROW(get(0), Fenced);
   EXPECT_THAT(routes().servers, ::testing::IsEmpty());
 
-  wait_for<void>([&](auto done) { successor->destroy(done); });
+  wait_for<void>([&](const auto& done) { successor->destroy(done); });
   rival.create = false;
   EXPECT_THROW(open(rival), NotFound);
 }

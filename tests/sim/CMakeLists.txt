@@ -18,8 +18,13 @@ foreach(program farheap-sim farheap-sim-planted)
   target_link_libraries(${program} PRIVATE farheap_sim_main)
 endforeach()
 
+# A sanitizer makes a seed fifteen times slower.
+set(seeds 250)
+if(FARHEAP_SANITIZE)
+  set(seeds 20)
+endif()
 foreach(first RANGE 1 1000 250)
-  add_test(NAME Simulator.SeedsFrom${first} COMMAND farheap-sim --seed ${first} --seeds 250)
+  add_test(NAME Simulator.SeedsFrom${first} COMMAND farheap-sim --seed ${first} --seeds ${seeds})
 endforeach()
 
 foreach(bug one-ack incomplete-read no-levelling)

@@ -65,8 +65,8 @@ TEST_F(Credit, ASteadyLoadSoonStopsWaitingEvenInASmallPool) {
 TEST_F(Credit, OverchargesComeBack) {
   start({.capacity_bytes = kMiB});
   for (int round = 0; round < 200; ++round) {
-    std::vector<Ticket> writes;
-    for (int write = 0; write < 8; ++write) writes.push_back(owner->write({{0, 100'000}}));
+    std::array<Ticket, 8> writes;
+    for (Ticket& write : writes) write = owner->write({{0, 100'000}});
     for (const Ticket& write : writes) ASSERT_EQ(await(write), Outcome::kOk);
   }
 }

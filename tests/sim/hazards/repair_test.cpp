@@ -92,9 +92,9 @@ class HalfRepaired : public Hazard {
 
 TEST_F(HalfRepaired, APageInFlightUndoesNoWriteOrErase) {
   world.run_for(10ms);  // The source has now read the next page.
-  std::vector<Change> changes;
+  std::vector<Change> changes(kKeys);
   for (Key key = 0; key < kKeys; ++key)
-    changes.push_back(key % 2 == 0 ? Change{key, 100} : Change{key});
+    changes[key] = key % 2 == 0 ? Change{key, 100} : Change{key};
   ASSERT_EQ(await(owner->write(changes)), Outcome::kOk);
   world.run_for(200ms);  // Time for the watermark to tempt anyone to forget the tombstones.
   finish_and_check();
