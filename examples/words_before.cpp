@@ -15,6 +15,7 @@ int main() {
     const std::string word = "word" + std::to_string(i * i % 1024);
     ++counts[word];
   }
+  ranked.reserve(counts.size());
   for (const auto& [word, count] : counts) ranked.push_back(count);
   std::sort(ranked.begin(), ranked.end(), std::greater<>());
 

@@ -94,6 +94,7 @@ class MapModel {
       });
     } else {
       std::vector<std::pair<K, V>> entries;
+      entries.reserve(keys.size());
       for (const K& key : keys) entries.emplace_back(key, model_[key] = make_value_(dice_));
       map.put_many(entries);
     }
