@@ -65,8 +65,8 @@ TEST_F(CsvTest, InfersTypesFromEveryRowAndLosesNothing) {
   EXPECT_EQ(rows("zip\n" + repeat("12345\n", 99) + "08123\n").back(), Row{"08123"});
   EXPECT_EQ(rows("a\n9007199254740993\n")[0], Row{9'007'199'254'740'993});
   EXPECT_EQ(rows("a\n9007199254740993\n0.5\n")[0], Row{"9007199254740993"});
-  EXPECT_EQ(rows("a,b,c,d\n99999999999999999999,+14155550123,1e999,01/02/2024\n")[0],
-            (Row{"99999999999999999999", "+14155550123", "1e999", "01/02/2024"}));
+  EXPECT_EQ(rows("a,b,c,d\n99999999999999999999,+14155550123,1e999,1.2.3\n")[0],
+            (Row{"99999999999999999999", "+14155550123", "1e999", "1.2.3"}));
   EXPECT_TRUE(same_rows(rows("country,ok\nNA,TRUE\n\"\",false\n FR ,\n"),
                         {{"NA", true}, {"", false}, {" FR ", {}}}));
   const Timestamp noon = sys_days(2024y / February / 29) + 12h;
@@ -110,6 +110,11 @@ TEST_F(CsvTest, NamesTheLineAndTheCause) {
               StartsWith("line 100005: \"Total\" is not a number"));
   EXPECT_THAT(fault("a;b\n1;2\n1.234;3\n"), StartsWith("line 3: the mark in \"1.234\""));
   EXPECT_THAT(fault("a;b\n1.5;2\n1,5;3\n"), StartsWith("line 3: \"1,5\" has a decimal comma"));
+  EXPECT_THAT(fault("t\n01/02/2024\n"),
+              StartsWith("line 2: to read \"01/02/2024\", set the option `timestamp_format`"));
+  EXPECT_THAT(fault("a,b\n5,x\n\"1,234.5\",y\n"),
+              StartsWith("line 3: to read \"1,234.5\", set the option `thousands`"));
+  EXPECT_THAT(fault("a\n1\n2\n3\nTotal\n"), StartsWith("line 5: \"Total\" is not a number"));
   EXPECT_THAT(fault("Report,,\na,b,c\n"), StartsWith("line 1: this looks like a title"));
   EXPECT_THAT(fault("\na,a\n"), StartsWith("line 2: two columns are named"));
   EXPECT_THAT(fault("a\n", {.types = {{"b", ColumnType::kBool}}}), HasSubstr("no column \"b\""));

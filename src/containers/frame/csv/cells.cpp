@@ -62,6 +62,34 @@ std::optional<bool> to_bool(std::string_view text) {
   return std::nullopt;
 }
 
+/// Digits in threes with one mark between them, and perhaps a fraction after another.
+bool is_grouped_number(std::string_view text) {
+  const std::size_t first = leading_digits(text = without_sign(text));
+  if (first == 0 || first > 3 || first == text.size() || text.front() == '0') return false;
+  const char mark = text[first];
+  if (mark != ',' && mark != '.' && mark != ' ' && mark != '\'') return false;
+  for (text.remove_prefix(first); text.starts_with(mark); text.remove_prefix(4)) {
+    if (leading_digits(text.substr(1)) != 3) return false;
+  }
+  return text.empty() ||
+         ((text[0] == '.' || text[0] == ',') && leading_digits(text.substr(1)) == text.size() - 1);
+}
+
+/// A day and a month in either order, and then a year of four digits.
+bool is_local_date(std::string_view text) {
+  const std::size_t first = leading_digits(text);
+  if (first == text.size() || (text[first] != '/' && text[first] != '.' && text[first] != '-')) {
+    return false;
+  }
+  const char mark = text[first];
+  for (int part = 0; part < 2; ++part) {
+    const std::size_t digits = leading_digits(text);
+    if (digits == 0 || digits > 2 || !text.substr(digits).starts_with(mark)) return false;
+    text.remove_prefix(digits + 1);
+  }
+  return leading_digits(text) == 4;
+}
+
 }  // namespace
 
 CellParser::CellParser(const CsvReadOptions& options, char delimiter)
@@ -131,6 +159,8 @@ CellKind CellParser::classify(std::string_view text) const {
   if (const std::optional<CellKind> kind = classify_number(plain_number(text, scratch)))
     return *kind;
   if (parse_timestamp(text)) return CellKind::kTimestamp;
+  if (is_grouped_number(text)) return CellKind::kGrouped;
+  if (is_local_date(text)) return CellKind::kLocalDate;
   return to_bool(text) ? CellKind::kBool : CellKind::kText;
 }
 

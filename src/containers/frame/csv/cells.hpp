@@ -19,7 +19,9 @@ enum class CellKind : std::uint8_t {
   kCommaDecimal,
   kPointOrThousands,  // 1.234
   kCommaOrThousands,  // 1,234
+  kGrouped,           // 1,234,567.8
   kTimestamp,
+  kLocalDate,  // 01/02/2024
   kBool,
   kCode,  // Digits that a number would change: 007, +14155550123, or too many of them.
   kText,

@@ -10,14 +10,15 @@ namespace farheap::frame {
 namespace {
 
 constexpr std::size_t kExampleBytes = 60;
-/// One cell in this many, or fewer, is a stray.
+/// One cell in this many, or fewer, is a stray. So is a lone one.
 constexpr std::uint64_t kStrayOdds = 20;
 
 constexpr std::size_t index(CellKind kind) { return static_cast<std::size_t>(kind); }
 
 /// Numbers are all float64 here.
 ColumnType family_of(std::size_t kind) {
-  if (kind == index(CellKind::kTimestamp)) return ColumnType::kTimestamp;
+  if (kind == index(CellKind::kTimestamp) || kind == index(CellKind::kLocalDate))
+    return ColumnType::kTimestamp;
   if (kind == index(CellKind::kBool)) return ColumnType::kBool;
   return kind < index(CellKind::kTimestamp) ? ColumnType::kFloat64 : ColumnType::kString;
 }
@@ -45,7 +46,8 @@ ColumnType Inference::type_of(std::size_t column, std::string_view name) const {
   const auto* commonest = std::ranges::max_element(families);
   const auto family = static_cast<ColumnType>(commonest - families.begin());
   const std::uint64_t strays = values - *commonest;
-  if (family == ColumnType::kString || count(CellKind::kCode) > 0 || strays * kStrayOdds > values) {
+  const bool mixed = strays * kStrayOdds > values && (strays > 1 || values < 4);
+  if (family == ColumnType::kString || count(CellKind::kCode) > 0 || mixed) {
     return ColumnType::kString;
   }
   if (strays > 0) {
@@ -59,6 +61,16 @@ ColumnType Inference::type_of(std::size_t column, std::string_view name) const {
                     "it, add it to `null_words`, or make the column a string in `types`",
                     first.text, family == ColumnType::kFloat64 ? "number" : type_name(family),
                     *commonest, name));
+  }
+  for (const auto& [kind, option] : {std::pair(CellKind::kGrouped, "thousands"),
+                                     std::pair(CellKind::kLocalDate, "timestamp_format")}) {
+    const Seen& seen = tally[index(kind)];
+    if (seen.count == 0) continue;
+    throw_at_line(
+        seen.line,
+        fmt::format(
+            "to read {:?}, set the option `{}`, or make the column {:?} a string in `types`",
+            seen.text, option, name));
   }
   if (count(CellKind::kInteger) + count(CellKind::kHugeInteger) == values)
     return ColumnType::kInt64;
