@@ -18,6 +18,7 @@ using Ints = std::vector<std::int64_t>;
 constexpr std::array<double, 7> kPowersOfTen = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
 /// In place of a count of decimal places: the integers are the doubles' own bits.
 constexpr std::uint8_t kRawBits = 0xFF;
+constexpr std::int64_t kShortTextBytes = 16;
 
 /// Nulls take a neighbour's value, so that they never widen the codes.
 template <class T>
@@ -129,14 +130,23 @@ bool decode_strings(WireReader& input, std::size_t rows, Selection selection, Co
     total += static_cast<std::size_t>(bounds[text + 1] - bounds[text]);
   }
   if (total > std::max(kMaxDecodedBytes, chars.size())) return false;
-  out.chars.resize(total);
+  // A short text is copied as a whole block, which needs no call and no branch on its length.
+  out.chars.resize(total + kShortTextBytes);
+  const char* const input_end = input.rest().data() + input.rest().size();
+  char* const to = out.chars.data();
   std::int64_t end = 0;
   for (std::int64_t& index : out.ints) {
     const auto text = static_cast<std::size_t>(index);
     const std::int64_t length = bounds[text + 1] - bounds[text];
-    std::copy_n(chars.data() + bounds[text], length, out.chars.data() + end);
+    const char* from = chars.data() + bounds[text];
+    if (length <= kShortTextBytes && input_end - from >= kShortTextBytes) {
+      std::memcpy(to + end, from, kShortTextBytes);
+    } else {
+      std::copy_n(from, length, to + end);
+    }
     index = end += length;
   }
+  out.chars.resize(total);
   return true;
 }
 

@@ -78,7 +78,8 @@ Int floor_divide(Int x) {
 
 template <Int kUnit, Int kCycle, Int kStart = 0>
 void clock_part(Column& out, const Column& a) {
-  const auto part = [](Int x) {
+  const auto part = [](Int x) -> Int {
+    if (x >= 0) return static_cast<Int>((static_cast<Bits>(x) / kUnit + kStart) % kCycle);
     const Int units = floor_divide<kUnit>(x) + kStart;
     return units - floor_divide<kCycle>(units) * kCycle;
   };

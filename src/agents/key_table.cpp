@@ -10,7 +10,9 @@ namespace farheap::agents {
 namespace {
 
 constexpr std::size_t kFirstSlots = 64;
-constexpr std::uint64_t kSmallInts = 4096;
+constexpr std::uint64_t kSmallInts = 1 << 13;
+/// A small table can afford to be emptier, which saves mispredicted probes.
+constexpr std::size_t kSparseKeys = 4096;
 constexpr std::size_t kPrefetchRows = 16;
 constexpr std::uint64_t kNullWord = 0x6A09E667F3BCC909ULL;
 
@@ -64,7 +66,10 @@ void hash_keys(Rows keys, std::uint64_t seed, std::vector<std::uint64_t>& hashes
 }
 
 KeyTable::KeyTable(const Types& types)
-    : keys_(empty_columns(types)), seed_(process_seed()), slots_(kFirstSlots) {}
+    : keys_(empty_columns(types)),
+      seed_(process_seed()),
+      slots_(kFirstSlots),
+      small_bits_(types.size()) {}
 
 bool KeyTable::hash_is_key(Rows keys) const {
   return keys.size() == 1 && keys_[0].type != ColumnType::kString && keys[0]->valid.empty() &&
@@ -89,7 +94,7 @@ std::uint32_t KeyTable::add(Rows keys, std::size_t row, std::uint64_t hash, std:
   const auto id = static_cast<std::uint32_t>(size_++);
   for (std::size_t i = 0; i < keys_.size(); ++i) append_cell(keys_[i], *keys[i], row);
   slots_[slot] = {hash, id};
-  if (size_ * (size_ < kSmallInts ? 4 : 2) <= slots_.size()) return id;
+  if (size_ * (size_ < kSparseKeys ? 4 : 2) <= slots_.size()) return id;
   std::vector<Slot> larger(slots_.size() * 2);
   const std::size_t mask = larger.size() - 1;
   for (const Slot& old : slots_) {
@@ -102,45 +107,66 @@ std::uint32_t KeyTable::add(Rows keys, std::size_t row, std::uint64_t hash, std:
   return id;
 }
 
-bool KeyTable::insert_small_ints(Rows keys, std::vector<std::uint32_t>& ids) {
-  const Column& key = *keys[0];
-  if (keys.size() > 1 || key.type == ColumnType::kString || key.type == ColumnType::kFloat64) {
-    return false;
+bool KeyTable::pack_small_ints(Rows keys, std::vector<std::uint32_t>& codes) {
+  int total_bits = 0;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const Column& key = *keys[i];
+    if (key.type == ColumnType::kString || key.type == ColumnType::kFloat64) return false;
+    std::uint64_t ones = 0;
+    for (const std::int64_t value : key.ints) ones |= static_cast<std::uint64_t>(value);
+    // Each key's code is its value plus one, or zero for null.
+    const int bits = std::bit_width(std::min(ones, kSmallInts) + 1);
+    if (bits > small_bits_[i]) small_ids_.clear();
+    small_bits_[i] = std::max(small_bits_[i], bits);
+    total_bits += small_bits_[i];
+    if (total_bits > std::countr_zero(kSmallInts)) return false;
   }
-  std::uint64_t bits = 0;
-  for (const std::int64_t value : key.ints) bits |= static_cast<std::uint64_t>(value);
-  if (bits >= kSmallInts) return false;
-  if (small_ids_.size() < bits + 2) small_ids_.resize(bits + 2, kAbsent);
-  const std::int64_t* values = key.ints.data();
-  const std::uint8_t* valid = key.valid.empty() ? nullptr : key.valid.data();
-  std::uint32_t* known = small_ids_.data();
-  for (std::size_t row = 0; std::uint32_t& id : ids) {
-    const bool present = valid == nullptr || valid[row] != 0;
-    std::uint32_t& entry = known[present ? values[row] + 1 : 0];
-    if (entry == kAbsent) [[unlikely]] {
-      const std::uint64_t word = present ? static_cast<std::uint64_t>(values[row]) : kNullWord;
-      const std::uint64_t hash = mix(seed_ ^ word);
-      const std::size_t slot = locate(keys, row, hash, false);
-      entry = slots_[slot].id != kAbsent ? slots_[slot].id : add(keys, row, hash, slot);
+  small_ids_.resize(std::size_t{1} << total_bits, kAbsent);
+  std::ranges::fill(codes, 0);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const std::int64_t* values = keys[i]->ints.data();
+    const std::uint8_t* valid = keys[i]->valid.empty() ? nullptr : keys[i]->valid.data();
+    std::uint32_t* __restrict code = codes.data();
+    for (std::size_t row = 0, rows = codes.size(), bits = small_bits_[i]; row < rows; ++row) {
+      const auto part = static_cast<std::uint32_t>(values[row]) + 1;
+      code[row] = code[row] << bits | (valid == nullptr ? part : part & -std::uint32_t{valid[row]});
     }
-    id = entry;
-    ++row;
   }
   return true;
+}
+
+inline std::uint32_t KeyTable::find_or_add(Rows keys, std::size_t row, bool hash_is_key) {
+  const std::size_t slot = locate(keys, row, hashes_[row], hash_is_key);
+  return slots_[slot].id != kAbsent ? slots_[slot].id : add(keys, row, hashes_[row], slot);
 }
 
 void KeyTable::insert(Rows keys, std::vector<std::uint32_t>& ids) {
   const std::size_t rows = row_count(keys);
   ids.resize(rows);
-  if (insert_small_ints(keys, ids)) return;
+  if (pack_small_ints(keys, ids)) {
+    hashes_.clear();
+    for (std::size_t row = 0; std::uint32_t& code : ids) {
+      std::uint32_t& known = small_ids_[code];
+      if (known == kAbsent) [[unlikely]] {
+        if (hashes_.empty()) hash_keys(keys, seed_, hashes_);
+        known = find_or_add(keys, row, false);
+      }
+      code = known;
+      ++row;
+    }
+    return;
+  }
   hash_keys(keys, seed_, hashes_);
   const bool exact = hash_is_key(keys);
   for (std::size_t row = 0; row < rows; ++row) {
-    __builtin_prefetch(
-        &slots_[hashes_[std::min(row + kPrefetchRows, rows - 1)] & (slots_.size() - 1)]);
-    const std::size_t slot = locate(keys, row, hashes_[row], exact);
-    ids[row] = slots_[slot].id != kAbsent ? slots_[slot].id : add(keys, row, hashes_[row], slot);
+    prefetch_slot(hashes_, row);
+    ids[row] = find_or_add(keys, row, exact);
   }
+}
+
+void KeyTable::prefetch_slot(const std::vector<std::uint64_t>& hashes, std::size_t row) const {
+  const std::size_t ahead = std::min(row + kPrefetchRows, hashes.size() - 1);
+  __builtin_prefetch(&slots_[hashes[ahead] & (slots_.size() - 1)]);
 }
 
 void KeyTable::find(Rows keys, std::vector<std::uint32_t>& ids) const {
@@ -150,8 +176,7 @@ void KeyTable::find(Rows keys, std::vector<std::uint32_t>& ids) const {
   hash_keys(keys, seed_, hashes);
   const bool exact = hash_is_key(keys);
   for (std::size_t row = 0; row < rows; ++row) {
-    __builtin_prefetch(
-        &slots_[hashes[std::min(row + kPrefetchRows, rows - 1)] & (slots_.size() - 1)]);
+    prefetch_slot(hashes, row);
     ids[row] = slots_[locate(keys, row, hashes[row], exact)].id;
   }
 }

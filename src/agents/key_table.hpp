@@ -39,14 +39,18 @@ class KeyTable {
   bool hash_is_key(Rows keys) const;
   std::size_t locate(Rows keys, std::size_t row, std::uint64_t hash, bool hash_is_key) const;
   std::uint32_t add(Rows keys, std::size_t row, std::uint64_t hash, std::size_t slot);
-  bool insert_small_ints(Rows keys, std::vector<std::uint32_t>& ids);
+  std::uint32_t find_or_add(Rows keys, std::size_t row, bool hash_is_key);
+  void prefetch_slot(const std::vector<std::uint64_t>& hashes, std::size_t row) const;
+  /// Gives each row an index into `small_ids_`, if its keys together take few enough bits.
+  bool pack_small_ints(Rows keys, std::vector<std::uint32_t>& codes);
 
   Columns keys_;
   std::size_t size_ = 0;
   std::uint64_t seed_;
   std::vector<Slot> slots_;  // Linear probing, at most half full.
   std::vector<std::uint64_t> hashes_;
-  /// The numbers of keys that are one small integer, which is most keys in practice.
+  /// A direct cache of the numbers of keys that are small integers, as categories and hours are.
+  std::vector<int> small_bits_;
   std::vector<std::uint32_t> small_ids_;
 };
 

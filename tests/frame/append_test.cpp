@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <sstream>
 
+#include "farheap/csv.hpp"
 #include "farheap/task.hpp"
 #include "frame/model.hpp"
 #include "support/small_heap.hpp"
@@ -162,6 +164,32 @@ TEST_F(AppendTest, ACrashLeavesWholeAppendsIncludingAllThatWereFlushed) {
     ASSERT_TRUE(same_rows(table_of(frame), sample_table(kSeed, 0, boundary)));
     close_heap();
   }
+}
+
+const VictimRole kLoader("frame-loader", [](Progress& progress, std::uint64_t /*argument*/) {
+  Heap heap = open_small_heap();
+  auto frame = heap.root<DataFrame>("frame", Schema{{"n", ColumnType::kInt64}});
+  std::stringstream text;
+  text << "n\n";
+  for (int row = 0; row < 500'000; ++row) text << row << '\n';
+  const auto stall_half_way = [&](const CsvProgress& loaded) {
+    if (loaded.rows < 400'000) return;
+    heap.flush();
+    progress.flushed = loaded.rows;
+    std::this_thread::sleep_for(std::chrono::hours(1));
+  };
+  read_csv(frame, text, {.on_progress = stall_half_way});
+});
+
+TEST_F(AppendTest, TheNextAppendFreesWhatACrashedOneLeftBehind) {
+  Victim victim(kLoader, 0);
+  victim.kill_when([](const Progress& progress) { return progress.flushed > 0; });
+  auto frame = heap().root<DataFrame>("frame");
+  EXPECT_EQ(frame.size(), 0);
+  EXPECT_GT(frame.space().count(), 90);
+  frame.append(batch_of(frame.schema(), Table(300, Row{1})));
+  EXPECT_EQ(frame.space().count(), 1);
+  EXPECT_EQ(frame.aggregate(col("n").sum()), Cell(300));
 }
 
 }  // namespace

@@ -41,6 +41,7 @@ TEST_P(QueryTest, FiltersProjectsAndGathers) {
   std::vector<std::uint64_t> positions = {kRows - 1, 0, 0};
   while (positions.size() < 3000) positions.push_back(dice.below(kRows));
   Table expected;
+  expected.reserve(positions.size());
   for (const std::uint64_t position : positions) expected.push_back(rows[position]);
   EXPECT_TRUE(same_rows(table_of(frame.gather(positions)), expected));
 }

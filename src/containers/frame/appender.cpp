@@ -124,7 +124,8 @@ void Appender::add(const Job& job, std::uint64_t limit) {
       agents::append_range(first, agents::borrow(rows), 0,
                            std::min<std::uint64_t>(limit, agents::row_count(rows)));
       add(first);
-      if ((limit -= agents::row_count(first)) == 0) throw StopScan();
+      limit -= agents::row_count(first);
+      if (limit == 0) throw StopScan();
     });
     return;
   }

@@ -77,8 +77,8 @@ class Sorter {
   /// Rows spread through the range, in order. There are at least two.
   Columns sample(const Job& range, std::size_t ranges) const {
     const std::uint64_t count = std::min(range.parts(), ranges * kSamplePartsARange);
-    std::vector<std::uint64_t> parts;
-    for (std::uint64_t i = 0; i < count; ++i) parts.push_back(i * range.parts() / count);
+    std::vector<std::uint64_t> parts(count);
+    for (std::uint64_t i = 0; i < count; ++i) parts[i] = i * range.parts() / count;
     agents::Evaluator evaluator(range.plan);
     Columns rows = agents::empty_columns(range.plan.output_types());
     range.source.read(parts, [&](std::string_view key, std::string_view value) {

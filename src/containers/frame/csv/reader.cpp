@@ -22,7 +22,7 @@ using agents::Columns;
 /// The share of the work that reading is, when converting follows.
 constexpr double kReadingShare = 0.8;
 
-const CsvReadOptions& checked(const CsvReadOptions& options) {
+void check_options(const CsvReadOptions& options) {
   if (std::string_view("\"\r\n").find(options.delimiter) != std::string_view::npos) {
     throw InvalidArgument("the option `delimiter` cannot be a quote or the end of a line");
   }
@@ -30,7 +30,6 @@ const CsvReadOptions& checked(const CsvReadOptions& options) {
                                options.decimal == options.thousands)) {
     throw InvalidArgument("the option `decimal` must be '.' or ',', and differ from `thousands`");
   }
-  return options;  // NOLINT(bugprone-return-const-ref-from-parameter): the caller copies it.
 }
 
 class Loader {
@@ -38,7 +37,7 @@ class Loader {
   Loader(DataFrame& frame, std::istream& input, std::uint64_t total_bytes,
          const CsvReadOptions& options)
       : frame_(frame),
-        options_(checked(options)),
+        options_(options),
         total_bytes_(total_bytes),
         records_(input, options),
         cells_(options, records_.delimiter()),
@@ -196,11 +195,13 @@ class Loader {
 }  // namespace frame
 
 CsvSummary read_csv(DataFrame& frame, std::istream& input, const CsvReadOptions& options) {
+  frame::check_options(options);
   return frame::Loader(frame, input, 0, options).run();
 }
 
 CsvSummary read_csv(DataFrame& frame, const std::filesystem::path& file,
                     const CsvReadOptions& options) {
+  frame::check_options(options);
   std::error_code no_size;
   const std::uintmax_t bytes = std::filesystem::file_size(file, no_size);
   std::ifstream input(file, std::ios::binary);
