@@ -27,6 +27,8 @@ include(cmake/targets.cmake)
 # The library that programs link.
 farheap_sources(sources src/base src/transport src/protocol src/agents src/client src/runtime
                 src/containers)
+# Tests plant bugs by linking their own version of this file, so it must stay an object of its own.
+set_source_files_properties(src/protocol/safety_rules.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 add_library(farheap STATIC ${sources})
 add_library(farheap::farheap ALIAS farheap)
 target_include_directories(farheap PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
