@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/random_id.hpp"
+#include "base/units.hpp"
 #include "check/check.hpp"
 #include "farheap/errors.hpp"
 #include "faults/scenarios.hpp"
@@ -88,6 +89,9 @@ int run_command(int argc, char** argv) {
   app.add_option("--servers", options.servers)->check(CLI::Range(3, 64));
   app.add_option("--scenario", options.scenario, "Play only this one")
       ->check(CLI::IsMember(scenario_names()));
+  app.add_option_function<std::string>(
+      "--capacity", [&](const std::string& text) { options.capacity_bytes = parse_bytes(text); },
+      "Of each server, such as 32MiB, to run in a full pool");
   app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once");
 
   CLI::App* work = app.add_subcommand(

@@ -72,12 +72,16 @@ Dice dice_for(const RunOptions& options, std::uint64_t episode) {
 
 void run_with_faults(const RunOptions& options, Report& report) {
   const std::filesystem::path& folder = options.client.folder;
+  const bool may_fill = options.capacity_bytes != 0;
+  const std::uint64_t capacity_bytes =
+      may_fill ? options.capacity_bytes : options.clients * 512 * kMiB;
+  if (may_fill) append_episode(folder, {.may_fill = true});
   Network network(folder / "network-rules");
   cluster::LocalCluster pool(
       {.etcd_members = 3,
        .coordinators = 2,
        .servers = options.servers,
-       .server = {.capacity_bytes = options.clients * 512 * kMiB, .workers = 2},
+       .server = {.capacity_bytes = capacity_bytes, .workers = 2},
        .folder = folder / "pool",
        .before_launch = [&](cluster::Launch& launch) { network.connect(launch); }});
   keep_logs(pool, folder);

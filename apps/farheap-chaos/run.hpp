@@ -15,6 +15,8 @@ struct RunOptions {
   unsigned seconds = 60;
   std::size_t clients = 2;
   std::size_t servers = 4;
+  /// Of each server. Zero: ample, so that `PoolFull` is a violation.
+  std::uint64_t capacity_bytes = 0;
   /// Empty: a random one for each episode.
   std::string scenario;
   /// Ends by killing two servers at once, which may lose data.

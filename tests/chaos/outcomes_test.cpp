@@ -66,6 +66,8 @@ TEST_F(CheckOutcomes, ErrorsWithNoCauseAreViolations) {
   take(0, Call::kPut, Outcome::kPoolFull);
   take(0, Call::kRead, Outcome::kOtherError);
   EXPECT_THAT(violations(), ElementsAre(Violation::kUnexpectedError, Violation::kUnexpectedError));
+  episodes = {{.may_fill = true}};
+  EXPECT_THAT(violations(), ElementsAre(Violation::kUnexpectedError));
 }
 
 }  // namespace

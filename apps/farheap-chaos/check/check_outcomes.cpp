@@ -21,6 +21,7 @@ class OutcomeCheck {
                std::span<const Episode> episodes, Report& report)
       : heap_(heap), events_(events), report_(report) {
     for (const Episode& episode : episodes) {
+      may_fill_ = may_fill_ || episode.may_fill;
       if (episode.excuses_delay) excuses_.push_back(&episode);
       if (std::ranges::count(episode.lost_heaps, heap) != 0)
         lost_at_ = std::min(lost_at_, episode.begin_us);
@@ -97,8 +98,8 @@ class OutcomeCheck {
       flag(Violation::kWronglyFenced, position, time);
     if (event.outcome == Outcome::kDataLost && event.time < lost_at_)
       flag(Violation::kDataLost, position, time);
-    // The pool has room to spare, and no guard is held for long.
-    if (event.outcome == Outcome::kPoolFull || event.outcome == Outcome::kOtherError) {
+    if ((event.outcome == Outcome::kPoolFull && !may_fill_) ||
+        event.outcome == Outcome::kOtherError) {
       flag(Violation::kUnexpectedError, position, time);
     }
   }
@@ -112,6 +113,7 @@ class OutcomeCheck {
   std::span<const Event> events_;
   Report& report_;
   std::vector<const Episode*> excuses_;
+  bool may_fill_ = false;
   WallTime lost_at_ = std::numeric_limits<WallTime>::max();
 };
 

@@ -133,6 +133,17 @@ void etcd_forgets(const Scene& scene) {
   hold(scene);
 }
 
+// Planned moves give shards a third member, and something fails while they do.
+void drain(const Scene& scene) {
+  const Node server = scene.any(NodeKind::kServer);
+  scene.chronicle.note("drain " + server.name());
+  scene.stage.network().delay("server-*", "server-*", scene.dice.below(100) * 1ms);
+  scene.stage.start_draining(server);
+  linger(scene.dice, 0, 500);
+  any_fault(scene);
+  hold(scene);
+}
+
 struct Scenario {
   std::string_view name;
   void (*play)(const Scene&);
@@ -149,6 +160,7 @@ constexpr std::array kScenarios{
     Scenario{"late-packets", late_packets, 1},
     Scenario{"crash-loop", crash_loop, 1},
     Scenario{"etcd-forgets", etcd_forgets, 1},
+    Scenario{"drain", drain, 1},
 };
 
 }  // namespace

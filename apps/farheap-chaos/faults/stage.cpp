@@ -1,7 +1,11 @@
 #include "faults/stage.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "farheap/errors.hpp"
 
 namespace farheap::chaos {
 
@@ -37,6 +41,24 @@ void Stage::resume(Node node) {
   if (paused_.erase(node) != 0) pool_.resume(node.kind, node.index);
 }
 
+void Stage::start_draining(Node server) {
+  draining_ = server;
+  call_drain(server, false, std::chrono::seconds(20));
+}
+
+void Stage::call_drain(Node server, bool cancel, Duration timeout) {
+  try {
+    pool_.call("server.drain",
+               fmt::format(R"({{"server": "{}", "cancel": {}}})",
+                           pool_.address(server.kind, server.index), cancel),
+               timeout);
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const Error& refusal) {
+    fmt::print(stderr, "{}\n", refusal.what());
+  }
+}
+
 void Stage::heal() {
   network_.heal();
   while (!paused_.empty()) resume(*paused_.begin());
@@ -56,6 +78,7 @@ std::vector<std::string> Stage::crashes() const {
 }
 
 void Stage::wait_until_whole(Duration timeout) {
+  if (draining_) call_drain(*std::exchange(draining_, std::nullopt), true, timeout);
   // A pool that has not noticed a restart yet looks healthy, and is not.
   const auto whole = [&](const cluster::ClusterStatus& status) {
     return status.healthy && status.servers_up == pool_.count(NodeKind::kServer) &&

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -37,6 +38,8 @@ class Stage {
   void restart(Node node);
   void pause(Node node);
   void resume(Node node);
+  /// Until `wait_until_whole`. A pool that lacks the room refuses, which is no error.
+  void start_draining(Node server);
 
   /// Ends every fault.
   void heal();
@@ -46,10 +49,13 @@ class Stage {
   void wait_until_whole(Duration timeout);
 
  private:
+  void call_drain(Node server, bool cancel, Duration timeout);
+
   cluster::LocalCluster& pool_;
   Network& network_;
   std::set<Node> paused_;
   std::set<Node> dead_;
+  std::optional<Node> draining_;
   /// By address, the servers that were up when the pool was last whole.
   std::map<std::string, std::uint64_t> server_ids_;
   std::set<std::uint64_t> lost_servers_;

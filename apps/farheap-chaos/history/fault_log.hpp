@@ -21,6 +21,8 @@ struct Episode {
   bool excuses_delay = false;
   /// Heaps of which some shard had every copy on servers that lost their memory.
   std::vector<std::string> lost_heaps;
+  /// The pool may be too small for the clients, for the whole run.
+  bool may_fill = false;
 };
 
 void append_episode(const std::filesystem::path& folder, const Episode& episode);
