@@ -52,9 +52,15 @@ value changes with no write. There were three ways out:
 | Keep undo values until each write is saved | Memory and a copy on every overwrite, for a triple fault. |
 | Wait for the repair before the first read | A restart during a repair is as slow as the repair, and needs two servers. Chosen. |
 
+Waiting is harmless with the heaps of a test, but at terabytes a server it would keep every restarted
+process out for many minutes after each failure. Most of those waits are needless: if the owner lived
+to save all that it had ever sent to A, then A holds nothing uneven. Only that owner knows, so it now
+says so to the servers, as it does after a clean close. The statement is true whichever server repeats
+it, and losing it costs only the wait. What still waits is a process and a server that fail together.
+
 ## Is each rule needed, and would a test say so?
 
-Each was removed in turn, and run against 4,000 seeds of [the simulator](../docs/simulator.md) and its
+Before the owner's statement was added, each was removed in turn, and run against 4,000 seeds of [the simulator](../docs/simulator.md) and its
 forced sequences.
 
 | Rule removed | Seeds that fail | Forced tests that fail |
@@ -103,7 +109,7 @@ of three alternating runs.
 
 The session's own work is a tenth, so there was little to tune. A frame is just over 64 KiB about half
 of the time, and saving the system call for its tail looked like a sure gain. It was worse in all three
-runs, and was dropped. Polling is a real gain, and a server does it while its heaps are being read.
+runs, and was dropped. Polling is a real gain, and a server does it in the second after any read.
 
 What matters is the batch. At 64 KiB a record costs 1.2 to 1.5 µs instead of 0.6 to 0.9, which puts a
 frame and its answer at about 20 µs. Halving the rest would mean sending each byte once, which is the

@@ -20,9 +20,7 @@ void Leveller::follow_record() {
     if (replicator_.stream(index).started()) continue;
     const protocol::Shard& shard = context_.record.shards[index];
     std::shared_ptr<Survey>& survey = surveys_[index];
-    if (!shard.ousted.empty() && !shard.lost) {
-      survey = nullptr;
-    } else if (survey == nullptr || survey->epoch != shard.epoch) {
+    if (survey == nullptr || survey->epoch != shard.epoch) {
       survey = std::make_shared<Survey>(Survey{.epoch = shard.epoch});
       for (const protocol::Member& member : shard.members) survey->tails.push_back({member.server});
     }
@@ -30,19 +28,33 @@ void Leveller::follow_record() {
 }
 
 void Leveller::advance() {
-  std::erase_if(surveys_, [this](const auto& entry) {
-    const auto& [shard, survey] = entry;
-    if (survey == nullptr) return false;
-    for (Tail& tail : survey->tails) {
-      if (tail.cursor && !tail.asked && links_.ready(tail.server) && context_.due(tail.ask_at)) {
-        ask(shard, survey, tail);
-      }
+  std::erase_if(surveys_, [this](const auto& entry) { return pursue(entry.first, entry.second); });
+}
+
+bool Leveller::may_survey(ShardIndex shard) const {
+  const protocol::Shard& copies = context_.record.shards[shard];
+  return copies.lost || std::ranges::all_of(copies.ousted, [&](const protocol::OustedCopy& copy) {
+           return copy.until <= context_.testament.saved_below_epoch[shard];
+         });
+}
+
+bool Leveller::pursue(ShardIndex shard, const std::shared_ptr<Survey>& survey) {
+  const std::uint64_t closed_by = context_.testament.closed_by;
+  if (closed_by != 0 && closed_by + 1 == context_.record.owner_epoch) {
+    replicator_.start(shard, rewrite(shard, {}));
+    return true;
+  }
+  if (!may_survey(shard)) return false;
+  bool done = true;
+  for (Tail& tail : survey->tails) {
+    if (!tail.cursor) continue;
+    done = false;
+    if (!tail.asked && links_.ready(tail.server) && context_.due(tail.ask_at)) {
+      ask(shard, survey, tail);
     }
-    const bool done = std::ranges::none_of(
-        survey->tails, [](const Tail& tail) { return tail.cursor.has_value(); });
-    if (done) replicator_.start(shard, rewrite(shard, *survey));
-    return done;
-  });
+  }
+  if (done) replicator_.start(shard, rewrite(shard, *survey));
+  return done;
 }
 
 void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail) {

@@ -5,7 +5,8 @@
 // rewriting the newest state of each object named.
 //
 // An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. A shard that has
-// one therefore waits until the repair has ended and the copy is dropped.
+// one therefore waits until the repair has ended, unless a testament shows that the copy can hold
+// nothing unsaved. After a clean close there is nothing to level at all.
 #pragma once
 
 #include <map>
@@ -48,6 +49,9 @@ class Leveller {
     std::map<std::pair<protocol::ContainerId, std::string>, Newest> objects;
   };
 
+  bool may_survey(protocol::ShardIndex shard) const;
+  /// Returns whether the shard's stream has started.
+  bool pursue(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey);
   void ask(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail);
   void merge(Survey& survey, const protocol::ObjectPage& page) const;
   WriteBatch rewrite(protocol::ShardIndex shard, const Survey& survey) const;

@@ -200,6 +200,7 @@ void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
   if (const auto* welcome = answer_in<protocol::Welcome>(&reply)) {
     peer.welcomed = true;
     peer.channels = welcome->channels;
+    context_.heed(welcome->testament);
     peer.backoff = {};
     context_.routes_changed = true;
     return;

@@ -53,6 +53,7 @@ struct SessionContext {
   /// These act on what one peer's answer says about the whole session.
   void heed(protocol::DataStatus status);
   void heed(const LinkEnd& end);
+  void heed(const protocol::Testament& other);
   void fence();
 
   std::uint32_t shard_count() const { return static_cast<std::uint32_t>(record.shards.size()); }
@@ -65,6 +66,8 @@ struct SessionContext {
 
   /// Empty until the heap is ours. Its owner epoch is this session's.
   protocol::HeapRecord record;
+  /// All that earlier owners, and this one, are known to have saved.
+  protocol::Testament testament;
   bool record_is_stale = false;
   bool routes_changed = false;
   /// Until the open completes, a wrong key or version is fatal. Later it is one more outage.

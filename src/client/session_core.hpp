@@ -11,6 +11,7 @@
 
 #include "client/leveller.hpp"
 #include "client/stream_reader.hpp"
+#include "client/testator.hpp"
 
 namespace farheap::client {
 
@@ -77,6 +78,7 @@ class SessionCore {
   CreditBook credit_;
   Replicator replicator_;
   Leveller leveller_;
+  Testator testator_;
   ShardRequests requests_;
   StreamReader reader_;
 

@@ -39,6 +39,7 @@ void cut_into_runs(const std::shared_ptr<PendingBatch>& batch, protocol::ShardIn
 void ShardStream::follow(const protocol::Shard& shard) {
   if (shard.epoch == epoch_) return;
   epoch_ = shard.epoch;
+  if (started_) earlier_epochs_runs_ = saved_runs_ + (runs_.size() - spent_);
   copies_.clear();
   for (const protocol::Member& member : shard.members) {
     rewind(copies_.emplace_back(Copy{.server = member.server, .acknowledged = saved_runs_}));

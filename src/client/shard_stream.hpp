@@ -58,6 +58,8 @@ class ShardStream {
 
   bool started() const { return started_; }
   bool levelled() const { return started_ && saved_runs_ >= levelling_runs_; }
+  bool all_saved() const { return levelled() && spent_ == runs_.size(); }
+  bool earlier_epochs_saved() const { return levelled() && saved_runs_ >= earlier_epochs_runs_; }
   protocol::Epoch epoch() const { return epoch_; }
   std::uint64_t saved_number() const { return saved_number_; }
   std::uint64_t next_number() const { return next_number_; }
@@ -82,6 +84,7 @@ class ShardStream {
   std::size_t spent_ = 0;
   bool started_ = false;
   std::uint64_t levelling_runs_ = 0;
+  std::uint64_t earlier_epochs_runs_ = 0;
   std::uint64_t saved_runs_ = 0;
   std::uint64_t saved_number_ = 0;
   std::uint64_t next_number_ = 1;

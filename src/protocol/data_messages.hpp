@@ -78,9 +78,20 @@ struct ChannelOffer {
   FARHEAP_FIELDS(id, port)
 };
 
+/// What an owner knows that saves its successor from waiting. A server keeps the last that the
+/// present owner sent, for the next `Welcome`. Answered by `Acknowledged`.
+struct Testament {
+  /// The owner that closed the heap with every write saved, or zero.
+  std::uint64_t closed_by = 0;
+  /// For each shard, every write that was ever sent under an epoch below this one is saved.
+  std::vector<std::uint64_t> saved_below_epoch;
+  FARHEAP_FIELDS(closed_by, saved_below_epoch)
+};
+
 struct Welcome {
   std::vector<ChannelOffer> channels;  // For an owner: one for each worker, the preferred first.
-  FARHEAP_FIELDS(channels)
+  Testament testament;
+  FARHEAP_FIELDS(channels, testament)
 };
 
 /// Answered by `Acknowledged`.
@@ -262,7 +273,7 @@ struct ObjectPage {
 
 struct DataRequest {
   using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
-                            ReadTail, Pull>;
+                            ReadTail, Pull, Testament>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

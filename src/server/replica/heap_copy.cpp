@@ -42,6 +42,16 @@ std::shared_ptr<const protocol::HeapRecord> HeapCopy::record() const {
   return record_;
 }
 
+void HeapCopy::keep(const protocol::Testament& testament) {
+  const std::lock_guard hold(lock_);
+  testament_ = testament;
+}
+
+protocol::Testament HeapCopy::testament() const {
+  const std::lock_guard hold(lock_);
+  return testament_;
+}
+
 bool HeapCopy::holds_any() const {
   return std::ranges::any_of(shards_, [](const auto& shard) { return shard->held() != nullptr; });
 }

@@ -54,6 +54,9 @@ class HeapCopy {
   /// Leaves `owner_active` to the caller.
   protocol::HeapReport report() const;
 
+  void keep(const protocol::Testament& testament);
+  protocol::Testament testament() const;
+
  private:
   const protocol::HeapId id_;
   std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.
@@ -65,6 +68,7 @@ class HeapCopy {
   std::atomic<bool> changed_{true};
   mutable SpinLock lock_;
   std::shared_ptr<const protocol::HeapRecord> record_;
+  protocol::Testament testament_;
   std::size_t owner_connections_ = 0;
 };
 

@@ -69,6 +69,7 @@ class Replica {
   void serve(const Call& call, const protocol::CallAgent& request);
   void serve(const Call& call, const protocol::ReadTail& request);
   void serve(const Call& call, const protocol::Pull& pull);
+  void serve(const Call& call, const protocol::Testament& testament);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
 
   void reply(const Call& call, protocol::DataReply::Body body);

@@ -67,7 +67,8 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
     if (status == DataStatus::kBehind) want_record(hello.heap);
     refuse(call, status);
   } else {
-    reply(call, protocol::Welcome{outputs_.open_channels(call.connection, call.peer.owner)});
+    reply(call, protocol::Welcome{outputs_.open_channels(call.connection, call.peer.owner),
+                                  call.peer.owner.heap->testament()});
   }
 }
 
@@ -83,6 +84,16 @@ DataStatus Replica::greet_owner(Peer& peer, const protocol::Hello& hello) {
 }
 
 void Replica::serve(const Call& call, const protocol::Ping& /*ping*/) {
+  reply(call, protocol::Acknowledged{});
+}
+
+void Replica::serve(const Call& call, const protocol::Testament& testament) {
+  HeapCopy& heap = *call.peer.owner.heap;
+  if (testament.saved_below_epoch.size() != heap.shard_count()) {
+    refuse(call, DataStatus::kBadRequest);
+    return;
+  }
+  heap.keep(testament);
   reply(call, protocol::Acknowledged{});
 }
 

@@ -87,6 +87,44 @@ TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {
   EXPECT_TRUE(stored(leading, keys.back()) == stored(lagging, keys.back()));
 }
 
+TEST_F(Hazard, AttachDoesNotWaitForARepairThatTheLastOwnerOutlived) {
+  start({});
+  hold_repairs();
+  sim.servers[holder(0, 0)] = nullptr;
+  put(0);
+  for (int life = 0; life < 2; ++life) {
+    world.run_for(10ms);
+    crash_owner();
+    reopen({.timeout = 500ms});
+    ASSERT_FALSE(shard(0).settled());
+    read_all();
+  }
+  heal();
+  audit(sim);
+}
+
+TEST_F(Hazard, AHeapThatWasClosedCleanlyCanBeReadFromOneServer) {
+  start({.servers = 2});
+  for (int life = 0; life < 2; ++life) {
+    ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+    sim.servers[0] = nullptr;
+    reopen({.timeout = 500ms});
+    read_all();
+  }
+}
+
+TEST_F(Hazard, ACleanCloseSaysNothingOfALaterOwnersWrites) {
+  start({.shards = 1});
+  ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+  reopen();
+  world.run_for(10ms);
+  sim.network.block(owner->address(), server_address(holder(0, 0)));
+  ASSERT_EQ(await(owner->write({{0, 100}}), 10ms), Outcome::kPending);
+  crash_owner();
+  reopen({.take_over = true});
+  EXPECT_EQ(stored(holder(0, 0), 0), stored(holder(0, 1), 0));
+}
+
 TEST_F(Hazard, ACrashedOwnersLateWritesAreRefused) {
   start({});
   const Value before = get(0);
