@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "base/units.hpp"
+#include "farheap/errors.hpp"
 #include "harness/scenario.hpp"
 
 namespace farheap::bench {
@@ -30,7 +31,11 @@ class AddOption {
   void operator()(T* value) const {
     CLI::Option* option = command_.add_option(flag_.name, *value, flag_.help);
     option->capture_default_str();
-    if constexpr (std::is_arithmetic_v<T>) option->check(CLI::NonNegativeNumber.description(""));
+    if constexpr (std::is_arithmetic_v<T>) {
+      option->check([](const std::string& text) {
+        return text.starts_with('-') ? "cannot be negative" : "";
+      });
+    }
   }
 
  private:
@@ -47,7 +52,7 @@ class AddOption {
 
 int run(int argc, char** argv) {
   CLI::App app("Benchmarks for farheap. Each starts its own pool and prints JSON last.");
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
   std::ranges::sort(scenarios(), {},
                     [](const ScenarioEntry& entry) { return std::string_view(entry.name); });
   for (const ScenarioEntry& entry : scenarios()) {
@@ -56,10 +61,15 @@ int run(int argc, char** argv) {
     CLI::App* command = app.add_subcommand(entry.name, entry.summary);
     for (const Flags::Flag& flag : flags.all) std::visit(AddOption(*command, flag), flag.target);
   }
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& asked_for_help) {
+    return app.exit(asked_for_help);
+  }
 
   const auto chosen = std::ranges::find_if(
       scenarios(), [&](const ScenarioEntry& entry) { return app.got_subcommand(entry.name); });
+  if (chosen == scenarios().end()) throw InvalidArgument("name a scenario; --help lists them");
   const Report report = Report().set("scenario", chosen->name).merge(chosen->scenario->run());
   fmt::print("{}\n", report.json());
   return report.number("wrong") == 0 ? 0 : 1;
@@ -68,7 +78,7 @@ int run(int argc, char** argv) {
 }  // namespace
 }  // namespace farheap::bench
 
-int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+int main(int argc, char** argv) {
   try {
     return farheap::bench::run(argc, argv);
   } catch (const std::exception& error) {

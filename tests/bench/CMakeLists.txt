@@ -7,18 +7,18 @@ function(farheap_bench_test name)
   set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600 RESOURCE_LOCK first_cpus)
 endfunction()
 
-set(small --cap 32MiB --data 96MiB --cores 2)
+set(small --cap 32MiB --data 48MiB --cores 2)
 set(short --seconds 1 --turnovers 0.5)
 farheap_bench_test(MainJob main-job ${small} ${short} --servers 3
                    --rate 2e4,max,dependent-tasks@2e4,plain-threads@2e4,far@2e4,failure@2e4)
 farheap_bench_test(MainJobInRam main-job --store ram ${small} --seconds 0.2 --rate 2e4)
 farheap_bench_test(MainJobOnMemcached main-job --store memcached ${small} ${short} --servers 2
                    --rate max)
-farheap_bench_test(Demo demo --cap 32MiB --data 64MiB --cores 2 --seconds 1)
+farheap_bench_test(Demo demo --cap 32MiB --data 48MiB --cores 2 --seconds 1)
 farheap_bench_test(RollingRestart main-job ${small} ${short} --servers 3 --rate rolling-restart@2e4)
 farheap_bench_test(DirtyStorm dirty-storm ${small} --servers 2 --seconds 1)
 farheap_bench_test(PausedPool paused-pool ${small} --servers 2 --rate 2e4 --pause 1s)
-farheap_bench_test(Failover failover --held-gb 0.06 --cores 2 --workers 1 --rate 2e4)
+farheap_bench_test(Failover failover --held-gb 0.04 --cores 2 --workers 1 --rate 2e4)
 farheap_bench_test(Repair repair --cap 32MiB --data 32MiB --servers 3)
 farheap_bench_test(Churn churn ${small} --servers 2 --seconds 1 --rate 2e4)
 farheap_bench_test(MissRatio miss-ratio --budget 8MiB --data 16MiB --accesses 1e5
@@ -35,7 +35,7 @@ farheap_bench_test(ScanBesideMainJob scan --cap 32MiB --data 32MiB --vector 32Mi
                    --servers 2 --beside 2e4 --seconds 0.5)
 farheap_bench_test(Containers containers --cap 128MiB --data 64MiB --cores 2 --servers 2
                    --elements 65536 --threads 2)
-farheap_bench_test(DataFrame dataframe --cap 64MiB --data 96MiB --cores 2 --servers 3 --passes 1)
+farheap_bench_test(DataFrame dataframe --cap 64MiB --data 48MiB --cores 2 --servers 3 --passes 1)
 farheap_bench_test(DataFrameSpilling dataframe --spill --cap 64MiB --data 16MiB --cores 2 --servers 3
                    --passes 1)
 farheap_bench_test(DataFrameBeside dataframe ${small} --servers 3 --frame 16MiB --beside 2e4

@@ -19,7 +19,7 @@
 namespace farheap::bench {
 namespace {
 
-enum class Kind : std::uint8_t { kStart, kRequest, kAnswer, kResult, kFailure };
+enum class Kind : std::uint8_t { kStart, kRequest, kAnswer, kResult, kBadInput, kFailure };
 
 struct Message {
   Kind kind;
@@ -86,6 +86,8 @@ int ChildProcess::run_body(const Body& body, Parent& parent) {
   try {
     set_environment(start->text);
     send_message(parent.socket_, Kind::kResult, body(parent).json());
+  } catch (const InvalidArgument& error) {
+    send_message(parent.socket_, Kind::kBadInput, error.what());
   } catch (const std::exception& error) {
     send_message(parent.socket_, Kind::kFailure, error.what());
   }
@@ -102,6 +104,7 @@ Report ChildProcess::run(const std::vector<std::string>& environment, const Answ
     send_message(socket_, Kind::kAnswer, reply.json());
   }
   const int status = reap();
+  if (message && message->kind == Kind::kBadInput) throw InvalidArgument(message->text);
   if (message && message->kind == Kind::kFailure) throw Error(message->text);
   if (WIFSIGNALED(status)) {
     throw Error(fmt::format("the measured process died of signal {}{}", WTERMSIG(status),

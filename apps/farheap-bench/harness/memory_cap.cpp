@@ -23,6 +23,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint64_t kLeastCapBytes = 24 * kMiB;
+
 template <class Value>
 bool try_write(const fs::path& file, const Value& value) {
   const std::string text = fmt::format("{}", value);
@@ -62,6 +64,8 @@ std::uint64_t process_memory_bytes(pid_t pid, const char* field) {
 MemoryCap::MemoryCap(std::uint64_t cap_bytes, std::uint64_t bookkeeping_bytes)
     : cap_bytes_(cap_bytes), limit_bytes_(cap_bytes + bookkeeping_bytes), owner_(::getpid()) {
   if (cap_bytes == 0) return;
+  if (cap_bytes < kLeastCapBytes)
+    throw InvalidArgument("--cap must be at least " + format_bytes(kLeastCapBytes));
   try {
     make_group();
     start_janitor();

@@ -50,6 +50,8 @@ Report Rig::run(const Experiment& experiment) const {
     });
     pin_process(allowed);
     return report;
+  } catch (const InvalidArgument&) {
+    throw;  // The pool's logs have nothing to add.
   } catch (const Error&) {
     note(pool.log_tails(NodeKind::kCoordinator) + pool.log_tails(NodeKind::kServer));
     throw;
