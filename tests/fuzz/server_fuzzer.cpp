@@ -76,7 +76,6 @@ void read_by_datagram(server::Holdings& holdings, Arbitrary& arbitrary) {
   const server::Owner owner{holdings.find(kHeap), 1};
   server::DatagramReads reads(holdings.counts(0));
   const auto number = reads.add(owner, request.finish(1));
-  reads.prefetch();
   if (number)
     FARHEAP_CHECK(protocol::ReadReplyParser(reads.answer(*number, {})).count() == request.count());
 }

@@ -8,7 +8,7 @@ namespace {
 using transport::DatagramRequest;
 
 /// The most that are answered before the socket is looked at again.
-constexpr std::size_t kTurnRequests = 8;
+constexpr std::size_t kTurnRequests = 6;
 constexpr int kMaxReceivesPerTurn = 4;
 /// Beyond this, the oldest request is dropped: its client has asked the other copy by then.
 constexpr std::size_t kMaxWaiting = 512;
@@ -83,10 +83,13 @@ void ReadPort::answer_held() {
 void ReadPort::answer(std::span<const DatagramRequest> requests) {
   std::array<std::optional<std::size_t>, kTurnRequests> numbers;
   reads_.clear();
+  for (const DatagramRequest& request : requests) {
+    __builtin_prefetch(static_cast<Channel*>(request.context)->owner.heap.get());
+  }
   for (std::size_t i = 0; i < requests.size(); ++i) {
     numbers[i] = reads_.add(static_cast<Channel*>(requests[i].context)->owner, requests[i].message);
   }
-  reads_.prefetch();
+
   const protocol::LoadSignal signal = shares_.signal();
   for (std::size_t i = 0; i < requests.size(); ++i) {
     const std::optional<std::size_t> number = numbers[i];

@@ -196,6 +196,7 @@ ConnectionId Worker::dial(protocol::ServerId /*server*/, const std::string& addr
 void Worker::close(ConnectionId connection) {
   const auto link = links_.extract(connection);
   if (link.empty()) return;
+  if (Worker* first = link.mapped().first_choice) --first->first_choices_;
   for (std::size_t worker = 0; worker < link.mapped().channels.size(); ++worker) {
     crew_.workers[worker]->change_port(
         [id = link.mapped().channels[worker]](ReadPort& port) { port.remove_channel(id); });
@@ -220,10 +221,14 @@ std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connectio
     link.channels.push_back(keys.id);
     offers.push_back({keys.id, worker->read_port_});
   }
-  // Workers take turns at being an owner's first choice, but this one has its writes already.
-  std::size_t first = crew_.owners_greeted++ % offers.size();
-  if (crew_.workers[first].get() == this) first = crew_.owners_greeted++ % offers.size();
-  std::ranges::rotate(offers, offers.begin() + static_cast<std::ptrdiff_t>(first));
+  // The first choice is the worker with the fewest owners, if possible not this one, which has the
+  // writes.
+  const auto first = std::ranges::min_element(crew_.workers, {}, [this](const auto& worker) {
+    return std::pair(worker->first_choices_.load(), worker.get() == this);
+  });
+  link.first_choice = first->get();
+  ++link.first_choice->first_choices_;
+  std::ranges::rotate(offers, offers.begin() + (first - crew_.workers.begin()));
   return offers;
 }
 

@@ -30,7 +30,6 @@ struct Crew {
   transport::FaultInjector& faults;
   ControlLink* control = nullptr;
   std::vector<std::unique_ptr<Worker>> workers;
-  std::atomic<std::size_t> owners_greeted{0};
 };
 
 class Worker final : private Outputs {
@@ -50,6 +49,7 @@ class Worker final : private Outputs {
   struct Link {
     std::unique_ptr<transport::Connection> connection;
     std::vector<transport::ChannelId> channels;  // By worker.
+    Worker* first_choice = nullptr;
   };
 
   using PortChange = std::function<void(ReadPort&)>;
@@ -93,6 +93,7 @@ class Worker final : private Outputs {
   std::mutex port_changes_mutex_;
   std::vector<PortChange> port_changes_;
   std::atomic<bool> has_port_changes_{false};
+  std::atomic<std::size_t> first_choices_{0};
   std::atomic<bool> stopping_{false};
   std::thread thread_;
 };

@@ -1,6 +1,7 @@
 #include "server/replica/datagram_reads.hpp"
 
 #include <span>
+#include <utility>
 
 namespace farheap::server {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::size_t kGuessedObjectBytes = 5 * kCacheLineBytes;
 void DatagramReads::clear() {
   lookups_.clear();
   requests_.clear();
+  looked_up_ = 0;
 }
 
 std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_view request) {
@@ -27,26 +29,41 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
     if (!parser.next(item)) return std::nullopt;
     const std::uint64_t hash =
         protocol::key_hash(protocol::container_seed(heap.id(), item.container), item.key);
-    const TableMap* tables = heap.shard(protocol::shard_of(hash, heap.shard_count())).readable();
-    const Table* table = tables != nullptr ? tables->find(item.container) : nullptr;
-    if (table != nullptr) table->prefetch_link(hash);
-    lookups_.push_back({item.key, hash, table, tables != nullptr});
+    const ShardCopy& shard = heap.shard(protocol::shard_of(hash, heap.shard_count()));
+    __builtin_prefetch(&shard);
+    lookups_.push_back({item.container, item.key, hash, &shard});
   }
   heap.note_owner_activity();
   requests_.push_back({&owner, parser.id(), first, parser.count()});
   return requests_.size() - 1;
 }
 
-void DatagramReads::prefetch() const {
-  for (const Lookup& lookup : lookups_) {
-    if (lookup.table != nullptr) lookup.table->prefetch_entry(lookup.hash);
+// With many heaps, every step from a shard to its object misses the cache. Each loop takes one step
+// for all keys.
+void DatagramReads::find_tables() {
+  const std::span fresh = std::span(lookups_).subspan(std::exchange(looked_up_, lookups_.size()));
+  for (Lookup& lookup : fresh) {
+    lookup.tables = lookup.shard->readable();
+    if (lookup.tables != nullptr) prefetch_bytes(lookup.tables, 2 * kCacheLineBytes);
   }
-  for (const Lookup& lookup : lookups_) {
-    if (lookup.table != nullptr) lookup.table->prefetch_object(lookup.hash, kGuessedObjectBytes);
+  for (Lookup& lookup : fresh) {
+    if (lookup.tables != nullptr) lookup.table = lookup.tables->find(lookup.container);
+    __builtin_prefetch(lookup.table);
   }
+  const auto for_each_table = [&](auto step) {
+    for (const Lookup& lookup : fresh) {
+      if (lookup.table != nullptr) step(*lookup.table, lookup.hash);
+    }
+  };
+  for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_link(hash); });
+  for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_entry(hash); });
+  for_each_table([](const Table& table, std::uint64_t hash) {
+    table.prefetch_object(hash, kGuessedObjectBytes);
+  });
 }
 
 std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal signal) {
+  if (looked_up_ < lookups_.size()) find_tables();
   const Request& request = requests_[number];
   counts_.read_requests.add(1);
   counts_.objects_read.add(request.count);
@@ -65,7 +82,7 @@ std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal 
 void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, const Lookup& lookup) {
   const Object* object =
       lookup.table != nullptr ? lookup.table->find(lookup.hash, lookup.key) : nullptr;
-  if (!lookup.served) {
+  if (lookup.tables == nullptr) {
     reply.add_status(ReadStatus::kNotServed);
   } else if (object == nullptr || object->erased()) {
     reply.add_status(ReadStatus::kAbsent);

@@ -24,17 +24,17 @@ class DatagramReads {
   /// Returns the request's number in the batch, or nothing if it is malformed.
   std::optional<std::size_t> add(const Owner& owner, std::string_view request);
 
-  /// Optional, between the last `add` and the first `answer`.
-  void prefetch() const;
   /// The view lasts until the next call.
   std::string_view answer(std::size_t number, protocol::LoadSignal signal);
 
  private:
   struct Lookup {
+    protocol::ContainerId container;
     std::string_view key;
     std::uint64_t hash;
-    const Table* table;
-    bool served;
+    const ShardCopy* shard;
+    const TableMap* tables = nullptr;
+    const Table* table = nullptr;
   };
 
   struct Request {
@@ -44,10 +44,12 @@ class DatagramReads {
     std::size_t count;
   };
 
+  void find_tables();
   void add_item(protocol::ReadReplyBuilder& reply, const Lookup& lookup);
 
   WorkerCounts& counts_;
   std::vector<Lookup> lookups_;
+  std::size_t looked_up_ = 0;
   std::vector<Request> requests_;
   std::string gathered_;
   std::array<char, protocol::kMaxReadReplyBytes> reply_;

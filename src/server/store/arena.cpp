@@ -30,6 +30,8 @@ void add(std::atomic<std::uint64_t>& guarded, std::uint64_t amount) {
 
 Slot* Arena::allocate(std::size_t bytes) {
   const std::size_t index = size_class_of(bytes);
+  if (Recycled& recycled = recycled_[index]; recycled.count > 0)
+    return recycled.slots[--recycled.count];
   SizeClass& size_class = classes_[index];
   const std::lock_guard hold(lock_);
   if (size_class.newest == nullptr) {
@@ -55,6 +57,15 @@ Slot* Arena::allocate(std::size_t bytes) {
     prefetch_bytes(slot_at(*next, number), std::min<std::size_t>(kClassBytes[index], kAheadBytes));
   }
   return slot;
+}
+
+bool Arena::recycle(Slot* slot) {
+  const Page& page = pool_.page_of(slot);
+  Recycled& recycled = recycled_[page.size_class];
+  if (page.arena != this || page.emptying || recycled.count == recycled.slots.size()) return false;
+  slot->label(SlotKind::kFree, 0);
+  recycled.slots[recycled.count++] = slot;
+  return true;
 }
 
 void Arena::free(PagePool& pool, std::span<Slot* const> slots) {
@@ -111,6 +122,10 @@ Slot* Arena::next_to_move() {
 
 Page* Arena::choose_victim() {
   SizeClass& worst = *std::ranges::max_element(classes_, {}, &SizeClass::hole_bytes);
+  // A recycled slot must not be handed out once its page is being emptied.
+  for (Recycled& recycled = recycled_[&worst - classes_.data()]; recycled.count > 0;) {
+    free_one(recycled.slots[--recycled.count]);
+  }
   if (worst.hole_bytes < kPageBytes) return nullptr;
   Page* victim = worst.oldest;
   Page* sample = victim;

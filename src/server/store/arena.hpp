@@ -1,6 +1,6 @@
 // One worker's allocator: pages cut into slots of one size each.
 //
-// Only its worker allocates and compacts. Any thread may free. The slot freed last is the next one
+// Only its worker allocates and compacts. Any thread may free. An overwritten slot is the next one
 // handed out, so an overwrite lands in memory that is already in the cache. Emptying a page moves
 // its slots into the holes of others, so compaction copies at most one byte for each that it frees.
 #pragma once
@@ -24,6 +24,10 @@ class Arena {
   /// Returns each slot to the arena that it came from.
   static void free(PagePool& pool, std::span<Slot* const> slots);
 
+  /// For the arena's own worker: keeps a slot that is still in the cache for its next allocation of
+  /// that size. Returns false if it must be freed instead.
+  bool recycle(Slot* slot);
+
   bool needs_compaction() const;
   /// The next slot that should move out of the page being emptied, or null. It may be dead already.
   /// It stays readable until the next call.
@@ -34,6 +38,11 @@ class Arena {
     Page* newest = nullptr;  // The pages that have room, by when they last gained some.
     Page* oldest = nullptr;
     std::uint64_t hole_bytes = 0;
+  };
+
+  struct Recycled {
+    std::size_t count = 0;
+    std::array<Slot*, 15> slots;
   };
 
   void free_one(Slot* slot);
@@ -47,6 +56,7 @@ class Arena {
   PagePool& pool_;
   SpinLock lock_;
   std::array<SizeClass, kSizeClassCount> classes_;
+  std::array<Recycled, kSizeClassCount> recycled_;  // Their pages count them as used.
   std::atomic<std::uint64_t> held_bytes_{0};
   std::atomic<std::uint64_t> spare_pages_{0};  // What compaction could gain.
   Page* victim_ = nullptr;

@@ -43,7 +43,7 @@ struct Index::Path {
 };
 
 Index::Index(TableId table, char* base)
-    : root_(make_link(new Cell[1](), 0, kNodeMark)), base_(base), table_(table) {}
+    : root_(make_link(&first_node_, 0, kNodeMark)), base_(base), table_(table) {}
 
 Index::~Index() { delete_node(root_); }
 
@@ -52,7 +52,7 @@ void Index::delete_node(std::uint64_t node) {  // NOLINT(misc-no-recursion): six
   for (int i = 0; i < 1 << bits_of(node); ++i) {
     if (is_node(cells[i])) delete_node(cells[i]);
   }
-  delete[] cells;
+  if (cells != &first_node_) delete[] cells;
 }
 
 std::optional<std::uint64_t> Index::list(std::uint64_t position, Objects& objects) const {
@@ -124,7 +124,9 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
     Cell* wide = new Cell[2U << bits];
     for (int i = 0; i < 2 << bits; ++i) wide[i].store(narrow[i / 2], std::memory_order_relaxed);
     path.node_link->store(make_link(wide, bits + 1, kNodeMark), std::memory_order_release);
-    lane.retire(std::shared_ptr<void>(narrow, [](Cell* cells) { delete[] cells; }));
+    if (narrow != &first_node_) {
+      lane.retire(std::shared_ptr<void>(narrow, [](Cell* cells) { delete[] cells; }));
+    }
   }
 
   Words lower;

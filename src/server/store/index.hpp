@@ -116,13 +116,14 @@ class Index {
 
   static Words words_of(const Place& place);
   static void publish(const Path& path, std::uint64_t position, std::uint64_t link);
-  static void delete_node(std::uint64_t node);
+  void delete_node(std::uint64_t node);
   Path path_to(std::uint64_t position);
   std::uint64_t build_leaf(Lane& lane, const Words& words, std::size_t room, std::uint64_t position,
                            int depth) const;
   void split(Lane& lane, std::uint64_t position, PositionOf position_of);
 
   Cell root_;
+  Cell first_node_{0};  // While there is one leaf, finding it takes no other cache line.
   char* base_;
   TableId table_;
   std::atomic<int> last_level_start_{0};

@@ -53,6 +53,11 @@ void Lane::retire(Slot* slot) {
   open_.slots.push_back(slot);
 }
 
+void Lane::retire_overwritten(Slot* slot) {
+  __builtin_prefetch(&store_.pages_.page_of(slot));
+  open_.overwritten.push_back(slot);
+}
+
 void Lane::discard(std::unique_ptr<Table> table) {
   table->close();
   store_.discarded_bytes_ += table->footprint();
@@ -71,6 +76,10 @@ std::uint64_t Lane::oldest_epoch_in_use() const {
 }
 
 void Lane::reclaim(Retired& retired) {
+  for (Slot* slot : retired.overwritten) {
+    if (!arena_.recycle(slot)) retired.slots.push_back(slot);
+  }
+  retired.overwritten.clear();
   Arena::free(store_.pages_, retired.slots);
   retired.slots.clear();
   retired.others.clear();

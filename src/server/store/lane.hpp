@@ -31,6 +31,8 @@ class Lane {
 
   Slot* allocate(std::size_t bytes) { return arena_.allocate(bytes); }
   void retire(Slot* slot);
+  /// For a slot that was just replaced by one of its size, as the next such slot soon will be.
+  void retire_overwritten(Slot* slot);
   /// Destroys `unreachable` once no reader can still hold it.
   void retire(std::shared_ptr<void> unreachable) { open_.others.push_back(std::move(unreachable)); }
   /// Frees the table's objects over the coming calls to `tidy()`. No new reader may find it.
@@ -48,10 +50,13 @@ class Lane {
   struct Retired {
     std::uint64_t epoch = 0;
     std::vector<Slot*> slots;
+    std::vector<Slot*> overwritten;
     std::vector<std::shared_ptr<void>> others;
     std::vector<std::unique_ptr<Table>> tables;
 
-    bool empty() const { return slots.empty() && others.empty() && tables.empty(); }
+    bool empty() const {
+      return slots.empty() && overwritten.empty() && others.empty() && tables.empty();
+    }
   };
 
   std::uint64_t oldest_epoch_in_use() const;

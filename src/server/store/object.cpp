@@ -101,9 +101,9 @@ bool Object::move_piece(Lane& lane, Piece* piece) {
   }
 }
 
-void Object::retire(Lane& lane) {
+void Object::retire(Lane& lane, bool overwritten) {
   if (chained()) retire_chain(lane, first_piece());
-  lane.retire(this);
+  overwritten ? lane.retire_overwritten(this) : lane.retire(this);
 }
 
 std::string_view Object::value(std::string& scratch) const {

@@ -58,7 +58,7 @@ class Object : public Slot {
   /// Moves the piece to another slot. Returns false if it is not one of this object's.
   bool move_piece(Lane& lane, Piece* piece);
   /// Gives up the object and its pieces, once nothing links to it.
-  void retire(Lane& lane);
+  void retire(Lane& lane, bool overwritten = false);
 
   std::string_view key() const { return {body() + (chained() ? sizeof(Link) : 0), key_bytes_}; }
   std::uint32_t value_bytes() const { return value_bytes_; }

@@ -15,12 +15,12 @@ HashRange HashRange::of_shard(protocol::ShardIndex shard, std::uint32_t shard_co
 }
 
 Table::Table(Store& store, std::uint64_t seed, HashRange range)
-    : store_(store),
-      id_(store.new_table_id()),
+    : range_(range),
       stretch_(std::countl_zero(range.last - range.first)),
+      id_(store.new_table_id()),
+      index_(id_, store.pages().base()),
       seed_(seed),
-      range_(range),
-      index_(id_, store.pages().base()) {
+      store_(store) {
   store_.add_table(id_, *this);
 }
 
@@ -52,7 +52,7 @@ Table::Change Table::merge(Lane& lane, const Write& write, bool force) {
     index_.replace(place, *entry, object);
     count(*old, -1);
     growth -= static_cast<std::int64_t>(old->footprint());
-    old->retire(lane);
+    old->retire(lane, growth == 0);
   }
   return {Outcome::kApplied, growth};
 }

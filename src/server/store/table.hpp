@@ -103,16 +103,17 @@ class Table {
   /// Retires about `limit` objects of a closed table. Returns true when none is left.
   bool dismantle(Lane& lane, std::size_t limit);
 
-  Store& store_;
-  const TableId id_;
-  const int stretch_;
-  const std::uint64_t seed_;
+  // What a read needs fills the first cache line.
   const HashRange range_;
+  const int stretch_;
+  const TableId id_;
   Index index_;
+  const std::uint64_t seed_;
 
-  // On a line of its own, so that writes do not evict what other cores read above.
+  // On a line of its own, so that writes do not evict what other cores read.
   alignas(kCacheLineBytes) SpinLock lock_;
   bool closed_ = false;
+  Store& store_;
   std::uint64_t dismantled_to_ = 0;
   std::size_t dismantled_in_leaf_ = 0;
   std::atomic<std::uint64_t> live_{0};

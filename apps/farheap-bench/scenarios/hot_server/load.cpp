@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/spin_lock.hpp"
 #include "farheap/task.hpp"
 #include "harness/histogram.hpp"
 #include "scenarios/hot_server/key_range.hpp"
@@ -48,7 +49,8 @@ struct alignas(64) Reader {
         tasks.spawn([this, &period] { request(next, period); });
         due += from_seconds(random.exponential(1 / requests_per_s));
       }
-      tasks.poll();
+      // Spinning hard would slow a worker that shares the physical core.
+      if (!tasks.poll() && Clock::now() < due) cpu_relax();
     }
     tasks.wait();
   }

@@ -116,7 +116,7 @@ Duration LoneServer::read(const std::vector<std::uint64_t>& keys, std::size_t pe
     const Instant start = Clock::now();
     reads.clear();
     reads.add(owner_, request.finish(0));
-    reads.prefetch();
+
     protocol::ReadReplyParser reply(reads.answer(0, {}));
     time += Clock::now() - start;
 
