@@ -91,6 +91,7 @@ class Grouping {
     const auto finish = [&](std::size_t i) {
       parts[i].resources = parts[i].resources.one_thread();
       emit(reduce(parts[i]), out);
+      discard(parts[i]);
       return nullptr;
     };
     for_each_partition(parts.size(), resources.threads, fits, finish,

@@ -41,6 +41,8 @@ class Joiner {
     const auto finish = [&](std::size_t i) {
       lefts[i].resources = rights[i].resources = lefts[i].resources.one_thread();
       try_in_memory(lefts[i], rights[i], SIZE_MAX);
+      discard(lefts[i]);
+      discard(rights[i]);
       return nullptr;
     };
     const auto split = [&](std::size_t i) {

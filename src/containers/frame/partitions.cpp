@@ -87,6 +87,12 @@ std::vector<Job> Partitions::finish() {
   return jobs;
 }
 
+void discard(const Job& partition) {
+  const Source& source = partition.source;
+  for (std::uint64_t i = 0; i < source.extent.objects; ++i)
+    source.space.erase(source.extent.key(i));
+}
+
 void for_each_partition(std::size_t count, unsigned threads, FunctionRef<bool(std::size_t)> fits,
                         FunctionRef<Delivery(std::size_t)> finish,
                         FunctionRef<void(std::size_t)> split) {

@@ -46,6 +46,9 @@ class Partitions {
   std::deque<Part> parts_;
 };
 
+/// Frees a partition that has been read for the last time, perhaps before it was ever sent away.
+void discard(const Job& partition);
+
 /// Goes through partitions in order. Neighbours that `fit` are given to `finish` in parallel, each
 /// on one thread. Any other is given to `split`, which has all the threads.
 void for_each_partition(std::size_t count, unsigned threads, FunctionRef<bool(std::size_t)> fits,

@@ -46,22 +46,27 @@ class RowScan {
     if (job_.source.is_map()) return run_on_map();
     const std::uint64_t most_parts = batch_parts(job_) * job_.resources.threads * 3;
     job_.resources.memory->expect(std::min(job_.parts(), most_parts) * part_bytes(job_));
-    for (std::uint64_t begin = 0, end = 0; begin < job_.parts(); begin = end) {
-      const bool remote = pushdown_.is_worthwhile();
-      end = std::min(job_.parts(), begin + (remote ? pushdown_.call_parts() : kFetchWindowParts));
-      reduced_.clear();
-      window_ = job_.list_parts(begin, end);
-      if (remote) reduce_window();
-      const std::uint64_t step = batch_parts(job_);
-      run_ordered((window_.size() + step - 1) / step, job_.resources.threads,
-                  [&](unsigned thread, std::uint64_t batch) {
-                    const auto rest = std::span(window_).subspan(batch * step);
-                    return make_batch(thread, rest.first(std::min(step, rest.size())));
-                  });
+    for (Window window = make_window(0);;) {
+      if (window.end == job_.parts()) return process(window);
+      // Another thread waits for the servers to reduce the next window, while this one is used.
+      Window next;
+      run_ordered(2, 2, [&](unsigned /*thread*/, std::uint64_t item) -> Delivery {
+        if (item == 0) return [&] { process(window); };
+        next = make_window(window.end);
+        return nullptr;
+      });
+      window = std::move(next);
     }
   }
 
  private:
+  struct Window {
+    /// Where the next begins, among the job's parts.
+    std::uint64_t end = 0;
+    /// Those that are still to be read, or that gave rows.
+    std::vector<std::uint64_t> parts;
+    absl::flat_hash_map<std::uint64_t, std::vector<std::string>> reduced;
+  };
   struct Thread {
     std::unique_ptr<agents::Evaluator> evaluator;
     Columns rows;
@@ -75,38 +80,68 @@ class RowScan {
     });
   }
 
-  /// Leaves in the window only the parts that are still to be read, or that gave rows.
-  void reduce_window() {
+  Window make_window(std::uint64_t begin) {
+    const bool remote = pushdown_.is_worthwhile();
+    Window window;
+    window.end =
+        std::min(job_.parts(), begin + (remote ? pushdown_.call_parts() : kFetchWindowParts));
+    if (!remote) {
+      window.parts = job_.list_parts(begin, window.end);
+      return window;
+    }
     const Extent& extent = job_.source.extent;
-    std::vector<std::uint64_t> live;
     const auto resident = [&](std::string_view key, std::string_view /*value*/) {
-      live.push_back(extent.object_of(key));
+      window.parts.push_back(extent.object_of(key));
     };
-    window_ = pushdown_.run(job_.plan, window_, resident, [&](agents::Piece& piece) {
-      std::vector<std::string>& groups = reduced_[extent.object_of(piece.key)];
-      if (groups.empty()) live.push_back(extent.object_of(piece.key));
+    const auto reduced = [&](agents::Piece& piece) {
+      std::vector<std::string>& groups = window.reduced[extent.object_of(piece.key)];
+      if (groups.empty()) window.parts.push_back(extent.object_of(piece.key));
       groups.push_back(std::move(piece.group));
-    });
-    window_.insert(window_.end(), live.begin(), live.end());
-    std::ranges::sort(window_);
+    };
+    const std::vector<std::uint64_t> rest =
+        pushdown_.run(job_.plan, job_.list_parts(begin, window.end), resident, reduced);
+    window.parts.insert(window.parts.end(), rest.begin(), rest.end());
+    std::ranges::sort(window.parts);
+    return window;
   }
 
-  Delivery make_batch(unsigned thread, std::span<const std::uint64_t> parts) {
+  /// Cuts the window into batches of about equal size. A reduced part counts for its rows' share.
+  void process(const Window& window) {
+    const std::uint64_t whole = job_.source.extent.rows / (job_.source.parts() + 1) + 1;
+    std::vector<std::span<const std::uint64_t>> batches;
+    std::uint64_t room = 0;
+    for (const std::uint64_t& part : window.parts) {
+      if (room == 0) {
+        batches.emplace_back(&part, 0);
+        room = batch_parts(job_) * whole;
+      }
+      batches.back() = {batches.back().data(), &part + 1};
+      const auto found = window.reduced.find(part);
+      const bool small = found != window.reduced.end() && found->second.size() == 1;
+      room -=
+          std::min<std::uint64_t>(room, small ? agents::RowGroup(found->second[0]).rows() : whole);
+    }
+    run_ordered(batches.size(), job_.resources.threads, [&](unsigned thread, std::uint64_t batch) {
+      return make_batch(thread, window, batches[batch]);
+    });
+  }
+
+  Delivery make_batch(unsigned thread, const Window& window, std::span<const std::uint64_t> parts) {
     Thread& mine = threads_[thread];
     Columns& rows = mine.rows;
     if (!mine.evaluator) mine.evaluator = std::make_unique<agents::Evaluator>(job_.plan);
     if (rows.empty()) rows = agents::empty_columns(types_);
     agents::clear_rows(rows);
     while (!parts.empty()) {
-      const auto next_reduced =
-          std::ranges::find_if(parts, [&](std::uint64_t part) { return reduced_.contains(part); });
+      const auto next_reduced = std::ranges::find_if(
+          parts, [&](std::uint64_t part) { return window.reduced.contains(part); });
       job_.source.read({parts.begin(), next_reduced}, [&](auto key, auto value) {
         if (mine.evaluator->reader().feed(key, value) && mine.evaluator->filter()) {
           agents::append_all(rows, mine.evaluator->outputs());
         }
       });
       if (next_reduced == parts.end()) break;
-      for (const std::string& group : std::as_const(reduced_).at(*next_reduced)) {
+      for (const std::string& group : window.reduced.at(*next_reduced)) {
         agents::RowGroup(group).append_to(rows);
       }
       parts = {next_reduced + 1, parts.end()};
@@ -119,8 +154,6 @@ class RowScan {
   const agents::Types types_;
   Pushdown pushdown_;
   std::vector<Thread> threads_;
-  std::vector<std::uint64_t> window_;
-  absl::flat_hash_map<std::uint64_t, std::vector<std::string>> reduced_;
 };
 
 }  // namespace

@@ -50,15 +50,24 @@ class Sorter {
   Sorter(std::vector<agents::OrderKey> order, Appender& out)
       : order_(std::move(order)), out_(out) {}
 
-  void run(std::vector<Job> ranges) const {
+  /// At level 0 the one range is the caller's frame, and at the others the ranges are partitions.
+  void run(std::vector<Job> ranges, unsigned level) const {
     const Resources resources = ranges.front().resources;
     const auto fits = [&](std::size_t i) {
       const Source& source = ranges[i].source;
       return source.parts() <= 1 || source.extent.decoded_bytes <= leaf_bytes(resources);
     };
-    for_each_partition(
-        ranges.size(), resources.threads, fits, [&](std::size_t i) { return finish(ranges[i]); },
-        [&](std::size_t i) { run(split(ranges[i])); });
+    const auto finish_range = [&](std::size_t i) {
+      Delivery delivery = finish(ranges[i]);
+      if (level > 0) discard(ranges[i]);
+      return delivery;
+    };
+    const auto split_range = [&](std::size_t i) {
+      std::vector<Job> smaller = split(ranges[i]);
+      if (level > 0) discard(ranges[i]);
+      run(std::move(smaller), level + 1);
+    };
+    for_each_partition(ranges.size(), resources.threads, fits, finish_range, split_range);
   }
 
  private:
@@ -144,7 +153,7 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
   job.resources.placement = Placement::kLocal;
   job.resources.memory->expect(job.source.extent.decoded_bytes * 3);
   const std::vector<agents::OrderKey> order = number_rows(job, keys);
-  return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}); });
+  return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}, 0); });
 }
 
 ObjectSpace top_k(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {

@@ -79,6 +79,7 @@ class DataFrameScenario : public Scenario {
     rig_.declare(flags);
     flags.add("--passes", passes_, "Passes of the analysis; the median counts");
     flags.add("--spill", spill_, "Time a sort, a group-by and a join of every row instead");
+    flags.add("--fetching", fetching_, "Also time every step with agents turned off");
     flags.add("--step", step_, "Time only this step");
     flags.add("--beside", beside_per_s_, "Run agents beside the main job at this many accesses/s");
     flags.add_bytes("--frame", frame_bytes_, "The size of the frame beside the main job");
@@ -115,16 +116,15 @@ class DataFrameScenario : public Scenario {
   Report on_far_data() const {
     Heap heap = Heap::open("taxi");
     Analyst analyst(heap, rig_.data_bytes, passes_);
+    // Alone and first, so that no other step's temporaries are being freed meanwhile.
+    const Report agents = analyst.time(analysis_steps().first(1), "agents", Placement::kAuto);
+    const Report fetched = analyst.time(analysis_steps().first(1), "fetched", Placement::kLocal);
     Report report = analyst.time(steps(), "far", Placement::kAuto);
-    if (steps().data() == analysis_steps().data()) {
-      const Report fetching = analyst.time(steps(), "fetching", Placement::kLocal);
-      report.set("fetching", fetching)
-          .set("agent_bytes_share",
-               report.number("filtered_aggregate_mib") / fetching.number("filtered_aggregate_mib"))
-          .set("agent_speedup",
-               fetching.number("filtered_aggregate_s") / report.number("filtered_aggregate_s"));
-    }
-    return report.set("rows", analyst.rows())
+    if (fetching_) report.set("fetching", analyst.time(steps(), "fetching", Placement::kLocal));
+    const char* const moved = "filtered_aggregate_mib";
+    return report.set("agent_bytes_share", agents.number(moved) / fetched.number(moved))
+        .set("agent_speedup", fetched.number("seconds") / agents.number("seconds"))
+        .set("rows", analyst.rows())
         .set("load_s", analyst.load_seconds())
         .set("wrong", analyst.wrong());
   }
@@ -172,6 +172,7 @@ class DataFrameScenario : public Scenario {
   Rig rig_;
   unsigned passes_ = 3;
   bool spill_ = false;
+  bool fetching_ = false;
   std::string step_;
   double beside_per_s_ = 0;
   std::uint64_t frame_bytes_ = kGiB;
