@@ -60,7 +60,7 @@ void keep_logs(const cluster::LocalCluster& pool, const std::filesystem::path& f
 }
 
 void finish(const Clients& clients) {
-  for (const auto& client : clients) client->finish(Clock::now() + kRecoveryLimit);
+  for (const auto& client : clients) client->finish(kRecoveryLimit);
 }
 
 // Each episode has dice of its own, so that what one draws does not depend on how another went.

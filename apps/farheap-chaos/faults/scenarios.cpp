@@ -51,7 +51,7 @@ void crash_with_lagging_copy(const Scene& scene, Node lagging) {
 }
 
 void audit_heaps(const Scene& scene) {
-  for (const auto& client : scene.clients) client->audit(Clock::now() + 30s);
+  for (const auto& client : scene.clients) client->audit(10s);
 }
 
 void start_owners(const Scene& scene) {

@@ -110,17 +110,22 @@ bool Supervisor::settle(Instant deadline) {
   return true;
 }
 
-bool Supervisor::audit(Instant deadline) {
+bool Supervisor::audit(Duration patience) {
   kill();
   options_.audit_only = true;
   start();
-  const bool ended = wait_for_exit(owner_, deadline);
+  bool ended = false;
+  for (bool reading = true; reading && !ended;) {
+    const Position since = history_.end();
+    ended = wait_for_exit(owner_, Clock::now() + patience);
+    reading = owner_did(Call::kRead, since);
+  }
   kill();
   return ended;
 }
 
-void Supervisor::finish(Instant deadline) {
-  if (!audit(deadline)) report_.add(Violation::kHang, owner_.name + " did not finish reading");
+void Supervisor::finish(Duration patience) {
+  if (!audit(patience)) report_.add(Violation::kHang, owner_.name + " did not finish reading");
 }
 
 bool Supervisor::alive(Child& child) {

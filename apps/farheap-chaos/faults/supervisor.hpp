@@ -40,10 +40,11 @@ class Supervisor {
   bool wait_for_save(Instant deadline);
   /// The same, and waits for deposed owners to end. Reports a hang at the deadline.
   bool settle(Instant deadline);
-  /// Kills the owner, and has another read everything and write nothing. False at the deadline.
-  bool audit(Instant deadline);
-  /// The same, but reports a hang at the deadline.
-  void finish(Instant deadline);
+  /// Kills the owner, and has another read everything and write nothing. False if that one goes
+  /// for `patience` without reading anything.
+  bool audit(Duration patience);
+  /// The same, but reports a hang.
+  void finish(Duration patience);
 
  private:
   struct Child {

@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kBudgetBytes = 8 * kMiB;
 /// Past the five seconds of a failover, but short enough for overlapping faults to reach it.
 constexpr auto kDeadline = 10s;
+/// For each container, so that on a slow machine an owner still gets to write before it is killed.
+constexpr auto kAuditTime = 700ms;
 constexpr unsigned kThreads = 4;
 constexpr unsigned kTasksPerThread = 4;
 constexpr unsigned kStepsPerBurst = 64;
@@ -53,7 +55,8 @@ class Client {
     open_subjects(*heap);
     // An audit settles what the last owner left open, so some owners go without.
     if (options_.audit_only || !dice_.one_in(3)) {
-      for (const auto& subject : subjects_) subject->audit();
+      for (const auto& subject : subjects_)
+        subject->audit(options_.audit_only ? Instant::max() : Clock::now() + kAuditTime);
     }
     if (!options_.audit_only && !subjects_.empty()) work(*heap);
     subjects_.clear();

@@ -22,8 +22,8 @@ class PointerSubject final : public Subject {
         heap_(heap),
         slots_(heap.root<Slots>("pointers")) {}
 
-  void audit() override {
-    Subject::audit();
+  void audit(Instant until) override {
+    Subject::audit(until);
     sweep();
   }
 

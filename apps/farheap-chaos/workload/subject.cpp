@@ -7,13 +7,13 @@
 
 namespace farheap::chaos {
 
-void Subject::audit() {
+void Subject::audit(Instant until) {
   constexpr std::size_t kReadsAtOnce = 32;
   std::uint32_t next = 0;
   TaskGroup tasks;
   for (std::size_t i = 0; i < kReadsAtOnce; ++i) {
     tasks.spawn([&] {
-      while (next < keys_ && !recorder_.fenced()) read(key_at(next++));
+      while (next < keys_ && Clock::now() < until && !recorder_.fenced()) read(key_at(next++));
     });
   }
   tasks.wait();

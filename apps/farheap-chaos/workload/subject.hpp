@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/clock.hpp"
 #include "farheap/heap.hpp"
 #include "workload/dice.hpp"
 #include "workload/recorder.hpp"
@@ -19,8 +20,8 @@ class Subject {
 
   /// Makes a random call or a few. Thread-safe.
   void step(Dice& dice) { step(key_at(dice.key(keys_)), dice); }
-  /// Reads every key, while nothing else runs.
-  virtual void audit();
+  /// Reads every key that it has time for, while nothing else runs.
+  virtual void audit(Instant until);
 
  protected:
   virtual void step(Key key, Dice& dice) = 0;

@@ -1,0 +1,82 @@
+# Checking the promises from outside
+
+## The problem
+
+A test written from the implementation shares its blind spots. So `farheap-chaos` and the fault tests
+were written from the promises and the public headers, before the library first ran. They break the
+system only from outside: signals, network rules, etcd's files, and `/proc` for corruption.
+
+## How the check works
+
+**One order, no clocks.** All owners of a heap map one file. A call takes a slot with an atomic add
+before it starts, and another after it returns. `kill -9` can leave a slot empty, but cannot lose an
+event. The slot's position is the only time that safety checks use, so a paused owner and its
+successor are ordered exactly.
+
+**Values name their writes.** A value's bytes follow from its key and the position at which its write
+began. One read therefore says which write it saw, or that nobody wrote those bytes.
+
+**Each key is a register.** A version is known to be overwritten once a call that began after it took
+effect has ended with another value. A read that begins later must not see it. A save (a flush, an
+`evict()`, or `is_local()` returning false) that begins later puts it out of a restart's reach too.
+At a restart, all other versions are candidates, and the first read picks one for good. That last
+rule catches an attach that does not level the copies.
+
+**Other containers are made to look like registers.** A queue or list holds a chain whose elements
+name their predecessors, and its value is the last one. A dataframe's rows hold steps that add up to
+the last append's token only if every row counts once. So one model of about 150 lines judges eight
+kinds of container.
+
+| Option | Why not |
+|---|---|
+| A search for a linearization | Exponential in the overlap, and it has no notion of "saved". With unique values the rule above is one pass. |
+| A log for each process, merged by time | Buffers die with the process, and the order would rest on clocks. |
+| A model inside the client | It dies in the crashes that it is meant to judge. |
+| Asking the pool who held a lost key | That trusts the thing under test. Instead an episode wipes one server at most, so any `DataLost` is wrong. `--lose-two` is the exception, and is judged for each heap. |
+
+These were weighed, not built. The model is itself tested on 1,000 random histories of a correct
+store, of which it must accuse none.
+
+## Does it catch bugs?
+
+Three wrong rules can be linked in place of the real ones (`tests/planted/`). Each row is four runs of
+8 s on three servers, and counts runs that reported a wrong answer.
+
+| Planted bug | First workload | Now | Wrong answers a run, now |
+|---|---|---|---|
+| Saved after one acknowledgement | 2 of 4 | 4 of 4 | 50 to 1,003 |
+| A read from an incomplete member | 4 of 4 | 4 of 4 | 17 to 4,223 |
+| An attach with no levelling | 0 of 4 | 4 of 4 | 2 to 530 |
+
+**The wrong guess was that more variety finds more.** The first workload used every container at
+once. While one copy lags, a single `make` holds back every later write, which is how the library
+keeps pointers from dangling. So almost nothing was ever on one copy only, and there was nothing to
+level. Now each owner draws its own mix, a third of them use the map alone, and a full read comes
+before and after the failover. The "now" column is with `--only map`.
+
+One test was wrong in a way that made it pass. The corruption test skipped large mappings, so it
+damaged receive buffers and never the store. Its twin, which corrupts both copies and expects
+`DataLost`, failed and exposed that. A test that expects nothing to happen needs such a twin.
+
+## What it found
+
+| Finding | Seen as | Cause |
+|---|---|---|
+| `BudgetExceeded` with a few small guards held, while saves were stalled | `unexpected_error`, in the first three runs | Each pending erasure kept a whole block from eviction. |
+| A flush that took 80 s, with a coordinator cut off | `hang`, once | Not proven: the nodes' logs were not kept then. It came with the errors above, and has not recurred since their fix. |
+| Filling a 96 MiB pool took up to 55 s | The full-pool tests' running time | Credit was granted in crumbs once a server was nearly full. |
+| Erasing failed with the budget pinned | `FullPool.WithAllLocalMemoryPinned…` | No room was kept for erasures. |
+| A tenth of the budget held values after a change of sizes | `FullPool.ReusesScatteredSmallHoles…` | Mostly empty blocks were swept too late. |
+| Freeing a resident object waited for a stalled server | `WriteBackInFlight.*` | It queued behind write-back's bound. |
+| A heap never moved off a server that its owner could not reach | `unavailable`, once | Open. |
+
+No run has seen a lost, stale or torn value without a planted bug. The [simulator](../docs/simulator.md)
+ran first and had already found the protocol's faults, which it reaches thousands of times faster.
+What real processes added was the runtime: memory, guards and threads under stalls.
+
+## What it cannot see
+
+- A save that no call reveals. Background eviction counts only where a later `is_local()` asks.
+- A pop that a crash undoes although it was flushed: a chain is judged by its back and its links.
+- Time bounds during overlapping faults, which are not promised.
+- etcd restored from an old backup, and corruption. The fault tests force those, but chaos does not.
