@@ -4,8 +4,11 @@
 // The pool is uneven, so that the first server has a copy of nearly every object.
 #include <fmt/format.h>
 #include <algorithm>
+#include <atomic>
 #include <csignal>
+#include <future>
 #include <thread>
+#include <utility>
 
 #include "farheap/task.hpp"
 #include "job/loaded_job.hpp"
@@ -19,17 +22,54 @@ using cluster::NodeKind;
 constexpr std::size_t kVictim = 0;
 constexpr unsigned kSurvivors = 3;
 
-// Returns once new objects, far more of them than there are shards, are each on two servers.
-void save_on_every_shard(Heap& heap) {
-  constexpr std::uint64_t kObjects = 256;
-  auto objects = heap.root<HashMap<std::uint64_t, std::uint64_t>>("probes");
-  for (std::uint64_t key = 0; key < kObjects; ++key) objects.put(key, key);
-  TaskGroup tasks;
-  for (std::uint64_t key = 0; key < kObjects; ++key) {
-    tasks.spawn([&objects, key] { objects.ref(key).evict(); });
+// One thread beside the load, which times lone reads of cold keys, and saves after the kill.
+// A query's own time would not do for reads, because its writes may rightly wait for room.
+class Observer {
+ public:
+  explicit Observer(LoadedJob& loaded) : loaded_(loaded) {}
+
+  void run(const std::stop_token& stop) {
+    TaskGroup saving;
+    Random random(0);
+    for (bool started = false; !stop.stop_requested() || !started || saving.running() != 0;) {
+      if (killed_ && !std::exchange(started, true)) saving.spawn([this] { save_on_every_shard(); });
+      Batch batch;
+      batch.add(random.below(loaded_.job.checker().keys()), false);
+      const Instant began = Clock::now();
+      loaded_.store.serve(batch, loaded_.job.checker());
+      reads_.record(Clock::now() - began);
+      saving.poll();
+    }
+    saving.wait();
   }
-  tasks.wait();
-}
+  void on_kill() { killed_ = true; }
+
+  /// Once `run` has returned.
+  Report report(Instant killed) const {
+    return Report()
+        .set("longest_read_ms", reads_.max_us() / 1e3)
+        .set("saves_resumed_ms", to_ms(saved_ - killed));
+  }
+
+ private:
+  // There are far more objects than shards.
+  void save_on_every_shard() {
+    constexpr std::uint64_t kObjects = 256;
+    auto objects = loaded_.store.heap().root<HashMap<std::uint64_t, std::uint64_t>>("probes");
+    for (std::uint64_t key = 0; key < kObjects; ++key) objects.put(key, key);
+    TaskGroup evicting;
+    for (std::uint64_t key = 0; key < kObjects; ++key) {
+      evicting.spawn([&objects, key] { objects.ref(key).evict(); });
+    }
+    evicting.wait();
+    saved_ = Clock::now();
+  }
+
+  LoadedJob& loaded_;
+  std::atomic<bool> killed_{false};
+  Histogram reads_;
+  Instant saved_;
+};
 
 class Failover : public Scenario {
   void declare(Flags& flags) override {
@@ -90,20 +130,31 @@ class Failover : public Scenario {
     return {};
   }
 
+  static Report kill_and_watch(LoadedJob& loaded, Parent& parent) {
+    Observer observer(loaded);
+    std::stop_source stop;
+    std::future<void> watching = std::async(std::launch::async, [&] {
+      run_threads(1, loaded.job.crew().observer_cpu,
+                  [&](unsigned) { observer.run(stop.get_token()); });
+    });
+    // A moment into a flush, when write-back is at its heaviest.
+    std::this_thread::sleep_for(std::chrono::milliseconds(2020));
+    const Instant killed = Clock::now();
+    parent.ask("kill");
+    observer.on_kill();
+    parent.ask("await repair");
+    const double repair_s = to_seconds(Clock::now() - killed);
+    stop.request_stop();
+    watching.get();
+    return observer.report(killed).set("repair_s", repair_s);
+  }
+
   Report measure(Parent& parent) const {
     LoadedJob loaded(rig_, {});
     Report report = parent.ask("weigh");
     RunPlan plan{.accesses_per_s = rate_, .length = {}, .patience = std::chrono::minutes(1)};
     plan.event = [&] {
-      // A moment into a flush, when write-back is at its heaviest.
-      std::this_thread::sleep_for(std::chrono::milliseconds(2020));
-      const Instant killed = Clock::now();
-      parent.ask("kill");
-      run_threads(1, loaded.job.crew().observer_cpu,
-                  [&](unsigned) { save_on_every_shard(loaded.store.heap()); });
-      report.set("saves_resumed_ms", to_ms(Clock::now() - killed));
-      parent.ask("await repair");
-      report.set("repair_s", to_seconds(Clock::now() - killed));
+      report.merge(kill_and_watch(loaded, parent));
       note(report.json());
     };
     const RunResult result = loaded.job.run({}, plan);
