@@ -1,0 +1,30 @@
+# A cache with no local state for a remote entry
+
+## The problem
+
+The capacity counts bytes wherever they are, and a remote entry may cost no local memory. So there
+can be no local LRU list, and not even a local record that a key exists.
+
+## Choosing a victim
+
+| Option | Cost | Verdict |
+|---|---|---|
+| LRU in far memory | Each hit rewrites three objects, two of them probably remote | No |
+| A clock hand that scans the container | No extra structure, but a scan starts with a flush, so a small cache would flush the heap all the time | No |
+| Second chance over a queue of keys in far segments | Ten bytes and the key for each entry. A hit dirties its entry once a lap. | Chosen |
+
+The queue says which entries come next, so their fetches are started 32 at a time and a sweep rarely
+waits. The policy is simple enough that the test states it in 40 lines, and checks every answer and
+the byte total against that after each step.
+
+## Exact totals cost a round trip
+
+To keep the total exact, a store must know the size of what it replaces. For a key that is not
+resident, that is a round trip: 27 µs, against 0.3 µs for a resident one (`farheap-bench containers`,
+one thread of a busy 32-vCPU virtual machine, 10 µs injected).
+
+A blind store would avoid it, if each queue record carried its size and gave it back at its turn.
+But then an overwritten value counts until that turn, so rewriting some keys drops others from a
+cache that is not full, and `size()` is a guess. That breaks "drops only by its policy". The usual
+store follows a miss on the same key, whose absence is then resident, and bulk loads can prefetch.
+So the exact form stays, and the blind one was not built.
