@@ -9,6 +9,7 @@
 //   with a Codec     const T& (a copy)      none: call `update` or `store`
 #pragma once
 
+#include <concepts>
 #include <optional>
 #include <span>
 #include <string>
@@ -24,7 +25,10 @@ template <class T>
 class ReadGuard {
  public:
   ReadGuard() = default;
-  explicit ReadGuard(ReadPin pin) : pin_(std::move(pin)) {
+  explicit ReadGuard(ReadPin pin) : ReadGuard([&] { return std::move(pin); }) {}
+  /// Has `take_pin` make the pin in place.
+  template <std::invocable TakePin>
+  explicit ReadGuard(const TakePin& take_pin) : pin_(take_pin()) {
     if (!pin_) return;
     Stored<T>::check(pin_.bytes());
     if constexpr (!Flat<T>) view_.emplace(Stored<T>::view(pin_.bytes()));

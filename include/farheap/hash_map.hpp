@@ -50,7 +50,7 @@ class HashMap {
   bool contains(Key key) const { return static_cast<bool>(space_.read(KeyBytes(key))); }
   /// Guards on the value in place. Each is false if the key is absent.
   ReadGuard<V> find(Key key, Access access = Access::kNormal) const {
-    return ReadGuard<V>(space_.read(KeyBytes(key), access));
+    return ReadGuard<V>([&] { return space_.read(KeyBytes(key), access); });
   }
   auto find_for_write(Key key, Access access = Access::kNormal) {
     return WriteGuard<V>(space_.write(KeyBytes(key), access));

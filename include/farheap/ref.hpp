@@ -15,21 +15,21 @@ namespace detail {
 }
 
 /// Calls that need the object throw `NotFound` if it has been freed or erased. All are thread-safe.
-/// `Self` supplies `space()` and `key()`.
+/// `Self` supplies `space()`, `key()` and `pin()`.
 template <class Self, class T>
 class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
  public:
   ReadGuard<T> read(Access access = Access::kNormal) const {
-    ReadPin pin = self().space().read(self().key(), access);
-    if (!pin) detail::throw_no_object();
-    return ReadGuard<T>(std::move(pin));
+    ReadGuard<T> guard([&] { return self().pin(access); });
+    if (!guard) detail::throw_no_object();
+    return guard;
   }
   /// Reads, with the object pinned until the end of the full expression.
   ReadGuard<T> operator->() const { return read(); }
   auto write(Access access = Access::kNormal) const { return WriteGuard<T>(pin_existing(access)); }
 
   T load(Access access = Access::kNormal) const {
-    const ReadPin pin = self().space().read(self().key(), access);
+    const ReadPin pin = self().pin(access);
     if (!pin) detail::throw_no_object();
     return Stored<T>::load(pin.bytes());
   }
@@ -45,7 +45,7 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
     return detail::update_pinned<T>(pin, std::forward<Change>(change));
   }
 
-  bool exists() const { return static_cast<bool>(self().space().read(self().key())); }
+  bool exists() const { return static_cast<bool>(self().pin(Access::kNormal)); }
   /// An object that is not local is saved.
   bool is_local() const { return self().space().is_local(self().key()); }
   /// Saves the object on two servers and drops it.
@@ -72,6 +72,7 @@ class Ref : public Reference<Ref<T>, T> {
 
   const ObjectSpace& space() const { return space_; }
   std::string_view key() const { return key_; }
+  ReadPin pin(Access access) const { return space_.read(key_, access); }
 
  private:
   ObjectSpace space_;

@@ -31,7 +31,7 @@ class TaskGroup {
   /// Waits for the tasks, and discards any exception that `wait()` has not thrown.
   ~TaskGroup();
 
-  /// Runs `body` at once, and returns when it ends or first waits.
+  /// Runs `body` at once, until it ends or first waits. Outside a task, it then calls `poll()`.
   void spawn(std::function<void()> body);
   /// Takes in replies, and runs this thread's tasks that can go on. Never waits. Call it in the
   /// loop that accepts new work. Returns whether any task ran.

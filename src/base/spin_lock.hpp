@@ -28,6 +28,12 @@ inline void prefetch_for_write(const void* address) {
 #endif
 }
 
+/// Adds to a counter that others read, but that only the caller is writing.
+template <class Number>
+void add_unshared(std::atomic<Number>& counter, Number amount) {
+  counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_release);
+}
+
 class SpinLock {
  public:
   void lock() {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/spin_lock.hpp"
 #include "protocol/checksum.hpp"
 
 namespace farheap::client {
@@ -108,6 +109,9 @@ void WriteBatch::add(protocol::ShardIndex shard, const protocol::WriteRecord& re
   const auto index = static_cast<std::uint32_t>(storage.links.size());
   storage.links.push_back({.offset = storage.size, .bytes = static_cast<std::uint32_t>(bytes)});
   storage.size += bytes;
+  for (std::size_t ahead = 0; ahead < std::min<std::size_t>(bytes, 512); ahead += kCacheLineBytes) {
+    prefetch_for_write(storage.data.get() + storage.size + 1024 - ahead);
+  }
   Part& part = storage.parts[shard];
   (part.record_count++ == 0 ? part.first : storage.links[part.last].next) = index;
   part.last = index;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <bit>
@@ -18,9 +19,18 @@ using namespace std::chrono_literals;
 
 // How long an allocation may find no room, with the pool not to blame, before guards are.
 constexpr Duration kPinnedTime = 3s;
-constexpr int kEvictionStepsToHelp = 4;
+constexpr int kEvictionStepsToHelp = 256;
+constexpr std::size_t kCoresPerHelper = 12;
+constexpr int kEvictionStepsPerTurn = 8;
+constexpr int kBorrowAttempts = 4;
 // Moving a larger index would hold up write-back, so it gets a thread of its own.
 constexpr std::size_t kSlotsToResizeInline = std::size_t{1} << 21;
+
+std::size_t usable_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return static_cast<std::size_t>(CPU_COUNT(&cores));
+}
 
 std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(); }
 
@@ -32,7 +42,8 @@ Engine::Engine(const RuntimeOptions& options)
       evictor_(store_),
       fetches_(
           std::bit_floor(std::clamp<std::size_t>(limit_.most_bytes() / (64 * kKiB), 256, 8192))),
-      write_back_allowance_(std::clamp<std::size_t>(limit_.most_bytes() / 96, kMiB, 64 * kMiB)) {
+      write_back_allowance_(std::clamp<std::size_t>(limit_.most_bytes() / 96, kMiB, 64 * kMiB)),
+      most_helpers_(static_cast<int>(1 + usable_cores() / kCoresPerHelper)) {
   store_.arena.charge(static_cast<std::int64_t>(fetches_.bytes() + write_back_allowance_));
   if (!limit_.follows_cgroup()) return;
   background_.call([this] {
@@ -48,8 +59,9 @@ Engine::~Engine() {
 
 Job::Progress Engine::step(Instant now) {
   fit_index_in_background(now);
-  if (evictor_.step(now, thread_number()) || store_.arena.prepare_segment())
-    return Progress::kWorked;
+  int steps = 0;
+  while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
+  if (steps != 0 || store_.arena.prepare_segment()) return Progress::kWorked;
   return evictor_.has_work() ? Progress::kWaiting : Progress::kIdle;
 }
 
@@ -63,6 +75,30 @@ void Engine::fit_index_in_background(Instant now) {
   } else {
     index_resize_ = std::async(std::launch::async, [this] { grow_index(); });
   }
+}
+
+void Engine::count_write_back(std::int64_t bytes) {
+  const auto excess = [this](std::int64_t total) {
+    return std::max<std::int64_t>(
+        total - static_cast<std::int64_t>(write_back_allowance_ + kMiB / 2), 0);
+  };
+  const std::int64_t before = write_back_bytes_.fetch_add(bytes);
+  if (const std::int64_t change = excess(before + bytes) - excess(before))
+    store_.arena.charge(change);
+}
+
+void Engine::help_if_behind(Instant now) {
+  if (evictor_.is_behind()) help(now);
+}
+
+// Evictors that save share the outbox's lock, and a crowd there does less than one alone. True if
+// it helped, or if others are helping.
+bool Engine::help(Instant now) {
+  if (helpers_.load(std::memory_order_relaxed) >= most_helpers_) return true;
+  const bool admitted = helpers_++ < most_helpers_;
+  const bool helped = !admitted || evictor_.step(now, thread_number());
+  --helpers_;
+  return helped;
 }
 
 void Engine::grow_index() {
@@ -93,13 +129,14 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   }
   for (int steps = 0;; ++steps) {
     if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
-    if (steps == kEvictionStepsToHelp || !evictor_.step(Clock::now(), thread)) break;
+    if (steps == kEvictionStepsToHelp || !help(Clock::now())) break;
   }
-  background_.wake(*this);
+  background_.keep_awake(*this);
   // While the pool is behind, erasures would pile up in the room that read misses need.
-  if (wanted.urgency == Urgency::kErase && write_back_bytes_ == 0) return from(Queue::kErased, Urgency::kErase);
+  if (wanted.urgency == Urgency::kErase && write_back_bytes_ == 0)
+    return from(Queue::kErased, Urgency::kErase);
   if (wanted.urgency != Urgency::kReadMiss) return nullptr;
-  for (int steps = 0; steps < kEvictionStepsToHelp; ++steps) {
+  for (int attempt = 0; attempt < kBorrowAttempts; ++attempt) {
     if (Entry* entry = from(Queue::kBorrowed, Urgency::kReadMiss)) {
       entry->change_locked(State::kBorrowed, 0);
       return entry;

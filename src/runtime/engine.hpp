@@ -37,12 +37,18 @@ class Engine final : private Job {
   Entry* allocate(const Allocation& wanted, Duration timeout, FunctionRef<bool()> give_up);
   /// Takes bytes from the budget until the result is destroyed, and evicts to make room for them.
   std::shared_ptr<void> reserve(std::size_t bytes, Duration timeout);
+  /// For a thread that is about to wait: it takes a turn at eviction if that has fallen behind.
+  void help_if_behind(Instant now);
   /// For an insert that found its partition full.
   void grow_index();
 
   /// How much all heaps together may have queued for the pool.
   std::size_t write_back_allowance() const { return write_back_allowance_; }
-  std::atomic<std::int64_t>& write_back_bytes() { return write_back_bytes_; }
+  std::int64_t write_back_bytes() const {
+    return write_back_bytes_.load(std::memory_order_relaxed);
+  }
+  /// Whatever exceeds the allowance, such as a large object, is taken from the budget.
+  void count_write_back(std::int64_t bytes);
 
   Store& store() { return store_; }
   FetchPool& fetches() { return fetches_; }
@@ -50,6 +56,7 @@ class Engine final : private Job {
 
  private:
   Progress step(Instant now) override;
+  bool help(Instant now);
   void follow_memory_limit();
   void fit_index_in_background(Instant now);
   std::size_t evictable_bytes() const;
@@ -59,6 +66,8 @@ class Engine final : private Job {
   Evictor evictor_;
   FetchPool fetches_;
   const std::size_t write_back_allowance_;
+  const int most_helpers_;
+  alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
   alignas(kCacheLineBytes) std::atomic<std::int64_t> write_back_bytes_{0};
 
   alignas(kCacheLineBytes) Instant next_index_check_;

@@ -56,6 +56,7 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
   friend bool operator==(const Owner& a, std::nullptr_t) { return !a; }
 
   ObjectSpace space() const { return pointer_.space(); }
+  ReadPin pin(Access access) const { return get().pin(access); }
   std::string_view key() const { return pointer_.key(); }
 
  protected:

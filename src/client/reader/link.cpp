@@ -13,17 +13,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While a request is in flight, the next waits this long to gather more reads. A packet costs
+// While a request is in flight, the next waits to gather more reads. A packet costs
 // several microseconds on each side, whatever it carries.
-constexpr Duration kGatherTime = 16us;
+
+constexpr double kGatherUsPerMillionReads = 150;
+constexpr double kMostGatherUs = 32;
 constexpr std::size_t kFullRequestReads = 32;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
 // A scan keeps few requests at the server while ordinary reads would have to queue behind them.
 constexpr std::uint32_t kBulkWindowWhenShared = 1;
 constexpr Duration kSharedTime = 2ms;
 
+// Others leave a link to the thread that has served it within this time.
+constexpr Duration kAttendanceTime = 12us;
+
 constexpr Duration kFirstRoundTrip = 1ms;
-constexpr Duration kPatienceSlack = 20us;
+constexpr Duration kPatienceSlack = 50us;
 // Each request earns one token. A hedge costs several, which bounds the extra load.
 constexpr int kHedgeCost = 8;
 constexpr int kMaxHedgeTokens = 32 * kHedgeCost;
@@ -58,15 +63,54 @@ Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& own
 }
 
 bool Link::enqueue(Read& read) {
+  if (!read.bulk) {
+    const std::lock_guard lock(inbox_.lock);
+    const std::uint8_t count = inbox_.count.load(std::memory_order_relaxed);
+    if (!inbox_.closed && count < inbox_.reads.size()) {
+      inbox_.reads[count] = &read;
+      inbox_.count.store(count + 1, std::memory_order_relaxed);
+      return true;
+    }
+  }
   const std::lock_guard lock(lock_);
   if (closed_) return false;
-  Queue& queue = read.bulk ? bulk_ : urgent_;
-  queue.reads.push_back(&read);
-  if (queue.size() == 1 || queue.size() % kFullRequestReads == 0) publish_state();
+  drain_inbox();
+  (read.bulk ? bulk_ : urgent_).reads.push_back(&read);
+  publish_state();
+  return true;
+}
+
+void Link::drain_inbox() {
+  const std::lock_guard lock(inbox_.lock);
+  for (const Read* read : std::span(inbox_.reads).first(inbox_.count)) prefetch_for_read(read);
+  urgent_.reads.insert(urgent_.reads.end(), inbox_.reads.begin(),
+                       inbox_.reads.begin() + inbox_.count);
+  inbox_.count.store(0, std::memory_order_relaxed);
+  inbox_.closed = closed_;
+}
+
+bool Link::is_due_to_send(Instant now) const {
+  return now >= send_at_.load(std::memory_order_relaxed) ||
+         (now >= open_at_.load(std::memory_order_relaxed) &&
+          inbox_.count.load(std::memory_order_relaxed) != 0);
+}
+
+// A link that stays with one thread keeps its socket and cipher in that core's cache.
+bool Link::attend(Instant now) {
+  static thread_local const char self = 0;
+  const Instant until = attended_until_.load(std::memory_order_relaxed);
+  if (attendant_.load(std::memory_order_relaxed) != &self) {
+    if (now < until) return false;
+    attendant_.store(&self, std::memory_order_relaxed);
+  }
+  if (now + kAttendanceTime / 2 >= until)
+    attended_until_.store(now + kAttendanceTime, std::memory_order_relaxed);
   return true;
 }
 
 bool Link::poll(Instant now) {
+  if (!has_work_.load(std::memory_order_relaxed) && !is_due_to_send(now)) return false;
+  if (!attend(now)) return false;
   std::size_t replies = 0;
   if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
     const std::lock_guard lock(receive_lock_, std::adopt_lock);
@@ -82,14 +126,14 @@ bool Link::poll(Instant now) {
 }
 
 void Link::send_ready(Instant now) {
-  if (now < send_at_.load(std::memory_order_relaxed) || !send_lock_.try_lock()) return;
+  if (!is_due_to_send(now) || !attend(now) || !send_lock_.try_lock()) return;
   const std::lock_guard lock(send_lock_, std::adopt_lock);
   RequestBuffer buffer;
   do {
     const std::string_view request = take_request(now, buffer);
     if (request.empty()) return;
     socket_->send(request);  // If it is lost, its deadline sees to that.
-  } while (now >= send_at_.load(std::memory_order_relaxed));
+  } while (is_due_to_send(now));
 }
 
 Link::Queue* Link::queue_to_send(Instant now) {
@@ -98,7 +142,7 @@ Link::Queue* Link::queue_to_send(Instant now) {
   if (urgent_.size() != 0 && urgent_.in_flight < window_ &&
       (urgent_.in_flight == 0 ||
        (bytes_in_flight_ < max_bytes_in_flight_ &&
-        (urgent_.size() >= kFullRequestReads || now >= urgent_.last_sent + kGatherTime)))) {
+        (urgent_.size() >= kFullRequestReads || now >= urgent_.last_sent + gather_time_)))) {
     return &urgent_;
   }
   const bool shared = now < urgent_.last_sent + kSharedTime;
@@ -113,8 +157,12 @@ Link::Queue* Link::queue_to_send(Instant now) {
 
 std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   const std::lock_guard lock(lock_);
+  drain_inbox();
   Queue* queue = closed_ ? nullptr : queue_to_send(now);
-  if (queue == nullptr) return {};
+  if (queue == nullptr) {
+    publish_state();
+    return {};
+  }
 
   const auto slot = static_cast<std::size_t>(std::countr_one(used_slots_));
   if (slot == requests_.size()) requests_.emplace_back();
@@ -148,6 +196,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
                      (request.bulk ? kForcedHedgeTime : Duration{});
   used_slots_ |= 1U << slot;
   ++queue->in_flight;
+  if (!request.bulk) adapt_gathering(builder.count(), now - queue->last_sent);
   queue->last_sent = now;
   hedge_tokens_ = std::min(hedge_tokens_ + 1, kMaxHedgeTokens);
   const std::string_view bytes = builder.finish(request.id);
@@ -155,6 +204,19 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   stats_.bytes_sent += bytes.size();
   publish_state();
   return bytes;
+}
+
+// Gathering saves the more packets, and is needed the more, the faster reads come.
+void Link::adapt_gathering(std::size_t reads, Duration since_last) {
+  constexpr double kWeight = 1.0 / 32;
+  mean_reads_ += (static_cast<double>(reads) - mean_reads_) * kWeight;
+  mean_gap_us_ += (std::min(std::chrono::duration<double, std::micro>(since_last).count(), 200.0) -
+                   mean_gap_us_) *
+                  kWeight;
+  const double reads_per_us = mean_reads_ / mean_gap_us_;
+  const std::chrono::duration<double, std::micro> by_rate(
+      std::min<double>(kGatherUsPerMillionReads * reads_per_us, kMostGatherUs));
+  gather_time_ = std::max(std::chrono::duration_cast<Duration>(by_rate), fastest_trip_ / 16);
 }
 
 void Link::on_reply(std::string_view reply, Instant now) {
@@ -294,6 +356,7 @@ void Link::leave_window(const Request& request) {
 }
 
 void Link::take_queued(Reads& out) {
+  drain_inbox();
   for (Queue* queue : {&urgent_, &bulk_}) {
     out.insert(out.end(), queue->reads.begin() + static_cast<std::ptrdiff_t>(queue->head),
                queue->reads.end());
@@ -314,8 +377,8 @@ void Link::publish_state() {
   Instant send_at = Instant::max();
   if (queue_to_send(urgent_.last_sent) != nullptr) {
     send_at = Instant::min();
-  } else if (queue_to_send(urgent_.last_sent + kGatherTime) != nullptr) {
-    send_at = urgent_.last_sent + kGatherTime;
+  } else if (queue_to_send(urgent_.last_sent + gather_time_) != nullptr) {
+    send_at = urgent_.last_sent + gather_time_;
   } else if (queue_to_send(urgent_.last_sent + kSharedTime) != nullptr) {
     send_at = urgent_.last_sent + kSharedTime;
   }
@@ -323,6 +386,9 @@ void Link::publish_state() {
   store_if_changed(receive_at_, receive_at);
   store_if_changed(timers_at_, timers_at);
   store_if_changed(send_at_, send_at);
+  store_if_changed(open_at_, urgent_.in_flight == 0 && used_slots_ != ~0U ? Instant::min()
+                             : urgent_.size() == 0 ? urgent_.last_sent + gather_time_
+                                                   : Instant::max());
   store_if_changed(has_work_, used_slots_ != 0 || queued != 0 || is_suspect());
   store_if_changed(backed_up_, queued != 0 && urgent_.in_flight + bulk_.in_flight >= window_);
 }

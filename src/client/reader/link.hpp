@@ -47,7 +47,10 @@ class Link {
 
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read);
-  bool has_work() const { return has_work_.load(std::memory_order_relaxed); }
+  bool has_work() const {
+    return has_work_.load(std::memory_order_relaxed) ||
+           inbox_.count.load(std::memory_order_relaxed) != 0;
+  }
   void send_ready(Instant now);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
   bool poll(Instant now);
@@ -90,10 +93,21 @@ class Link {
     std::uint32_t mean_item_bytes = 0;
     Instant last_sent;
   };
+  /// Where ordinary reads are dropped off. It is one cache line, and all that most misses touch.
+  struct alignas(kCacheLineBytes) Inbox {
+    SpinLock lock;
+    bool closed = false;
+    std::atomic<std::uint8_t> count{0};
+    std::array<Read*, 7> reads{};
+  };
   using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
 
   std::string_view take_request(Instant now, RequestBuffer& buffer);
   Queue* queue_to_send(Instant now);
+  bool is_due_to_send(Instant now) const;
+  void drain_inbox();
+  void adapt_gathering(std::size_t reads, Duration since_last);
+  bool attend(Instant now);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);
@@ -118,10 +132,16 @@ class Link {
   // What a poll checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
   std::atomic<Instant> send_at_{Instant::max()};
+  /// When reads in the inbox may go.
+  std::atomic<Instant> open_at_{Instant::min()};
   std::atomic<Instant> receive_at_{Instant::max()};
   std::atomic<Instant> timers_at_{Instant::max()};
   std::atomic<Duration> round_trip_;
-  SpinLock send_lock_;
+  std::atomic<const void*> attendant_{nullptr};
+  std::atomic<Instant> attended_until_{};
+
+  Inbox inbox_;
+  alignas(kCacheLineBytes) SpinLock send_lock_;
 
   alignas(kCacheLineBytes) SpinLock receive_lock_;
 
@@ -137,6 +157,9 @@ class Link {
   std::uint64_t next_serial_ = 1;
   int hedge_tokens_;
   Duration fastest_trip_{};
+  Duration gather_time_{};
+  double mean_reads_ = 1;
+  double mean_gap_us_ = 200;
   Instant last_reply_;
   Instant suspect_since_;
   Instant probe_at_;

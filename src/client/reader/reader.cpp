@@ -118,7 +118,7 @@ void Reader::send_ready(Instant now) {
 bool Reader::poll(Instant now) {
   bool replied = false;
   for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (link->has_work() && link->poll(now)) {
+    if (link->poll(now)) {
       replied = true;
       now = Clock::now();
     }

@@ -9,6 +9,7 @@
 
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap {
 namespace {
@@ -42,6 +43,15 @@ constinit thread_local std::array<Remembered, 16> remembered{};
   return {heap, generation, found->second};
 }
 
+runtime::Space& space_of(std::uint64_t heap) {
+  Remembered& last = remembered[heap % remembered.size()];
+  if (last.heap != heap || last.generation != generation.load(std::memory_order_relaxed))
+      [[unlikely]] {
+    last = look_up(heap);
+  }
+  return *last.objects;
+}
+
 }  // namespace
 
 void runtime::register_objects(std::uint64_t heap, Space& objects) {
@@ -58,12 +68,11 @@ void runtime::unregister_objects(std::uint64_t heap, const Space& objects) {
 }
 
 ObjectSpace detail::objects_of(std::uint64_t heap) {
-  Remembered& last = remembered[heap % remembered.size()];
-  if (last.heap != heap || last.generation != generation.load(std::memory_order_relaxed))
-      [[unlikely]] {
-    last = look_up(heap);
-  }
-  return ObjectSpace({std::shared_ptr<void>(), last.objects});
+  return ObjectSpace({std::shared_ptr<void>(), &space_of(heap)});
+}
+
+ReadPin detail::read_object(ObjectId id, Access access) {
+  return space_of(id.heap).read_numbered(id.number, access);
 }
 
 void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {

@@ -23,7 +23,6 @@ constexpr Duration kLongestHold = 200ms;
 constexpr std::size_t kBudgetBytesPerHeldErasure = 8192;
 constexpr std::size_t kEntriesPerTurn = 256;
 constexpr std::size_t kPrefetchDistance = 6;
-constexpr std::size_t kLinesCopiedAhead = 5;
 
 }  // namespace
 
@@ -124,10 +123,8 @@ bool Barrier::save_some(std::vector<Entry*>& entries, std::vector<Object>& later
   const HazardScope hazard(Scheduler::pins().lookup_slot());
   const auto prefetch = [&](std::size_t i) {
     if (i >= entries.size()) return;
-    prefetch_for_write(&entries[i]->state);
-    for (std::size_t line = 1; line < kLinesCopiedAhead; ++line) {
-      prefetch_for_read(entries[i]->start() + (line * kCacheLineBytes));
-    }
+    entries[i]->prefetch_blind(true);
+    store.dirty.prefetch(*entries[i]);
   };
   for (std::size_t i = 0; i < kPrefetchDistance; ++i) prefetch(i);
   std::size_t done = 0;

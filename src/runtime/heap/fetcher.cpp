@@ -22,11 +22,15 @@ Fetch& as_fetch(client::Read& read) {
 
 void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access access) {
   const Instant now = Clock::now();
+  auto& expected = Scheduler::pins().expected;
+  expected.clear();
   for (const Wanted& object : objects) {
+    if (expected.size() < PinTable::kMostExpected) expected.push_back(object.hash);
     if (start(space, object, access, now) == Start::kNoFetchFree) break;
   }
   reader_.send_ready(now);
   engine_.background().keep_awake(heap_);
+  engine_.help_if_behind(now);
 }
 
 void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
@@ -40,6 +44,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
   if (!Index::is_fetch(content)) {
     Start started = start(space, {key, hash}, access, now);
     reader_.send_ready(now);
+    engine_.help_if_behind(now);
     if (started == Start::kNoFetchFree) {
       const auto retry = [&] {
         return start(space, {key, hash}, access, Clock::now()) != Start::kNoFetchFree;
@@ -61,7 +66,22 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
       if (!wait({ended, &reader_, patience.deadline})) engine_.background().keep_awake(heap_);
     }
   }
+  warm_arrivals();
   if (failure_serial_.load() != failures_before) throw_if_failed(hash, failures_before);
+}
+
+// Another thread has probably installed them, so they lie in its cache. Loading them together costs
+// two transfers' time, and not two for each.
+void Fetcher::warm_arrivals() {
+  auto& expected = Scheduler::pins().expected;
+  for (const std::uint64_t hash : expected) store_.index.prefetch(hash);
+  const auto arrived = std::ranges::remove_if(expected, [this](std::uint64_t hash) {
+    const std::uint64_t content = store_.index.peek(hash);
+    if (content != 0 && !Index::is_fetch(content))
+      store_.index.entry_of(content)->prefetch_blind(true);
+    return !Index::is_fetch(content);
+  });
+  expected.erase(arrived.begin(), arrived.end());
 }
 
 Index::Slot* Fetcher::find(const Index::Locked& partition, SpaceIndex space, std::string_view key) {

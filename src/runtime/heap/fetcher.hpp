@@ -59,6 +59,7 @@ class Fetcher final : private client::ReadSink {
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
 
   Start start(Space& space, const Wanted& object, Access access, Instant now);
+  void warm_arrivals();
   Index::Slot* find(const Index::Locked& partition, SpaceIndex space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);

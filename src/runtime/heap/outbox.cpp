@@ -19,11 +19,6 @@ constexpr Duration kGatherTime = 1ms;
 // However little it holds, a batch may occupy a whole buffer.
 constexpr std::size_t kSmallBatchesInFlight = 2;
 
-// The allowance covers ordinary batches. One that holds a large object is charged on top.
-std::int64_t excess(std::size_t batch_bytes) {
-  return batch_bytes > 2 * kBatchBytes ? static_cast<std::int64_t>(batch_bytes) : 0;
-}
-
 }  // namespace
 
 Outbox::Outbox(Engine& engine, Job& job, client::HeapSession& session)
@@ -37,14 +32,14 @@ Outbox::Outbox(Engine& engine, Job& job, client::HeapSession& session)
 bool Outbox::has_room(bool for_eviction) const {
   const std::size_t allowed = engine_.write_back_allowance() / (for_eviction ? 1 : 2);
   return !has_failed() && (sealed_bytes_.load(std::memory_order_relaxed) == 0 ||
-                           std::cmp_less(engine_.write_back_bytes().load(), allowed));
+                           std::cmp_less(engine_.write_back_bytes(), allowed));
 }
 
-std::uint32_t Outbox::append(Entry& entry, protocol::ContainerId container, std::uint64_t hash,
-                             Order order, bool only_if_dirty) {
+void Outbox::append(Entry& entry, Source& source, std::uint64_t hash, Order order,
+                    bool only_if_dirty) {
   const std::lock_guard lock(lock_);
   const std::uint32_t state = entry.state.load();
-  if (only_if_dirty && (state & State::kDirty) == 0) return state;
+  if (only_if_dirty && (state & State::kDirty) == 0) return;
   // An older copy in this batch's ordinary part would arrive after this one.
   if (order == Order::kFirst && entry.ticket == open_ticket() && !open_.ordinary.empty()) {
     seal_locked();
@@ -54,17 +49,22 @@ std::uint32_t Outbox::append(Entry& entry, protocol::ContainerId container, std:
   client::WriteBatch& part = order == Order::kFirst ? open_.first : open_.ordinary;
   const protocol::ShardIndex shard = protocol::shard_of(hash, shard_count_);
   if ((state & State::kAbsent) != 0) {
-    part.erase(shard, container, entry.key());
+    part.erase(shard, source.container, entry.key());
   } else {
     const bool charged = (state & State::kCharged) != 0;
-    part.put(shard, container, entry.key(), entry.value(),
+    part.put(shard, source.container, entry.key(), entry.value(),
              charged ? protocol::footprint(entry.key().size(), entry.value_bytes()) : 0);
   }
   entry.ticket.store(open_ticket(), std::memory_order_relaxed);
-  if ((state & State::kDirty) != 0) engine_.store().dirty.clear(entry);
+  source.last_ticket.store(open_ticket(), std::memory_order_release);
+  add_unshared<std::uint64_t>(source.copies, 1);
+  if ((state & State::kDirty) != 0) {
+    add_unshared(source.cleaned_bytes,
+                 static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
+    engine_.store().dirty.clear(entry);
+  }
   entry.state.fetch_and(~(State::kDirty | State::kCharged | State::kHeld));
   if (open_.bytes() >= kBatchBytes) seal_locked();
-  return state;
 }
 
 Ticket Outbox::seal() {
@@ -83,9 +83,7 @@ void Outbox::seal_locked() {
 
 void Outbox::count(std::int64_t bytes) {
   sealed_bytes_ += bytes;
-  engine_.write_back_bytes() += bytes;
-  const std::int64_t extra = excess(static_cast<std::size_t>(std::abs(bytes)));
-  if (extra != 0) engine_.store().arena.charge(bytes < 0 ? -extra : extra);
+  engine_.count_write_back(bytes);
 }
 
 Job::Progress Outbox::pump(Instant now) {

@@ -21,6 +21,14 @@ class Outbox {
  public:
   enum class Order : std::uint8_t { kOrdinary, kFirst };
 
+  /// What has been copied out of one container. It changes only under the outbox's lock.
+  struct Source {
+    protocol::ContainerId container;
+    std::atomic<Ticket> last_ticket{0};
+    std::atomic<std::uint64_t> copies{0};
+    std::atomic<std::int64_t> cleaned_bytes{0};
+  };
+
   /// `job` is what calls `pump`.
   Outbox(Engine& engine, Job& job, client::HeapSession& session);
   Outbox(const Outbox&) = delete;
@@ -30,9 +38,7 @@ class Outbox {
   /// Eviction may use the whole allowance. Other writers leave it a share.
   bool has_room(bool for_eviction) const;
   /// Copies a pinned entry out, and marks it clean. With `only_if_dirty`, it may do nothing.
-  /// Returns the entry's earlier state.
-  std::uint32_t append(Entry& entry, protocol::ContainerId container, std::uint64_t hash,
-                       Order order, bool only_if_dirty);
+  void append(Entry& entry, Source& source, std::uint64_t hash, Order order, bool only_if_dirty);
   /// Sends everything so far, and returns the ticket that covers it.
   Ticket seal();
 

@@ -23,22 +23,11 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
       temporary_(temporary),
       heap_(heap),
       id_(id),
+      source_{id},
       name_(std::move(name)) {}
 
 void Space::save(Entry& entry, std::uint64_t hash, Outbox::Order order, bool only_if_dirty) {
-  const std::uint32_t state = heap_.outbox().append(entry, id_, hash, order, only_if_dirty);
-  if (only_if_dirty && (state & State::kDirty) == 0) return;
-  const Ticket ticket = entry.ticket.load(std::memory_order_relaxed);
-  for (Ticket last = last_ticket_;
-       last != ticket && (is_saved(last) || ticket - last < 1U << 31);) {
-    if (last_ticket_.compare_exchange_weak(last, ticket)) break;
-  }
-  ++version_;
-  const PinTable& pins = Scheduler::pins();
-  counters(pins).write_backs.fetch_add(1, std::memory_order_relaxed);
-  if ((state & State::kDirty) != 0) {
-    count_dirty(pins, -static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
-  }
+  heap_.outbox().append(entry, source_, hash, order, only_if_dirty);
 }
 
 bool Space::try_save(Entry& entry, std::uint64_t hash) {
@@ -50,8 +39,8 @@ bool Space::try_save(Entry& entry, std::uint64_t hash) {
 bool Space::is_saved(Ticket ticket) const { return heap_.outbox().is_saved(ticket); }
 
 std::optional<std::uint64_t> Space::saved_version() const {
-  const std::uint64_t version = version_;
-  if (!is_saved(last_ticket_)) return std::nullopt;
+  const std::uint64_t version = source_.copies;
+  if (!is_saved(source_.last_ticket)) return std::nullopt;
   return version;
 }
 
@@ -81,7 +70,7 @@ void Space::evict(std::string_view key) {
     const bool held = entry.has(State::kHeld);
     if (!held && !entry.has(State::kDirty) && is_saved(entry.ticket)) {
       store_.log.note_waste(entry, entry.bytes());
- store_.drop(entry, lookup.hash);
+      store_.drop(entry, lookup.hash);
       std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
       return;
     }
@@ -110,7 +99,24 @@ std::uint64_t Space::count() {
   return count.take();
 }
 
+// A scan starts by saving what is dirty, which is wasted on objects that are about to go.
+void Space::erase_unsaved() {
+  constexpr std::size_t kDirtyBytesPerSlotWorthSearching = 2;
+  if (stats().dirty_bytes < store_.index.slots() * kDirtyBytesPerSlotWorthSearching) return;
+  std::vector<std::string> keys;
+  for (std::size_t partition = 0; partition < store_.index.partitions(); ++partition) {
+    store_.index.for_each(partition, [&](const Entry& entry) {
+      if (entry.space() == index_ && entry.has(State::kDirty)) keys.emplace_back(entry.key());
+    });
+    for (const std::string& key : keys) overwrite(key, std::nullopt, Access::kOnce).erase();
+    keys.clear();
+    yield();
+  }
+}
+
 void Space::clear() {
+  check_open();
+  erase_unsaved();
   for (Scan scan(*this, true); scan.next();) {
     WritePin pin = overwrite(scan.key(), std::nullopt, Access::kOnce);
     pin.erase();
@@ -139,14 +145,14 @@ void Space::detach() {
 }
 
 ContainerStats Space::stats() const {
-  ContainerStats stats{.name = name_};
-  std::int64_t dirty_bytes = 0;
+  ContainerStats stats{.name = name_, .write_backs = source_.copies};
+  std::int64_t dirty_bytes = -source_.cleaned_bytes;
   for (const Counters& each : counters_) {
     stats.accesses += each.accesses;
     stats.misses += each.misses;
     stats.miss_time += std::chrono::nanoseconds(each.miss_ns);
     stats.time_paced += std::chrono::nanoseconds(each.paced_ns);
-    stats.write_backs += each.write_backs;
+
     dirty_bytes += each.dirty_bytes;
   }
   stats.dirty_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(dirty_bytes, 0));

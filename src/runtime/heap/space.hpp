@@ -24,16 +24,13 @@ class OpenHeap;
 
 /// Each thread counts in a line of its own, unless there are more threads than lines.
 struct alignas(kCacheLineBytes) Counters {
-  void count_access() {
-    accesses.store(accesses.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-  }
+  void count_access() { add_unshared<std::uint64_t>(accesses, 1); }
 
   std::atomic<std::uint64_t> accesses{0};
   std::atomic<std::uint64_t> misses{0};
   std::atomic<std::int64_t> miss_ns{0};
   std::atomic<std::int64_t> paced_ns{0};
   std::atomic<std::int64_t> dirty_bytes{0};
-  std::atomic<std::uint64_t> write_backs{0};
 };
 
 class Space final : public EntryOwner {
@@ -41,6 +38,7 @@ class Space final : public EntryOwner {
   Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
 
   ReadPin read(std::string_view key, Access access);
+  ReadPin read_numbered(std::uint64_t number, Access access);
   WritePin write(std::string_view key, Access access);
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
   std::optional<ReadPin> read_if_resident(std::string_view key);
@@ -74,11 +72,11 @@ class Space final : public EntryOwner {
   bool try_save(Entry& entry, std::uint64_t hash) override;
   bool is_saved(Ticket ticket) const override;
   bool is_awaited(const Entry& entry) const override;
- void on_awaited_moved(std::string_view key) override;
+  void on_awaited_moved(std::string_view key) override;
   /// Whether a barrier should save this container's entries.
   bool is_flushed() const { return !temporary_ || saving_all_; }
   /// Changes whenever an entry is copied out.
-  std::uint64_t version() const { return version_.load(); }
+  std::uint64_t version() const { return source_.copies.load(); }
   /// The version, if every copy so far is saved.
   std::optional<std::uint64_t> saved_version() const;
 
@@ -118,7 +116,8 @@ class Space final : public EntryOwner {
   Pinned try_pin(PinTable& pins, const Lookup& lookup, bool insist);
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
-  Pinned pin_fetched(PinTable& pins, const Lookup& lookup, Access access);
+  Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
+  ReadPin read_any(std::string_view key, Access access);
   static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
   WritePin make_write_pin(PinTable& pins, Pinned pinned);
 
@@ -127,6 +126,7 @@ class Space final : public EntryOwner {
                         Access access);
   Entry* allocate(const Allocation& wanted);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
+  void erase_unsaved();
   void cancel_hold(Entry& entry);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_sizes(std::string_view key, std::size_t value_bytes);
@@ -142,8 +142,7 @@ class Space final : public EntryOwner {
   OpenHeap& heap_;
   const protocol::ContainerId id_;
 
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> version_{0};
-  std::atomic<Ticket> last_ticket_{0};
+  alignas(kCacheLineBytes) Outbox::Source source_;
   std::atomic<bool> saving_all_{false};
   Mutex save_all_mutex_;
   Mutex making_attachment_mutex_;

@@ -121,8 +121,8 @@ bool Space::leave_reserve(WritePin& pin) {
 
 void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   Entry& old = pin.table_->entry(pin.slot_);
- store_.log.note_waste(old, old.bytes());
- store_.supersede(old, fresh, hash);
+  store_.log.note_waste(old, old.bytes());
+  store_.supersede(old, fresh, hash);
   pin.table_->move_write(pin.slot_, fresh);
   pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
 }
@@ -154,7 +154,7 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   if (Entry::bytes_for(key.size(), value_bytes) <= entry->bytes()) {
     fill(*entry);
     store_.log.note_waste(*entry, entry->bytes() - Entry::bytes_for(key.size(), value_bytes));
- entry->shrink(value_bytes);
+    entry->shrink(value_bytes);
   } else {
     Entry* fresh = allocate({Queue::kProbation, Urgency::kNormal, index_, key, value_bytes});
     fill(*fresh);
@@ -188,7 +188,7 @@ void Space::erase(WritePin& pin) {
     count_dirty(*pin.table_, -static_cast<std::int64_t>(entry.value_bytes()));
   }
   store_.log.note_waste(entry, entry.bytes());
- entry.shrink(0);
+  entry.shrink(0);
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
   pin.bytes_ = {};
   pin.exists_ = false;
@@ -201,10 +201,9 @@ void Space::erase_last(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
   check_no_reader(*pin.table_, entry);
   // Until the erasure goes out, a crash brings the object back, and it must not come back older.
-  if (entry.has(State::kDirty)) {
-    wait_for_outbox();
-    save(entry, hash(entry.key()), Outbox::Order::kOrdinary, true);
-  }
+  // The copy may overfill the outbox, but it only takes the place of the value, so it need not
+  // wait.
+  save(entry, hash(entry.key()), Outbox::Order::kOrdinary, true);
   erase(pin);
   pin.changed_ = false;
   entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);

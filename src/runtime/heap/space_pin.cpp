@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -13,7 +14,6 @@ namespace {
 // Most guards end within a microsecond, which is less than it costs to switch away and come back.
 constexpr int kSpinsForGuard = 64;
 constexpr std::size_t kPrefetchBatch = 64;
-constexpr std::size_t kPrefetchedLines = 4;
 
 }  // namespace
 
@@ -55,6 +55,16 @@ WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
 }
 
 ReadPin Space::read(std::string_view key, Access access) {
+  if (key.size() != sizeof(std::uint64_t)) return read_any(key, access);
+  return read_numbered(Stored<std::uint64_t>::load(key), access);
+}
+
+// Most keys are 8 bytes. With that known, hashing and comparing come to a few instructions.
+[[gnu::flatten]] ReadPin Space::read_numbered(std::uint64_t number, Access access) {
+  return read_any({reinterpret_cast<const char*>(&number), sizeof number}, access);
+}
+
+[[gnu::always_inline]] inline ReadPin Space::read_any(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
   counters(pins).count_access();
@@ -111,7 +121,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
   }
 }
 
-Space::Pinned Space::pin_fetched(PinTable& pins, const Lookup& lookup, Access access) {
+[[gnu::noinline]] Space::Pinned Space::pin_fetched(PinTable& pins, Lookup lookup, Access access) {
   check_sizes(lookup.key, 0);
   Fetcher::Patience patience;
   while (true) {
@@ -139,10 +149,7 @@ void Space::prefetch(std::span<const std::string_view> keys, Access access) {
         store_.index.prefetch_change(hashes[i]);
         missing[misses++] = {keys[i], hashes[i]};
       } else if (content != 0 && !Index::is_fetch(content)) {
-        const char* entry = store_.index.entry_of(content)->start();
-        for (std::size_t line = 0; line < kPrefetchedLines; ++line) {
-          prefetch_for_read(entry + (line * kCacheLineBytes));
-        }
+        store_.index.entry_of(content)->prefetch_blind(false);
       }
     }
     if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);

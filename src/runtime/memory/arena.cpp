@@ -55,8 +55,10 @@ std::size_t Arena::large_block_bytes(std::size_t bytes) {
 }
 
 std::optional<Block> Arena::take_segment(std::int64_t keep_bytes) {
+  const auto is_short = [&] { return room() - cost(segment_bytes_) < keep_bytes; };
+  if (is_short()) return std::nullopt;  // Those who poll for room stay off the lock.
   const std::lock_guard lock(lock_);
-  if (room() - cost(segment_bytes_) < keep_bytes) return std::nullopt;
+  if (is_short()) return std::nullopt;
   if (spare_segments_.empty()) return commit_segment();
   const Block block{spare_segments_.back(), segment_bytes_};
   spare_segments_.pop_back();
@@ -157,24 +159,27 @@ void Arena::trim(std::int64_t wanted_bytes) {
       const auto spare = spare_large_.extract(std::prev(spare_large_.end()));
       release({spare.mapped(), spare.key()});
     } else {
-      release({spare_segments_.back(), segment_bytes_});
+      const Block spare{spare_segments_.back(), segment_bytes_};
       spare_segments_.pop_back();
+      release(spare);
     }
   }
 }
 
+// The lock is let go around the system calls, which can take a millisecond.
 void Arena::release(Block block) {
   const auto offset = static_cast<std::size_t>(block.begin - memory_.data());
-  // This splits a huge page. The cgroup would otherwise go on counting all of it.
-  if (is_segment(block)) madvise(block.begin, block.bytes, MADV_COLD);
-  memory_.release(offset, block.bytes);
   account(-cost(block.bytes), -cost(block.bytes));
-  if (is_segment(block)) {
-    // Or the kernel would fill the hole again to rebuild the huge page.
+  lock_.unlock();
+  if (is_segment(block) && pages_ == Mapping::Pages::kHuge) {
+    // Until the huge page is split, the cgroup counts all of it. And the kernel must not fill the
+    // hole again to rebuild it.
+    madvise(block.begin, block.bytes, MADV_COLD);
     madvise(block.begin - (offset % kHugePageBytes), kHugePageBytes, MADV_NOHUGEPAGE);
-    released_segments_.push_back(block.begin);
-    return;
   }
+  memory_.release(offset, block.bytes);
+  lock_.lock();
+  if (is_segment(block)) return released_segments_.push_back(block.begin);
   auto after = unused_large_ranges_.lower_bound(block.begin);
   if (after != unused_large_ranges_.end() && after->first == block.end()) {
     block.bytes += after->second;

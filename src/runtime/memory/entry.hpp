@@ -12,6 +12,8 @@
 #include <new>
 #include <string_view>
 
+#include "base/spin_lock.hpp"
+
 namespace farheap::runtime {
 
 /// A container's place in its runtime's table. Zero marks unused bytes in a segment.
@@ -110,6 +112,14 @@ class Entry {
     const std::size_t wanted = bytes_for(key().size(), value_bytes);
     fill_gap(start() + wanted, now - wanted);
     shape_.store((shape() & ~kValueMask) | value_bytes, std::memory_order_release);
+  }
+
+  /// Starts loading an entry whose size is not yet known. It need not be protected.
+  void prefetch_blind(bool header_for_write) const {
+    constexpr std::size_t kLines = 5;
+    header_for_write ? prefetch_for_write(&state) : prefetch_for_read(&state);
+    for (std::size_t line = 1; line < kLines; ++line)
+      prefetch_for_read(start() + (line * kCacheLineBytes));
   }
 
   char* start() { return reinterpret_cast<char*>(this); }

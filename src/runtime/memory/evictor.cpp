@@ -10,7 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRetryTime = 300us;
+// When to look at a block again.
+constexpr Duration kPinTime = 50us;
+constexpr Duration kSaveTime = 1ms;
 // After these, a block is put back to use around whatever could not leave it.
 constexpr Duration kPinnedPatience = 5ms;
 constexpr Duration kUnsavedPatience = 250ms;
@@ -18,27 +20,30 @@ constexpr Duration kUnsavedPatience = 250ms;
 // paces the writers, instead of flushing the hot set out.
 constexpr std::size_t kSetAsideDivisor = 16;
 constexpr std::size_t kSlackDivisor = 128;
-constexpr std::size_t kPrefetchDistance = 8;
+constexpr std::size_t kEntriesPerStep = 48;
+constexpr std::size_t kPrefetchDistance = 10;
 
 // A survivor pays one use for another turn in the main queue.
 constexpr std::uint32_t after_surviving(std::uint32_t state) {
   return (state & State::kUses) != 0 ? state - State::kUseUnit : state;
 }
 
+// Visits entries from `at` until `visit` returns false, and returns where the next one starts.
 template <class Visit>
-void walk(const QueuedBlock& block, Visit visit) {
+char* walk(char* at, const char* end, Visit visit) {
   constexpr std::size_t kAheadBytes = 2048;
-  const char* fetched = block.first();
-  for (char* at = block.first(); at < block.last();) {
+  const char* fetched = at;
+  for (bool more = true; more && at < end;) {
     fetched = std::max<const char*>(fetched, at);
     for (; fetched < at + kAheadBytes; fetched += kCacheLineBytes) prefetch_for_read(fetched);
     auto& entry = *reinterpret_cast<Entry*>(at);
     // The state is read first: once an entry is dead, its size is final.
-    const std::uint32_t state = entry.state.load(std::memory_order_acquire);
+    const bool dead = entry.has(State::kDead);
     const std::size_t bytes = entry.bytes();
-    visit(entry, state, bytes);
+    more = visit(entry, dead, bytes);
     at += bytes;
   }
+  return at;
 }
 
 bool is_watched(const Block& block) {
@@ -48,17 +53,20 @@ bool is_watched(const Block& block) {
 
 }  // namespace
 
-bool Evictor::is_short_of_room() const {
+std::int64_t Evictor::slack_bytes() const {
   const std::size_t limit = store_.arena.limit_bytes();
-  const std::size_t slack =
+  return static_cast<std::int64_t>(
       std::max(limit / kSlackDivisor, 3 * store_.arena.segment_bytes()) +
-      std::min(limit / 4, 2 * largest_object_bytes_.load(std::memory_order_relaxed));
+      std::min(limit / 4, 2 * largest_object_bytes_.load(std::memory_order_relaxed)));
+}
+
+bool Evictor::is_short_of(std::int64_t slack_bytes) const {
   const std::int64_t demand = store_.log.demand_bytes();
   const std::int64_t room = store_.arena.room();
   if (room < store_.log.reserve_bytes(Urgency::kEviction)) return true;
   // Gaps are of no use to the large allocations that make up the demand.
   return room + (demand == 0 ? store_.log.offered_bytes() : 0) <
-         store_.log.reserve_bytes(Urgency::kNormal) + demand + static_cast<std::int64_t>(slack);
+         store_.log.reserve_bytes(Urgency::kNormal) + demand + slack_bytes;
 }
 
 void Evictor::expect_large_object(std::size_t bytes) {
@@ -66,100 +74,138 @@ void Evictor::expect_large_object(std::size_t bytes) {
 }
 
 bool Evictor::step(Instant now, std::uint32_t thread_number) {
-  if (std::optional<Sweep> due = take_due(now)) {
-    advance(std::move(*due), now, thread_number);
-    return true;
+  SweepPtr sweep = take_sweep(now);
+  if (!sweep) return false;
+  sweep = advance(std::move(sweep), now, thread_number);
+  if (sweep) {
+    const std::lock_guard lock(lock_);
+    under_way_.push_back(std::move(sweep));
+    under_way_count_.store(under_way_.size(), std::memory_order_relaxed);
   }
-  if (!is_short_of_room() || set_aside_bytes_ >= store_.arena.limit_bytes() / kSetAsideDivisor) {
-    return false;
-  }
-  const std::optional<QueuedBlock> victim = store_.log.pop_victim(now, false);
-  if (victim) {
-    start(*victim, now, thread_number);
-  } else if (set_aside_bytes_ == 0) {
-    store_.log.seal_all();
-  }
-  return victim.has_value();
+  return true;
 }
 
 bool Evictor::recycle_borrowed(Instant now, std::uint32_t thread_number) {
   const std::optional<QueuedBlock> victim = store_.log.pop_victim(now, true);
-  if (victim) start(*victim, now, thread_number);
-  return victim.has_value();
+  if (!victim) return false;
+  for (SweepPtr sweep = start(*victim, now); sweep;) {
+    sweep = advance(std::move(sweep), now, thread_number);
+  }
+  return true;
 }
 
-std::optional<Evictor::Sweep> Evictor::take_due(Instant now) {
-  if (set_aside_bytes_.load(std::memory_order_relaxed) == 0) return std::nullopt;
-  const std::lock_guard lock(lock_);
-  if (set_aside_.empty() || now < set_aside_.front().retry_at) return std::nullopt;
-  Sweep sweep = std::move(set_aside_.front());
-  set_aside_.pop_front();
-  set_aside_bytes_ -= sweep.victim.block.bytes;
+Evictor::SweepPtr Evictor::take_sweep(Instant now) {
+  if (under_way_count_.load(std::memory_order_relaxed) != 0 || set_aside_bytes_ != 0) {
+    const std::lock_guard lock(lock_);
+    SweepPtr sweep;
+    if (!under_way_.empty()) {
+      sweep = std::move(under_way_.back());
+      under_way_.pop_back();
+      under_way_count_.store(under_way_.size(), std::memory_order_relaxed);
+    } else if (!set_aside_.empty() && now >= set_aside_.front()->retry_at) {
+      sweep = std::move(set_aside_.front());
+      set_aside_.pop_front();
+      set_aside_bytes_ -= sweep->victim.block.bytes;
+    }
+    if (sweep) return sweep;
+  }
+  if (!is_short_of(slack_bytes()) ||
+      set_aside_bytes_ >= store_.arena.limit_bytes() / kSetAsideDivisor) {
+    return nullptr;
+  }
+  if (const auto victim = store_.log.pop_victim(now, false)) return start(*victim, now);
+  if (set_aside_bytes_ == 0) store_.log.seal_all();
+  return nullptr;
+}
+
+Evictor::SweepPtr Evictor::start(const QueuedBlock& victim, Instant now) {
+  auto sweep =
+      std::make_unique<Sweep>(Sweep{.victim = victim, .walked_to = victim.first(), .started = now});
+  sweep->left.reserve(512);
   return sweep;
 }
 
-void Evictor::start(const QueuedBlock& victim, Instant now, std::uint32_t thread_number) {
-  Sweep sweep{.victim = victim, .started = now};
-  sweep.left.reserve(1024);
-  std::size_t hot_bytes = 0;
-  walk(victim, [&](Entry& entry, std::uint32_t state, std::size_t bytes) {
-    if ((state & State::kDead) != 0) return;
-    sweep.left.push_back({&entry, store_.hash_of(entry)});
-    if ((state & State::kUses) != 0) hot_bytes += bytes;
-  });
-  const bool mostly_hot = store_.arena.is_segment(victim.block)
-                              ? hot_bytes >= victim.block.bytes / 8 * 7
-                              : hot_bytes != 0;
-  if (mostly_hot && victim.queue != Queue::kBorrowed) {
-    keep_in_place(sweep);
-  } else {
-    advance(std::move(sweep), now, thread_number);
-  }
+Evictor::SweepPtr Evictor::advance(SweepPtr sweep, Instant now, std::uint32_t thread_number) {
+  if (sweep->walked_to < sweep->victim.last()) walk_slice(*sweep);
+  settle_slice(*sweep, thread_number);
+  if (sweep->next < sweep->left.size()) return sweep;
+  sweep->left.resize(sweep->kept);
+  sweep->next = sweep->kept;
+  if (sweep->walked_to < sweep->victim.last()) return sweep;
+  return end_pass(std::move(sweep), now);
 }
 
-void Evictor::advance(Sweep sweep, Instant now, std::uint32_t thread_number) {
-  const auto bit = [](Fate fate) { return 1U << static_cast<unsigned>(fate); };
-  const Queue queue = sweep.victim.queue;
-  unsigned fates = settle_each(sweep, [&](const Resident& at) { return evict_if_cold(at, queue); });
-  // Hot entries move last, so that the room they take is given back at once.
-  if (fates == bit(Fate::kHot) &&
-      (store_.arena.is_segment(sweep.victim.block) || sweep.left[0].entry->has(State::kHeld))) {
-    fates =
-        settle_each(sweep, [&](const Resident& at) { return promote(at, queue, thread_number); });
-  }
-  if (sweep.left.empty() && !is_watched(sweep.victim.block)) {
-    return store_.arena.give_back(sweep.victim.block);
-  }
-  const Duration patience = (fates & bit(Fate::kUnsaved)) != 0 ? kUnsavedPatience : kPinnedPatience;
-  if (!sweep.left.empty() && now - sweep.started > patience) {
-    if (!offer_gaps(sweep)) keep_in_place(sweep);
-    return;
-  }
-  sweep.retry_at = now + std::max(kRetryTime, (now - sweep.started) / 4);
-  const std::lock_guard lock(lock_);
-  set_aside_bytes_ += sweep.victim.block.bytes;
-  const auto place = std::ranges::upper_bound(set_aside_, sweep.retry_at, {}, &Sweep::retry_at);
-  set_aside_.insert(place, std::move(sweep));
+void Evictor::walk_slice(Sweep& sweep) {
+  const std::size_t enough = sweep.left.size() + kEntriesPerStep;
+  sweep.walked_to =
+      walk(sweep.walked_to, sweep.victim.last(), [&](Entry& entry, bool dead, std::size_t) {
+        if (!dead) sweep.left.push_back({&entry, store_.hash_of(entry)});
+        return sweep.left.size() < enough;
+      });
 }
 
-template <class Settle>
-unsigned Evictor::settle_each(Sweep& sweep, Settle settle) {
-  unsigned fates = 0;
-  std::size_t kept = 0;
-  for (std::size_t i = 0; i < sweep.left.size(); ++i) {
-    if (i + kPrefetchDistance < sweep.left.size()) {
-      const Resident& ahead = sweep.left[i + kPrefetchDistance];
-      prefetch_for_write(&ahead.entry->state);
-      store_.index.prefetch_change(ahead.hash);
-      store_.ghosts.prefetch(ahead.hash);
-    }
-    const Fate fate = settle(sweep.left[i]);
+void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
+  const std::size_t end = std::min(sweep.left.size(), sweep.next + kEntriesPerStep);
+  const auto prefetch_header = [&](std::size_t i) {
+    if (i < end) prefetch_for_write(&sweep.left[i].entry->state);
+  };
+  const auto prefetch_rest = [&](std::size_t i) {
+    if (i >= end) return;
+    const auto [entry, hash] = sweep.left[i];
+    const std::uint32_t state = entry->state.load(std::memory_order_relaxed);
+    if ((state & State::kUses) != 0 && !sweep.promoting) return;
+    if ((state & State::kDirty) != 0) store_.dirty.prefetch(*entry);
+    if ((state & State::kDirty) != 0 && !sweep.promoting) return;
+    store_.index.prefetch_change(hash);
+    sweep.promoting ? entry->prefetch_blind(true) : store_.ghosts.prefetch(hash);
+  };
+  for (std::size_t i = 0; i < 2 * kPrefetchDistance; ++i) prefetch_header(sweep.next + i);
+  for (std::size_t i = 0; i < kPrefetchDistance; ++i) prefetch_rest(sweep.next + i);
+  for (; sweep.next < end; ++sweep.next) {
+    prefetch_header(sweep.next + (2 * kPrefetchDistance));
+    prefetch_rest(sweep.next + kPrefetchDistance);
+    const Resident resident = sweep.left[sweep.next];
+    const Fate fate = sweep.promoting ? promote(resident, sweep.victim.queue, thread_number)
+                                      : evict_if_cold(resident, sweep.victim.queue);
     if (fate == Fate::kGone) continue;
-    fates |= 1U << static_cast<unsigned>(fate);
-    sweep.left[kept++] = sweep.left[i];
+    sweep.fates |= 1U << static_cast<unsigned>(fate);
+    sweep.left[sweep.kept++] = resident;
   }
-  sweep.left.resize(kept);
-  return fates;
+}
+
+Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
+  const auto bit = [](Fate fate) { return 1U << static_cast<unsigned>(fate); };
+  const unsigned fates = std::exchange(sweep->fates, 0);
+  const Block block = sweep->victim.block;
+  sweep->next = sweep->kept = 0;
+  // Hot entries move last, so that the room they take is given back at once.
+  sweep->promoting = fates == bit(Fate::kHot);
+  if (sweep->promoting) {
+    std::size_t hot_bytes = 0;
+    for (const Resident& resident : sweep->left) hot_bytes += resident.entry->bytes();
+    const std::size_t dense_bytes = block.bytes / 8 * (store_.arena.is_segment(block) ? 7 : 4);
+    if (hot_bytes < dense_bytes || sweep->victim.queue == Queue::kBorrowed) return sweep;
+    keep_in_place(*sweep);
+    return nullptr;
+  }
+  if (sweep->left.empty() && !is_watched(block)) {
+    store_.arena.give_back(block);
+    return nullptr;
+  }
+  const Duration waited = now - sweep->started;
+  if (!sweep->left.empty() &&
+      waited > ((fates & bit(Fate::kUnsaved)) != 0 ? kUnsavedPatience : kPinnedPatience)) {
+    if (!offer_gaps(*sweep)) keep_in_place(*sweep);
+    return nullptr;
+  }
+  sweep->retry_at =
+      now + std::max((fates & bit(Fate::kUnsaved)) != 0 ? kSaveTime : kPinTime, waited / 4);
+  const std::lock_guard lock(lock_);
+  set_aside_bytes_ += block.bytes;
+  const auto place = std::ranges::upper_bound(
+      set_aside_, sweep->retry_at, {}, [](const SweepPtr& other) { return other->retry_at; });
+  set_aside_.insert(place, std::move(sweep));
+  return nullptr;
 }
 
 Evictor::Fate Evictor::evict_if_cold(const Resident& resident, Queue queue) {
@@ -175,9 +221,10 @@ Evictor::Fate Evictor::evict_locked(const Resident& resident, Queue queue) {
   Entry& entry = *resident.entry;
   EntryOwner& owner = store_.owner_of(entry);
   if (entry.has(State::kDirty)) owner.try_save(entry, resident.hash);
-  if (entry.has(State::kDirty | State::kHeld) || !owner.is_saved(entry.ticket)) {
+  const bool held = entry.has(State::kHeld);
+  if (held || entry.has(State::kDirty) || !owner.is_saved(entry.ticket)) {
     entry.change_locked(0, State::kWriter);
-    return Fate::kUnsaved;
+    return held ? Fate::kPinned : Fate::kUnsaved;
   }
   if (queue == Queue::kProbation || queue == Queue::kBorrowed) store_.ghosts.add(resident.hash);
   store_.drop(entry, resident.hash);
@@ -189,17 +236,23 @@ Evictor::Fate Evictor::promote(const Resident& resident, Queue queue, std::uint3
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty) && owner.is_awaited(entry) && !owner.try_save(entry, resident.hash)) {
+  if (entry.has(State::kDirty) && owner.is_awaited(entry) &&
+      !owner.try_save(entry, resident.hash)) {
     entry.change_locked(0, State::kWriter);
     return Fate::kUnsaved;
   }
+  // A held erasure cannot be dropped instead, so it must find room.
+  const Urgency urgency = entry.has(State::kHeld) ? Urgency::kReadMiss : Urgency::kEviction;
   const std::string_view value = entry.value();
-  Entry* fresh = store_.log.try_allocate(Queue::kMain, Urgency::kEviction, thread_number,
-                                         entry.space(), entry.key(), value.size());
+  Entry* fresh = store_.log.try_allocate(Queue::kMain, urgency, thread_number, entry.space(),
+                                         entry.key(), value.size());
   if (fresh == nullptr) return evict_locked(resident, queue);
   value.copy(fresh->value_data(), value.size());
   store_.supersede(entry, *fresh, resident.hash);
-  fresh->state.store(after_surviving(fresh->state) & ~State::kWriter, std::memory_order_release);
+  // Uses during probation come in bursts, and say little about the long run.
+  const std::uint32_t state =
+      queue == Queue::kMain ? after_surviving(fresh->state) : fresh->state & ~State::kUses;
+  fresh->state.store(state & ~State::kWriter, std::memory_order_release);
   return Fate::kGone;
 }
 
@@ -218,11 +271,12 @@ bool Evictor::offer_gaps(const Sweep& sweep) {
   if (!store_.arena.is_segment(block) || sweep.victim.queue == Queue::kBorrowed) return false;
   std::vector<Block> gaps;
   std::size_t gap_bytes = 0;
-  walk(sweep.victim, [&](Entry& entry, std::uint32_t state, std::size_t bytes) {
-    if ((state & State::kDead) == 0) return;
+  walk(sweep.victim.first(), sweep.victim.last(), [&](Entry& entry, bool dead, std::size_t bytes) {
+    if (!dead) return true;
     if (gaps.empty() || gaps.back().end() != entry.start()) gaps.push_back({entry.start(), 0});
     gaps.back().bytes += bytes;
     gap_bytes += bytes;
+    return true;
   });
   const bool watched = ThreadHazards::any([&](const ThreadHazards&, std::uint32_t, Entry* entry) {
     return block.contains(entry) &&

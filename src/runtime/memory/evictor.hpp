@@ -6,7 +6,7 @@
 
 #include <atomic>
 #include <deque>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -19,13 +19,17 @@ class Evictor {
  public:
   explicit Evictor(Store& store) : store_(store) {}
 
-  /// Works on one block, if any needs it. True if it did.
+  /// Does a few microseconds of work, if there is any. True if it did.
   bool step(Instant now, std::uint32_t thread_number);
+  /// Whether so little room is left that the background thread needs help.
+  bool is_behind() const { return is_short_of(slack_bytes() / 2); }
   /// Frees one block of the reserve for read misses. True if there was one.
   bool recycle_borrowed(Instant now, std::uint32_t thread_number);
   /// Whether `step` will have more to do later.
-  bool has_work() const { return set_aside_bytes_.load() != 0 || is_short_of_room(); }
-  bool is_short_of_room() const;
+  bool has_work() const {
+    return set_aside_bytes_.load() != 0 || under_way_count_.load() != 0 ||
+           is_short_of(slack_bytes());
+  }
 
   /// Copies of a large object pass through other memory on their way to and from the pool.
   void expect_large_object(std::size_t bytes);
@@ -35,20 +39,31 @@ class Evictor {
     Entry* entry;
     std::uint64_t hash;
   };
+  /// A sweep goes through its block once, and then through what is left as often as it must.
   struct Sweep {
     QueuedBlock victim;
+    char* walked_to = nullptr;
     std::vector<Resident> left;
+    /// The present pass over `left`: how far it is, how many it has kept, and their fates.
+    std::size_t next = 0;
+    std::size_t kept = 0;
+    unsigned fates = 0;
+    bool promoting = false;
     Instant started;
     Instant retry_at;
   };
+  using SweepPtr = std::unique_ptr<Sweep>;
   enum class Fate : std::uint8_t { kGone, kHot, kPinned, kUnsaved };
 
-  std::optional<Sweep> take_due(Instant now);
-  void start(const QueuedBlock& victim, Instant now, std::uint32_t thread_number);
-  void advance(Sweep sweep, Instant now, std::uint32_t thread_number);
-  /// Applies `settle` to each entry that is left, and returns the set of their fates.
-  template <class Settle>
-  unsigned settle_each(Sweep& sweep, Settle settle);
+  std::int64_t slack_bytes() const;
+  bool is_short_of(std::int64_t slack_bytes) const;
+  SweepPtr take_sweep(Instant now);
+  static SweepPtr start(const QueuedBlock& victim, Instant now);
+  /// Returns the sweep if its pass has more to do.
+  SweepPtr advance(SweepPtr sweep, Instant now, std::uint32_t thread_number);
+  void walk_slice(Sweep& sweep);
+  void settle_slice(Sweep& sweep, std::uint32_t thread_number);
+  SweepPtr end_pass(SweepPtr sweep, Instant now);
   Fate evict_if_cold(const Resident& resident, Queue queue);
   Fate evict_locked(const Resident& resident, Queue queue);
   Fate promote(const Resident& resident, Queue queue, std::uint32_t thread_number);
@@ -58,8 +73,10 @@ class Evictor {
   Store& store_;
   std::atomic<std::size_t> largest_object_bytes_{0};
   std::atomic<std::size_t> set_aside_bytes_{0};
+  std::atomic<std::size_t> under_way_count_{0};
   SpinLock lock_;
-  std::deque<Sweep> set_aside_;
+  std::deque<SweepPtr> set_aside_;
+  std::vector<SweepPtr> under_way_;
 };
 
 }  // namespace farheap::runtime

@@ -75,6 +75,7 @@ class Index {
     const Slot* found = probe(hash, [&](const Slot& slot, std::uint64_t content) {
       if (is_fetch(content)) return false;
       entry = entry_of(content);
+
       hazard.exchange(entry);
       return slot.load() == content && entry->is(space, key);
     });

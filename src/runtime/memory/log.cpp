@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
-constexpr std::size_t kProbationPercent = 10;
+constexpr std::size_t kProbationPercent = 5;
 constexpr std::size_t kOncePercent = 10;
 // Long enough for whoever fetched an object to use it.
 constexpr Duration kBorrowedLifetime = 50ms;
@@ -29,8 +29,9 @@ Log::Log(Arena& arena, std::function<void()> on_taken)
           arena.limit_bytes() / 256, 4 * arena.segment_bytes(), 256 * kMiB))),
       lane_mask_(static_cast<std::uint32_t>(std::bit_floor(std::clamp<std::size_t>(
                      arena.limit_bytes() / arena.segment_bytes() / 64, 1, 32))) -
-                 1), waste_(arena.most_segments()) {
- for (auto& lanes : lanes_) lanes = std::vector<Lane>(lane_mask_ + 1);
+                 1),
+      waste_(arena.most_segments()) {
+  for (auto& lanes : lanes_) lanes = std::vector<Lane>(lane_mask_ + 1);
 }
 
 std::int64_t Log::reserve_bytes(Urgency urgency) const {
@@ -119,7 +120,7 @@ bool Log::advance(Lane& lane, Queue queue, Urgency urgency) {
     }
     seal(lane, queue);
     waste_of(next.segment.begin) = 0;
- lane.segment = next.segment;
+    lane.segment = next.segment;
     lane.more_gaps = std::move(next.gaps);
   }
   Entry::fill_gap(lane.cursor, static_cast<std::size_t>(lane.limit - lane.cursor));
@@ -173,7 +174,8 @@ void Log::note_waste(const Entry& entry, std::size_t bytes) {
   waste_of(entry.start()).fetch_add(static_cast<std::uint32_t>(bytes), std::memory_order_relaxed);
 }
 
-// The main queue moves only when objects are promoted, so without this its waste could stay for good.
+// The main queue moves only when objects are promoted, so without this its waste could stay for
+// good.
 std::optional<QueuedBlock> Log::pop_wasteful() {
   constexpr int kBlocksToCheck = 4;
   Fifo& main = fifo(Queue::kMain);
@@ -182,8 +184,9 @@ std::optional<QueuedBlock> Log::pop_wasteful() {
     const QueuedBlock found = main.blocks[waste_cursor_];
     const auto& first = *reinterpret_cast<const Entry*>(found.first());
     const std::size_t waste = arena_.is_segment(found.block) ? waste_of(found.block.begin).load()
-                              : first.has(State::kDead | State::kAbsent) ? found.block.bytes : 0;
-    if (waste < found.block.bytes / 2) continue;
+                              : first.has(State::kDead | State::kAbsent) ? found.block.bytes
+                                                                         : 0;
+    if (waste < found.block.bytes / 3) continue;
     if (arena_.is_segment(found.block)) waste_of(found.block.begin) = 0;
     main.blocks.erase(main.blocks.begin() + static_cast<std::ptrdiff_t>(waste_cursor_));
     main.bytes -= found.block.bytes;

@@ -21,7 +21,7 @@ enum class Queue : std::uint8_t {
   kMain,       // Those that were used again.
   kOnce,       // Non-temporal.
   kBorrowed,   // Read misses that found no other room. Never dirty.
- kErased, // Erasures that found no other room.
+  kErased,     // Erasures that found no other room.
 };
 
 /// How far into the reserves an allocation may reach.
@@ -55,7 +55,7 @@ class Log {
   void requeue(Block block, Queue queue);
   /// Offers the unused parts of a segment whose other entries cannot leave.
   void offer_gaps(Block segment, std::vector<Block> gaps);
-  /// Notes bytes that an entry has given up, so that a block that is mostly waste is swept early.
+  /// Notes bytes that an entry has given up, so that a block with much waste is swept early.
   void note_waste(const Entry& entry, std::size_t bytes);
   /// Queues the segments that are still being filled.
   void seal_all();
@@ -92,7 +92,8 @@ class Log {
   void seal(Lane& lane, Queue queue);
   std::optional<QueuedBlock> pop_wasteful();
   std::atomic<std::uint32_t>& waste_of(const char* address) {
-    return waste_[static_cast<std::size_t>(address - arena_.whole().begin) / arena_.segment_bytes()];
+    return waste_[static_cast<std::size_t>(address - arena_.whole().begin) /
+                  arena_.segment_bytes()];
   }
   Fifo& fifo(Queue queue) { return fifos_[static_cast<std::size_t>(queue)]; }
 
@@ -101,12 +102,12 @@ class Log {
   const std::int64_t read_reserve_bytes_;
   const std::uint32_t lane_mask_;
   std::array<std::vector<Lane>, kQueues> lanes_;
- std::vector<std::atomic<std::uint32_t>> waste_;
+  std::vector<std::atomic<std::uint32_t>> waste_;
 
   alignas(kCacheLineBytes) SpinLock lock_;
   std::array<Fifo, kQueues> fifos_;
   std::size_t waste_cursor_ = 0;
- std::vector<Offer> offers_;
+  std::vector<Offer> offers_;
   std::atomic<std::int64_t> offered_bytes_{0};
   std::atomic<std::int64_t> demand_bytes_{0};
 };

@@ -4,6 +4,8 @@
 // this table, for an entry whose state word records the pin. Only the holder's thread uses a table.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <bit>
 #include <cstdint>
 #include <functional>
@@ -21,6 +23,8 @@ class PinTable {
   /// Waiting would never end, because the caller is itself in the way.
   static constexpr Pin kDeadlock = kBusy - 1;
   static constexpr bool is_pin(Pin pin) { return pin < kDeadlock; }
+
+  static constexpr std::size_t kMostExpected = 16;
 
   explicit PinTable(ThreadHazards& thread) : thread_(thread) {}
 
@@ -68,6 +72,9 @@ class PinTable {
   }
   /// Runs `action` when the last of the present write pins ends.
   void after_writes(std::function<void()> action) { after_writes_.push_back(std::move(action)); }
+
+  /// The hashes of the holder's latest prefetches that missed. Only a hint.
+  absl::InlinedVector<std::uint64_t, kMostExpected> expected;
 
   Entry& entry(Pin pin) const { return *held_[pin - kFirstCounted].entry; }
   std::uint32_t write_pins() const { return write_pins_; }

@@ -18,7 +18,7 @@ Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
       ghosts(budget_bytes / Entry::kHeaderBytes, arena.pages()),
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
       space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall) {
-  ghosts.resize(index.slots());
+  ghosts.resize(index.slots() / kSlotsPerGhost);
   arena.charge(static_cast<std::int64_t>(index_bytes()));
 }
 
@@ -76,7 +76,7 @@ void Store::fit_index(FunctionRef<void()> make_room) {
     arena.charge(static_cast<std::int64_t>(bytes_for_slots(to)) -
                  static_cast<std::int64_t>(bytes_for_slots(from)));
     make_room();
-    ghosts.resize(to);
+    ghosts.resize(to / kSlotsPerGhost);
   });
 }
 

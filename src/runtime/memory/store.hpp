@@ -68,6 +68,8 @@ class Store {
   DirtyMap dirty;
 
  private:
+  static constexpr std::size_t kSlotsPerGhost = 2;
+
   struct SpaceRow {
     std::atomic<std::uint64_t> seed;
     std::atomic<EntryOwner*> owner;
@@ -75,7 +77,7 @@ class Store {
   };
 
   static std::size_t bytes_for_slots(std::size_t slots) {
-    return slots * (sizeof(Index::Slot) + sizeof(Ghosts::Print));
+    return (slots * sizeof(Index::Slot)) + (slots / kSlotsPerGhost * sizeof(Ghosts::Print));
   }
   SpaceRow* spaces() const { return reinterpret_cast<SpaceRow*>(space_rows_.data()); }
 

@@ -87,6 +87,8 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
   ++group.running_;
   run(*task);
   (task->group != nullptr ? waiting_ : idle_).push_back(std::move(task));
+  // Otherwise a burst of spawns would leave replies unread until it ended.
+  if (running_ == nullptr) poll();
 }
 
 void Scheduler::run(Task& task) {
