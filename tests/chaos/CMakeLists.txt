@@ -1,6 +1,6 @@
 farheap_test(chaos_test farheap_chaos)
 
-add_test(NAME Chaos.ShortRunHasNoViolation COMMAND farheap-chaos --seed 1 --seconds 15 --rate 3000)
+add_test(NAME Chaos.ShortRunHasNoViolation COMMAND farheap-chaos --seed 2 --seconds 15 --rate 3000)
 set_tests_properties(Chaos.ShortRunHasNoViolation PROPERTIES TIMEOUT 600)
 
 # Both programs again, in bin/planted/, with safety rules that FARHEAP_PLANTED_BUG can break.
