@@ -72,10 +72,15 @@ class Caller {
 
 /// Owns a heap by hand, and so knows everything about it that is not a key.
 struct HandOwner {
-  HandOwner(const std::string& pool, const std::string& key_file)
-      : control(pool, key_file),
-        record(control.ask_coordinator(protocol::OpenHeap{.name = "by-hand", .token = 99})
-                   .record.value()) {}
+  HandOwner(const std::string& pool, const std::string& key_file) : control(pool, key_file) {
+    // A coordinator that has only just started says to ask again.
+    const protocol::OpenHeap open{.name = "by-hand", .token = 99};
+    protocol::HeapReply reply;
+    while ((reply = control.ask_coordinator(open)).verdict == protocol::Verdict::kRetry) {
+      control.run_for(std::chrono::milliseconds(50));
+    }
+    record = reply.record.value();
+  }
 
   protocol::ServerId server(protocol::ShardIndex shard = 0) const {
     return record.shards.at(shard).members.front().server;
