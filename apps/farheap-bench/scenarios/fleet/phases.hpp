@@ -1,0 +1,41 @@
+// The things that `fleet` does to a loaded pool, each of which reports its own figures.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "cluster/local_cluster.hpp"
+#include "scenarios/fleet/clients.hpp"
+
+namespace farheap::bench::fleet {
+
+class Phases {
+ public:
+  /// A pool that has not finished moving shards after `patience` is reported as it stands.
+  Phases(const Workload& workload, cluster::LocalCluster& pool, Clients& clients, Duration patience)
+      : workload_(workload), pool_(pool), clients_(clients), patience_(patience) {}
+
+  Report balance();
+  Report idle();
+  Report serve();
+  Report kill();
+  Report join();
+  Report drain();
+  Report fill();
+
+ private:
+  using Test = std::function<bool(const cluster::ClusterStatus&)>;
+
+  /// Serves until the pool passes the test. Sets `name` to the seconds since `since`, if it does.
+  Outcome serve_until(const Test& test, Instant since, const char* name, Report& report);
+  /// The CPUs that each kind of process keeps busy during `work`.
+  Report cores_during(const std::function<void()>& work) const;
+
+  const Workload& workload_;
+  cluster::LocalCluster& pool_;
+  Clients& clients_;
+  Duration patience_;
+};
+
+}  // namespace farheap::bench::fleet
