@@ -6,6 +6,10 @@ namespace {
 
 enum class Cut : std::uint8_t { kToServer, kFromServer, kBothWays };
 
+void PrintTo(Cut cut, std::ostream* out) {
+  *out << std::array{"ToServer", "FromServer", "BothWays"}.at(static_cast<std::size_t>(cut));
+}
+
 class OneLinkCut : public Hazard, public ::testing::WithParamInterface<Cut> {
  protected:
   void cut(const std::string& peer, std::size_t server) {
