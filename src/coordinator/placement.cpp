@@ -14,6 +14,8 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kComplaintsRememberedFor = 30s;
+/// Keeps an owner that reaches few servers from sending its shards to and fro without a pause.
+constexpr Duration kComplaintsFreshFor = 3s;
 constexpr double kLeastNominalBytes = 4096;
 
 /// What a copy counts for besides its present size: new ones are empty, but will not stay so.
@@ -144,8 +146,7 @@ Placer::Placer(Pool& pool, const Heap& heap)
   }
 }
 
-Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
-                       bool emergency) const {
+Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes, Need need) const {
   const Role role = role_of(shard, leaver);
   const std::size_t width =
       role == Role::kPreferred ? pool_.policy.read_width : pool_.policy.scatter_width;
@@ -163,9 +164,11 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
     // Bytes on their way count twice, so that one loss is repaired by several servers at once.
     const double load = load_of(server, nominal_bytes_) +
                         static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
-    const std::tuple rank(compromise, drew_complaints(server), shard.holds(id), crowded,
-                          !crowded && !narrow, load);
-    if ((emergency || !compromise) && (!best_rank || rank < *best_rank)) {
+    const std::tuple rank(compromise, drew_complaints(server, kComplaintsRememberedFor),
+                          shard.holds(id), crowded, !crowded && !narrow, load);
+    const bool will_do = !compromise || need == Need::kDown ||
+                         (need == Need::kCutOff && !drew_complaints(server, kComplaintsFreshFor));
+    if (will_do && (!best_rank || rank < *best_rank)) {
       best = &server;
       best_rank = rank;
     }
@@ -176,7 +179,8 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
 bool Placer::suits(const Server& server, const Shard& shard, ServerId leaver,
                    std::uint64_t bytes) const {
   return server.takes_shards() && !shard.holds(server.id()) && has_room(server, bytes, true) &&
-         !drew_complaints(server) && !shares_domain(server, shard, leaver);
+         !drew_complaints(server, kComplaintsRememberedFor) &&
+         !shares_domain(server, shard, leaver);
 }
 
 bool Placer::keeps_width(const Server& server, Role role, std::size_t width) const {
@@ -201,10 +205,10 @@ bool Placer::shares_domain(const Server& server, const Shard& shard, ServerId le
   });
 }
 
-bool Placer::drew_complaints(const Server& server) const {
+bool Placer::drew_complaints(const Server& server, Duration within) const {
   const auto lately = [&](const std::map<ServerId, Streak>& streaks) {
     const auto found = streaks.find(server.id());
-    return found != streaks.end() && found->second.within(kComplaintsRememberedFor, pool_.now);
+    return found != streaks.end() && found->second.within(within, pool_.now);
   };
   return lately(heap_.complaints) || lately(heap_.stalls);
 }

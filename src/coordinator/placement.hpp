@@ -17,6 +17,10 @@ inline constexpr double kCrowded = 0.7;
 
 enum class Role : std::uint8_t { kPreferred, kSecond };
 
+/// Why a copy is leaving its server: by choice, because the heap's owner cannot reach the server,
+/// or because nobody can. In the last two cases saving waits until it has.
+enum class Need : std::uint8_t { kPlanned, kCutOff, kDown };
+
 Role role_of(const protocol::Shard& shard, ServerId server);
 
 /// Lays out a new heap's shards. Needs two servers that take shards.
@@ -27,10 +31,10 @@ class Placer {
  public:
   Placer(Pool& pool, const Heap& heap);
 
-  /// The best server to take over from `leaver`, or null. In an emergency, a server in the same
+  /// The best server to take over from `leaver`, or null. While saving waits, a server in the same
   /// domain, one that has drawn complaints or one with an ousted copy is better than none.
   Server* choose(const protocol::Shard& shard, ServerId leaver, std::uint64_t bytes,
-                 bool emergency) const;
+                 Need need) const;
   /// Whether `server` could take over from `leaver` with no such compromise.
   bool suits(const Server& server, const protocol::Shard& shard, ServerId leaver,
              std::uint64_t bytes) const;
@@ -42,7 +46,7 @@ class Placer {
 
  private:
   bool shares_domain(const Server& server, const protocol::Shard& shard, ServerId leaver) const;
-  bool drew_complaints(const Server& server) const;
+  bool drew_complaints(const Server& server, Duration within) const;
 
   Pool& pool_;
   const Heap& heap_;

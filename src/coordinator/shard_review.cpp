@@ -53,6 +53,11 @@ class Review {
            (!member.complete() && lasting(heap_.stalls, member.server));
   }
 
+  Need need_to_leave(ServerId id) const {
+    if (!server(id).up()) return Need::kDown;
+    return lasting(heap_.complaints, id) ? Need::kCutOff : Need::kPlanned;
+  }
+
   bool needs_mending(const Shard& shard) const {
     return !shard.settled() || shard.members.size() > 2 || shard.lost ||
            std::ranges::any_of(shard.members, [&](const Member& member) { return failed(member); });
@@ -84,7 +89,7 @@ class Review {
       return;
     }
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
-    Server* target = placer().choose(shard, leaver, bytes, !server(leaver).up());
+    Server* target = placer().choose(shard, leaver, bytes, need_to_leave(leaver));
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) return;
     placer().book(*target, role_of(shard, leaver), bytes);
@@ -123,7 +128,7 @@ class Review {
     if (busy_moving(leaver)) return;
     const Shard& shard = heap_.record.shards[index];
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
-    Server* target = placer().choose(shard, leaver.id(), bytes, false);
+    Server* target = placer().choose(shard, leaver.id(), bytes, Need::kPlanned);
     if (target != nullptr) move_copy(pool_, placer(), heap_, index, leaver, *target);
   }
 

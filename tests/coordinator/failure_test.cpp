@@ -146,6 +146,23 @@ TEST_F(Failure, AServerThatOnlyOneClientCannotReachIsReplacedInThatHeapAlone) {
   EXPECT_TRUE(status().healthy());
 }
 
+TEST_F(Failure, AnOldComplaintAboutTheOnlySpareServerDoesNotKeepAnOwnerFromSaving) {
+  start(3);
+  heap = open("a");
+  complain_for(500ms, {1});
+  run_for(5s);
+  complain_for(2500ms, {2});
+  run_for(2s);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{1, 3}));
+}
+
+TEST_F(Failure, ShardsDoNotMoveToAServerThatTheOwnerCannotReachEither) {
+  start(3);
+  heap = open("a");
+  complain_for(10s, {1, 2, 3});
+  EXPECT_EQ(record(heap).epoch, 1U);
+}
+
 TEST_F(Failure, NobodyIsCondemnedByAStallOfTheCoordinator) {
   start(8);
   heap = open("a");
