@@ -23,11 +23,6 @@ class Analyst {
   double load_seconds() const { return to_seconds(loaded_ - began_); }
   std::uint64_t rows() const { return data_.trips.size(); }
   std::uint64_t wrong() const { return wrong_; }
-  /// Leaves only the filtered aggregate's columns. Fetching those is the best case for a layout
-  /// with an object for each column, which would also have to line their chunks up.
-  void keep_three_columns() {
-    data_.trips = data_.trips.select({"passengers", "miles", "fare"}).collect();
-  }
 
   double once(const Step& step, const QueryOptions& options) {
     const Instant began = Clock::now();
@@ -85,7 +80,6 @@ class DataFrameScenario : public Scenario {
     flags.add("--passes", passes_, "Passes of the analysis; the median counts");
     flags.add("--spill", spill_, "Time a sort, a group-by and a join of every row instead");
     flags.add("--fetching", fetching_, "Also time every step with agents turned off");
-    flags.add("--narrow", narrow_, "Also fetch a copy that has only the columns in use");
     flags.add("--step", step_, "Time only this step");
     flags.add("--beside", beside_per_s_, "Run agents beside the main job at this many accesses/s");
     flags.add_bytes("--frame", frame_bytes_, "The size of the frame beside the main job");
@@ -127,10 +121,6 @@ class DataFrameScenario : public Scenario {
     const Report fetched = analyst.time(analysis_steps().first(1), "fetched", Placement::kLocal);
     Report report = analyst.time(steps(), "far", Placement::kAuto);
     if (fetching_) report.set("fetching", analyst.time(steps(), "fetching", Placement::kLocal));
-    if (narrow_) {
-      analyst.keep_three_columns();
-      report.set("narrow", analyst.time(analysis_steps().first(1), "narrow", Placement::kLocal));
-    }
     const char* const moved = "filtered_aggregate_mib";
     return report.set("agent_bytes_share", agents.number(moved) / fetched.number(moved))
         .set("agent_speedup", fetched.number("seconds") / agents.number("seconds"))
@@ -182,7 +172,6 @@ class DataFrameScenario : public Scenario {
   Rig rig_;
   unsigned passes_ = 3;
   bool spill_ = false;
-  bool narrow_ = false;
   bool fetching_ = false;
   std::string step_;
   double beside_per_s_ = 0;
