@@ -39,11 +39,18 @@ twenty. A chi-squared test holds it to the law.
 scattered order. In rank order, every store would lay the hot values side by side, and gain cache
 and TLB hits that real data would not give.
 
-**Arrivals** are one Poisson stream for all threads, held as a single atomic time. With a stream for
-each thread, a virtual CPU that stalls delays everything behind it. A spinning virtual CPU here
-loses 2–3% of its time in gaps over 20 µs, which is more than the 1% that a p99 forgives. A real
-server's threads share an accept queue too. The stalls still show: the table in RAM, with a median of
-4 µs, has a p99 of 36 µs at 5 M/s.
+**Arrivals** are one Poisson stream for all threads, held as a single atomic time, as a real
+server's threads share an accept queue. With a stream for each thread, a virtual CPU that stalls
+delays everything behind it, and a spinning virtual CPU here loses 2–3% of its time in gaps over
+20 µs. We tried both on the table in RAM, whose median is 3 µs (3,200 MiB, two alternating 3 s runs
+each; the per-thread version was a five-line patch that we did not commit):
+
+| p99 in µs at | 5 M/s | 10 M/s | 15 M/s |
+|---|---|---|---|
+| One stream | 17, 21 | 33, 28 | 41, 32 |
+| A stream for each thread | 29, 27 | 36, 36 | 44, 61 |
+
+We had expected a larger gap. Either way, a tenth or more of the budget goes to the machine.
 
 ## The checker
 
@@ -89,3 +96,9 @@ The network is loopback with an injected delay, so the client's cores do the ker
 for the servers, and no packet is lost. A flush is also much larger than a second's evictions: it
 saves every hot object that was written, so write-backs an access are well above the 0.077 of
 eviction alone. The `no-flush` companion shows the difference.
+
+Steady state also hides the cost of fresh memory. Our virtual machine hands free pages back to its
+host, so the first touch of a 2 MiB page takes 7.5 ms, against 0.1 ms for one that was freed a
+moment ago. That is 0.3 GB/s a core. The main job's values keep their sizes, so its servers stop
+growing after the load. The load itself, repair and `churn` all grow them, and their figures partly
+measure this. We first took it for a fault in eviction, because that is where the client waited.
