@@ -20,8 +20,8 @@ constexpr double kGatherUsPerMillionReads = 150;
 constexpr double kMostGatherUs = 32;
 constexpr std::size_t kFullRequestReads = 32;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
-// A scan keeps few requests at the server while ordinary reads would have to queue behind them.
-constexpr std::uint32_t kBulkWindowWhenShared = 1;
+// While ordinary reads are about, a scan slows down: their threads have to unseal its replies.
+constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
 
 // Others leave a link to the thread that has served it within this time.
@@ -29,12 +29,6 @@ constexpr Duration kAttendanceTime = 12us;
 
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kPatienceSlack = 50us;
-// Each request earns one token. A hedge costs several, which bounds the extra load.
-constexpr int kHedgeCost = 8;
-constexpr int kMaxHedgeTokens = 32 * kHedgeCost;
-constexpr Duration kForcedHedgeTime = 2ms;
-constexpr Duration kForgetTime = 10ms;
-constexpr Duration kSilenceToReport = 250ms;
 
 transport::ReceiveBuffer& receive_buffer() {
   thread_local transport::ReceiveBuffer buffer;
@@ -136,23 +130,25 @@ void Link::send_ready(Instant now) {
   } while (is_due_to_send(now));
 }
 
+Instant Link::urgent_may_go_at() const {
+  if (used_slots_ == kAllSlots) return Instant::max();
+  if (urgent_.in_flight == 0) return Instant::min();
+  if (urgent_.in_flight >= window_ || bytes_in_flight_ >= max_bytes_in_flight_)
+    return Instant::max();
+  return urgent_.size() >= kFullRequestReads ? Instant::min() : urgent_.last_sent + gather_time_;
+}
+
+Instant Link::bulk_may_go_at() const {
+  const bool has_room = urgent_.in_flight + bulk_.in_flight < window_ &&
+                        bytes_in_flight_ + kAimedReplyBytes < max_bytes_in_flight_;
+  if (used_slots_ == kAllSlots || (bulk_.in_flight != 0 && !has_room)) return Instant::max();
+  const bool shared = bulk_.last_sent < urgent_.last_sent + kSharedTime;
+  return shared ? bulk_.last_sent + kBulkGapWhenShared : Instant::min();
+}
+
 Link::Queue* Link::queue_to_send(Instant now) {
-  const std::uint32_t in_flight = urgent_.in_flight + bulk_.in_flight;
-  if (std::cmp_equal(std::popcount(used_slots_), kSlots)) return nullptr;
-  if (urgent_.size() != 0 && urgent_.in_flight < window_ &&
-      (urgent_.in_flight == 0 ||
-       (bytes_in_flight_ < max_bytes_in_flight_ &&
-        (urgent_.size() >= kFullRequestReads || now >= urgent_.last_sent + gather_time_)))) {
-    return &urgent_;
-  }
-  const bool shared = now < urgent_.last_sent + kSharedTime;
-  if (bulk_.size() != 0 &&
-      (bulk_.in_flight == 0 ||
-       (in_flight < window_ && bytes_in_flight_ + kAimedReplyBytes < max_bytes_in_flight_ &&
-        (!shared || bulk_.in_flight < kBulkWindowWhenShared)))) {
-    return &bulk_;
-  }
-  return nullptr;
+  if (urgent_.size() != 0 && now >= urgent_may_go_at()) return &urgent_;
+  return bulk_.size() != 0 && now >= bulk_may_go_at() ? &bulk_ : nullptr;
 }
 
 std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
@@ -288,68 +284,6 @@ void Link::deliver(Read& read, const protocol::ReadItem& item, Instant now) {
   read.release();
 }
 
-void Link::run_timers(Instant now) {
-  Reads to_reroute;
-  bool probe = false;
-  bool report = false;
-  {
-    const std::lock_guard lock(lock_);
-    if (closed_) return;
-    for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
-      Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
-      if (now >= request.deadline) on_deadline(request, now, to_reroute);
-    }
-    if (is_suspect() && now >= probe_at_) {
-      probe = true;
-      probe_at_ = now + std::clamp<Duration>((now - suspect_since_) / 2, 1ms, 100ms);
-      report = now >= report_at_;
-      if (report) report_at_ = now + kSilenceToReport;
-    }
-    publish_state();
-  }
-  for (Read* read : to_reroute) owner_.reroute(*read, this);
-  if (report) sink_.silent(server_);
-  if (probe && send_lock_.try_lock()) {
-    const std::lock_guard lock(send_lock_, std::adopt_lock);
-    RequestBuffer buffer;
-    if (socket_) socket_->send(protocol::ReadRequestBuilder(buffer).finish(0));
-  }
-}
-
-// A late request is first overdue, then hedged as the budget allows, and at last forgotten.
-void Link::on_deadline(Request& request, Instant now, Reads& to_reroute) {
-  if (request.hedged) {
-    for (Read* read : request.reads) read->release();
-    request.reads.clear();
-    used_slots_ &= ~(1U << request.id % kSlots);
-    return;
-  }
-  const bool forced = request.overdue;
-  if (!request.overdue) leave_window(request);
-  request.overdue = true;
-  if (!forced && hedge_tokens_ < kHedgeCost) {
-    request.deadline = now + std::max(kForcedHedgeTime, 2 * patience());
-    return;
-  }
-  if (!forced) hedge_tokens_ -= kHedgeCost;
-  request.hedged = true;
-  request.deadline = now + std::max(kForgetTime, 4 * patience());
-  for (Read* read : request.reads) {
-    if (read->is_claimed()) continue;
-    read->retain();
-    read->retries.fetch_add(1, std::memory_order_relaxed);
-    to_reroute.push_back(read);
-    ++stats_.hedged_reads;
-  }
-  if (last_reply_ < request.sent && !is_suspect()) {
-    suspect_.store(true, std::memory_order_relaxed);
-    suspect_since_ = now;
-    probe_at_ = now + 1ms;
-    report_at_ = now + kSilenceToReport;
-  }
-  if (is_suspect()) take_queued(to_reroute);
-}
-
 void Link::leave_window(const Request& request) {
   --(request.bulk ? bulk_ : urgent_).in_flight;
   bytes_in_flight_ -= request.expected_bytes;
@@ -374,21 +308,14 @@ void Link::publish_state() {
     receive_at = std::min(receive_at, request.sent + std::min<Duration>(fastest_trip_ / 2, 10us));
     timers_at = std::min(timers_at, request.deadline);
   }
-  Instant send_at = Instant::max();
-  if (queue_to_send(urgent_.last_sent) != nullptr) {
-    send_at = Instant::min();
-  } else if (queue_to_send(urgent_.last_sent + gather_time_) != nullptr) {
-    send_at = urgent_.last_sent + gather_time_;
-  } else if (queue_to_send(urgent_.last_sent + kSharedTime) != nullptr) {
-    send_at = urgent_.last_sent + kSharedTime;
-  }
+  const Instant open_at = urgent_may_go_at();
+  const Instant send_at = std::min(urgent_.size() != 0 ? open_at : Instant::max(),
+                                   bulk_.size() != 0 ? bulk_may_go_at() : Instant::max());
   const std::size_t queued = urgent_.size() + bulk_.size();
   store_if_changed(receive_at_, receive_at);
   store_if_changed(timers_at_, timers_at);
   store_if_changed(send_at_, send_at);
-  store_if_changed(open_at_, urgent_.in_flight == 0 && used_slots_ != ~0U ? Instant::min()
-                             : urgent_.size() == 0 ? urgent_.last_sent + gather_time_
-                                                   : Instant::max());
+  store_if_changed(open_at_, open_at);
   store_if_changed(has_work_, used_slots_ != 0 || queued != 0 || is_suspect());
   store_if_changed(backed_up_, queued != 0 && urgent_.in_flight + bulk_.in_flight >= window_);
 }

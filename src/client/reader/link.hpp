@@ -47,6 +47,7 @@ class Link {
 
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read);
+  void prefetch_inbox() const { prefetch_for_write(&inbox_); }
   bool has_work() const {
     return has_work_.load(std::memory_order_relaxed) ||
            inbox_.count.load(std::memory_order_relaxed) != 0;
@@ -72,6 +73,12 @@ class Link {
 
  private:
   static constexpr std::size_t kSlots = 32;
+  static constexpr std::uint32_t kAllSlots = ~std::uint32_t{0};
+
+  // Each request earns one token. A hedge costs several, which bounds the extra load.
+  static constexpr int kHedgeCost = 8;
+  static constexpr int kMaxHedgeTokens = 32 * kHedgeCost;
+  static constexpr Duration kForcedHedgeTime = std::chrono::milliseconds(2);
 
   struct Request {
     std::uint64_t id = 0;
@@ -93,16 +100,18 @@ class Link {
     std::uint32_t mean_item_bytes = 0;
     Instant last_sent;
   };
-  /// Where ordinary reads are dropped off. It is one cache line, and all that most misses touch.
+  /// Where ordinary reads are dropped off. It is all that most misses touch of a link.
   struct alignas(kCacheLineBytes) Inbox {
     SpinLock lock;
     bool closed = false;
     std::atomic<std::uint8_t> count{0};
-    std::array<Read*, 7> reads{};
+    std::array<Read*, 31> reads{};
   };
   using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
 
   std::string_view take_request(Instant now, RequestBuffer& buffer);
+  Instant urgent_may_go_at() const;
+  Instant bulk_may_go_at() const;
   Queue* queue_to_send(Instant now);
   bool is_due_to_send(Instant now) const;
   void drain_inbox();

@@ -50,6 +50,14 @@ void Reader::set_routes(const ReadRoutes& routes) {
   if (!dropped.empty()) send_ready(Clock::now());
 }
 
+void Reader::expect(std::uint64_t hash) const {
+  const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()));
+  const Copy* copy = shards_[shard].front().load(std::memory_order_acquire);
+  const Link* link =
+      copy != nullptr ? copy->links.front().load(std::memory_order_acquire) : nullptr;
+  if (link != nullptr) link->prefetch_inbox();
+}
+
 void Reader::reroute(Read& read, const Link* avoid) {
   while (!read.is_claimed()) {
     Link* link =
