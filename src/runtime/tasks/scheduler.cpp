@@ -25,7 +25,9 @@ void back_off(Duration idle, bool replies_due, Duration until_deadline) {
   } else if (idle < (replies_due ? 1ms : 100us) || until_deadline < 100us) {
     sched_yield();
   } else {
-    std::this_thread::sleep_for(std::min({idle / 8, Duration(2ms), until_deadline - 60us}));
+    // Thousands of threads that woke every 2 ms would starve what they are waiting for.
+    const Duration longest = replies_due ? 2ms : std::clamp<Duration>(idle / 32, 2ms, 50ms);
+    std::this_thread::sleep_for(std::min({idle / 8, longest, until_deadline - 60us}));
   }
 }
 
