@@ -151,6 +151,7 @@ class Program {
                     "All their addresses, separated by commas");
     node.add_option("--secret-file", server_.key_file, "The pool's secret");
     add_size(node, "--capacity", server_.capacity_bytes, "How much it holds, such as 48GiB");
+    add_size(node, "--preallocate", server_.preallocated_bytes, "Memory to touch at the start");
     node.add_option("--workers", server_.workers, "Threads that serve")->check(CLI::Range(1, 256));
     node.add_option("--failure-domain", server_.failure_domain,
                     "Its rack or zone (default: its host)");

@@ -30,7 +30,15 @@ StoreOptions store_options(const ServerOptions& options) {
     throw InvalidArgument(
         fmt::format("workers is {}: it must be from 1 to {}", options.workers, kMaxWorkers));
   }
-  return {.capacity_bytes = options.capacity_bytes, .lanes = options.workers, .resident = true};
+  if (options.preallocated_bytes > options.capacity_bytes) {
+    throw InvalidArgument(fmt::format("preallocate is {}: it must be at most the capacity of {}",
+                                      format_bytes(options.preallocated_bytes),
+                                      format_bytes(options.capacity_bytes)));
+  }
+  return {.capacity_bytes = options.capacity_bytes,
+          .lanes = options.workers,
+          .resident = true,
+          .preallocated_bytes = options.preallocated_bytes};
 }
 
 // Workers share their port, so the kernel would just as quietly let a second server share it.

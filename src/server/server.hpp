@@ -11,11 +11,12 @@
 namespace farheap::server {
 
 struct ServerOptions {
-  std::string listen = "127.0.0.1:0";  // Port 0 picks a free one.
-  std::string advertise;               // Where peers reach it. Empty: the listening address.
-  std::string coordinators;            // Addresses, separated by commas.
-  std::string key_file;                // The pool's secret.
-  std::uint64_t capacity_bytes = 0;    // The sum of footprints that it promises to hold.
+  std::string listen = "127.0.0.1:0";    // Port 0 picks a free one.
+  std::string advertise;                 // Where peers reach it. Empty: the listening address.
+  std::string coordinators;              // Addresses, separated by commas.
+  std::string key_file;                  // The pool's secret.
+  std::uint64_t capacity_bytes = 0;      // The sum of footprints that it promises to hold.
+  std::uint64_t preallocated_bytes = 0;  // Faulted in before it joins, so that growth never waits.
   std::uint32_t workers = 1;
   std::string failure_domain;  // Empty: the advertised host.
   std::string faults;          // Rules for the transport. Empty: the environment's.

@@ -1,6 +1,10 @@
 // The store's real memory against the footprints that the server promises.
 #include <gtest/gtest.h>
 
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <cmath>
 #include <random>
 
@@ -78,6 +82,14 @@ TEST(StoreMemory, OverwritesOfTheSameSizeTakeNoMoreAndMoveNothing) {
   write_all();
   EXPECT_LE(stored.store.pages().taken_bytes(), taken + (2 * kPageBytes));
   EXPECT_EQ(stored.lane().moved_bytes(), moved);
+}
+
+TEST(StoreMemory, PreallocatedPagesAreResidentBeforeAnyWrite) {
+  constexpr std::uint64_t kBytes = 6 * kMiB;
+  const Store store({.capacity_bytes = 8 * kMiB, .lanes = 2, .preallocated_bytes = kBytes});
+  std::vector<unsigned char> resident(kBytes / ::getpagesize());
+  ASSERT_EQ(::mincore(store.pages().base(), kBytes, resident.data()), 0);
+  EXPECT_EQ(std::ranges::count(resident, 0), 0);
 }
 
 TEST(StoreMemory, ADiscardedTableGivesEveryPageBack) {

@@ -54,6 +54,7 @@ TEST_F(ServerTest, NamesTheSettingThatCannotWork) {
   };
   expect_refusal([](auto& edited) { edited.capacity_bytes = 10; }, "capacity");
   expect_refusal([](auto& edited) { edited.capacity_bytes = UINT64_MAX; }, "capacity");
+  expect_refusal([](auto& edited) { edited.preallocated_bytes = kGiB; }, "preallocate");
   expect_refusal([](auto& edited) { edited.workers = 0; }, "workers");
   expect_refusal([](auto& edited) { edited.advertise = "0.0.0.0:1"; }, "advertise");
   expect_refusal([](auto& edited) { edited.key_file += "-absent"; }, "secret-absent");

@@ -11,6 +11,12 @@ namespace {
 // After this, a read goes over a stream, which survives any loss and knows why a copy is silent.
 constexpr int kMaxRetries = 6;
 
+// Reads that start within about 16 us of each other throw alike, and so still share a packet.
+std::uint8_t dice_of(const Read& read) {
+  const auto moment = static_cast<std::uint64_t>(read.started.time_since_epoch().count()) >> 14;
+  return static_cast<std::uint8_t>((moment * 0x9E3779B97F4A7C15U) >> 56);
+}
+
 }  // namespace
 
 void Reader::set_routes(const ReadRoutes& routes) {
@@ -84,7 +90,7 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
         if (doubtful == nullptr || doubtful == avoid) doubtful = link;
         break;
       }
-      if (backed_up == nullptr && link->sheds(static_cast<std::uint8_t>(read.hash >> 8))) {
+      if (backed_up == nullptr && link->sheds(dice_of(read))) {
         backed_up = link;
         break;
       }

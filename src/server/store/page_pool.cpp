@@ -4,6 +4,7 @@
 #include <mutex>
 #include <new>
 #include <utility>
+#include <vector>
 
 namespace farheap::server {
 namespace {
@@ -31,6 +32,20 @@ PagePool::~PagePool() {
     ++growth_signal_;
     growth_signal_.notify_one();
     faulter_.join();
+  }
+}
+
+void PagePool::preallocate(std::uint64_t bytes, std::size_t threads) const {
+  if (bytes == 0) return;
+  std::atomic<std::uint64_t> next{0};
+  std::vector<std::jthread> touchers(threads);
+  for (std::jthread& toucher : touchers) {
+    toucher = std::jthread([&] {
+      for (std::uint64_t at = next.fetch_add(kHugePageBytes); at < bytes;
+           at = next.fetch_add(kHugePageBytes)) {
+        memory_.populate(at, kHugePageBytes);
+      }
+    });
   }
 }
 

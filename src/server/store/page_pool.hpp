@@ -35,6 +35,9 @@ class PagePool {
   PagePool(const PagePool&) = delete;
   PagePool& operator=(const PagePool&) = delete;
 
+  /// Faults the first pages in now, on several threads.
+  void preallocate(std::uint64_t bytes, std::size_t threads) const;
+
   /// Throws `std::bad_alloc` when the range is used up.
   Page& take();
   void give_back(Page& page);

@@ -16,6 +16,7 @@ struct StoreOptions {
   std::size_t lanes = 1;
   /// Huge pages, faulted in ahead of need. Off for the short-lived stores of a simulation.
   bool resident = false;
+  std::uint64_t preallocated_bytes = 0;
 };
 
 class Store {
