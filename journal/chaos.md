@@ -66,9 +66,10 @@ damaged receive buffers and never the store. Its twin, which corrupts both copie
 | A flush that took 80 s, with a coordinator cut off | `hang`, once | Not proven: the nodes' logs were not kept then. It came with the errors above, and has not recurred since their fix. |
 | Filling a 96 MiB pool took up to 55 s | The full-pool tests' running time | Credit was granted in crumbs once a server was nearly full. |
 | Erasing failed with the budget pinned | `FullPool.WithAllLocalMemoryPinned…` | No room was kept for erasures. |
-| A tenth of the budget held values after a change of sizes | `FullPool.ReusesScatteredSmallHoles…` | Mostly empty blocks were swept too late. |
+| A tenth of the budget held values after a change of sizes | `FullPool.ReusesScatteredSmallHoles…` | Memory stayed committed with no live object in it. |
 | Freeing a resident object waited for a stalled server | `WriteBackInFlight.*` | It queued behind write-back's bound. |
-| A heap never moved off a server that its owner could not reach | `unavailable`, once | Open. |
+| A heap never moved off a server that its owner could not reach | `unavailable`, twice, once in a 30-minute run | An earlier complaint barred a server from that heap for 30 s, which left no target. |
+| In a full pool, reads of a resident key took 8.5 s | `slow_miss`, with `--capacity 28MiB` | Each write waited 1 s for credit before `PoolFull`, and held its key meanwhile. |
 
 No run has seen a lost, stale or torn value without a planted bug. The [simulator](../docs/simulator.md)
 ran first and had already found the protocol's faults, which it reaches thousands of times faster.

@@ -45,6 +45,19 @@ INSTANTIATE_TEST_SUITE_P(, OneLinkDown,
 
 using Unreachable = FaultTest;
 
+TEST_F(Unreachable, ServerIsReplacedEvenByOneThatWasUnreachableBefore) {
+  start(3);
+  open_with(kKeys, {.timeout = 15s});
+  for (const std::size_t index : {0, 1}) {
+    network().partition(kMe, server(index).name());
+    table().write(kKeys, 2 + index);
+    table().push_out(kKeys);
+    network().heal();
+    wait_until_whole();
+  }
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 3));
+}
+
 TEST_F(Unreachable, CopyThatMissesWritesBlocksSavingAndShowsInStatus) {
   start(2);
   open_with(kKeys, {.timeout = kShortDeadline});
