@@ -24,6 +24,10 @@ Phase phase_named(const std::string& name) {
   return found->second;
 }
 
+double records_stored(const cluster::LocalCluster& pool) {
+  return Report::parse(pool.status().json).number("changes_stored");
+}
+
 class Fleet : public Scenario {
   void declare(Flags& flags) override {
     flags.add("--servers", servers_, "Memory servers, with one worker each");
@@ -47,7 +51,9 @@ class Fleet : public Scenario {
       note(report.merge(clients.start(pool->client_environment())).json());
       Phases phases(workload_, *pool, clients, patience_);
       for (const std::string& name : names) {
-        const Report figures = (phases.*phase_named(name))();
+        const double stored = records_stored(*pool);
+        Report figures = (phases.*phase_named(name))();
+        figures.set("records_stored", records_stored(*pool) - stored);
         note(fmt::format("{}: {}", name, figures.json()));
         report.set(name, figures);
       }

@@ -165,7 +165,8 @@ Report Phases::kill() {
 
 Report Phases::join() {
   const Instant start = Clock::now();
-  const std::string address = pool_.address(NodeKind::kServer, pool_.add_server());
+  const std::size_t server = pool_.add_server();
+  const std::string address = pool_.address(NodeKind::kServer, server);
   double share = 0;
   const auto has_share = [&](const ClusterStatus& now) {
     share = over_mean(now, server_at(now, address).used_bytes);
@@ -173,6 +174,10 @@ Report Phases::join() {
   };
   Report report;
   const Outcome outcome = serve_until(has_share, start, "join_s", report);
+  if (pool_.exit_status(NodeKind::kServer, server)) {
+    note(pool_.log_tails(NodeKind::kServer));
+    throw Error("the new server ended; the machine may have run out of local ports");
+  }
   return report.set("share_of_mean", share).set("longest_flush_ms", outcome.longest_flush_ms);
 }
 
