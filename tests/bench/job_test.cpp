@@ -88,6 +88,17 @@ TEST_F(JobTest, QueriesThatAreNeverStartedCountAsLate) {
   EXPECT_GE(result.tally.seconds.at(0).late, result.tally.unserved);
 }
 
+TEST_F(JobTest, ALostRunIsCutShort) {
+  const RunPlan plan{.query = [](std::uint64_t) { std::this_thread::sleep_for(1ms); },
+                     .accesses_per_s = 1600,
+                     .length = 19s,
+                     .lead_in = {},
+                     .stops_when_lost = true};
+  const RunResult result = timed_run(store_, job_.crew(), plan);
+  EXPECT_TRUE(result.lost);
+  EXPECT_FALSE(result.within_budget());
+}
+
 // Sixty seconds of 1,000 queries, of which `late` are late in each of the first `seconds`.
 RunResult run_with_late(int seconds, int late) {
   RunResult result{.elapsed = 60s};

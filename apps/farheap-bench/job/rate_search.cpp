@@ -23,7 +23,7 @@ RunResult RateSearch::run(double flat_out_per_s) const {
   if (good == 0) return confirm(bad);
   RunResult result = confirm(good);
   for (unsigned i = 1; i < confirmations && !result.within_budget(); ++i) {
-    good *= 1 - (0.04 * i);
+    good *= i < 3 ? 0.95 : 0.9;
     result = confirm(good);
   }
   return result;

@@ -19,7 +19,7 @@ struct RateSearch {
   Trial probe;
   Trial confirm;
   unsigned bisections = 5;
-  unsigned confirmations = 5;
+  unsigned confirmations = 12;
 };
 
 }  // namespace farheap::bench

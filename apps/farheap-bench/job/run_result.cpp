@@ -15,7 +15,7 @@ double RunResult::per_access(std::uint64_t count) const {
 }
 
 bool RunResult::within_budget() const {
-  return tally.latency.count() > 0 && tally.within_budget() &&
+  return !lost && tally.latency.count() > 0 && tally.within_budget() &&
          longest_flush <= std::chrono::seconds(1);
 }
 

@@ -27,6 +27,8 @@ struct RunResult {
   Duration longest_flush{};
   /// The change over the run.
   StoreCounters counters;
+  /// It was cut short, because the budget could no longer hold.
+  bool lost = false;
 };
 
 }  // namespace farheap::bench

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "farheap/task.hpp"
@@ -63,6 +64,7 @@ class alignas(64) QueryThread {
 
   const Tally& tally() const { return tally_; }
   std::uint64_t served() const { return served_.load(std::memory_order_relaxed); }
+  std::uint64_t late() const { return late_.load(std::memory_order_relaxed); }
 
  private:
   bool open_loop() const { return stage_.plan.accesses_per_s > 0; }
@@ -123,6 +125,7 @@ class alignas(64) QueryThread {
     if (now >= stage_.start) served_.store(served() + 1, std::memory_order_relaxed);
     if (due < stage_.start) return;
     tally_.record(due - stage_.start, now - due);
+    if (now - due > kLatencyBudget) late_.store(late() + 1, std::memory_order_relaxed);
     tally_.longest_service = std::max(tally_.longest_service, now - admitted);
   }
 
@@ -133,8 +136,35 @@ class alignas(64) QueryThread {
   Instant admitted_;
   std::exception_ptr failure_;
   std::atomic<std::uint64_t> served_{0};
+  std::atomic<std::uint64_t> late_{0};
   Tally tally_;
 };
+
+using QueryThreads = std::vector<std::unique_ptr<QueryThread>>;
+
+std::uint64_t total(const QueryThreads& threads, std::uint64_t (QueryThread::*count)() const) {
+  std::uint64_t sum = 0;
+  for (const auto& thread : threads) sum += std::invoke(count, *thread);
+  return sum;
+}
+
+// Looks at the run once a second. Returns whether it stopped the run as lost.
+bool watch(Stage& stage, const QueryThreads& threads, const std::shared_future<void>& done) {
+  // Queries count here by their end and in the verdict by their start, so one more is allowed.
+  std::int64_t bad_seconds_left = (stage.plan.length / seconds(20)) + 1;
+  std::uint64_t served = 0;
+  std::uint64_t late = 0;
+  for (Duration elapsed = seconds(1);
+       done.wait_until(stage.start + elapsed) == std::future_status::timeout;
+       elapsed += seconds(1)) {
+    const std::uint64_t served_before = std::exchange(served, total(threads, &QueryThread::served));
+    const std::uint64_t late_before = std::exchange(late, total(threads, &QueryThread::late));
+    if (stage.plan.progress) stage.plan.progress(elapsed, served * kKeysPerQuery);
+    if ((late - late_before) * 100 > served - served_before) --bad_seconds_left;
+    if (stage.plan.stops_when_lost && bad_seconds_left < 0) return stage.given_up = true;
+  }
+  return false;
+}
 
 // Returns the longest flush.
 Duration flush_each_second(Store& store, Instant next, const std::shared_future<void>& done) {
@@ -174,7 +204,7 @@ StoreCounters since(const StoreCounters& before, const StoreCounters& now) {
 
 RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
   Stage stage(crew, plan, plan.tasks && store.yields());
-  std::vector<std::unique_ptr<QueryThread>> threads;
+  QueryThreads threads;
   threads.reserve(crew.threads);
   for (unsigned i = 0; i < crew.threads; ++i) {
     threads.push_back(std::make_unique<QueryThread>(stage, i));
@@ -191,25 +221,16 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
     if (plan.event) run_event(stage);
   });
 
-  const auto accesses = [&] {
-    std::uint64_t served = 0;
-    for (const auto& thread : threads) served += thread->served();
-    return served * kKeysPerQuery;
-  };
-
   queries.wait_until(stage.start);
   const StoreCounters before = store.counters();
-  for (Duration elapsed = seconds(1);
-       plan.progress && queries.wait_until(stage.start + elapsed) == std::future_status::timeout;
-       elapsed += seconds(1)) {
-    plan.progress(elapsed, accesses());
-  }
+  const bool lost = watch(stage, threads, queries);
   queries.get();
 
   RunResult result{.offered_per_s = plan.accesses_per_s,
-                   .accesses = accesses(),
+                   .accesses = total(threads, &QueryThread::served) * kKeysPerQuery,
                    .elapsed = finished - stage.start,
-                   .counters = since(before, store.counters())};
+                   .counters = since(before, store.counters()),
+                   .lost = lost};
   threads.front()->record_backlog(finished);
   for (const auto& thread : threads) result.tally.merge(thread->tally());
   result.longest_flush = flushes.get();

@@ -25,6 +25,8 @@ struct RunPlan {
   Duration patience = std::chrono::seconds(10);
   /// Whether queries that are due before the end are still started after it.
   bool drains = true;
+  /// Whether to give up as soon as too many seconds have missed the budget.
+  bool stops_when_lost = false;
   bool tasks = true;
   bool flush = true;
   std::uint64_t seed = 0;

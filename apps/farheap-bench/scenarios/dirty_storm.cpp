@@ -54,14 +54,18 @@ class Storm {
       const Traffic traffic(loaded_.store, loaded_.job.checker(),
                             {.zipf = zipf_, .write_share = write_share});
       const Report flat_out = phase(traffic, 0);
-      const double peak = flat_out.number("accesses_per_s");
-      const Report calm = phase(traffic, peak / 4);
+      const double capacity = flat_out.number("accesses_per_s");
+      const Report calm = phase(traffic, capacity / 4);
+      const Report overloaded = phase(traffic, 2 * capacity);
+      parent.ask("slow");
+      const Report slowed = phase(traffic, 2 * capacity);
+      parent.ask("restore");
+      const double peak = std::max(
+          {capacity, overloaded.number("accesses_per_s"), slowed.number("accesses_per_s")});
       record("flat out", write_share, flat_out, peak, calm);
       record("calm", write_share, calm, peak, calm);
-      const Report storm = record("storm", write_share, phase(traffic, 2 * peak), peak, calm);
-      parent.ask("slow");
-      const Report slow = record("slow server", write_share, phase(traffic, 2 * peak), peak, calm);
-      parent.ask("restore");
+      const Report storm = record("storm", write_share, overloaded, peak, calm);
+      const Report slow = record("slow server", write_share, slowed, peak, calm);
       least_share_ = std::min(least_share_, storm.number("share_of_peak"));
       least_slow_share_ = std::min(least_slow_share_, slow.number("share_of_peak"));
     }

@@ -59,7 +59,8 @@ class Measurement {
     const RateSearch search{
         .probe =
             [&](double rate) { return trial(companion, rate, options_.probe_seconds, "probe"); },
-        .confirm = [&](double rate) { return trial(companion, rate, options_.seconds, "run"); }};
+        .confirm =
+            [&](double rate) { return trial(companion, rate, options_.seconds, "confirm"); }};
     const RunResult result = search.run(flat_out);
     return Report(runs_.back())
         .set("sustained_per_s", result.within_budget() ? result.accesses_per_s() : 0)
@@ -86,6 +87,7 @@ class Measurement {
         event = pool_.cause(companion.event);
       };
     } else {
+      plan.stops_when_lost = kind == "confirm";
       plan.patience = std::chrono::seconds(kind == "probe" ? 1 : 5);
     }
     RunResult result = job_.run(companion.mix, plan);
