@@ -6,6 +6,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/per_thread.hpp"
 #include "protocol/checksum.hpp"
 
 namespace farheap::client {
@@ -30,10 +31,7 @@ constexpr Duration kAttendanceTime = 12us;
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kPatienceSlack = 50us;
 
-transport::ReceiveBuffer& receive_buffer() {
-  thread_local transport::ReceiveBuffer buffer;
-  return buffer;
-}
+transport::ReceiveBuffer& receive_buffer() { return per_thread<transport::ReceiveBuffer>(); }
 
 template <class T>
 void store_if_changed(std::atomic<T>& target, T value) {

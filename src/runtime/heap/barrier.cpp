@@ -169,13 +169,14 @@ bool Barrier::try_save_listed(const Object& object, std::uint32_t wanted_state) 
   const HazardScope hazard(Scheduler::pins().lookup_slot());
   Entry* entry =
       heap_.engine().store().protect_surely(hash, object.space->index(), object.key, hazard.slot());
-  if (entry == nullptr || !entry->has(wanted_state | State::kDead)) return true;
+  if (entry == nullptr) return true;
+  if (wanted_state == State::kDirty && !entry->has(State::kDirty | State::kDead)) return true;
   if (!try_share(*entry)) return false;
-  // An erasure with another serial number came after this barrier began.
-  if (entry->has(wanted_state) &&
-      (wanted_state != State::kHeld || entry->ticket == object.serial)) {
-    object.space->save(*entry, hash, Outbox::Order::kOrdinary, wanted_state == State::kDirty);
-  }
+  // An erasure with another serial number came after this barrier began. If a write has cancelled
+  // the erasure, that write is saved in its place.
+  const bool due =
+      wanted_state == State::kHeld && entry->has(State::kHeld) && entry->ticket == object.serial;
+  object.space->save(*entry, hash, Outbox::Order::kOrdinary, !due);
   unshare(*entry);
   return true;
 }

@@ -44,6 +44,7 @@ void Outbox::append(Entry& entry, Source& source, std::uint64_t hash, Order orde
   if (order == Order::kFirst && entry.ticket == open_ticket() && !open_.ordinary.empty()) {
     seal_locked();
   }
+  if (order == Order::kFirst) order_first_copy((state & State::kDirty) != 0);
   if (open_.bytes() == 0) engine_.background().keep_awake(job_);
 
   client::WriteBatch& part = order == Order::kFirst ? open_.first : open_.ordinary;
@@ -67,6 +68,16 @@ void Outbox::append(Entry& entry, Source& source, std::uint64_t hash, Order orde
   if (open_.bytes() >= kBatchBytes) seal_locked();
 }
 
+// A dirty entry holds an ordinary write, which may refer to what earlier first parts carry.
+void Outbox::order_first_copy(bool dirty) {
+  if (!dirty) {
+    last_referable_ = open_ticket();
+  } else if (!is_saved(last_referable_)) {
+    if (last_referable_ == open_ticket()) seal_locked();
+    open_.first_waits = true;
+  }
+}
+
 Ticket Outbox::seal() {
   const std::lock_guard lock(lock_);
   if (open_.bytes() != 0) seal_locked();
@@ -75,6 +86,7 @@ Ticket Outbox::seal() {
 
 void Outbox::seal_locked() {
   Batch& batch = sealed_.emplace_back(Batch{std::move(open_.first), std::move(open_.ordinary)});
+  batch.first_waits = std::exchange(open_.first_waits, false);
   batch.counted_bytes = batch.bytes();
   count(static_cast<std::int64_t>(batch.counted_bytes));
   ++open_ticket_;
@@ -119,6 +131,7 @@ bool Outbox::send(Batch& batch) {
     });
   };
   if (!batch.first.empty()) {
+    if (batch.first_waits && unsaved_first_parts_ != 0) return false;
     ++unsaved_first_parts_;
     write(batch.first, Order::kFirst);
   }

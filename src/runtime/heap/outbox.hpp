@@ -65,8 +65,11 @@ class Outbox {
     client::WriteBatch ordinary;
     std::size_t counted_bytes = 0;
     int unsaved_parts = 0;
+    /// The first part, too, waits until every earlier one is saved.
+    bool first_waits = false;
   };
 
+  void order_first_copy(bool dirty);
   void seal_locked();
   bool send(Batch& batch);
   void on_saved(Batch& batch, Order order, const std::exception_ptr& error);
@@ -86,6 +89,8 @@ class Outbox {
 
   alignas(kCacheLineBytes) SpinLock lock_;
   Batch open_;
+  /// The last batch whose first part has a copy of an entry that was not dirty.
+  Ticket last_referable_ = 0;
   std::deque<Batch> sealed_;
 
   // The background thread's own.

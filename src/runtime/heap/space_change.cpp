@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -223,11 +224,14 @@ void Space::end_write(WritePin& pin) noexcept {
   PinTable& pins = *std::exchange(pin.table_, nullptr);
   Entry& entry = pins.entry(pin.slot_);
   if (pin.changed_ && !entry.has(State::kDirty)) {
+    // In this order, whoever clears the mark starts a barrier that waits for this entry.
+    entry.change_locked(State::kDirty, 0);
     store_.dirty.set(entry);
     mark_unsaved();
+    pause_point("write.marked");
     count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
   }
-  entry.change_locked(pin.changed_ ? State::kDirty : 0, State::kWriter);
+  entry.change_locked(0, State::kWriter);
   pins.end_write(pin.slot_);
 }
 

@@ -47,6 +47,10 @@ char* walk(char* at, const char* end, Visit visit) {
 }
 
 bool is_watched(const Block& block) {
+  // A full fence, in a form that ThreadSanitizer accepts: this thread's erasures from the index
+  // must be visible before it reads the hazard slots.
+  static std::atomic<unsigned> fence{0};
+  ++fence;
   return ThreadHazards::any(
       [&](const ThreadHazards&, std::uint32_t, Entry* entry) { return block.contains(entry); });
 }

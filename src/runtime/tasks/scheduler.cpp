@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/per_thread.hpp"
 #include "client/reader/reader.hpp"
 
 namespace farheap::runtime {
@@ -35,19 +36,7 @@ void back_off(Duration idle, bool replies_due, Duration until_deadline) {
 
 constinit thread_local PinTable* running_pins = nullptr;
 
-Scheduler& Scheduler::of_this_thread() {
-  // A heap with static storage closes after the thread's own objects are destroyed, so a scheduler
-  // can be made a second time. That one is left to the exit.
-  static constinit thread_local Scheduler* scheduler = nullptr;
-  if (scheduler == nullptr) [[unlikely]] {
-    struct Cleanup {
-      ~Cleanup() { delete std::exchange(scheduler, nullptr); }
-    };
-    scheduler = new Scheduler;
-    thread_local const Cleanup cleanup;
-  }
-  return *scheduler;
-}
+Scheduler& Scheduler::of_this_thread() { return per_thread<Scheduler>(); }
 
 Scheduler::Scheduler() : own_pins_(ThreadHazards::acquire()) { running_pins = &own_pins_; }
 
