@@ -73,14 +73,16 @@ void CheckedHeap::evict_if_saved(std::uint64_t key) {
   if (!entries_[key].unsaved) map_.ref(key).evict();
 }
 
-void CheckedHeap::save() {
+Instant CheckedHeap::save() {
   const Instant start = Clock::now();
   heap_.flush();
-  outcome_.longest_flush_ms = std::max(outcome_.longest_flush_ms, to_ms(Clock::now() - start));
+  const Instant end = Clock::now();
+  outcome_.longest_flush_ms = std::max(outcome_.longest_flush_ms, to_ms(end - start));
   for (const std::uint64_t key : std::exchange(unsaved_, {})) {
     entries_[key].unsaved = false;
     evict_if_saved(key);
   }
+  return end;
 }
 
 void CheckedHeap::query() {
@@ -122,8 +124,7 @@ void CheckedHeap::serve(const Order& order) {
     const Instant now = Clock::now();
     if (now >= probe_at) {
       for (int i = 0; i < kProbeWrites; ++i) write(random_.below(entries_.size()));
-      save();
-      outcome_.longest_probe_ms = to_ms(Clock::now() - std::exchange(probe_at, Instant::max()));
+      outcome_.longest_probe_ms = to_ms(save() - std::exchange(probe_at, Instant::max()));
     } else if (now >= flush_at || unsaved_.size() >= kMostUnsaved) {
       save();
       flush_at = now + kFlushInterval;

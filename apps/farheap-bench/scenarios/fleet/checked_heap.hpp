@@ -38,7 +38,8 @@ class CheckedHeap {
   void write(std::uint64_t key);
   void read(std::span<const std::uint64_t> keys);
   void evict_if_saved(std::uint64_t key);
-  void save();
+  /// Flushes and evicts. Returns when the flush ended.
+  Instant save();
   void query();
 
   void grow(std::uint64_t objects);

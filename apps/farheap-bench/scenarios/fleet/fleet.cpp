@@ -6,6 +6,7 @@
 #include <map>
 
 #include "farheap/errors.hpp"
+#include "harness/cpus.hpp"
 #include "harness/scenario.hpp"
 #include "scenarios/fleet/phases.hpp"
 
@@ -22,6 +23,16 @@ Phase phase_named(const std::string& name) {
   const auto found = phases.find(name);
   if (found == phases.end()) throw InvalidArgument("--phases has no '" + name + "'");
   return found->second;
+}
+
+/// The coordinator is one thread, which would otherwise take its turn among thousands.
+Cpus set_aside_control_cpus() {
+  Cpus cpus = allowed_cpus();
+  if (cpus.size() < 8) return {};
+  Cpus control(cpus.end() - 2, cpus.end());
+  cpus.resize(cpus.size() - 2);
+  pin_process(cpus);
+  return control;
 }
 
 double records_stored(const cluster::LocalCluster& pool) {
@@ -41,11 +52,13 @@ class Fleet : public Scenario {
     if (servers_ < 4) throw InvalidArgument("a fleet needs --servers of at least 4");
     const std::vector<std::string> names = absl::StrSplit(phases_, ',', absl::SkipEmpty());
     for (const std::string& name : names) phase_named(name);
+    const Cpus control_cpus = set_aside_control_cpus();
     // Clients are forked first and leave first, while there is a pool to close their heaps.
     std::optional<cluster::LocalCluster> pool;
     Clients clients(workload_);
     pool.emplace(cluster::ClusterOptions{.servers = servers_,
-                                         .server = {.capacity_bytes = capacity_bytes_}});
+                                         .server = {.capacity_bytes = capacity_bytes_},
+                                         .control_cpus = control_cpus});
     try {
       Report report = Report().set("servers", servers_);
       note(report.merge(clients.start(pool->client_environment())).json());

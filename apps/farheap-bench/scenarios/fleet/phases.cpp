@@ -64,6 +64,19 @@ ServerSummary server_at(const ClusterStatus& status, const std::string& address)
   return found == status.servers.end() ? ServerSummary{} : *found;
 }
 
+/// How many servers took shards in a repair, and the most that one took.
+Report repair_spread(const ClusterStatus& before, const ClusterStatus& after) {
+  std::size_t targets = 0;
+  std::uint64_t most = 0;
+  for (const ServerSummary& server : after.servers) {
+    const std::uint64_t had = server_at(before, server.address).shards;
+    if (server.shards <= had) continue;
+    ++targets;
+    most = std::max(most, server.shards - had);
+  }
+  return Report().set("repair_targets", targets).set("most_shards_to_one", most);
+}
+
 /// The share of the space outside the repair headroom that holds objects.
 double used_share(const ClusterStatus& status) {
   const auto json = nlohmann::json::parse(status.json);
@@ -144,13 +157,14 @@ Report Phases::serve() {
 }
 
 Report Phases::kill() {
-  const std::size_t servers = pool_.status().servers_up;
+  const Outcome rehearsal = clients_.serve(0.7, Clock::now() + 500ms);
+  const ClusterStatus before = pool_.status();
   const Instant killed = Clock::now() + 1s;
   std::future<Outcome> serving =
       std::async(std::launch::async, [&] { return clients_.serve(1.2, killed); });
   std::this_thread::sleep_until(killed - 300ms);
   const std::size_t victim = busiest_server(pool_);
-  const ServerSummary held = server_at(pool_.status(), pool_.address(NodeKind::kServer, victim));
+  const ServerSummary held = server_at(before, pool_.address(NodeKind::kServer, victim));
   // Just before the probes, so that none can finish on the living server.
   std::this_thread::sleep_until(killed - 5ms);
   signal_server(pool_, victim, SIGKILL);
@@ -158,9 +172,15 @@ Report Phases::kill() {
   Outcome outcome = serving.get();
   Report report = Report().set("shards", held.shards).set("killed_before_probe_ms", to_ms(early));
   report.set("saves_resumed_ms", outcome.longest_probe_ms + std::max(to_ms(early), 0.0));
-  const auto repaired = [&](const auto& now) { return now.healthy && now.servers_up < servers; };
+  report.set("same_saves_with_no_kill_ms", rehearsal.longest_probe_ms);
+  ClusterStatus after;
+  const auto repaired = [&](const ClusterStatus& now) {
+    after = now;
+    return now.healthy && now.servers_up < before.servers_up;
+  };
   outcome.add(serve_until(repaired, killed, "repair_s", report).report());
-  return report.set("longest_query_ms", outcome.longest_query_ms);
+  return report.merge(repair_spread(before, after))
+      .set("longest_query_ms", outcome.longest_query_ms);
 }
 
 Report Phases::join() {
