@@ -94,3 +94,7 @@ prefetching of the index entry and the old object had missed three things: the d
 the profile), the next free slot (4%), and a lock for each free that waited for earlier stores (4%).
 Fixing them gave 217 ns in the next run. What remains is mostly the prefetch instructions themselves,
 stalled on page walks.
+
+Newest-first reuse was at first only by page, so a page's old, cold holes went out before the slot that
+had just been replaced elsewhere. The segments' reuse lists were borrowed for that: each class keeps its
+last 15 overwritten slots. Two runs each gave 299 and 358 ns before, and 223 and 313 ns after.

@@ -1,0 +1,93 @@
+# A thousand clients on one server
+
+The target was 1 M single-object requests a second from 1,000 clients on 8 workers, with a p99 of
+100 µs. It is missed: the server saturates at 0.72 to 0.97 M. [docs/server.md](../docs/server.md) has the
+figures. This is what was in the way, in the order found. All runs are `farheap-bench hot-server` on
+shared virtual machines with 32 vCPUs of AMD EPYC.
+
+## The first bottlenecks were in the client
+
+The first run, with 500 clients, had a p99 of 119 ms, and the server was not the cause.
+
+- Every miss kept its runtime's background thread ticking each millisecond, in case nobody polled for
+  the reply. Five hundred such threads filled two cores. A waiting miss polls for itself, so it now
+  wakes that thread only if it gives up.
+- Each client was still touching its 8 MiB budget for the first time. The benchmark now turns every
+  cache over before it starts.
+
+## Where a request's time goes
+
+The design's probe had one core answering 217 k requests a second. With the rest of the machine busy,
+sealing, and a thousand heaps that do not fit the cache, a worker does 95 to 155 k. A profile of four
+saturated workers:
+
+| | Share |
+|---|---|
+| `sendmmsg`, of which 18 points deliver the packet to the client's socket | 47% |
+| `recvmmsg` | 12% |
+| OpenSSL, with each channel's two contexts cold | 12% |
+| From the request to the object's index entry | 10% |
+| Fetching the object, and everything else | 19% |
+
+The fourth line was a chain of five dependent misses. The chain is now shorter, and each step is taken
+for a whole batch at once. Even with no cost in user space, the kernel's share would leave eight workers
+65% busy at 1 M a second, and queueing at that load already puts the p99 near 100 µs: it is 170 µs at
+70% busy. The target needs a cheaper packet (AF_XDP, or a real NIC that takes delivery off the sender's
+core) or twice the workers. Clients with one read in flight have nothing to batch.
+
+## A window alone does not steer
+
+The design has replies carry a window. A client that sends a thousand requests a second never has two
+in flight, so no window binds it, and a thousand such clients still queue for milliseconds. Two things
+were added.
+
+**A proportional load signal.** A client sends reads to the other copy with a probability that rises
+with the server's queue, up to a half. Leaving a loaded server for a fixed time was rejected on paper:
+all clients would leave and return together. The first version threw its dice by key, which cut each
+request of 32 objects up (13 objects a datagram). It now throws by time.
+
+**Light clients first.** Receiving costs a quarter of answering, so an overloaded worker empties its
+socket into two queues. Round-robin among clients would not help, because a light client would wait for
+a whole round of greedy ones that each have one request queued. A virtual clock for each client decides
+the queue instead. At twice the capacity the light client's p99 was 217 µs with turns of eight
+requests, and 107 µs with six, on different machines.
+
+It works less well just below saturation. Ordinary clients then count as light too, and a stall of a
+few milliseconds is followed by hedges that lengthen the queue. At 93% busy the light client's p99 was
+732 µs, and the others' 8 ms.
+
+## Polling on a shared core
+
+A worker that polled for 2 ms after each read made every miss take 3 to 6 ms on two cores. Comparing
+its CPU time with the time awake did not detect that, because its rivals were mostly asleep. It now
+yields after 30 µs without work, and counts its preemptions. One bad check turned out to be too little
+evidence: a heartbeat that lists hundreds of heaps takes the core for milliseconds, and a busy worker
+then stopped polling. It takes two in a row.
+
+## Repair against writes
+
+Each worker first ran four fills, each always with a page in flight. Streams take equal turns, so the
+owner's writes got a fifth of the worker, and a flush took 4.4 s. Fills were also dealt out once, so
+those on the worker with the reads finished last. Now any idle worker claims a fill for one page, and a
+page is decoded as it is merged. `failover --held-gb 1.2` on 16 cores went from 4.6 s to 2.9 s, and its
+worst flush to 1.9 s. On 32 cores, `--held-gb 6` repaired 7.6 GB in 4.2 s with no flush over 0.4 s.
+
+## The worse runs
+
+One set ran on a host that kept the vCPUs waiting for about 4% of the time. Its tails say little about
+the server, and its rates are about a fifth lower. It is also the only full-size set since the lookups
+were batched, so that change has no measured gain at full size.
+
+| Options | Requests a second | p50 | p99 |
+|---|---|---|---|
+| (1 M offered) | 0.81 M | overloaded | overloaded |
+| `--rate 5e5` | 0.5 M | 45 µs | 3.7 ms |
+| `--rate 5e5 --clients 10` | 0.5 M | 33 µs | 1.8 ms |
+| `--rate 5e5 --store memcached` | 0.47 M | overloaded | overloaded |
+| `--rate 2.5e5` | 0.25 M | 33 µs | 2.1 ms |
+| `--rate 2.5e5 --clients 10` | 0.25 M | 27 µs | 1.9 ms |
+| `--rate 2.5e5 --store memcached` | 0.25 M | 67 µs | 3.4 ms |
+
+The one-worker figures for scaling (0.10 M datagrams, and 0.68 M objects with heavy clients) come from
+this set, and the eight-worker figures from a quiet one, which flatters both ratios. Against the best
+single worker seen anywhere, 0.155 M, eight workers give 6.2 times.
