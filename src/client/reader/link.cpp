@@ -19,9 +19,11 @@ using namespace std::chrono_literals;
 
 constexpr double kGatherUsPerMillionReads = 7 * 150;
 constexpr double kMostGatherUs = 32;
+constexpr double kLongestGapUs = 200;
 constexpr std::size_t kFullRequestReads = 32;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
-// While ordinary reads are about, a scan slows down: their threads have to unseal its replies.
+// While small ordinary reads are frequent, a scan slows down: their threads have to unseal its
+// replies.
 constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
 
@@ -140,7 +142,9 @@ Instant Link::bulk_may_go_at() const {
   const bool has_room = urgent_.in_flight + bulk_.in_flight < window_ &&
                         bytes_in_flight_ + kAimedReplyBytes < max_bytes_in_flight_;
   if (used_slots_ == kAllSlots || (bulk_.in_flight != 0 && !has_room)) return Instant::max();
-  const bool shared = bulk_.last_sent < urgent_.last_sent + kSharedTime;
+  const bool shared = bulk_.last_sent < urgent_.last_sent + kSharedTime &&
+                      mean_gap_us_ < kLongestGapUs / 2 &&
+                      urgent_.mean_item_bytes < kAimedReplyBytes / 8;
   return shared ? bulk_.last_sent + kBulkGapWhenShared : Instant::min();
 }
 
@@ -204,9 +208,10 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
 void Link::adapt_gathering(std::size_t reads, Duration since_last) {
   constexpr double kWeight = 1.0 / 32;
   mean_reads_ += (static_cast<double>(reads) - mean_reads_) * kWeight;
-  mean_gap_us_ += (std::min(std::chrono::duration<double, std::micro>(since_last).count(), 200.0) -
-                   mean_gap_us_) *
-                  kWeight;
+  mean_gap_us_ +=
+      (std::min(std::chrono::duration<double, std::micro>(since_last).count(), kLongestGapUs) -
+       mean_gap_us_) *
+      kWeight;
   const double reads_per_us = mean_reads_ / mean_gap_us_;
   const std::chrono::duration<double, std::micro> by_rate(
       std::min<double>(kGatherUsPerMillionReads * reads_per_us, kMostGatherUs));

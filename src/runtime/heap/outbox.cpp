@@ -30,7 +30,7 @@ Outbox::Outbox(Engine& engine, Job& job, client::HeapSession& session)
 
 // A heap with nothing queued always has room, so one that is stuck cannot stop the others.
 bool Outbox::has_room(bool for_eviction) const {
-  const std::size_t allowed = engine_.write_back_allowance() / (for_eviction ? 1 : 2);
+  const std::size_t allowed = engine_.write_back_allowance() / (for_eviction ? 1 : 3);
   return !has_failed() && (sealed_bytes_.load(std::memory_order_relaxed) == 0 ||
                            std::cmp_less(engine_.write_back_bytes(), allowed));
 }

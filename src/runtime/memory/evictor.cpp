@@ -19,7 +19,7 @@ constexpr Duration kUnsavedPatience = 250ms;
 // While this share of the budget waits for the pool, nothing more is evicted. A slow pool then
 // paces the writers, instead of flushing the hot set out.
 constexpr std::size_t kSetAsideDivisor = 16;
-constexpr std::size_t kSlackDivisor = 128;
+constexpr std::size_t kSlackDivisor = 64;
 constexpr std::size_t kEntriesPerStep = 48;
 constexpr std::size_t kPrefetchDistance = 10;
 
