@@ -12,6 +12,8 @@ struct Cut {
   bool both_ways = false;
 };
 
+void PrintTo(const Cut& cut, std::ostream* out) { *out << cut.name; }
+
 class OneLinkDown : public FaultTest, public ::testing::WithParamInterface<Cut> {};
 
 TEST_P(OneLinkDown, StopsNeitherReadsNorSaves) {
@@ -41,7 +43,7 @@ INSTANTIATE_TEST_SUITE_P(, OneLinkDown,
                                            Cut{"CoordinatorToServer", "coordinator-*", "server-0"},
                                            Cut{"ServerAndCoordinator", "server-0", "coordinator-*",
                                                true}),
-                         [](const auto& info) { return info.param.name; });
+                         ::testing::PrintToStringParamName());
 
 using Unreachable = FaultTest;
 

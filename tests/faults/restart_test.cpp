@@ -79,6 +79,8 @@ struct Step {
   const char* to;
 };
 
+void PrintTo(const Step& step, std::ostream* out) { *out << step.name; }
+
 class CrashInFlush : public FaultTest, public ::testing::WithParamInterface<Step> {};
 
 TEST_P(CrashInFlush, LeavesBothCopiesAlike) {
@@ -107,7 +109,7 @@ INSTANTIATE_TEST_SUITE_P(
                       Step{"OnlyTheFirstCopyHasIt", "client-other", "server-1"},
                       Step{"OnlyTheSecondCopyHasIt", "client-other", "server-0"},
                       Step{"NoAcknowledgementArrived", "server-*", "client-other"}),
-    [](const auto& info) { return info.param.name; });
+    ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace farheap::faults
