@@ -67,7 +67,7 @@ class Barrier {
 
   OpenHeap& heap_;
   /// The pass goes in order of address.
- std::atomic<std::uintptr_t> scanned_to_{UINTPTR_MAX};
+  std::atomic<std::uintptr_t> scanned_to_{UINTPTR_MAX};
   std::atomic<bool> running_{false};
 
   alignas(kCacheLineBytes) std::atomic<std::uint32_t> next_serial_{0};

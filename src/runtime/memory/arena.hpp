@@ -36,7 +36,7 @@ class Arena {
   std::array<Block, 2> used_ranges() const;
   std::size_t segment_bytes() const { return segment_bytes_; }
   std::size_t most_segments() const { return large_start_ / segment_bytes_; }
- bool is_segment(const Block& block) const { return block.begin < memory_.data() + large_start_; }
+  bool is_segment(const Block& block) const { return block.begin < memory_.data() + large_start_; }
   /// What `take_large` takes for a request of this size.
   static std::size_t large_block_bytes(std::size_t bytes);
 
