@@ -25,6 +25,14 @@ class Pacer {
   bool may_skip_look() const {
     return now_ - last_read_ > kQuietAfter && now_ - last_look_ < kQuietGap;
   }
+  /// Whether a scan or an agent may take a slice now. While reads or writes keep coming, they get
+  /// only an occasional one, so that few reads wait behind them and they still make progress.
+  bool take_job_slice(bool streams_idle) {
+    const bool quiet = streams_idle && now_ - last_read_ > kJobGap;
+    if (!quiet && now_ - last_job_ < kJobGap) return false;
+    last_job_ = now_;
+    return true;
+  }
   /// A poller that has found nothing for a while offers its core to any thread that waits for it.
   bool should_yield() const { return now_ >= yield_from_; }
   /// Leaves the time since the last call out of the accounts.
@@ -34,6 +42,8 @@ class Pacer {
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
 
+  static constexpr Duration kJobGap = std::chrono::microseconds(250);
+
   void advance(Instant now, Duration poll_for);
   void check_for_rivals();
 
@@ -41,6 +51,7 @@ class Pacer {
   Instant now_;
   Instant last_look_;
   Instant last_read_;
+  Instant last_job_;
   Instant poll_until_;
   Instant yield_from_;
   Instant sharing_until_;

@@ -74,9 +74,11 @@ void Worker::run() {
       worked = true;
       serve_reads();
     }
-    while (replica_.work(streams_idle)) {
-      worked = true;
-      if (pacer_.now() - turn_start > kWorkPerTurn) break;
+    while (true) {
+      const bool with_jobs = pacer_.take_job_slice(streams_idle);
+      const bool stepped = replica_.work(streams_idle, with_jobs);
+      worked = worked || stepped || (!with_jobs && replica_.has_jobs());
+      if (!stepped || pacer_.now() - turn_start > kWorkPerTurn) break;
     }
     if (worked) continue;
     if (pacer_.should_sleep()) {

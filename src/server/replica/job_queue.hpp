@@ -28,6 +28,7 @@ class JobQueue {
     return true;
   }
 
+  bool empty() const { return lines_.empty(); }
   void drop(ConnectionId connection) { lines_.erase(connection); }
 
   /// Runs one slice, if any connection can take a reply. Returns whether it did.

@@ -60,13 +60,13 @@ void Replica::tick(Instant now) {
   filler_.tick(now);
 }
 
-bool Replica::work(bool streams_idle) {
+bool Replica::work(bool streams_idle, bool with_jobs) {
   bool worked = false;
   const auto note = [&](bool did) {
     if (did) outputs_.serve_reads();
     worked = worked || did;
   };
-  note(run_job(jobs_));
+  if (with_jobs) note(run_job(jobs_));
   if (streams_idle || ++turns_without_pulls_ % kTurnsPerPullWhenBusy == 0) note(run_job(pulls_));
   if (streams_idle) note(filler_.use_idle_time());
   note(forget_tombstones());

@@ -35,7 +35,9 @@ class Replica {
   bool wants_ticks() const { return filler_.wants_ticks() || lane_.awaits_others(); }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
   /// Repairs give way unless the streams have nothing waiting.
-  bool work(bool streams_idle = true);
+  /// Scans and agents wait unless `with_jobs`.
+  bool work(bool streams_idle = true, bool with_jobs = true);
+  bool has_jobs() const { return !jobs_.empty(); }
 
  private:
   struct Peer {
