@@ -1,4 +1,4 @@
-// Races between writes and barriers, each forced at a pause point, and misses at a thread's exit.
+// Races between writes and barriers, each of them forced.
 #include <future>
 
 #include "base/pause_point.hpp"
@@ -62,22 +62,30 @@ TEST_F(OrderingTest, AnOrdinaryWriteThatIsSavedFirstStillFollowsWhatItRefersTo) 
   EXPECT_LT(saved_at_send[0], saved_at_send[1]);
 }
 
-TEST_F(OrderingTest, AThreadLocalsDestructorCanMiss) {
-  struct AtExit {
-    ~AtExit() { action(); }
-    std::function<void()> action;
+TEST_F(OrderingTest, AFreeDuringABarriersAttachmentsWaitsForTheNextBarrier) {
+  // In the first barrier, it and another thread each erase a key. It holds up the second.
+  struct Eraser : SpaceAttachment {
+    void before_flush() override {
+      if (std::exchange(erased, true)) return wait_until([this] { return released.load(); });
+      std::jthread([this] { space.erase_last("theirs"); }).join();
+      space.erase_last("own");
+    }
+    ObjectSpace space;
+    bool erased = false;
+    std::atomic<bool> released{false};
   };
-  const auto value = heap().make<int>(7);
-  int sum = 0;
-  const auto miss = [&] {
-    value.evict();
-    sum += value.load();
-  };
-  std::jthread([&] {
-    thread_local const AtExit last{miss};
-    miss();
-  }).join();
-  EXPECT_EQ(sum, 14);
+  const ObjectSpace space = space_of(heap());
+  space.put("own", "value");
+  space.put("theirs", "value");
+  heap().flush();
+  const auto eraser = std::make_shared<Eraser>();
+  eraser->space = space.borrow();
+  space.attachment([&]() -> std::shared_ptr<SpaceAttachment> { return eraser; });
+  heap().flush();
+  Heap successor = Heap::open("test", {.take_over = true});
+  EXPECT_FALSE(space_of(successor).read("own"));
+  EXPECT_TRUE(space_of(successor).read("theirs"));
+  eraser->released = true;
 }
 
 }  // namespace

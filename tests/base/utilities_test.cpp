@@ -1,4 +1,4 @@
-// Checksums, checks, mappings and pause points.
+// Checksums, checks, mappings, pause points and per-thread objects.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -8,6 +8,7 @@
 #include "base/crc32c.hpp"
 #include "base/mapping.hpp"
 #include "base/pause_point.hpp"
+#include "base/per_thread.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap {
@@ -57,6 +58,32 @@ TEST(PausePointTest, AnActionRunsOnlyAtItsPointAndWhileItLives) {
   }
   pause_point("test.point");
   EXPECT_EQ(runs, 1);
+}
+
+TEST(PerThreadTest, ALateDestructorGetsALiveObject) {
+  static int alive = 0;
+  // The second one is never deleted, so it must not come from the heap.
+  struct Counted {
+    static void* operator new(std::size_t) {
+      static char storage = 0;
+      return &storage;
+    }
+    static void operator delete(void*) {}
+    Counted() { ++alive; }
+    ~Counted() { --alive; }
+  };
+  struct Late {
+    ~Late() {
+      EXPECT_EQ(alive, 0);
+      per_thread<Counted>();
+      EXPECT_EQ(alive, 1);
+    }
+  };
+  std::jthread([] {
+    thread_local const Late late;
+    per_thread<Counted>();
+  }).join();
+  alive = 0;
 }
 
 }  // namespace

@@ -67,16 +67,31 @@ void Barrier::run_rounds() {
   }
 }
 
-void Barrier::run_round() {
+// Returns the erasures that this barrier covers. One that another thread makes meanwhile may follow
+// a change, such as a pop, that its container will not write until the next barrier.
+std::vector<Barrier::Object> Barrier::run_attachments() {
+  std::ptrdiff_t earlier = 0;
+  {
+    const std::lock_guard lock(lock_);
+    earlier = std::ssize(held_);
+  }
+  own_pins_ = &Scheduler::pins();
+  const absl::Cleanup disown = [this] { own_pins_ = nullptr; };
   for (Space* space : heap_.spaces()) {
     const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
     if (attachment) attachment->before_flush();
   }
-  std::vector<Object> erasures;
-  {
-    const std::lock_guard lock(lock_);
-    erasures.swap(held_);
-  }
+  const std::lock_guard lock(lock_);
+  std::vector<Object> covered = std::exchange(held_, {});
+  const auto later = std::partition(covered.begin() + earlier, covered.end(),
+                                    [](const Object& object) { return object.by_barrier; });
+  held_.assign(std::make_move_iterator(later), std::make_move_iterator(covered.end()));
+  covered.erase(later, covered.end());
+  return covered;
+}
+
+void Barrier::run_round() {
+  std::vector<Object> erasures = run_attachments();
   const absl::Cleanup uncount = [this, count = erasures.size()] { held_count_ -= count; };
   pause_point("flush.started");
   save_dirty();
@@ -200,8 +215,9 @@ void Barrier::save_by_key(Space& space, std::string_view key) {
 
 std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable& pins) {
   const std::uint32_t serial = ++next_serial_;
+  Object erasure{&space, std::string(key), serial, &pins == own_pins_};
   // An open write may be the one that unlinks this object.
-  pins.after_writes([this, object = Object{&space, std::string(key), serial}]() mutable {
+  pins.after_writes([this, object = std::move(erasure)]() mutable {
     Space& erased_from = *object.space;
     {
       const std::lock_guard lock(lock_);

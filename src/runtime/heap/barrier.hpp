@@ -48,6 +48,7 @@ class Barrier {
     Space* space;
     std::string key;
     std::uint32_t serial = 0;
+    bool by_barrier = false;
   };
   struct Round {
     std::atomic<bool> done{false};
@@ -58,6 +59,7 @@ class Barrier {
   std::size_t most_held() const;
   void run_rounds();
   void run_round();
+  std::vector<Object> run_attachments();
   void save_dirty();
   bool save_some(std::vector<Entry*>& entries, std::vector<Object>& later);
   void save_listed(std::vector<Object> objects, std::uint32_t wanted_state);
@@ -69,6 +71,8 @@ class Barrier {
   /// The pass goes in order of address.
   std::atomic<std::uintptr_t> scanned_to_{UINTPTR_MAX};
   std::atomic<bool> running_{false};
+  /// The pins of the barrier's task, while it runs attachments.
+  std::atomic<const PinTable*> own_pins_{nullptr};
 
   alignas(kCacheLineBytes) std::atomic<std::uint32_t> next_serial_{0};
   std::atomic<std::size_t> held_count_{0};
