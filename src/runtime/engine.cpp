@@ -137,6 +137,8 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
     return from(Queue::kErased, Urgency::kErase);
   if (wanted.urgency != Urgency::kReadMiss) return nullptr;
   for (int attempt = 0; attempt < kBorrowAttempts; ++attempt) {
+    while (store_.log.has_lent_enough() && evictor_.recycle_borrowed(Clock::now(), thread)) {
+    }
     if (Entry* entry = from(Queue::kBorrowed, Urgency::kReadMiss)) {
       entry->change_locked(State::kBorrowed, 0);
       return entry;

@@ -44,9 +44,12 @@ void Barrier::flush() {
   if (round->error) std::rethrow_exception(round->error);
 }
 
-void Barrier::try_flush(Duration patience) {
+void Barrier::flush_unguarded(Duration patience) {
+  const Instant deadline = Clock::now() + patience;
   const std::shared_ptr<Round> round = request();
-  wait({.ready = [&] { return round->done.load(); }, .deadline = Clock::now() + patience});
+  wait({.ready = [&] { return round->done || waiting_for_guard_; }, .deadline = deadline});
+  const Ticket ticket = heap_.outbox().seal();
+  wait({.ready = [&] { return heap_.outbox().is_saved(ticket); }, .deadline = deadline});
 }
 
 void Barrier::run_rounds() {
@@ -172,6 +175,8 @@ void Barrier::save_listed(std::vector<Object> objects, std::uint32_t wanted_stat
     }
     if (busy.empty()) return;
     heap_.outbox().seal();
+    waiting_for_guard_ = true;
+    const absl::Cleanup done_waiting = [this] { waiting_for_guard_ = false; };
     wait_for([&] { return try_save_listed(busy.back(), wanted_state); });
     busy.pop_back();
     objects = std::move(busy);

@@ -26,8 +26,9 @@ class Barrier {
 
   /// Returns when every write that ended before the call is saved.
   void flush();
-  /// Starts a barrier and waits a while for it, even if the caller holds a write pin.
-  void try_flush(Duration patience);
+  /// Waits a while for whatever a barrier can save without waiting for a write pin, such as the
+  /// caller's.
+  void flush_unguarded(Duration patience);
 
   /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
   std::uint32_t hold_erasure(Space& space, std::string_view key, PinTable& pins);
@@ -73,6 +74,7 @@ class Barrier {
   std::atomic<bool> running_{false};
   /// The pins of the barrier's task, while it runs attachments.
   std::atomic<const PinTable*> own_pins_{nullptr};
+  std::atomic<bool> waiting_for_guard_{false};
 
   alignas(kCacheLineBytes) std::atomic<std::uint32_t> next_serial_{0};
   std::atomic<std::size_t> held_count_{0};

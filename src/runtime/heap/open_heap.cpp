@@ -141,7 +141,8 @@ void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
     ask();
   } catch (const PoolFull&) {
     // Unsaved frees, and blind puts over existing objects, give credit back once they are saved.
-    barrier_.try_flush(kSettlingTime);
+    if (!may_regain_credit_.exchange(false)) throw;
+    barrier_.flush_unguarded(kSettlingTime);
     ask();
   }
 }

@@ -47,6 +47,11 @@ class OpenHeap final : public Job, public std::enable_shared_from_this<OpenHeap>
     if (bytes != 0) session_->refund(shard_of(hash), bytes);
   }
 
+  /// Notes a change that may free space in the pool once it is saved.
+  void expect_credit_back() {
+    if (!may_regain_credit_.load(std::memory_order_relaxed)) may_regain_credit_ = true;
+  }
+
   /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
   void wait_for_pool(FunctionRef<bool()> ready);
   /// Waits until everything in the outbox is saved.
@@ -82,6 +87,7 @@ class OpenHeap final : public Job, public std::enable_shared_from_this<OpenHeap>
   std::shared_ptr<client::HeapSession> session_;
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;
+  std::atomic<bool> may_regain_credit_{false};
   Outbox outbox_;
   Barrier barrier_{*this};
   Instant next_read_poll_;

@@ -85,6 +85,7 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
     Store::discard(entry);
     return {};
   }
+  heap_.expect_credit_back();
   WritePin pin = make_write_pin(pins, {&entry, pins.adopt_write(entry)});
   pin.changed_ = true;
   return pin;
@@ -164,6 +165,7 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   }
   std::move(refund).Cancel();
   if (paid > cost) heap_.refund(hash, paid - cost);
+  if (pin.exists_) heap_.expect_credit_back();
   if (entry->has(State::kDirty)) {
     count_dirty(*pin.table_, static_cast<std::int64_t>(value_bytes) - old_bytes);
   }
@@ -190,6 +192,7 @@ void Space::erase(WritePin& pin) {
   }
   store_.log.note_waste(entry, entry.bytes());
   entry.shrink(0);
+  heap_.expect_credit_back();
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
   pin.bytes_ = {};
   pin.exists_ = false;

@@ -154,6 +154,12 @@ void Log::seal_all() {
   for (const Offer& offer : untaken) requeue(offer.segment, Queue::kProbation);
 }
 
+bool Log::has_lent_enough() {
+  const std::lock_guard lock(lock_);
+  return std::cmp_greater_equal(fifo(Queue::kBorrowed).bytes + arena_.segment_bytes(),
+                                read_reserve_bytes_);
+}
+
 void Log::requeue(Block block, Queue queue) {
   const Instant now = Clock::now();
   const std::lock_guard lock(lock_);

@@ -52,6 +52,9 @@ class Log {
 
   /// The next block to evict from. With `only_borrowed`, no cached object is put at risk.
   std::optional<QueuedBlock> pop_victim(Instant now, bool only_borrowed);
+  /// Past this, read misses must reuse their own blocks. Or they would take all the room that
+  /// eviction makes, and no ordinary allocation would ever succeed again.
+  bool has_lent_enough();
   void requeue(Block block, Queue queue);
   /// Offers the unused parts of a segment whose other entries cannot leave.
   void offer_gaps(Block segment, std::vector<Block> gaps);
