@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 // While a request is in flight, the next waits to gather more reads. A packet costs
 // several microseconds on each side, whatever it carries.
 
-constexpr double kGatherUsPerMillionReads = 7 * 150;
+constexpr double kGatherUsPerMillionReads = 150;
 constexpr double kMostGatherUs = 32;
 constexpr double kLongestGapUs = 200;
 constexpr std::size_t kFullRequestReads = 32;

@@ -70,7 +70,6 @@ class Link {
 
   /// The owner's list of open links.
   std::atomic<Link*> next{nullptr};
-  std::size_t channel = 0;
 
  private:
   static constexpr std::size_t kSlots = 32;

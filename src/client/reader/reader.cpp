@@ -11,15 +11,7 @@ namespace {
 // After this, a read goes over a stream, which survives any loss and knows why a copy is silent.
 constexpr int kMaxRetries = 6;
 
-// Each thread that misses has a channel of its own. Any other thread may poll them all.
-constexpr std::size_t kNoChannel = SIZE_MAX;
-constexpr std::size_t kChannels = 8;
-thread_local std::size_t own_channel = kNoChannel;
-
-bool may_serve(const Link& link) {
-  return own_channel == kNoChannel || own_channel == link.channel;
-}
-
+// Reads that start within about 16 us of each other throw alike, and so still share a packet.
 std::uint8_t dice_of(const Read& read) {
   const auto moment = static_cast<std::uint64_t>(read.started.time_since_epoch().count()) >> 14;
   return static_cast<std::uint8_t>((moment * 0x9E3779B97F4A7C15U) >> 56);
@@ -72,12 +64,6 @@ void Reader::expect(std::uint64_t hash) const {
   if (link != nullptr) link->prefetch_inbox();
 }
 
-void Reader::enqueue(Read& read) {
-  static std::atomic<std::size_t> threads{0};
-  if (own_channel == kNoChannel) own_channel = threads++ % kChannels;
-  reroute(read, nullptr);
-}
-
 void Reader::reroute(Read& read, const Link* avoid) {
   while (!read.is_claimed()) {
     Link* link =
@@ -96,8 +82,7 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
   Link* doubtful = nullptr;
   for (const auto& slot : shards_[shard]) {
     Copy* copy = slot.load(std::memory_order_acquire);
-    for (std::size_t channel = own_channel % kChannels;
-         copy != nullptr && channel < copy->links.size(); channel += kChannels) {
+    for (std::size_t channel = 0; copy != nullptr && channel < copy->links.size(); ++channel) {
       Link* link = copy->links[channel].load(std::memory_order_acquire);
       if (link == nullptr) link = open_link(*copy, channel);
       if (link == nullptr) break;
@@ -127,7 +112,6 @@ Link* Reader::open_link(Copy& copy, std::size_t channel) {
     return nullptr;  // Out of descriptors. The stream is already open.
   }
   Link* link = links_.back().get();
-  link->channel = channel % kChannels;
   link->next.store(open_links_.load());
   open_links_.store(link);
   copy.links[channel].store(link);
@@ -142,15 +126,13 @@ void Reader::unlist(const Link& link) {
 }
 
 void Reader::send_ready(Instant now) {
-  for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (may_serve(*link)) link->send_ready(now);
-  }
+  for (Link* link = open_links_; link != nullptr; link = link->next) link->send_ready(now);
 }
 
 bool Reader::poll(Instant now) {
   bool replied = false;
   for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (may_serve(*link) && link->poll(now)) {
+    if (link->poll(now)) {
       replied = true;
       now = Clock::now();
     }

@@ -22,7 +22,7 @@ class Reader final : private LinkOwner {
   void set_routes(const ReadRoutes& routes);
 
   /// Takes over one reference to the read. It leaves with the next `send_ready` or `poll`.
-  void enqueue(Read& read);
+  void enqueue(Read& read) { reroute(read, nullptr); }
   /// A hint that a read with this hash is about to be queued.
   void expect(std::uint64_t hash) const;
   void send_ready(Instant now);

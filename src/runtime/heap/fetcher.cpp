@@ -24,7 +24,7 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
   const Instant now = Clock::now();
   auto& expected = Scheduler::pins().expected;
   expected.clear();
-
+  for (const Wanted& object : objects) reader_.expect(object.hash);
   for (const Wanted& object : objects) {
     if (expected.size() < PinTable::kMostExpected) expected.push_back(object.hash);
     if (start(space, object, access, now) == Start::kNoFetchFree) break;

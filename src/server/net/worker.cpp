@@ -200,7 +200,7 @@ void Worker::close(ConnectionId connection) {
   if (link.empty()) return;
   if (Worker* first = link.mapped().first_choice) --first->first_choices_;
   for (std::size_t worker = 0; worker < link.mapped().channels.size(); ++worker) {
-    crew_.workers[worker % crew_.workers.size()]->change_port(
+    crew_.workers[worker]->change_port(
         [id = link.mapped().channels[worker]](ReadPort& port) { port.remove_channel(id); });
   }
 }
@@ -215,9 +215,7 @@ std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connectio
                                                           const Owner& owner) {
   Link& link = links_.at(connection);
   std::vector<protocol::ChannelOffer> offers;
-  constexpr std::size_t kChannelsPerWorker = 8;  // One for each of the owner's threads.
-  for (std::size_t i = 0; i < kChannelsPerWorker * crew_.workers.size(); ++i) {
-    const auto& worker = crew_.workers[i % crew_.workers.size()];
+  for (const auto& worker : crew_.workers) {
     const auto keys = transport::ChannelKeys::derive(*link.connection, random_id());
     worker->change_port([keys, owner, name = link.connection->client_name()](ReadPort& port) {
       port.add_channel(keys, owner, name);
