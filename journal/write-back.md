@@ -1,0 +1,59 @@
+# Write-back, barriers and crash order
+
+## The problem
+
+At the main job's goal, 600,000 objects a second go to two servers, and a flush of everything dirty must
+end within a second while writers carry on. A crash at any instant must leave no dangling pointer.
+
+## Knowing that an object is saved
+
+The obvious way marks an object in flight, and finds it again when the acknowledgement comes: one more
+lookup and two more cache misses an object, and objects move meanwhile. Instead each object stores the
+32-bit number of its last batch, and batches retire in order. An acknowledgement is one increment.
+
+The price is that one slow shard holds back the retirement of later batches. In a failover that lasts until
+the member is replaced, and the set-aside sixteenth of the budget absorbs it. Only this design was built.
+
+## Finding what is dirty
+
+A list costs a pointer an object and breaks when objects move. Scanning headers costs time in proportion to
+the budget. A bitmap costs 0.8% of memory, and its addresses can be prefetched ahead of the copy.
+
+## Order
+
+`make` copies its object into a batch's *first* part, and ordinary parts wait for all earlier first parts.
+`free` is held until a barrier that began after it. A review of the finished code found that this was not
+yet enough; each of these now has a test in `tests/api/ordering_test.cpp` or is closed by construction:
+
+- A container that saved a dirty chunk "first" let an ordinary write, holding a new pointer, travel beside
+  that pointer's creation.
+- A put that cancelled a held erasure, during a flush, left neither saved.
+- `size()` could miss a write, because the container's "unsaved" flag was set before the object's dirty bit.
+
+Freeing a dirty object saves it first. That looks wasteful, but until the erasure goes out, a crash brings
+the object back, and it must not come back older than the last barrier.
+
+## Who does the work
+
+One background thread seals, encrypts and sends. It costs about 0.75 µs an object for two copies, half of
+it in the kernel, so it is close to full at 6–7 M accesses/s, and flushes then approach their one second.
+
+The first design let every thread that was short of room evict a whole segment. Flat out it did 6.9 M/s, but
+at 5 M/s the p99 was 1–3 ms. Three guesses were wrong: scheduler time slices, the hedge budget, and page
+faults on batch buffers. Timestamped samples settled it. In each stall, all seven query threads were
+spinning on the outbox's lock, where a crowd does less than one thread alone and starves the background
+thread, which makes the shortage worse.
+
+| Half-size main job, 2 s runs | p99 at 5 M/s | p99 at 6 M/s | Flat out |
+|---|---|---|---|
+| Everyone helps, in slices of 48 objects | 213–1,707 µs | 1,750–4,350 µs | 6.1–7.8 M/s |
+| One helper at a time, and `spawn` polls | 152–287 µs | 192–715 µs, once 27 ms | 6.6–9.7 M/s |
+
+Giving eviction strict priority on the background thread (64 slices a turn against 8) did not help the tail,
+and pushed flushes from about 0.6 s to 1.1–1.7 s.
+
+## Still weak
+
+`make` and `free` go through the outbox's and the barrier's locks, so eight threads make no more objects a
+second than one. Staging per thread would fix the locks, but the one sending thread would then be the limit
+at about the same rate.
