@@ -64,17 +64,18 @@ ServerSummary server_at(const ClusterStatus& status, const std::string& address)
   return found == status.servers.end() ? ServerSummary{} : *found;
 }
 
-/// How many servers took shards in a repair, and the most that one took.
-Report repair_spread(const ClusterStatus& before, const ClusterStatus& after) {
+/// How many servers took shards in a repair, and the largest share of its bytes that one took.
+Report repair_spread(const ClusterStatus& before, const ClusterStatus& after, double lost_bytes) {
   std::size_t targets = 0;
   std::uint64_t most = 0;
   for (const ServerSummary& server : after.servers) {
-    const std::uint64_t had = server_at(before, server.address).shards;
-    if (server.shards <= had) continue;
-    ++targets;
-    most = std::max(most, server.shards - had);
+    const ServerSummary earlier = server_at(before, server.address);
+    if (server.shards > earlier.shards) ++targets;
+    most = std::max(most, server.used_bytes - std::min(server.used_bytes, earlier.used_bytes));
   }
-  return Report().set("repair_targets", targets).set("most_shards_to_one", most);
+  return Report()
+      .set("repair_targets", targets)
+      .set("largest_share_of_repair", static_cast<double>(most) / lost_bytes);
 }
 
 /// The share of the space outside the repair headroom that holds objects.
@@ -179,7 +180,7 @@ Report Phases::kill() {
     return now.healthy && now.servers_up < before.servers_up;
   };
   outcome.add(serve_until(repaired, killed, "repair_s", report).report());
-  return report.merge(repair_spread(before, after))
+  return report.merge(repair_spread(before, after, static_cast<double>(held.used_bytes)))
       .set("longest_query_ms", outcome.longest_query_ms);
 }
 
