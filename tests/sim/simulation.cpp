@@ -48,6 +48,7 @@ std::size_t Simulation::add_server(std::uint64_t capacity_bytes) {
 }
 
 void Simulation::start_server(std::size_t index) {
+  ++servers_started_;
   servers[index] = nullptr;
   servers[index] = std::make_unique<ServerNode>(network, server_address(index), capacities_[index],
                                                 shape_.page_bytes, coordinator_addresses_);
@@ -87,7 +88,9 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     if (!reply.applied || !stored) continue;
     if (world.tracing()) world.trace("{}", describe(*stored));
     if (stored->epoch < record_.epoch) continue;
-    if (admits_the_dead(*stored) && !survives(*stored, 0)) model.excuse_every_loss();
+    if (deaths() >= 2 && admits_the_dead(*stored) && !survives(*stored, 0)) {
+      model.excuse_every_loss();
+    }
     record_ = std::move(*stored);
   }
   return reply;
@@ -129,15 +132,24 @@ bool Simulation::admits_the_dead(const protocol::HeapRecord& record) const {
   return false;
 }
 
+std::size_t Simulation::deaths() const {
+  const auto running =
+      std::ranges::count_if(servers, [](const auto& server) { return server != nullptr; });
+  return servers_started_ - static_cast<std::size_t>(running);
+}
+
 bool Simulation::can_lose(protocol::ServerId victim) const {
-  // Nobody can tell which servers a heap that is being created will land on.
-  if (record_.heap == 0) return false;
-  protocol::HeapRecord record = record_;
-  for (protocol::Shard& shard : record.shards) {
-    // The order to drop the member that a move replaces may be on its way already.
-    if (shard.members.size() == 3) shard.members.erase(shard.members.begin() + 1);
-  }
-  return survives(record, victim);
+  // Nobody can tell which servers a heap that is being created will land on, so only one may go.
+  if (record_.heap == 0) return deaths() == 0;
+  // An order to drop any one of a move's three members may be on its way already, so only one of
+  // them may die.
+  const auto is_second_death = [&](const protocol::Shard& shard) {
+    return shard.members.size() == 3 && shard.find_member(victim) != nullptr &&
+           std::ranges::any_of(shard.members, [&](const protocol::Member& member) {
+             return find_server(member.server) == nullptr;
+           });
+  };
+  return std::ranges::none_of(record_.shards, is_second_death) && survives(record_, victim);
 }
 
 protocol::Balance Simulation::balance() const {

@@ -63,10 +63,13 @@ class Simulation {
   /// An order can be long on its way. If the server that it admits and the shard's other member
   /// have both died meanwhile, that is two lost memories, though no fault could foresee it.
   bool admits_the_dead(const protocol::HeapRecord& record) const;
+  /// How many servers have lost their memory so far.
+  std::size_t deaths() const;
 
   Shape shape_;
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::uint64_t> capacities_;
+  std::size_t servers_started_ = 0;
   std::size_t owners_started_ = 0;
   protocol::HeapRecord record_;
 };

@@ -1,4 +1,6 @@
 // Servers that die, return and are replaced. Hazards 5 to 8, 12, 13 and 15.
+#include <ranges>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -128,6 +130,37 @@ TEST_F(HalfRepaired, TheClientDies) {
   reopen();
   finish_and_check();
 }
+
+/// Which of a move's three members dies, and whether the newcomer has been filled by then.
+class DeathInAMove : public Hazard,
+                     public ::testing::WithParamInterface<std::tuple<std::size_t, bool>> {};
+
+TEST_P(DeathInAMove, LosesNothing) {
+  const auto [member, filled] = GetParam();
+  start({.servers = 4, .shards = 1, .page_bytes = 64});
+  const std::size_t leaver = holder(0, 1);
+  sim.drain(leaver, true);
+  ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 3; }));
+  const std::size_t victim = holder(0, member);
+  const std::size_t newcomer = holder(0, 2);
+  const auto has_all = [&] {
+    return std::ranges::all_of(std::views::iota(Key{0}, kKeys),
+                               [&](Key key) { return stored(newcomer, key).has_value(); });
+  };
+  ASSERT_FALSE(has_all());
+  ASSERT_TRUE(!filled || eventually(has_all));
+  ASSERT_EQ(shard(0).members.size(), 3U);
+  sim.servers[victim] = nullptr;
+  put(0);
+  read_all();
+  ASSERT_TRUE(eventually(
+      [&] { return sim.healthy() && holder(0, 0) != leaver && holder(0, 1) != leaver; }));
+  audit(sim);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hazard, DeathInAMove,
+                         ::testing::Combine(::testing::Range<std::size_t>(0, 3),
+                                            ::testing::Bool()));
 
 TEST_F(Hazard, LosingBothCopiesIsDataLostForThatShardAlone) {
   start({.servers = 6, .shards = 6});
