@@ -17,6 +17,8 @@ constexpr Duration kComplaintsRememberedFor = 30s;
 /// Keeps an owner that reaches few servers from sending its shards to and fro without a pause.
 constexpr Duration kComplaintsFreshFor = 3s;
 constexpr double kLeastNominalBytes = 4096;
+/// A repair lasts as long as its busiest target, so spreading it comes before evening the pool out.
+constexpr double kIncomingWeight = 16;
 
 /// What a copy counts for besides its present size: new ones are empty, but will not stay so.
 double nominal_shard_bytes(Roster& roster) {
@@ -161,9 +163,9 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
     const bool crowded =
         server.settled_bytes() + static_cast<double>(bytes) > kCrowded * server.capacity();
     const bool narrow = peers.contains(id) || (peers.size() < width && !uses(server));
-    // Bytes on their way count twice, so that one loss is repaired by several servers at once.
-    const double load = load_of(server, nominal_bytes_) +
-                        static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
+    const double load =
+        load_of(server, nominal_bytes_) +
+        kIncomingWeight * static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
     const std::tuple rank(compromise, drew_complaints(server, kComplaintsRememberedFor),
                           shard.holds(id), crowded, !crowded && !narrow, load);
     const bool will_do = !compromise || need == Need::kDown ||
