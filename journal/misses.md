@@ -43,7 +43,7 @@ reads: 150 µs for each million a second on the link, up to 32 µs.
 Waits are polled conditions, so completing a fetch is one store. The first scheduler ran waiting tasks only
 when asked. Under a backlog the program's loop spawned 64 queries before it polled, replies sat unread for
 up to 5 ms, hedges fired, and the slower mode sustained itself. `spawn` now polls too. Flat out, that took
-the p99 from 1.7 ms to about 200 µs, with no loss of rate.
+the p99 from 1.7 ms to about 200 µs, with no clear change of rate.
 
 ## Where it stands
 
