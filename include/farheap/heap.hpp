@@ -56,7 +56,8 @@ class Heap {
   Heap& operator=(Heap&& other) noexcept;
   Heap(const Heap&) = delete;
   Heap& operator=(const Heap&) = delete;
-  /// Closes the heap. Call `close()` first to learn whether the last writes were saved.
+  /// Closes the heap. Call `close()` first to learn whether the last writes were saved. If the
+  /// caller still holds a guard on it, it is only flushed, and stays open until the process exits.
   ~Heap();
 
   /// The named container, made empty on first use. `arguments` go to its constructor.

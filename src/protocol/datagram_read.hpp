@@ -3,6 +3,7 @@
 //   request: u64 id | u16 count | count x (u64 container | u16 key length | key)
 //   reply:   u64 id | u16 count | u16 window | u8 load | count x item
 //   item:    u8 status | if found: u32 checksum | u32 length | value
+//                      | if too large: u32 length
 //
 // Items answer the request's keys in order. Nothing here allocates, and parsers borrow their input.
 #pragma once
@@ -49,6 +50,7 @@ struct ReadItem {
   ReadStatus status = ReadStatus::kAbsent;
   std::uint32_t checksum = 0;
   std::string_view value;
+  std::uint32_t large_bytes = 0;  // With `kUseStream`, so that the client can make room first.
 };
 
 /// How a server steers its clients.
@@ -122,11 +124,19 @@ class ReadReplyBuilder {
     --to_come_;
   }
 
+  void add_too_large(std::size_t value_bytes) {
+    if (size_ + sizeof(std::uint32_t) + to_come_ > buffer_.size())
+      return add_status(ReadStatus::kDeferred);
+    add_status(ReadStatus::kUseStream);
+    store(buffer_.data() + size_, static_cast<std::uint32_t>(value_bytes));
+    size_ += sizeof(std::uint32_t);
+  }
+
   /// Adds the value, or else says why not.
   void add_found(std::uint32_t checksum, std::string_view value) {
     const std::size_t bytes = kFoundHeaderBytes + value.size();
     if (value.size() > kMaxDatagramValueBytes) {
-      add_status(ReadStatus::kUseStream);
+      add_too_large(value.size());
     } else if (size_ + bytes + (to_come_ - 1) > buffer_.size()) {
       add_status(ReadStatus::kDeferred);
     } else {
@@ -163,9 +173,12 @@ class ReadReplyParser {
 
   /// Call it `count()` times. False if the reply is malformed.
   [[nodiscard]] bool next(ReadItem& item) {
-    item.value = {};
-    return reader_.get(item.status) && (item.status != ReadStatus::kFound ||
-                                        (reader_.get(item.checksum) && reader_.get(item.value)));
+    item = {};
+    if (!reader_.get(item.status)) return false;
+    if (item.status == ReadStatus::kUseStream)
+      return reader_.get(item.large_bytes) && item.large_bytes <= kMaxValueBytes;
+    return item.status != ReadStatus::kFound ||
+           (reader_.get(item.checksum) && reader_.get(item.value));
   }
 
  private:

@@ -194,7 +194,14 @@ std::shared_ptr<void> Engine::reserve(std::size_t bytes, Duration timeout) {
                                      format_bytes(bytes),
                                      format_bytes(store_.arena.limit_bytes())));
   }
-  const auto amount = static_cast<std::int64_t>(bytes);
+  return reserve_beside(bytes, 0, timeout);
+}
+
+std::shared_ptr<void> Engine::reserve_beside(std::size_t bytes, std::size_t object_bytes,
+                                             Duration timeout) {
+  const std::size_t evictable = evictable_bytes();
+  const std::size_t spare = evictable - std::min(evictable, 2 * object_bytes);
+  const auto amount = static_cast<std::int64_t>(std::min(bytes, spare));
   store_.arena.charge(amount);
   std::shared_ptr<void> held(this, [this, amount](void*) { store_.arena.charge(-amount); });
   background_.wake(*this);

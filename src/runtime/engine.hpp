@@ -37,6 +37,9 @@ class Engine final : private Job {
   Entry* allocate(const Allocation& wanted, Duration timeout, FunctionRef<bool()> give_up);
   /// Takes bytes from the budget until the result is destroyed, and evicts to make room for them.
   std::shared_ptr<void> reserve(std::size_t bytes, Duration timeout);
+  /// The same, but only as much as still lets an object of this size in.
+  std::shared_ptr<void> reserve_beside(std::size_t bytes, std::size_t object_bytes,
+                                       Duration timeout);
   /// For a thread that is about to wait: it takes a turn at eviction if that has fallen behind.
   void help_if_behind(Instant now);
   /// For an insert that found its partition full.

@@ -19,6 +19,10 @@ struct alignas(kCacheLineBytes) Fetch : client::Read {
   std::atomic<std::uint32_t> generation{0};
 };
 
+inline Fetch& as_fetch(client::Read& read) {
+  return static_cast<Fetch&>(read);  // NOLINT(*-static-cast-downcast)
+}
+
 class FetchPool {
  public:
   /// `count` is a power of two.

@@ -88,5 +88,16 @@ TEST_F(OrderingTest, AFreeDuringABarriersAttachmentsWaitsForTheNextBarrier) {
   eraser->released = true;
 }
 
+TEST_F(OrderingTest, AHeapThatEndsUnderAnotherHeapsWriteGuardIsStillFlushed) {
+  const HeapOptions options{.runtime = Runtime({.budget_bytes = std::size_t{8} << 20})};
+  {
+    const WritePin guard = space_of(heap()).write("key");
+    Heap other = Heap::open("other", options);
+    space_of(other).put("key", "value");
+  }
+  Heap other = Heap::open("other", options);
+  EXPECT_EQ(space_of(other).read("key").bytes(), "value");
+}
+
 }  // namespace
 }  // namespace farheap::testing

@@ -228,7 +228,7 @@ void Link::on_reply(std::string_view reply, Instant now) {
   for (Read* read : reads) {
     protocol::ReadItem item;
     intact = intact && parser.next(item);
-    if (!intact) item.status = protocol::ReadStatus::kNotServed;
+    if (!intact) item = {.status = protocol::ReadStatus::kNotServed};
     deliver(*read, item, now);
   }
 }
@@ -281,7 +281,7 @@ void Link::deliver(Read& read, const protocol::ReadItem& item, Instant now) {
     if ((found && !corrupt) || item.status == ReadStatus::kAbsent) {
       sink_.answered(read, found, item.value, now);
     } else {
-      sink_.needs_stream(read, item.status == ReadStatus::kUseStream);
+      sink_.needs_stream(read, item.large_bytes);
     }
   }
   read.release();

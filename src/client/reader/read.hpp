@@ -38,7 +38,8 @@ class ReadSink {
   /// A hint that `answered` is about to be called.
   virtual void expect(const Read& read) = 0;
   virtual void answered(Read& read, bool exists, std::string_view value, Instant now) = 0;
-  virtual void needs_stream(Read& read, bool too_large) = 0;
+  /// `value_bytes` is zero if it is not known.
+  virtual void needs_stream(Read& read, std::size_t value_bytes) = 0;
   virtual void corrupt(protocol::ServerId server, const Read& read) = 0;
   virtual void silent(protocol::ServerId server) = 0;
 };

@@ -69,7 +69,7 @@ void Reader::reroute(Read& read, const Link* avoid) {
     Link* link =
         read.retries.load(std::memory_order_relaxed) <= kMaxRetries ? choose(read, avoid) : nullptr;
     if (link != nullptr && link->enqueue(read)) return;
-    if (link == nullptr && read.claim()) sink_.needs_stream(read, false);
+    if (link == nullptr && read.claim()) sink_.needs_stream(read, 0);
   }
   read.release();
 }

@@ -2,6 +2,7 @@
 
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
@@ -18,12 +19,25 @@ void end(std::shared_ptr<OpenHeap>& heap, OpenHeap::Ending ending) {
   std::exchange(heap, nullptr)->close(ending);
 }
 
-void check_no_guards(OpenHeap& heap) {
+bool holds_guard_on(OpenHeap& heap) {
   const runtime::Store& store = heap.engine().store();
-  if (runtime::Scheduler::pins().holds_any_of(
-          [&](const runtime::Entry& entry) { return store.group_of(entry) == &heap; })) {
+  return runtime::Scheduler::pins().holds_any_of([&](const runtime::Entry& entry) {
+    return store.arena.whole().contains(&entry) && store.group_of(entry) == &heap;
+  });
+}
+
+void check_no_guards(OpenHeap& heap) {
+  if (holds_guard_on(heap)) {
     throw UsageError("a heap cannot close while the caller holds a guard on one of its objects");
   }
+}
+
+// A guard that outlives its heap still points into it, so the heap stays open until the exit.
+void abandon(std::shared_ptr<OpenHeap> heap) {
+  static Mutex mutex;
+  static auto* const abandoned = new std::vector<std::shared_ptr<OpenHeap>>;
+  const std::lock_guard lock(mutex);
+  abandoned->push_back(std::move(heap));
 }
 
 }  // namespace
@@ -71,12 +85,23 @@ Heap& Heap::operator=(Heap&& other) noexcept {
 Heap::~Heap() { close_quietly(); }
 
 void Heap::close_quietly() noexcept {
-  try {
-    close();
-  } catch (...) {
-    // The heap is left as after a crash.
-    if (heap_) end(heap_, OpenHeap::Ending::kKeep);
+  if (!heap_) return;
+  const bool guarded = holds_guard_on(*heap_);
+  const auto finish = [&] {
+    try {
+      guarded ? flush() : close();
+    } catch (...) {
+      // The heap is left as after a crash.
+      if (heap_ && !guarded) end(heap_, OpenHeap::Ending::kKeep);
+    }
+  };
+  // A task holds none of the caller's write guards, which may well be on another heap.
+  if (runtime::Scheduler::pins().write_pins() == 0) {
+    finish();
+  } else {
+    TaskGroup().spawn(finish);
   }
+  if (guarded) abandon(std::move(heap_));
 }
 
 void Heap::close() {

@@ -222,7 +222,8 @@ std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable
   const std::uint32_t serial = ++next_serial_;
   Object erasure{&space, std::string(key), serial, &pins == own_pins_};
   // An open write may be the one that unlinks this object.
-  pins.after_writes([this, object = std::move(erasure)]() mutable {
+  pins.after_writes([this, alive = pins.write_pins() > 1 ? heap_.shared_from_this() : nullptr,
+                     object = std::move(erasure)]() mutable {
     Space& erased_from = *object.space;
     {
       const std::lock_guard lock(lock_);

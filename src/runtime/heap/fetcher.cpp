@@ -12,11 +12,6 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kRememberedFailures = 64;
-constexpr std::size_t kMaxLargeInFlight = 16;
-
-Fetch& as_fetch(client::Read& read) {
-  return static_cast<Fetch&>(read);  // NOLINT(*-static-cast-downcast)
-}
 
 }  // namespace
 
@@ -157,7 +152,7 @@ void Fetcher::answered(client::Read& read, bool exists, std::string_view value, 
   if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
     install(fetch, *entry, exists, value, now);
   } else {
-    needs_stream(read, true);  // That path can wait for room.
+    needs_stream(read, std::max<std::size_t>(value.size(), 1));  // That path can wait for room.
   }
 }
 
@@ -204,81 +199,6 @@ void Fetcher::throw_if_failed(std::uint64_t hash, std::uint64_t after_serial) {
     if (failure.serial > after_serial && failure.hash == hash)
       std::rethrow_exception(failure.error);
   }
-}
-
-void Fetcher::needs_stream(client::Read& read, bool too_large) {
-  ++stream_reads_;
-  if (!too_large) return read_stream(as_fetch(read), false);
-  {
-    const std::lock_guard lock(mutex_);
-    waiting_large_.push_back(&as_fetch(read));
-  }
-  start_large_reads();
-}
-
-void Fetcher::start_large_reads() {
-  while (true) {
-    Fetch* fetch = nullptr;
-    {
-      const std::lock_guard lock(mutex_);
-      const std::size_t most = std::clamp<std::size_t>(
-          engine_.write_back_allowance() / latest_large_bytes_, 1, kMaxLargeInFlight);
-      if (waiting_large_.empty() || large_in_flight_ >= most) return;
-      ++large_in_flight_;
-      fetch = waiting_large_.front();
-      waiting_large_.pop_front();
-    }
-    read_stream(*fetch, true);
-  }
-}
-
-void Fetcher::read_stream(Fetch& fetch, bool large) {
-  const auto reply = [this, &fetch, large](std::exception_ptr error,
-                                           std::optional<std::string> value) {
-    if (!error) return on_stream_reply(fetch, large, std::move(value));
-    fail(fetch, std::move(error));
-    end_stream_read(large);
-  };
-  if (stopped_) {
-    engine_.background().loop().post([this, reply] { reply(heap_.outbox().failure(), {}); });
-  } else {
-    heap_.session().read(fetch.container, fetch.key, reply);
-  }
-}
-
-void Fetcher::on_stream_reply(Fetch& fetch, bool large, std::optional<std::string> value) {
-  const bool exists = value.has_value();
-  const Allocation wanted = allocation_for(fetch, exists ? value->size() : 0);
-  if (large) {
-    const std::lock_guard lock(mutex_);
-    latest_large_bytes_ = std::max(wanted.value_bytes + 1, latest_large_bytes_ / 4);
-  }
-  std::string bytes = std::move(value).value_or(std::string());
-  if (Entry* entry = engine_.try_allocate(wanted)) {
-    install(fetch, *entry, exists, bytes, Clock::now());
-    return end_stream_read(large);
-  }
-  engine_.background().spawn([this, &fetch, large, exists, wanted, bytes = std::move(bytes)] {
-    try {
-      Entry* entry = engine_.allocate(wanted, heap_.timeout(), [this] { return stopped_.load(); });
-      if (entry == nullptr) std::rethrow_exception(heap_.outbox().failure());
-      install(fetch, *entry, exists, bytes, Clock::now());
-    } catch (...) {
-      fail(fetch, std::current_exception());
-    }
-    end_stream_read(large);
-  });
-}
-
-void Fetcher::end_stream_read(bool large) {
-  if (large) {
-    {
-      const std::lock_guard lock(mutex_);
-      --large_in_flight_;
-    }
-    start_large_reads();
-  }
-  --stream_reads_;
 }
 
 void Fetcher::corrupt(protocol::ServerId server, const client::Read& read) {

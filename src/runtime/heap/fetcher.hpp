@@ -56,6 +56,12 @@ class Fetcher final : private client::ReadSink {
     std::uint64_t hash;
     std::exception_ptr error;
   };
+  struct StreamRead {
+    Fetch* fetch;
+    std::size_t value_bytes;
+    /// Budget for the buffers that a large value passes through.
+    std::shared_ptr<void> room;
+  };
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
 
   Start start(Space& space, const Wanted& object, Access access, Instant now);
@@ -66,14 +72,14 @@ class Fetcher final : private client::ReadSink {
   void fail(Fetch& fetch, std::exception_ptr error);
   void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
 
-  void start_large_reads();
-  void read_stream(Fetch& fetch, bool large);
-  void on_stream_reply(Fetch& fetch, bool large, std::optional<std::string> value);
-  void end_stream_read(bool large);
+  void start_sized_reads();
+  void read_stream(const StreamRead& read);
+  void on_stream_reply(const StreamRead& read, std::optional<std::string> value);
+  void end_stream_read(const StreamRead& read);
 
   void expect(const client::Read& read) override;
   void answered(client::Read& read, bool exists, std::string_view value, Instant now) override;
-  void needs_stream(client::Read& read, bool too_large) override;
+  void needs_stream(client::Read& read, std::size_t value_bytes) override;
   void corrupt(protocol::ServerId server, const client::Read& read) override;
   void silent(protocol::ServerId server) override;
 
@@ -87,10 +93,9 @@ class Fetcher final : private client::ReadSink {
   alignas(kCacheLineBytes) std::atomic<int> stream_reads_{0};
   std::mutex mutex_;
   std::deque<Failure> recent_failures_;
-  /// Large objects come a few at a time, because their buffers lie outside the budget.
-  std::deque<Fetch*> waiting_large_;
-  std::size_t large_in_flight_ = 0;
-  std::size_t latest_large_bytes_ = kMaxObjectBytes;
+  /// Reads of a known size go a few at a time, which bounds their buffers.
+  std::deque<StreamRead> waiting_sized_;
+  std::size_t sized_bytes_in_flight_ = 0;
 };
 
 }  // namespace farheap::runtime

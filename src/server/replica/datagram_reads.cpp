@@ -87,7 +87,7 @@ void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, const Lookup& lo
   } else if (object == nullptr || object->erased()) {
     reply.add_status(ReadStatus::kAbsent);
   } else if (object->value_bytes() > protocol::kMaxDatagramValueBytes) {
-    reply.add_status(ReadStatus::kUseStream);
+    reply.add_too_large(object->value_bytes());
   } else {
     reply.add_found(object->checksum(), object->value(gathered_));
   }

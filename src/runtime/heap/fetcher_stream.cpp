@@ -1,0 +1,93 @@
+// The fetches that go over a stream: large objects, and those that no datagram brought.
+#include <utility>
+
+#include "base/units.hpp"
+#include "runtime/heap/fetcher.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+// A value arrives in a frame, and is copied once more on its way to its entry.
+constexpr std::size_t kCopiesInTransit = 2;
+constexpr std::size_t kSmallestWorthReserving = kMiB;
+
+}  // namespace
+
+void Fetcher::needs_stream(client::Read& read, std::size_t value_bytes) {
+  ++stream_reads_;
+  const StreamRead wanted{.fetch = &as_fetch(read), .value_bytes = value_bytes};
+  if (value_bytes == 0) return read_stream(wanted);
+  {
+    const std::lock_guard lock(mutex_);
+    waiting_sized_.push_back(wanted);
+  }
+  start_sized_reads();
+}
+
+void Fetcher::start_sized_reads() {
+  while (true) {
+    StreamRead read{};
+    {
+      const std::lock_guard lock(mutex_);
+      if (waiting_sized_.empty() || sized_bytes_in_flight_ >= engine_.write_back_allowance() / 2)
+        return;
+      read = waiting_sized_.front();
+      waiting_sized_.pop_front();
+      sized_bytes_in_flight_ += read.value_bytes;
+    }
+    if (read.value_bytes < kSmallestWorthReserving) {
+      read_stream(read);
+      continue;
+    }
+    engine_.background().spawn([this, read]() mutable {
+      read.room = engine_.reserve_beside(kCopiesInTransit * read.value_bytes, read.value_bytes,
+                                         heap_.timeout());
+      read_stream(read);
+    });
+  }
+}
+
+void Fetcher::read_stream(const StreamRead& read) {
+  const auto reply = [this, read](std::exception_ptr error, std::optional<std::string> value) {
+    if (!error) return on_stream_reply(read, std::move(value));
+    fail(*read.fetch, std::move(error));
+    end_stream_read(read);
+  };
+  if (stopped_) {
+    engine_.background().loop().post([this, reply] { reply(heap_.outbox().failure(), {}); });
+  } else {
+    heap_.session().read(read.fetch->container, read.fetch->key, reply);
+  }
+}
+
+void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string> value) {
+  const bool exists = value.has_value();
+  std::string bytes = std::move(value).value_or(std::string());
+  const Allocation wanted = allocation_for(*read.fetch, bytes.size());
+  if (Entry* entry = engine_.try_allocate(wanted)) {
+    install(*read.fetch, *entry, exists, bytes, Clock::now());
+    return end_stream_read(read);
+  }
+  engine_.background().spawn([this, read, exists, wanted, bytes = std::move(bytes)] {
+    try {
+      Entry* entry = engine_.allocate(wanted, heap_.timeout(), [this] { return stopped_.load(); });
+      if (entry == nullptr) std::rethrow_exception(heap_.outbox().failure());
+      install(*read.fetch, *entry, exists, bytes, Clock::now());
+    } catch (...) {
+      fail(*read.fetch, std::current_exception());
+    }
+    end_stream_read(read);
+  });
+}
+
+void Fetcher::end_stream_read(const StreamRead& read) {
+  {
+    const std::lock_guard lock(mutex_);
+    sized_bytes_in_flight_ -= read.value_bytes;
+  }
+  start_sized_reads();
+  --stream_reads_;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,51 @@
+// The buffers that a large object passes through count against the budget.
+#include <absl/base/config.h>
+
+#include <fstream>
+#include <string>
+
+#include "base/units.hpp"
+#include "farheap/farheap.hpp"
+#include "support/pool_test.hpp"
+
+namespace farheap::testing {
+namespace {
+
+std::uint64_t status_bytes(const std::string& field) {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != field) {
+  }
+  std::uint64_t kib = 0;
+  status >> kib;
+  return kib * kKiB;
+}
+
+using LargeObjectTest = PoolTest;
+
+TEST_F(LargeObjectTest, ItsFirstFetchIntoAFullRuntimeStaysWithinTheBudget) {
+#if defined(ABSL_HAVE_ADDRESS_SANITIZER) || defined(ABSL_HAVE_THREAD_SANITIZER)
+  GTEST_SKIP() << "a sanitizer's own memory would be measured";
+#endif
+  constexpr std::size_t kBudgetBytes = 160 * kMiB;
+  constexpr std::size_t kLargeBytes = 32 * kMiB;
+  using Map = HashMap<std::uint64_t, std::string>;
+  {
+    Heap heap = Heap::open("large", {.runtime = Runtime({.budget_bytes = kBudgetBytes})});
+    heap.root<Map>("map").put(0, std::string(kLargeBytes, 'x'));
+    heap.close();
+  }
+  Heap heap = Heap::open("large", {.runtime = Runtime({.budget_bytes = kBudgetBytes})});
+  Map map = heap.root<Map>("map");
+  const std::string filler(8 * kKiB, 'y');
+  for (std::uint64_t key = 1; key <= kBudgetBytes / filler.size(); ++key) map.put(key, filler);
+  heap.flush();
+
+  const std::uint64_t full_bytes = status_bytes("VmRSS:");
+  std::ofstream("/proc/self/clear_refs") << "5";  // Resets the peak.
+  EXPECT_EQ(map.find(0)->size(), kLargeBytes);
+  EXPECT_LT(status_bytes("VmHWM:"), full_bytes + (kLargeBytes / 2));
+}
+
+}  // namespace
+}  // namespace farheap::testing
