@@ -42,7 +42,7 @@ class Pacer {
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
 
-  static constexpr Duration kJobGap = std::chrono::microseconds(250);
+  static constexpr Duration kJobGap = std::chrono::microseconds(60);
 
   void advance(Instant now, Duration poll_for);
   void check_for_rivals();
