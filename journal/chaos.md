@@ -66,7 +66,7 @@ damaged receive buffers and never the store. Its twin, which corrupts both copie
 | A flush that took 80 s, with a coordinator cut off | `hang`, once | Not proven: the nodes' logs were not kept then. It came with the errors above, and has not recurred since their fix. |
 | Filling a 96 MiB pool took up to 55 s | The full-pool tests' running time | Credit was granted in crumbs once a server was nearly full. |
 | Erasing failed with the budget pinned | `FullPool.WithAllLocalMemoryPinned…` | No room was kept for erasures. |
-| A tenth of the budget held values after a change of sizes | `FullPool.ReusesScatteredSmallHoles…` | Memory stayed committed with no live object in it. |
+| A tenth of the budget held values after a change of sizes | `FullPool.ReusesScatteredSmallHoles…` | Read misses kept borrowing the reserve, and took all the room that eviction made. |
 | Freeing a resident object waited for a stalled server | `WriteBackInFlight.*` | It queued behind write-back's bound. |
 | A heap never moved off a server that its owner could not reach | `unavailable`, twice, once in a 30-minute run | An earlier complaint barred a server from that heap for 30 s, which left no target. |
 | In a full pool, reads of a resident key took 8.5 s | `slow_miss`, with `--capacity 28MiB` | Each write waited 1 s for credit before `PoolFull`, and held its key meanwhile. |
@@ -77,7 +77,13 @@ What real processes added was the runtime: memory, guards and threads under stal
 
 ## What it cannot see
 
+Clean runs are evidence, not proof. Reading the runtime later found gaps in its ordering that an hour
+of runs had not hit (commits 8af56b0 and eceb3ee). Most need a crash inside one barrier, and a run
+has a crash every few seconds, not thousands a second. It also misses these outright:
+
+- Pointers stored in a `Vector` or a `Queue`. Only maps and nodes hold pointers here.
 - A save that no call reveals. Background eviction counts only where a later `is_local()` asks.
+- `size()` of a map, which no call checks.
 - A pop that a crash undoes although it was flushed: a chain is judged by its back and its links.
 - Time bounds during overlapping faults, which are not promised.
 - etcd restored from an old backup, and corruption. The fault tests force those, but chaos does not.
