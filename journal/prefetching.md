@@ -43,10 +43,10 @@ read dirty its nodes. That has not been built.
 
 ## A scan beside the main job
 
-With a 128 MiB cap and 2 M accesses a second, the first runtime gave the job a p99 of 100 ms beside a
-scan, nearly all of it spent waiting for local room. Making the scan recycle its own blocks looked
-like the cure, but gained nothing once eviction ran in short slices, which removed those stalls by
-itself. What remains is CPU: query threads poll the links, and so unseal the scan's replies too.
+The target is that a job at 2 M accesses a second keeps its p99 under 200 µs. **It is not met.** All
+runs had a 128 MiB cap and lasted 3 to 10 s. Two things go wrong.
+
+**Query threads unseal the scan's replies**, because they poll the links. Pacing the scan cures that:
 
 | Time between a link's bulk requests | Scan | The job's p50 |
 |---|---|---|
@@ -55,4 +55,21 @@ itself. What remains is CPU: query threads poll the links, and so unseal the sca
 | 150 µs | 0.65 GB/s | 67 µs |
 | None | 1.4–1.6 GB/s | 74–88 µs |
 
-These are runs of about 3 s. Their p99 says nothing, because it was 3.6 ms with no scan at all.
+**The scan uses up the free room that writers need.** Eviction must save dirty objects to make more,
+and meanwhile they wait. Without a scan the p99 was 119 to 156 µs in these runs.
+
+| Version | p99 with the scan |
+|---|---|
+| No pacing, eviction a block at a time | 100 ms |
+| Eviction in slices, 400 µs | 139 µs, with one second of seven over the budget |
+| 250 µs | 28, 31, 41 and 43 ms |
+| The same, with the scan recycling its own oldest blocks | 35 and 40 ms, then 2.3 ms with a lower floor |
+| 250 µs, with read misses limited to their reserve (what is shipped) | 334 and 652 µs |
+| The same, with recycling | 236 µs and 22 ms |
+| The same without recycling, at 500 µs | 11 ms |
+
+The first guess was that slicing had cured the stalls, from one good run. The stalls of about 50 ms
+matched the time that a borrowed block lives, and mostly went when read misses could no longer take
+all the room that eviction made. Recycling helped in some runs and not in others, so it was left out.
+A slower scan doing worse is not explained. The host was heavily loaded, and one run with no scan at
+all had a p99 of 3.6 ms, so the next step is to repeat the last three rows on a quiet machine.
