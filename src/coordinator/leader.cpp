@@ -157,7 +157,10 @@ void Leader::serve(LinkId link, const std::string& tenant,
   if (server != nullptr && server->assigned.copies_by_heap.contains(heap->id())) {
     repairer_.complain(*heap, *server);
   }
-  pool_.actions.send(link, HeapReply{.request = request.request, .record = heap->published});
+  // The owner is sent each change anyway, and a flood of complaints must stay cheap.
+  HeapReply reply{.request = request.request};
+  if (!pool_.roster.swamped()) reply.record = heap->published;
+  pool_.actions.send(link, std::move(reply));
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request) {

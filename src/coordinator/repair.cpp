@@ -97,7 +97,9 @@ void Repairer::complain(Heap& heap, Server& server) {
   pool_.roster.suspect(server);
   if (server.audible) {
     heap.complaints[server.id()].extend(pool_.now);
-    review(heap.id());
+    // In a flood of complaints, the sweep is soon enough.
+    pool_.unsettled.insert(heap.id());
+    if (!pool_.roster.swamped()) review(heap.id());
   } else {
     // The fault is not this heap's alone, and the roster will deal with it.
     heap.complaints.erase(server.id());

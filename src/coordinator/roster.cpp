@@ -16,6 +16,9 @@ constexpr Duration kAudibleFor = 2 * kHeartbeatInterval + 50ms;
 constexpr Duration kLongestTick = 100ms;
 /// How long a dead server that holds nothing stays in the status.
 constexpr Duration kRememberedFor = 10min;
+constexpr Duration kSuspectedFor = 2s;
+/// More servers than one cut-off owner has, and more than a rack.
+constexpr std::size_t kLeastSwampedServers = 24;
 
 /// Averages over about a second, however often heartbeats come.
 void blend(double& rate, std::uint64_t before, std::uint64_t after, double elapsed_s) {
@@ -112,7 +115,8 @@ void Roster::mention(const protocol::ServerAddress& named, Instant now) {
 }
 
 void Roster::suspect(Server& server) {
-  if (server.up() && server.silence >= policy_.server_timeout / 4) {
+  server.suspected_until = ticked_at_ + kSuspectedFor;
+  if (server.up() && !swamped() && server.silence >= policy_.server_timeout / 4) {
     set_liveness(server, Liveness::kDown, "is silent, and a client cannot reach it");
   }
 }
@@ -123,6 +127,7 @@ void Roster::declare_gone(Server& server, const std::string& reason) {
 
 void Roster::tick(Instant now) {
   count_silence(std::min(now - std::exchange(ticked_at_, now), kLongestTick), now);
+  count_suspects(now);
   for (auto& [id, server] : servers_) judge(server, now);
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
@@ -146,6 +151,17 @@ void Roster::count_silence(Duration elapsed, Instant now) {
       server.silence += 2 * audible >= up ? elapsed : elapsed / 4;
     }
   }
+}
+
+void Roster::count_suspects(Instant now) {
+  const auto suspects = static_cast<std::size_t>(std::ranges::count_if(
+      servers_, [&](const auto& entry) { return now < entry.second.suspected_until; }));
+  if (suspects < std::max(kLeastSwampedServers, servers_.size() / 4)) return;
+  if (!swamped()) {
+    actions_.events.push_back(fmt::format(
+        "clients cannot reach {} servers, so the pool is taken to be overloaded", suspects));
+  }
+  swamped_until_ = now + kSuspectedFor;
 }
 
 void Roster::judge(Server& server, Instant now) {

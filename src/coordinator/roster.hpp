@@ -54,6 +54,7 @@ struct Server {
   Instant joined_at;
   Instant heard_at;
   Instant probe_at;
+  Instant suspected_until;  // A client has lately failed to reach it.
   Duration silence{};
   protocol::Heartbeat latest;  // Less its heaps.
   std::unordered_map<HeapId, protocol::HeapReport> heaps;
@@ -84,6 +85,9 @@ class Roster {
   void mention(const protocol::ServerAddress& named, Instant now);
   /// A client cannot reach it.
   void suspect(Server& server);
+  /// So many servers are suspected at once that overload is likelier than failure. Replacing them
+  /// would only add to it.
+  bool swamped() const { return ticked_at_ < swamped_until_; }
   void declare_gone(Server& server, const std::string& reason);
   void tick(Instant now);
 
@@ -98,6 +102,7 @@ class Roster {
  private:
   void set_liveness(Server& server, Liveness liveness, const std::string& reason);
   void count_silence(Duration elapsed, Instant now);
+  void count_suspects(Instant now);
   void judge(Server& server, Instant now);
 
   const Policy& policy_;
@@ -105,6 +110,7 @@ class Roster {
   std::map<ServerId, Server> servers_;
   std::vector<ServerId> changes_;
   Instant ticked_at_;
+  Instant swamped_until_;
 };
 
 /// How IDs appear in logs, status and store keys.

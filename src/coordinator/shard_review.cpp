@@ -19,6 +19,7 @@ using protocol::Shard;
 
 /// How long complaints about a server that the coordinator hears must last to be believed.
 constexpr Duration kComplaintsBelievedAfter = 2s;
+constexpr Duration kWhenSwamped = 20s;
 
 class Review {
  public:
@@ -45,7 +46,8 @@ class Review {
 
   bool lasting(const std::map<ServerId, Streak>& streaks, ServerId id) const {
     const auto found = streaks.find(id);
-    return found != streaks.end() && found->second.length(pool_.now) >= kComplaintsBelievedAfter;
+    const Duration patience = pool_.roster.swamped() ? kWhenSwamped : kComplaintsBelievedAfter;
+    return found != streaks.end() && found->second.length(pool_.now) >= patience;
   }
 
   bool failed(const Member& member) const {

@@ -163,6 +163,27 @@ TEST_F(Failure, ShardsDoNotMoveToAServerThatTheOwnerCannotReachEither) {
   EXPECT_EQ(record(heap).epoch, 1U);
 }
 
+TEST_F(Failure, ComplaintsAboutMuchOfALargePoolAreTakenForOverload) {
+  start(40);
+  std::vector<HeapId> heaps;
+  for (const char* name : {"a", "b", "c", "d"}) heaps.push_back(open(name));
+  const std::set<ServerId> slow = members(heaps[0]);
+  const auto everyone_complains = [&] {
+    for (const HeapId each : heaps) {
+      for (const ServerId id : members(each)) {
+        send(ReportUnreachable{.owner = owner(each), .server = id});
+      }
+    }
+  };
+  run_for(10s, everyone_complains);
+  for (const HeapId each : heaps) EXPECT_EQ(record(each).epoch, 1U);
+
+  // A real death is still acted on.
+  server(*slow.begin()).state = State::kPaused;
+  run_for(4s, everyone_complains);
+  EXPECT_FALSE(members(heaps[0]).contains(*slow.begin()));
+}
+
 TEST_F(Failure, NobodyIsCondemnedByAStallOfTheCoordinator) {
   start(8);
   heap = open("a");
