@@ -94,6 +94,28 @@ The repair headroom needs no rule for each server. The others can absorb server 
 used(f) ≤ Σ (capacity − used) over the others, which rearranges to: all the data fits without f. So there
 is one budget, set by the largest server. [Credit](credit.md) tells why it then needed an eighth more.
 
+## Noticing that etcd went back
+
+Rebuilding from the servers fails when both holders of a newer record are silent: an open found a stale
+copy, or made a second heap. That was first written down as beyond repair, but the other servers can
+remember that there was more. Only the last option here was built.
+
+| Option | Verdict |
+|---|---|
+| Every new leader waits while two servers are silent | It stops opens after an ordinary double failure, and an empty etcd does not say whom to wait for. |
+| Every server keeps the list of servers, with its version | It misses a backup taken since the list last changed. It also costs the square of the pool: about 30 MB a change at 1,000 servers. |
+| Coordinators watch for the claim going back | Whatever destroys etcd often restarts them too. |
+| A number in the claim, raised after any change, and kept with the list by 16 servers | Chosen. It needs no new key, and an idle pool sends nothing. |
+
+The number stands still during the wait, or a leader that restarted would find etcd caught up and stop
+waiting. Afterwards it leaps, so that a late sleeper's roll proves nothing twice. Repairs and closes wait
+as well as opens: an edit to the old record forks it, and the stale side could win the vote.
+
+The first version listed only servers, and waited for an operator whenever two were dead, since dead
+holders are just when an old copy would be served without a word. In 21 of 4,000 simulated seeds that
+stopped the pool for good; in the seven that were traced, servers had died soon after the restore. So the roll
+also lists each heap's epoch, at 16 bytes a heap, and the dead are excused when no record is missing.
+
 ## Small things that cost time
 
 - CLI11 applies an option's environment variable for every subcommand, chosen or not. With shared fields,

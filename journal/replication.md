@@ -92,8 +92,9 @@ those were faults beyond the promises, which the simulator now avoids. The rest:
 Five of the six were in failure detection and clean-up, and none in streams or levelling. The guess had
 been the reverse.
 
-One hole has no fix. If etcd goes back while every holder of the newer record is silent, that looks
-exactly like an ordinary failure under the old record.
+One hole seemed to have no fix. If etcd goes back while every holder of the newer record is silent, that
+looks exactly like an ordinary failure under the old record. Other nodes can tell the two apart: see
+[the roll](coordinator.md#noticing-that-etcd-went-back).
 
 ## What a write costs
 

@@ -109,6 +109,8 @@ void Coordinator::from_node(LinkId id, Link& link, protocol::ControlMessage mess
     close(id);
   } else if (auto* beat = std::get_if<protocol::Heartbeat>(&message)) {
     heartbeat(*server, std::move(*beat));
+  } else if (auto* roll = std::get_if<protocol::Roll>(&message)) {
+    roll_call_.remember(std::move(*roll), leader_ ? &leader_->pool() : nullptr);
   } else if (leader_) {
     leader_->from_server(*server, std::move(message));
   }
@@ -151,6 +153,7 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
                                          election_.take_entries());
       actions_.events.push_back(
           fmt::format("leading, with {} heaps", leader_->pool().catalog.names().size()));
+      roll_call_.begin_term(leader_->pool(), election_.step_id(), election_.roll_number());
       break;
     case Election::Outcome::kCommitted:
       leader_->pool().catalog.batch_committed();
@@ -170,7 +173,10 @@ void Coordinator::tick(Instant now) {
   now_ = now;
   roster_.tick(now);
   audible_ = roster_.audible_count();
-  if (leader_) leader_->tick();
+  if (!leader_) return;
+  roll_call_.tick(leader_->pool(), election_.roll_number());
+  election_.raise_roll_number(roll_call_.number());
+  leader_->tick();
 }
 
 Actions Coordinator::take_actions() {

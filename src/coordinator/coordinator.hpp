@@ -15,6 +15,7 @@
 #include "coordinator/actions.hpp"
 #include "coordinator/election.hpp"
 #include "coordinator/policy.hpp"
+#include "coordinator/roll_call.hpp"
 #include "coordinator/roster.hpp"
 #include "coordinator/status.hpp"
 
@@ -71,6 +72,7 @@ class Coordinator {
   Actions actions_;
   Roster roster_;
   Election election_;
+  RollCall roll_call_;
   std::unique_ptr<Leader> leader_;
   std::map<LinkId, Link> links_;
   std::size_t audible_ = 0;  // As of the last tick.

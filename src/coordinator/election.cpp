@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <iterator>
 #include <utility>
 
@@ -16,16 +17,18 @@ constexpr Duration kPulseInterval = 400ms;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kTakeOverAfter = 2s;
 
-/// A claim reads "ADDRESS AUDIBLE RUN STEP".
+/// A claim reads "ADDRESS AUDIBLE RUN STEP ROLL".
 struct Claimant {
   std::string name;
   std::size_t audible = 0;
+  std::uint64_t roll = 0;
 };
 
 Claimant parse_claim(const std::string& claim) {
   const std::vector<std::string> words = absl::StrSplit(claim, ' ');
   Claimant claimant{words.front()};
   if (words.size() < 2 || !absl::SimpleAtoi(words[1], &claimant.audible)) claimant.audible = 0;
+  if (words.size() < 5 || !absl::SimpleAtoi(words[4], &claimant.roll)) claimant.roll = 0;
   return claimant;
 }
 
@@ -38,13 +41,15 @@ std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> write
                                                    std::size_t audible, Instant now) {
   if (in_flight_) return std::nullopt;
   const bool claims = phase_ != Phase::kStandby || should_take_over(audible, now);
-  const bool urgent = !pending_ && (!writes.empty() || (claims && phase_ != Phase::kLeading));
+  const bool has_news = !writes.empty() || roll_number_ > roll_number();
+  const bool urgent = !pending_ && (has_news || (claims && phase_ != Phase::kLeading));
   if (!urgent && now < due_at_) return std::nullopt;
   if (!pending_) {
     pending_.emplace();
     if (claims) {
       pending_->expected_claim = claim_.value_or("");
-      pending_->new_claim = fmt::format("{} {} {:x} {}", name_, audible, run_, ++steps_);
+      pending_->new_claim = fmt::format("{} {} {:x} {} {}", name_, audible, run_, ++steps_,
+                                        std::max(roll_number(), roll_number_));
       pending_->writes = std::move(writes);
     }
     if (claims && phase_ != Phase::kLeading) {
@@ -87,6 +92,7 @@ Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant no
     return step_applied(std::move(*reply), request.read_from.has_value());
   }
   entries_.clear();
+  roll_number_ = 0;
   if (phase_ != Phase::kStandby) outheard_since_ = now;
   return std::exchange(phase_, Phase::kStandby) == Phase::kLeading ? Outcome::kDeposed
                                                                    : Outcome::kNothing;
@@ -107,5 +113,7 @@ bool Election::store_reachable(Instant now) const {
 }
 
 std::string Election::leader() const { return parse_claim(claim_.value_or("")).name; }
+
+std::uint64_t Election::roll_number() const { return parse_claim(claim_.value_or("")).roll; }
 
 }  // namespace farheap::coordinator

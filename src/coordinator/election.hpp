@@ -39,6 +39,12 @@ class Election {
   bool store_reachable(Instant now) const;
   /// The address in the last claim seen.
   std::string leader() const;
+  /// The roll number in the last claim seen. Each claim carries it on.
+  std::uint64_t roll_number() const;
+  /// Makes later claims carry at least this number, until this coordinator stops leading.
+  void raise_roll_number(std::uint64_t number) { roll_number_ = number; }
+  /// Differs for each step of each coordinator.
+  std::uint64_t step_id() const { return run_ + steps_; }
 
  private:
   enum class Phase : std::uint8_t { kStandby, kLoading, kLeading };
@@ -49,6 +55,7 @@ class Election {
   std::string name_;
   std::uint64_t run_;
   std::uint64_t steps_ = 0;
+  std::uint64_t roll_number_ = 0;
   Phase phase_ = Phase::kStandby;
   std::optional<std::string> claim_;  // The last one seen.
   std::optional<StoreRequest> pending_;

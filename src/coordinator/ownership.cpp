@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/placement.hpp"
+#include "coordinator/roll_call.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -88,6 +89,7 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
                                protocol::kMaxNameBytes));
   }
+  if (!pool.awaited.empty()) return refusal(Verdict::kRetry, describe_wait(pool));
   const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
   if (heaps.size() > 1) {
     return refusal(Verdict::kInvalid,
@@ -181,6 +183,11 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
 }
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request) {
+  // Closing edits the record, and an edit to an old one could outvote the newer.
+  if (!request.destroy && !pool.awaited.empty()) {
+    pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, describe_wait(pool)});
+    return;
+  }
   if (request.destroy) {
     pool.catalog.remove(heap);
   } else if (heap.record.owner_token != 0) {

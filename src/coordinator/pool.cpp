@@ -28,6 +28,7 @@ std::uint64_t Pool::heap_bytes(const Heap& heap, bool with_credit) const {
 }
 
 bool Pool::confirmed(const Heap& heap) const {
+  if (!awaited.empty()) return false;
   return std::ranges::all_of(heap.record.servers, [&](const protocol::ServerAddress& named) {
     const Server* server = roster.find(named.server);
     return server == nullptr || !server->up() ||

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <random>
 #include <set>
+#include <string>
 
 #include "coordinator/catalog.hpp"
 #include "coordinator/policy.hpp"
@@ -25,6 +27,10 @@ struct Pool {
   /// Heaps that a server holds and the store lacks, with that server. Any of them may bear the name
   /// that a client is about to create.
   std::set<std::pair<HeapId, ServerId>> unrecovered;
+  /// After the store has gone back: the servers, with their addresses, that may hold what it lost.
+  /// Until this is empty no heap opens and no shard moves.
+  std::map<ServerId, std::string> awaited;
+  bool forgot_awaited = false;  // An operator has given up on one of them.
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -101,6 +102,16 @@ struct WantRecord {
 struct RecordUpdate {
   HeapRecord record;
   FARHEAP_FIELDS(record)
+};
+
+/// To a server: keep the last one, send it to every coordinator at once, and send it again on each
+/// new link, between `Join` and the heartbeat. It is how a leader learns that etcd has gone back.
+struct Roll {
+  std::uint64_t term = 0;              // Of the leader that made it.
+  std::uint64_t number = 0;            // etcd has held this number, which only rises.
+  std::vector<ServerAddress> servers;  // All that may hold a record.
+  std::map<HeapId, Epoch> heaps;       // The epoch of each heap's stored record.
+  FARHEAP_FIELDS(term, number, servers, heaps)
 };
 
 struct TenantAllowance {

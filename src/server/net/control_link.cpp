@@ -56,10 +56,14 @@ void ControlLink::dial(Link& link) {
       .on_open = [this, &link] { join(link); },
       .on_frame =
           [this, &link](std::string_view frame) {
-            if (auto message = protocol::decode_control(frame)) {
-              on_message_(std::move(*message));
-            } else {
+            auto message = protocol::decode_control(frame);
+            if (!message) {
               lose(link, "it sent a message that this version cannot read");
+            } else if (std::holds_alternative<protocol::Roll>(*message)) {
+              roll_ = frame;
+              broadcast(roll_);
+            } else {
+              on_message_(std::move(*message));
             }
           },
       .on_close = [this,
@@ -73,6 +77,7 @@ void ControlLink::join(Link& link) {
   // The other links hear of the latest changes first, so that all of them go on from one report.
   beat();
   link.connection->send(protocol::encode_control(join_));
+  if (!roll_.empty()) link.connection->send(roll_);
   link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
   link.joined = true;
   link.complained = false;

@@ -52,6 +52,7 @@ class ControlLink {
   const protocol::Join join_;
   const OnMessage on_message_;
   Reporter reporter_;
+  std::string roll_;  // The frame of the last `Roll`, if any.
   transport::EventLoop loop_;
   std::list<Link> links_;
   transport::Timer heartbeat_;

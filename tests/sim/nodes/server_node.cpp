@@ -29,6 +29,7 @@ void ServerNode::join(const std::string& coordinator) {
   coordinator_links_[link] = coordinator;
   const protocol::Join join{id(), address(), address(), holdings_.capacity_bytes(), 1};
   network().send(link, protocol::encode_control(join));
+  if (roll_) network().send(link, protocol::encode_control(*roll_));
   network().send(link, protocol::encode_control(reporter_.full_heartbeat()));
 }
 
@@ -57,7 +58,13 @@ void ServerNode::on_accept(Socket socket, const std::string& peer_address) {
 void ServerNode::on_frame(Socket socket, std::string_view frame) {
   replica_.tick(world().now());
   if (coordinator_links_.contains(socket)) {
-    replica_.on_control(protocol::decode_control(frame).value());
+    protocol::ControlMessage message = protocol::decode_control(frame).value();
+    if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
+      roll_ = *roll;
+      tell_coordinators(message);
+    } else {
+      replica_.on_control(std::move(message));
+    }
   } else {
     replica_.on_frame(socket, frame);
   }

@@ -61,6 +61,7 @@ class ServerNode final : public Process, private server::Outputs {
   Instant busy_until_;
   bool work_due_ = false;
   bool tick_due_ = false;
+  std::optional<protocol::Roll> roll_;
   bool report_due_ = false;
 };
 
