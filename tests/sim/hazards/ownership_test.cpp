@@ -79,7 +79,15 @@ TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {
   const auto levelled = [&](std::size_t server, Key key) {
     return sim.servers[server]->version(sim.record().heap, key).owner_epoch == 2;
   };
+  // Each server gets the first key and no more, however the frames bunch up.
+  sim.network.after_each_frame([&] {
+    for (const std::size_t server : {leading, lagging}) {
+      if (levelled(server, keys.front()))
+        sim.network.block(owner->address(), server_address(server));
+    }
+  });
   ASSERT_TRUE(eventually([&] { return levelled(leading, keys.front()); }));
+  sim.network.after_each_frame({});
   sim.network.block(owner->address(), "*");
   ASSERT_FALSE(levelled(leading, keys.back()) || levelled(lagging, keys.back()));
   crash_owner();

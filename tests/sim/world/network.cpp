@@ -104,6 +104,7 @@ bool Network::deliver_one(Socket to) {
   } else if (kind == Segment::Kind::kFrame) {
     world_.witness(frame);
     process->on_frame(to, frame);
+    if (after_frame_) after_frame_();
   } else {
     close(to);
     process->on_close(to);

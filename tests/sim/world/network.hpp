@@ -42,6 +42,9 @@ class Network {
   /// Breaks every stream of a host, as a middlebox might. Its peers still get what it had sent.
   void reset_streams(const std::string& address);
 
+  /// Runs after each frame is delivered, so a fault can fall between two that arrive together.
+  void after_each_frame(std::function<void()> task) { after_frame_ = std::move(task); }
+
   Socket dial(const Process& from, const std::string& to);
   void send(Socket socket, std::string frame);
   void close(Socket socket);
@@ -80,6 +83,7 @@ class Network {
 
   World& world_;
   Weather weather_;
+  std::function<void()> after_frame_;
   std::map<std::string, Process*> hosts_;
   std::map<Socket, End> ends_;
   Socket last_socket_ = 1;
