@@ -44,7 +44,12 @@ bool call_roll(Pool& pool, const protocol::Roll& roll) {
   std::erase_if(pool.awaited, [&](const auto& entry) {
     // This keeps it in the status, and lets an operator forget it.
     pool.roster.mention({entry.first, entry.second}, pool.now);
-    return accounted_for(pool, pool.roster.at(entry.first));
+    Server& server = pool.roster.at(entry.first);
+    // Its successor may have been silent when it was first mentioned.
+    if (server.link == 0 && !server.superseded) {
+      server.superseded = pool.roster.hears_at(entry.second);
+    }
+    return accounted_for(pool, server);
   });
   // The dead will never answer, so they need an operator only if something is missing.
   const bool all_dead = std::ranges::all_of(pool.awaited, [&](const auto& entry) {

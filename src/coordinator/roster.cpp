@@ -108,9 +108,7 @@ void Roster::mention(const protocol::ServerAddress& named, Instant now) {
   server.about.server = named.server;
   server.about.address = named.address;
   server.heard_at = now;
-  server.superseded = std::ranges::any_of(servers_, [&](const auto& entry) {
-    return entry.second.audible && entry.second.about.address == named.address;
-  });
+  server.superseded = hears_at(named.address);
   servers_.emplace(named.server, std::move(server));
 }
 
@@ -207,6 +205,12 @@ Server* Roster::find(ServerId id) {
 std::size_t Roster::audible_count() const {
   return static_cast<std::size_t>(
       std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.audible; }));
+}
+
+bool Roster::hears_at(const std::string& address) const {
+  return std::ranges::any_of(servers_, [&](const auto& entry) {
+    return entry.second.audible && entry.second.about.address == address;
+  });
 }
 
 std::vector<ServerId> Roster::take_changes() { return std::exchange(changes_, {}); }

@@ -96,6 +96,7 @@ class Roster {
   Server& at(ServerId id) { return servers_.at(id); }
   std::map<ServerId, Server>& servers() { return servers_; }
   std::size_t audible_count() const;
+  bool hears_at(const std::string& address) const;
   /// The servers whose liveness has changed since the last call.
   std::vector<ServerId> take_changes();
 
