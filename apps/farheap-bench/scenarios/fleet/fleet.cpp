@@ -17,9 +17,9 @@ using Phase = Report (Phases::*)();
 
 Phase phase_named(const std::string& name) {
   const std::map<std::string, Phase> phases{
-      {"balance", &Phases::balance}, {"idle", &Phases::idle}, {"serve", &Phases::serve},
-      {"kill", &Phases::kill},       {"join", &Phases::join}, {"drain", &Phases::drain},
-      {"fill", &Phases::fill}};
+      {"balance", &Phases::balance}, {"idle", &Phases::idle},  {"serve", &Phases::serve},
+      {"kill", &Phases::kill},       {"join", &Phases::join},  {"drain", &Phases::drain},
+      {"fill", &Phases::fill},       {"pause", &Phases::pause}};
   const auto found = phases.find(name);
   if (found == phases.end()) throw InvalidArgument("--phases has no '" + name + "'");
   return found->second;

@@ -157,7 +157,7 @@ Report Phases::serve() {
   return outcome.traffic(workload_.seconds).merge(cores);
 }
 
-Report Phases::kill() {
+Report Phases::fail(int signal) {
   const Outcome rehearsal = clients_.serve(0.7, Clock::now() + 500ms);
   const ClusterStatus before = pool_.status();
   const Instant killed = Clock::now() + 1s;
@@ -168,7 +168,7 @@ Report Phases::kill() {
   const ServerSummary held = server_at(before, pool_.address(NodeKind::kServer, victim));
   // Just before the probes, so that none can finish on the living server.
   std::this_thread::sleep_until(killed - 5ms);
-  signal_server(pool_, victim, SIGKILL);
+  signal_server(pool_, victim, signal);
   const Duration early = killed - Clock::now();
   Outcome outcome = serving.get();
   Report report = Report().set("shards", held.shards).set("killed_before_probe_ms", to_ms(early));

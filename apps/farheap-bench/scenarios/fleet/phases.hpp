@@ -1,9 +1,8 @@
 // The things that `fleet` does to a loaded pool, each of which reports its own figures.
 #pragma once
 
-#include <cstdint>
+#include <csignal>
 #include <functional>
-#include <optional>
 
 #include "cluster/local_cluster.hpp"
 #include "scenarios/fleet/clients.hpp"
@@ -19,7 +18,9 @@ class Phases {
   Report balance();
   Report idle();
   Report serve();
-  Report kill();
+  Report kill() { return fail(SIGKILL); }
+  /// The server falls silent, as if its machine had vanished.
+  Report pause() { return fail(SIGSTOP); }
   Report join();
   Report drain();
   Report fill();
@@ -27,6 +28,7 @@ class Phases {
  private:
   using Test = std::function<bool(const cluster::ClusterStatus&)>;
 
+  Report fail(int signal);
   /// Serves until the pool passes the test. Sets `name` to the seconds since `since`, if it does.
   Outcome serve_until(const Test& test, Instant since, const char* name, Report& report);
   /// The CPUs that each kind of process keeps busy during `work`.
