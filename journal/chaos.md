@@ -75,6 +75,14 @@ No run has seen a lost, stale or torn value without a planted bug. The [simulato
 ran first and had already found the protocol's faults, which it reaches thousands of times faster.
 What real processes added was the runtime: memory, guards and threads under stalls.
 
+Three runs of 30 minutes were started, each with a new seed.
+
+| Seed | Commit | Result |
+|---|---|---|
+| 30 | 2a05c22 | 7 `unavailable` in one episode: the heap that never moved, above. a504ba5 fixed it. |
+| 31 | 0c092df | It failed after 9 minutes with one violation, when another program had taken all of the machine's ephemeral ports and no server could start. Runs have had their own network namespace since. |
+| 32 | 38d0271 | No violation in 714 faults, 245 opens and 40.1 M calls. The longest miss took 0.97 s, and the longest flush 2.3 s. |
+
 ## What it cannot see
 
 Clean runs are evidence, not proof. Reading the runtime later found gaps in its ordering that an hour
