@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <limits>
+#include <map>
 
 #include "fuzzer.hpp"
 #include "protocol/wire.hpp"
@@ -63,6 +64,10 @@ class Arbitrary {
   void fill(std::vector<T>& items) {
     items.resize(below(6));
     for (T& item : items) fill(item);
+  }
+  template <class K, class V>
+  void fill(std::map<K, V>& items) {
+    for (std::size_t left = below(6); left > 0; --left) fill(items[make<K>()]);
   }
   template <class T, std::size_t N>
   void fill(std::array<T, N>& items) {

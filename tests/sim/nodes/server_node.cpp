@@ -63,7 +63,7 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
       roll_ = *roll;
       tell_coordinators(message);
     } else {
-      replica_.on_control(std::move(message));
+      replica_.on_control(message);
     }
   } else {
     replica_.on_frame(socket, frame);
