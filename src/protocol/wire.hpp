@@ -154,7 +154,9 @@ class WireReader {
     items.clear();
     return get_each([&] {
       K key{};
-      return get(key) && get(items[std::move(key)]);
+      // Keys come in order, once each, so a map has only one encoding.
+      return get(key) && (items.empty() || items.rbegin()->first < key) &&
+             get(items[std::move(key)]);
     });
   }
   template <class T, std::size_t N>

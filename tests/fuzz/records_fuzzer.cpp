@@ -41,6 +41,8 @@ void check_read_reply(std::string_view input) {
     if (!parser.next(item)) return;
     if (item.status == protocol::ReadStatus::kFound) {
       builder.add_found(item.checksum, item.value);
+    } else if (item.status == protocol::ReadStatus::kUseStream) {
+      builder.add_too_large(item.large_bytes);
     } else {
       builder.add_status(item.status);
     }
