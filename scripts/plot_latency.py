@@ -40,7 +40,7 @@ def main() -> None:
             parser.error(f"{path} does not end in a main-job result: {error!r}")
         axes.plot([rate for rate, _ in points], [p99 for _, p99 in points], "o-", label=store)
     axes.axhline(BUDGET_US, color="grey", linestyle="--", label=f"budget, {BUDGET_US} µs")
-    axes.set(xscale="log", yscale="log", ylim=(10, 10_000))
+    axes.set(xscale="log", yscale="log", ylim=(5, 5_000))
     axes.set(xlabel="Millions of accesses a second, offered", ylabel="Query p99 (µs)")
     for axis in (axes.xaxis, axes.yaxis):
         axis.set_major_formatter(StrMethodFormatter("{x:g}"))
