@@ -72,7 +72,8 @@ one cache line. The table is transposed so that each hot key has its own.
 
 ## The baselines
 
-Both are driven by the same generator and checker. These are single 3 s runs at full size.
+Both are driven by the same generator and checker. These were their first 3 s runs at full size, on
+a busy machine. On an idle one memcached does hold 0.5 M/s.
 
 | Store | Flat out | Within the budget | An earlier prototype, flat out |
 |---|---|---|---|
