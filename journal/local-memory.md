@@ -20,14 +20,14 @@ they like, and eviction has to keep up with 1.5 million misses a second.
 built both ways, and there size classes won ([server-store.md](server-store.md)): it has no eviction, so
 its copying buys nothing, while here the copy *is* the promotion.
 
-Measured, resident values are 73–75% of the main job's cap.
+Measured, resident values were 73–75% of the main job's cap, and 71% once eviction was given more slack.
 
 ## Pins
 
 A count in the header makes every read a write to a shared line. Hazard pointers alone make every write
 scan all threads. So an object uses the count until it has been read 15 times running, and then turns
-biased. A cached read takes about the same time on 8 threads as on one. It is 24–30 ns, not the 15 ns that
-was hoped for; the fenced store of the hazard pointer is the suspect, but that was not isolated.
+biased. A cached read first took 30 ns, on one thread or eight. A path for 8-byte keys, with the guard built in
+place, brought one thread to 16 ns. The fenced store of the hazard pointer is probably much of what is left.
 `membarrier` would remove it, at the price of interrupting every core for each freed segment.
 
 ## What went wrong
@@ -64,5 +64,5 @@ Asking for two hits before promotion gained nothing. The whole range is a few pe
 
 ## Still weak
 
-Objects that keep changing size leave dead bytes in the main queue. Before segments that are a third waste
-were swept early, values filled only 40–53% of the cap in `farheap-bench churn`.
+Objects that keep changing size leave dead bytes in the main queue. In `farheap-bench churn`, values filled
+40–53% of the cap when segments were swept early at half waste, and still only half at a third.

@@ -47,6 +47,10 @@ the p99 from 1.7 ms to about 200 µs, with no clear change of rate.
 
 ## Where it stands
 
+The tuning above used 2 s runs, and they flattered it: they held 5 to 7 M/s, but of three 60 s runs at
+5 M/s none kept enough of its seconds within the budget. The p99 sits at 150–220 µs over a wide range of
+rates, so a small drift of the host decides a run.
+
 Flat out, a query thread's time is about a quarter hits, a sixth the benchmark's own generator and checker, a
 quarter the miss path in user space, and a fifth the kernel and cipher. No function is above 8%. What is left
 is cache lines crossing cores, so the next step would be a design in which fewer do, such as handing each
