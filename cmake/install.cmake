@@ -48,6 +48,9 @@ if(PROJECT_IS_TOP_LEVEL)
   # A memory server needs none of these. `farheap cluster up` and linking the library do.
   set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
       "etcd-server, libabsl-dev, libboost-context-dev, libcsv-dev, libfmt-dev, libisal-dev, libssl-dev")
+  if(FARHEAP_HAVE_IPSEC_MB)
+    string(APPEND CPACK_DEBIAN_PACKAGE_RECOMMENDS ", libipsec-mb-dev")
+  endif()
   set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
                                          ${PROJECT_SOURCE_DIR}/packaging/prerm)
   set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

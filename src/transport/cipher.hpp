@@ -2,19 +2,18 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string_view>
 
 #include "transport/channel.hpp"
-#include "transport/openssl.hpp"
+#include "transport/gcm.hpp"
 
 namespace farheap::transport {
 
-inline constexpr std::size_t kTagBytes = 16;
-
 class Cipher {
  public:
-  explicit Cipher(const ChannelKeys::Key& key);
+  explicit Cipher(const ChannelKeys::Key& key) : gcm_(Gcm::make(key)) {}
 
   /// Writes the ciphertext and then the tag to `sealed`. Never use a counter twice.
   void seal(std::uint64_t counter, std::string_view plain, char* sealed);
@@ -22,7 +21,7 @@ class Cipher {
   bool open(std::uint64_t counter, std::span<char> sealed);
 
  private:
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_;
+  std::unique_ptr<Gcm> gcm_;
 };
 
 }  // namespace farheap::transport

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "link_fixture.hpp"
+#include "transport/openssl.hpp"
 #include "transport/reassembler.hpp"
 
 namespace farheap::transport {

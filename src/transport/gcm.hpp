@@ -1,0 +1,46 @@
+// AES-128-GCM under one key, from whichever library is faster here. Not thread-safe.
+//
+// Both libraries give the same bytes, so two peers need not make the same choice.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <string_view>
+
+namespace farheap::transport {
+
+inline constexpr std::size_t kTagBytes = 16;
+
+class Gcm {
+ public:
+  using Key = std::array<unsigned char, 16>;
+  using Nonce = std::array<unsigned char, 12>;
+
+  static std::unique_ptr<Gcm> make(const Key& key);
+  static std::unique_ptr<Gcm> from_openssl(const Key& key);
+  /// Null unless has_ipsec_mb().
+  static std::unique_ptr<Gcm> from_ipsec_mb(const Key& key);
+  /// Whether this build has Intel's ipsec-mb, and the processor has the instructions that it needs.
+  static bool has_ipsec_mb();
+
+  Gcm() = default;
+  Gcm(const Gcm&) = delete;
+  Gcm& operator=(const Gcm&) = delete;
+  /// Erases the key.
+  virtual ~Gcm() = default;
+
+  /// `output` is as long as `input`, and is either the same memory or apart from it. `header` is
+  /// authenticated but not encrypted. Never seal with a nonce twice.
+  virtual void seal(const Nonce& nonce, std::string_view header, std::string_view input,
+                    char* output, char* tag) = 0;
+  /// Says whether the message is authentic. If it is not, `output` must not be used.
+  [[nodiscard]] virtual bool open(const Nonce& nonce, std::string_view header,
+                                  std::string_view input, char* output, const char* tag) = 0;
+};
+
+inline std::unique_ptr<Gcm> Gcm::make(const Key& key) {
+  return has_ipsec_mb() ? from_ipsec_mb(key) : from_openssl(key);
+}
+
+}  // namespace farheap::transport
