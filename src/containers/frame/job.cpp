@@ -1,9 +1,9 @@
 #include "containers/frame/job.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <utility>
+
+#include "base/cpus.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -11,17 +11,12 @@ namespace {
 constexpr std::size_t kLeastThreadBytes = std::size_t{1} << 20;
 constexpr unsigned kMaxThreads = 256;
 
-std::size_t usable_cores() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : kMaxThreads;
-}
-
 Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
   auto memory = std::make_shared<WorkingMemory>(space, options.memory_bytes);
   const std::size_t memory_bytes = memory->limit_bytes();
-  const std::size_t threads = options.threads != 0
-                                  ? options.threads
-                                  : std::min(usable_cores(), memory_bytes / kLeastThreadBytes);
+  const std::size_t threads =
+      options.threads != 0 ? options.threads
+                           : std::min(allowed_cpus().size(), memory_bytes / kLeastThreadBytes);
   return {options.placement,
           static_cast<unsigned>(std::clamp<std::size_t>(threads, 1, kMaxThreads)), memory_bytes,
           std::move(memory)};
