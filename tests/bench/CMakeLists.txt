@@ -40,5 +40,7 @@ farheap_bench_test(DataFrameSpilling dataframe --spill --cap 64MiB --data 16MiB 
                    --passes 1)
 farheap_bench_test(DataFrameBeside dataframe ${small} --servers 3 --frame 16MiB --beside 2e4
                    --seconds 1)
+farheap_bench_test(FrameOperations frame-operations --rows 20000 --cap 32MiB --cores 2 --servers 2
+                   --passes 1)
 farheap_bench_test(Fleet fleet --servers 6 --capacity 4MiB --clients 3 --heaps 8 --heap-data 256KiB
                    --seconds 0.3 --patience 10s)
