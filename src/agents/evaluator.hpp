@@ -21,7 +21,7 @@ class Evaluator {
   /// The plan must be valid, and outlive the evaluator.
   explicit Evaluator(const Plan& plan);
 
-  RowReader& reader() { return *reader_; }
+  RowReader& reader() const { return *reader_; }
   /// An upper bound on the cells that one row costs.
   std::size_t cells_a_row() const { return cells_a_row_; }
 

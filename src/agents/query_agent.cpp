@@ -30,7 +30,7 @@ std::vector<std::uint32_t> plain_projection(const Plan& plan) {
   return columns;
 }
 
-class QueryAgent final : public Agent {
+class QueryAgent final : public SelectiveAgent {
  public:
   QueryAgent(Plan plan, bool may_decline)
       : plan_(std::move(plan)),
@@ -40,22 +40,13 @@ class QueryAgent final : public Agent {
         reducer_(make_reducer(plan_)) {}
 
   void feed(std::string_view key, std::string_view value) override {
-    const std::uint64_t limit = std::min<std::uint64_t>(plan_.max_result_bytes, kMaxResultBytes);
-    if (may_decline_ && (value.size() > kMaxValueBytes || result_bytes() >= limit)) {
-      return decline(key);
-    }
-    if (!projection_.empty()) {
-      add_piece(key, RowGroup(value).project(projection_));
-    } else if (evaluator_.reader().feed(key, value)) {
-      const bool one_object = plan_.layout.shape != Shape::kEntries;
-      if (may_decline_ && one_object &&
-          evaluator_.reader().rows() * evaluator_.cells_a_row() > kMaxCellsAnObject) {
-        return decline(key);
-      }
-      process_block(one_object ? key : "");
-    }
-    ++partial_.objects_read;
-    partial_.bytes_read += value.size();
+    take_in(key, value, [&] { return evaluator_.reader().feed(key, value); });
+  }
+  void feed_stored(std::string_view key, StoredValue& value) override {
+    take_in(key, value, [&] { return evaluator_.reader().feed_stored(key, value); });
+  }
+  std::span<const ByteRange> last_read() const override {
+    return projection_.empty() ? evaluator_.reader().last_read() : projected_;
   }
 
   std::size_t result_bytes() const override {
@@ -69,6 +60,29 @@ class QueryAgent final : public Agent {
   }
 
  private:
+  template <class Value, class FeedReader>
+  void take_in(std::string_view key, Value& value, FeedReader feed_reader) {
+    const std::uint64_t limit = std::min<std::uint64_t>(plan_.max_result_bytes, kMaxResultBytes);
+    if (may_decline_ && (value.size() > kMaxValueBytes || result_bytes() >= limit)) {
+      return decline(key);
+    }
+    if (!projection_.empty()) {
+      RowGroup group(value);
+      projected_.clear();
+      group.log_reads(projected_);
+      add_piece(key, group.project(projection_));
+    } else if (feed_reader()) {
+      const bool one_object = plan_.layout.shape != Shape::kEntries;
+      if (may_decline_ && one_object &&
+          evaluator_.reader().rows() * evaluator_.cells_a_row() > kMaxCellsAnObject) {
+        return decline(key);
+      }
+      process_block(one_object ? key : "");
+    }
+    ++partial_.objects_read;
+    partial_.bytes_read += value.size();
+  }
+
   void process_block(std::string_view key) {
     if (!evaluator_.filter()) return;
     reducer_ ? reducer_->add(evaluator_) : add_rows(key, evaluator_.outputs());
@@ -91,6 +105,7 @@ class QueryAgent final : public Agent {
   Plan plan_;
   bool may_decline_;
   std::vector<std::uint32_t> projection_;
+  std::vector<ByteRange> projected_;
   Evaluator evaluator_;
   std::unique_ptr<Reducer> reducer_;
   GroupEncoder encoder_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/crc32c.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/object_space.hpp"
 
@@ -9,11 +10,35 @@ namespace farheap::agents {
 namespace {
 
 constexpr std::size_t kEndBytes = sizeof(std::uint32_t);
+/// The first row, and the counts of rows and columns.
+constexpr std::size_t kFixedBytes = 16;
+/// Verifying the whole of a smaller group is as quick as finding its columns.
+constexpr std::size_t kLeastChecksummedBytes = 4096;
 /// A group of very many columns outgrows a chunk, or it would be mostly headers.
 constexpr std::size_t kLeastBytesAColumn = 256;
 
 [[noreturn]] void throw_malformed() {
   throw InvalidArgument("an object is not a row group with the columns that the query expects");
+}
+
+/// Entry `index - 1` of a list of ends or of checksums, before whose first comes a zero.
+std::uint32_t entry_before(std::string_view list, std::size_t index) {
+  return index == 0 ? 0 : protocol::load<std::uint32_t>(list.data() + (index - 1) * kEndBytes);
+}
+
+/// Appends the running checksum of the columns' bytes, as it stands at the end of each.
+void append_checksums(std::string& group, std::size_t columns) {
+  const std::size_t body = kFixedBytes + columns * kEndBytes;
+  const std::size_t checksums = group.size();
+  group.resize(checksums + columns * kEndBytes);
+  const std::string_view bytes = group;
+  const std::string_view ends = bytes.substr(kFixedBytes);
+  std::uint32_t checksum = 0;
+  for (std::size_t i = 0; i < columns; ++i) {
+    const std::uint32_t begin = entry_before(ends, i);
+    checksum = crc32c(bytes.substr(body + begin, entry_before(ends, i + 1) - begin), checksum);
+    protocol::store(&group[checksums + i * kEndBytes], checksum);
+  }
 }
 
 /// Lays out a group, calling `append_column(index, out)` for each column.
@@ -36,23 +61,62 @@ std::string assemble(std::size_t rows, std::size_t columns, AppendColumn append_
 
 }  // namespace
 
-RowGroup::RowGroup(std::string_view bytes) {
+RowGroup::RowGroup(std::string_view bytes) : bytes_(bytes) {
+  parse_head(bytes);
+  body_.bytes = bytes.size() - body_.offset;
+}
+
+// The head and the checksums, with the last of those standing for the columns, must give the
+// object's own checksum. If they do not, that decides between damage and a group that has none.
+RowGroup::RowGroup(StoredValue& value) {
+  const std::size_t size = value.size();
+  if (size >= kLeastChecksummedBytes) {
+    const std::size_t columns = protocol::load<std::uint32_t>(
+        value.unverified({kFixedBytes - kEndBytes, kEndBytes}).data());
+    const std::size_t list_bytes = columns * kEndBytes;
+    if (kFixedBytes + 2 * list_bytes <= size) {
+      const std::string_view head = value.unverified({0, kFixedBytes + list_bytes});
+      checksums_ = value.unverified({size - list_bytes, list_bytes});
+      body_.bytes = entry_before(head.substr(kFixedBytes), columns);
+      if (head.size() + body_.bytes + list_bytes == size &&
+          value.matches(head, entry_before(checksums_, columns), checksums_)) {
+        parse_head(head);
+        stored_ = &value;
+        return;
+      }
+    }
+  }
+  *this = RowGroup(value.whole());
+}
+
+void RowGroup::parse_head(std::string_view bytes) {
   protocol::WireReader input(bytes);
   std::uint32_t columns = 0;
   if (!input.get(first_row_) || !input.get(rows_) || rows_ > kMaxGroupRows || !input.get(columns) ||
       !input.get_bytes(columns * kEndBytes, ends_)) {
     throw_malformed();
   }
-  body_ = input.rest();
+  body_.offset = kFixedBytes + ends_.size();
+}
+
+void RowGroup::log_reads(std::vector<ByteRange>& log) {
+  log.push_back({0, body_.offset});
+  log_ = &log;
 }
 
 std::string_view RowGroup::column_bytes(std::size_t column) const {
-  if (column >= ends_.size() / kEndBytes) throw_malformed();
-  const char* at = ends_.data() + column * kEndBytes;
-  const std::uint32_t begin = column == 0 ? 0 : protocol::load<std::uint32_t>(at - kEndBytes);
-  const auto end = protocol::load<std::uint32_t>(at);
-  if (begin > end || end > body_.size()) throw_malformed();
-  return body_.substr(begin, end - begin);
+  if (column >= columns()) throw_malformed();
+  const std::uint32_t begin = entry_before(ends_, column);
+  const std::uint32_t end = entry_before(ends_, column + 1);
+  if (begin > end || end > body_.bytes) throw_malformed();
+  const ByteRange range{body_.offset + begin, end - begin};
+  if (log_ != nullptr) log_->push_back(range);
+  if (stored_ == nullptr) return bytes_.substr(range.offset, range.bytes);
+  const std::string_view bytes = stored_->unverified(range);
+  if (crc32c(bytes, entry_before(checksums_, column)) == entry_before(checksums_, column + 1)) {
+    return bytes;
+  }
+  return stored_->whole().substr(range.offset, range.bytes);
 }
 
 void RowGroup::decode(std::size_t column, Selection selection, Column& out) const {
@@ -87,6 +151,9 @@ EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t
     std::string bytes = assemble(count, rows.size(), [&](std::size_t i, std::string& out) {
       encode_column(*rows[i], begin, begin + count, out);
     });
+    if (bytes.size() >= kLeastChecksummedBytes && rows.size() > 1) {
+      append_checksums(bytes, rows.size());
+    }
     const bool fits = bytes.size() <= limit;
     if (!fits || count == rows_a_group_) {
       // Aiming a little low makes a second attempt rare.

@@ -12,6 +12,7 @@
 
 #include "agents/column_codec.hpp"
 #include "agents/columns.hpp"
+#include "agents/stored_value.hpp"
 
 namespace farheap::agents {
 
@@ -22,6 +23,9 @@ class RowGroup {
  public:
   RowGroup() = default;
   explicit RowGroup(std::string_view bytes);
+  /// Reads and verifies only the columns that are asked for, if the group has their checksums.
+  /// Any call may then throw `CorruptValue`.
+  explicit RowGroup(StoredValue& value);
 
   /// The position of its first row in its frame.
   std::uint64_t first_row() const { return first_row_; }
@@ -32,14 +36,24 @@ class RowGroup {
   void append_to(Columns& out) const;
   /// A group of just these columns, made without decoding them.
   std::string project(Indices columns) const;
+  /// Each range of bytes that is read from now on is added to `log`, and so is the directory.
+  void log_reads(std::vector<ByteRange>& log);
 
  private:
+  /// Takes the fields before the first column.
+  void parse_head(std::string_view bytes);
+  std::size_t columns() const { return ends_.size() / sizeof(std::uint32_t); }
   std::string_view column_bytes(std::size_t column) const;
 
   std::uint64_t first_row_ = 0;
   std::uint32_t rows_ = 0;
   std::string_view ends_;
-  std::string_view body_;
+  ByteRange body_;
+  /// The bytes are either all here and sound, or are in `stored_` and have `checksums_`.
+  std::string_view bytes_;
+  StoredValue* stored_ = nullptr;
+  std::string_view checksums_;
+  std::vector<ByteRange>* log_ = nullptr;
 };
 
 void set_first_row(std::string& group, std::uint64_t first_row);

@@ -78,9 +78,12 @@ void append_field(const FieldLayout& field, Records records, Column& out) {
 class GroupReader final : public RowReader {
  public:
   bool feed(std::string_view /*key*/, std::string_view value) override {
-    group_ = RowGroup(value);
-    return true;
+    return start(RowGroup(value));
   }
+  bool feed_stored(std::string_view /*key*/, StoredValue& value) override {
+    return start(RowGroup(value));
+  }
+  std::span<const ByteRange> last_read() const override { return read_; }
   std::size_t rows() const override { return group_.rows(); }
   std::uint64_t first_row() const override { return group_.first_row(); }
   void load(std::size_t column, Selection selection, Column& out) const override {
@@ -88,7 +91,15 @@ class GroupReader final : public RowReader {
   }
 
  private:
+  bool start(const RowGroup& group) {
+    group_ = group;
+    read_.clear();
+    group_.log_reads(read_);
+    return true;
+  }
+
   RowGroup group_;
+  std::vector<ByteRange> read_;
 };
 
 class ChunkReader final : public RowReader {

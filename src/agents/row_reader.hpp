@@ -7,10 +7,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "agents/packed_ints.hpp"
 #include "agents/plan.hpp"
+#include "agents/stored_value.hpp"
 
 namespace farheap::agents {
 
@@ -23,6 +25,12 @@ class RowReader {
 
   /// Returns whether a block is now ready. A map's entries are saved up until they fill one.
   virtual bool feed(std::string_view key, std::string_view value) = 0;
+  /// The same on a server. This and `load` may throw `CorruptValue`.
+  virtual bool feed_stored(std::string_view key, StoredValue& value) {
+    return feed(key, value.whole());
+  }
+  /// What has been read of the last object, if that is only parts of it.
+  virtual std::span<const ByteRange> last_read() const { return {}; }
   /// Makes a block of whatever has been saved up, and returns whether there was any.
   virtual bool drain() { return false; }
 

@@ -2,6 +2,7 @@
 
 #include <isa-l/crc.h>
 
+#include <array>
 #include <climits>
 
 #include "base/check.hpp"
@@ -18,7 +19,40 @@ void clear_upper_registers() {
 #endif
 }
 
+// Polynomials modulo the checksum's own, with the highest bit standing for 1.
+constexpr std::uint32_t kPolynomial = 0x82F63B78;
+constexpr std::uint32_t kOne = 1U << 31;
+
+constexpr std::uint32_t multiply(std::uint32_t a, std::uint32_t b) {
+  std::uint32_t product = 0;
+  for (int bit = 31; bit >= 0; --bit) {
+    product ^= b & -((a >> bit) & 1);
+    b = (b >> 1) ^ (kPolynomial & -(b & 1));
+  }
+  return product;
+}
+
+/// What a checksum is multiplied by when `digit * 256^place` bytes follow it.
+constexpr auto kShifts = [] {
+  std::array<std::array<std::uint32_t, 256>, 4> shifts{};
+  for (std::uint32_t unit = kOne >> 8; auto& place : shifts) {
+    place[0] = kOne;
+    for (std::size_t digit = 1; digit < place.size(); ++digit) {
+      place[digit] = multiply(place[digit - 1], unit);
+    }
+    unit = multiply(place.back(), unit);
+  }
+  return shifts;
+}();
+
 }  // namespace
+
+std::uint32_t crc32c_join(std::uint32_t of_a, std::uint32_t of_b, std::uint32_t b_bytes) noexcept {
+  for (std::size_t place = 0; b_bytes != 0; ++place, b_bytes >>= 8) {
+    of_a = multiply(of_a, kShifts[place][b_bytes & 0xFF]);
+  }
+  return of_a ^ of_b;
+}
 
 [[gnu::noinline]] std::uint32_t crc32c(std::string_view bytes, std::uint32_t previous) noexcept {
   FARHEAP_CHECK(bytes.size() <= INT_MAX);

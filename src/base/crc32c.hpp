@@ -8,5 +8,7 @@ namespace farheap {
 
 /// Checksums chain: crc32c(b, crc32c(a)) is the checksum of a followed by b.
 std::uint32_t crc32c(std::string_view bytes, std::uint32_t previous = 0) noexcept;
+/// The checksum of a followed by b, from their own and without their bytes.
+std::uint32_t crc32c_join(std::uint32_t of_a, std::uint32_t of_b, std::uint32_t b_bytes) noexcept;
 
 }  // namespace farheap

@@ -8,5 +8,6 @@ target_compile_definitions(
   frame_test
   PRIVATE FARHEAP_PYTHON="${FARHEAP_PYTHON}"
           FARHEAP_PANDAS_SCRIPT="${CMAKE_CURRENT_SOURCE_DIR}/pandas_answers.py"
+          FARHEAP_RELEASED_FRAME="${CMAKE_CURRENT_SOURCE_DIR}/frame-0.1.0.bin"
           FARHEAP_GREP_PLUGIN="$<TARGET_FILE:grep-agent>"
           FARHEAP_GREP_EXAMPLE="$<TARGET_FILE:example-agent-plugin>")

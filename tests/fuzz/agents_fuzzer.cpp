@@ -4,6 +4,7 @@
 #include "containers/frame/binder.hpp"
 #include "containers/frame/job.hpp"
 #include "fuzzer.hpp"
+#include "protocol/checksum.hpp"
 
 namespace farheap {
 namespace {
@@ -12,9 +13,11 @@ namespace {
 /// taken as changes to these.
 std::array<std::string, 2> make_valid_pair(int kind) {
   Batch batch({{"i", ColumnType::kInt64}, {"f", ColumnType::kFloat64}, {"s", ColumnType::kString}});
+  // A group must be long to have checksums.
+  const std::string text(kind % 2 == 0 ? 2 : 4096, 'b');
   for (int row = 0; row < 12; ++row) {
     batch.push_back(
-        {row % 5 == 0 ? Cell{} : Cell(row * 300), row / 4.0, row % 2 == 0 ? "a" : "bc"});
+        {row % 5 == 0 ? Cell{} : Cell(row * 300), row / 4.0, row % 2 == 0 ? "a" : text});
   }
   agents::Plan plan = frame::plain_job({.schema = batch.schema}, {}).plan;
   frame::Binder(batch.schema, plan).add_filter(col("i") % 7 < col("f") || col("s") == "a");
@@ -41,7 +44,13 @@ void fuzz(std::string_view input) {
   }
   accepts([&] {
     const std::unique_ptr<Agent> agent = agents::start_query_agent(pair[0]);
-    for (int i = 0; i < 2; ++i) agent->feed(std::string(8, '\0'), pair[1]);
+    const std::string key(8, '\0');
+    const std::string_view group = pair[1];
+    agent->feed(key, group);
+    agents::StoredValue value;
+    value.reset(0, protocol::object_checksum(0, group));
+    for (std::size_t at = 0; at < group.size(); at += 50) value.extend(group.substr(at, 50));
+    dynamic_cast<agents::SelectiveAgent&>(*agent).feed_stored(key, value);
     FARHEAP_CHECK(protocol::decode<agents::Partial>(agent->finish()));
   });
 }

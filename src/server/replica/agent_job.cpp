@@ -1,8 +1,14 @@
-// Feeds an agent the objects that a call names, or one page of a scan, verifying each first.
+// Feeds an agent the objects that a call names, or one page of a scan, verifying all that it
+// reads of them.
+#include <algorithm>
+#include <array>
 #include <exception>
+#include <span>
+#include <utility>
 #include <vector>
 
-#include "protocol/checksum.hpp"
+#include "agents/stored_value.hpp"
+#include "farheap/object_space.hpp"
 #include "server/replica/jobs.hpp"
 #include "server/replica/replies.hpp"
 #include "server/replica/walk.hpp"
@@ -16,6 +22,41 @@ constexpr std::size_t kSliceBytes = std::size_t{16} << 10;
 constexpr std::size_t kBytesPerObject = 256;
 // A page ends after this much input, so that the client hears of progress and can fail over.
 constexpr std::uint64_t kPageInputBytes = std::uint64_t{32} << 20;
+/// How many of a call's objects are looked up together, so that their cache misses overlap.
+constexpr std::size_t kLookAhead = 16;
+
+void describe(std::uint64_t hash, const Object& object, agents::StoredValue& value) {
+  value.reset(hash, object.checksum());
+  const Piece* piece = object.pieces();
+  if (piece == nullptr) object.visit_value([&](std::string_view all) { value.extend(all); });
+  for (; piece != nullptr; piece = piece->next.load(std::memory_order_acquire)) {
+    value.extend(piece->bytes());
+  }
+}
+
+/// Brings the objects and the links between their pieces into the cache. Following one chain at a
+/// time would wait for memory at every link.
+void prefetch_chains(const Table& table, std::span<const std::string> keys,
+                     std::span<const std::uint64_t> hashes) {
+  for (const std::uint64_t hash : hashes) table.prefetch_link(hash);
+  for (const std::uint64_t hash : hashes) table.prefetch_entry(hash);
+  for (const std::uint64_t hash : hashes) table.prefetch_object(hash, kCacheLineBytes);
+  std::array<const Piece*, kLookAhead> chains{};
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const Object* object = table.find(hashes[i], keys[i]);
+    if (object != nullptr && object->value_bytes() <= kMaxChunkBytes) chains[i] = object->pieces();
+  }
+  for (bool more = true; std::exchange(more, false);) {
+    for (const Piece*& piece : chains) {
+      if (piece == nullptr) continue;
+      const Piece* next = piece->next.load(std::memory_order_acquire);
+      // A row group ends with its columns' checksums.
+      __builtin_prefetch(next != nullptr ? static_cast<const void*>(next) : &piece->bytes().back());
+      piece = next;
+      more = true;
+    }
+  }
+}
 
 class AgentJob final : public Job {
  public:
@@ -35,7 +76,10 @@ class AgentJob final : public Job {
     const auto [status, table] = find_readable(owner_, shard_, container_);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     try {
-      if (!agent_) agent_ = agents_.start(name_, arguments_);
+      if (!agent_) {
+        agent_ = agents_.start(name_, arguments_);
+        selective_ = dynamic_cast<agents::SelectiveAgent*>(agent_.get());
+      }
       if (corrupt_key_)
         return encode_reply(id_, protocol::AgentResult{.corrupt_key = corrupt_key_});
       if (agent_->result_bytes() > protocol::kMaxValueBytes) return too_large();
@@ -79,25 +123,53 @@ class AgentJob final : public Job {
     if (table == nullptr) next_key_ = keys_.size();
     for (const std::uint64_t limit = fed_bytes_ + kSliceBytes;
          next_key_ < keys_.size() && fed_bytes_ < limit; fed_bytes_ += kBytesPerObject) {
+      if (next_key_ + 1 >= checked_keys_) look_ahead(*table);
       const std::string& key = keys_[next_key_++];
       const std::uint64_t hash = table->hash_of(key);
-      if (protocol::shard_of(hash, owner_.heap->shard_count()) != shard_) {
-        throw InvalidArgument("an agent call names a key of another shard");
-      }
+      if (next_key_ < keys_.size()) prefetch_value(*table, keys_[next_key_]);
       const Object* object = table->find(hash, key);
       if (object != nullptr && !feed(hash, *object)) return;
     }
   }
 
+  /// A table must never be asked for a key of another shard, so this comes before any lookup.
+  void look_ahead(const Table& table) {
+    const auto keys =
+        std::span(keys_).subspan(checked_keys_, std::min(kLookAhead, keys_.size() - checked_keys_));
+    std::array<std::uint64_t, kLookAhead> hashes{};
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      hashes[i] = table.hash_of(keys[i]);
+      if (protocol::shard_of(hashes[i], owner_.heap->shard_count()) != shard_) {
+        throw InvalidArgument("an agent call names a key of another shard");
+      }
+    }
+    prefetch_chains(table, keys, std::span(hashes).first(keys.size()));
+    checked_keys_ += keys.size();
+  }
+
+  /// The parts that the agent will probably read load while it works on the object before.
+  void prefetch_value(const Table& table, std::string_view key) {
+    const std::uint64_t hash = table.hash_of(key);
+    const Object* object = table.find(hash, key);
+    if (object == nullptr || object->value_bytes() > kMaxChunkBytes) return;
+    describe(hash, *object, value_);
+    const auto ranges =
+        selective_ != nullptr ? selective_->last_read() : std::span<const agents::ByteRange>();
+    if (ranges.empty()) value_.prefetch({0, value_.size()});
+    for (const agents::ByteRange range : ranges) value_.prefetch(range);
+  }
+
   bool feed(std::uint64_t hash, const Object& object) {
     if (object.erased()) return true;
-    const std::string_view value = object.value(gathered_);
-    if (protocol::object_checksum(hash, value) != object.checksum()) {
+    describe(hash, object, value_);
+    try {
+      selective_ != nullptr ? selective_->feed_stored(object.key(), value_)
+                            : agent_->feed(object.key(), value_.whole());
+    } catch (const agents::CorruptValue&) {
       corrupt_key_ = object.key();
       return false;
     }
-    agent_->feed(object.key(), value);
-    fed_bytes_ += value.size() + kBytesPerObject;
+    fed_bytes_ += value_.size() + kBytesPerObject;
     return true;
   }
 
@@ -112,9 +184,11 @@ class AgentJob final : public Job {
   Walk walk_;
 
   std::unique_ptr<Agent> agent_;
+  agents::SelectiveAgent* selective_ = nullptr;  // The same agent, if it is of that kind.
   std::size_t next_key_ = 0;
+  std::size_t checked_keys_ = 0;
   std::uint64_t fed_bytes_ = 0;
-  std::string gathered_;
+  agents::StoredValue value_;
   std::optional<std::string> corrupt_key_;
 };
 

@@ -88,6 +88,11 @@ class Object : public Slot {
     }
   }
 
+  /// The first of the value's pieces, or null if it lies in the object's own slot.
+  const Piece* pieces() const {
+    return chained() ? first_piece().load(std::memory_order_acquire) : nullptr;
+  }
+
   /// The value in one stretch: in place if it is stored so, and otherwise gathered in `scratch`.
   std::string_view value(std::string& scratch) const;
 

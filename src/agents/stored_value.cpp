@@ -1,0 +1,82 @@
+#include "agents/stored_value.hpp"
+
+#include <algorithm>
+
+#include "base/crc32c.hpp"
+#include "base/spin_lock.hpp"
+#include "protocol/checksum.hpp"
+
+namespace farheap::agents {
+namespace {
+
+/// Calls `visit(stretch, part of it)` for each stretch that the range touches.
+template <class Visit>
+void for_each_overlap(std::span<const std::string_view> stretches, ByteRange range, Visit visit) {
+  for (const std::string_view stretch : stretches) {
+    if (range.bytes == 0) return;
+    if (range.offset >= stretch.size()) {
+      range.offset -= stretch.size();
+      continue;
+    }
+    const std::size_t bytes = std::min(range.bytes, stretch.size() - range.offset);
+    visit(stretch, ByteRange{range.offset, bytes});
+    range = {0, range.bytes - bytes};
+  }
+}
+
+}  // namespace
+
+void prefetch_range(std::string_view bytes, ByteRange range) {
+  const std::size_t end = std::min(bytes.size(), range.offset + range.bytes);
+  if (range.offset >= end) return;
+  for (std::size_t at = range.offset; at < end; at += kCacheLineBytes) {
+    __builtin_prefetch(bytes.data() + at);
+  }
+  __builtin_prefetch(bytes.data() + end - 1);
+}
+
+void StoredValue::reset(std::uint64_t hash, std::uint32_t checksum) {
+  hash_ = hash;
+  checksum_ = checksum;
+  size_ = 0;
+  stretches_.clear();
+}
+
+void StoredValue::extend(std::string_view stretch) {
+  stretches_.push_back(stretch);
+  size_ += stretch.size();
+}
+
+std::string_view StoredValue::unverified(ByteRange range) {
+  std::string_view result;
+  std::size_t at = range.offset;
+  for_each_overlap(stretches_, range, [&](std::string_view stretch, ByteRange part) {
+    if (part.bytes == range.bytes) {
+      result = stretch.substr(part.offset, part.bytes);
+      return;
+    }
+    if (image_.size() < size_) image_.resize(size_);
+    at += stretch.copy(&image_[at], part.bytes, part.offset);
+    result = {&image_[range.offset], range.bytes};
+  });
+  return result;
+}
+
+std::string_view StoredValue::whole() {
+  const std::string_view value = unverified({0, size_});
+  if (protocol::object_checksum(hash_, value) != checksum_) throw CorruptValue();
+  return value;
+}
+
+bool StoredValue::matches(std::string_view head, std::uint32_t middle_checksum,
+                          std::string_view tail) const {
+  const std::uint32_t before_tail = crc32c_join(protocol::object_checksum(hash_, head),
+                                                middle_checksum, size_ - head.size() - tail.size());
+  return crc32c(tail, before_tail) == checksum_;
+}
+
+void StoredValue::prefetch(ByteRange range) const {
+  for_each_overlap(stretches_, range, prefetch_range);
+}
+
+}  // namespace farheap::agents

@@ -1,0 +1,65 @@
+// A value as it lies in a server's store: in several stretches, and not yet verified.
+//
+// An agent that needs only parts of it can read just those, if it has checksums of its own for them
+// and ties these to the object's with `matches`. Nothing unverified may reach a result.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "farheap/agent.hpp"
+
+namespace farheap::agents {
+
+struct ByteRange {
+  std::size_t offset = 0;
+  std::size_t bytes = 0;
+};
+
+/// Starts loading the part of `range` that lies in `bytes` into the processor's cache.
+void prefetch_range(std::string_view bytes, ByteRange range);
+
+/// The value does not have the checksum that its owner stored.
+class CorruptValue : public std::exception {};
+
+class StoredValue {
+ public:
+  /// Starts on another object, with no bytes. `hash` is that of its key.
+  void reset(std::uint64_t hash, std::uint32_t checksum);
+  /// It borrows the stretch until the next `reset`.
+  void extend(std::string_view stretch);
+
+  std::size_t size() const { return size_; }
+  /// These views last until the next `reset`. The range must lie within the value.
+  std::string_view unverified(ByteRange range);
+  /// Throws `CorruptValue`.
+  std::string_view whole();
+  /// Whether the object's checksum is right, given the value's first and last bytes and the
+  /// checksum of all that lies between them.
+  bool matches(std::string_view head, std::uint32_t middle_checksum, std::string_view tail) const;
+  void prefetch(ByteRange range) const;
+
+ private:
+  std::uint64_t hash_ = 0;
+  std::uint32_t checksum_ = 0;
+  std::size_t size_ = 0;
+  std::vector<std::string_view> stretches_;
+  /// A range that spans stretches is copied here, to its own offset.
+  std::string image_;
+};
+
+/// An agent that verifies what it reads, so that a server need not read whole objects for it.
+class SelectiveAgent : public Agent {
+ public:
+  /// In place of `feed`. Throws `CorruptValue`.
+  virtual void feed_stored(std::string_view key, StoredValue& value) = 0;
+  /// What it read of the last object, which is the best guess for the next.
+  virtual std::span<const ByteRange> last_read() const = 0;
+};
+
+}  // namespace farheap::agents
