@@ -19,6 +19,7 @@ class Cipher {
   void seal(std::uint64_t counter, std::string_view plain, char* sealed);
   /// Decrypts in place all but the tag at the end, and says whether that is authentic.
   bool open(std::uint64_t counter, std::span<char> sealed);
+  void prefetch() const { gcm_->prefetch(); }
 
  private:
   std::unique_ptr<Gcm> gcm_;

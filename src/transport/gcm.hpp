@@ -8,6 +8,8 @@
 #include <memory>
 #include <string_view>
 
+#include "base/spin_lock.hpp"
+
 namespace farheap::transport {
 
 inline constexpr std::size_t kTagBytes = 16;
@@ -37,6 +39,17 @@ class Gcm {
   /// Says whether the message is authentic. If it is not, `output` must not be used.
   [[nodiscard]] virtual bool open(const Nonce& nonce, std::string_view header,
                                   std::string_view input, char* output, const char* tag) = 0;
+
+  /// Starts to load the expanded key, for a caller that has many and will soon use this one.
+  void prefetch() const {
+    for (std::size_t at = 0; at < kFootprintBytes; at += kCacheLineBytes) {
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
+    }
+  }
+
+ protected:
+  /// ipsec-mb's. Asking the object would cost the very miss that prefetch() hides.
+  static constexpr std::size_t kFootprintBytes = 1152;
 };
 
 inline std::unique_ptr<Gcm> Gcm::make(const Key& key) {

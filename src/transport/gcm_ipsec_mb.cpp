@@ -37,7 +37,10 @@ const GcmFunctions& gcm_functions() {
 
 class IpsecGcm final : public Gcm {
  public:
-  explicit IpsecGcm(const Key& key) { functions_.expand_key(key.data(), &key_); }
+  explicit IpsecGcm(const Key& key) {
+    static_assert(sizeof(IpsecGcm) <= kFootprintBytes);
+    functions_.expand_key(key.data(), &key_);
+  }
   ~IpsecGcm() override {
     OPENSSL_cleanse(&key_, sizeof key_);
     OPENSSL_cleanse(&scratch_, sizeof scratch_);

@@ -17,6 +17,7 @@ class Sealer {
 
   /// Writes the message's packets end to end: train_bytes(message.size()) in all.
   void seal(std::string_view message, char* train);
+  void prefetch() const { cipher_.prefetch(); }
 
  private:
   ChannelId channel_;
@@ -31,6 +32,7 @@ class Opener {
   bool is_fresh(std::uint64_t counter) const { return window_.is_fresh(counter); }
   /// Decrypts a message's joined fragments in place. Empty if they are altered or replayed.
   std::optional<std::string_view> open(std::uint64_t counter, std::span<char> sealed);
+  void prefetch() const { cipher_.prefetch(); }
 
  private:
   Cipher cipher_;
