@@ -23,6 +23,17 @@ TEST_F(Credit, IsSpentByGrowthAndEarnedByFrees) {
   EXPECT_EQ(owner.balance.used_bytes, 0U);
 }
 
+TEST_F(Credit, IsNotEarnedByFreeingWhatWasOverdrawn) {
+  TestOwner owner = owner_at(1);
+  const std::uint64_t one = protocol::footprint(1, 1);
+  ask(owner, one, one);
+  owner.write(1, {{"a", "v"}, {"b", "v"}});
+  owner.write(3, {{"b", std::nullopt}});
+  EXPECT_EQ(owner.balance.credit_bytes, 0U);
+  owner.write(4, {{"a", std::nullopt}});
+  EXPECT_EQ(owner.balance.credit_bytes, one);
+}
+
 TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesWithItsOwner) {
   server(1).replica.on_control(protocol::Allowance{1000});
   TestOwner first = owner_at(1);

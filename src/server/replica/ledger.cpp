@@ -53,6 +53,7 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     quota_binds = quota_room < room;
     room = std::min(room, quota_room);
   }
+  if (room > 0) account.debt_bytes = 0;
   const std::int64_t available = held + room;
   const std::int64_t met = needed <= available ? needed : 0;
   const std::int64_t credit = std::max(held, met + ((available - met) / kSpareShareDivisor));
@@ -62,9 +63,9 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
 
 protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes) {
   const std::lock_guard hold(lock_);
-  book(account, growth_bytes,
-       std::clamp<std::int64_t>(account.totals.credit_bytes - growth_bytes, 0,
-                                account.wanted_bytes));
+  const std::int64_t left = account.totals.credit_bytes - account.debt_bytes - growth_bytes;
+  account.debt_bytes = std::max<std::int64_t>(-left, 0);
+  book(account, growth_bytes, std::clamp<std::int64_t>(left, 0, account.wanted_bytes));
   return balance_of(account.totals);
 }
 

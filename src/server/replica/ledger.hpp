@@ -28,6 +28,8 @@ class Ledger {
     std::string tenant;
     Totals totals;
     std::int64_t wanted_bytes = 0;
+    /// Growth beyond the credit. Frees repay it first, or a full server would creep ever fuller.
+    std::int64_t debt_bytes = 0;
   };
 
   Ledger(const Store& store, std::uint64_t capacity_bytes);
