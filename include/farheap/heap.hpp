@@ -57,7 +57,8 @@ class Heap {
   Heap(const Heap&) = delete;
   Heap& operator=(const Heap&) = delete;
   /// Closes the heap. Call `close()` first to learn whether the last writes were saved. If the
-  /// caller still holds a guard on it, it is only flushed, and stays open until the process exits.
+  /// caller still holds a write guard on it, all else is saved now, and it closes when the caller's
+  /// write guards end. Under a read guard it is flushed, and stays open until the process exits.
   ~Heap();
 
   /// The named container, made empty on first use. `arguments` go to its constructor.

@@ -88,6 +88,40 @@ TEST_F(OrderingTest, AFreeDuringABarriersAttachmentsWaitsForTheNextBarrier) {
   eraser->released = true;
 }
 
+TEST_F(OrderingTest, AHeapThatEndsUnderItsOwnWriteGuardClosesWithTheGuard) {
+  // With this timeout, a destructor that waits for its caller hangs the test.
+  const HeapOptions options{.timeout = std::chrono::hours(1),
+                            .runtime = Runtime({.budget_bytes = kSmallBudgetBytes})};
+  {
+    WritePin guard;
+    {
+      Heap ending = Heap::open("other", options);
+      const ObjectSpace space = space_of(ending);
+      for (const char* key : {"guarded", "plain", "freed"}) space.put(key, "old");
+      guard = space.write("guarded");
+      space.erase_last("freed");
+    }
+    guard.assign("new");
+  }
+  Heap other = Heap::open("other", options);
+  EXPECT_EQ(space_of(other).read("guarded").bytes(), "new");
+  EXPECT_EQ(space_of(other).read("plain").bytes(), "old");
+  EXPECT_FALSE(space_of(other).read("freed"));
+}
+
+TEST_F(OrderingTest, AHeapThatEndsUnderItsOwnWriteGuardSavesTheRestAtOnce) {
+  WritePin guard;
+  {
+    Heap ending = open_small_heap("other");
+    for (const char* key : {"guarded", "plain"}) space_of(ending).put(key, "old");
+    guard = space_of(ending).write("guarded");
+  }
+  std::jthread([] {
+    Heap successor = Heap::open("other", {.take_over = true});
+    EXPECT_EQ(space_of(successor).read("plain").bytes(), "old");
+  }).join();
+}
+
 TEST_F(OrderingTest, AHeapThatEndsUnderAnotherHeapsWriteGuardIsStillFlushed) {
   const HeapOptions options{.runtime = Runtime({.budget_bytes = std::size_t{8} << 20})};
   {

@@ -32,7 +32,7 @@ void check_no_guards(OpenHeap& heap) {
   }
 }
 
-// A guard that outlives its heap still points into it, so the heap stays open until the exit.
+// A read guard that outlives its heap still points into it, so the heap stays open until the exit.
 void abandon(std::shared_ptr<OpenHeap> heap) {
   static Mutex mutex;
   static auto* const abandoned = new std::vector<std::shared_ptr<OpenHeap>>;
@@ -86,22 +86,24 @@ Heap::~Heap() { close_quietly(); }
 
 void Heap::close_quietly() noexcept {
   if (!heap_) return;
+  runtime::PinTable& pins = runtime::Scheduler::pins();
   const bool guarded = holds_guard_on(*heap_);
+  const bool writing = pins.write_pins() != 0;
   const auto finish = [&] {
     try {
-      guarded ? flush() : close();
+      if (!guarded) return close();
+      // A flush would wait for the caller's own guard.
+      writing ? heap_->barrier().flush_unguarded(heap_->timeout()) : flush();
     } catch (...) {
       // The heap is left as after a crash.
       if (heap_ && !guarded) end(heap_, OpenHeap::Ending::kKeep);
     }
   };
   // A task holds none of the caller's write guards, which may well be on another heap.
-  if (runtime::Scheduler::pins().write_pins() == 0) {
-    finish();
-  } else {
-    TaskGroup().spawn(finish);
-  }
-  if (guarded) abandon(std::move(heap_));
+  writing ? TaskGroup().spawn(finish) : finish();
+  if (!guarded) return;
+  if (!writing) return abandon(std::move(heap_));
+  pins.last_after_writes([heap = std::move(heap_)] { const Heap closing(heap); });
 }
 
 void Heap::close() {

@@ -97,7 +97,9 @@ bool PinTable::is_reading(const Entry& entry) const {
 }
 
 void PinTable::run_after_writes() {
+  const auto last = std::exchange(last_after_writes_, {});  // An action may itself write.
   for (const auto& action : std::exchange(after_writes_, {})) action();
+  for (const auto& action : last) action();
 }
 
 bool try_lock_unused(Entry& entry) {

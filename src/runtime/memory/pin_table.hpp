@@ -72,6 +72,13 @@ class PinTable {
   }
   /// Runs `action` when the last of the present write pins ends.
   void after_writes(std::function<void()> action) { after_writes_.push_back(std::move(action)); }
+  /// The same, but after all of those actions, whenever they were added.
+  void last_after_writes(std::function<void()> action) {
+    last_after_writes_.push_back(std::move(action));
+    after_writes([] {});
+  }
+  /// How many of the holder's changes to a copy of an object have thrown, and so were never stored.
+  std::uint32_t undone_writes = 0;
 
   /// The hashes of the holder's latest prefetches that missed. Only a hint.
   absl::InlinedVector<std::uint64_t, kMostExpected> expected;
@@ -111,6 +118,7 @@ class PinTable {
   std::uint32_t write_pins_ = 0;
   const Entry* upgrading_ = nullptr;
   std::vector<std::function<void()>> after_writes_;
+  std::vector<std::function<void()>> last_after_writes_;
 };
 
 /// Locks an entry for the runtime's own use, if no one at all holds it.
