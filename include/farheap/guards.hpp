@@ -102,10 +102,14 @@ class WriteGuard {
 
 namespace detail {
 
+/// Call it under the write pin when a changed copy will not be stored. The object then keeps what
+/// its owning fields owned.
+void note_undone_write() noexcept;
+
 /// Calls `change` on a copy of the pinned value, or on a new one, and stores the result. If
 /// `change` throws, the object keeps its old value.
 template <class T, class Change>
-auto update_pinned(WritePin& pin, Change&& change) {
+auto update_pinned(WritePin& pin, Change&& change) try {
   T value = [&] {
     if constexpr (std::is_default_constructible_v<T>) {
       if (!pin.exists()) return T{};
@@ -121,6 +125,9 @@ auto update_pinned(WritePin& pin, Change&& change) {
     pin.assign(Stored<T>::bytes(value, scratch));
     return result;
   }
+} catch (...) {
+  note_undone_write();
+  throw;
 }
 
 }  // namespace detail

@@ -136,7 +136,7 @@ class List {
     return iterator({nodes_.get(), nodes_->insert(id, side, Stored<T>::bytes(value, scratch))});
   }
   std::optional<T> pop(Side side) {
-    return detail::try_load<T>([&](Nodes::Take take) { nodes_->pop(side, take); });
+    return detail::try_take<T>([&](Nodes::Take take) { nodes_->pop(side, take); });
   }
 
   ObjectSpace space_;

@@ -25,7 +25,9 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
  public:
   SharedPtr() = default;
   SharedPtr(std::nullptr_t) {}
-  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release(), /*alone=*/true) {}
+  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release(), /*alone=*/true) {
+    detail::start_count(this->id());
+  }
   SharedPtr(const SharedPtr&) = default;
   SharedPtr& operator=(const SharedPtr&) = default;
   SharedPtr(SharedPtr&& other) noexcept { *this = std::move(other); }
@@ -41,8 +43,7 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
   /// that a crash has left the number unknown.
   std::uint64_t owners() const {
     if (!holder_) return 0;
-    const std::lock_guard lock(holder_->mutex);
-    return holder_->alone ? 1 : detail::count_owners(this->id());
+    return detail::count_owners(this->id());
   }
 
  private:
@@ -52,7 +53,10 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
     Holder(Ptr<T> owned, bool only_owner) : pointer(owned), alone(only_owner) {}
     Holder(const Holder&) = delete;
     Holder& operator=(const Holder&) = delete;
-    ~Holder() { detail::give_up_quietly(detail::claim_on(pointer, /*shared=*/!alone)); }
+    ~Holder() {
+      using enum detail::Sharing;
+      detail::give_up_quietly(detail::claim_on(pointer, alone ? kAlone : kShared));
+    }
 
     Ptr<T> pointer;
     /// No field has ever owned the object, so its count is known without asking the pool.
@@ -70,7 +74,7 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
     if (!holder_) return nullptr;
     const std::lock_guard lock(holder_->mutex);
     if (holder_.use_count() == 1) return std::exchange(holder_->pointer, nullptr);
-    holder_->alone ? detail::add_second_owner(this->id()) : detail::add_owner(this->id());
+    detail::add_owner(this->id());
     holder_->alone = false;
     return this->get();
   }
@@ -92,18 +96,23 @@ class SharedField : public detail::Owner<SharedField<T>, T> {
   /// For a value that is about to be stored.
   SharedField(SharedPtr<T> owner) { this->exchange_pointer(std::move(owner).into_counted()); }
 
-  /// Becomes an owner of the new object, and stops being one of the old.
+  /// Becomes an owner of the new object, and stops being one of the old, when and if a
+  /// `UniqueField` would free it.
   void reset(SharedPtr<T> owner = nullptr) {
-    detail::give_up(std::exchange(*this, SharedField(std::move(owner))).claim());
+    detail::give_up_from_field(std::exchange(*this, SharedField(std::move(owner))).claim());
   }
   /// A new owner of the object.
   SharedPtr<T> share() const {
     if (*this) detail::add_owner(this->id());
     return SharedPtr<T>(this->get(), /*alone=*/false);
   }
+  /// Call it as `swap(a, b)`, and not as `std::swap`.
+  // NOLINTNEXTLINE(*-noexcept-swap): it may wait for the pool.
+  friend void swap(SharedField& a, SharedField& b) { a.swap_fields(b); }
 
+  void for_each_owned(auto visit) const { visit(*this); }
   /// For the library's own use.
-  detail::Claim claim() const { return detail::claim_on(this->get(), /*shared=*/true); }
+  detail::Claim claim() const { return detail::claim_on(this->get(), detail::Sharing::kShared); }
 };
 
 }  // namespace farheap

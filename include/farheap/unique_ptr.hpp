@@ -32,13 +32,13 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   UniquePtr(const UniquePtr&) = delete;
   UniquePtr& operator=(const UniquePtr&) = delete;
   ~UniquePtr() {
-    if (*this) detail::give_up_quietly(detail::claim_on(release(), /*shared=*/false));
+    if (*this) detail::give_up_quietly(detail::claim_on(release(), detail::Sharing::kUnique));
   }
 
   /// Gives up ownership without freeing the object.
   [[nodiscard]] Ptr<T> release() noexcept { return this->exchange_pointer(nullptr); }
   /// Frees the object now. Unlike the destructor, it reports a failure.
-  void reset() { detail::give_up(detail::claim_on(release(), /*shared=*/false)); }
+  void reset() { detail::give_up(detail::claim_on(release(), detail::Sharing::kUnique)); }
 };
 
 template <Storable T, class... Arguments>
@@ -55,16 +55,23 @@ class UniqueField : public detail::Owner<UniqueField<T>, T> {
   /// For a value that is about to be stored.
   UniqueField(UniquePtr<T> owner) { this->exchange_pointer(owner.release()); }
 
-  /// Takes the new object, and frees the old one.
-  void reset(UniquePtr<T> owner = nullptr) { exchange(std::move(owner)).reset(); }
-  /// Takes the new object, and hands over the old one. Flush before storing that in another far
-  /// object, or a crash may leave both fields owning it.
+  /// Takes the new object. The old one is freed when the caller's write guards end, unless an
+  /// `update` that made this call throws. If it cannot be freed then, it leaks.
+  void reset(UniquePtr<T> owner = nullptr) {
+    detail::give_up_from_field(std::exchange(*this, UniqueField(std::move(owner))).claim());
+  }
+  /// Takes the new object, and hands over the old one, which may go straight into another field.
   [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T> owner) {
+    detail::start_move(this->id());
     return UniquePtr<T>(this->exchange_pointer(owner.release()));
   }
+  /// Call it as `swap(a, b)`: `std::swap` copies the bytes, which a crash can catch halfway.
+  // NOLINTNEXTLINE(*-noexcept-swap): it may wait for the pool.
+  friend void swap(UniqueField& a, UniqueField& b) { a.swap_fields(b); }
 
+  void for_each_owned(auto visit) const { visit(*this); }
   /// For the library's own use.
-  detail::Claim claim() const { return detail::claim_on(this->get(), /*shared=*/false); }
+  detail::Claim claim() const { return detail::claim_on(this->get(), detail::Sharing::kUnique); }
 };
 
 }  // namespace farheap

@@ -7,13 +7,11 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <span>
 #include <string>
 #include <utility>
 
-#include "farheap/detail/block_sort.hpp"
 #include "farheap/detail/indexed.hpp"
 
 namespace farheap {
@@ -86,18 +84,6 @@ class Vector : public detail::Indexed<T> {
     requires detail::Packed<T>
   void update_chunks(Change change, Access access = Access::kNormal) {
     update_chunks({0, this->size()}, change, access);
-  }
-
-  /// Many times faster than `std::sort`, which works too. It borrows up to an eighth of the local
-  /// budget. Like any sort in place, it may lose elements if an exception or a crash cuts it short.
-  template <class Compare = std::less<>>
-    requires detail::Packed<T>
-  void sort(Compare less = {}) {
-    const std::uint64_t size = this->size();
-    const std::uint64_t at_once =
-        std::min(size, this->space().local_budget_bytes() / 8 / sizeof(T));
-    const auto room = this->space().reserve_local(at_once * sizeof(T));
-    detail::BlockSort<T, Compare>(this->sequence(), std::move(less), at_once).sort({0, size});
   }
 
   /// The size, once every element that it counts is in a chunk of `space()`. A chunk's key is its

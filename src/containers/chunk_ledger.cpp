@@ -24,16 +24,19 @@ ItemRange overlap(ItemRange a, ItemRange b) {
 
 ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin)
     : space_(std::move(space)), packing_(packing), published_{origin, origin} {
-  ReadPin header = space_.read(kHeaderKey);
-  const bool found = static_cast<bool>(header);
-  if (found) published_ = Stored<ItemRange>::load(header.bytes());
-  header.reset();
+  const ReadPin header = space_.read(kHeaderKey);
+  had_header_ = static_cast<bool>(header);
+  if (had_header_) published_ = Stored<ItemRange>::load(header.bytes());
   if (!published_.empty()) held_ = chunks_of(published_);
-  free_strays(space_, held_.size() + (found ? 1 : 0), [&](std::string_view key) {
-    return key == kHeaderKey || held_.contains(Stored<std::uint64_t>::load(key));
+}
+
+void ChunkLedger::finish_opening() const {
+  containers::free_strays(space_, held_.size() + (had_header_ ? 1 : 0), [&](std::string_view key) {
+    return key == kHeaderKey || (key.size() == sizeof(std::uint64_t) &&
+                                 held_.contains(Stored<std::uint64_t>::load(key)));
   });
   // Paid for now, so that a flush never needs room in the pool.
-  if (!found) space_.put(kHeaderKey, bytes_of(published_));
+  if (!had_header_) space_.put(kHeaderKey, bytes_of(published_));
 }
 
 // An empty sequence that stands in the middle of a chunk keeps that chunk.

@@ -17,8 +17,9 @@ namespace farheap::containers {
 
 class ChunkLedger {
  public:
-  /// Reads the header or makes one, and frees any chunks that a crash left outside it.
   ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin);
+  /// Frees whatever a crash left outside the header, and makes a header if there is none.
+  void finish_opening() const;
 
   ItemRange published() const { return published_; }
   bool holds(std::uint64_t chunk) const { return held_.contains(chunk); }
@@ -32,18 +33,20 @@ class ChunkLedger {
   void publish(ItemRange positions, ItemRange unchanged);
   /// Frees the dead chunks. It publishes removals only, so it sends no new element to the pool.
   void trim(ItemRange positions);
+  void wait_for_header();
+  /// Saves these positions' chunks before any later write. Unlike the rest, it is thread-safe.
+  void save_first(ItemRange positions) const;
 
  private:
   ItemRange chunks_of(ItemRange positions) const;
-  void save_first(ItemRange positions) const;
   void write_header(ItemRange header, ItemRange positions);
   void free_all_but(ItemRange chunks, ItemRange covered);
-  void wait_for_header();
 
   ObjectSpace space_;
   detail::Packing packing_;
   ItemRange published_;
   ItemRange held_;
+  bool had_header_ = false;
   // Whether a header in the pool may still cover an erased chunk on that side.
   bool erased_below_ = false;
   bool erased_above_ = false;

@@ -21,6 +21,7 @@
 #include "containers/thread_state.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/detail/shared_state.hpp"
+#include "farheap/guards.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -106,10 +107,15 @@ class Ring final : public LinkedNodes, public SharedState {
   void update(Id id, FunctionRef<std::string_view(std::string_view)> change) override {
     require_element(id);
     WritePin node = pin_for_write(id);
-    const std::string_view value = change(node.view().substr(sizeof(Links)));
-    if (node.view().size() != sizeof(Links) + value.size())
-      node.resize(sizeof(Links) + value.size());
-    std::ranges::copy(value, node.bytes().begin() + sizeof(Links));
+    try {
+      const std::string_view value = change(node.view().substr(sizeof(Links)));
+      if (node.view().size() != sizeof(Links) + value.size())
+        node.resize(sizeof(Links) + value.size());
+      std::ranges::copy(value, node.bytes().begin() + sizeof(Links));
+    } catch (...) {
+      note_undone_write();
+      throw;
+    }
   }
 
   Id insert(Id id, Side side, std::string_view value) override {

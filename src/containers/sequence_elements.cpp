@@ -12,6 +12,7 @@
 #include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
+#include "farheap/guards.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -150,9 +151,14 @@ void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
   require_stored({position, position + 1});
   WritePin chunk = write_chunk(position, visit(position, Access::kNormal).access);
-  if (!packing_.packed()) return chunk.assign(change(chunk.view()));
-  store_one(chunk, position,
-            change(chunk.view().substr(packing_.chunk_offset(position), packing_.element_bytes)));
+  try {
+    if (!packing_.packed()) return chunk.assign(change(chunk.view()));
+    store_one(chunk, position,
+              change(chunk.view().substr(packing_.chunk_offset(position), packing_.element_bytes)));
+  } catch (...) {
+    note_undone_write();
+    throw;
+  }
 }
 
 void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Access access) {

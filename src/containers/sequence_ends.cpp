@@ -7,6 +7,7 @@
 #include "containers/chunk_ledger.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
+#include "farheap/detail/undo_copy.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -35,10 +36,14 @@ ChunkedSequence::~ChunkedSequence() = default;
 void ChunkedSequence::open() {
   const std::lock_guard lock(open_mutex_);
   if (opened_.load(std::memory_order_relaxed)) return;
+  space().prefetch({&UndoCopy::kRecordKey, 1}, Access::kOnce);
   ledger_ = std::make_unique<containers::ChunkLedger>(space(), packing_, origin_);
   const ItemRange positions = ledger_->published();
   begin_ = highest_begin_ = positions.begin;
   end_ = stored_end_ = lowest_end_ = positions.end;
+  undo_ = UndoCopy::left_in(*this);
+  resume_undo();
+  ledger_->finish_opening();
   opened_.store(true, std::memory_order_release);
 }
 
@@ -52,14 +57,23 @@ void ChunkedSequence::before_flush() {
   flush_waits_ = true;
   const std::lock_guard lock(mutex_);
   flush_waits_ = false;
+  publish();
+}
+
+void ChunkedSequence::publish() {
   prepare_to_free();
   ledger_->publish({begin(), end()}, {highest_begin_, lowest_end_});
   highest_begin_ = begin();
   lowest_end_ = end();
 }
 
-// The lock is not fair, and a flush must finish however busy the sequence is.
 std::lock_guard<Mutex> ChunkedSequence::lock_after_flush() {
+  if (undo_pending_) resume_undo();
+  return lock_for_undo();
+}
+
+// The lock is not fair, and a flush must finish however busy the sequence is.
+std::lock_guard<Mutex> ChunkedSequence::lock_for_undo() {
   require_open();
   if (flush_waits_) wait_until([this] { return !flush_waits_; });
   return std::lock_guard(mutex_);

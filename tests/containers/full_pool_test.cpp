@@ -1,6 +1,7 @@
 // In a full pool, growth fails cleanly, while flushing and removal still work.
 #include "farheap/cache.hpp"
 #include "farheap/list.hpp"
+#include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 
@@ -51,6 +52,61 @@ TEST_F(ContainersInFullPoolTest, KeepWhatTheyAcceptedAndCanBeEmptied) {
   heap().flush();
   vector.resize(pushed / 2);
   EXPECT_EQ(vector.size(), pushed / 2);
+}
+
+TEST_F(ContainersInFullPoolTest, OwnersAreSharedMovedAndFreed) {
+  struct Holder {
+    SharedField<int> first;
+    SharedField<int> second;
+    UniqueField<int> unique;
+  };
+  std::vector<Ptr<Holder>> holders(3000);
+  std::ranges::generate(holders, [&] {
+    return heap().make<Holder>(make_shared<int>(heap(), 1), SharedPtr<int>(),
+                               make_unique<int>(heap(), 2));
+  });
+  for (const std::size_t bytes : {16'000, 200, 0}) {
+    fill([&](std::uint64_t) { heap().make<std::string>(bytes, 'x'); });
+  }
+  close_heap();
+  heap();
+
+  for (std::size_t i = 1; i < holders.size(); ++i) {
+    auto before = holders[i - 1].write();
+    auto holder = holders[i].write();
+    holder->second.reset(before->first.share());
+    holder->unique.reset(before->unique.exchange(holder->unique.exchange(nullptr)));
+  }
+  for (const Ptr<Holder>& holder : holders) {
+    const Holder old = holder.load();
+    holder.update(
+        [](Holder& value) { value.first.reset(), value.second.reset(), value.unique.reset(); });
+    ASSERT_FALSE(old.unique.exists() || (old.second && old.second.exists()));
+  }
+}
+
+TEST_F(ContainersInFullPoolTest, ASortWithNoRoomForItsCopyChangesNothing) {
+  auto numbers = heap().root<Vector<std::uint64_t>>("numbers");
+  const std::uint64_t size = fill([&](std::uint64_t number) { numbers.push_back(number); }) * 2 / 3;
+  numbers.resize(size);
+  EXPECT_THROW(numbers.sort(std::greater()), PoolFull);
+  EXPECT_TRUE(std::ranges::equal(numbers.scan(), std::views::iota(std::uint64_t{0}, size)));
+  numbers.resize(size / 2);
+  numbers.sort(std::greater());
+  EXPECT_EQ(numbers.back(), 0U);
+}
+
+TEST_F(ContainersInFullPoolTest, ARearrangementIsUndoneThoughThePoolFilledMeanwhile) {
+  auto texts = heap().root<Vector<std::string>>("texts");
+  std::vector<std::string> model;
+  for (std::size_t i = 0; i < 200; ++i) model.push_back(pattern(i, i < 100 ? 20'000 : 10));
+  texts.append(model);
+  const auto reverse_and_fill = [&] {
+    std::ranges::reverse(texts);
+    while (true) heap().make<std::string>(16'000, 'x');
+  };
+  EXPECT_THROW(texts.rearrange(reverse_and_fill), PoolFull);
+  EXPECT_TRUE(std::ranges::equal(texts.scan(), model));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "containers/crash_test.hpp"
 #include "farheap/hash_map.hpp"
+#include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 
 namespace farheap::testing::owners_crash {
@@ -35,7 +36,59 @@ void play(Progress& progress, std::uint64_t round) {
 }
 const VictimRole kOwners("owners", play);
 
+// Objects wander among holders and a queue, with no flush between taking and storing.
+using Waiting = Queue<UniqueField<std::uint64_t>>;
+
+void play_moves(Progress& progress, std::uint64_t round) {
+  Heap heap = open_small_heap();
+  auto holders = heap.root<Holders>("holders");
+  auto waiting = heap.root<Waiting>("waiting");
+  Dice dice(round);
+  run_until_killed(heap, progress, kFlushPeriod, [&](std::uint64_t step) {
+    const std::uint64_t from = dice.below(kHolders);
+    const std::uint64_t to = (from + 1 + dice.below(kHolders - 1)) % kHolders;
+    UniquePtr<std::uint64_t> moved = holders.update(from, [&](Holder& holder) {
+      return holder.unique.exchange(make_unique<std::uint64_t>(heap, step));
+    });
+    if (dice.one_in(3)) return waiting.push_back(std::move(moved));
+    holders.update(to, [&](Holder& holder) {
+      if (dice.one_in(2)) return swap(holder.unique, holders.find_for_write(from)->unique);
+      holder.unique.reset(std::move(moved));
+      if (waiting.size() < 100) return;
+      holder.unique.reset();
+      holder.unique = *waiting.pop_front();
+    });
+  });
+}
+const VictimRole kMoves("moves", play_moves);
+
 using OwnersCrashTest = CrashTest;
+
+TEST_F(OwnersCrashTest, AFieldThatACrashDoubledCannotFreeTheOthersObject) {
+  std::uint64_t doubled = 0;
+  std::uint64_t freed = 0;
+  for (std::uint64_t round = 0; round < kRounds; ++round) {
+    SCOPED_TRACE(round);
+    crash(kMoves, round, kFlushPeriod);
+    auto holders = heap().root<Holders>("holders");
+    std::map<ObjectId, std::uint64_t> fields;
+    for (const auto& [key, holder] : holders) ++fields[holder.unique.id()];
+    for (const auto& field : heap().root<Waiting>("waiting").scan()) ++fields[field.id()];
+    fields.erase(ObjectId{});
+    for (std::uint64_t key = round % 2; key < kHolders; key += 2) {
+      const Ptr<std::uint64_t> object = holders.get(key).value_or(Holder{}).unique.get();
+      if (!object) continue;
+      holders.find_for_write(key)->unique.reset();
+      if (--fields[object.id()] != 0) ++doubled;
+      if (!object.exists()) ++freed;
+    }
+    for (const auto& [id, count] : fields) {
+      ASSERT_TRUE(count == 0 || Ptr<std::uint64_t>(id).exists());
+    }
+  }
+  EXPECT_GT(doubled, 0U);
+  EXPECT_GT(freed, 0U);
+}
 
 TEST_F(OwnersCrashTest, CountsOnlyErrHigh) {
   std::uint64_t exact = 0;

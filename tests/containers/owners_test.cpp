@@ -1,7 +1,9 @@
 // Unique and shared owners free exactly what nothing owns any more.
 #include <memory>
 
+#include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
+#include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -92,6 +94,81 @@ TEST_F(OwnersTest, SharedOwnersFollowAModel) {
   }
   for (const Ptr<Branch>& holder : holders) UniquePtr<Branch>(holder).reset();
   EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(OwnersTest, AnUpdateThatThrowsLeavesItsFieldsOwning) {
+  const auto make_branch = [&] {
+    return Branch{make_unique<Branch>(heap()), make_shared<std::string>(heap(), "label")};
+  };
+  const auto check = [&](const auto& holder) {
+    const auto drop_and_throw = [](Branch& branch) {
+      branch.label.reset();
+      (void)branch.next.exchange(nullptr);
+      throw std::runtime_error("undone");
+    };
+    EXPECT_THROW(holder.update(drop_and_throw), std::runtime_error);
+    const Branch kept = holder.load();
+    EXPECT_TRUE(kept.next.exists() && kept.label.exists());
+    holder.update([](Branch& branch) { branch.next.reset(), branch.label.reset(); });
+    EXPECT_FALSE(kept.next.exists() || kept.label.exists());
+  };
+  check(heap().make<Branch>(make_branch()));
+  auto vector = heap().root<Vector<Branch>>("vector");
+  vector.push_back(make_branch());
+  check(vector[0]);
+  check(*heap().root<List<Branch>>("list").push_back(make_branch()));
+}
+
+TEST_F(OwnersTest, AnObjectThatEscapesAnUndoneUpdateIsNeverFreed) {
+  const auto root = heap().root<Branch>("root");
+  root.write()->next.reset(make_unique<Branch>(heap()));
+  UniquePtr<Branch> escaped;
+  const auto take_and_throw = [&](Branch& branch) {
+    escaped = branch.next.exchange(nullptr);
+    throw std::runtime_error("undone");
+  };
+  EXPECT_THROW(root.update(take_and_throw), std::runtime_error);
+  const auto other = heap().make<Branch>(std::move(escaped));
+  close_heap();
+  heap();
+  other.write()->next.reset();
+  EXPECT_TRUE(root->next.exists());
+}
+
+TEST_F(OwnersTest, MovedObjectsAreFreedAsUsualAfterACleanClose) {
+  const auto root = heap().root<Branch>("root");
+  for (int i = 0; i < 3000; ++i) {
+    auto top = root.write();
+    top->next.reset(make_unique<Branch>(heap(), top->next.exchange(nullptr)));
+  }
+  close_heap();
+  heap();
+  for (int i = 0; i < 3000; ++i) {
+    auto top = root.write();
+    top->next.reset(top->next.write()->next.exchange(nullptr));
+  }
+  EXPECT_EQ(objects(), 1U);
+}
+
+TEST_F(OwnersTest, CountsAndMarksOfTheFirstVersionStillHold) {
+  const auto old_field = [&](std::uint64_t count, bool marked) {
+    const Ptr<int> object = heap().make<int>();
+    const std::string key(object.key());
+    std::string scratch;
+    if (count != 1) heap().objects().put(key + 'c', Stored<std::uint64_t>::bytes(count, scratch));
+    if (marked) heap().objects().put(key + 'm', {});
+    return std::bit_cast<SharedField<int>>(object);
+  };
+  for (const std::uint64_t count : {1, 2}) {
+    EXPECT_EQ(old_field(count, true).share().owners(), UINT64_MAX);
+    const SharedField<int> field = old_field(count, false);
+    EXPECT_EQ(field.share().owners(), count + 1);
+    for (std::uint64_t i = 0; i < count; ++i) {
+      EXPECT_TRUE(field.exists());
+      SharedField(field).reset();
+    }
+    EXPECT_FALSE(field.exists());
+  }
 }
 
 TEST_F(OwnersTest, ThreadsShareOneObject) {

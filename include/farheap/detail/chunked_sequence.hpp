@@ -29,6 +29,8 @@ class ChunkLedger;
 
 namespace farheap::detail {
 
+class UndoCopy;
+
 inline constexpr std::size_t kMaxPackedBytes = 4096;
 
 /// How elements lie in chunks and lines. Both hold a power of two of them.
@@ -142,6 +144,9 @@ class ChunkedSequence final : public SharedState {
   /// Keeps the first `size` elements.
   void truncate(std::uint64_t size);
 
+  /// Runs `change`, which fills the copy and arms it before it writes an element.
+  void rearrange(FunctionRef<void(UndoCopy&)> change);
+
   /// Moves the stage into its chunk, and returns the end of what chunks now hold.
   std::uint64_t settle();
   bool is_local(std::uint64_t position);
@@ -152,6 +157,8 @@ class ChunkedSequence final : public SharedState {
   void close() override;
 
  private:
+  friend class UndoCopy;
+
   static constexpr std::size_t kVersions = 256;
   static constexpr std::size_t kCacheLineBytes = 64;
 
@@ -188,8 +195,8 @@ class ChunkedSequence final : public SharedState {
   }
 
   void require_stored(ItemRange positions) {
-    if (positions.begin < begin() || positions.empty() || positions.end > stored_end())
-        [[unlikely]] {
+    if (positions.begin < begin() || positions.empty() || positions.end > stored_end() ||
+        undo_pending_.load(std::memory_order_relaxed)) [[unlikely]] {
       settle_or_throw(positions);
     }
   }
@@ -205,10 +212,18 @@ class ChunkedSequence final : public SharedState {
   void invalidate(ItemRange positions);
 
   std::lock_guard<Mutex> lock_after_flush();
+  /// The same, but it does not first finish an undo.
+  std::lock_guard<Mutex> lock_for_undo();
+  void publish();
   void drain();
   std::uint64_t place(std::uint64_t position, std::string_view elements);
   void prepare_to_free();
   void trim_if_much_is_dead();
+
+  void resume_undo();
+  void finish_undo();
+  void overwrite(ItemRange positions, std::string_view elements);
+  void save_first(ItemRange positions) const;
 
   const Packing packing_;
   const std::uint64_t id_;
@@ -216,6 +231,7 @@ class ChunkedSequence final : public SharedState {
   /// Not the main lock, because opening may flush.
   Mutex open_mutex_;
   std::atomic<bool> opened_{false};
+  std::atomic<bool> undo_pending_{false};
   /// Positions from here to the end are in the stage.
   std::atomic<std::uint64_t> stored_end_{0};
   alignas(kCacheLineBytes) mutable std::array<std::atomic<std::uint64_t>, kVersions> versions_{};
@@ -232,6 +248,10 @@ class ChunkedSequence final : public SharedState {
   /// Of elements that are chunks by themselves, since dead chunks were last freed.
   std::uint64_t popped_bytes_ = 0;
   std::unique_ptr<containers::ChunkLedger> ledger_;
+  /// Taken before the main lock. It guards `undo_`.
+  Mutex rearranging_mutex_;
+  std::atomic<const void*> rearranger_{nullptr};
+  std::unique_ptr<UndoCopy> undo_;
   /// Pops from all threads make one stream.
   Prefetcher pop_prefetcher_;
   std::array<char, kMaxPackedBytes> stage_{};

@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <functional>
 #include <initializer_list>
 #include <iterator>
 #include <memory>
@@ -15,6 +16,7 @@
 #include <utility>
 
 #include "farheap/detail/chunk_scan.hpp"
+#include "farheap/detail/merge_sort.hpp"
 
 namespace farheap::detail {
 
@@ -91,6 +93,28 @@ class Indexed {
   std::optional<T> pop_back() { return pop(End::kBack); }
   void clear() { sequence_->truncate(0); }
 
+  /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
+  /// though either may leave them in any order. It borrows an eighth of the local budget. It needs
+  /// room in the pool for a copy, and without that throws `PoolFull` and changes nothing.
+  /// No other thread may change the elements meanwhile. The result is saved when it returns.
+  template <class Compare = std::less<>>
+  void sort(Compare less = {}) {
+    sequence_->rearrange(
+        [&](UndoCopy& copy) { MergeSort<T, Compare>(copy, space_, std::move(less)).sort(); });
+  }
+  /// Calls `change()`, which may move the elements about with any algorithm, as one write: after a
+  /// crash or an exception in it, they are all as they were. `change` must not add, remove or free
+  /// any. The other rules of `sort` apply.
+  void rearrange(FunctionRef<void()> change) {
+    sequence_->rearrange([&](UndoCopy& copy) {
+      for (std::uint64_t block = 0; block < copy.blocks(); ++block) {
+        copy.read_elements(block, [&](std::string_view bytes) { copy.put(0, block, bytes); });
+      }
+      copy.arm(0);
+      change();
+    });
+  }
+
   const ObjectSpace& space() const { return space_; }
 
  protected:
@@ -102,11 +126,11 @@ class Indexed {
 
   ChunkedSequence& sequence() const { return *sequence_; }
   std::optional<T> pop(End side) {
-    if constexpr (Packed<T>) {
+    if constexpr (Packed<T> && !HoldsClaims<T>) {
       std::array<char, sizeof(T)> bytes;
       if (sequence_->try_pop<kPackingOf<T>>(side, bytes.data())) return std::bit_cast<T>(bytes);
     }
-    return try_load<T>([&](ChunkedSequence::Take take) { sequence_->pop(side, take); });
+    return try_take<T>([&](ChunkedSequence::Take take) { sequence_->pop(side, take); });
   }
 
  private:

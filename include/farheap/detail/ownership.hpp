@@ -10,10 +10,17 @@
 
 namespace farheap::detail {
 
+enum class Sharing : std::uint8_t {
+  kUnique,
+  /// A shared object that is known to have no other owner, so its count need not be read.
+  kAlone,
+  kShared,
+};
+
 /// One owner's claim on an object.
 struct Claim {
   ObjectId id;
-  bool shared = false;
+  Sharing sharing = Sharing::kUnique;
   /// Adds the claims that the object itself holds. Null if its type holds none.
   void (*add_held)(ObjectId id, std::vector<Claim>& claims) = nullptr;
 };
@@ -22,10 +29,15 @@ struct Claim {
 void give_up(Claim claim);
 /// For destructors. If it fails, the objects stay allocated.
 void give_up_quietly(Claim claim) noexcept;
-/// Adds one shared owner. A new object starts with one.
+/// For a field that has let go. Under a write pin it acts quietly when the caller's pins end, and
+/// not at all if the write is undone.
+void give_up_from_field(Claim claim);
+/// Call it before a claim leaves a far object other than by being given up. Until the caller's open
+/// writes are saved, a crash makes the object one that is never freed by itself.
+void start_move(ObjectId id);
+/// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
+void start_count(ObjectId id);
 void add_owner(ObjectId id);
-/// The same with no round trip, for an object that is known to have just one.
-void add_second_owner(ObjectId id);
 /// `UINT64_MAX` if a crash has left the number unknown.
 std::uint64_t count_owners(ObjectId id);
 
@@ -33,8 +45,14 @@ template <class T>
 concept HoldsClaims = requires(const T& value) { value.for_each_owned([](const auto&) {}); };
 
 template <class T>
-Claim claim_on(Ptr<T> pointer, bool shared) {
-  Claim claim{pointer.id(), shared};
+void start_moves_of(const T& value) {
+  if constexpr (HoldsClaims<T>)
+    value.for_each_owned([](const auto& field) { start_move(field.id()); });
+}
+
+template <class T>
+Claim claim_on(Ptr<T> pointer, Sharing sharing) {
+  Claim claim{pointer.id(), sharing};
   if constexpr (HoldsClaims<T>) {
     claim.add_held = [](ObjectId id, std::vector<Claim>& claims) {
       const Ptr<T> holder(id);
@@ -61,6 +79,11 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
 
  protected:
   Ptr<T> exchange_pointer(Ptr<T> pointer) { return std::exchange(pointer_, pointer); }
+  void swap_fields(Owner& other) {
+    start_move(id());
+    start_move(other.id());
+    std::swap(pointer_, other.pointer_);
+  }
 
  private:
   Ptr<T> pointer_;

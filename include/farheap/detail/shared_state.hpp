@@ -28,11 +28,12 @@ class SharedState {
   virtual void before_flush() = 0;
   /// The container has been removed, or its heap closed.
   virtual void close() { closed_.store(true, std::memory_order_relaxed); }
+  bool is_closed() const { return closed_.load(std::memory_order_relaxed); }
 
  protected:
   const ObjectSpace& space() const { return space_; }
   void require_open() const {
-    if (closed_.load(std::memory_order_relaxed)) [[unlikely]] {
+    if (is_closed()) [[unlikely]] {
       throw_closed();
     }
   }

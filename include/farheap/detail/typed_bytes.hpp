@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "farheap/codec.hpp"
+#include "farheap/detail/ownership.hpp"
 #include "farheap/function_ref.hpp"
 
 namespace farheap::detail {
@@ -15,6 +16,14 @@ template <class T, class Lend>
 std::optional<T> try_load(Lend lend) {
   std::optional<T> value;
   lend([&](std::string_view bytes) { value.emplace(Stored<T>::load(bytes)); });
+  return value;
+}
+
+/// The same for a `lend` that then removes the value, whose owning fields pass to the caller.
+template <class T, class Lend>
+std::optional<T> try_take(Lend lend) {
+  std::optional<T> value;
+  lend([&](std::string_view bytes) { start_moves_of(value.emplace(Stored<T>::load(bytes))); });
   return value;
 }
 

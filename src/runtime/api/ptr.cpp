@@ -10,6 +10,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
 namespace {
@@ -93,6 +94,8 @@ void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) 
   }
   send();
 }
+
+void detail::note_undone_write() noexcept { ++runtime::Scheduler::pins().undone_writes; }
 
 void detail::throw_no_object() {
   throw NotFound("this far object does not exist: it has been freed or erased");

@@ -49,7 +49,8 @@ class Space final : public EntryOwner {
   /// The same for a key that has never been used.
   WritePin create(std::string_view key, std::string_view value);
   /// Sets the size, and the first bytes to `prefix`, which may be the old value.
-  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix);
+  /// `unpaid` spends no credit. It is for the few small records that a full pool must still take.
+  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid = false);
   void erase(WritePin& pin);
   void erase_last(WritePin& pin);
   void save_first(WritePin& pin);

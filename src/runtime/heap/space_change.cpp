@@ -129,7 +129,7 @@ void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
 }
 
-void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix) {
+void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid) {
   Entry* entry = &pin.table_->entry(pin.slot_);
   const auto fill = [&](Entry& target) {
     if (!prefix.empty()) std::memmove(target.value_data(), prefix.data(), prefix.size());
@@ -147,7 +147,7 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   // Shrinking what the pool already holds is free. Anything else is covered in full.
   const std::uint64_t hash = this->hash(key);
   const std::uint64_t paid = charged_bytes(*entry);
-  const bool free = paid == 0 && pin.exists_ && value_bytes < entry->value_bytes();
+  const bool free = unpaid || (paid == 0 && pin.exists_ && value_bytes < entry->value_bytes());
   const std::uint64_t cost = free ? 0 : protocol::footprint(key.size(), value_bytes);
   if (cost > paid) heap_.charge(*this, hash, cost - paid);
   absl::Cleanup refund = [&] { heap_.refund(hash, cost > paid ? cost - paid : 0); };

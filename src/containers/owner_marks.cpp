@@ -1,0 +1,152 @@
+#include "containers/owner_marks.hpp"
+
+#include <chrono>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/per_thread.hpp"
+#include "containers/bytes_of.hpp"
+#include "farheap/ptr.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::containers {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr protocol::ContainerId kMarksContainer = 4;
+// Marks are listed outside the budget, and their erasures wait inside it.
+constexpr std::size_t kBudgetBytesPerMark = 16384;
+// A full pool lets a heap overdraw by about twice this many marks, until its next barrier.
+constexpr std::size_t kMostUnpaidMarks = 512;
+// Learning that the pool is full is slow, so the answer is kept for a while.
+constexpr Duration kUnpaidTime = 2s;
+// The barrier may be waiting for something that the caller holds.
+constexpr Duration kLongestPause = 1ms;
+constexpr std::size_t kErasuresPerTurn = 256;
+
+struct LastMarks {
+  std::uint64_t heap = 0;
+  std::shared_ptr<OwnerMarks> marks;
+};
+
+}  // namespace
+
+OwnerMarks& OwnerMarks::of_heap(std::uint64_t heap) {
+  auto& last = per_thread<LastMarks>();
+  if (last.heap != heap || !last.marks || last.marks->is_closed()) [[unlikely]] {
+    last = {heap, SharedState::of<OwnerMarks>(detail::objects_of(heap))};
+  }
+  return *last.marks;
+}
+
+OwnerMarks::OwnerMarks(const ObjectSpace& objects)
+    : SharedState(objects),
+      marks_({std::shared_ptr<void>(), &objects.internal().heap().space(kMarksContainer, "")}) {
+  try {
+    read_old_marks();
+  } catch (const DataLost&) {
+    in_doubt_below_ = marks_.new_id() >> 32 << 32;  // This owner's block of IDs starts here.
+  }
+}
+
+// Nothing has been written to the container yet, so this does not flush.
+void OwnerMarks::read_old_marks() {
+  if (marks_.count() == 0) return;
+  any_in_doubt_ = true;
+  for (ObjectScan scan = marks_.scan(/*keys_only=*/true); scan.next();) {
+    const std::uint64_t object = Stored<Key>::load(scan.key()).object;
+    shard_of(object).in_doubt.insert(object);
+  }
+}
+
+bool OwnerMarks::is_in_doubt(std::uint64_t object) {
+  if (object < in_doubt_below_) return true;
+  if (!any_in_doubt_) return false;
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.mutex);
+  return shard.in_doubt.contains(object);
+}
+
+void OwnerMarks::open_change(std::uint64_t object) {
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.mutex);
+  auto found = shard.marks.find(object);
+  if (found == shard.marks.end()) {
+    const Key key{object, period_};
+    save_mark(key);
+    found = shard.marks.emplace(object, Mark{key.period}).first;
+    ++marked_;
+  }
+  ++found->second.open_changes;
+}
+
+void OwnerMarks::save_mark(const Key& key) {
+  if (!pool_was_full()) {
+    try {
+      return marks_.put_first(bytes_of(key), {}, Access::kOnce);
+    } catch (const PoolFull&) {
+      unpaid_until_ = Clock::now() + kUnpaidTime;
+    }
+  }
+  WritePin mark = marks_.internal().overwrite(bytes_of(key), std::nullopt, Access::kOnce);
+  marks_.internal().resize(mark, 0, {}, /*unpaid=*/true);
+  mark.save_first();
+}
+
+bool OwnerMarks::pool_was_full() const {
+  const Instant until = unpaid_until_;
+  return until != Instant::min() && Clock::now() < until;
+}
+
+void OwnerMarks::close_change(std::uint64_t object, bool in_doubt) {
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.mutex);
+  if (in_doubt) {
+    any_in_doubt_ = true;
+    shard.in_doubt.insert(object);
+  }
+  --shard.marks.at(object).open_changes;
+}
+
+void OwnerMarks::hasten_barrier() {
+  // The runtime soon starts a barrier for any held erasure, even of a key that was never there.
+  if (!barrier_due_ && !barrier_due_.exchange(true)) {
+    marks_.internal().overwrite(bytes_of(period_.load()), std::nullopt, Access::kOnce).erase_last();
+  }
+  const std::size_t most =
+      pool_was_full() ? kMostUnpaidMarks : marks_.local_budget_bytes() / kBudgetBytesPerMark;
+  if (marked_ < most) return;
+  if (!barrier_requested_ && !barrier_requested_.exchange(true)) {
+    marks_.internal().heap().barrier().flush_unguarded({});
+  }
+  if (marked_ < 2 * most) return;
+  const Instant deadline = Clock::now() + kLongestPause;
+  wait_until([&] { return marked_ < 2 * most || Clock::now() >= deadline; });
+}
+
+// Attachments run in the order of their containers' IDs, so a sequence publishes after this. A pop
+// whose change is closed here is therefore part of this barrier.
+void OwnerMarks::before_flush() {
+  ++period_;
+  barrier_due_ = barrier_requested_ = false;
+  if (marked_ == 0) return;
+  std::vector<Key> settled;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    marked_ -= absl::erase_if(shard.marks, [&](const auto& entry) {
+      const auto& [object, mark] = entry;
+      if (mark.open_changes != 0) return false;
+      if (!shard.in_doubt.contains(object)) settled.push_back({object, mark.period});
+      return true;
+    });
+  }
+  for (std::size_t i = 0; i < settled.size(); ++i) {
+    if (i % kErasuresPerTurn == kErasuresPerTurn - 1) yield();
+    // `ObjectSpace::erase_last` would pace this on the barrier that is calling it.
+    marks_.internal().overwrite(bytes_of(settled[i]), std::nullopt, Access::kOnce).erase_last();
+  }
+}
+
+}  // namespace farheap::containers

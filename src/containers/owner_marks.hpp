@@ -1,0 +1,79 @@
+// The objects of one heap whose owners are changing, so that a crash can only leak them.
+//
+// An object's mark is saved before any later write, and erased after the first barrier that finds
+// no change to it open. So a restart that finds no mark has one saved field for a unique object,
+// and a count that covers every saved field for a shared one. An object whose mark is found is *in
+// doubt* for good, and is never freed by itself. Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/clock.hpp"
+#include "base/spin_lock.hpp"
+#include "farheap/detail/shared_state.hpp"
+#include "farheap/task.hpp"
+
+namespace farheap::containers {
+
+class OwnerMarks final : public detail::SharedState {
+ public:
+  /// It lasts while that heap is open. The first call reads the marks that crashes have left.
+  static OwnerMarks& of_heap(std::uint64_t heap);
+
+  explicit OwnerMarks(const ObjectSpace& objects);
+
+  bool is_in_doubt(std::uint64_t object);
+  /// Marks an object that is not in doubt. It works in a full pool.
+  void open_change(std::uint64_t object);
+  /// Call it when the change's writes have ended. `in_doubt` keeps the mark for good.
+  void close_change(std::uint64_t object, bool in_doubt);
+  /// Call it after closing changes, with no write pin. It sees that a barrier will erase the marks.
+  void hasten_barrier();
+
+  /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
+  bool may_overdraw() { return unpaid_counts_++ < kMostUnpaidCounts; }
+
+  void before_flush() override;
+
+ private:
+  static constexpr std::uint64_t kMostUnpaidCounts = 1024;
+
+  /// No key is used twice, so a new mark never has to cancel the erasure of an old one.
+  struct Key {
+    std::uint64_t object;
+    std::uint64_t period;
+  };
+  struct Mark {
+    std::uint64_t period = 0;
+    std::uint64_t open_changes = 0;
+  };
+  struct alignas(kCacheLineBytes) Shard {
+    Mutex mutex;
+    absl::flat_hash_map<std::uint64_t, Mark> marks;
+    absl::flat_hash_set<std::uint64_t> in_doubt;
+  };
+
+  Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
+  void read_old_marks();
+  void save_mark(const Key& key);
+  bool pool_was_full() const;
+
+  ObjectSpace marks_;
+  std::atomic<bool> any_in_doubt_{false};
+  /// Not zero if some old marks could not be read.
+  std::uint64_t in_doubt_below_ = 0;
+  std::atomic<std::uint64_t> period_{0};
+  std::atomic<bool> barrier_due_{false};
+  std::atomic<bool> barrier_requested_{false};
+  std::atomic<Instant> unpaid_until_{Instant::min()};
+  std::atomic<std::uint64_t> unpaid_counts_{0};
+  alignas(kCacheLineBytes) std::atomic<std::size_t> marked_{0};
+  std::array<Shard, 31> shards_;
+};
+
+}  // namespace farheap::containers
