@@ -31,12 +31,17 @@ struct Channel {
   std::string client_name;
 };
 
+bool commit_delayed(PacketQueue& queue, ReturnPath path, Duration delay) {
+  path.arrived += delay;
+  return queue.commit(Clock::now() + delay, path);
+}
+
 /// Queues a packet as many times, and as late, as the dice say.
 void queue_impaired(PacketQueue& queue, std::span<const char> packet, const ReturnPath& path,
                     LinkFaults& faults, const Impairment& way) {
   for (int copies = faults.draw_copies(way); copies > 0; --copies) {
     std::ranges::copy(packet, queue.stage(packet.size()).begin());
-    queue.commit(Clock::now() + faults.draw_packet_delay(way), path);
+    commit_delayed(queue, path, faults.draw_packet_delay(way));
   }
 }
 
@@ -99,6 +104,7 @@ struct DatagramServer::State {
   PacketQueue delayed_requests;
   PacketQueue replies;
   DatagramCounters counters;
+  std::function<void(Duration)> on_sent;
 };
 
 DatagramServer::DatagramServer(const Endpoint& address, FaultInjector& faults)
@@ -115,6 +121,11 @@ void DatagramServer::add_channel(const ChannelKeys& keys, void* context,
 }
 
 void DatagramServer::remove_channel(ChannelId id) { state_->channels.erase(id); }
+
+void DatagramServer::time_replies(std::function<void(Duration)> on_sent) {
+  state_->socket.stamp_arrivals();
+  state_->on_sent = std::move(on_sent);
+}
 
 std::span<const DatagramRequest> DatagramServer::receive() {
   State& state = *state_;
@@ -145,8 +156,10 @@ void DatagramServer::reply(const ReturnPath& path, std::string_view message) {
   }
   // The delay starts after sealing, so that it comes on top of the real work and hides none.
   active.sealer.seal(message, state.replies.stage(train_bytes(message.size())).data());
-  const Instant due = impaired ? Clock::now() + active.faults.draw_packet_delay(way) : Instant();
-  if (!state.replies.commit(due, path)) ++state.counters.unsent;
+  const bool queued =
+      impaired ? commit_delayed(state.replies, path, active.faults.draw_packet_delay(way))
+               : state.replies.commit({}, path);
+  if (!queued) ++state.counters.unsent;
 }
 
 void DatagramServer::flush() {
@@ -154,7 +167,14 @@ void DatagramServer::flush() {
   if (state.replies.empty()) return;
   const Instant now = Clock::now();
   while (state.replies.next_due() <= now) {
-    state.counters.unsent += state.socket.send(state.replies.take_due(now, kBatch));
+    const std::span<PacketQueue::Entry> due = state.replies.take_due(now, kBatch);
+    state.counters.unsent += state.socket.send(due);
+    if (!state.on_sent) continue;
+    const auto sent = std::chrono::system_clock::now();
+    for (const PacketQueue::Entry& entry : due) {
+      // The clock may have been set back.
+      state.on_sent(std::max<Duration>(sent - entry.path.arrived, {}));
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 // authenticate, or was seen before, is counted and never answered.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -21,6 +22,8 @@ struct ReturnPath {
   ChannelId channel = 0;
   Endpoint client;
   in6_addr local{};  ///< The address that was asked, if the socket is bound to a wildcard.
+  /// When the kernel took the request, by its clock. Set only after time_replies().
+  std::chrono::system_clock::time_point arrived;
 };
 
 struct DatagramRequest {
@@ -52,6 +55,10 @@ class DatagramServer {
   /// 200 bytes.
   void add_channel(const ChannelKeys& keys, void* context, std::string_view client_name = {});
   void remove_channel(ChannelId id);
+
+  /// Reports each reply's time from the request's arrival in the kernel to the end of its send,
+  /// less any injected delay.
+  void time_replies(std::function<void(Duration)> on_sent);
 
   /// Makes one non-blocking system call, and returns the authentic requests.
   std::span<const DatagramRequest> receive();

@@ -46,6 +46,8 @@ DatagramSocket::DatagramSocket(const Endpoint& address)
     set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
+void DatagramSocket::stamp_arrivals() { set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1); }
+
 void DatagramSocket::prepare_to_receive(std::size_t index) {
   Envelope& envelope = envelopes_[index];
   envelope.bytes = {buffers_.data() + (index * kRequestSlotBytes), kRequestSlotBytes};
@@ -68,10 +70,15 @@ std::span<char> DatagramSocket::packet(std::size_t index) const {
 }
 
 ReturnPath DatagramSocket::path(std::size_t index) const {
-  const msghdr& message = received_[index].msg_hdr;
+  msghdr message = received_[index].msg_hdr;
   ReturnPath path{.client = {static_cast<const sockaddr*>(message.msg_name), message.msg_namelen}};
-  if (const cmsghdr* control = CMSG_FIRSTHDR(&message)) {
-    if (control->cmsg_level == IPPROTO_IP) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level == SOL_SOCKET) {
+      timespec stamp{};
+      std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+      path.arrived += std::chrono::seconds(stamp.tv_sec) + std::chrono::nanoseconds(stamp.tv_nsec);
+    } else if (control->cmsg_level == IPPROTO_IP) {
       std::memcpy(&path.local, CMSG_DATA(control) + offsetof(in_pktinfo, ipi_spec_dst),
                   sizeof(in_addr));
     } else {

@@ -22,6 +22,8 @@ class DatagramSocket {
   DatagramSocket& operator=(const DatagramSocket&) = delete;
   ~DatagramSocket() = default;
 
+  /// Makes path() say when each packet arrived.
+  void stamp_arrivals();
   /// Returns how many packets arrived, up to `most`. They last until the next call.
   std::size_t receive(std::size_t most);
   std::span<char> packet(std::size_t index) const;
@@ -38,7 +40,7 @@ class DatagramSocket {
   struct Envelope {
     iovec bytes;
     sockaddr_in6 peer;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(2)> control;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec))> control;
   };
 
   void prepare_to_receive(std::size_t index);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <vector>
 
 #include "farheap/errors.hpp"
@@ -74,10 +75,30 @@ class Collector final : public prometheus::Collectable {
         gauge("coordinator_links", "Coordinators that it is linked to", control_.linked_count()),
         gauge("workers", "Worker threads", holdings_.worker_count())};
     for (const Counter& counter : kCounters) families.push_back(by_worker(counter));
+    families.push_back(read_times());
     return families;
   }
 
  private:
+  MetricFamily read_times() const {
+    MetricFamily family{"farheap_server_read_seconds",
+                        "Time from a datagram request's arrival in the kernel to its reply",
+                        MetricType::Histogram,
+                        {{}}};
+    auto& histogram = family.metric.front().histogram;
+    const auto& bounds = WorkerCounts::kReadTimeBoundsUs;
+    for (std::size_t i = 0; i <= bounds.size(); ++i) {
+      for (std::size_t worker = 0; worker < holdings_.worker_count(); ++worker) {
+        histogram.sample_count += holdings_.counts(worker).reads_by_time[i].get();
+      }
+      histogram.bucket.push_back(
+          {histogram.sample_count,
+           i < bounds.size() ? bounds[i] / 1e6 : std::numeric_limits<double>::infinity()});
+    }
+    histogram.sample_sum = static_cast<double>(holdings_.total(&WorkerCounts::read_time_ns)) / 1e9;
+    return family;
+  }
+
   MetricFamily by_worker(const Counter& counter) const {
     MetricFamily family{fmt::format("farheap_server_{}_total", counter.name),
                         counter.help,

@@ -1,5 +1,6 @@
 #include "server/net/read_port.hpp"
 
+#include <algorithm>
 #include <array>
 
 namespace farheap::server {
@@ -30,6 +31,16 @@ void ReadPort::remove_channel(transport::ChannelId id) {
   }
   socket_.remove_channel(id);
   channels_.erase(id);
+}
+
+void ReadPort::time_reads() {
+  socket_.time_replies([this](Duration took) {
+    const auto& bounds = WorkerCounts::kReadTimeBoundsUs;
+    const auto slower = std::ranges::count_if(
+        bounds, [took](int bound_us) { return took > std::chrono::microseconds(bound_us); });
+    counts_.reads_by_time[slower].add(1);
+    counts_.read_time_ns.add(std::chrono::nanoseconds(took).count());
+  });
 }
 
 bool ReadPort::serve(Instant now) {

@@ -25,6 +25,9 @@ class ReadPort {
   void add_channel(const transport::ChannelKeys& keys, Owner owner, const std::string& client_name);
   void remove_channel(transport::ChannelId id);
 
+  /// Counts requests by their time in the server.
+  void time_reads();
+
   /// Answers a few requests, and sends what is due. Returns whether there was any request.
   bool serve(Instant now);
 

@@ -36,7 +36,9 @@ Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address
       read_port_(port_.socket().endpoint().port()),
       port_watcher_(loop_, port_.socket().fd(), [this](auto /*events*/) { wake_up(); }),
       replica_(crew.holdings, index, crew.agents, *this),
-      pacer_(counts_) {}
+      pacer_(counts_) {
+  if (crew.times_reads) port_.time_reads();
+}
 
 Worker::~Worker() { stop(); }
 

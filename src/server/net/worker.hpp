@@ -28,6 +28,7 @@ struct Crew {
   const agents::Registry& agents;
   transport::Credentials secret;
   transport::FaultInjector& faults;
+  bool times_reads = false;
   ControlLink* control = nullptr;
   std::vector<std::unique_ptr<Worker>> workers;
 };

@@ -2,6 +2,7 @@
 // way. Thread-safe, and free of I/O and clocks.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <map>
@@ -36,6 +37,11 @@ struct alignas(kCacheLineBytes) WorkerCounts {
   Count sleeps;
   Count stalled_ns;
   Count busy_ns;
+
+  /// The upper bounds of the classes of `reads_by_time`. One more class takes the rest.
+  static constexpr std::array kReadTimeBoundsUs{10, 15, 20, 25, 35, 50, 75, 100, 200, 1000, 10'000};
+  std::array<Count, kReadTimeBoundsUs.size() + 1> reads_by_time;
+  Count read_time_ns;
 };
 
 class Holdings {
