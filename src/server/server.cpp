@@ -37,7 +37,6 @@ StoreOptions store_options(const ServerOptions& options) {
   }
   return {.capacity_bytes = options.capacity_bytes,
           .lanes = options.workers,
-          .resident = true,
           .preallocated_bytes = options.preallocated_bytes};
 }
 
@@ -92,6 +91,10 @@ struct Server::Parts {
     // With exactly one CPU for each worker, two must never share one. Otherwise the kernel knows
     // best.
     const Cpus cpus = allowed_cpus();
+    if (cpus.size() > 1) {
+      crew.forerunner = &forerunner.emplace(holdings.store().pages(),
+                                            [this, cpus] { return without_reads(cpus); });
+    }
     for (std::size_t index = 0; index < options.workers; ++index) {
       crew.workers[index]->start(cpus.size() == options.workers ? Cpus{cpus[index]} : cpus);
     }
@@ -103,6 +106,17 @@ struct Server::Parts {
     for (const auto& worker : crew.workers) worker->stop();
   }
 
+  /// Where workers are not pinned, it trusts the kernel to find a CPU that is left over.
+  Cpus without_reads(const Cpus& cpus) const {
+    Cpus found;
+    for (std::size_t index = 0; index < cpus.size(); ++index) {
+      if (index >= crew.workers.size() || !crew.workers[index]->has_readers()) {
+        found.push_back(cpus[index]);
+      }
+    }
+    return found.empty() || cpus.size() == crew.workers.size() ? found : cpus;
+  }
+
   Holdings holdings;
   agents::Registry agents;
   std::optional<transport::FaultInjector> own_faults;
@@ -110,6 +124,7 @@ struct Server::Parts {
   std::string address;
   std::optional<ControlLink> control;
   std::optional<Metrics> metrics;
+  std::optional<Forerunner> forerunner;
 };
 
 Server::Server(const ServerOptions& options) : parts_(std::make_unique<Parts>(options)) {}

@@ -65,6 +65,8 @@ class Connection {
     std::function<void()> on_drained;
     /// The last call. Sends after it are dropped.
     std::function<void(const CloseReason&)> on_close;
+    /// Between a turn's system calls and its ciphers, for urgent work that touches no connection.
+    std::function<void()> between_steps;
   };
 
   /// Starts connecting. Frames may be sent at once. Every failure arrives through on_close.

@@ -90,6 +90,10 @@ void Stream::close() {
   release();
 }
 
+void Stream::give_way() const {
+  if (!closed() && handlers_->between_steps) handlers_->between_steps();
+}
+
 void Stream::schedule_turn() {
   if (!closed() && !turn_timer_.pending()) turn_timer_.start_at(Clock::now());
 }
@@ -107,7 +111,9 @@ void Stream::turn(bool readable) {
   } else if (readable) {
     read_slice();
   }
+  give_way();
   if (wire_) write_slice();
+  give_way();
   if (closed()) return;
   if (auto failure = find_failure()) {
     fail(std::move(*failure));
@@ -139,7 +145,9 @@ void Stream::read_slice() {
     const std::size_t wanted = std::min(left, opened_ ? kReadBytes : kMaxHandshakeBytes);
     const std::string_view input = wire_->read(std::span(sealed).first(wanted));
     if (input.empty()) return;
+    give_way();
     const std::string_view decrypted = tls_.decrypt(input, plain);
+    give_way();
     if (!opened_) follow_handshake();
     undelivered_ = deliver(decrypted);
     if (input.size() < wanted || !is_open()) return;

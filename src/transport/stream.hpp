@@ -51,6 +51,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void follow_handshake();
   std::string_view deliver(std::string_view plain);
   void write_slice();
+  void give_way() const;
   void schedule_turn();
   void check_deadlines();
   bool wants_frames() const;

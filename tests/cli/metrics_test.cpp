@@ -52,6 +52,7 @@ TEST_F(Metrics, PrometheusScrapesEverySeriesThatTheAlertsUse) {
   ASSERT_TRUE(finds("sum(up) == 4")) << contents_of(folder / "prometheus.log");
   EXPECT_TRUE(finds("farheap_pool_used_bytes == scalar(sum(farheap_server_used_bytes)) > 2e6"));
   EXPECT_TRUE(finds(R"(farheap_tenant_quota_bytes{tenant="a\"b\\c"} == 1)"));
+  EXPECT_TRUE(finds(R"(farheap_server_read_seconds_bucket{le="+Inf"})"));
   const Words words = absl::StrSplit(contents_of(kRules), absl::ByAnyChar(" \n()["));
   for (const std::string& word : std::set(words.begin(), words.end())) {
     ASSERT_TRUE(!word.starts_with("farheap_") || finds(word)) << word;

@@ -7,8 +7,11 @@
 #include <algorithm>
 #include <cmath>
 #include <random>
+#include <set>
 
 #include "base/units.hpp"
+#include "server/net/forerunner.hpp"
+#include "server/store/toucher.hpp"
 #include "server/store_fixture.hpp"
 
 namespace farheap::server {
@@ -84,12 +87,69 @@ TEST(StoreMemory, OverwritesOfTheSameSizeTakeNoMoreAndMoveNothing) {
   EXPECT_EQ(stored.lane().moved_bytes(), moved);
 }
 
+std::size_t resident_bytes(char* start, std::size_t bytes) {
+  std::vector<unsigned char> resident(bytes / ::getpagesize());
+  EXPECT_EQ(::mincore(start, bytes, resident.data()), 0);
+  return bytes - (std::ranges::count(resident, 0) * ::getpagesize());
+}
+
 TEST(StoreMemory, PreallocatedPagesAreResidentBeforeAnyWrite) {
   constexpr std::uint64_t kBytes = 6 * kMiB;
-  const Store store({.capacity_bytes = 8 * kMiB, .lanes = 2, .preallocated_bytes = kBytes});
-  std::vector<unsigned char> resident(kBytes / ::getpagesize());
-  ASSERT_EQ(::mincore(store.pages().base(), kBytes, resident.data()), 0);
-  EXPECT_EQ(std::ranges::count(resident, 0), 0);
+  Store store({.capacity_bytes = 8 * kMiB, .lanes = 2, .preallocated_bytes = kBytes});
+  for (std::uint64_t taken = 0; taken < kBytes; taken += kPageBytes) {
+    ASSERT_EQ(resident_bytes(store.pages().bytes_of(store.pages().take()), kPageBytes), kPageBytes);
+  }
+}
+
+TEST(StoreMemory, AToucherKeepsPagesReadyAndAGentleStepTouchesOneSmallPage) {
+  constexpr std::size_t kReserved = 16 * kMiB;
+  PagePool pool(kReserved);
+  Toucher toucher(pool);
+  while (pool.taken_bytes() < kMiB) pool.take();
+  for (const bool gently : {true, false, true}) {
+    for (int i = 0; i < 40; ++i) {
+      for (std::size_t before = resident_bytes(pool.base(), kReserved); toucher.step(gently);) {
+        const std::size_t after = resident_bytes(pool.base(), kReserved);
+        ASSERT_LE(after - std::exchange(before, after),
+                  gently ? std::size_t(::getpagesize()) : kHugePageBytes);
+      }
+      ASSERT_EQ(resident_bytes(pool.bytes_of(pool.take()), kPageBytes), kPageBytes);
+    }
+  }
+}
+
+TEST(StoreMemory, EveryReservedPageIsHandedOutOnceWhicheverHalfEndsFirst) {
+  for (const bool huge_first : {false, true}) {
+    PagePool pool(8 * kMiB);
+    while (huge_first && pool.add_huge_page()) {
+    }
+    std::set<const Page*> pages;
+    EXPECT_THROW(while (pages.insert(&pool.take()).second){}, std::bad_alloc);
+    EXPECT_GE(pages.size() * kPageBytes, 8 * kMiB);
+    EXPECT_EQ(pool.taken_bytes(), pages.size() * kPageBytes);
+  }
+}
+
+TEST(StoreMemory, AForerunnerStaysAheadOnlyWhileACpuIsFree) {
+  PagePool pool(kGiB);
+  std::atomic<int> asked{0};
+  std::atomic<bool> free{false};
+  Forerunner forerunner(pool, [&, cpus = allowed_cpus()] {
+    const bool any = free;
+    ++asked;
+    return any ? cpus : Cpus{};
+  });
+  const auto take_until = [&](auto done) {
+    for (; !done(); std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
+      pool.take();
+      forerunner.nudge();
+    }
+  };
+  take_until([&] { return asked >= 2; });
+  EXPECT_EQ(pool.spare_bytes(), 0U);
+  free = true;
+  take_until([&] { return pool.spare_bytes() > 0; });
+  EXPECT_LE(pool.spare_bytes(), (pool.taken_bytes() / 32) + kHugePageBytes);
 }
 
 TEST(StoreMemory, ADiscardedTableGivesEveryPageBack) {

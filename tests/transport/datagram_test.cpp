@@ -66,6 +66,24 @@ TEST_F(DatagramTest, CarriesRepliesOfEverySize) {
   EXPECT_EQ(server.counters().rejected + server.counters().unsent, 0);
 }
 
+TEST_F(DatagramTest, TimesAReplyFromItsRequestsArrivalAndLeavesInjectedDelayOut) {
+  std::vector<Duration> times;
+  server.time_replies([&](Duration took) { times.push_back(took); });
+  DatagramClient client(server.endpoint(), kKeys);
+  // The kernel starts to stamp packets a moment after it is first asked to.
+  for (std::size_t size = 100; times.empty() || times.back() < 20ms; ++size) {
+    ASSERT_LT(size, 600);
+    ASSERT_TRUE(client.send(std::to_string(size)));
+    std::this_thread::sleep_for(20ms);
+    run_until(client, [&] { return sizes.contains(size); });
+  }
+  faults.set_rules("round_trip=100ms");
+  const Instant start = Clock::now();
+  fetch(client, 1);
+  EXPECT_LE(times.back(), Clock::now() - start - 100ms);
+  EXPECT_EQ(times.size(), sizes.size());
+}
+
 class WildcardDatagramTest : public DatagramTest {
  protected:
   WildcardDatagramTest() : DatagramTest(Endpoint::parse("0.0.0.0:0")) {}

@@ -13,6 +13,11 @@ using namespace std::chrono_literals;
 constexpr Duration kPollAfterRead = 2ms;
 constexpr Duration kPollAfterWork = 100us;
 constexpr Duration kReadsExpectedFor = 1s;
+constexpr int kSteadyReads = 32;
+constexpr Duration kSteadyReadGap = 1ms;
+constexpr Duration kLoneRead = 10us;
+constexpr Duration kLeastWork = 1us;
+constexpr Duration kMostWork = 15us;
 constexpr Duration kYieldAfter = 30us;
 constexpr Duration kStall = 50us;
 constexpr Duration kCheckEvery = 20ms;
@@ -35,11 +40,22 @@ void Pacer::looked_for_reads(Instant now, bool found) {
   // Answering reads is no stall, so a look that found some counts up to its start.
   const Duration gap = (found ? now_ : now) - std::exchange(last_look_, now);
   if (gap > kStall) counts_.stalled_ns.add(nanoseconds_in(gap));
-  if (found) last_read_ = now;
+  // A look that found one request took under 10 us, and buys other work no more than the least.
+  owed_to_work_ = std::clamp((now - now_ - kLoneRead) / 3, kLeastWork, kMostWork);
+  if (found) count_read(now);
   advance(now, found ? kPollAfterRead : Duration::zero());
 }
 
+void Pacer::count_read(Instant now) {
+  last_read_ = now;
+  if (++looks_with_reads_ % kSteadyReads != 0) return;
+  if (now - std::exchange(counted_from_, now) < kSteadyReads * kSteadyReadGap) {
+    readers_until_.store(now + kReadsExpectedFor, std::memory_order_relaxed);
+  }
+}
+
 void Pacer::worked(Instant now) {
+  last_work_ = now;
   // A server of second copies sees few reads, but each is a late one that must not wait again.
   advance(now, now - last_read_ < kReadsExpectedFor ? kPollAfterRead : kPollAfterWork);
 }

@@ -4,6 +4,7 @@
 // A worker that finds itself sharing one sleeps at once, and later tries polling again.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/clock.hpp"
@@ -21,9 +22,16 @@ class Pacer {
   void worked(Instant now);
 
   bool should_sleep() const { return now_ >= poll_until_; }
-  /// With no read for a while, other work need not keep stopping to look for one.
+  /// Other work gets a share of the core however many reads there are. With no read for a while, it
+  /// need not keep stopping to look for one.
   bool may_skip_look() const {
-    return now_ - last_read_ > kQuietAfter && now_ - last_look_ < kQuietGap;
+    return now_ - last_look_ < (now_ - last_read_ > kQuietAfter ? kQuietGap : owed_to_work_);
+  }
+  /// Whether the looks since the last other work have been brief.
+  bool may_look_again() const { return now_ - last_work_ < kLongestLooks; }
+  /// Whether about a thousand requests a second, or more, have come lately. From any thread.
+  bool has_readers(Instant now) const {
+    return now < readers_until_.load(std::memory_order_relaxed);
   }
   /// Whether a scan or an agent may take a slice now. While reads or writes keep coming, they get
   /// only an occasional one, so that few reads wait behind them and they still make progress.
@@ -41,10 +49,11 @@ class Pacer {
  private:
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
-
+  static constexpr Duration kLongestLooks = std::chrono::microseconds(20);
   static constexpr Duration kJobGap = std::chrono::microseconds(60);
 
   void advance(Instant now, Duration poll_for);
+  void count_read(Instant now);
   void check_for_rivals();
 
   WorkerCounts& counts_;
@@ -52,6 +61,11 @@ class Pacer {
   Instant last_look_;
   Instant last_read_;
   Instant last_job_;
+  Instant last_work_;
+  Duration owed_to_work_{};
+  std::uint64_t looks_with_reads_ = 0;
+  Instant counted_from_;
+  std::atomic<Instant> readers_until_{};
   Instant poll_until_;
   Instant yield_from_;
   Instant sharing_until_;

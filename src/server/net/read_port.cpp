@@ -44,6 +44,7 @@ void ReadPort::time_reads() {
 }
 
 bool ReadPort::serve(Instant now) {
+  if (has_reply_due(now)) socket_.flush();
   std::span<const DatagramRequest> requests = socket_.receive();
   const std::size_t waiting = requests.size() + light_.size() + heavy_.size();
   if (waiting > 0) shares_.observe(now, waiting);

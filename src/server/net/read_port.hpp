@@ -31,6 +31,9 @@ class ReadPort {
   /// Answers a few requests, and sends what is due. Returns whether there was any request.
   bool serve(Instant now);
 
+  /// Whether an injected delay ends by then.
+  bool has_reply_due(Instant by) const { return socket_.next_due().value_or(Instant::max()) <= by; }
+
   const transport::DatagramServer& socket() const { return socket_; }
 
  private:

@@ -20,6 +20,7 @@ constexpr Duration kTickInterval = 20ms;
 constexpr Duration kLongestSleep = 2s;
 // Background work serves reads between its slices, but leaves the streams alone for this long.
 constexpr Duration kWorkPerTurn = 30us;
+constexpr Duration kUsualStep = 2us;
 // Decrypting this much keeps a read waiting for under 10 us.
 constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 16 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
@@ -36,7 +37,8 @@ Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address
       read_port_(port_.socket().endpoint().port()),
       port_watcher_(loop_, port_.socket().fd(), [this](auto /*events*/) { wake_up(); }),
       replica_(crew.holdings, index, crew.agents, *this),
-      pacer_(counts_) {
+      pacer_(counts_),
+      toucher_(crew.holdings.store().pages()) {
   if (crew.times_reads) port_.time_reads();
 }
 
@@ -115,8 +117,18 @@ void Worker::wake_up() {
 }
 
 void Worker::serve_reads() {
+  give_way();
+  if (crew_.forerunner != nullptr) crew_.forerunner->nudge();
+  while (toucher_.step(pacer_.has_readers(pacer_.now()))) give_way();
+}
+
+void Worker::give_way() {
   pacer_.worked(Clock::now());
-  if (!pacer_.may_skip_look()) look_for_reads();
+  if (pacer_.may_skip_look() && !port_.has_reply_due(pacer_.now() + kUsualStep)) return;
+  // A step that began just before a held reply fell due would add to the injected delay.
+  do {
+    look_for_reads();
+  } while (port_.has_reply_due(pacer_.now() + kUsualStep) && pacer_.may_look_again());
 }
 
 bool Worker::look_for_reads() {
@@ -175,6 +187,11 @@ transport::Connection::Handlers Worker::handlers_for(ConnectionId id) {
                 wake_up();
                 replica_.on_close(id);
                 close(id);
+              },
+          .between_steps =
+              [this] {
+                wake_up();
+                give_way();
               }};
 }
 

@@ -12,9 +12,11 @@
 #include <vector>
 
 #include "base/cpus.hpp"
+#include "server/net/forerunner.hpp"
 #include "server/net/pacer.hpp"
 #include "server/net/read_port.hpp"
 #include "server/replica/replica.hpp"
+#include "server/store/toucher.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::server {
@@ -30,6 +32,7 @@ struct Crew {
   transport::FaultInjector& faults;
   bool times_reads = false;
   ControlLink* control = nullptr;
+  Forerunner* forerunner = nullptr;
   std::vector<std::unique_ptr<Worker>> workers;
 };
 
@@ -45,6 +48,8 @@ class Worker final : private Outputs {
   void stop();
   /// From any thread.
   void deliver(protocol::ControlMessage message);
+  /// Whether reads keep coming. From any thread.
+  bool has_readers() const { return pacer_.has_readers(Clock::now()); }
 
  private:
   struct Link {
@@ -59,6 +64,7 @@ class Worker final : private Outputs {
   void sleep();
   void wake_up();
   bool look_for_reads();
+  void give_way();
   void change_port(PortChange change);
   void apply_port_changes();
   void accept(std::unique_ptr<transport::Connection> connection);
@@ -86,6 +92,7 @@ class Worker final : private Outputs {
   transport::Watcher port_watcher_;
   Replica replica_;
   Pacer pacer_;
+  Toucher toucher_;
   absl::flat_hash_map<ConnectionId, Link> links_;
   ConnectionId last_connection_ = 0;
   bool asleep_ = false;

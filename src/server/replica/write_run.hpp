@@ -51,9 +51,12 @@ class WriteRun {
       pages_ = make_pages(lane_, last.value, [this] { outputs_.serve_reads(); });
       last.pages = &pages_;
     }
+    // Looking for reads after each stage also gives its fetches time to arrive.
+    outputs_.serve_reads();
     for (std::size_t i = 0; i < size_; ++i) {
       if (tables_[i] != nullptr) tables_[i]->prefetch_entry(writes_[i].write.hash);
     }
+    outputs_.serve_reads();
     for (std::size_t i = 0; i < size_; ++i) {
       const Write& write = writes_[i].write;
       const std::size_t bytes = sizeof(Object) + write.key.size() + write.value.size();
@@ -62,6 +65,7 @@ class WriteRun {
                                     std::min(bytes, kMaxPrefetchBytes) + kCacheLineBytes / 2);
       }
     }
+    outputs_.serve_reads();
     return {writes_.data(), size_};
   }
 

@@ -1,8 +1,10 @@
 #include "server/store/page_pool.hpp"
 
-#include <algorithm>
+#include <sys/mman.h>
+
 #include <mutex>
 #include <new>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -10,87 +12,70 @@ namespace farheap::server {
 namespace {
 
 constexpr std::size_t kPagesPerHugePage = kHugePageBytes / kPageBytes;
-constexpr std::size_t kMaxAheadBytes = std::size_t{32} << 20;
-
-Mapping::Pages pages_for(bool resident) {
-  return resident ? Mapping::Pages::kHuge : Mapping::Pages::kSmall;
-}
 
 }  // namespace
 
-PagePool::PagePool(std::uint64_t reserved_bytes, bool resident)
-    : page_count_(((reserved_bytes / kHugePageBytes) + 1) * kPagesPerHugePage),
-      memory_(page_count_ * kPageBytes, pages_for(resident)),
-      descriptors_(page_count_ * sizeof(Page), pages_for(resident)),
-      pages_(reinterpret_cast<Page*>(descriptors_.data())) {
-  if (resident) faulter_ = std::thread([this] { fault_ahead(); });
+PagePool::PagePool(std::uint64_t reserved_bytes)
+    : half_count_(((reserved_bytes / 2 / kHugePageBytes) + 1) * kPagesPerHugePage),
+      memory_(2 * half_count_ * kPageBytes, Mapping::Pages::kSmall),
+      descriptors_(2 * half_count_ * sizeof(Page), Mapping::Pages::kSmall),
+      pages_(reinterpret_cast<Page*>(descriptors_.data())),
+      next_small_(half_count_) {
+  ::madvise(base(), half_count_ * kPageBytes, MADV_HUGEPAGE);
 }
 
-PagePool::~PagePool() {
-  if (faulter_.joinable()) {
-    closing_ = true;
-    ++growth_signal_;
-    growth_signal_.notify_one();
-    faulter_.join();
-  }
-}
-
-void PagePool::preallocate(std::uint64_t bytes, std::size_t threads) const {
+void PagePool::preallocate(std::uint64_t bytes, std::size_t threads) {
   if (bytes == 0) return;
-  std::atomic<std::uint64_t> next{0};
+  std::atomic<std::uint64_t> begun{0};
   std::vector<std::jthread> touchers(threads);
   for (std::jthread& toucher : touchers) {
     toucher = std::jthread([&] {
-      for (std::uint64_t at = next.fetch_add(kHugePageBytes); at < bytes;
-           at = next.fetch_add(kHugePageBytes)) {
-        memory_.populate(at, kHugePageBytes);
-      }
+      while (begun.fetch_add(kHugePageBytes) < bytes) add_huge_page();
     });
   }
 }
 
 Page& PagePool::take() {
-  std::unique_lock hold(lock_);
-  if (free_ == nullptr && touched_ == page_count_) throw std::bad_alloc();
-  ++taken_;
-  if (Page* page = free_) {
-    free_ = page->next;
-    return *page;
+  for (;;) {
+    if (const std::lock_guard hold(lock_); first_spare_ != nullptr) {
+      --spare_;
+      ++taken_;
+      return *std::exchange(first_spare_, first_spare_->next);
+    }
+    if (Page* fresh = take_untouched()) return *fresh;
+    if (!add_huge_page()) throw std::bad_alloc();
   }
-  const std::uint64_t fresh = touched_++;
-  hold.unlock();
-  if (fresh % kPagesPerHugePage == 0) {
-    ++growth_signal_;
-    growth_signal_.notify_one();
-  }
-  return pages_[fresh];
 }
 
 void PagePool::give_back(Page& page) {
   const std::lock_guard hold(lock_);
   --taken_;
-  page.next = std::exchange(free_, &page);
+  add_spare(page);
 }
 
-// The first touch of a huge page takes milliseconds, which a worker's reads cannot spare.
-void PagePool::fault_ahead() {
-  std::size_t faulted_bytes = 0;
-  std::uint32_t signal = 0;
-  while (!closing_) {
-    const std::size_t touched = touched_bytes();
-    const std::size_t wanted =
-        std::min(touched + std::min(touched / 4, kMaxAheadBytes) + 1, page_count_ * kPageBytes);
-    if (faulted_bytes < wanted) {
-      // If the workers have overtaken this thread, it skips ahead of them.
-      faulted_bytes = std::max(faulted_bytes, touched / kHugePageBytes * kHugePageBytes);
-      if (faulted_bytes == memory_.size()) return;
-      memory_.populate(faulted_bytes, kHugePageBytes);
-      faulted_bytes += kHugePageBytes;
-    } else {
-      growth_signal_.wait(signal);
-      signal = growth_signal_;
-    }
-  }
+bool PagePool::add_huge_page() {
+  std::unique_lock hold(lock_);
+  if (next_huge_ == half_count_) return false;
+  Page* const first = &pages_[std::exchange(next_huge_, next_huge_ + kPagesPerHugePage)];
+  hold.unlock();
+  // All of it, in case the kernel has no huge page to give.
+  for (std::size_t at = 0; at < kHugePageBytes; at += kTouchBytes) touch(bytes_of(*first) + at);
+  touch(first);
+  hold.lock();
+  for (std::size_t i = kPagesPerHugePage; i > 0; --i) add_spare(first[i - 1]);
+  return true;
+}
+
+Page* PagePool::take_untouched() {
+  const std::lock_guard hold(lock_);
+  if (next_small_ == 2 * half_count_) return nullptr;
+  ++taken_;
+  return &pages_[next_small_++];
+}
+
+void PagePool::add_spare(Page& page) {
+  page.next = std::exchange(first_spare_, &page);
+  ++spare_;
 }
 
 }  // namespace farheap::server

@@ -26,8 +26,7 @@ std::uint64_t address_space_for(std::uint64_t capacity_bytes) {
 
 }  // namespace
 
-Store::Store(const StoreOptions& options)
-    : pages_(address_space_for(options.capacity_bytes), options.resident) {
+Store::Store(const StoreOptions& options) : pages_(address_space_for(options.capacity_bytes)) {
   pages_.preallocate(options.preallocated_bytes, options.lanes);
   for (std::size_t i = 0; i < options.lanes; ++i) lanes_.push_back(std::make_unique<Lane>(*this));
 }

@@ -14,8 +14,6 @@ namespace farheap::server {
 struct StoreOptions {
   std::uint64_t capacity_bytes = 0;
   std::size_t lanes = 1;
-  /// Huge pages, faulted in ahead of need. Off for the short-lived stores of a simulation.
-  bool resident = false;
   std::uint64_t preallocated_bytes = 0;
 };
 
@@ -25,6 +23,7 @@ class Store {
 
   Lane& lane(std::size_t index) { return *lanes_[index]; }
   const PagePool& pages() const { return pages_; }
+  PagePool& pages() { return pages_; }
   /// The footprint of discarded tables whose memory is not free yet.
   std::uint64_t discarded_bytes() const { return discarded_bytes_.load(std::memory_order_relaxed); }
 

@@ -21,7 +21,7 @@ std::string_view bytes_of(const std::uint64_t& key) {
 }  // namespace
 
 LoneServer::LoneServer(std::uint64_t capacity_bytes)
-    : holdings_(1, {.capacity_bytes = capacity_bytes, .resident = true}),
+    : holdings_(1, {.capacity_bytes = capacity_bytes}),
       lane_(holdings_.store().lane(0)),
       writer_(holdings_, 0, *this) {
   lane_.enter();
@@ -81,6 +81,10 @@ bool LoneServer::tidy() {
 void LoneServer::serve_reads() {
   const Instant now = Clock::now();
   slices_.record(now - std::exchange(slice_start_, now));
+  // A server touches fresh memory in steps of its own, which are neither slices nor writes.
+  if (!toucher_.step(false)) return;
+  slice_start_ = Clock::now();
+  time_ -= slice_start_ - now;
 }
 
 Report LoneServer::end_phase() {

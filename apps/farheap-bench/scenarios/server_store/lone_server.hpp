@@ -7,6 +7,7 @@
 
 #include "harness/histogram.hpp"
 #include "server/replica/stream_writer.hpp"
+#include "server/store/toucher.hpp"
 
 namespace farheap::bench {
 
@@ -51,6 +52,7 @@ class LoneServer final : private server::Outputs {
   server::Holdings holdings_;
   server::Lane& lane_;
   server::StreamWriter writer_;
+  server::Toucher toucher_{holdings_.store().pages()};
   server::Owner owner_;
   std::array<Stream, kShards> streams_;
   std::string value_;

@@ -1,0 +1,58 @@
+#include "server/net/forerunner.hpp"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::server {
+namespace {
+
+constexpr std::uint64_t kMostAheadBytes = 32 * kMiB;
+constexpr std::uint64_t kAheadDivisor = 32;
+
+}  // namespace
+
+Forerunner::Forerunner(PagePool& pool, std::function<Cpus()> free_cpus)
+    : pool_(pool), free_cpus_(std::move(free_cpus)), thread_([this] { run(); }) {
+  ::pthread_setname_np(thread_.native_handle(), "farheap-memory");
+}
+
+Forerunner::~Forerunner() {
+  closing_ = true;
+  wake();
+  thread_.join();
+}
+
+void Forerunner::wake() {
+  wake_at_bytes_ = UINT64_MAX;
+  ++signal_;
+  signal_.notify_one();
+}
+
+bool Forerunner::move_to_free_cpus() {
+  Cpus cpus = free_cpus_();
+  if (cpus.empty()) return false;
+  try {
+    if (cpus != cpus_) pin_thread(cpus);
+  } catch (const Error&) {
+    return false;  // The server has lost those CPUs since it started. The workers can do without.
+  }
+  cpus_ = std::move(cpus);
+  return true;
+}
+
+void Forerunner::run() {
+  for (std::uint32_t seen = signal_; !closing_; seen = signal_) {
+    const std::uint64_t taken = pool_.taken_bytes();
+    const bool wanted = pool_.spare_bytes() < std::min(taken / kAheadDivisor, kMostAheadBytes);
+    if (wanted && move_to_free_cpus() && pool_.add_huge_page()) continue;
+    wake_at_bytes_ = taken + kHugePageBytes;
+    signal_.wait(seen);
+  }
+}
+
+}  // namespace farheap::server

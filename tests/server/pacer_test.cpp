@@ -1,0 +1,49 @@
+// How a worker divides its time between reads and other work, on a made-up clock.
+#include "server/net/pacer.hpp"
+
+#include <gtest/gtest.h>
+
+namespace farheap::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PacerTest : public testing::Test {
+ protected:
+  PacerTest() { pacer.woke(now); }
+
+  void read_for(Duration time) { pacer.looked_for_reads(now += time, true); }
+
+  /// How long other work goes on before it must look for reads.
+  Duration work() {
+    const Instant start = now;
+    do {
+      pacer.worked(now += 100ns);
+    } while (pacer.may_skip_look());
+    return now - start;
+  }
+
+  WorkerCounts counts;
+  Pacer pacer{counts};
+  Instant now{1h};
+};
+
+TEST_F(PacerTest, WorkGivesWayAtOnceToLoneReadsButIsNotStarvedByMany) {
+  read_for(8us);
+  EXPECT_LE(work(), 1us);
+  read_for(50us);
+  EXPECT_GE(work(), 10us);
+  read_for(10ms);
+  EXPECT_LE(work(), 15us);
+}
+
+TEST_F(PacerTest, OnlySteadyReadsCountAsReaders) {
+  for (int i = 0; i < 200; ++i) read_for(5ms);
+  EXPECT_FALSE(pacer.has_readers(now));
+  for (int i = 0; i < 64; ++i) read_for(100us);
+  EXPECT_TRUE(pacer.has_readers(now + 500ms));
+  EXPECT_FALSE(pacer.has_readers(now + 2s));
+}
+
+}  // namespace
+}  // namespace farheap::server
