@@ -14,7 +14,8 @@ using protocol::ServerId;
 using protocol::ShardIndex;
 
 constexpr std::size_t kWindowBytes = std::size_t{2} << 20;
-constexpr std::size_t kFrameBytes = std::size_t{72} << 10;
+/// Each frame costs a send and an answer. This holds one of four servers' share of a batch.
+constexpr std::size_t kFrameBytes = std::size_t{144} << 10;
 constexpr std::size_t kMaxSections = 512;
 /// How long a watermark waits for a write to travel with.
 constexpr Duration kWatermarkDelay = 20ms;
@@ -28,6 +29,7 @@ void Replicator::write(WriteBatch batch, Done saved) {
     saved(nullptr);
     return;
   }
+  batch.prefetch_chains();
   const auto pending =
       std::make_shared<PendingBatch>(PendingBatch{std::move(batch), std::move(saved)});
   ++unsaved_batches_;

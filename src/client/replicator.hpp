@@ -1,8 +1,7 @@
 // Sends every shard's stream to its members, and reports each batch once all of it is saved.
 //
 // One frame carries runs of many shards. Each server has a window of its own, so a slow one holds
-// back only the saves that need it. The only copies made of a batch are the frames in those
-// windows.
+// back only the saves that need it. Frames refer to their batches, and keep them alive.
 #pragma once
 
 #include <exception>

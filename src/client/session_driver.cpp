@@ -7,6 +7,9 @@
 namespace farheap::client {
 namespace {
 
+/// A whole frame of writes goes in one system call.
+constexpr transport::StreamOptions kLinkOptions{.slice_bytes = 192 * kKiB};
+
 LinkEnd to_link_end(const transport::CloseReason& reason) {
   using Kind = transport::CloseReason::Kind;
   LinkEnd end{.message = reason.message};
@@ -69,8 +72,9 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
     wake().on_end(link, to_link_end(reason));
   };
   try {
-    auto connection = transport::Connection::connect(loop_, transport::Endpoint::parse(address),
-                                                     credentials_, std::move(handlers));
+    auto connection =
+        transport::Connection::connect(loop_, transport::Endpoint::parse(address), credentials_,
+                                       std::move(handlers), kLinkOptions);
     links_[link].connection = std::move(connection);
   } catch (const Error& error) {
     post([link, end = LinkEnd{.message = error.what()}](SessionCore& core) {
@@ -89,7 +93,7 @@ void SessionDriver::send(LinkId link, std::span<const transport::SharedBytes> pa
   for (const transport::SharedBytes& part : parts) bytes += part.bytes.size();
   bytes_sent_.fetch_add(bytes, std::memory_order_relaxed);
   // Frames that are queued together go out a slice to a system call.
-  const std::size_t slice = transport::StreamOptions{}.slice_bytes;
+  const std::size_t slice = kLinkOptions.slice_bytes;
   const auto slices = [&](std::size_t size) { return (size + slice - 1) / slice; };
   sends_.fetch_add(slices(queued + bytes) - slices(queued), std::memory_order_relaxed);
 }

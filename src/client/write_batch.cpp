@@ -126,6 +126,14 @@ const std::vector<WriteBatch::Part>& WriteBatch::parts() const {
   return storage_ ? storage_->parts : kNone;
 }
 
+void WriteBatch::prefetch_chains() const {
+  const std::vector<Storage::Link>& links = storage_->links;
+  for (std::size_t index = 0; index < links.size();
+       index += kCacheLineBytes / sizeof(Storage::Link)) {
+    __builtin_prefetch(&links[index]);
+  }
+}
+
 std::string_view WriteBatch::next_record(std::uint32_t& index) const {
   const Storage::Link& link = storage_->links[index];
   index = link.next;

@@ -47,6 +47,8 @@ class WriteBatch {
   /// Indexed by shard. Empty in an empty batch.
   const std::vector<Part>& parts() const;
 
+  /// Starts to load what next_record() walks, which other cores may have written.
+  void prefetch_chains() const;
   /// The encoded record at `index`, which it moves on to the same shard's next record.
   std::string_view next_record(std::uint32_t& index) const;
 

@@ -1,7 +1,7 @@
 // Encodes a `Write` request straight from batches, without first gathering each section's records.
 //
-// Small records are copied, because a part for each would cost more. Large ones stay in their
-// batch.
+// Records stay in their batch until they are encrypted. Only tiny ones are copied, because a part
+// for each would cost more.
 #pragma once
 
 #include <cstddef>

@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -42,6 +43,10 @@ class EventLoop {
   /// Makes the current or the next run_once() return without sleeping.
   void wake();
 
+  /// For a step on the loop's thread that builds bytes and is done with them before it returns.
+  /// One buffer for all of them stays in the cache.
+  std::string& scratch() { return scratch_; }
+
  private:
   friend class Timer;
   friend class Watcher;
@@ -56,6 +61,7 @@ class EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
   TimerQueue timers_;
+  std::string scratch_;
   /// Watches that ended in this turn. Events already fetched may still name them.
   std::vector<std::unique_ptr<Watch>> ended_watches_;
 

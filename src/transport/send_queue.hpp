@@ -1,8 +1,11 @@
 // Frames that wait to be encrypted, kept as references to their owners' buffers.
+//
+// A frame may have hundreds of parts that another core wrote, so their bytes are prefetched some
+// way ahead of the copy. Parts are let go in order.
 #pragma once
 
-#include <deque>
 #include <span>
+#include <vector>
 
 #include "transport/frame_reader.hpp"
 #include "transport/shared_bytes.hpp"
@@ -19,6 +22,8 @@ class SendQueue {
 
   std::size_t bytes() const { return bytes_; }
   bool empty() const { return bytes_ == 0; }
+  /// Frees the queue's own memory, if it is empty.
+  void release_memory();
 
  private:
   struct Piece {
@@ -27,7 +32,12 @@ class SendQueue {
     std::uint8_t length_left = 0;  ///< How many of its bytes are still to go.
   };
 
-  std::deque<Piece> pieces_;
+  void prefetch_ahead();
+  void drop_spent();
+
+  std::vector<Piece> pieces_;
+  std::size_t spent_ = 0;       ///< So many pieces have gone, and own nothing.
+  std::size_t prefetched_ = 0;  ///< So many have been prefetched.
   std::size_t bytes_ = 0;
 };
 

@@ -18,7 +18,8 @@ struct SharedBytes {
   }
 
   std::string_view bytes;
-  std::shared_ptr<const void> owner;  ///< Keeps `bytes` alive and unchanged.
+  /// Keeps `bytes` alive and unchanged. Among the parts of one frame, a later part may do that.
+  std::shared_ptr<const void> owner;
 };
 
 }  // namespace farheap::transport

@@ -182,15 +182,17 @@ std::string_view Stream::deliver(std::string_view plain) {
 
 void Stream::write_slice() {
   wire_->push();
+  std::string& sealed = loop_.scratch();
+  sealed.clear();
+  sealed += std::exchange(tls_.output(), {});
   std::array<char, TlsSession::kRecordBytes> scratch;
   for (std::size_t taken = 0;
        opened_ && taken < options_.slice_bytes && !queue_.empty() && wire_->has_room();) {
     const std::string_view record = queue_.pop(scratch);
-    tls_.encrypt(record);
+    tls_.encrypt(record, sealed);
     taken += record.size();
   }
-  wire_->write(tls_.output());
-  tls_.output().clear();
+  wire_->write(sealed);
 }
 
 std::optional<CloseReason> Stream::find_failure() const {
@@ -236,7 +238,7 @@ void Stream::check_deadlines() {
     deadline_timer_.start_after(options_.stall_timeout / kChecksPerStall);
   } else {
     reader_.release_memory();
-    tls_.output().shrink_to_fit();
+    queue_.release_memory();
   }
 }
 

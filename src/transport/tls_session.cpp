@@ -68,7 +68,7 @@ struct TlsSession::Callbacks {
   }
 
   static int write(BIO* bio, const char* bytes, std::size_t length, std::size_t* count) {
-    of(bio).output_.append(bytes, length);
+    of(bio).sink_->append(bytes, length);
     *count = length;
     return 1;
   }
@@ -210,12 +210,15 @@ std::string_view TlsSession::decrypt(std::string_view input, std::span<char> pla
   return {plain.data(), filled};
 }
 
-void TlsSession::encrypt(std::string_view plain) {
+void TlsSession::encrypt(std::string_view plain, std::string& sealed) {
   if (failure_) return;
   if (++records_sent_ % kRecordsPerKey == 0)
     SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   std::size_t count = 0;
-  if (SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count) != 1) {
+  sink_ = &sealed;
+  const int result = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count);
+  sink_ = &output_;
+  if (result != 1) {
     failure_ = {Kind::kMalformed, "left the TLS session unable to send"};
     ERR_clear_error();
   }

@@ -33,9 +33,9 @@ class TlsSession {
   /// Consumes `input`, advancing the handshake, and returns the plain bytes that it put in `plain`.
   /// That must have room for the input and one more record. A client starts with no input.
   std::string_view decrypt(std::string_view input, std::span<char> plain);
-  /// Appends one record of at most kRecordBytes to output().
-  void encrypt(std::string_view plain);
-  /// What the peer must be sent. The caller empties it.
+  /// Appends one record of at most kRecordBytes to `sealed`. What is in output() goes before it.
+  void encrypt(std::string_view plain, std::string& sealed);
+  /// What the peer must be sent as a result of decrypt(). The caller empties it.
   std::string& output() { return output_; }
 
   bool is_client() const { return role_ == Role::kClient; }
@@ -62,6 +62,7 @@ class TlsSession {
   Owned<SSL, SSL_free> ssl_;
   std::string_view input_;
   std::string output_;
+  std::string* sink_ = &output_;  ///< Where OpenSSL writes.
   std::uint64_t records_sent_ = 0;
   bool established_ = false;
   std::optional<CloseReason> failure_;

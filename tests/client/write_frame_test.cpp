@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/checksum.hpp"
+#include "transport/send_queue.hpp"
 
 namespace farheap::client {
 namespace {
@@ -41,6 +42,33 @@ TEST(WriteFrame, CarriesEachShardsRecordsInOrderWhateverTheirSizes) {
     EXPECT_EQ(section.records, "");
   }
   EXPECT_EQ(carried, sizes);
+}
+
+TEST(WriteFrame, KeepsItsBatchAliveUntilItsLastByteHasGone) {
+  auto batch = std::make_shared<PendingBatch>(PendingBatch{WriteBatch(kHeap, 2)});
+  for (int index = 0; index < 100; ++index) {
+    batch->records.put(0, 1, "tiny", "v", 0);
+    batch->records.put(1, 1, "usual", std::string(300, static_cast<char>(index)), 0);
+  }
+  std::vector<client::Run> runs;
+  cut_into_runs(batch, 0, runs);
+  cut_into_runs(batch, 1, runs);
+  auto parts = encode_write(5, std::array{PlannedSection{{.shard = 0}, &runs.at(0)},
+                                          PlannedSection{{.shard = 1}, &runs.at(1)}});
+  std::string expected;
+  for (const transport::SharedBytes& part : parts) expected += part.bytes;
+  transport::SendQueue queue;
+  queue.push_frame(parts);
+
+  const std::weak_ptr<PendingBatch> watched = std::exchange(batch, nullptr);
+  runs.clear();
+  parts.clear();
+  std::string sent;
+  for (std::array<char, 100> scratch{}; !queue.empty(); sent += queue.pop(scratch)) {
+    ASSERT_FALSE(watched.expired());
+  }
+  EXPECT_TRUE(watched.expired());
+  EXPECT_TRUE(sent.substr(sizeof(transport::FrameLength)) == expected);
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ class RawPeer {
   }
 
   void send_sealed(TlsSession& tls, std::string_view plain) {
-    tls.encrypt(plain);
+    tls.encrypt(plain, tls.output());
     send(std::exchange(tls.output(), {}));
   }
 
