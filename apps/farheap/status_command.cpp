@@ -20,6 +20,9 @@ std::string health_of(const Json& status) {
                        text_of(status["lost_shards"]));
   }
   if (status["servers_up"] < 2) return "DEGRADED: nothing can be saved with fewer than two servers";
+  if (const Json reason = status.value("standstill", Json()); !reason.is_null()) {
+    return "WAITING: " + text_of(reason);
+  }
   if (status["degraded_shards"] > 0) {
     return fmt::format("DEGRADED: {} shards have fewer than two usable copies",
                        text_of(status["degraded_shards"]));

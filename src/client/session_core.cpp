@@ -88,7 +88,9 @@ void SessionCore::on_record(const protocol::HeapRecord& record) {
       protocol::lineage_of(record, held) != protocol::Lineage::kDescendant) {
     return;
   }
-  if (record.removed || record.owner_epoch != held.owner_epoch) {
+  // An etcd that has lost this open can give its epoch to another.
+  if (record.removed || record.owner_epoch != held.owner_epoch ||
+      record.owner_token != held.owner_token) {
     context_.fence();
   } else if (record.shards.size() == held.shards.size()) {
     adopt(record);

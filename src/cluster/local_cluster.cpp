@@ -160,11 +160,15 @@ LocalCluster::LocalCluster(ClusterOptions options)
   for (const ServerOptions& server : shape.uneven_servers) add_server(server);
   while (shape.uneven_servers.empty() && count(NodeKind::kServer) < shape.servers) add_server();
 
+  const auto ready = [&](const ClusterStatus& now) {
+    return now.servers_up == count(NodeKind::kServer) &&
+           Json::parse(now.json).value("standstill", Json()).is_null();
+  };
   const Instant deadline = Clock::now() + kStartTimeout;
   for (;;) {
     nodes_->throw_if_any_ended();
     try {
-      wait_until([&](const auto& now) { return now.servers_up == count(NodeKind::kServer); }, 1s);
+      wait_until(ready, 1s);
       return;
     } catch (const Unavailable& error) {
       if (Clock::now() < deadline) continue;

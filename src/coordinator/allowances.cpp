@@ -60,6 +60,11 @@ void Allowances::note_report(const Server& server, HeapId heap) {
   account.tenants[known->record.tenant] += bytes;
 }
 
+void Allowances::note_usage(const Server& server) {
+  const std::uint64_t left = excess(pool_ration_.limit(server.id()), server.committed_bytes());
+  if (left < accounts_[server.id()].left_bytes / 2) hurry();
+}
+
 void Allowances::note_join(const Server& server) {
   accounts_.erase(server.id());
   for (const auto& [heap, report] : server.heaps) note_report(server, heap);
@@ -113,6 +118,7 @@ void Allowances::send_allowance(const Server& server) {
   for (const auto& [tenant, ration] : tenant_rations_) {
     allowance.tenants.push_back({tenant, ration.limit(server.id())});
   }
+  accounts_[server.id()].left_bytes = excess(allowance.limit_bytes, server.committed_bytes());
   std::optional<protocol::Allowance>& sent = accounts_[server.id()].sent;
   if (sent == allowance) return;
   sent = allowance;

@@ -28,6 +28,8 @@ class Allowances {
 
   /// Takes in what a server now says of a heap.
   void note_report(const Server& server, HeapId heap);
+  /// A server that is fast using up its allowance need not wait for the next round.
+  void note_usage(const Server& server);
   /// The server has a new link, and a new list of heaps.
   void note_join(const Server& server);
   /// Space is about to come back, so the pool is not called full until it has been counted.
@@ -46,6 +48,7 @@ class Allowances {
     std::unordered_map<HeapId, std::pair<std::string, std::uint64_t>> heaps;  // Tenant and bytes.
     std::map<std::string, std::uint64_t> tenants;
     std::optional<protocol::Allowance> sent;
+    std::uint64_t left_bytes = 0;  // Of the allowance, at the last round.
   };
 
   void divide_pool();

@@ -67,7 +67,8 @@ void Catalog::load(const std::vector<StoreEntry>& entries, Instant now) {
       drains_.push_back(number);
     } else if (auto record = protocol::decode<HeapRecord>(entry.value);
                absl::ConsumePrefix(&key, kHeapKey) && record && well_formed(*record)) {
-      install(*record, now).published = std::move(record);
+      update_digest(install(*record, now));
+      loaded_.push_back(std::move(*record));
     } else {
       throw Error(fmt::format(
           "etcd holds the entry '{}', which this version cannot read; upgrade this coordinator, or "
@@ -248,12 +249,21 @@ StoreEntry Catalog::seal(Heap& heap) {
     for (const ServerId id : named) record.servers.push_back({id, roster_.at(id).about.address});
   }
   heap.queued = heap.draft = false;
-  in_flight_.push_back(record);
+  update_digest(heap);
+  sealed_[record.heap] = record;
   return {kHeapKey + hex_id(record.heap), protocol::encode(record)};
 }
 
-void Catalog::batch_committed() {
-  for (HeapRecord& record : std::exchange(in_flight_, {})) publish(std::move(record));
+void Catalog::update_digest(Heap& heap) {
+  const protocol::RecordId id = heap.record.removed ? 0 : heap.record.id;
+  digest_ ^= id ^ std::exchange(heap.in_digest, id);
+}
+
+void Catalog::publish_stored() {
+  for (HeapRecord& record : std::exchange(loaded_, {})) {
+    if (Heap* heap = find(record.heap)) heap->published = std::move(record);
+  }
+  for (auto& [id, record] : std::exchange(sealed_, {})) publish(std::move(record));
   stored_ = taken_;
   while (!waiters_.empty() && waiters_.front().first <= stored_) {
     const std::function<void()> done = std::move(waiters_.front().second);

@@ -1,8 +1,9 @@
 // The leader's copy of the store: heap records, tenants' quotas and drains, with the changes that
 // are on their way to it.
 //
-// Decisions build on the latest record, but nobody outside sees a record until it is in the store.
-// Changes go in order and in batches, and all edits to a heap between two batches share one epoch.
+// Decisions build on the latest record, but nobody outside sees a record until it is published,
+// which takes the store and the witnesses. Changes go in order and in batches, and all edits to a
+// heap between two batches share one epoch.
 #pragma once
 
 #include <cstdint>
@@ -43,12 +44,14 @@ class Streak {
 struct Heap {
   HeapRecord record;
   std::optional<HeapRecord> published;
+  protocol::RecordId in_digest = 0;
   bool queued = false;  // For the next batch.
   bool draft = false;   // The record's epoch is open to more edits.
 
   // The rest is lost with the leader, and learnt again.
   LinkId owner_link = 0;
-  Streak contest;  // Someone keeps asking for the heap.
+  Epoch leaver_changed_in = 0;  // The last in which a move was told to drop another member.
+  Streak contest;               // Someone keeps asking for the heap.
   bool owner_answered = false;
   Streak refusals;                        // The owner keeps being refused credit.
   std::map<ServerId, Streak> complaints;  // Servers that the owner cannot reach.
@@ -89,7 +92,11 @@ class Catalog {
   /// Runs `done` once every change so far is in the store and published.
   void when_stored(std::function<void()> done);
   std::vector<StoreEntry> take_batch();
-  void batch_committed();
+  bool all_taken() const { return queue_.empty(); }
+  /// Of the records loaded or taken. It differs whenever they do, but leaves out removed heaps.
+  std::uint64_t digest() const { return digest_; }
+  /// Publishes all that has been loaded or taken, which must be in the store.
+  void publish_stored();
   std::uint64_t changes_stored() const { return stored_; }
 
  private:
@@ -99,6 +106,7 @@ class Catalog {
   void enqueue(Heap& heap);
   void enqueue(std::string key, std::string value);
   StoreEntry seal(Heap& heap);
+  void update_digest(Heap& heap);
   void publish(HeapRecord record);
   void bury(HeapId heap);
 
@@ -112,8 +120,10 @@ class Catalog {
   std::vector<ServerId> drains_;
 
   std::deque<std::variant<HeapId, StoreEntry>> queue_;
-  std::vector<HeapRecord> in_flight_;
-  // Counts of changes: ever queued, ever taken in a batch, and ever committed.
+  std::vector<HeapRecord> loaded_;
+  std::map<HeapId, HeapRecord> sealed_;
+  std::uint64_t digest_ = 0;
+  // Counts of changes: ever queued, ever taken in a batch, and ever published.
   std::uint64_t queued_ = 0;
   std::uint64_t taken_ = 0;
   std::uint64_t stored_ = 0;

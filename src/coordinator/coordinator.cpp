@@ -110,7 +110,7 @@ void Coordinator::from_node(LinkId id, Link& link, protocol::ControlMessage mess
   } else if (auto* beat = std::get_if<protocol::Heartbeat>(&message)) {
     heartbeat(*server, std::move(*beat));
   } else if (auto* roll = std::get_if<protocol::Roll>(&message)) {
-    roll_call_.remember(std::move(*roll), leader_ ? &leader_->pool() : nullptr);
+    roll_call_.remember(*server, std::move(*roll), now_, leader_ ? &leader_->pool() : nullptr);
   } else if (leader_) {
     leader_->from_server(*server, std::move(message));
   }
@@ -123,7 +123,9 @@ void Coordinator::join(LinkId id, Link& link, const protocol::Join& join) {
   }
   const Server* known = roster_.find(join.server);
   const LinkId earlier = known != nullptr ? known->link : 0;
-  link.server = roster_.join(id, join, now_).id();
+  const Server& server = roster_.join(id, join, now_);
+  link.server = server.id();
+  if (leader_) roll_call_.greet(leader_->pool(), server);
   if (earlier != 0) close(earlier);
 }
 
@@ -153,10 +155,10 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
                                          election_.take_entries());
       actions_.events.push_back(
           fmt::format("leading, with {} heaps", leader_->pool().catalog.names().size()));
-      roll_call_.begin_term(leader_->pool(), election_.step_id(), election_.roll_number());
+      roll_call_.begin_term(leader_->pool(), election_.stamp());
       break;
     case Election::Outcome::kCommitted:
-      leader_->pool().catalog.batch_committed();
+      roll_call_.stored(leader_->pool());
       break;
     case Election::Outcome::kDeposed:
       leader_.reset();
@@ -174,16 +176,21 @@ void Coordinator::tick(Instant now) {
   roster_.tick(now);
   audible_ = roster_.audible_count();
   if (!leader_) return;
-  roll_call_.tick(leader_->pool(), election_.roll_number());
-  election_.raise_roll_number(roll_call_.number());
+  roll_call_.tick(leader_->pool());
   leader_->tick();
 }
 
 Actions Coordinator::take_actions() {
   std::vector<StoreEntry> writes;
   if (leader_) {
+    Pool& pool = leader_->pool();
+    if (roll_call_.advance(pool)) leader_->review_servers();
     leader_->settle();
-    if (election_.accepts_writes()) writes = leader_->pool().catalog.take_batch();
+    if (election_.accepts_writes() && roll_call_.accepts_writes()) {
+      writes = pool.catalog.take_batch();
+      if (auto stamp = roll_call_.stamp(pool, !writes.empty()))
+        election_.restamp(std::move(*stamp));
+    }
   } else {
     roster_.take_changes();
   }

@@ -1,5 +1,6 @@
 #include "coordinator/election.hpp"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -17,22 +18,37 @@ constexpr Duration kPulseInterval = 400ms;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kTakeOverAfter = 2s;
 
-/// A claim reads "ADDRESS AUDIBLE RUN STEP ROLL".
+/// A claim reads "ADDRESS AUDIBLE RUN STEP ROLL WITNESSES".
 struct Claimant {
   std::string name;
   std::size_t audible = 0;
-  std::uint64_t roll = 0;
+  Stamp stamp;
 };
 
 Claimant parse_claim(const std::string& claim) {
   const std::vector<std::string> words = absl::StrSplit(claim, ' ');
   Claimant claimant{words.front()};
   if (words.size() < 2 || !absl::SimpleAtoi(words[1], &claimant.audible)) claimant.audible = 0;
-  if (words.size() < 5 || !absl::SimpleAtoi(words[4], &claimant.roll)) claimant.roll = 0;
+  if (words.size() < 5 || !absl::SimpleAtoi(words[4], &claimant.stamp.number)) return claimant;
+  if (words.size() > 5) claimant.stamp.witnesses = words[5];
   return claimant;
 }
 
 }  // namespace
+
+Stamp Stamp::in(const std::string& claim) { return parse_claim(claim).stamp; }
+
+Stamp Stamp::of(const protocol::Roll& roll) {
+  return {roll.number, absl::Base64Escape(protocol::encode(roll))};
+}
+
+protocol::Roll Stamp::roll() const {
+  std::string bytes;
+  absl::Base64Unescape(witnesses, &bytes);
+  protocol::Roll roll = protocol::decode<protocol::Roll>(bytes).value_or(protocol::Roll{});
+  roll.number = number;
+  return roll;
+}
 
 Election::Election(std::string name, std::uint64_t run, Instant now)
     : name_(std::move(name)), run_(run), due_at_(now), claim_since_(now), outheard_since_(now) {}
@@ -41,15 +57,16 @@ std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> write
                                                    std::size_t audible, Instant now) {
   if (in_flight_) return std::nullopt;
   const bool claims = phase_ != Phase::kStandby || should_take_over(audible, now);
-  const bool has_news = !writes.empty() || roll_number_ > roll_number();
+  const bool has_news = !writes.empty() || new_stamp_.has_value();
   const bool urgent = !pending_ && (has_news || (claims && phase_ != Phase::kLeading));
   if (!urgent && now < due_at_) return std::nullopt;
   if (!pending_) {
     pending_.emplace();
     if (claims) {
+      const Stamp next = std::exchange(new_stamp_, std::nullopt).value_or(stamp());
       pending_->expected_claim = claim_.value_or("");
-      pending_->new_claim = fmt::format("{} {} {:x} {} {}", name_, audible, run_, ++steps_,
-                                        std::max(roll_number(), roll_number_));
+      pending_->new_claim = fmt::format("{} {} {:x} {} {} {}", name_, audible, run_, ++steps_,
+                                        next.number, next.witnesses);
       pending_->writes = std::move(writes);
     }
     if (claims && phase_ != Phase::kLeading) {
@@ -92,7 +109,6 @@ Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant no
     return step_applied(std::move(*reply), request.read_from.has_value());
   }
   entries_.clear();
-  roll_number_ = 0;
   if (phase_ != Phase::kStandby) outheard_since_ = now;
   return std::exchange(phase_, Phase::kStandby) == Phase::kLeading ? Outcome::kDeposed
                                                                    : Outcome::kNothing;
@@ -114,6 +130,6 @@ bool Election::store_reachable(Instant now) const {
 
 std::string Election::leader() const { return parse_claim(claim_.value_or("")).name; }
 
-std::uint64_t Election::roll_number() const { return parse_claim(claim_.value_or("")).roll; }
+Stamp Election::stamp() const { return Stamp::in(claim_.value_or("")); }
 
 }  // namespace farheap::coordinator

@@ -8,12 +8,23 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/clock.hpp"
 #include "coordinator/actions.hpp"
 
 namespace farheap::coordinator {
+
+/// What a claim says of the latest roll. Each claim carries it on.
+struct Stamp {
+  std::uint64_t number = 0;
+  std::string witnesses;  // One word.
+
+  static Stamp in(const std::string& claim);
+  static Stamp of(const protocol::Roll& roll);
+  protocol::Roll roll() const;
+};
 
 class Election {
  public:
@@ -39,12 +50,10 @@ class Election {
   bool store_reachable(Instant now) const;
   /// The address in the last claim seen.
   std::string leader() const;
-  /// The roll number in the last claim seen. Each claim carries it on.
-  std::uint64_t roll_number() const;
-  /// Makes later claims carry at least this number, until this coordinator stops leading.
-  void raise_roll_number(std::uint64_t number) { roll_number_ = number; }
-  /// Differs for each step of each coordinator.
-  std::uint64_t step_id() const { return run_ + steps_; }
+  /// The one in the last claim seen.
+  Stamp stamp() const;
+  /// Makes a step due, which carries it. Only while `accepts_writes`.
+  void restamp(Stamp stamp) { new_stamp_ = std::move(stamp); }
 
  private:
   enum class Phase : std::uint8_t { kStandby, kLoading, kLeading };
@@ -55,7 +64,7 @@ class Election {
   std::string name_;
   std::uint64_t run_;
   std::uint64_t steps_ = 0;
-  std::uint64_t roll_number_ = 0;
+  std::optional<Stamp> new_stamp_;
   Phase phase_ = Phase::kStandby;
   std::optional<std::string> claim_;  // The last one seen.
   std::optional<StoreRequest> pending_;

@@ -15,7 +15,11 @@ Leader::Leader(const Policy& policy, Roster& roster, Actions& actions, std::mt19
                const Instant& now, const std::vector<StoreEntry>& entries)
     : pool_{policy, roster, actions, random, now} {
   pool_.catalog.load(entries, now);
-  for (auto& [id, server] : roster.servers()) server_changed(server);
+  review_servers();
+}
+
+void Leader::review_servers() {
+  for (auto& [id, server] : pool_.roster.servers()) server_changed(server);
 }
 
 Leader::~Leader() {
@@ -47,6 +51,7 @@ void Leader::heard(Server& server, const std::vector<HeapId>& heaps) {
       reconcile(pool_, server, heap);
     }
   }
+  allowances_.note_usage(server);
   repairer_.note_fills(server);
 }
 

@@ -28,6 +28,8 @@ class Leader {
   void from_server(Server& server, protocol::ControlMessage message);
   void from_client(LinkId link, const std::string& tenant, const protocol::ControlMessage& message);
   void link_closed(LinkId link);
+  /// Brings every server and the catalog into step.
+  void review_servers();
   void tick();
   /// Does the work that the messages since the last call have made due.
   void settle();

@@ -175,7 +175,7 @@ class OperatorDesk::Call {
       throw Refusal(Verdict::kInUse, "the server is running; drain it instead");
     }
     pool_.roster.declare_gone(server, "an operator said so");
-    if (pool_.awaited.erase(server.id()) > 0) pool_.forgot_awaited = true;
+    server.forgotten = true;
     answer({{"id", hex_id(server.id())}});
   }
 

@@ -34,6 +34,7 @@ Json status_json(const PoolStatus& status, const std::string& leader) {
   for (const ServerStatus& server : status.servers) servers.push_back(server_json(server));
   return {{"healthy", status.healthy()},
           {"leader", leader},
+          {"standstill", status.standstill.empty() ? Json() : Json(status.standstill)},
           {"heaps", status.heaps},
           {"servers_up", status.servers_up},
           {"capacity_bytes", status.capacity_bytes},

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "coordinator/placement.hpp"
-#include "coordinator/roll_call.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -47,9 +46,7 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
            holder->report_on(entry.first) == nullptr;
   });
   // The newest heaps appear only in the servers' next heartbeats.
-  const bool heard_all =
-      pool.now - pool.elected_at > std::chrono::milliseconds(protocol::kHeartbeatIntervalMs + 100);
-  if (!heard_all || !pool.unrecovered.empty()) {
+  if (!pool.has_heard_every_server() || !pool.unrecovered.empty()) {
     return refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
   }
   if (!request.create) {
@@ -89,7 +86,7 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
                                protocol::kMaxNameBytes));
   }
-  if (!pool.awaited.empty()) return refusal(Verdict::kRetry, describe_wait(pool));
+  if (!pool.standstill.empty()) return refusal(Verdict::kRetry, pool.standstill);
   const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
   if (heaps.size() > 1) {
     return refusal(Verdict::kInvalid,
@@ -184,8 +181,8 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request) {
   // Closing edits the record, and an edit to an old one could outvote the newer.
-  if (!request.destroy && !pool.awaited.empty()) {
-    pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, describe_wait(pool)});
+  if (!request.destroy && !pool.standstill.empty()) {
+    pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, pool.standstill});
     return;
   }
   if (request.destroy) {

@@ -4,6 +4,10 @@
 
 namespace farheap::coordinator {
 
+bool Pool::has_heard_every_server() const {
+  return now - elected_at > std::chrono::milliseconds(protocol::kHeartbeatIntervalMs + 100);
+}
+
 std::uint64_t Pool::shard_bytes(const Heap& heap, ShardIndex index) const {
   const protocol::Shard& shard = heap.record.shards[index];
   std::uint64_t bytes = 0;
@@ -28,7 +32,7 @@ std::uint64_t Pool::heap_bytes(const Heap& heap, bool with_credit) const {
 }
 
 bool Pool::confirmed(const Heap& heap) const {
-  if (!awaited.empty()) return false;
+  if (!standstill.empty()) return false;
   return std::ranges::all_of(heap.record.servers, [&](const protocol::ServerAddress& named) {
     const Server* server = roster.find(named.server);
     return server == nullptr || !server->up() ||

@@ -27,10 +27,9 @@ struct Pool {
   /// Heaps that a server holds and the store lacks, with that server. Any of them may bear the name
   /// that a client is about to create.
   std::set<std::pair<HeapId, ServerId>> unrecovered;
-  /// After the store has gone back: the servers, with their addresses, that may hold what it lost.
-  /// Until this is empty no heap opens and no shard moves.
-  std::map<ServerId, std::string> awaited;
-  bool forgot_awaited = false;  // An operator has given up on one of them.
+  /// Why the servers cannot vouch for the store just now. Until this is empty no heap opens or
+  /// closes, and no shard moves.
+  std::string standstill;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
 
@@ -39,6 +38,8 @@ struct Pool {
     return &one == &other || (spans_domains && one.shares_domain(other));
   }
 
+  /// Whether each running server has had time to send this leader a heartbeat.
+  bool has_heard_every_server() const;
   /// The largest footprint that any holder of the shard has reported.
   std::uint64_t shard_bytes(const Heap& heap, ShardIndex index) const;
   /// The heap's footprint over all copies, with or without the credit in its owner's hands.

@@ -10,6 +10,9 @@ namespace {
 
 using protocol::Lineage;
 
+/// More than any heap goes through while no server hears of it.
+constexpr Epoch kMostLostEpochs = Epoch{1} << 20;
+
 std::ptrdiff_t holders_of(Roster& roster, const HeapRecord& record) {
   return std::ranges::count_if(roster.servers(), [&](const auto& entry) {
     const protocol::HeapReport* report = entry.second.report_on(record.heap);
@@ -17,16 +20,20 @@ std::ptrdiff_t holders_of(Roster& roster, const HeapRecord& record) {
   });
 }
 
+/// With no ancestors, the record contradicts none of a lower epoch.
+void start_history(Pool& pool, HeapRecord& record, Epoch epoch) {
+  record.epoch = epoch;
+  record.id = pool.random();
+  record.ancestors.clear();
+  for (protocol::Shard& shard : record.shards) shard.epoch = epoch;
+}
+
 /// A record that holders of either history accept. The shards are those that more servers obey.
 HeapRecord join_histories(Pool& pool, const HeapRecord& ours, const HeapRecord& theirs) {
   const bool ours_wins = ours.removed || (!theirs.removed && holders_of(pool.roster, ours) >
                                                                  holders_of(pool.roster, theirs));
   HeapRecord joined = ours_wins ? ours : theirs;
-  // With no ancestors it contradicts neither.
-  joined.epoch = std::max(ours.epoch, theirs.epoch) + 1;
-  joined.id = pool.random();
-  joined.ancestors.clear();
-  for (protocol::Shard& shard : joined.shards) shard.epoch = joined.epoch;
+  start_history(pool, joined, std::max(ours.epoch, theirs.epoch) + 1);
   const HeapRecord& loser = ours_wins ? theirs : ours;
   const bool same_owner =
       loser.owner_epoch == joined.owner_epoch && loser.owner_token == joined.owner_token;
@@ -48,7 +55,12 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
     pool.actions.send(server.link, protocol::WantRecord{heap});
     return;
   }
-  if (known == nullptr || !known->published) return;
+  if (known == nullptr) return;
+  if (!known->published) {
+    // It reports nothing of a heap that has left it, but it remembers the record that said so.
+    if (report == nullptr) pool.actions.send(server.link, protocol::WantRecord{heap});
+    return;
+  }
   const HeapRecord& record = *known->published;
   if (report != nullptr ? report->epoch < record.epoch
                         : record.address_of(server.id()) != nullptr) {
@@ -69,6 +81,15 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
       fmt::format("etcd is behind server {}: rebuilt the record of heap {} at epoch {}",
                   server.about.address, hex_id(offered.heap), offered.epoch));
   return &pool.catalog.adopt(std::move(offered), pool.now);
+}
+
+void outrun_lost_records(Pool& pool) {
+  // Adopting a record changes the list.
+  for (const auto& [name, id] : std::multimap(pool.catalog.names())) {
+    HeapRecord record = pool.catalog.find(id)->record;
+    start_history(pool, record, record.epoch + kMostLostEpochs);
+    pool.catalog.adopt(std::move(record), pool.now);
+  }
 }
 
 }  // namespace farheap::coordinator

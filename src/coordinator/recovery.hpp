@@ -12,4 +12,8 @@ void reconcile(Pool& pool, const Server& server, HeapId heap);
 /// Weighs a record that a server holds. Returns the heap if the catalog has changed.
 Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered);
 
+/// Records have been lost that no server holds, but an owner may. Moves every heap past their
+/// epochs, so that none is used twice and the owners accept what comes next.
+void outrun_lost_records(Pool& pool);
+
 }  // namespace farheap::coordinator

@@ -82,7 +82,7 @@ void Repairer::note_fills(const Server& server) {
     const Member* member = shard.find_member(server.id());
     if (member == nullptr || *member != Member{server.id(), fill.since, fill.source}) continue;
     if (fill.state == FillState::kDone && pool_.confirmed(*heap)) {
-      finish_fill(shard, server.id(), fill.since, fill.source);
+      finish_fill(shard, server.id(), fill.since, fill.source, heap->next_epoch());
       pool_.catalog.set_shard(*heap, fill.shard, std::move(shard));
       review(fill.heap);
     } else if (const Server* source = pool_.roster.find(fill.source);

@@ -1,145 +1,180 @@
 #include "coordinator/roll_call.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
+
+#include "coordinator/recovery.hpp"
 
 namespace farheap::coordinator {
 namespace {
 
-constexpr Duration kRollInterval = std::chrono::milliseconds(250);
-/// A roll grows with the pool, so giving it to every server would cost the square of its size.
-constexpr std::size_t kRollKeepers = 16;
-/// After a rollback the number leaps past any that a silent server may still keep.
-constexpr std::uint64_t kRollLeap = std::uint64_t{1} << 20;
-constexpr std::size_t kMostServersNamed = 8;
+using protocol::Roll;
 
-std::vector<ServerId> possible_holders(Roster& roster) {
-  std::vector<ServerId> holders;
+/// A term's numbers start at its generation times 2^32, above any that an earlier term has used.
+constexpr int kGenerationShift = 32;
+/// Until then a roll is only slow, and opens queue behind it.
+constexpr Duration kWitnessesLateAfter = std::chrono::milliseconds(750);
+constexpr Duration kLogInterval = std::chrono::seconds(5);
+
+std::uint64_t latest_generation_in(const Roll& roll) {
+  return std::max(roll.generation(), roll.number >> kGenerationShift);
+}
+
+void list_holders(Roster& roster, Roll& roll) {
+  const ServerList witnesses = roll.servers;
   for (const auto& [id, server] : roster.servers()) {
-    if (server.up() || server.assigned.copies > 0) holders.push_back(id);
-  }
-  return holders;
-}
-
-/// Whether the server has spoken in this term, and holds no record that the catalog lacks.
-bool accounted_for(Pool& pool, const Server& server) {
-  return server.reported && server.heard_at > pool.elected_at &&
-         std::ranges::all_of(server.heaps, [&](const auto& entry) {
-           const Heap* heap = pool.catalog.find(entry.first);
-           return heap != nullptr && !contradicts(server, heap->record);
-         });
-}
-
-bool has_every_record(Catalog& catalog, const protocol::Roll& roll) {
-  return std::ranges::all_of(roll.heaps, [&](const auto& entry) {
-    const Heap* heap = catalog.find(entry.first);
-    return heap != nullptr && heap->record.epoch >= entry.second;
-  });
-}
-
-/// Strikes off the servers that have answered. Returns whether the rest could hide a record.
-bool call_roll(Pool& pool, const protocol::Roll& roll) {
-  std::erase_if(pool.awaited, [&](const auto& entry) {
-    // This keeps it in the status, and lets an operator forget it.
-    pool.roster.mention({entry.first, entry.second}, pool.now);
-    Server& server = pool.roster.at(entry.first);
-    // Its successor may have been silent when it was first mentioned.
-    if (server.link == 0 && !server.superseded) {
-      server.superseded = pool.roster.hears_at(entry.second);
+    if ((server.up() || server.assigned.copies > 0) && !lists(witnesses, id)) {
+      roll.servers.push_back({id, server.about.address});
     }
-    return accounted_for(pool, server);
-  });
-  // The dead will never answer, so they need an operator only if something is missing.
-  const bool all_dead = std::ranges::all_of(pool.awaited, [&](const auto& entry) {
-    return pool.roster.at(entry.first).liveness == Liveness::kGone;
-  });
-  if (all_dead && has_every_record(pool.catalog, roll)) return false;
-  // Two servers hold each record, but the other may be one that was forgotten.
-  return pool.awaited.size() >= (pool.forgot_awaited ? 1U : 2U);
+  }
 }
 
 }  // namespace
 
-void RollCall::begin_term(Pool& pool, std::uint64_t term, std::uint64_t stored) {
-  term_ = {.id = term, .found = stored, .number = stored, .raised_at = pool.now};
-  look_for_rollback(pool);
+void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
+  stored_ = stamp.roll();
+  start_ballot(pool);
 }
 
-void RollCall::remember(protocol::Roll roll, Pool* pool) {
-  if (roll.number <= newest_.number) return;
-  newest_ = std::move(roll);
-  if (pool != nullptr) look_for_rollback(*pool);
+void RollCall::start_ballot(Pool& pool) {
+  term_ = pool.random() | 1;
+  highest_generation_ = std::max(highest_generation_, latest_generation_in(stored_)) + 1;
+  stored_.move_to_term(term_, highest_generation_);
+  offered_ = {};
+  step_ = Step::kBallotDue;
+  step_since_ = pool.now;
+  first_roll_ = true;
+  pool.standstill = "a new leader is checking etcd against the servers";
 }
 
-void RollCall::look_for_rollback(Pool& pool) {
-  if (newest_.term == term_.id || newest_.number <= term_.found) return;
-  term_.found = newest_.number;
-  term_.waiting = true;
-  term_.roll_due = false;
-  pool.awaited.clear();
-  for (const auto& named : newest_.servers) pool.awaited[named.server] = named.address;
-  pool.actions.events.push_back(
-      fmt::format("etcd has gone back: checking it against {} servers", pool.awaited.size()));
+void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
+  server.echo = {roll.term, roll.number,
+                 roll.term == server.echo.term ? server.echo.term_since : now};
+  highest_generation_ = std::max(highest_generation_, latest_generation_in(roll));
+  // Another has led since, or etcd has forgotten one that did.
+  const bool outranked = roll.term != term_ && latest_generation_in(roll) >= stored_.generation();
+  const bool news = roll.number > heard_.number;
+  if (news) heard_ = std::move(roll);
+  if (pool == nullptr) return;
+  const bool overlooked = news && step_ > Step::kInquest && heard_.number > stored_.number;
+  if (outranked || overlooked) start_ballot(*pool);
 }
 
-void RollCall::tick(Pool& pool, std::uint64_t stored) {
-  if (term_.waiting) {
-    if (call_roll(pool, newest_)) return;
-    pool.awaited.clear();
-    pool.forgot_awaited = term_.waiting = false;
-    pool.actions.events.emplace_back("etcd has caught up with the servers");
-    term_.number = std::max(term_.number, term_.found) + kRollLeap;
-    term_.roll_due = true;
+void RollCall::greet(Pool& pool, const Server& server) const {
+  if (offered_.term != 0) pool.actions.send(server.link, offered_);
+}
+
+void RollCall::tick(Pool& pool) {
+  if (!pool.standstill.empty() && pool.now - std::max(step_since_, logged_at_) >= kLogInterval) {
+    pool.actions.events.push_back(pool.standstill);
+    logged_at_ = pool.now;
+  }
+  if (step_ == Step::kInquest) {
+    inquire(pool, true);
+  } else if (step_ == Step::kWitnessing && pool.now - step_since_ >= kWitnessesLateAfter) {
+    const ServerList silent = awaited(pool);
+    if (silent.empty()) return;
+    pool.standstill =
+        describe_wait("no record can change until more of these servers answer", silent);
+  }
+  choice_due_ = true;
+}
+
+void RollCall::choose(Pool& pool) {
+  ServerList chosen = choose_witnesses(pool.roster, witnesses_.present, term_);
+  if (chosen.empty() || chosen == witnesses_.present) return;
+  witnesses_.former = std::exchange(witnesses_.present, std::move(chosen));
+  witnesses_change_ = true;
+}
+
+void RollCall::inquire(Pool& pool, bool thorough) {
+  if (auto doubt = inquest(pool).doubt(thorough)) {
+    pool.standstill = std::move(*doubt);
     return;
   }
-  if (term_.roll_due && stored == term_.number) send_roll(pool);
-  // A new leader first gives the servers time to hand in the rolls that they have.
-  if (!term_.roll_due && pool.now - pool.elected_at >= 2 * kRollInterval) look_for_changes(pool);
+  step_ = Step::kFirstRollDue;
+  if (!inquest(pool).etcd_went_back()) return;
+  const bool whole = inquest(pool).catalog_matches();
+  pool.actions.events.emplace_back(whole
+                                       ? "etcd had gone back, and has caught up with the servers"
+                                       : "etcd had gone back, and no server has all that it lost");
+  if (!whole) outrun_lost_records(pool);
 }
 
-void RollCall::look_for_changes(Pool& pool) {
-  std::vector<ServerId> servers = possible_holders(pool.roster);
-  const bool records_due =
-      pool.catalog.changes_stored() != term_.changes && pool.now - term_.raised_at >= kRollInterval;
-  if (!records_due && servers == term_.servers) return;
-  term_.raised_at = pool.now;
-  term_.servers = std::move(servers);
-  term_.changes = pool.catalog.changes_stored();
-  ++term_.number;
-  term_.roll_due = true;
+bool RollCall::advance(Pool& pool) {
+  if (step_ == Step::kInquest) inquire(pool, false);
+  if (step_ != Step::kWitnessing || !awaited(pool).empty()) return false;
+  step_ = Step::kIdle;
+  witnesses_change_ = !std::exchange(witnesses_.former, {}).empty();
+  pool.standstill.clear();
+  pool.catalog.publish_stored();
+  return std::exchange(first_roll_, false);
 }
 
-void RollCall::send_roll(Pool& pool) {
-  term_.roll_due = false;
-  newest_ = {.term = term_.id, .number = term_.number};
-  for (const ServerId id : possible_holders(pool.roster)) {
-    newest_.servers.push_back({id, pool.roster.at(id).about.address});
+ServerList RollCall::awaited(Pool& pool) const {
+  for (const ServerList* group : {&witnesses_.present, &witnesses_.former}) {
+    summon(pool, *group);
+    Poll poll(pool.roster, *group, [&](const Server& server) {
+      return server.echo.term == term_ && server.echo.number >= offered_.number;
+    });
+    if (!poll.half_of_the_living()) return std::move(poll.silent);
   }
-  for (const auto& [name, id] : pool.catalog.names()) {
-    if (const auto& stored = pool.catalog.find(id)->published) newest_.heaps[id] = stored->epoch;
+  return {};
+}
+
+bool RollCall::accepts_writes() const { return step_ != Step::kWitnessing; }
+
+std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
+  if (step_ == Step::kIdle && (std::exchange(choice_due_, false) || witnesses_.present.empty())) {
+    choose(pool);
   }
-  std::size_t keepers = 0;
+  if (step_ == Step::kBallotDue) {
+    step_ = Step::kStoringBallot;
+  } else if (step_ == Step::kFirstRollDue && pool.catalog.all_taken()) {
+    witnesses_ = Witnesses::of(inquest(pool).newest());
+    draw_up(pool);
+  } else if (step_ == Step::kIdle && (has_writes || witnesses_change_)) {
+    draw_up(pool);
+  } else {
+    return std::nullopt;
+  }
+  return Stamp::of(stored_);
+}
+
+void RollCall::draw_up(Pool& pool) {
+  // A pool that has never had a heap stays at zero, below the roll of any that it turns out to be.
+  const std::uint64_t generation = stored_.generation();
+  const bool blank = inquest(pool).newest().number == 0 && pool.catalog.digest() == 0;
+  const std::uint64_t number =
+      blank ? 0 : std::max(stored_.number + 1, generation << kGenerationShift);
+  // Any server can then tell a leader with an empty etcd whom to ask.
+  for_every_server_ =
+      first_roll_ || stored_.number == 0 || witnesses_.present != Witnesses::of(stored_).present;
+  stored_ = witnesses_.roll();
+  stored_.move_to_term(term_, generation);
+  stored_.number = number;
+  stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
+  step_ = Step::kStoringRoll;
+}
+
+void RollCall::stored(Pool& pool) {
+  if (step_ == Step::kStoringBallot) {
+    // A server of the first release keeps whatever it is sent, so the ballot is the best known.
+    offered_ = heard_;
+    offered_.move_to_term(term_, stored_.generation());
+    for_every_server_ = true;
+    step_ = Step::kInquest;
+  } else if (step_ == Step::kStoringRoll) {
+    offered_ = stored_;
+    list_holders(pool.roster, offered_);
+    step_ = Step::kWitnessing;
+  } else {
+    return;
+  }
+  step_since_ = pool.now;
   for (const auto& [id, server] : pool.roster.servers()) {
-    if (server.audible && keepers++ < kRollKeepers) pool.actions.send(server.link, newest_);
+    if (for_every_server_ || lists(stored_.servers, id)) greet(pool, server);
   }
-}
-
-std::string describe_wait(const Pool& pool) {
-  std::string names;
-  std::size_t count = 0;
-  for (const auto& [id, address] : pool.awaited) {
-    if (count++ == kMostServersNamed) break;
-    names += fmt::format("{}{} at {}", names.empty() ? "" : ", ", hex_id(id), address);
-  }
-  if (count > kMostServersNamed) {
-    names += fmt::format(" and {} more", pool.awaited.size() - kMostServersNamed);
-  }
-  return fmt::format(
-      "etcd has gone back, and servers that may hold newer records have not reported: {}; bring "
-      "them back, or give up what they hold with `farheap server forget ID`",
-      names);
 }
 
 }  // namespace farheap::coordinator

@@ -1,53 +1,73 @@
-// Notices that the store has gone back, and then waits for the servers that may hold what it lost.
+// Makes sure that etcd cannot go back unnoticed: no record is published until servers can vouch
+// that it was stored.
 //
-// After any change to the records or the servers, the leader raises a number in its claim. Once
-// that is stored, it gives some servers a roll: the number, each heap's epoch, and every server
-// that may hold a record. They pass it to every coordinator. So a roll with a higher number than a
-// new leader found in the store proves that the store went back, and says whom to ask.
+// Each transaction raises a number in the leader's claim. The leader then sends a roll with that
+// number to the witnesses, and publishes the transaction's records once enough of them hold it. A
+// term starts with a ballot, after which servers obey no earlier leader, and an inquest.
 //
-// While servers are awaited the number stands still, so the next leader finds the same proof.
+// Whatever is sent has been stored first, and one roll is under way at a time.
 #pragma once
 
 #include <cstdint>
-#include <string>
-#include <vector>
+#include <optional>
 
-#include "coordinator/pool.hpp"
+#include "coordinator/election.hpp"
+#include "coordinator/inquest.hpp"
 
 namespace farheap::coordinator {
 
 class RollCall {
  public:
-  /// `term` differs for each election, and `stored` is the number that the store had.
-  void begin_term(Pool& pool, std::uint64_t term, std::uint64_t stored);
-  /// A server has passed on a roll. `pool` is null on a standby.
-  void remember(protocol::Roll roll, Pool* pool);
-  void tick(Pool& pool, std::uint64_t stored);
-  /// The number that the leader's next claim should carry.
-  std::uint64_t number() const { return term_.number; }
+  void begin_term(Pool& pool, const Stamp& stamp);
+  /// A server has shown the roll that it holds. `pool` is null on a standby.
+  void remember(Server& server, protocol::Roll roll, Instant now, Pool* pool);
+  /// For a server's new link, before any record goes on it.
+  void greet(Pool& pool, const Server& server) const;
+  void tick(Pool& pool);
+  /// Returns true when the term's first records have just been published.
+  bool advance(Pool& pool);
+
+  /// Whether the next transaction may carry records.
+  bool accepts_writes() const;
+  /// The new stamp, if any, for a transaction that is about to start, and that `stored` will end.
+  std::optional<Stamp> stamp(Pool& pool, bool has_writes);
+  void stored(Pool& pool);
 
  private:
-  struct Term {
-    std::uint64_t id = 0;
-    std::uint64_t found = 0;  // The highest number from before this term that is accounted for.
-    std::uint64_t number = 0;
-    bool waiting = false;
-    bool roll_due = false;  // As soon as `number` is stored.
-    Instant raised_at;
-    // What the last roll covered.
-    std::uint64_t changes = 0;
-    std::vector<ServerId> servers;
+  /// In the order in which a term goes through them. The last three then repeat.
+  enum class Step : std::uint8_t {
+    kBallotDue,
+    kStoringBallot,
+    kInquest,
+    kFirstRollDue,  // Once all that the inquest recovered is in etcd.
+    kStoringRoll,
+    kWitnessing,
+    kIdle,
   };
 
-  void look_for_rollback(Pool& pool);
-  void look_for_changes(Pool& pool);
-  void send_roll(Pool& pool);
+  void start_ballot(Pool& pool);
+  void inquire(Pool& pool, bool thorough);
+  Inquest inquest(Pool& pool) const { return {pool, term_, stored_, heard_}; }
+  void choose(Pool& pool);
+  void draw_up(Pool& pool);
+  /// The witnesses to wait for, or none once the roll has enough.
+  ServerList awaited(Pool& pool) const;
 
-  protocol::Roll newest_;  // It outlives terms.
-  Term term_;
+  // These two outlive terms.
+  protocol::Roll heard_;
+  std::uint64_t highest_generation_ = 0;
+
+  Step step_ = Step::kBallotDue;
+  Instant step_since_;
+  Instant logged_at_;
+  std::uint64_t term_ = 0;
+  protocol::Roll stored_;   // As in the claim.
+  protocol::Roll offered_;  // What servers are sent, once it is stored.
+  Witnesses witnesses_;     // Of the roll under way, or else of the next.
+  bool choice_due_ = false;
+  bool witnesses_change_ = false;
+  bool first_roll_ = true;
+  bool for_every_server_ = false;
 };
-
-/// Why no heap opens while `pool.awaited` is not empty, and what an operator can do.
-std::string describe_wait(const Pool& pool);
 
 }  // namespace farheap::coordinator

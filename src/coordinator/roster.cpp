@@ -17,6 +17,7 @@ constexpr Duration kLongestTick = 100ms;
 /// How long a dead server that holds nothing stays in the status.
 constexpr Duration kRememberedFor = 10min;
 constexpr Duration kSuspectedFor = 2s;
+constexpr Duration kSummonedFor = 1s;
 /// More servers than one cut-off owner has, and more than a rack.
 constexpr std::size_t kLeastSwampedServers = 24;
 
@@ -90,6 +91,7 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   }
   server.latest = std::move(heartbeat);
   server.reported = server.audible = true;
+  server.forgotten = false;
   server.heard_at = now;
   server.silence = {};
   set_liveness(server, Liveness::kUp, "is back");
@@ -112,6 +114,14 @@ void Roster::mention(const protocol::ServerAddress& named, Instant now) {
   servers_.emplace(named.server, std::move(server));
 }
 
+void Roster::summon(const protocol::ServerAddress& named, Instant now) {
+  mention(named, now);
+  Server& server = at(named.server);
+  server.summoned_until = now + kSummonedFor;
+  // Its successor may have been silent when it was first mentioned.
+  if (server.link == 0 && !server.superseded) server.superseded = hears_at(named.address);
+}
+
 void Roster::suspect(Server& server) {
   server.suspected_until = ticked_at_ + kSuspectedFor;
   if (server.up() && !swamped() && server.silence >= policy_.server_timeout / 4) {
@@ -130,7 +140,7 @@ void Roster::tick(Instant now) {
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
     return !server.up() && server.link == 0 && server.assigned.copies == 0 &&
-           now - server.heard_at > kRememberedFor;
+           now >= server.summoned_until && now - server.heard_at > kRememberedFor;
   });
 }
 
@@ -180,7 +190,7 @@ void Roster::judge(Server& server, Instant now) {
   if (server.up() && server.silence >= policy_.server_timeout) {
     set_liveness(server, Liveness::kDown, "is silent");
   }
-  const bool matters = server.up() || server.assigned.copies > 0;
+  const bool matters = server.up() || server.assigned.copies > 0 || now < server.summoned_until;
   if (matters && (server.link == 0 || !server.up()) && now >= server.probe_at) {
     actions_.probes.push_back({server.id(), server.about.address});
     // A dying process may close its link a moment before its port.

@@ -44,6 +44,13 @@ struct Rates {
   double repaired_bytes_per_s = 0;
 };
 
+/// The roll that a server last showed.
+struct Echo {
+  std::uint64_t term = 0;
+  std::uint64_t number = 0;
+  Instant term_since;
+};
+
 struct Server {
   protocol::Join about;  // Only the ID and address, for a server known from records alone.
   LinkId link = 0;
@@ -51,11 +58,14 @@ struct Server {
   bool reported = false;    // `heaps` is complete.
   bool audible = false;     // Its heartbeats are on time.
   bool superseded = false;  // A later server has its address.
+  bool forgotten = false;   // An operator has given up what it holds.
   Instant joined_at;
   Instant heard_at;
   Instant probe_at;
   Instant suspected_until;  // A client has lately failed to reach it.
+  Instant summoned_until;   // The leader is waiting for it, whether or not it holds copies.
   Duration silence{};
+  Echo echo;
   protocol::Heartbeat latest;  // Less its heaps.
   std::unordered_map<HeapId, protocol::HeapReport> heaps;
   Rates rates;
@@ -83,6 +93,8 @@ class Roster {
   void disconnect(Server& server, Instant now);
   /// Makes sure that a server named in a record is known.
   void mention(const protocol::ServerAddress& named, Instant now);
+  /// The same, and goes on watching for its death for a while.
+  void summon(const protocol::ServerAddress& named, Instant now);
   /// A client cannot reach it.
   void suspect(Server& server);
   /// So many servers are suspected at once that overload is likelier than failure. Replacing them

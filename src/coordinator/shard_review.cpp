@@ -67,9 +67,10 @@ class Review {
 
   void mend(ShardIndex index) {
     Shard shard = heap_.record.shards[index];
+    accept_last_fills(shard, index);
     // The loop changes the members, so it runs over the record's own list.
     for (const Member& member : heap_.record.shards[index].members) {
-      if (failed(member)) replace(shard, index, member.server);
+      if (failed(*shard.find_member(member.server))) replace(shard, index, member.server);
     }
     drop_needless_copies(shard);
     choose_sources(shard);
@@ -82,12 +83,24 @@ class Review {
     pool_.catalog.set_shard(heap_, index, std::move(shard));
   }
 
+  /// A fill that ended while no record could change still counts, though its source has died since.
+  void accept_last_fills(Shard& shard, ShardIndex index) const {
+    for (const Member& member : heap_.record.shards[index].members) {
+      if (member.source == 0 || server(member.source).up()) continue;
+      for (const protocol::FillReport& fill : server(member.server).latest.fills) {
+        if (fill.heap != heap_.id() || fill.shard != index) continue;
+        if (fill.state != protocol::FillState::kDone) continue;
+        finish_fill(shard, member.server, fill.since, fill.source, heap_.next_epoch());
+      }
+    }
+  }
+
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
     const bool others_suffice =
         covered(shard, [&](ServerId id) { return id != leaver && server(id).audible; });
     if (!others_suffice && !gone(leaver)) return;
     if (shard.members.size() > 2) {
-      oust(shard, leaver, 0, heap_.next_epoch());
+      if (gone(leaver) || ready_to_drop(shard, leaver)) oust(shard, leaver, 0, heap_.next_epoch());
       return;
     }
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
@@ -98,16 +111,38 @@ class Review {
     oust(shard, leaver, target->id(), heap_.next_epoch());
   }
 
-  void drop_needless_copies(Shard& shard) const {
+  /// No newcomer takes a third member's place, so its copy is useless once the other two have died.
+  /// They may have, since an order can be long on its way. So it is first made the move's leaver,
+  /// which costs nothing, and goes only when a whole copy has been heard from after that.
+  bool ready_to_drop(Shard& shard, ServerId leaver) {
+    Member& middle = shard.members[1];
+    if (middle.server == leaver) {
+      return covered(shard, [&](ServerId id) {
+        const protocol::HeapReport* report = server(id).report_on(heap_.id());
+        return id != leaver && server(id).audible && report != nullptr &&
+               report->epoch >= std::max(shard.epoch, heap_.leaver_changed_in);
+      });
+    }
+    if (!failed(middle)) {
+      std::swap(middle, *std::ranges::find(shard.members, leaver, &Member::server));
+      heap_.leaver_changed_in = heap_.next_epoch();
+    }
+    return false;
+  }
+
+  void drop_needless_copies(Shard& shard) {
     if (!std::ranges::all_of(shard.members, &Member::complete)) {
       // Otherwise a lost shard would collect one with each later failure.
       std::erase_if(shard.ousted,
                     [&](const OustedCopy& copy) { return copy.since > 0 && gone(copy.server); });
       return;
     }
+    if (!server(shard.members.front().server).audible ||
+        !server(shard.members.back().server).audible) {
+      return;
+    }
     shard.ousted.clear();
-    if (shard.members.size() > 2 && server(shard.members.front().server).audible &&
-        server(shard.members.back().server).audible) {
+    if (shard.members.size() > 2 && ready_to_drop(shard, shard.members[1].server)) {
       shard.members.erase(shard.members.begin() + 1);
     }
   }

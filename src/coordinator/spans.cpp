@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 #include <tuple>
-#include <utility>
 
 namespace farheap::coordinator {
 
@@ -14,6 +13,8 @@ using protocol::ServerId;
 using protocol::Shard;
 
 namespace {
+
+constexpr std::ptrdiff_t kMostSpansOfAServer = 8;
 
 /// Where a span that starts at `since` starts once the usable ousted copies are merged into it.
 Epoch reach(const Shard& shard, Epoch since, const ServerTest& usable) {
@@ -29,6 +30,16 @@ Epoch reach(const Shard& shard, Epoch since, const ServerTest& usable) {
   return since;
 }
 
+/// Each span may yet bridge a gap, but a server that comes and goes must not swell the record for
+/// ever. Its oldest always stays, since the server goes by that.
+void keep_span(Shard& shard, const OustedCopy& span) {
+  shard.ousted.push_back(span);
+  const auto its = [&](const OustedCopy& copy) { return copy.server == span.server; };
+  if (std::ranges::count_if(shard.ousted, its) <= kMostSpansOfAServer) return;
+  const auto oldest = std::ranges::find_if(shard.ousted, its);
+  shard.ousted.erase(std::find_if(oldest + 1, shard.ousted.end(), its));
+}
+
 }  // namespace
 
 bool covered(const Shard& shard, const ServerTest& usable) {
@@ -40,8 +51,10 @@ bool covered(const Shard& shard, const ServerTest& usable) {
 }
 
 ServerId best_source(const Shard& shard, const Member& member, const ServerTest& usable) {
+  const Epoch held_since =
+      reach(shard, member.since, [&](ServerId id) { return id == member.server; });
   ServerId best = 0;
-  std::tuple best_rank(member.since, false, false);
+  std::tuple best_rank(std::max<Epoch>(held_since, 1), false, false);
   const auto consider = [&](ServerId server, Epoch since, bool ousted) {
     const std::tuple rank(since, ousted, server != member.source);
     if (rank < best_rank && usable(server)) {
@@ -54,33 +67,36 @@ ServerId best_source(const Shard& shard, const Member& member, const ServerTest&
     if (other.complete()) consider(other.server, 0, false);
   }
   for (const OustedCopy& copy : shard.ousted) {
-    if (copy.until >= member.since && copy.server != member.server)
+    if (copy.until >= held_since && copy.server != member.server)
       consider(copy.server, copy.since, true);
   }
   return best;
 }
 
-void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source) {
+void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Epoch epoch) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
   if (member == shard.members.end() || *member != Member{server, since, source}) return;
   const Member* peer = shard.find_member(source);
   const auto merged = [&](ServerId id) { return id == source || id == server; };
   *member = {server, peer != nullptr && peer->complete() ? 0 : reach(shard, since, merged)};
+  if (shard.find_ousted(server) == nullptr) return;
+  // Others may have pulled from its ousted copy, and must not be credited with what it has now.
+  // A later `since` starts a fill over, and the span that it leaves out stays on record.
+  for (Member& other : shard.members) {
+    if (other.server == server || other.complete() || other.since == epoch) continue;
+    keep_span(shard, {other.server, other.since, epoch});
+    other.since = epoch;
+  }
 }
 
 void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
-  shard.ousted.push_back({server, member->since, epoch});
+  keep_span(shard, {server, member->since, epoch});
   if (replacement == 0) {
     shard.members.erase(member);
     return;
   }
   *member = {replacement, reach(shard, epoch, [&](ServerId id) { return id == replacement; })};
-  // Only its oldest span stays on record, so that a server that comes and goes cannot swell it.
-  bool seen = false;
-  std::erase_if(shard.ousted, [&](const OustedCopy& copy) {
-    return copy.server == replacement && std::exchange(seen, true);
-  });
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {

@@ -18,9 +18,10 @@ bool covered(const protocol::Shard& shard, const ServerTest& usable);
 protocol::ServerId best_source(const protocol::Shard& shard, const protocol::Member& member,
                                const ServerTest& usable);
 
-/// Extends a member's span by its source's, if the report is about the fill under way.
+/// Extends a member's span by its source's as of `epoch`, if the report is about the fill under
+/// way.
 void finish_fill(protocol::Shard& shard, protocol::ServerId server, protocol::Epoch since,
-                 protocol::ServerId source);
+                 protocol::ServerId source, protocol::Epoch epoch);
 
 /// Takes a member out as of `epoch`, keeping its copy. `replacement`, unless zero, gets its place.
 /// If that has an ousted copy it keeps it, which may yet turn out to be the last of what it holds.

@@ -67,7 +67,8 @@ PoolStatus survey_pool(Pool& pool) {
                     .capacity_bytes = space.capacity_bytes,
                     .headroom_bytes = space.headroom_bytes,
                     .used_bytes = space.used_bytes,
-                    .credit_bytes = space.credit_bytes};
+                    .credit_bytes = space.credit_bytes,
+                    .standstill = pool.standstill};
   std::set<HeapId> troubled = pool.unsettled;
   for (const auto& [id, server] : pool.roster.servers()) {
     status.servers.push_back(describe(server, pool));

@@ -54,10 +54,13 @@ struct PoolStatus {
   ShardCounts shards;
   std::uint64_t transfer_bytes_left = 0;
   double transfer_bytes_per_s = 0;
+  std::string standstill;  // Why no heap opens and no shard moves, or empty.
   std::vector<ServerStatus> servers;
   std::vector<TenantStatus> tenants;
 
-  bool healthy() const { return servers_up >= 2 && shards.degraded == 0 && shards.lost == 0; }
+  bool healthy() const {
+    return standstill.empty() && servers_up >= 2 && shards.degraded == 0 && shards.lost == 0;
+  }
 };
 
 /// Takes time in proportion to the servers and to the heaps in trouble. Leaves out the tenants.

@@ -2,15 +2,16 @@
 //
 // A server keeps a link to every coordinator that it was told of, proving the pool secret, and
 // redials a broken one every 200 ms. It opens each link with `Join`, heartbeats on all of them, and
-// obeys whichever speaks. It never stops serving for want of a coordinator.
+// obeys whichever speaks, except for records from a leader that its `RollKeeper` has left behind.
+// It never stops serving for want of a coordinator.
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <vector>
 
 #include "protocol/heap_record.hpp"
+#include "protocol/roll.hpp"
 
 namespace farheap::protocol {
 
@@ -102,16 +103,6 @@ struct WantRecord {
 struct RecordUpdate {
   HeapRecord record;
   FARHEAP_FIELDS(record)
-};
-
-/// To a server: keep the last one, send it to every coordinator at once, and send it again on each
-/// new link, between `Join` and the heartbeat. It is how a leader learns that etcd has gone back.
-struct Roll {
-  std::uint64_t term = 0;              // Of the leader that made it.
-  std::uint64_t number = 0;            // etcd has held this number, which only rises.
-  std::vector<ServerAddress> servers;  // All that may hold a record.
-  std::map<HeapId, Epoch> heaps;       // The epoch of each heap's stored record.
-  FARHEAP_FIELDS(term, number, servers, heaps)
 };
 
 struct TenantAllowance {

@@ -60,6 +60,7 @@ void ModelPool::hear_servers(Node& node) {
     if (joining) {
       node.machine->link_opened(id, "");
       node.machine->receive(id, model.about, now);
+      if (const auto& roll = model.rolls.held()) node.machine->receive(id, *roll, now);
     }
     if (joining || (ticks_ + id) % 5 == 0) {
       node.machine->receive(id, model.heartbeat(sizes, node.told[id]), now);

@@ -8,6 +8,10 @@ using namespace protocol;
 
 std::optional<ControlMessage> ModelServer::obey(const ControlMessage& message) {
   if (const auto* allowed = std::get_if<Allowance>(&message)) allowance = *allowed;
+  if (const auto* roll = std::get_if<Roll>(&message)) {
+    rolls.offer(*roll);
+    return rolls.held();
+  }
   if (const auto* want = std::get_if<WantRecord>(&message); want && records.contains(want->heap)) {
     return RecordUpdate{records.at(want->heap)};
   }

@@ -29,6 +29,7 @@ struct ModelServer {
   std::uint64_t credit_bytes = 0;
   std::map<protocol::HeapId, protocol::HeapRecord> records;
   protocol::Allowance allowance;
+  protocol::RollKeeper rolls;
 
  private:
   /// For each heap held, its shards and its fills, worked out when the record arrives.

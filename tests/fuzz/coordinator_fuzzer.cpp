@@ -57,11 +57,16 @@ class Pool {
 
  private:
   void act() {
-    for (bool stored = true; stored;) {
+    for (bool busy = true; busy;) {
       const coordinator::Actions actions = machine_.take_actions();
-      for (const coordinator::Outgoing& outgoing : actions.sends) check(outgoing);
-      stored = actions.store.has_value();
-      if (stored) machine_.store_answered(store_.apply(*actions.store), now_);
+      busy = actions.store.has_value();
+      for (const coordinator::Outgoing& outgoing : actions.sends) {
+        check(outgoing);
+        if (!std::holds_alternative<protocol::Roll>(outgoing.message)) continue;
+        machine_.receive(outgoing.link, outgoing.message, now_);
+        busy = true;
+      }
+      if (actions.store) machine_.store_answered(store_.apply(*actions.store), now_);
     }
   }
 

@@ -23,9 +23,11 @@ int main(int argc, char** argv) {
   std::uint64_t faults = 0;
   std::uint64_t reads = 0;
   std::uint64_t lost_two = 0;
+  std::uint64_t needed_operator = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
     const farheap::sim::SeedResult result = farheap::sim::run_seed(seed);
     lost_two += result.lost_two ? 1 : 0;
+    needed_operator += result.needed_operator ? 1 : 0;
     faults += result.faults;
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
@@ -35,8 +37,8 @@ int main(int argc, char** argv) {
     std::fflush(stdout);
   }
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"
-             R"("seeds_that_lost_two": {}}})"
+             R"("seeds_that_lost_two": {}, "seeds_that_needed_an_operator": {}}})"
              "\n",
-             seed - first, failures, faults, reads, lost_two);
+             seed - first, failures, faults, reads, lost_two, needed_operator);
   return failures == 0 ? 0 : 1;
 }

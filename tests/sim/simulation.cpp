@@ -48,10 +48,10 @@ std::size_t Simulation::add_server(std::uint64_t capacity_bytes) {
 }
 
 void Simulation::start_server(std::size_t index) {
-  ++servers_started_;
   servers[index] = nullptr;
   servers[index] = std::make_unique<ServerNode>(network, server_address(index), capacities_[index],
                                                 shape_.page_bytes, coordinator_addresses_);
+  servers_started_.push_back(servers[index]->id());
 }
 
 void Simulation::start_coordinator(std::size_t index) {
@@ -74,10 +74,13 @@ void Simulation::crash(const Owner& owner) {
 }
 
 void Simulation::drain(std::size_t server, bool draining) {
-  const std::string arguments =
-      fmt::format(R"({{"server": "{}", "cancel": {}}})", server_address(server), !draining);
+  call("server.drain",
+       fmt::format(R"({{"server": "{}", "cancel": {}}})", server_address(server), !draining));
+}
+
+void Simulation::call(const std::string& command, const std::string& arguments) {
   for (const auto& coordinator : coordinators) {
-    if (coordinator) coordinator->call("server.drain", arguments);
+    if (coordinator) coordinator->call(command, arguments);
   }
 }
 
@@ -94,13 +97,6 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     record_ = std::move(*stored);
   }
   return reply;
-}
-
-bool Simulation::etcd_is_behind() const {
-  const std::string newest = protocol::encode(record_);
-  return record_.heap != 0 && std::ranges::none_of(etcd.entries, [&](const auto& entry) {
-           return entry.second == newest;
-         });
 }
 
 std::size_t Simulation::index_of(protocol::ServerId id) const {
@@ -135,21 +131,18 @@ bool Simulation::admits_the_dead(const protocol::HeapRecord& record) const {
 std::size_t Simulation::deaths() const {
   const auto running =
       std::ranges::count_if(servers, [](const auto& server) { return server != nullptr; });
-  return servers_started_ - static_cast<std::size_t>(running);
+  return servers_started_.size() - static_cast<std::size_t>(running);
 }
 
 bool Simulation::can_lose(protocol::ServerId victim) const {
   // Nobody can tell which servers a heap that is being created will land on, so only one may go.
   if (record_.heap == 0) return deaths() == 0;
-  // An order to drop any one of a move's three members may be on its way already, so only one of
-  // them may die.
-  const auto is_second_death = [&](const protocol::Shard& shard) {
-    return shard.members.size() == 3 && shard.find_member(victim) != nullptr &&
-           std::ranges::any_of(shard.members, [&](const protocol::Member& member) {
-             return find_server(member.server) == nullptr;
-           });
-  };
-  return std::ranges::none_of(record_.shards, is_second_death) && survives(record_, victim);
+  protocol::HeapRecord record = record_;
+  for (protocol::Shard& shard : record.shards) {
+    // The order to drop the member that a move replaces may be on its way already.
+    if (shard.members.size() == 3) shard.members.erase(shard.members.begin() + 1);
+  }
+  return survives(record, victim);
 }
 
 protocol::Balance Simulation::balance() const {

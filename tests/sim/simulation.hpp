@@ -35,8 +35,14 @@ class Simulation {
   Owner& start_owner(const OpenOptions& options = {});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
+  void restore_etcd(const testing::MemoryStore& backup);
+  /// Whether enough servers are left to show that etcd had gone back to this.
+  bool can_restore(const testing::MemoryStore& backup) const;
+  /// If the leader is waiting for an operator after a restore, gives up every server that has died.
+  /// Returns whether it was.
+  bool forget_the_dead();
 
-  /// The newest record that has ever reached etcd.
+  /// The newest record that has reached etcd, unless that has lost it before any server had it.
   const protocol::HeapRecord& record() const { return record_; }
   bool etcd_is_behind() const;
   /// Null if it is dead.
@@ -58,6 +64,8 @@ class Simulation {
   std::vector<std::unique_ptr<Owner>> owners;
 
  private:
+  void call(const std::string& command, const std::string& arguments);
+  std::uint64_t newest_roll() const;
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
   bool survives(const protocol::HeapRecord& record, protocol::ServerId victim) const;
   /// An order can be long on its way. If the server that it admits and the shard's other member
@@ -69,7 +77,8 @@ class Simulation {
   Shape shape_;
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::uint64_t> capacities_;
-  std::size_t servers_started_ = 0;
+  std::vector<protocol::ServerId> servers_started_;
+  bool restored_ = false;
   std::size_t owners_started_ = 0;
   protocol::HeapRecord record_;
 };

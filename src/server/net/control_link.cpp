@@ -59,10 +59,11 @@ void ControlLink::dial(Link& link) {
             auto message = protocol::decode_control(frame);
             if (!message) {
               lose(link, "it sent a message that this version cannot read");
-            } else if (std::holds_alternative<protocol::Roll>(*message)) {
-              roll_ = frame;
-              broadcast(roll_);
-            } else {
+            } else if (const auto* roll = std::get_if<protocol::Roll>(&*message)) {
+              link.term = rolls_.offer(*roll);
+              broadcast(protocol::encode_control(rolls_.held().value_or(*roll)));
+            } else if (rolls_.obeys(link.term) ||
+                       !std::holds_alternative<protocol::RecordUpdate>(*message)) {
               on_message_(std::move(*message));
             }
           },
@@ -77,8 +78,9 @@ void ControlLink::join(Link& link) {
   // The other links hear of the latest changes first, so that all of them go on from one report.
   beat();
   link.connection->send(protocol::encode_control(join_));
-  if (!roll_.empty()) link.connection->send(roll_);
+  if (const auto& roll = rolls_.held()) link.connection->send(protocol::encode_control(*roll));
   link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
+  link.term = 0;
   link.joined = true;
   link.complained = false;
   ++linked_count_;

@@ -38,6 +38,7 @@ class ControlLink {
     transport::Endpoint coordinator;
     transport::Timer redial;
     std::unique_ptr<transport::Connection> connection;
+    std::uint64_t term = 0;  // Of the last roll that came on it.
     bool joined = false;
     bool complained = false;
   };
@@ -52,7 +53,7 @@ class ControlLink {
   const protocol::Join join_;
   const OnMessage on_message_;
   Reporter reporter_;
-  std::string roll_;  // The frame of the last `Roll`, if any.
+  protocol::RollKeeper rolls_;
   transport::EventLoop loop_;
   std::list<Link> links_;
   transport::Timer heartbeat_;

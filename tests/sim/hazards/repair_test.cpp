@@ -162,6 +162,25 @@ INSTANTIATE_TEST_SUITE_P(Hazard, DeathInAMove,
                          ::testing::Combine(::testing::Range<std::size_t>(0, 3),
                                             ::testing::Bool()));
 
+TEST_F(Hazard, TwoDeathsInAMoveLoseNothingWhileTheThirdIsOnlySilent) {
+  start({.servers = 5, .shards = 1});
+  hold_repairs();
+  sim.drain(holder(0, 1), true);
+  ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 3; }));
+  world.run_for(500ms);
+  const std::array members{holder(0, 0), holder(0, 1), holder(0, 2)};
+  const protocol::ServerId stayer = shard(0).members.front().server;
+  // The others die just as the leader's first order about the silent one reaches etcd.
+  sim.network.block(server_address(members[0]), coordinator_address(0));
+  ASSERT_TRUE(eventually([&] { return shard(0).members.front().server != stayer; }));
+  sim.servers[members[1]] = nullptr;
+  sim.servers[members[2]] = nullptr;
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  read_all();
+  audit(sim);
+}
+
 TEST_F(Hazard, LosingBothCopiesIsDataLostForThatShardAlone) {
   start({.servers = 6, .shards = 6});
   const std::array victims{holder(0, 0), holder(0, 1)};
@@ -199,6 +218,8 @@ TEST_F(Hazard, ACorruptCopyIsMendedByEveryKindOfRead) {
   start({});
   const Value sound = get(0);
   for (const auto read : {&Owner::read_by_stream, &Owner::scan_around, &Owner::call_agent_around}) {
+    // While the corrupt copy owes an answer, a long read would go to the other.
+    world.run_for(100ms);
     ASSERT_TRUE(sim.servers[holder(0, 0)]->corrupt(sim.record().heap, 0));
     EXPECT_EQ(await((owner->*read)(0)), Outcome::kOk);
     EXPECT_TRUE(eventually([&] { return stored(holder(0, 0), 0) == sound; }));

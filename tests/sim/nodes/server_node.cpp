@@ -29,7 +29,7 @@ void ServerNode::join(const std::string& coordinator) {
   coordinator_links_[link] = coordinator;
   const protocol::Join join{id(), address(), address(), holdings_.capacity_bytes(), 1};
   network().send(link, protocol::encode_control(join));
-  if (roll_) network().send(link, protocol::encode_control(*roll_));
+  if (const auto& roll = rolls_.held()) network().send(link, protocol::encode_control(*roll));
   network().send(link, protocol::encode_control(reporter_.full_heartbeat()));
 }
 
@@ -60,9 +60,10 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
   if (coordinator_links_.contains(socket)) {
     protocol::ControlMessage message = protocol::decode_control(frame).value();
     if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
-      roll_ = *roll;
-      tell_coordinators(message);
-    } else {
+      terms_[socket] = rolls_.offer(*roll);
+      tell_coordinators(rolls_.held().value_or(*roll));
+    } else if (rolls_.obeys(terms_[socket]) ||
+               !std::holds_alternative<protocol::RecordUpdate>(message)) {
       replica_.on_control(message);
     }
   } else {
@@ -124,6 +125,11 @@ std::optional<std::string> ServerNode::answer_datagram(std::uint64_t channel,
   if (owner == channels_.end()) return std::nullopt;
   reads_.clear();
   return std::string(reads_.answer(reads_.add(owner->second, request).value(), {.window = 1}));
+}
+
+std::optional<protocol::HeapRecord> ServerNode::record(protocol::HeapId heap) {
+  const auto copy = holdings_.find(heap);
+  return copy ? std::optional(*copy->record()) : std::nullopt;
 }
 
 const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {

@@ -25,6 +25,8 @@ class ServerNode final : public Process, private server::Outputs {
   std::optional<std::string> answer_datagram(std::uint64_t channel, std::string_view request);
 
   // These look behind the protocol's back.
+  std::optional<protocol::HeapRecord> record(protocol::HeapId heap);
+  protocol::Roll roll() const { return rolls_.held().value_or(protocol::Roll{}); }
   Value stored(protocol::HeapId heap, Key key);
   protocol::Version version(protocol::HeapId heap, Key key);
   /// Changes a byte of the stored value. False if there is none.
@@ -61,7 +63,8 @@ class ServerNode final : public Process, private server::Outputs {
   Instant busy_until_;
   bool work_due_ = false;
   bool tick_due_ = false;
-  std::optional<protocol::Roll> roll_;
+  protocol::RollKeeper rolls_;
+  std::map<Socket, std::uint64_t> terms_;
   bool report_due_ = false;
 };
 

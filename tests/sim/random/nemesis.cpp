@@ -16,7 +16,7 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
         &Nemesis::isolate_host, &Nemesis::reset_streams, &Nemesis::stop_etcd,
         &Nemesis::restore_etcd, &Nemesis::drain_server, &Nemesis::corrupt_object,
         &Nemesis::crash_owner, &Nemesis::crash_owner_mid_write, &Nemesis::close_owner,
-        &Nemesis::start_rival}) {
+        &Nemesis::start_rival, &Nemesis::lose_control_plane}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
   world_.after(world_.up_to(2s), [this] { strike(); });
@@ -33,7 +33,6 @@ void Nemesis::strike() {
 
 void Nemesis::undo_later(std::function<void()> undo) {
   const Duration length = world_.up_to(world_.one_in(3) ? 300ms : kLongestFault);
-  calm_at_ = std::max(calm_at_, world_.now() + length);
   world_.after(length, std::move(undo));
 }
 
@@ -44,7 +43,6 @@ void Nemesis::pause(Process& process) {
 }
 
 void Nemesis::block(const std::string& from, const std::string& to) {
-  if (truce()) return;
   world_.trace("FAULT: {} cannot reach {}", from, to);
   simulation_.network.block(from, to);
   undo_later([=, this] { simulation_.network.unblock(from, to); });
@@ -64,7 +62,7 @@ std::string Nemesis::random_address() {
 void Nemesis::kill_server() {
   const std::size_t index = world_.below(simulation_.servers.size());
   auto& server = simulation_.servers[index];
-  if (!server || truce() || !simulation_.can_lose(server->id())) return;
+  if (!server || simulation_.etcd_is_behind() || !simulation_.can_lose(server->id())) return;
   world_.trace("FAULT: {} dies", server->address());
   // A host that loses power closes no connection.
   if (world_.one_in(4)) block(server->address(), "*");
@@ -78,7 +76,7 @@ void Nemesis::kill_server() {
 
 void Nemesis::pause_server() {
   const auto& server = world_.pick(simulation_.servers);
-  if (server && !truce()) pause(*server);
+  if (server) pause(*server);
 }
 
 void Nemesis::kill_during_repair() {
@@ -119,7 +117,6 @@ void Nemesis::isolate_host() {
 }
 
 void Nemesis::reset_streams() {
-  if (truce()) return;
   const std::string address = random_address();
   world_.trace("FAULT: the streams of {} break", address);
   simulation_.network.reset_streams(address);
@@ -134,12 +131,27 @@ void Nemesis::stop_etcd() {
 }
 
 void Nemesis::restore_etcd() {
-  if (std::exchange(restore_planned_, true)) return;
-  world_.after(calm_at_ + 1s - world_.now(), [this] {
-    restore_planned_ = false;
+  if (!simulation_.can_restore(backup_)) return;
+  world_.trace("FAULT: etcd is restored from a backup");
+  simulation_.restore_etcd(backup_);
+}
+
+void Nemesis::lose_control_plane() {
+  // Just after a change, with those that know of it silent.
+  if (world_.one_in(2)) start_rival();
+  world_.after(world_.up_to(world_.one_in(2) ? 20ms : 1s), [this] {
     if (stopped_) return;
-    world_.trace("FAULT: etcd is restored from a backup");
-    simulation_.etcd = backup_;
+    for (const auto& server : simulation_.servers) {
+      if (!server) continue;
+      const bool holder = simulation_.record().address_of(server->id()) != nullptr;
+      if (world_.one_in(4) == holder) continue;
+      world_.one_in(2) ? pause(*server) : block("*", server->address());
+    }
+    restore_etcd();
+    for (std::size_t index = 0; index < simulation_.coordinators.size(); ++index) {
+      if (simulation_.coordinators[index]) simulation_.start_coordinator(index);
+    }
+    crash_owner();
   });
 }
 

@@ -1,8 +1,8 @@
 // Injects random, overlapping faults, each of which ends by itself.
 //
 // Anything may be paused, cut off or restarted at any time, with two restraints. A server loses its
-// memory only when the others still hold every saved write, so `DataLost` is a violation. And while
-// etcd lacks the newest record, the servers, which then have the only copies of it, are left alone.
+// memory only when the others still hold every saved write and the newest record is in etcd, so
+// `DataLost` is a violation. And etcd goes back only if not all who could show that have died.
 #pragma once
 
 #include <functional>
@@ -29,7 +29,6 @@ class Nemesis {
   void undo_later(std::function<void()> undo);
   void pause(Process& process);
   void block(const std::string& from, const std::string& to);
-  bool truce() const { return restore_planned_ || simulation_.etcd_is_behind(); }
   std::string random_server();
   std::string random_address();
 
@@ -43,6 +42,7 @@ class Nemesis {
   void reset_streams();
   void stop_etcd();
   void restore_etcd();
+  void lose_control_plane();
   void drain_server();
   void corrupt_object();
   void crash_owner();
@@ -57,8 +57,6 @@ class Nemesis {
   Duration longest_gap_;
   testing::MemoryStore backup_;
   std::uint64_t faults_ = 0;
-  bool restore_planned_ = false;
-  Instant calm_at_;  // When the last fault so far ends.
   bool stopped_ = false;
 };
 

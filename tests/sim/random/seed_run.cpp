@@ -26,11 +26,16 @@ SeedResult run_seed(std::uint64_t seed) {
   world.run_for(Nemesis::kLongestFault / 2);
   // The call that ended a drain may have found no leader.
   world.run_for(2s);
+  const bool needed_operator = simulation.forget_the_dead();
   for (std::size_t server = 0; server < simulation.servers.size(); ++server)
     simulation.drain(server, false);
   audit(simulation);
-  return {world.violations(), nemesis.faults(), simulation.model.reads_checked(),
-          simulation.model.all_excused(), world.fingerprint()};
+  return {world.violations(),
+          nemesis.faults(),
+          simulation.model.reads_checked(),
+          simulation.model.all_excused(),
+          needed_operator,
+          world.fingerprint()};
 }
 
 }  // namespace farheap::sim

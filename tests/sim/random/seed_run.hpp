@@ -13,6 +13,8 @@ struct SeedResult {
   std::uint64_t reads_checked = 0;
   /// Two servers lost their memory together, so only the reads were audited.
   bool lost_two = false;
+  /// etcd went back, and the pool waited until its dead servers were forgotten.
+  bool needed_operator = false;
   /// Of every frame and its time of arrival.
   std::uint64_t fingerprint = 0;
 };

@@ -1,0 +1,103 @@
+#include "coordinator/inquest.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace farheap::coordinator {
+namespace {
+
+constexpr std::size_t kMostServersNamed = 8;
+constexpr const char* kChecking = "etcd is being checked against the servers";
+
+/// Whether the server has reported since it stopped obeying earlier leaders, and holds no record
+/// that the catalog lacks.
+bool accounted_for(const Inquest& inquest, const Server& server) {
+  return server.echo.term == inquest.term && server.reported &&
+         server.heard_at > server.echo.term_since &&
+         std::ranges::all_of(server.heaps, [&](const auto& entry) {
+           const Heap* heap = inquest.pool.catalog.find(entry.first);
+           return heap != nullptr && !contradicts(server, heap->record);
+         });
+}
+
+ServerList possible_holders(const Inquest& inquest) {
+  ServerList holders = inquest.newest().servers;
+  // An old etcd names servers that gave up their shards long ago.
+  if (inquest.etcd_went_back()) return holders;
+  for (const auto& [id, server] : inquest.pool.roster.servers()) {
+    if (server.assigned.copies > 0 && !lists(holders, id)) {
+      holders.push_back({id, server.about.address});
+    }
+  }
+  return holders;
+}
+
+bool gone(const Server& server) { return server.liveness == Liveness::kGone; }
+
+/// The servers that could be hiding a record that matters.
+ServerList unheard_holders(const Inquest& inquest) {
+  Pool& pool = inquest.pool;
+  ServerList unheard = possible_holders(inquest);
+  summon(pool, unheard);
+  const auto server = [&](const auto& named) -> const Server& {
+    return pool.roster.at(named.server);
+  };
+  std::erase_if(unheard, [&](const auto& named) { return accounted_for(inquest, server(named)); });
+  // Nothing is saved under a record until two servers hold it.
+  const bool whole = inquest.catalog_matches();
+  if (unheard.size() == 1 && (whole || gone(server(unheard.front())))) return {};
+  std::erase_if(unheard, [&](const auto& named) { return server(named).forgotten; });
+  // The dead will never answer, so they need an operator only if something is missing.
+  return whole && std::ranges::all_of(unheard, gone, server) ? ServerList{} : unheard;
+}
+
+}  // namespace
+
+bool Inquest::catalog_matches() const {
+  return pool.catalog.all_taken() &&
+         pool.catalog.digest() == newest().note(protocol::Roll::Note::kDigest);
+}
+
+std::optional<std::string> Inquest::doubt(bool thorough) const {
+  const std::string cause =
+      etcd_went_back() ? "etcd has gone back, and servers that may hold newer records have not "
+                         "reported"
+                       : "a new leader cannot tell whether etcd has gone back until more of these "
+                         "servers answer";
+  const Witnesses witnesses = Witnesses::of(newest());
+  // With no witnesses on record this is a new pool, unless a server soon says otherwise.
+  if (witnesses.present.empty() && !pool.has_heard_every_server()) return kChecking;
+  bool vouched = !etcd_went_back() || (!witnesses.present.empty() && catalog_matches());
+  for (const ServerList* group : {&witnesses.present, &witnesses.former}) {
+    summon(pool, *group);
+    const Poll poll(pool.roster, *group, [&](const Server& one) { return one.echo.term == term; });
+    if (group->empty() || poll.most()) continue;
+    if (!poll.silent.empty()) return describe_wait(cause, poll.silent);
+    vouched = false;
+  }
+  if (vouched) return std::nullopt;
+  if (!thorough || !pool.catalog.all_taken()) return pool.standstill;
+  const ServerList unheard = unheard_holders(*this);
+  return unheard.empty() ? std::nullopt : std::optional(describe_wait(cause, unheard));
+}
+
+void summon(Pool& pool, const ServerList& servers) {
+  for (const protocol::ServerAddress& named : servers) pool.roster.summon(named, pool.now);
+}
+
+std::string describe_wait(const std::string& cause, const ServerList& servers) {
+  std::string names;
+  for (std::size_t index = 0; index < std::min(servers.size(), kMostServersNamed); ++index) {
+    names += fmt::format("{}{} at {}", index == 0 ? "" : ", ", hex_id(servers[index].server),
+                         servers[index].address);
+  }
+  if (servers.size() > kMostServersNamed) {
+    names += fmt::format(" and {} more", servers.size() - kMostServersNamed);
+  }
+  return fmt::format(
+      "{}: {}; bring them back, or give up what they hold with `farheap server forget ID`", cause,
+      names);
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,39 @@
+// Decides whether a new leader's catalog can be trusted, since etcd may have come back old.
+//
+// The witnesses show which roll is the newest. If etcd has that one, it lacks nothing that was ever
+// acted on. If not, the catalog is rebuilt from the servers until it matches that roll. Should it
+// never match, or too many witnesses have died to tell, all that may hold records must be heard.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "coordinator/pool.hpp"
+#include "coordinator/witnesses.hpp"
+
+namespace farheap::coordinator {
+
+struct Inquest {
+  Pool& pool;
+  std::uint64_t term;            // Only servers that follow it count.
+  const protocol::Roll& stored;  // In etcd, with the witnesses alone.
+  const protocol::Roll& heard;   // The newest that a server has shown.
+
+  bool etcd_went_back() const { return heard.number > stored.number; }
+  const protocol::Roll& newest() const { return etcd_went_back() ? heard : stored; }
+  /// Whether the catalog has just the records that etcd had at the newest roll.
+  bool catalog_matches() const;
+
+  /// Why the catalog cannot be trusted yet, if it cannot. Hearing every server is slow, so without
+  /// `thorough` the reason may be only that this has yet to be done.
+  std::optional<std::string> doubt(bool thorough) const;
+};
+
+/// Keeps servers on the roster and under watch, so that they are found dead or can be forgotten.
+void summon(Pool& pool, const ServerList& servers);
+
+/// Says whom the pool is waiting for, and what an operator can do.
+std::string describe_wait(const std::string& cause, const ServerList& servers);
+
+}  // namespace farheap::coordinator

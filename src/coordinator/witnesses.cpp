@@ -1,0 +1,106 @@
+#include "coordinator/witnesses.hpp"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <tuple>
+
+namespace farheap::coordinator {
+namespace {
+
+using Note = protocol::Roll::Note;
+
+/// Each of them is sent a roll with every transaction. Even, so that two domains can have half
+/// each.
+constexpr std::size_t kMostWitnesses = 16;
+
+ServerList marked(const protocol::Roll& roll, Note key) {
+  ServerList servers;
+  std::uint64_t bits = roll.note(key);
+  for (std::size_t index = 0; bits != 0 && index < roll.servers.size(); ++index, bits >>= 1) {
+    if ((bits & 1) != 0) servers.push_back(roll.servers[index]);
+  }
+  std::ranges::sort(servers, {}, &protocol::ServerAddress::server);
+  servers.resize(std::min(servers.size(), kMostWitnesses));
+  return servers;
+}
+
+void mark(protocol::Roll& roll, Note key, const ServerList& servers) {
+  for (const protocol::ServerAddress& server : servers) {
+    const auto index = std::ranges::find(roll.servers, server) - roll.servers.begin();
+    if (index == std::ssize(roll.servers)) roll.servers.push_back(server);
+    roll.notes[key] |= std::uint64_t{1} << index;
+  }
+}
+
+struct Candidate {
+  std::size_t place_in_domain = 0;
+  bool newcomer = false;
+  const Server* server = nullptr;
+};
+
+/// Leaves out what one domain has over half, so that the leader can outlive its loss. That is not
+/// worth having fewer than four.
+void trim_largest_domain(std::vector<Candidate>& chosen) {
+  if (chosen.empty()) return;
+  const Server& largest = *chosen.back().server;
+  const auto others = static_cast<std::size_t>(std::ranges::count_if(
+      chosen, [&](const Candidate& one) { return !one.server->shares_domain(largest); }));
+  if (others >= 2 && chosen.size() > 2 * others) chosen.resize(2 * others);
+}
+
+}  // namespace
+
+bool lists(const ServerList& servers, ServerId id) {
+  return std::ranges::count(servers, id, &protocol::ServerAddress::server) > 0;
+}
+
+Witnesses Witnesses::of(const protocol::Roll& roll) {
+  return {marked(roll, Note::kWitnesses), marked(roll, Note::kFormerWitnesses)};
+}
+
+protocol::Roll Witnesses::roll() const {
+  protocol::Roll roll;
+  mark(roll, Note::kWitnesses, present);
+  mark(roll, Note::kFormerWitnesses, former);
+  return roll;
+}
+
+ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint64_t term) {
+  std::vector<Candidate> chosen;
+  std::map<std::string, std::size_t> in_domain;
+  for (const bool newcomer : {false, true}) {
+    for (const auto& [id, server] : roster.servers()) {
+      const bool serving = lists(present, id);
+      const bool fit = serving ? server.up() : server.audible && server.echo.term == term;
+      if (!fit || serving == newcomer) continue;
+      chosen.push_back({in_domain[server.about.failure_domain]++, newcomer, &server});
+    }
+  }
+  std::ranges::stable_sort(chosen, {}, [](const Candidate& one) {
+    return std::tuple(one.place_in_domain, one.newcomer);
+  });
+  chosen.resize(std::min(chosen.size(), kMostWitnesses));
+  trim_largest_domain(chosen);
+  ServerList servers;
+  for (const Candidate& one : chosen)
+    servers.push_back({one.server->id(), one.server->about.address});
+  std::ranges::sort(servers, {}, &protocol::ServerAddress::server);
+  return servers;
+}
+
+Poll::Poll(Roster& roster, const ServerList& group,
+           const std::function<bool(const Server&)>& agrees) {
+  for (const protocol::ServerAddress& named : group) {
+    const Server& server = roster.at(named.server);
+    if (agrees(server)) {
+      ++agreed;
+    } else if (server.liveness == Liveness::kGone) {
+      ++gone;
+    } else {
+      silent.push_back(named);
+    }
+  }
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,54 @@
+// The roll, by which servers vouch for what etcd has held, and a server's rule for keeping one.
+//
+// To the leaders, a server is an acceptor as in Paxos: it follows the highest generation that it
+// has been offered, and never gives up a roll for one with a lower number.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/heap_record.hpp"
+
+namespace farheap::protocol {
+
+/// To a server: give it to the `RollKeeper`, and send what that then holds to every coordinator. It
+/// also goes on each new link, between `Join` and the heartbeat.
+struct Roll {
+  /// Keys that are not listed are ignored. The first release put heaps' IDs, which are odd, here.
+  enum class Note : std::uint64_t {
+    kGeneration = 0,  // Rises with each term.
+    kWitnesses = 2,   // This and the next have a bit for each of the first 64 servers.
+    kFormerWitnesses = 4,
+    kDigest = 6,  // Of the records that etcd held at this number.
+  };
+
+  std::uint64_t term = 0;              // Random for each leader.
+  std::uint64_t number = 0;            // etcd has held this number, which only rises.
+  std::vector<ServerAddress> servers;  // The witnesses, then all others that may hold a record.
+  std::map<Note, std::uint64_t> notes;
+
+  /// Zero when absent.
+  std::uint64_t note(Note key) const;
+  /// Zero from a coordinator that keeps no witnesses.
+  std::uint64_t generation() const { return note(Note::kGeneration); }
+  /// Puts the roll, whoever made it, under a later leader.
+  void move_to_term(std::uint64_t new_term, std::uint64_t new_generation);
+
+  FARHEAP_FIELDS(term, number, servers, notes)
+};
+
+class RollKeeper {
+ public:
+  /// Returns what to ask `obeys` about the sender's later records.
+  std::uint64_t offer(const Roll& roll);
+  /// False for a leader that another has followed.
+  bool obeys(std::uint64_t term) const { return term == 0 || (held_ && held_->term == term); }
+  const std::optional<Roll>& held() const { return held_; }
+
+ private:
+  std::optional<Roll> held_;
+};
+
+}  // namespace farheap::protocol

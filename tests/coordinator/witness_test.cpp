@@ -1,0 +1,121 @@
+// When a leader may act, given the servers that can vouch for etcd.
+#include <gmock/gmock.h>
+
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace protocol;
+using State = ModelServer::State;
+using ::testing::HasSubstr;
+
+class Witness : public ModelPool {
+ protected:
+  void pause(const std::set<ServerId>& ids) {
+    for (const ServerId id : ids) server(id).state = State::kPaused;
+  }
+  void elect_anew() {
+    restart_coordinator(0);
+    run_for(kTickInterval);
+  }
+  HeapReply open_another() { return insist(OpenHeap{.name = "b", .token = 7}); }
+  Witnesses witnesses() const { return Witnesses::of(Stamp::in(store.claim).roll()); }
+};
+
+TEST_F(Witness, NoRecordIsSeenUntilHalfOfThemHoldItsRoll) {
+  start(5);
+  pause({1, 2, 3});
+  EXPECT_THAT(open_another().message, HasSubstr("server-3"));
+  EXPECT_FALSE(status().healthy());
+  EXPECT_TRUE(server(4).records.empty());
+  server(3).state = State::kRunning;
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+}
+
+TEST_F(Witness, ANewLeaderNeedsMoreThanHalfOrAnOperator) {
+  start(4);
+  open("a");
+  pause({1, 2});
+  elect_anew();
+  EXPECT_THAT(open_another().message, HasSubstr("farheap server forget"));
+  for (const char* name : {"server-1", "server-2"}) call("server.forget", {{"server", name}});
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+}
+
+TEST_F(Witness, ANewLeaderDoesNotWaitForTheDead) {
+  start(4);
+  const HeapId heap = open("a");
+  for (const ServerId id : {1, 2, 3, 4}) restart(id);
+  elect_anew();
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+  EXPECT_TRUE(record(heap).shards[0].lost);
+}
+
+TEST_F(Witness, APoolOfTwoReplacesASilentServer) {
+  start(2);
+  const HeapId heap = open("a");
+  pause({1});
+  add_server();
+  run_for(5s);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{2, 3}));
+  elect_anew();
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+}
+
+TEST_F(Witness, ThePoolOutlivesItsLeaderAndARackTogether) {
+  for (int i = 0; i < 40; ++i) add_server("rack" + std::to_string(i / 10));
+  start(0);
+  const HeapId heap = open("a");
+  ASSERT_EQ(witnesses().present.size(), 16U);
+  pause({1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
+  elect_anew();
+  run_for(5s);
+  EXPECT_TRUE(status().healthy());
+  EXPECT_GT(*members(heap).begin(), 10U);
+  EXPECT_GT(witnesses().present.front().server, 10U);
+  EXPECT_TRUE(witnesses().former.empty());
+}
+
+TEST_F(Witness, ALeaderOutlivesTheLargerOfTwoDomains) {
+  for (int i = 0; i < 7; ++i) add_server(i < 5 ? "large" : "small");
+  start(0);
+  const HeapId heap = open("a");
+  pause({1, 2, 3, 4, 5});
+  run_for(15s);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{6, 7}));
+}
+
+TEST_F(Witness, APoolFromTheFirstReleaseGetsSome) {
+  start(3);
+  const HeapId heap = open("a");
+  store.claim = "c0 3 abc 12 5";
+  for (ModelServer& model : servers) {
+    model.rolls = {};
+    model.rolls.offer({.term = ~0ULL, .number = 5, .notes = {{Roll::Note{heap}, 1}}});
+  }
+  elect_anew();
+  EXPECT_EQ(open("a"), heap);
+  EXPECT_EQ(record(heap).epoch, 2U);
+  EXPECT_EQ(witnesses().present.size(), 3U);
+}
+
+TEST(RollKeeper, FollowsTheLatestLeaderAndKeepsTheNewestRoll) {
+  const auto roll = [](std::uint64_t term, std::uint64_t generation, std::uint64_t number) {
+    return Roll{term, number, {{number, "x"}}, {{Roll::Note::kGeneration, generation}}};
+  };
+  RollKeeper keeper;
+  const std::uint64_t first = keeper.offer(roll(90, 1, 10));
+  EXPECT_TRUE(keeper.obeys(first));
+  const std::uint64_t second = keeper.offer(roll(80, 2, 3));
+  EXPECT_FALSE(keeper.obeys(keeper.offer(roll(70, 2, 50))));
+  EXPECT_FALSE(keeper.obeys(keeper.offer(roll(90, 1, 11))));
+  EXPECT_TRUE(keeper.obeys(second));
+  EXPECT_EQ(encode(keeper.held()), encode(std::optional(roll(80, 2, 10))));
+  // A coordinator of the first release is obeyed, but erases no evidence.
+  EXPECT_TRUE(keeper.obeys(keeper.offer({.term = 60, .number = 99})));
+  EXPECT_EQ(keeper.held().value().number, 10U);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

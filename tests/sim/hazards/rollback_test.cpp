@@ -1,0 +1,144 @@
+// etcd goes back, and the coordinators restart, while those that know most are silent. Hazard 11.
+#include <ranges>
+
+#include "coordinator/witnesses.hpp"
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class Rollback : public Hazard {
+ protected:
+  void lose_control_plane() {
+    if (owner != nullptr) crash_owner();
+    ASSERT_TRUE(sim.can_restore(backup));
+    sim.restore_etcd(backup);
+    sim.start_coordinator(0);
+  }
+  void silence(std::size_t server) { sim.network.block(server_address(server), "*"); }
+
+  void expect_to_wait_until_healed() {
+    const Owner& early = sim.start_owner({.timeout = 10s});
+    eventually([&] { return early.opened() != Outcome::kPending; });
+    EXPECT_EQ(early.opened(), Outcome::kUnavailable);
+    heal();
+    reopen();
+    read_all();
+    audit(sim);
+  }
+
+  /// Leaves the server with its copy, and with no news of the rest.
+  void replace(std::size_t server) {
+    const protocol::ServerId id = sim.servers[server]->id();
+    sim.network.block("*", server_address(server));
+    silence(server);
+    put(0);
+    ASSERT_TRUE(eventually([&] { return sim.healthy() && !shard(0).holds(id); }));
+  }
+
+  testing::MemoryStore backup;
+};
+
+TEST_F(Rollback, JustAfterAHeapWasMadeMakesNoSecond) {
+  sim.start({.servers = 6, .shards = 1});
+  world.run_for(2s);
+  backup = sim.etcd;
+  const Instant before = world.now();
+  reopen();
+  put(0);
+  ASSERT_LT(world.now() - before, 20ms);
+  for (const std::size_t member : {0, 1}) silence(holder(0, member));
+  lose_control_plane();
+  expect_to_wait_until_healed();
+}
+
+TEST_F(Rollback, ServesNoStaleCopyThoughOnlyItsHoldersAnswer) {
+  start({.servers = 5, .shards = 1});
+  backup = sim.etcd;
+  const std::array stale{holder(0, 0), holder(0, 1)};
+  for (const std::size_t server : stale) replace(server);
+  put(0);
+  // Nothing that the old leader sent is left to reach them.
+  sim.coordinators[0] = nullptr;
+  for (const std::size_t server : stale) sim.network.reset_streams(server_address(server));
+  heal();
+  for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+    if (std::ranges::count(stale, server) == 0) silence(server);
+  }
+  lose_control_plane();
+  expect_to_wait_until_healed();
+}
+
+TEST_F(Rollback, ToNothingIsNoticedThoughEveryWitnessIsSilent) {
+  start({.servers = 22, .shards = 1});
+  const auto witnesses = coordinator::Witnesses::of(sim.servers[0]->roll()).present;
+  ASSERT_EQ(witnesses.size(), 16U);
+  for (const auto& witness : witnesses) silence(sim.index_of(witness.server));
+  for (const std::size_t member : {0, 1}) silence(holder(0, member));
+  lose_control_plane();
+  expect_to_wait_until_healed();
+}
+
+TEST_F(Rollback, NeedsNoSilentServerOnceEveryRecordIsBack) {
+  start({.servers = 7, .shards = 1});
+  std::size_t silenced = 0;
+  for (std::size_t server = 0; silenced < 3; ++server) {
+    if (server == holder(0, 0) || server == holder(0, 1)) continue;
+    silence(server);
+    ++silenced;
+  }
+  lose_control_plane();
+  reopen({.timeout = 2s});
+  read_all();
+}
+
+TEST_F(Rollback, ToTheClaimOfAPausedLeaderDoesNotLetItUndoItsSuccessor) {
+  start({.servers = 5, .coordinators = 2, .shards = 1});
+  const std::size_t first = sim.etcd.claim.starts_with(coordinator_address(0)) ? 0 : 1;
+  const auto resume = sim.coordinators[first]->pause();
+  world.run_for(100ms);
+  backup = sim.etcd;
+  for (const std::size_t server : {holder(0, 0), holder(0, 1)}) replace(server);
+  put(0);
+  crash_owner();
+  sim.coordinators[1 - first] = nullptr;
+  sim.restore_etcd(backup);
+  heal();
+  resume();
+  reopen();
+  read_all();
+  sim.start_coordinator(1 - first);
+  audit(sim);
+}
+
+TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
+  start({.servers = 7, .shards = 1});
+  backup = sim.etcd;
+  const protocol::Epoch before = owner->record().epoch;
+  // The witnesses get the roll, and the order to move the shard then reaches no server.
+  sim.network.after_each_frame([&] {
+    const auto knows = [&](const auto& server) {
+      return sim.record().epoch > before &&
+             server->roll().number >= coordinator::Stamp::in(sim.etcd.claim).number;
+    };
+    if (std::ranges::count_if(sim.servers, knows) < 4) return;
+    for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+      sim.network.block(coordinator_address(0), server_address(server));
+    }
+  });
+  sim.drain(holder(0, 1), true);
+  ASSERT_TRUE(eventually([&] { return owner->record().epoch > before; }));
+  sim.network.after_each_frame({});
+  sim.network.reset_streams(coordinator_address(0));
+  sim.restore_etcd(backup);
+  sim.start_coordinator(0);
+  const protocol::Epoch lost = owner->record().epoch;
+  ASSERT_LT(sim.record().epoch, lost);
+  heal();
+  put(0);
+  EXPECT_GT(sim.record().epoch, lost);
+  audit(sim);
+}
+
+}  // namespace
+}  // namespace farheap::sim
