@@ -5,6 +5,7 @@
 #pragma once
 
 #include <chrono>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -69,7 +70,11 @@ struct Column {
     ints.push_back(value);
     if (!valid.empty()) valid.push_back(1);
   }
-  void push_float(double value);
+  void push_float(double value) {
+    if (std::isnan(value)) return push_null();
+    floats.push_back(value);
+    if (!valid.empty()) valid.push_back(1);
+  }
   /// Keeps the type and the buffers' capacity.
   void clear();
 };

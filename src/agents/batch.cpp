@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <cmath>
 #include <utility>
 
 #include "agents/columns.hpp"
@@ -74,12 +73,6 @@ void Column::push_null() {
   } else {
     ints.push_back(static_cast<std::int64_t>(chars.size()));
   }
-}
-
-void Column::push_float(double value) {
-  if (std::isnan(value)) return push_null();
-  floats.push_back(value);
-  if (!valid.empty()) valid.push_back(1);
 }
 
 void Column::clear() {

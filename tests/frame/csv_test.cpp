@@ -1,6 +1,8 @@
 // CSV as people save it: it loads correctly, or fails with the line and the cause.
 #include "farheap/csv.hpp"
 
+#include <absl/strings/str_replace.h>
+#include <csv.h>
 #include <gmock/gmock.h>
 
 #include <cmath>
@@ -76,9 +78,58 @@ TEST_F(CsvTest, InfersTypesFromEveryRowAndLosesNothing) {
   EXPECT_EQ(load("a,b\n").schema().size(), 2);
 }
 
+// The rows are converted on a guess from the first block, which the last row here overturns.
+TEST_F(CsvTest, ReadsAFileOrAStreamAgainWhenALateRowChangesAType) {
+  const std::string text = "a;b;c\n" + repeat("1;2,50;\n", 150'000) + "0,5;007;x\n";
+  const std::filesystem::path file = pool().folder() / "late.csv";
+  std::ofstream(file) << text;
+  std::vector<double> fractions;
+  auto from_file = heap().temporary<DataFrame>();
+  const auto record = [&](const CsvProgress& progress) { fractions.push_back(progress.fraction); };
+  EXPECT_EQ(read_csv(from_file, file, {.on_progress = record}).rows, 150'001);
+  EXPECT_TRUE(std::ranges::is_sorted(fractions));
+  Table expected(150'000, {1.0, "2,50", {}});
+  expected.push_back({0.5, "007", "x"});
+  EXPECT_TRUE(same_rows(table_of(from_file), expected));
+  EXPECT_TRUE(same_rows(rows(text), expected));
+}
+
+// libcsv is the reference for quoting. The text is long enough to be cut into many blocks.
+TEST_F(CsvTest, SplitsCellsAsLibcsvDoesWhereverTheBlocksEnd) {
+  const std::array<std::string, 9> parts = {"a", "é", "語", " ", ",", "\"", "\n", "\r\n", "\r"};
+  Dice dice(5);
+  std::string text = "a,b,c\n";
+  for (int cell = 1; cell <= 150'000; ++cell) {
+    std::string value = "v";
+    const bool quoted = dice.one_in(2);
+    while (!dice.one_in(8)) value += parts[dice.below(quoted ? parts.size() : 4)];
+    text += quoted ? '"' + absl::StrReplaceAll(value, {{"\"", "\"\""}}) + '"' : value;
+    text += cell % 3 != 0 ? "," : parts[6 + dice.below(3)];
+  }
+  std::vector<std::string> cells;
+  const auto on_cell = [](void* data, std::size_t size, void* all) {
+    static_cast<std::vector<std::string>*>(all)->emplace_back(static_cast<char*>(data), size);
+  };
+  csv_parser parser{};
+  csv_init(&parser, CSV_STRICT);
+  csv_set_space_func(&parser, [](unsigned char /*c*/) { return 0; });
+  csv_parse(&parser, text.data(), text.size(), on_cell, nullptr, &cells);
+  csv_free(&parser);
+  Table expected;
+  for (std::size_t i = 3; i < cells.size(); i += 3) {
+    expected.push_back({cells[i], cells[i + 1], cells[i + 2]});
+  }
+  EXPECT_TRUE(same_rows(rows(text), expected));
+
+  const auto lines =
+      std::ranges::count(absl::StrReplaceAll(text, {{"\r\n", "\n"}, {"\r", "\n"}}), '\n');
+  EXPECT_THAT(fault(text + "x,y\n" + text), StartsWith("line " + std::to_string(lines + 1) + ":"));
+}
+
 TEST_F(CsvTest, TakesOptionsForWhatItCannotKnow) {
   EXPECT_EQ(rows("a;b\n1.234;x\n", {.thousands = '.'})[0], (Row{1234, "x"}));
   EXPECT_EQ(rows("a;b\n1.234,5;x\n", {.thousands = '.'})[0], (Row{1234.5, "x"}));
+  EXPECT_EQ(rows("a;b\n1\u00A0234\u202F567,5;x\n", {.thousands = ' '})[0], (Row{1234567.5, "x"}));
   EXPECT_EQ(rows("a;b\n1,234;x\n", {.decimal = ','})[0], (Row{1.234, "x"}));
   EXPECT_EQ(rows("a\n\xE9\n", {.encoding = "WINDOWS-1252"})[0], Row{"é"});
   EXPECT_EQ(rows("\xFF\xFE"
@@ -114,6 +165,7 @@ TEST_F(CsvTest, NamesTheLineAndTheCause) {
               StartsWith("line 2: to read \"01/02/2024\", set the option `timestamp_format`"));
   EXPECT_THAT(fault("a,b\n5,x\n\"1,234.5\",y\n"),
               StartsWith("line 3: to read \"1,234.5\", set the option `thousands`"));
+  EXPECT_THAT(fault("a;b\n1\u00A0234,5;x\n"), HasSubstr("set the option `thousands`"));
   EXPECT_THAT(fault("a\n1\n2\n3\nTotal\n"), StartsWith("line 5: \"Total\" is not a number"));
   EXPECT_THAT(fault("Report,,\na,b,c\n"), StartsWith("line 1: this looks like a title"));
   EXPECT_THAT(fault("\na,a\n"), StartsWith("line 2: two columns are named"));

@@ -1,11 +1,9 @@
 #include "containers/frame/parallel.hpp"
 
-#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <exception>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -15,68 +13,71 @@
 namespace farheap::frame {
 namespace {
 
-using Work = FunctionRef<Delivery(unsigned, std::uint64_t)>;
-
 class OrderedRun {
  public:
-  OrderedRun(std::uint64_t items, unsigned threads, Work work)
-      : items_(items), work_(work), slots_(std::size_t{threads} * 2) {}
+  OrderedRun(unsigned threads, FunctionRef<WorkItem()> next)
+      : threads_(threads), next_(next), slots_(std::size_t{threads} * 2) {}
 
-  void run(unsigned threads) {
-    std::vector<std::jthread> helpers;
-    guarded([&] {
-      for (unsigned thread = 1; thread < threads; ++thread) {
-        helpers.emplace_back([this, thread] {
-          guarded([&] { help(thread); });
-          finished_helpers_.fetch_add(1);
-        });
-      }
-      lead();
-    });
+  void run() {
+    guarded([&] { lead(); });
     // Joining at once would block the thread, and with it any task that a helper is waiting for.
-    wait_until([&] { return finished_helpers_.load() == helpers.size(); });
+    wait_until([&] { return finished_helpers_.load() == helpers_.size(); });
     if (error_) std::rethrow_exception(error_);
   }
 
  private:
   struct Slot {
+    WorkItem work;
     Delivery delivery;
     std::atomic<bool> ready{false};
   };
 
-  void help(unsigned thread) {
-    while (const std::optional<std::uint64_t> item = claim(true)) perform(thread, *item);
-  }
-
   void lead() {
-    for (std::uint64_t next = 0; next < items_ && !stopped_.load();) {
-      Slot& slot = slots_[next % slots_.size()];
-      if (slot.ready.exchange(false)) {
+    for (std::uint64_t delivered = 0; !stopped_.load();) {
+      Slot& slot = slots_[delivered % slots_.size()];
+      if (!ended_ && offered_ < delivered + slots_.size()) {
+        offer(next_());
+      } else if (delivered == offered_) {
+        return;
+      } else if (slot.ready.exchange(false)) {
         if (slot.delivery) std::exchange(slot.delivery, nullptr)();
-        const std::scoped_lock lock(mutex_);
-        delivered_ = ++next;
-        room_.notify_all();
-      } else if (const std::optional<std::uint64_t> item = claim(false)) {
-        perform(0, *item);
-      } else {
+        ++delivered;
+      } else if (!perform_one(0)) {
         wait_until([&] { return slot.ready.load() || stopped_.load(); });
       }
     }
   }
 
-  std::optional<std::uint64_t> claim(bool wait) {
-    std::unique_lock lock(mutex_);
-    const auto ended = [&] { return stopped_.load() || claimed_ == items_; };
-    const auto has_room = [&] { return claimed_ < delivered_ + slots_.size(); };
-    if (wait) room_.wait(lock, [&] { return ended() || has_room(); });
-    if (ended() || !has_room()) return std::nullopt;
-    return claimed_++;
+  void offer(WorkItem work) {
+    if (const std::scoped_lock lock(mutex_); work) {
+      slots_[offered_++ % slots_.size()].work = std::move(work);
+      changed_.notify_one();
+    } else {
+      ended_ = true;
+      changed_.notify_all();
+      return;
+    }
+    // The caller can do the first item itself.
+    if (offered_ == 1 || offered_ > threads_) return;
+    helpers_.emplace_back([this, thread = static_cast<unsigned>(offered_ - 1)] {
+      guarded([&] {
+        while (perform_one(thread)) {
+        }
+      });
+      finished_helpers_.fetch_add(1);
+    });
   }
 
-  void perform(unsigned thread, std::uint64_t item) {
-    Slot& slot = slots_[item % slots_.size()];
-    slot.delivery = work_(thread, item);
+  /// A helper waits for an item, if any may yet come.
+  bool perform_one(unsigned thread) {
+    std::unique_lock lock(mutex_);
+    if (thread != 0) changed_.wait(lock, [&] { return stopped_ || ended_ || claimed_ < offered_; });
+    if (stopped_ || claimed_ == offered_) return false;
+    Slot& slot = slots_[claimed_++ % slots_.size()];
+    lock.unlock();
+    slot.delivery = std::exchange(slot.work, nullptr)(thread);
     slot.ready.store(true);
+    return true;
   }
 
   void guarded(FunctionRef<void()> body) {
@@ -86,28 +87,37 @@ class OrderedRun {
       const std::scoped_lock lock(mutex_);
       if (!error_) error_ = std::current_exception();
       stopped_.store(true);
-      room_.notify_all();
+      changed_.notify_all();
     }
   }
 
-  const std::uint64_t items_;
-  const Work work_;
+  const unsigned threads_;
+  const FunctionRef<WorkItem()> next_;
   std::vector<Slot> slots_;
   std::atomic<bool> stopped_{false};
   std::atomic<std::size_t> finished_helpers_{0};
 
+  /// Only the calling thread changes `offered_` and `ended_`.
   std::mutex mutex_;
-  std::condition_variable room_;
+  std::condition_variable changed_;
+  std::uint64_t offered_ = 0;
   std::uint64_t claimed_ = 0;
-  std::uint64_t delivered_ = 0;
+  bool ended_ = false;
   std::exception_ptr error_;
+  std::vector<std::jthread> helpers_;
 };
 
 }  // namespace
 
-void run_ordered(std::uint64_t items, unsigned threads, Work work) {
-  threads = static_cast<unsigned>(std::clamp<std::uint64_t>(items, 1, threads));
-  OrderedRun(items, threads, work).run(threads);
+void run_stream(unsigned threads, FunctionRef<WorkItem()> next) { OrderedRun(threads, next).run(); }
+
+void run_ordered(std::uint64_t items, unsigned threads,
+                 FunctionRef<Delivery(unsigned, std::uint64_t)> work) {
+  std::uint64_t next = 0;
+  run_stream(threads, [&]() -> WorkItem {
+    if (next == items) return nullptr;
+    return [&work, item = next++](unsigned thread) { return work(thread, item); };
+  });
 }
 
 }  // namespace farheap::frame

@@ -25,10 +25,14 @@ class Stopwatch {
  public:
   Stopwatch(std::string only, unsigned passes) : only_(std::move(only)), passes_(passes) {}
 
+  /// Whether any call whose name starts like this is to be timed.
+  bool wants(const std::string& name) const {
+    return name.starts_with(only_) || only_.starts_with(name);
+  }
   /// `call` returns a count, usually of the rows that it gave.
   void time(const std::string& name, std::uint64_t expected,
             const std::function<std::uint64_t()>& call) {
-    if (name.find(only_) == std::string::npos) return;
+    if (!name.starts_with(only_)) return;
     std::vector<double> seconds;
     for (unsigned pass = 0; pass < passes_; ++pass) {
       const Instant began = Clock::now();
@@ -55,7 +59,7 @@ DataFrame time_transfers(Stopwatch& watch, Heap& heap, const std::string& name, 
   auto frame = heap.root<DataFrame>(name);
   frame.append(table);
   const fs::path file = folder / (name + ".csv");
-  write_csv(frame, file);
+  if (watch.wants(name + ".read_csv")) write_csv(frame, file);
   heap.flush();
   const auto load = [&](const Schema& schema) {
     auto loaded = heap.temporary<DataFrame>(schema);
@@ -160,7 +164,7 @@ class FrameOperationsScenario : public Scenario {
     rig_.declare(flags);
     flags.add("--rows", rows_, "Rows of the mixed table, a multiple of 1,000");
     flags.add("--passes", passes_, "Runs of each call; the median counts");
-    flags.add("--only", only_, "Time only the calls whose names contain this");
+    flags.add("--only", only_, "Time only the calls whose names start with this");
     flags.add("--csv", folder_, "Leave the tables in this folder, as CSV");
   }
 
@@ -185,12 +189,18 @@ class FrameOperationsScenario : public Scenario {
     };
     Heap heap = Heap::open("tables", {.runtime = Runtime({.budget_bytes = rig_.cap_bytes})});
     Stopwatch watch(only_, passes_);
-    const DataFrame mixed = time_transfers(watch, heap, "mixed", make_mixed_table(rows_), folder);
-    time_scans(watch, mixed);
-    time_reorderings(watch, mixed);
+    if (watch.wants("mixed")) {
+      const DataFrame mixed = time_transfers(watch, heap, "mixed", make_mixed_table(rows_), folder);
+      time_scans(watch, mixed);
+      time_reorderings(watch, mixed);
+    }
     const std::uint64_t fewer = rows_ / kRowsDivisor;
-    time_wide(watch, time_transfers(watch, heap, "wide", make_wide_table(fewer), folder));
-    time_long(watch, time_transfers(watch, heap, "long", make_long_table(fewer), folder));
+    if (watch.wants("wide")) {
+      time_wide(watch, time_transfers(watch, heap, "wide", make_wide_table(fewer), folder));
+    }
+    if (watch.wants("long")) {
+      time_long(watch, time_transfers(watch, heap, "long", make_long_table(fewer), folder));
+    }
     return watch.report().set("rows", rows_);
   }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #include <fast_float/fast_float.h>
 
@@ -9,6 +10,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "containers/frame/csv/text_input.hpp"
 #include "containers/frame/timestamp_text.hpp"
 
 namespace farheap::frame {
@@ -23,6 +25,10 @@ std::string_view trim(std::string_view text) {
   return text;
 }
 
+unsigned char first_byte(std::string_view text) {
+  return text.empty() ? 0 : static_cast<unsigned char>(text.front());
+}
+
 std::string_view without_sign(std::string_view number) {
   return number.substr(number.starts_with('-') || number.starts_with('+') ? 1 : 0);
 }
@@ -32,7 +38,9 @@ std::string_view without_plus(std::string_view number) {
 }
 
 std::size_t leading_digits(std::string_view text) {
-  return std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
+  std::size_t count = 0;
+  while (count < text.size() && absl::ascii_isdigit(text[count])) ++count;
+  return count;
 }
 
 std::optional<std::int64_t> to_int(std::string_view text) {
@@ -60,6 +68,11 @@ std::optional<bool> to_bool(std::string_view text) {
   };
   if (is("true") || is("false")) return is("true");
   return std::nullopt;
+}
+
+/// Spreadsheets separate thousands with spaces that do not break a line.
+std::string with_plain_spaces(std::string_view text) {
+  return absl::StrReplaceAll({text.data(), text.size()}, {{"\u00A0", " "}, {"\u202F", " "}});
 }
 
 /// Digits in threes with one mark between them, and perhaps a fraction after another.
@@ -96,49 +109,61 @@ CellParser::CellParser(const CsvReadOptions& options, char delimiter)
     : options_(options),
       may_be_point_(options.decimal != ',' && options.thousands != '.'),
       may_be_comma_(options.decimal == ',' || (options.decimal == 0 && options.thousands != ',' &&
-                                               (delimiter != ',' || options.thousands == '.'))) {}
+                                               (delimiter != ',' || options.thousands == '.'))) {
+  for (const std::string& word : options.null_words) may_be_null_word_[first_byte(word)] = true;
+  // Besides digits and signs: "inf", "nan", "true" and "false".
+  for (const char c : std::string_view("0123456789+-.,iInNtTfF")) {
+    may_be_value_[static_cast<unsigned char>(c)] = true;
+  }
+}
 
 bool CellParser::is_blank(std::string_view trimmed) const {
   return trimmed.empty() ||
-         std::ranges::find(options_.null_words, trimmed) != options_.null_words.end();
+         (may_be_null_word_[first_byte(trimmed)] &&
+          std::ranges::find(options_.null_words, trimmed) != options_.null_words.end());
 }
 
 /// Removes thousands separators, if each has exactly three digits after it.
 std::string_view CellParser::plain_number(std::string_view text, std::string& scratch) const {
   if (options_.thousands == 0) return text;
-  for (std::size_t i = 0; i < text.size(); ++i) {
-    if (text[i] != options_.thousands) {
-      scratch += text[i];
-    } else if (i == 0 || leading_digits(text.substr(i + 1)) != 3) {
+  const std::string marked =
+      options_.thousands == ' ' ? with_plain_spaces(text) : std::string(text);
+  for (std::size_t i = 0; i < marked.size(); ++i) {
+    if (marked[i] != options_.thousands) {
+      scratch += marked[i];
+    } else if (i == 0 || leading_digits(std::string_view(marked).substr(i + 1)) != 3) {
       return text;
     }
   }
   return scratch;
 }
 
-std::optional<CellKind> CellParser::classify_number(std::string_view number) const {
+/// Gives `kText` for anything else.
+CellValue CellParser::classify_number(std::string_view number) const {
   const std::string_view magnitude = without_sign(number);
   const std::size_t digits = leading_digits(magnitude);
   const bool padded = digits > 1 && magnitude.front() == '0';
   if (digits > 0 && digits == magnitude.size()) {
     const std::optional<std::int64_t> value = to_int(number);
     if (!value || padded || (number.front() == '+' && digits >= kLeastPhoneDigits)) {
-      return CellKind::kCode;
+      return {CellKind::kCode};
     }
     const bool huge = *value > kMaxExactInteger || *value < -kMaxExactInteger;
-    return huge ? CellKind::kHugeInteger : CellKind::kInteger;
+    return {huge ? CellKind::kHugeInteger : CellKind::kInteger, *value};
   }
   const char mark = digits < magnitude.size() ? magnitude[digits] : '\0';
   const bool comma = mark == ',';
-  if (comma ? !may_be_comma_ : mark == '.' && !may_be_point_) return std::nullopt;
-  if (!to_float(number, comma ? ',' : '.')) return std::nullopt;
-  if (padded) return CellKind::kCode;
-  if (!comma && mark != '.') return CellKind::kUnmarkedReal;
+  if (mark == '-' || (comma ? !may_be_comma_ : mark == '.' && !may_be_point_)) return {};
+  const std::optional<double> real = to_float(number, comma ? ',' : '.');
+  if (!real) return {};
+  if (padded) return {CellKind::kCode};
+  if (!comma && mark != '.') return {CellKind::kUnmarkedReal};
   const bool may_be_thousands = may_be_point_ && may_be_comma_ && digits >= 1 && digits <= 3 &&
                                 magnitude.front() != '0' && magnitude.size() == digits + 4 &&
                                 leading_digits(magnitude.substr(digits + 1)) == 3;
-  if (comma) return may_be_thousands ? CellKind::kCommaOrThousands : CellKind::kCommaDecimal;
-  return may_be_thousands ? CellKind::kPointOrThousands : CellKind::kPointDecimal;
+  const CellKind sure = comma ? CellKind::kCommaDecimal : CellKind::kPointDecimal;
+  const CellKind unsure = comma ? CellKind::kCommaOrThousands : CellKind::kPointOrThousands;
+  return {.kind = may_be_thousands ? unsure : sure, .real = *real};
 }
 
 std::optional<Timestamp> CellParser::to_timestamp(std::string_view text) const {
@@ -150,22 +175,30 @@ std::optional<Timestamp> CellParser::to_timestamp(std::string_view text) const {
   return parse_timestamp(text);
 }
 
-CellKind CellParser::classify(std::string_view text) const {
+CellValue CellParser::classify(std::string_view text) const {
+  const auto of_time = [](Timestamp time) -> CellValue {
+    return {CellKind::kTimestamp, time.time_since_epoch().count()};
+  };
   text = trim(text);
-  if (is_blank(text)) return CellKind::kBlank;
+  if (is_blank(text)) return {CellKind::kBlank};
   // A format such as "%Y%m%d" outranks the number that it looks like.
-  if (!options_.timestamp_format.empty() && to_timestamp(text)) return CellKind::kTimestamp;
+  if (!options_.timestamp_format.empty()) {
+    if (const std::optional<Timestamp> time = to_timestamp(text)) return of_time(*time);
+  }
+  if (!may_be_value_[first_byte(text)]) return {};
   std::string scratch;
-  if (const std::optional<CellKind> kind = classify_number(plain_number(text, scratch)))
-    return *kind;
-  if (parse_timestamp(text)) return CellKind::kTimestamp;
-  if (is_grouped_number(text)) return CellKind::kGrouped;
-  if (is_local_date(text)) return CellKind::kLocalDate;
-  return to_bool(text) ? CellKind::kBool : CellKind::kText;
+  const CellValue number = classify_number(plain_number(text, scratch));
+  if (number.kind != CellKind::kText) return number;
+  if (const std::optional<Timestamp> time = parse_timestamp(text)) return of_time(*time);
+  const bool spaced = absl::ascii_isdigit(text.back()) && !is_ascii(text);
+  if (is_grouped_number(spaced ? scratch = with_plain_spaces(text) : text))
+    return {CellKind::kGrouped};
+  if (is_local_date(text)) return {CellKind::kLocalDate};
+  return {to_bool(text) ? CellKind::kBool : CellKind::kText};
 }
 
 bool CellParser::push(std::string_view text, char decimal, Column& column) const {
-  if (column.type == ColumnType::kString) {
+  if (column.type == ColumnType::kString && text.data() != nullptr) {
     column.push_text(unguarded(text));
     return true;
   }

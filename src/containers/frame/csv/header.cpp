@@ -10,11 +10,13 @@
 namespace farheap::frame {
 namespace {
 
+constexpr std::size_t kFirstBlockBytes = std::size_t{96} << 10;
+
 std::vector<std::string> names_in(const Record& record, const CellParser& cells) {
   std::vector<std::string> names;
   std::size_t named = 0;
   for (std::size_t cell = 0; cell < record.size(); ++cell) {
-    std::string& name = names.emplace_back(cells.unguarded(record.text(cell)));
+    std::string& name = names.emplace_back(cells.unguarded(record.cells[cell]));
     absl::StripAsciiWhitespace(&name);
     named += name.empty() ? 0 : 1;
     if (name.empty()) name = fmt::format("column_{}", cell + 1);
@@ -34,17 +36,23 @@ bool is_empty_row(const Record& record) {
   return true;
 }
 
-std::vector<CsvColumn> read_header(Records& records, const CellParser& cells,
+std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParser& cells,
                                    const CsvReadOptions& options, const Schema& existing) {
   Record record{.line = options.skip_lines + 1};
-  while (options.column_names.empty() && is_empty_row(record)) {
-    if (!records.next(record)) throw_at_line(record.line, "the text ends before any header");
+  std::vector<std::string> names = options.column_names;
+  if (!names.empty()) blocks.next(kFirstBlockBytes, first);
+  while (names.empty()) {
+    if (!blocks.next(kFirstBlockBytes, first)) {
+      throw_at_line(record.line, "the text ends before any header");
+    }
+    Records records(first, blocks.delimiter(), options.encoding);
+    while (names.empty() && records.next(record)) {
+      if (!is_empty_row(record)) names = names_in(record, cells);
+    }
+    records.drop_given();
   }
   Schema named;
-  for (const std::string& name :
-       record.size() > 0 ? names_in(record, cells) : options.column_names) {
-    named.push_back({name, ColumnType::kString});
-  }
+  for (const std::string& name : names) named.push_back({name, ColumnType::kString});
 
   std::vector<CsvColumn> columns;
   for (const Field& field : named) columns.push_back({field.name});

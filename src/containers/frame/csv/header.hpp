@@ -18,8 +18,9 @@ struct CsvColumn {
 /// Whether it has nothing but delimiters.
 bool is_empty_row(const Record& record);
 
-/// Consumes the header, if the file has one. `existing` is the frame's schema, which may be empty.
-std::vector<CsvColumn> read_header(Records& records, const CellParser& cells,
+/// Consumes the header, if the file has one, and leaves in `first` some of the rows after it.
+/// `existing` is the frame's schema, which may be empty.
+std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParser& cells,
                                    const CsvReadOptions& options, const Schema& existing);
 
 }  // namespace farheap::frame

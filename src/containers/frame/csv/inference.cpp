@@ -9,7 +9,6 @@
 namespace farheap::frame {
 namespace {
 
-constexpr std::size_t kExampleBytes = 60;
 /// One cell in this many, or fewer, is a stray. So is a lone one.
 constexpr std::uint64_t kStrayOdds = 20;
 
@@ -25,12 +24,15 @@ ColumnType family_of(std::size_t kind) {
 
 }  // namespace
 
-void Inference::observe(std::size_t column, CellKind kind, std::uint64_t line,
-                        std::string_view text) {
-  Seen& seen = tallies_[column][index(kind)];
-  if (seen.count++ > 0) return;
-  seen.line = line;
-  seen.text = text.substr(0, kExampleBytes);
+void Inference::merge(const Inference& other) {
+  for (std::size_t column = 0; column < tallies_.size(); ++column) {
+    for (std::size_t kind = 0; Seen & mine : tallies_[column]) {
+      const Seen& theirs = other.tallies_[column][kind++];
+      const std::uint64_t count = mine.count + theirs.count;
+      if (theirs.line < mine.line) mine = theirs;
+      mine.count = count;
+    }
+  }
 }
 
 ColumnType Inference::type_of(std::size_t column, std::string_view name) const {

@@ -1,26 +1,30 @@
-// Loads CSV. If every type is known, rows are converted as they are read. Otherwise they first go,
-// as text, into a temporary frame, so that the last row has as much say in the types as the first
-// and the input is read only once.
+// Loads CSV. The caller's thread cuts the text into blocks, and all of the query's threads parse
+// them.
+//
+// Every row has a say in the types, but the first block nearly always gives the same answer. So
+// rows are converted on that guess while their cells are tallied. If the tally ends in another
+// answer, those rows are dropped and the text is read again.
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
+#include <deque>
 #include <fstream>
 #include <system_error>
 
 #include "containers/frame/appender.hpp"
-#include "containers/frame/csv/header.hpp"
-#include "containers/frame/csv/inference.hpp"
-#include "containers/frame/row_scan.hpp"
+#include "containers/frame/csv/block_parser.hpp"
+#include "containers/frame/csv/csv_source.hpp"
+#include "containers/frame/parallel.hpp"
 
 namespace farheap {
 namespace frame {
 namespace {
 
-using agents::Columns;
-
-/// The share of the work that reading is, when converting follows.
-constexpr double kReadingShare = 0.8;
+constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
+/// A thread holds two blocks and what they encode to, and the rows of one at 9 bytes a cell.
+constexpr std::size_t kMemoryABlockByte = 12;
 
 void check_options(const CsvReadOptions& options) {
   if (std::string_view("\"\r\n").find(options.delimiter) != std::string_view::npos) {
@@ -34,161 +38,162 @@ void check_options(const CsvReadOptions& options) {
 
 class Loader {
  public:
-  Loader(DataFrame& frame, std::istream& input, std::uint64_t total_bytes,
+  Loader(DataFrame& frame, std::istream& input, std::optional<std::uint64_t> file_bytes,
          const CsvReadOptions& options)
       : frame_(frame),
         options_(options),
-        total_bytes_(total_bytes),
-        records_(input, options),
-        cells_(options, records_.delimiter()),
-        columns_(read_header(records_, cells_, options, frame.schema())) {}
+        resources_(frame.internal().start().resources),
+        source_(input, file_bytes, frame.space()),
+        blocks_(open_blocks()),
+        cells_(options, blocks_->delimiter()),
+        columns_(read_header(*blocks_, first_, cells_, options, frame.schema())),
+        threads_(resources_.threads) {}
 
   CsvSummary run() {
     const bool typed = std::ranges::all_of(columns_, [](auto& c) { return c.type.has_value(); });
-    typed&& cells_.only_decimal_mark() != 0 ? load_directly() : load_through_text();
+    if (typed && cells_.only_decimal_mark() != 0) {
+      source_.keep_no_copy();
+      convert(format_from(Inference(0)));
+    } else if (const CsvFormat format = survey(); !out_) {
+      source_.rewind();
+      blocks_ = open_blocks();
+      read_header(*blocks_, first_ = {}, cells_, options_, format.schema);
+      convert(format);
+    }
+    progress_.fraction = 1;
+    if (options_.on_progress) options_.on_progress(progress_);
+    out_->commit();
     return summary_;
   }
 
  private:
-  void load_directly() {
-    decimal_ = cells_.only_decimal_mark();
-    for (const CsvColumn& column : columns_) schema_.push_back({column.name, *column.type});
-    Appender out(frame_.space(), schema_);
-    read_texts(1, [&](const Columns& texts) { out.add(convert(texts)); });
-    report(1);
-    out.commit();
+  struct Thread {
+    BlockParser parser;
+    agents::GroupEncoder encoder;
+  };
+  struct Parsed {
+    CsvSummary summary;
+    std::optional<PackedRows> rows;
+  };
+
+  std::unique_ptr<Blocks> open_blocks() {
+    return std::make_unique<Blocks>(std::bind_front(&CsvSource::read, &source_), options_);
+  }
+  BlockParser make_parser() const { return {options_, blocks_->delimiter(), cells_, columns_}; }
+
+  CsvFormat format_from(const Inference& inference) const {
+    CsvFormat format{.decimal = cells_.only_decimal_mark()};
+    for (const auto& [name, type] : columns_) {
+      format.schema.push_back({name, type ? *type : inference.type_of(format.schema.size(), name)});
+    }
+    if (format.decimal == 0) {
+      format.decimal = inference.decimal_mark(format.schema, blocks_->delimiter());
+    }
+    return format;
   }
 
-  void load_through_text() {
+  std::optional<CsvFormat> guess_format() const {
+    try {
+      BlockParser parser = make_parser();
+      Block sample = first_;
+      const CsvFormat* none = nullptr;
+      parser.survey(sample, none);
+      return format_from(parser.inference());
+    } catch (const InvalidArgument&) {
+      return std::nullopt;  // The whole file may settle it, or will give the error again.
+    }
+  }
+
+  /// Gives the file's format. If the guess was right, it leaves the rows in `out_`.
+  CsvFormat survey() {
+    const std::optional<CsvFormat> guess = guess_format();
+    if (guess) out_ = std::make_unique<Appender>(frame_.space(), guess->schema);
+    std::atomic<bool> refuted = !guess;
+    parse_all([&](Thread& thread, Block& block) {
+      const CsvFormat* tried = refuted ? nullptr : &*guess;
+      Parsed parsed{thread.parser.survey(block, tried)};
+      if (tried == nullptr) refuted = true;
+      if (tried != nullptr) parsed.rows = pack_rows(thread.parser.rows(), thread.encoder);
+      return parsed;
+    });
     Inference inference(columns_.size());
-    Job staged = frame_.internal().start();
-    staged.resources.placement = Placement::kLocal;
-    GroupWriter writer(frame_.space().make_temporary(), text_types(), {});
-    read_texts(kReadingShare, [&](const Columns& texts) {
-      observe(texts, inference);
-      writer.add(agents::borrow(texts));
+    for (const std::unique_ptr<Thread>& thread : threads_) {
+      if (thread) inference.merge(thread->parser.inference());
+    }
+    CsvFormat format = format_from(inference);
+    if (format != guess) out_.reset();
+    return format;
+  }
+
+  void convert(const CsvFormat& format) {
+    out_ = std::make_unique<Appender>(frame_.space(), format.schema);
+    parse_all([&](Thread& thread, Block& block) {
+      return Parsed{thread.parser.convert(block, format),
+                    pack_rows(thread.parser.rows(), thread.encoder)};
     });
-    writer.put(writer.finish());
-
-    for (std::size_t i = 0; const auto& [name, type] : columns_) {
-      schema_.push_back({name, type ? *type : inference.type_of(i, name)});
-      ++i;
-    }
-    decimal_ = cells_.only_decimal_mark();
-    if (decimal_ == 0) decimal_ = inference.decimal_mark(schema_, records_.delimiter());
-    Schema text_schema;
-    for (const ColumnType type : text_types()) text_schema.push_back({"", type});
-    convert_all(plain_job({writer.space(), text_schema, {}, writer.stored()}, staged.resources));
   }
 
-  void convert_all(const Job& texts) {
-    Appender out(frame_.space(), schema_);
-    std::vector<agents::GroupEncoder> encoders(texts.resources.threads);
-    std::uint64_t converted = 0;
-    scan_rows(texts, [&](unsigned thread, const Columns& batch) -> Delivery {
-      try {
-        return [&, rows = agents::row_count(batch),
-                packed = pack_rows(convert(batch), encoders[thread])]() mutable {
-          out.add(std::move(packed));
-          converted += rows;
-          report(kReadingShare + (1 - kReadingShare) * converted / (summary_.rows + 1));
-        };
-      } catch (const InvalidArgument&) {
-        // Thrown in its turn, so that the error names the first bad line.
-        return [error = std::current_exception()] { std::rethrow_exception(error); };
-      }
-    });
-    report(1);
-    out.commit();
-  }
-
-  /// A string column for each of the file's, and then the line numbers.
-  agents::Types text_types() const {
-    agents::Types types(columns_.size(), ColumnType::kString);
-    types.push_back(ColumnType::kInt64);
-    return types;
-  }
-
-  void read_texts(double share, FunctionRef<void(const Columns&)> take) {
-    Columns texts = agents::empty_columns(text_types());
-    std::uint64_t taken_bytes = records_.bytes_read();
-    for (Record record; records_.next(record);) {
-      if (records_.bytes_read() != taken_bytes) {
-        take(texts);
-        agents::clear_rows(texts);
-        if (total_bytes_ > 0) fraction_ = share * std::min(1.0, 1.0 * taken_bytes / total_bytes_);
-        report(fraction_);
-        taken_bytes = records_.bytes_read();
-      }
-      add_record(record, texts);
-    }
-    take(texts);
-  }
-
-  void add_record(const Record& record, Columns& texts) {
-    const bool fits = record.size() == columns_.size();
-    const bool only_spaces = !fits && record.size() == 1 &&
-                             record.text(0).find_first_not_of(" \t") == std::string_view::npos;
-    if (only_spaces || (is_empty_row(record) && !(fits && options_.keep_empty_rows))) {
-      ++summary_.empty_rows;
-      return;
-    }
-    if (!fits) {
-      throw_at_line(record.line,
-                    fmt::format("the row has {} cells, but the header has {}; check the quotes, "
-                                "and the options `delimiter` and `skip_lines`",
-                                record.size(), columns_.size()));
-    }
-    for (std::size_t i = 0; i < record.size(); ++i) {
-      record.is_null(i) ? texts[i].push_null() : texts[i].push_text(record.text(i));
-    }
-    texts.back().push_int(static_cast<std::int64_t>(record.line));
-    ++summary_.rows;
-  }
-
-  void observe(const Columns& texts, Inference& inference) const {
-    const std::vector<std::int64_t>& lines = texts.back().ints;
-    for (std::size_t i = 0; i < columns_.size(); ++i) {
-      if (columns_[i].type.value_or(ColumnType::kFloat64) != ColumnType::kFloat64) continue;
-      for (std::size_t row = 0; row < lines.size(); ++row) {
-        const std::string_view text = texts[i].text(row);
-        inference.observe(i, cells_.classify(text), lines[row], text);
-      }
-    }
-  }
-
-  Columns convert(const Columns& texts) const {
-    Columns rows = agents::empty_columns(agents::types_of(schema_));
-    for (std::size_t row = 0; row < agents::row_count(texts); ++row) {
-      for (std::size_t i = 0; i < rows.size(); ++i) {
-        if (texts[i].is_null(row)) {
-          rows[i].push_null();
-        } else if (!cells_.push(texts[i].text(row), decimal_, rows[i])) {
-          throw_at_line(texts.back().ints[row],
-                        fmt::format("{:?} does not fit the column {:?}, whose type is {}",
-                                    texts[i].text(row).substr(0, 60), schema_[i].name,
-                                    type_name(schema_[i].type)));
+  void parse_all(FunctionRef<Parsed(Thread&, Block&)> parse) {
+    const std::size_t block_bytes =
+        std::clamp(resources_.thread_bytes() / kMemoryABlockByte, kMaxChunkBytes, kMaxBlockBytes);
+    summary_ = {};
+    done_bytes_ = 0;
+    // Blocks go round, so that their buffers stay warm.
+    std::deque<Block> ring(std::size_t{resources_.threads} * 2);
+    std::swap(ring.front(), first_);
+    std::size_t count = 0;
+    run_stream(resources_.threads, [&]() -> WorkItem {
+      Block& block = ring[count % ring.size()];
+      // They start small, so that a small file is shared out too.
+      const std::size_t bytes = std::min<std::uint64_t>(block_bytes, source_.position() / 2);
+      if (count++ > 0 && !blocks_->next(std::max(bytes, kMaxChunkBytes), block)) return nullptr;
+      resources_.memory->expect(
+          std::min<std::uint64_t>(source_.position(), block_bytes * resources_.threads) *
+          kMemoryABlockByte);
+      return [&, end = source_.position()](unsigned index) -> Delivery {
+        std::unique_ptr<Thread>& thread = threads_[index];
+        if (!thread) thread = std::make_unique<Thread>(Thread{make_parser()});
+        try {
+          return [this, end, parsed = parse(*thread, block)]() mutable { deliver(parsed, end); };
+        } catch (const InvalidArgument&) {
+          // Thrown in its turn, so that the error names the first bad line.
+          return [error = std::current_exception()] { std::rethrow_exception(error); };
         }
-      }
-    }
-    return rows;
+      };
+    });
   }
 
-  void report(double fraction) const {
-    if (options_.on_progress)
-      options_.on_progress({records_.bytes_read(), summary_.rows, fraction});
+  void deliver(Parsed& parsed, std::uint64_t end) {
+    if (!parsed.rows) out_.reset();
+    if (out_) out_->add(std::move(*parsed.rows));
+    summary_.rows += parsed.summary.rows;
+    summary_.empty_rows += parsed.summary.empty_rows;
+    if (const std::uint64_t total = source_.total_bytes(); end <= total) {
+      // What is left of the bar is spread over the work now known to be left, so it never falls.
+      const auto left = static_cast<double>((out_ ? 1 : 2) * total - done_bytes_ + 1);
+      progress_.fraction +=
+          (1 - progress_.fraction) * static_cast<double>(end - done_bytes_) / left;
+    }
+    done_bytes_ = end;
+    progress_.bytes = std::max(progress_.bytes, end);
+    progress_.rows = std::max(progress_.rows, summary_.rows);
+    if (options_.on_progress) options_.on_progress(progress_);
   }
 
   DataFrame& frame_;
   const CsvReadOptions& options_;
-  const std::uint64_t total_bytes_;
-  Records records_;
+  const Resources resources_;
+  CsvSource source_;
+  std::unique_ptr<Blocks> blocks_;
   const CellParser cells_;
+  Block first_;
   const std::vector<CsvColumn> columns_;
-  Schema schema_;
-  char decimal_ = 0;
-  double fraction_ = 0;
+  std::vector<std::unique_ptr<Thread>> threads_;
+
+  std::unique_ptr<Appender> out_;
   CsvSummary summary_;
+  std::uint64_t done_bytes_ = 0;
+  CsvProgress progress_;
 };
 
 }  // namespace
@@ -196,7 +201,7 @@ class Loader {
 
 CsvSummary read_csv(DataFrame& frame, std::istream& input, const CsvReadOptions& options) {
   frame::check_options(options);
-  return frame::Loader(frame, input, 0, options).run();
+  return frame::Loader(frame, input, std::nullopt, options).run();
 }
 
 CsvSummary read_csv(DataFrame& frame, const std::filesystem::path& file,
@@ -210,7 +215,8 @@ CsvSummary read_csv(DataFrame& frame, const std::filesystem::path& file,
     throw InvalidArgument(fmt::format("cannot read {:?}: {}", file.string(), cause.message()));
   }
   try {
-    return frame::Loader(frame, input, no_size ? 0 : bytes, options).run();
+    return frame::Loader(frame, input, no_size ? std::nullopt : std::optional(bytes), options)
+        .run();
   } catch (const InvalidArgument& fault) {
     throw InvalidArgument(fmt::format("{}: {}", file.string(), fault.what()));
   }

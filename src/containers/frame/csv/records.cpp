@@ -4,40 +4,17 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <cstring>
 
-#include "agents/columns.hpp"
+#include "farheap/errors.hpp"
 
 namespace farheap::frame {
 namespace {
 
-constexpr std::size_t kMaxRecordBytes = std::size_t{16} << 20;
-constexpr std::size_t kBufferStepBytes = std::size_t{256} << 10;
-constexpr std::string_view kLineEnds = "\r\n";
-/// Excel reads and writes a first line such as "sep=;".
-constexpr std::string_view kDelimiterHint = "sep=";
-
-/// On a tie the comma loses, because it is the likeliest to be part of a name.
-char detect_delimiter(std::string_view text) {
-  constexpr std::string_view kCandidates = "\t;|,";
-  std::array<std::size_t, kCandidates.size()> counts{};
-  bool quoted = false;
-  for (const char c : text.substr(std::min(text.size(), text.find_first_not_of(" \r\n")))) {
-    quoted = quoted != (c == '"');
-    if (quoted) continue;
-    if (c == '\r' || c == '\n') break;
-    if (const std::size_t at = kCandidates.find(c); at != std::string_view::npos) ++counts[at];
-  }
-  const auto* most = std::ranges::max_element(counts);
-  return *most == 0 ? ',' : kCandidates[most - counts.begin()];
-}
-
-std::uint64_t count_lines(std::string_view text) {
-  std::uint64_t lines = 0;
-  for (std::size_t i = 0; i < text.size(); ++i) {
-    if (text[i] == '\r' || (text[i] == '\n' && (i == 0 || text[i - 1] != '\r'))) ++lines;
-  }
-  return lines;
-}
+constexpr std::size_t kWindowBytes = 64;
+constexpr std::string_view kMisplacedQuote =
+    "a quote is out of place; quote the whole cell, and double each quote inside it";
 
 }  // namespace
 
@@ -45,105 +22,124 @@ void throw_at_line(std::uint64_t line, std::string_view cause) {
   throw InvalidArgument(fmt::format("line {}: {}", line, cause));
 }
 
-Records::Records(std::istream& input, const CsvReadOptions& options)
-    : input_(input, options.encoding),
-      encoding_(options.encoding),
-      text_(input_.next()),
-      delimiter_(options.delimiter) {
-  skip_lines(options.skip_lines);
-  text_ += input_.next();
-  if (text_.starts_with(kDelimiterHint) &&
-      text_.find_first_of(kLineEnds) == kDelimiterHint.size() + 1) {
-    if (delimiter_ == 0) delimiter_ = text_[kDelimiterHint.size()];
-    skip_lines(1);
-  }
-  if (delimiter_ == 0) delimiter_ = detect_delimiter(text_);
-  csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL | CSV_EMPTY_IS_NULL);
-  csv_set_delim(&parser_, static_cast<unsigned char>(delimiter_));
-  csv_set_space_func(&parser_, [](unsigned char /*c*/) { return 0; });
-  csv_set_blk_size(&parser_, kBufferStepBytes);
+Records::Records(Block& block, char delimiter, const std::string& encoding)
+    : block_(block), delimiter_(delimiter), encoding_(encoding), line_(block.line) {
+  const std::size_t sound_bytes = sound_text_bytes(block.text);
+  // The end of a row that is too long may be in the middle of a character.
+  const std::size_t excused_bytes = block.fault == Block::Fault::kLongRow ? 3 : 0;
+  if (sound_bytes + excused_bytes < block.text.size()) block.fault = Block::Fault::kEncoding;
+  block.text.resize(sound_bytes);
+  find_marks();
 }
 
-Records::~Records() { csv_free(&parser_); }
-
-void Records::skip_lines(std::uint64_t count) {
-  while (count > 0 && !text_.empty()) {
-    const std::size_t end = text_.find_first_of(kLineEnds);
-    if (end == std::string::npos) {
-      text_ = input_.next();
-      continue;
-    }
-    if (end + 2 >= text_.size()) text_ += input_.next();
-    text_.erase(0, end + (text_.compare(end, 2, kLineEnds) == 0 ? 2 : 1));
-    open_.line = ++line_;
-    --count;
+// Testing 64 bytes at once leaves no branch that depends on the length of a cell.
+void Records::find_marks() {
+  const std::string& text = block_.text;
+  std::array<char, kWindowBytes> bytes;  // NOLINT(*-member-init)
+  if (window_ + kWindowBytes <= text.size()) {
+    std::memcpy(bytes.data(), &text[window_], kWindowBytes);
+  } else {
+    bytes.fill('\n');
+    text.copy(bytes.data(), kWindowBytes, std::min(window_, text.size()));
   }
+  using Vector = char __attribute__((vector_size(16)));
+  std::uint64_t marks = 0;
+  for (int shift = 0; const Vector c : std::bit_cast<std::array<Vector, 4>>(bytes)) {
+    const auto found = (c == delimiter_) | (c == '"') | (c == '\r') | (c == '\n');
+    for (const auto flags : std::bit_cast<std::array<std::uint64_t, 2>>(found)) {
+      // Each byte keeps a bit of its own, and the product adds them up in its highest byte.
+      marks |= ((flags & 0x8040'2010'0804'0201ULL) * 0x0101'0101'0101'0101ULL >> 56) << shift;
+      shift += 8;
+    }
+  }
+  marks_ = marks;
+}
+
+inline std::size_t Records::next_mark() {
+  while (marks_ == 0) {
+    window_ += kWindowBytes;
+    find_marks();
+  }
+  const std::size_t mark = window_ + static_cast<std::size_t>(std::countr_zero(marks_));
+  marks_ &= marks_ - 1;
+  return std::min(mark, block_.text.size());
 }
 
 bool Records::next(Record& record) {
-  while (ready_.empty()) {
-    if (!fault_.empty()) throw_at_line(line_, fault_);
-    if (ended_) return false;
-    parse_more();
+  const char* const text = block_.text.c_str();
+  const std::size_t size = block_.text.size();
+  if (at_ >= size) {
+    throw_if_cut_short();
+    return false;
   }
-  record = ready_.front();
-  ready_.pop_front();
+  record.line = line_;
+  record.cells.clear();
+  std::size_t end = 0;
+  do {
+    end = next_mark();
+    if (text[end] != '"') [[likely]] {
+      record.cells.emplace_back(end == at_ ? nullptr : text + at_, end - at_);
+    } else if (end == at_) {
+      end = take_quoted(record);
+    } else {
+      throw_at_line(line_, kMisplacedQuote);
+    }
+    at_ = end + 1;
+  } while (text[end] == delimiter_);
+
+  if (end == size) throw_if_cut_short();
+  if (text[end] == '\r' && text[at_] == '\n') at_ = next_mark() + 1;
+  if (record.size() == 1 && record.is_null(0)) record.cells.clear();
+  ++line_;
   return true;
 }
 
-void Records::parse_more() {
-  if (open_.begin > 0) {
-    Column unfinished{.type = ColumnType::kString};
-    agents::append_range(unfinished, cells_, open_.begin, cells_.size());
-    cells_.clear();
-    agents::append_range(cells_, unfinished, 0, unfinished.size());
-    open_.begin = 0;
-  }
-  if (text_.empty()) text_ = input_.next();
-  const std::string_view text = std::string_view(text_).substr(0, text_.find('\0'));
-  if (csv_parse(&parser_, text.data(), text.size(), on_cell, on_record_end, this) < text.size()) {
-    fault_ = csv_error(&parser_) != CSV_EPARSE
-                 ? csv_strerror(csv_error(&parser_))
-                 : "a quote is out of place; quote the whole cell, and double each quote inside it";
-  } else if (text.size() < text_.size() || (text.empty() && input_.is_malformed())) {
-    fault_ = fmt::format(
-        "this is not {} text; save the file as CSV in UTF-8, or set the option `encoding`",
-        encoding_);
-  } else if (csv_get_buffer_size(&parser_) + cells_.chars.size() + cells_.size() >
-             kMaxRecordBytes) {
-    fault_ = "the row is longer than 16 MiB; is a closing quote missing?";
-  } else if (text.empty()) {
-    ended_ = true;
-    if (csv_fini(&parser_, on_cell, on_record_end, this) != 0) fault_ = "a quote is never closed";
-  }
-  text_.clear();
-  if (callback_error_) std::rethrow_exception(callback_error_);
-}
-
-void Records::on_cell(void* data, std::size_t size, void* self) noexcept {
-  Records& records = *static_cast<Records*>(self);
-  const std::string_view text(static_cast<const char*>(data), size);
-  records.line_ += count_lines(text);
-  try {
-    data == nullptr ? records.cells_.push_null() : records.cells_.push_text(text);
-  } catch (const std::bad_alloc&) {
-    records.callback_error_ = std::current_exception();
+std::size_t Records::take_quoted(Record& record) {
+  char* const text = block_.text.data();
+  const std::size_t size = block_.text.size();
+  char* const cell = text + at_ + 1;
+  std::size_t length = 0;
+  std::uint64_t line_ends = 0;
+  for (std::size_t from = at_ + 1;;) {
+    const std::size_t mark = next_mark();
+    if (mark == size) {
+      throw_if_cut_short();
+      throw_at_line(line_, "a quote is never closed");
+    }
+    if (text[mark] != '"') {
+      line_ends += text[mark] == '\n' || (text[mark] == '\r' && text[mark + 1] != '\n') ? 1 : 0;
+      continue;
+    }
+    const std::size_t after = next_mark();
+    if (after != mark + 1) throw_at_line(line_, kMisplacedQuote);
+    const bool doubled = text[after] == '"';
+    const std::size_t bytes = (doubled ? after : mark) - from;
+    if (cell + length != text + from) std::memmove(cell + length, text + from, bytes);
+    length += bytes;
+    from = after + 1;
+    if (doubled) continue;
+    record.cells.emplace_back(cell, length);
+    line_ += line_ends;
+    return after;
   }
 }
 
-void Records::on_record_end(int terminator, void* self) noexcept {
-  Records& records = *static_cast<Records*>(self);
-  Record& open = records.open_;
-  open.end = records.cells_.size();
-  const bool after_return = std::exchange(records.after_return_, terminator == '\r');
-  if (after_return && terminator == '\n' && open.size() == 0) return;
-  try {
-    records.ready_.push_back(open);
-  } catch (const std::bad_alloc&) {
-    records.callback_error_ = std::current_exception();
+void Records::throw_if_cut_short() const {
+  if (block_.fault == Block::Fault::kLongRow) {
+    throw_at_line(line_, "the row is longer than 16 MiB; is a closing quote missing?");
   }
-  open.line = ++records.line_;
-  open.begin = open.end;
+  if (block_.fault == Block::Fault::kEncoding) {
+    throw_at_line(line_, fmt::format("this is not {} text; save the file as CSV in UTF-8, or set "
+                                     "the option `encoding`",
+                                     encoding_));
+  }
+}
+
+void Records::drop_given() {
+  block_.text.erase(0, at_);
+  block_.line = line_;
+  at_ = window_ = 0;
+  find_marks();
 }
 
 }  // namespace farheap::frame

@@ -1,71 +1,59 @@
-// Splits CSV text into records, and knows the line that each starts on.
+// Splits a block of CSV text into records, and knows the line that each starts on.
 //
-// Quoting is strict, and spaces are part of a cell. Blank lines are records with no cells.
+// Quoting is strict, and spaces are part of a cell. Blank lines are records with no cells. Cells
+// are views of the block, in which doubled quotes are undone.
 #pragma once
-
-#include <csv.h>
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
-#include <exception>
-#include <istream>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "containers/frame/csv/text_input.hpp"
-#include "farheap/csv.hpp"
+#include "containers/frame/csv/blocks.hpp"
 
 namespace farheap::frame {
 
 /// Throws `InvalidArgument`.
 [[noreturn]] void throw_at_line(std::uint64_t line, std::string_view cause);
 
-/// It is valid until the next is read.
 struct Record {
   std::uint64_t line = 0;
-  /// The record is rows [begin, end). A cell that is empty and has no quotes is null.
-  const Column* cells = nullptr;
-  std::size_t begin = 0;
-  std::size_t end = 0;
+  /// A cell that is empty and has no quotes is null, and points nowhere.
+  std::vector<std::string_view> cells;
 
-  std::size_t size() const { return end - begin; }
-  std::string_view text(std::size_t cell) const { return cells->text(begin + cell); }
-  bool is_null(std::size_t cell) const { return cells->is_null(begin + cell); }
+  std::size_t size() const { return cells.size(); }
+  bool is_null(std::size_t cell) const { return cells[cell].data() == nullptr; }
 };
 
 class Records {
  public:
-  Records(std::istream& input, const CsvReadOptions& options);
-  Records(const Records&) = delete;
-  Records& operator=(const Records&) = delete;
-  ~Records();
+  /// The block and the name of its encoding must outlive it.
+  Records(Block& block, char delimiter, const std::string& encoding);
 
   /// False at the end. Throws for malformed text once the records before it have been given.
   bool next(Record& record);
-  char delimiter() const { return delimiter_; }
-  std::uint64_t bytes_read() const { return input_.bytes_read(); }
+  /// Leaves in the block only the records that have not been given.
+  void drop_given();
 
  private:
-  static void on_cell(void* data, std::size_t size, void* self) noexcept;
-  static void on_record_end(int terminator, void* self) noexcept;
-  void skip_lines(std::uint64_t count);
-  void parse_more();
+  /// The position of the next delimiter, quote, CR or LF, or else the text's size.
+  std::size_t next_mark();
+  void find_marks();
+  /// Takes the cell whose opening quote is at `at_`, and returns the position after it.
+  std::size_t take_quoted(Record& record);
+  /// At the end of the text.
+  void throw_if_cut_short() const;
 
-  TextInput input_;
-  std::string encoding_;
-  std::string text_;
-  char delimiter_ = 0;
-  csv_parser parser_{};
-
-  Column cells_{.type = ColumnType::kString};
-  std::deque<Record> ready_;
-  Record open_{.line = 1, .cells = &cells_};
-  std::uint64_t line_ = 1;
-  bool after_return_ = false;
-  bool ended_ = false;
-  std::string fault_;
-  std::exception_ptr callback_error_;  // It cannot pass through the parser, which is C.
+  Block& block_;
+  const char delimiter_;
+  const std::string& encoding_;
+  std::uint64_t line_;
+  /// Where the next cell starts.
+  std::size_t at_ = 0;
+  /// A bit for each mark not yet seen among the 64 bytes from `window_`.
+  std::size_t window_ = 0;
+  std::uint64_t marks_ = 0;
 };
 
 }  // namespace farheap::frame
