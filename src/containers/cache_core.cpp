@@ -3,7 +3,8 @@
 // Every entry has exactly one record with its ticket, in the log or in the hands of one sweeper.
 // The totals change under the entry's write pin, and bytes are claimed before they are stored, so
 // the capacity is never passed. Entries stand alone, so reads need no recovery after a crash. The
-// first change rebuilds the log and the totals from them.
+// first change rebuilds the log and the totals from them. Every call first applies the pending puts
+// that it could observe.
 #include "farheap/detail/cache_core.hpp"
 
 #include <fmt/core.h>
@@ -16,7 +17,9 @@
 #include "containers/checkpoint.hpp"
 #include "containers/eviction_log.hpp"
 #include "containers/flights.hpp"
+#include "containers/pending_puts.hpp"
 #include "farheap/detail/shared_state.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -26,11 +29,19 @@ using containers::entry_charge;
 using containers::EntryHeader;
 using containers::EntryKey;
 using containers::EvictionLog;
+using containers::PendingPuts;
 
 // The records of erased entries are swept out once they outnumber the entries by this many.
 constexpr std::uint64_t kSpareRecords = 1024;
 
 enum class Sweep : std::uint8_t { kExpired, kUnused, kAll };
+
+struct Value {
+  std::string_view bytes;
+  std::int64_t expires_ms = EntryHeader::kNever;
+  /// Its caller has been told that it is stored, so a full pool cannot refuse it.
+  bool accepted = false;
+};
 
 struct Summary {
   std::uint64_t entries = 0;
@@ -42,10 +53,18 @@ struct Summary {
 class SecondChance final : public CacheCore, public SharedState {
  public:
   explicit SecondChance(const ObjectSpace& space)
-      : SharedState(space), checkpoint_(space.borrow(), sizeof(Summary)), log_(space.borrow()) {}
+      : SharedState(space),
+        checkpoint_(space.borrow(), sizeof(Summary)),
+        log_(space.borrow()),
+        pending_(space.borrow(), [this](const PendingPuts::Put& put) { apply(put); }) {}
 
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
+  void close() override {
+    SharedState::close();
+    pending_.abandon();
+  }
   void before_flush() override {
+    pending_.settle_for_flush();
     checkpoint_.save([&] {
       return std::string(
           containers::bytes_of(Summary{entries_, used_bytes_, last_ticket_, log_.save()}));
@@ -53,8 +72,11 @@ class SecondChance final : public CacheCore, public SharedState {
   }
 
   void get(std::string_view key, Take take) override { look_up(EntryKey(key), take); }
-  bool contains(std::string_view key) const override {
-    const ReadPin entry = space().read(EntryKey(key));
+  bool contains(std::string_view user_key) const override {
+    const EntryKey key(user_key);
+    require_open();
+    pending_.settle(key);
+    const ReadPin entry = space().read(key);
     return entry && !EntryHeader::of(entry.bytes()).expired();
   }
   void get_or_compute(std::string_view user_key, FunctionRef<std::string()> compute,
@@ -66,7 +88,9 @@ class SecondChance final : public CacheCore, public SharedState {
       // Another flight may have landed since the miss.
       if (look_up(key, [&](std::string_view bytes) { value = bytes; })) return value;
       value = compute();
-      store(key, value, lifetime, [&] { return !superseded; });
+      prepare_to_store(key, value);
+      pending_.settle(key);
+      store(key, {value, EntryHeader::expiry_after(lifetime)}, [&] { return !superseded; });
       return value;
     }));
   }
@@ -86,14 +110,20 @@ class SecondChance final : public CacheCore, public SharedState {
 
   void put(std::string_view user_key, std::string_view value, TimeToLive lifetime) override {
     const EntryKey key(user_key);
-    store(key, value, lifetime, [&] {
+    const std::int64_t expires_ms = EntryHeader::expiry_after(lifetime);
+    const auto supersede = [&] {
       flights_.supersede(key);
       return true;
-    });
+    };
+    prepare_to_store(key, value);
+    if (pending_.try_add(key, value, expires_ms, [&] { supersede(); })) return;
+    pending_.settle(key);
+    store(key, {value, expires_ms}, supersede);
   }
   bool erase(std::string_view user_key) override {
     const EntryKey key(user_key);
     const Checkpoint::Change change(recovered());
+    pending_.settle(key);
     WritePin entry = space().write(key);
     flights_.supersede(key);
     if (!entry.exists()) return false;
@@ -108,11 +138,11 @@ class SecondChance final : public CacheCore, public SharedState {
   }
 
   std::uint64_t size() override {
-    recovered();
+    settled();
     return entries_;
   }
   std::uint64_t used_bytes() override {
-    recovered();
+    settled();
     return used_bytes_;
   }
   std::uint64_t capacity_bytes() const override { return capacity_bytes_; }
@@ -122,6 +152,11 @@ class SecondChance final : public CacheCore, public SharedState {
     require_open();
     checkpoint_.recover([&](std::string_view summary) { return restore(summary); },
                         [&] { rebuild(); });
+    return checkpoint_;
+  }
+  Checkpoint& settled() {
+    recovered();
+    pending_.settle_all();
     return checkpoint_;
   }
   bool restore(std::string_view bytes) {
@@ -149,6 +184,8 @@ class SecondChance final : public CacheCore, public SharedState {
   }
 
   bool look_up(std::string_view key, Take take) {
+    require_open();
+    pending_.settle(key);
     ReadPin entry = space().read(key);
     if (!entry) return false;
     const EntryHeader header = EntryHeader::of(entry.bytes());
@@ -160,12 +197,33 @@ class SecondChance final : public CacheCore, public SharedState {
     return true;
   }
 
-  // `proceed` runs under the entry's pin, and may call the store off.
-  void store(std::string_view key, std::string_view value, TimeToLive lifetime,
-             FunctionRef<bool()> proceed) {
-    const std::uint64_t charge = entry_charge(key, sizeof(EntryHeader) + value.size());
-    const Checkpoint::Change change(recovered());
+  // What may refuse a store, short of the entry's own credit.
+  void prepare_to_store(std::string_view key, std::string_view value) {
+    require_fit(entry_charge(key, sizeof(EntryHeader) + value.size()));
+    Checkpoint& checkpoint = recovered();
+    if (!log_.needs_room()) return;
+    const Checkpoint::Change change(checkpoint);
     log_.make_room();
+  }
+  // If the value cannot be kept after all, the one that it replaces must not show again.
+  void apply(const PendingPuts::Put& put) {
+    const Checkpoint::Change change(checkpoint_);
+    const auto drop_old = [&] {
+      if (WritePin entry = space().write(put.key); entry.exists()) drop(put.key, entry);
+    };
+    try {
+      store(put.key, {put.value, put.expires_ms, /*accepted=*/true}, [] { return true; });
+    } catch (const InvalidArgument&) {
+      drop_old();  // The capacity has been lowered since.
+    } catch (const DataLost&) {
+      drop_old();
+      throw;
+    }
+  }
+  // `proceed` runs under the entry's pin, and may call the store off.
+  void store(std::string_view key, const Value& value, FunctionRef<bool()> proceed) {
+    const std::uint64_t charge = entry_charge(key, sizeof(EntryHeader) + value.bytes.size());
+    const Checkpoint::Change change(checkpoint_);
     for (int i = 0; i < 2 && log_.size() > 2 * entries_ + kSpareRecords; ++i)
       sweep(Sweep::kExpired);
     while (true) {
@@ -175,7 +233,7 @@ class SecondChance final : public CacheCore, public SharedState {
       const std::uint64_t old_charge = entry.exists() ? entry_charge(key, entry.view().size()) : 0;
       const std::uint64_t growth = charge - std::min(charge, old_charge);
       if (claim(growth)) {
-        fill(key, entry, value, lifetime, growth);
+        fill(key, entry, value, growth);
         if (old_charge > charge) used_bytes_ -= old_charge - charge;
         return;
       }
@@ -198,24 +256,33 @@ class SecondChance final : public CacheCore, public SharedState {
     } while (bytes != 0 && !used_bytes_.compare_exchange_weak(used, used + bytes));
     return true;
   }
-  void fill(std::string_view key, WritePin& entry, std::string_view value, TimeToLive lifetime,
+  void fill(std::string_view key, WritePin& entry, const Value& value,
             std::uint64_t claimed_bytes) {
     const bool added = !entry.exists();
-    const std::size_t bytes = sizeof(EntryHeader) + value.size();
+    const std::size_t bytes = sizeof(EntryHeader) + value.bytes.size();
     try {
-      if (added || entry.view().size() != bytes) entry.resize(bytes);
+      if (added || entry.view().size() != bytes) resize(entry, bytes, value.accepted);
     } catch (...) {
       used_bytes_ -= claimed_bytes;
       throw;
     }
-    std::ranges::copy(value, entry.bytes().begin() + sizeof(EntryHeader));
+    std::ranges::copy(value.bytes, entry.bytes().begin() + sizeof(EntryHeader));
     EntryHeader& header = EntryHeader::in(entry);
     header.used = !added && !header.expired() ? 1 : 0;
-    header.expires_ms = EntryHeader::expiry_after(lifetime);
+    header.expires_ms = value.expires_ms;
     if (!added) return;
     header.ticket = ++last_ticket_;
     ++entries_;
     log_.push(header.ticket, key);
+  }
+  void resize(WritePin& entry, std::size_t bytes, bool accepted) {
+    try {
+      entry.resize(bytes);
+    } catch (const PoolFull&) {
+      // Another thread has just taken the credit that this put gave back.
+      if (!accepted) throw;
+      space().internal().resize(entry, bytes, entry.view().substr(0, bytes), /*unpaid=*/true);
+    }
   }
   void drop(std::string_view key, WritePin& entry) {
     const std::uint64_t charge = entry_charge(key, entry.view().size());
@@ -225,7 +292,7 @@ class SecondChance final : public CacheCore, public SharedState {
   }
 
   void sweep_lap(Sweep what) {
-    const Checkpoint::Change change(recovered());
+    const Checkpoint::Change change(settled());
     for (std::uint64_t left = log_.size(); left != 0 && sweep(what); --left) {
     }
   }
@@ -268,6 +335,7 @@ class SecondChance final : public CacheCore, public SharedState {
   Checkpoint checkpoint_;
   EvictionLog log_;
   containers::Flights flights_;
+  mutable PendingPuts pending_;
   std::atomic<std::uint64_t> capacity_bytes_{0};
   std::atomic<std::uint64_t> entries_{0};
   std::atomic<std::uint64_t> used_bytes_{0};

@@ -62,7 +62,7 @@ EvictionLog::Summary EvictionLog::save() {
 }
 
 void EvictionLog::make_room() {
-  if (!back_is_long_.load(std::memory_order_relaxed)) return;
+  if (!needs_room()) return;
   const std::lock_guard lock(mutex_);
   if (back_.size() >= kSegmentBytes) {
     space_.put(segment_key(summary_.end_segment), back_, Access::kOnce);

@@ -43,6 +43,7 @@ class EvictionLog {
   bool owns(std::string_view key) const;
 
   std::uint64_t size() const { return records_.load(std::memory_order_relaxed); }
+  bool needs_room() const { return back_is_long_.load(std::memory_order_relaxed); }
   /// Moves the back to the pool if it has grown long. Unlike `push`, it may throw.
   void make_room();
   void push(std::uint64_t ticket, std::string_view key);

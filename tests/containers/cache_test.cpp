@@ -87,6 +87,53 @@ TEST_F(CacheTest, DropsExactlyWhatItsPolicySays) {
   EXPECT_EQ(smaller.used_bytes(), 0U);
 }
 
+TEST_F(CacheTest, PutsThatDoNotWaitAreSeenInOrderAndCountedExactly) {
+  constexpr std::uint64_t kThreads = 3;
+  std::array<std::map<std::uint64_t, std::string>, kThreads> models;
+  for (std::uint64_t opening = 0; opening < 3; ++opening) {
+    auto cache = heap().root<Blobs>("cache", 1U << 30);
+    on_threads(kThreads, [&](unsigned thread) {
+      Dice dice(opening * kThreads + thread);
+      auto& model = models[thread];
+      for (int step = 0; step < 10'000; ++step) {
+        const std::uint64_t key = (step + dice.scaled(13)) % 8000 * kThreads + thread;
+        if (!dice.one_in(8)) {
+          cache.put(key, model[key] = pattern(step, dice.scaled(13)));
+        } else if (dice.one_in(3)) {
+          ASSERT_EQ(cache.erase(key), model.erase(key) == 1);
+        } else {
+          ASSERT_TRUE(cache.get(key) ==
+                      (model.contains(key) ? std::optional(model[key]) : std::nullopt));
+        }
+      }
+    });
+    close_heap();
+  }
+  auto cache = heap().root<Blobs>("cache", 1U << 30);
+  std::uint64_t bytes = 0;
+  for (const auto& model : models) {
+    for (const auto& [key, value] : model) {
+      ASSERT_TRUE(cache.get(key) == value);
+      bytes += charge(value);
+    }
+  }
+  EXPECT_EQ(cache.used_bytes(), bytes);
+}
+
+TEST_F(CacheTest, PutsOfNewKeysSharePackets) {
+  auto cache = heap().root<Blobs>("cache", 1U << 30);
+  for (std::uint64_t key = 0; key < 20'000; ++key) cache.put(key, "value");
+  EXPECT_EQ(cache.size(), 20'000U);
+  EXPECT_LT(heap().stats().datagrams_sent, 10'000U);
+}
+
+TEST_F(CacheTest, APutThatALowerCapacityOvertakesLeavesNoOlderValue) {
+  heap().root<Blobs>("cache", 10'000).put(1, "old");
+  close_heap();
+  heap().root<Blobs>("cache", 10'000).put(1, std::string(500, 'n'));
+  EXPECT_NE(heap().root<Blobs>("cache", 300).get(1), "old");
+}
+
 TEST_F(CacheTest, KeysThatComeAndGoDropNothingAndLeaveNothing) {
   auto cache = heap().root<Cache<std::string, Person>>("cache", 1'000'000);
   cache.put("", {"lasting", 1});

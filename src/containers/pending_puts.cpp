@@ -1,0 +1,123 @@
+#include "containers/pending_puts.hpp"
+
+#include <algorithm>
+#include <exception>
+#include <mutex>
+#include <utility>
+
+#include "containers/cache_entry.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::containers {
+namespace {
+
+// These lie outside the budget.
+constexpr std::size_t kMostBytes = std::size_t{256} << 10;
+constexpr std::size_t kMostKeptBytes = 1024;
+constexpr std::size_t kLookupBatch = 64;
+
+}  // namespace
+
+PendingPuts::PendingPuts(ObjectSpace space, Apply apply)
+    : space_(std::move(space)), apply_(std::move(apply)) {}
+
+bool PendingPuts::has_room(std::size_t bytes) const {
+  return added_ - applied_ < kMostPuts && bytes_ + bytes <= kMostBytes;
+}
+
+bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int64_t expires_ms,
+                          FunctionRef<void()> added) {
+  if (key.size() > kMaxKeyBytes || value.size() > kMaxChunkBytes || space_.is_local(key)) {
+    return false;
+  }
+  const std::size_t bytes = key.size() + value.size();
+  std::unique_lock lock(add_mutex_);
+  while (!has_room(bytes)) {
+    lock.unlock();
+    apply_before(std::min(applied_ + kLookupBatch / 4, added_.load()));
+    lock.lock();
+  }
+  slots_.resize(kMostPuts);
+  Slot& next = slot(added_);
+  next.put.key = key;
+  next.put.value = value;
+  next.put.expires_ms = expires_ms;
+  next.hash = space_.internal().hash(key);
+  const std::uint64_t cost = protocol::footprint(key.size(), sizeof(EntryHeader) + value.size());
+  if (!space_.internal().heap().try_charge(next.hash, cost)) return false;
+  next.credit_bytes = cost;
+  bytes_ += bytes;
+  ++listed(next.hash);
+  // From here a call on the key waits for the lock, and only after this can the put be applied.
+  added();
+  ++added_;
+  lock.unlock();
+  if (added_ - looked_up_ >= std::min(kLookupBatch, kMostBytes / 4 / bytes)) {
+    if (const std::unique_lock applying(apply_mutex_, std::try_to_lock); applying) start_lookups();
+  }
+  return true;
+}
+
+void PendingPuts::start_lookups() {
+  std::array<std::string_view, kLookupBatch> keys;
+  const std::size_t count = std::min<std::uint64_t>(keys.size(), added_ - looked_up_);
+  for (std::size_t i = 0; i < count; ++i) keys[i] = slot(looked_up_ + i).put.key;
+  space_.prefetch({keys.data(), count});
+  looked_up_ += count;
+}
+
+void PendingPuts::settle_if_listed(std::string_view key) {
+  const std::uint64_t hash = space_.internal().hash(key);
+  if (listed(hash) == 0) return;
+  std::unique_lock lock(add_mutex_);
+  std::uint64_t end = added_;
+  while (end > applied_ && slot(end - 1).hash != hash) --end;
+  lock.unlock();
+  apply_before(end);
+}
+
+// It may also end by others' work, so a flush does not depend on winning the lock.
+void PendingPuts::apply_before(std::uint64_t number) {
+  std::unique_lock applying(apply_mutex_, std::defer_lock);
+  wait_until([&] { return applied_ >= number || applying || applying.try_lock(); });
+  while (applied_ < number) apply_first();
+}
+
+void PendingPuts::settle_for_flush() {
+  for (const std::uint64_t end = added_; applied_ < end;) {
+    try {
+      apply_before(end);
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // A lost shard must not keep the rest of the heap from being saved.
+    }
+  }
+}
+
+void PendingPuts::apply_first() {
+  if (looked_up_ == applied_ || added_ - looked_up_ >= kLookupBatch) start_lookups();
+  Slot& first = slot(applied_);
+  std::exception_ptr lost;
+  refund(first);
+  try {
+    apply_(first.put);
+  } catch (const DataLost&) {
+    lost = std::current_exception();
+  }
+  bytes_ -= first.put.key.size() + first.put.value.size();
+  if (first.put.value.capacity() > kMostKeptBytes) std::string().swap(first.put.value);
+  --listed(first.hash);
+  ++applied_;
+  if (lost) std::rethrow_exception(lost);
+}
+
+void PendingPuts::refund(Slot& slot) {
+  space_.internal().heap().refund(slot.hash, std::exchange(slot.credit_bytes, 0));
+}
+
+void PendingPuts::abandon() {
+  const std::scoped_lock lock(apply_mutex_, add_mutex_);
+  for (Slot& each : slots_) refund(each);
+}
+
+}  // namespace farheap::containers
