@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
@@ -91,14 +92,21 @@ class HashMap {
 
   /// Starts fetching the remote keys in shared packets, and returns without waiting.
   void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
-    std::array<std::string_view, kBatchKeys> views;
-    std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
-    for (; !keys.empty(); keys = keys.subspan(std::min(keys.size(), kBatchKeys))) {
-      const std::size_t count = std::min(keys.size(), kBatchKeys);
-      for (std::size_t i = 0; i < count; ++i) {
-        views[i] = Stored<K>::bytes(keys[i], scratch[i % scratch.size()]);
+    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) prefetch_batch(keys, at, access);
+  }
+  /// Prefetches the keys, and calls `visit(index)` once for each, in no fixed order: local keys go
+  /// first, while the others are on their way. `visit` makes the access, of any kind.
+  template <class Visit>
+  void for_each_ready(std::span<const K> keys, Visit visit, Access access = Access::kNormal) const {
+    std::uint64_t next_remote = prefetch_batch(keys, 0, access);
+    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
+      const std::uint64_t remote =
+          std::exchange(next_remote, prefetch_batch(keys, at + kBatchKeys, access));
+      const std::size_t count = std::min(keys.size() - at, kBatchKeys);
+      for (std::uint64_t bits : {~remote & (~std::uint64_t{0} >> (kBatchKeys - count)), remote}) {
+        for (; bits != 0; bits &= bits - 1)
+          visit(at + static_cast<std::size_t>(std::countr_zero(bits)));
       }
-      space_.prefetch({views.data(), count}, access);
     }
   }
   std::vector<std::optional<V>> get_many(std::span<const K> keys,
@@ -153,16 +161,24 @@ class HashMap {
     std::string_view bytes_;
   };
 
+  // Returns a bit for each key from `first` on that is not yet local.
+  std::uint64_t prefetch_batch(std::span<const K> keys, std::size_t first, Access access) const {
+    if (first >= keys.size()) return 0;
+    std::array<std::string_view, kBatchKeys> views;
+    std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
+    const std::size_t count = std::min(keys.size() - first, kBatchKeys);
+    for (std::size_t i = 0; i < count; ++i) {
+      views[i] = Stored<K>::bytes(keys[first + i], scratch[i % scratch.size()]);
+    }
+    return space_.prefetch({views.data(), count}, access);
+  }
+
   // Keeps one to two batches of fetches ahead of the visits.
   template <class Visit>
   void for_each_prefetched(std::span<const K> keys, Access access, Visit visit) const {
-    std::size_t asked = 0;
+    prefetch_batch(keys, 0, access);
     for (std::size_t i = 0; i < keys.size(); ++i) {
-      if (asked < keys.size() && asked <= i + kBatchKeys) {
-        const std::size_t count = std::min(keys.size() - asked, kBatchKeys);
-        prefetch(keys.subspan(asked, count), access);
-        asked += count;
-      }
+      if (i % kBatchKeys == 0) prefetch_batch(keys, i + kBatchKeys, access);
       visit(i);
     }
   }

@@ -84,7 +84,9 @@ class ObjectSpace {
   void erase_last(std::string_view key) const;
 
   /// Starts fetching those that are remote, in shared packets, and returns without waiting.
-  void prefetch(std::span<const std::string_view> keys, Access access = Access::kNormal) const;
+  /// Returns a hint: a bit for each of the first 64 keys, set if it is not yet local.
+  std::uint64_t prefetch(std::span<const std::string_view> keys,
+                         Access access = Access::kNormal) const;
 
   /// An object that is not local is saved.
   bool is_local(std::string_view key) const;

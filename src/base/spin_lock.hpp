@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 
 namespace farheap {
 
@@ -26,6 +27,15 @@ inline void prefetch_for_write(const void* address) {
 #else
   __builtin_prefetch(address, 1);
 #endif
+}
+
+/// Each line that the bytes touch.
+inline void prefetch_bytes(const char* start, std::size_t bytes, bool for_write) {
+  const char* const end = start + bytes;
+  start -= reinterpret_cast<std::uintptr_t>(start) % kCacheLineBytes;
+  for (; start < end; start += kCacheLineBytes) {
+    for_write ? prefetch_for_write(start) : prefetch_for_read(start);
+  }
 }
 
 /// Adds to a counter that others read, but that only the caller is writing.

@@ -88,7 +88,13 @@ WriteBatch::~WriteBatch() = default;
 
 void WriteBatch::put(protocol::ShardIndex shard, protocol::ContainerId container,
                      std::string_view key, std::string_view value, std::uint64_t charged_bytes) {
-  const std::uint32_t checksum = protocol::object_checksum(heap_, container, key, value);
+  put(shard, container, key, value, protocol::object_checksum(heap_, container, key, value),
+      charged_bytes);
+}
+
+void WriteBatch::put(protocol::ShardIndex shard, protocol::ContainerId container,
+                     std::string_view key, std::string_view value, std::uint32_t checksum,
+                     std::uint64_t charged_bytes) {
   add(shard, {.container = container, .checksum = checksum, .key = key, .value = value},
       charged_bytes);
 }

@@ -38,6 +38,9 @@ class WriteBatch {
   /// The key and the value must be within the limits in object.hpp.
   void put(protocol::ShardIndex shard, protocol::ContainerId container, std::string_view key,
            std::string_view value, std::uint64_t charged_bytes);
+  /// The same, for a caller that has the `object_checksum`.
+  void put(protocol::ShardIndex shard, protocol::ContainerId container, std::string_view key,
+           std::string_view value, std::uint32_t checksum, std::uint64_t charged_bytes);
   void erase(protocol::ShardIndex shard, protocol::ContainerId container, std::string_view key);
 
   /// Both are also valid after a move, which leaves an empty batch that can be filled again.

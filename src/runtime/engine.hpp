@@ -67,7 +67,7 @@ class Engine final : private Job {
   const MemoryLimit limit_;
   Store store_;
   Evictor evictor_;
-  FetchPool fetches_;
+  alignas(kCacheLineBytes) FetchPool fetches_;
   const std::size_t write_back_allowance_;
   const int most_helpers_;
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};

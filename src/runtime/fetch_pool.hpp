@@ -8,6 +8,7 @@
 
 #include "base/spin_lock.hpp"
 #include "client/reader/read.hpp"
+#include "runtime/memory/lookahead.hpp"
 
 namespace farheap::runtime {
 
@@ -15,8 +16,7 @@ class Space;
 
 struct alignas(kCacheLineBytes) Fetch : client::Read {
   Space* space = nullptr;
-  /// Changes when waiters should look at the index again.
-  std::atomic<std::uint32_t> generation{0};
+  FetchEnd end;
 };
 
 inline Fetch& as_fetch(client::Read& read) {
@@ -34,8 +34,9 @@ class FetchPool {
     constexpr std::uint32_t kStretch = 128;
     thread_local std::uint32_t turn = 0;
     const std::uint32_t start = thread_number * kStretch;
-    prefetch_for_write(&at(start + ((turn + 2) % kStretch)));
-    prefetch_for_write(&at(start + ((turn + 2) % kStretch)).generation);
+    const Fetch& later = at(start + ((turn + 8) % kStretch));
+    prefetch_for_write(&later);
+    prefetch_for_write(&later.end);
     for (std::uint32_t tries = 0; tries < fetches_.size(); ++tries) {
       Fetch& fetch = at(start + (tries < kStretch ? ++turn % kStretch : tries));
       std::uint32_t free = 0;

@@ -201,6 +201,26 @@ TEST_F(HashMapTest, IterationSeesEachLastingEntryOnceWhileTheLoopChangesTheMap) 
   EXPECT_EQ(map.get(3), "after");
 }
 
+TEST_F(HashMapTest, ForEachReadyVisitsEachKeyOnceAndLocalOnesFirst) {
+  auto map = heap().root<HashMap<std::uint64_t, std::uint64_t>>("map");
+  for (const std::size_t count : {0, 1, 40, 64, 65, 200}) {
+    std::vector<std::uint64_t> keys(count);
+    std::iota(keys.begin(), keys.end(), count * 1000);
+    for (const std::uint64_t key : keys) map.put(key, key);
+    for (std::size_t i = 0; i < count; i += 3) map.ref(keys[i]).evict();
+
+    std::vector<std::size_t> order;
+    map.for_each_ready(keys, [&](std::size_t i) {
+      order.push_back(i);
+      map.update(keys[i], [](std::uint64_t& value) { ++value; });
+    });
+    ASSERT_EQ(order.size(), count);
+    for (const std::uint64_t key : keys) EXPECT_EQ(map.get(key), key + 1);
+    order.resize(std::min<std::size_t>(count, 64));
+    EXPECT_TRUE(std::ranges::is_partitioned(order, [](std::size_t i) { return i % 3 != 0; }));
+  }
+}
+
 TEST_F(HashMapTest, CountersFromManyThreadsLoseNoUpdateAndAreNeverTorn) {
   using Counter = std::array<std::uint64_t, 256>;
   constexpr unsigned kThreads = 6;

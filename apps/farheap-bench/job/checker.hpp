@@ -13,6 +13,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/spin_lock.hpp"
 #include "harness/random.hpp"
 #include "job/content.hpp"
 #include "job/value_sizes.hpp"
@@ -33,7 +34,10 @@ class Checker {
   /// The value to load. It lives in `buffer`.
   std::string_view first_value(std::uint64_t key, std::string& buffer) const;
 
-  void prefetch(std::uint64_t rank) const { __builtin_prefetch(&versions_[slot_of(rank)]); }
+  void prefetch(std::uint64_t rank, bool for_write = false) const {
+    const Version* version = &versions_[slot_of(rank)];
+    for_write ? prefetch_for_write(version) : prefetch_for_read(version);
+  }
   /// Call these two while the store's guard is held. Any number of threads may.
   void read(std::uint64_t rank, std::uint64_t key, std::string_view value) {
     const Version version = version_of(rank).load(std::memory_order_relaxed);

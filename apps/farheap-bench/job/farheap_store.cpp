@@ -6,10 +6,7 @@ namespace farheap::bench {
 
 void FarheapStore::serve(Batch& batch, Checker& checker) {
   const Access access = batch.fetch == Batch::Fetch::kOnce ? Access::kOnce : Access::kNormal;
-  if (batch.fetch != Batch::Fetch::kInTurn) {
-    table_.prefetch({batch.keys.data(), batch.size}, access);
-  }
-  for (std::size_t i = 0; i < batch.size; ++i) {
+  const auto visit = [&](std::size_t i) {
     if (batch.writes(i)) {
       auto value = table_.find_for_write(batch.keys[i], access);
       value ? batch.modify(checker, i, *value) : checker.missing(batch.ranks[i]);
@@ -17,6 +14,11 @@ void FarheapStore::serve(Batch& batch, Checker& checker) {
       const auto value = table_.find(batch.keys[i], access);
       value ? batch.read(checker, i, *value) : checker.missing(batch.ranks[i]);
     }
+  };
+  if (batch.fetch == Batch::Fetch::kInTurn) {
+    for (std::size_t i = 0; i < batch.size; ++i) visit(i);
+  } else {
+    table_.for_each_ready({batch.keys.data(), batch.size}, visit, access);
   }
 }
 

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/mapping.hpp"
-#include "job/spin_lock.hpp"
+#include "base/spin_lock.hpp"
 #include "job/store.hpp"
 
 namespace farheap::bench {

@@ -8,12 +8,12 @@
 #include <future>
 #include <vector>
 
+#include "base/spin_lock.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
 #include "harness/cpus.hpp"
 #include "harness/histogram.hpp"
 #include "job/checker.hpp"
-#include "job/spin_lock.hpp"
 
 namespace farheap::bench {
 

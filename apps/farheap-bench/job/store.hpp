@@ -12,7 +12,7 @@
 
 namespace farheap::bench {
 
-/// Accesses to be made in order.
+/// Accesses that a store may make in any order, unless it is to fetch them in turn.
 struct Batch {
   static constexpr std::size_t kMaxKeys = 64;
   enum class Fetch : std::uint8_t {

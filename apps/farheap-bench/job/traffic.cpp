@@ -36,8 +36,9 @@ std::uint64_t Traffic::access(Random& random, std::size_t keys, Batch::Fetch fet
   batch.fetch = fetch;
   while (batch.size < keys) {
     const std::uint64_t rank = zipf_.draw(random);
-    checker_.prefetch(rank);
-    batch.add(rank, random.unit() < write_share_);
+    const bool write = random.unit() < write_share_;
+    checker_.prefetch(rank, write);
+    batch.add(rank, write);
   }
   store_.serve(batch, checker_);
   return batch.digest;

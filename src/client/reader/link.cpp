@@ -33,6 +33,8 @@ constexpr Duration kAttendanceTime = 12us;
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kPatienceSlack = 50us;
 
+constinit thread_local const char this_thread_mark = 0;
+
 transport::ReceiveBuffer& receive_buffer() { return per_thread<transport::ReceiveBuffer>(); }
 
 template <class T>
@@ -57,45 +59,68 @@ Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& own
 }
 
 bool Link::enqueue(Read& read) {
+  Inbox& inbox = inboxes_[read.lane % kInboxes];
   if (!read.bulk) {
-    const std::lock_guard lock(inbox_.lock);
-    const std::uint8_t count = inbox_.count.load(std::memory_order_relaxed);
-    if (!inbox_.closed && count < inbox_.reads.size()) {
-      inbox_.reads[count] = &read;
-      inbox_.count.store(count + 1, std::memory_order_relaxed);
+    const std::lock_guard lock(inbox.lock);
+    const std::uint8_t count = inbox.count.load(std::memory_order_relaxed);
+    if (!inbox.closed && count < inbox.reads.size()) {
+      inbox.reads[count] = &read;
+      inbox.count.store(count + 1, std::memory_order_relaxed);
       return true;
     }
   }
   const std::lock_guard lock(lock_);
   if (closed_) return false;
-  drain_inbox();
+  drain(inbox);
   (read.bulk ? bulk_ : urgent_).reads.push_back(&read);
   publish_state();
   return true;
 }
 
-void Link::drain_inbox() {
-  const std::lock_guard lock(inbox_.lock);
-  for (const Read* read : std::span(inbox_.reads).first(inbox_.count)) prefetch_for_read(read);
-  urgent_.reads.insert(urgent_.reads.end(), inbox_.reads.begin(),
-                       inbox_.reads.begin() + inbox_.count);
-  inbox_.count.store(0, std::memory_order_relaxed);
-  inbox_.closed = closed_;
+bool Link::has_mail() const {
+  unsigned count = 0;  // With no early exit, the loads overlap.
+  for (const Inbox& inbox : inboxes_) count += inbox.count.load(std::memory_order_relaxed);
+  return count != 0;
+}
+
+void Link::drain_inboxes() {
+  const auto is_due = [this](const Inbox& inbox) {
+    return closed_ || inbox.count.load(std::memory_order_relaxed) != 0;
+  };
+  for (const Inbox& inbox : inboxes_) {
+    if (is_due(inbox)) prefetch_for_write(&inbox);
+  }
+  for (Inbox& inbox : inboxes_) {
+    if (is_due(inbox)) drain(inbox);
+  }
+}
+
+void Link::drain(Inbox& inbox) {
+  const std::lock_guard lock(inbox.lock);
+  for (Read* read : std::span(inbox.reads).first(inbox.count)) {
+    prefetch_for_read(read);
+    urgent_.reads.push_back(read);
+  }
+  inbox.count.store(0, std::memory_order_relaxed);
+  inbox.closed = closed_;
 }
 
 bool Link::is_due_to_send(Instant now) const {
   return now >= send_at_.load(std::memory_order_relaxed) ||
-         (now >= open_at_.load(std::memory_order_relaxed) &&
-          inbox_.count.load(std::memory_order_relaxed) != 0);
+         (now >= open_at_.load(std::memory_order_relaxed) && has_mail());
+}
+
+bool Link::is_attended_by_other(Instant now) const {
+  return now < attended_until_.load(std::memory_order_relaxed) &&
+         attendant_.load(std::memory_order_relaxed) != &this_thread_mark;
 }
 
 // A link that stays with one thread keeps its socket and cipher in that core's cache.
 bool Link::attend(Instant now) {
-  static thread_local const char self = 0;
   const Instant until = attended_until_.load(std::memory_order_relaxed);
-  if (attendant_.load(std::memory_order_relaxed) != &self) {
+  if (attendant_.load(std::memory_order_relaxed) != &this_thread_mark) {
     if (now < until) return false;
-    attendant_.store(&self, std::memory_order_relaxed);
+    attendant_.store(&this_thread_mark, std::memory_order_relaxed);
   }
   if (now + kAttendanceTime / 2 >= until)
     attended_until_.store(now + kAttendanceTime, std::memory_order_relaxed);
@@ -103,6 +128,7 @@ bool Link::attend(Instant now) {
 }
 
 bool Link::poll(Instant now) {
+  if (is_attended_by_other(now)) return false;
   if (!has_work_.load(std::memory_order_relaxed) && !is_due_to_send(now)) return false;
   if (!attend(now)) return false;
   std::size_t replies = 0;
@@ -120,7 +146,9 @@ bool Link::poll(Instant now) {
 }
 
 void Link::send_ready(Instant now) {
-  if (!is_due_to_send(now) || !attend(now) || !send_lock_.try_lock()) return;
+  if (is_attended_by_other(now) || !is_due_to_send(now) || !attend(now)) return;
+  prefetch_for_write(&lock_);
+  if (!send_lock_.try_lock()) return;
   const std::lock_guard lock(send_lock_, std::adopt_lock);
   RequestBuffer buffer;
   do {
@@ -155,7 +183,7 @@ Link::Queue* Link::queue_to_send(Instant now) {
 
 std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   const std::lock_guard lock(lock_);
-  drain_inbox();
+  drain_inboxes();
   Queue* queue = closed_ ? nullptr : queue_to_send(now);
   if (queue == nullptr) {
     publish_state();
@@ -224,12 +252,21 @@ void Link::on_reply(std::string_view reply, Instant now) {
   if (!parser.valid() || !settle_request(parser, reply.size(), now, reads)) return;
   for (const Read* read : reads) prefetch_for_write(read);
   for (const Read* read : reads) sink_.expect(*read);
+  Answers answers;
   bool intact = true;
-  for (Read* read : reads) {
+  for (Read*& read : reads) {
     protocol::ReadItem item;
     intact = intact && parser.next(item);
     if (!intact) item = {.status = protocol::ReadStatus::kNotServed};
-    deliver(*read, item, now);
+    if (item.status != protocol::ReadStatus::kDeferred) {
+      judge(*read, item, answers);
+    } else if (Read& again = *std::exchange(read, nullptr); !enqueue(again)) {
+      owner_.reroute(again, this);
+    }
+  }
+  sink_.answered(answers, now);
+  for (Read* read : reads) {
+    if (read != nullptr) read->release();
   }
 }
 
@@ -268,23 +305,17 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
   return known;
 }
 
-void Link::deliver(Read& read, const protocol::ReadItem& item, Instant now) {
+void Link::judge(Read& read, const protocol::ReadItem& item, Answers& answers) {
   using protocol::ReadStatus;
-  if (item.status == ReadStatus::kDeferred) {
-    if (!enqueue(read)) owner_.reroute(read, this);
-    return;
-  }
   const bool found = item.status == ReadStatus::kFound;
   const bool corrupt = found && protocol::object_checksum(read.hash, item.value) != item.checksum;
   if (corrupt) sink_.corrupt(server_, read);
-  if (read.claim()) {
-    if ((found && !corrupt) || item.status == ReadStatus::kAbsent) {
-      sink_.answered(read, found, item.value, now);
-    } else {
-      sink_.needs_stream(read, item.large_bytes);
-    }
+  if (!read.claim()) return;
+  if ((found && !corrupt) || item.status == ReadStatus::kAbsent) {
+    answers.push_back({&read, found, item.value});
+  } else {
+    sink_.needs_stream(read, item.large_bytes);
   }
-  read.release();
 }
 
 void Link::leave_window(const Request& request) {
@@ -293,7 +324,7 @@ void Link::leave_window(const Request& request) {
 }
 
 void Link::take_queued(Reads& out) {
-  drain_inbox();
+  drain_inboxes();
   for (Queue* queue : {&urgent_, &bulk_}) {
     out.insert(out.end(), queue->reads.begin() + static_cast<std::ptrdiff_t>(queue->head),
                queue->reads.end());

@@ -47,11 +47,12 @@ class Link {
 
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read);
-  void prefetch_inbox() const { prefetch_for_write(&inbox_); }
-  bool has_work() const {
-    return has_work_.load(std::memory_order_relaxed) ||
-           inbox_.count.load(std::memory_order_relaxed) != 0;
+  void prefetch_inbox(std::uint32_t lane) const {
+    prefetch_for_write(&inboxes_[lane % kInboxes]);
+    prefetch_state();
   }
+  void prefetch_state() const { prefetch_for_read(&has_work_); }
+  bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
   void send_ready(Instant now);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
   bool poll(Instant now);
@@ -72,6 +73,7 @@ class Link {
   std::atomic<Link*> next{nullptr};
 
  private:
+  static constexpr std::size_t kInboxes = 8;
   static constexpr std::size_t kSlots = 32;
   static constexpr std::uint32_t kAllSlots = ~std::uint32_t{0};
 
@@ -100,13 +102,14 @@ class Link {
     std::uint32_t mean_item_bytes = 0;
     Instant last_sent;
   };
-  /// Where ordinary reads are dropped off. It is all that most misses touch of a link.
+  /// Where one lane's ordinary reads are dropped off. It is all that most misses touch of a link.
   struct alignas(kCacheLineBytes) Inbox {
     SpinLock lock;
     bool closed = false;
     std::atomic<std::uint8_t> count{0};
-    std::array<Read*, 31> reads{};
+    std::array<Read*, 7> reads{};
   };
+  using Answers = absl::InlinedVector<Answer, 32>;
   using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
 
   std::string_view take_request(Instant now, RequestBuffer& buffer);
@@ -114,13 +117,16 @@ class Link {
   Instant bulk_may_go_at() const;
   Queue* queue_to_send(Instant now);
   bool is_due_to_send(Instant now) const;
-  void drain_inbox();
+  bool has_mail() const;
+  void drain_inboxes();
+  void drain(Inbox& inbox);
   void adapt_gathering(std::size_t reads, Duration since_last);
+  bool is_attended_by_other(Instant now) const;
   bool attend(Instant now);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);
-  void deliver(Read& read, const protocol::ReadItem& item, Instant now);
+  void judge(Read& read, const protocol::ReadItem& item, Answers& answers);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
   void leave_window(const Request& request);
@@ -149,7 +155,7 @@ class Link {
   std::atomic<const void*> attendant_{nullptr};
   std::atomic<Instant> attended_until_{};
 
-  Inbox inbox_;
+  std::array<Inbox, kInboxes> inboxes_;
   alignas(kCacheLineBytes) SpinLock send_lock_;
 
   alignas(kCacheLineBytes) SpinLock receive_lock_;

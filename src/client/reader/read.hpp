@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -24,10 +25,18 @@ struct Read {
   std::atomic<std::uint8_t> retries{0};
   /// Part of a scan: it gives way to other reads.
   bool bulk = false;
+  /// Threads that differ here mostly queue their reads without meeting.
+  std::uint8_t lane = 0;
   protocol::ContainerId container = 0;
   std::uint64_t hash = 0;
   Instant started;
   std::string key;
+};
+
+struct Answer {
+  Read* read;
+  bool exists;
+  std::string_view value;
 };
 
 /// Called on any thread that polls. Each read gets one `answered` or one `needs_stream`.
@@ -37,7 +46,7 @@ class ReadSink {
 
   /// A hint that `answered` is about to be called.
   virtual void expect(const Read& read) = 0;
-  virtual void answered(Read& read, bool exists, std::string_view value, Instant now) = 0;
+  virtual void answered(std::span<const Answer> answers, Instant now) = 0;
   /// `value_bytes` is zero if it is not known.
   virtual void needs_stream(Read& read, std::size_t value_bytes) = 0;
   virtual void corrupt(protocol::ServerId server, const Read& read) = 0;

@@ -56,12 +56,12 @@ void Reader::set_routes(const ReadRoutes& routes) {
   if (!dropped.empty()) send_ready(Clock::now());
 }
 
-void Reader::expect(std::uint64_t hash) const {
+void Reader::expect(std::uint64_t hash, std::uint32_t lane) const {
   const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()));
   const Copy* copy = shards_[shard].front().load(std::memory_order_acquire);
   const Link* link =
       copy != nullptr ? copy->links.front().load(std::memory_order_acquire) : nullptr;
-  if (link != nullptr) link->prefetch_inbox();
+  if (link != nullptr) link->prefetch_inbox(lane);
 }
 
 void Reader::reroute(Read& read, const Link* avoid) {
@@ -130,6 +130,7 @@ void Reader::send_ready(Instant now) {
 }
 
 bool Reader::poll(Instant now) {
+  for (Link* link = open_links_; link != nullptr; link = link->next) link->prefetch_state();
   bool replied = false;
   for (Link* link = open_links_; link != nullptr; link = link->next) {
     if (link->poll(now)) {

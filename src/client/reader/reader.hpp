@@ -24,7 +24,7 @@ class Reader final : private LinkOwner {
   /// Takes over one reference to the read. It leaves with the next `send_ready` or `poll`.
   void enqueue(Read& read) { reroute(read, nullptr); }
   /// A hint that a read with this hash is about to be queued.
-  void expect(std::uint64_t hash) const;
+  void expect(std::uint64_t hash, std::uint32_t lane) const;
   void send_ready(Instant now);
   /// True if any reply came.
   bool poll(Instant now);

@@ -45,8 +45,8 @@ void ObjectSpace::erase_last(std::string_view key) const {
   space_->overwrite(key, std::nullopt, Access::kOnce).erase_last();
 }
 
-void ObjectSpace::prefetch(std::span<const std::string_view> keys, Access access) const {
-  space_->prefetch(keys, access);
+std::uint64_t ObjectSpace::prefetch(std::span<const std::string_view> keys, Access access) const {
+  return space_->prefetch(keys, access);
 }
 
 bool ObjectSpace::is_local(std::string_view key) const { return space_->is_local(key); }

@@ -1,6 +1,7 @@
 #include "runtime/heap/barrier.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <chrono>
@@ -8,6 +9,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -22,7 +24,8 @@ constexpr Duration kLongestHold = 200ms;
 // The list of held erasures lies outside the budget, so it is kept to a small share of it.
 constexpr std::size_t kBudgetBytesPerHeldErasure = 8192;
 constexpr std::size_t kEntriesPerTurn = 256;
-constexpr std::size_t kPrefetchDistance = 6;
+constexpr std::size_t kEntriesPerCopy = 16;
+constexpr std::size_t kBytesPerCopy = 32 * kKiB;
 
 }  // namespace
 
@@ -138,31 +141,44 @@ void Barrier::save_dirty() {
 // Saves and removes entries until the outbox is full. True if none is left.
 bool Barrier::save_some(std::vector<Entry*>& entries, std::vector<Object>& later) {
   Store& store = heap_.engine().store();
+  std::span<Entry*> left = entries;
+  for (std::size_t fetched = 0; !left.empty() && heap_.outbox().has_room(false);) {
+    const std::size_t ahead = entries.size() - left.size() + (2 * kEntriesPerCopy);
+    for (; fetched < std::min(ahead, entries.size()); ++fetched) {
+      prefetch_for_write(&entries[fetched]->state);
+      Whereabouts{entries[fetched], Whereabouts::kUsualBytes}.prefetch(false);
+      store.dirty.prefetch(*entries[fetched]);
+    }
+    left = left.subspan(save_few(left.first(std::min(left.size(), kEntriesPerCopy)), later));
+  }
+  entries.erase(entries.begin(), entries.end() - std::ssize(left));
+  return entries.empty();
+}
+
+// Returns how many it dealt with. Entries that are being written go to `later`.
+std::size_t Barrier::save_few(std::span<Entry*> entries, std::vector<Object>& later) {
+  Store& store = heap_.engine().store();
   const HazardScope hazard(Scheduler::pins().lookup_slot());
-  const auto prefetch = [&](std::size_t i) {
-    if (i >= entries.size()) return;
-    entries[i]->prefetch_blind(true);
-    store.dirty.prefetch(*entries[i]);
-  };
-  for (std::size_t i = 0; i < kPrefetchDistance; ++i) prefetch(i);
+  absl::InlinedVector<Resident, kEntriesPerCopy> shared;
+  Space* space = nullptr;
   std::size_t done = 0;
-  for (; done < entries.size(); ++done) {
-    prefetch(done + kPrefetchDistance);
+  for (std::size_t bytes = 0; done < entries.size() && bytes < kBytesPerCopy; ++done) {
     Entry& entry = *entries[done];
     hazard.slot().exchange(&entry);
     if (!store.dirty.contains(entry) || store.group_of(entry) != &heap_) continue;
-    auto& space = static_cast<Space&>(store.owner_of(entry));  // NOLINT(*-static-cast-downcast)
-    if (!space.is_flushed()) continue;
-    if (!heap_.outbox().has_room(false)) break;
+    space = &static_cast<Space&>(store.owner_of(entry));  // NOLINT(*-static-cast-downcast)
+    if (!space->is_flushed()) continue;
     if (try_share(entry)) {
-      space.save(entry, space.hash(entry.key()), Outbox::Order::kOrdinary, true);
-      unshare(entry);
+      entry.whereabouts().prefetch(false);
+      shared.push_back({&entry, space->hash(entry.key())});
+      bytes += entry.bytes();
     } else {
-      later.push_back({&space, std::string(entry.key())});
+      later.push_back({space, std::string(entry.key())});
     }
   }
-  entries.erase(entries.begin(), entries.begin() + static_cast<std::ptrdiff_t>(done));
-  return entries.empty();
+  if (!shared.empty()) space->save(shared);
+  for (const Resident& each : shared) unshare(*each.entry);
+  return done;
 }
 
 void Barrier::save_listed(std::vector<Object> objects, std::uint32_t wanted_state) {

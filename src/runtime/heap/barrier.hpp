@@ -9,6 +9,7 @@
 #include <exception>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,7 @@ class Barrier {
   std::vector<Object> run_attachments();
   void save_dirty();
   bool save_some(std::vector<Entry*>& entries, std::vector<Object>& later);
+  std::size_t save_few(std::span<Entry*> entries, std::vector<Object>& later);
   void save_listed(std::vector<Object> objects, std::uint32_t wanted_state);
   bool try_save_listed(const Object& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);

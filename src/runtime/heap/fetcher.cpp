@@ -12,16 +12,14 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kRememberedFailures = 64;
+constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
 
 }  // namespace
 
 void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access access) {
   const Instant now = Clock::now();
-  auto& expected = Scheduler::pins().expected;
-  expected.clear();
-  for (const Wanted& object : objects) reader_.expect(object.hash);
+  Scheduler::pins().lookahead().clear();
   for (const Wanted& object : objects) {
-    if (expected.size() < PinTable::kMostExpected) expected.push_back(object.hash);
     if (start(space, object, access, now) == Start::kNoFetchFree) break;
   }
   reader_.send_ready(now);
@@ -38,6 +36,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
 
   std::uint64_t content = store_.index.peek(hash);
   if (!Index::is_fetch(content)) {
+    Scheduler::pins().lookahead().clear();
     Start started = start(space, {key, hash}, access, now);
     reader_.send_ready(now);
     engine_.help_if_behind(now);
@@ -51,33 +50,39 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
     const Index::Slot* slot = find(partition, space.index(), key);
     content = slot != nullptr ? slot->load() : 0;
   }
-  if (Index::is_fetch(content)) {
-    const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
-    const std::uint32_t generation = fetch.generation.load();
-    if (store_.index.contains(hash, content)) {
-      const auto ended = [&] {
-        return fetch.generation.load(std::memory_order_acquire) != generation;
-      };
-      // A waiter polls for itself, so the background thread is needed only once it gives up.
-      if (!wait({ended, &reader_, patience.deadline})) engine_.background().keep_awake(heap_);
-    }
-  }
-  warm_arrivals();
+  if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, patience.deadline);
   if (failure_serial_.load() != failures_before) throw_if_failed(hash, failures_before);
 }
 
-// Another thread has probably installed them, so they lie in its cache. Loading them together costs
-// two transfers' time, and not two for each.
-void Fetcher::warm_arrivals() {
-  auto& expected = Scheduler::pins().expected;
-  for (const std::uint64_t hash : expected) store_.index.prefetch(hash);
-  const auto arrived = std::ranges::remove_if(expected, [this](std::uint64_t hash) {
-    const std::uint64_t content = store_.index.peek(hash);
-    if (content != 0 && !Index::is_fetch(content))
-      store_.index.entry_of(content)->prefetch_blind(true);
-    return !Index::is_fetch(content);
-  });
-  expected.erase(arrived.begin(), arrived.end());
+void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now,
+                             Instant deadline) {
+  const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
+  const std::uint32_t generation = fetch.end.generation();
+  if (!store_.index.contains(hash, content)) return;
+  const auto ended = [&] { return fetch.end.has_come_since(generation); };
+  const std::span upcoming = Scheduler::pins().lookahead().from(hash);
+  // A busy thread does best to come back to a task once, when all that it asked for is there.
+  if (upcoming.size() > 1 && Scheduler::of_this_thread().has_other_tasks()) {
+    const auto all_ended = [&] {
+      return ended() && std::ranges::all_of(upcoming, &Lookahead::Fetching::has_ended);
+    };
+    wait({all_ended, &reader_, std::min(deadline, now + kWaitForWholeBatch)});
+  }
+  // A waiter polls for itself, so the background thread is needed only once it gives up.
+  if (!wait({ended, &reader_, deadline})) engine_.background().keep_awake(heap_);
+  warm(upcoming);
+}
+
+// Another core has probably installed them. Loading them together takes the time of one transfer.
+void Fetcher::warm(std::span<const Lookahead::Fetching> arrivals) {
+  for (const Lookahead::Fetching& each : arrivals) {
+    if (!each.has_ended()) continue;
+    const Whereabouts whereabouts = each.end->whereabouts();
+    if (whereabouts.entry == nullptr) continue;
+    store_.index.prefetch(each.hash);
+    whereabouts.prefetch(true);
+    store_.dirty.prefetch(*whereabouts.entry);
+  }
 }
 
 Index::Slot* Fetcher::find(const Index::Locked& partition, SpaceIndex space, std::string_view key) {
@@ -89,17 +94,19 @@ Index::Slot* Fetcher::find(const Index::Locked& partition, SpaceIndex space, std
 }
 
 Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access, Instant now) {
-  const PinTable& pins = Scheduler::pins();
+  PinTable& pins = Scheduler::pins();
   Fetch* fetch = engine_.fetches().try_take(pins.thread().thread_number());
   if (fetch == nullptr) return Start::kNoFetchFree;
   fetch->claimed.store(false, std::memory_order_relaxed);
   fetch->retries.store(0, std::memory_order_relaxed);
+  fetch->lane = static_cast<std::uint8_t>(pins.thread().thread_number());
   fetch->bulk = access == Access::kOnce;
   fetch->container = space.id();
   fetch->hash = object.hash;
   fetch->started = now;
   fetch->key.assign(object.key);
   fetch->space = &space;
+  const std::uint32_t generation = fetch->end.generation();
   for (;; engine_.grow_index()) {
     Index::Locked partition(store_.index, object.hash);
     if (find(partition, space.index(), object.key) != nullptr) {
@@ -109,8 +116,9 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
     const std::uint32_t number = engine_.fetches().number_of(*fetch);
     if (partition.insert(Index::content_of_fetch(number, object.hash))) break;
   }
+  pins.lookahead().add({object.hash, &fetch->end, generation});
   space.counters(pins).misses.fetch_add(1, std::memory_order_relaxed);
-  fetch->retain();
+  fetch->references.store(2, std::memory_order_relaxed);  // The index's, and the reader's.
   reader_.enqueue(*fetch);
   return Start::kStarted;
 }
@@ -125,7 +133,7 @@ bool Fetcher::insert_over_fetch(Entry& entry, std::uint64_t hash) {
       continue;
     }
     if (!Index::is_fetch(*slot)) return false;
-    ++engine_.fetches().at(Index::fetch_of(slot->exchange(content))).generation;
+    engine_.fetches().at(Index::fetch_of(slot->exchange(content))).end.announce();
     return true;
   }
 }
@@ -143,36 +151,53 @@ Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) 
 void Fetcher::expect(const client::Read& read) {
   store_.index.prefetch_change(read.hash);
   store_.ghosts.prefetch(read.hash);
-  prefetch_for_write(&static_cast<const Fetch&>(read).generation);  // NOLINT(*-downcast)
+  prefetch_for_read(&static_cast<const Fetch&>(read).space);  // NOLINT(*-downcast)
 }
 
-void Fetcher::answered(client::Read& read, bool exists, std::string_view value, Instant now) {
-  Fetch& fetch = as_fetch(read);
-  pause_point("fetch.answered");
-  if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
-    install(fetch, *entry, exists, value, now);
-  } else {
-    needs_stream(read, std::max<std::size_t>(value.size(), 1));  // That path can wait for room.
+void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
+  absl::InlinedVector<Arrival, 32> arrivals;
+  for (const auto& [read, exists, value] : answers) {
+    Fetch& fetch = as_fetch(*read);
+    pause_point("fetch.answered");
+    if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
+      arrivals.push_back(put_in_index(fetch, *entry, exists, value));
+    } else {
+      needs_stream(fetch, std::max<std::size_t>(value.size(), 1));  // That path can wait for room.
+    }
   }
+  announce(arrivals, now);
 }
 
 void Fetcher::install(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
                       Instant now) {
+  announce(std::array{put_in_index(fetch, entry, exists, value)}, now);
+}
+
+Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
+                                       std::string_view value) {
   value.copy(entry.value_data(), value.size());
-  fetch.space->counters(Scheduler::pins())
-      .miss_ns.fetch_add((now - fetch.started).count(), std::memory_order_relaxed);
-  {
-    const Index::Locked partition(store_.index, fetch.hash);
-    const std::uint32_t number = engine_.fetches().number_of(fetch);
-    if (Index::Slot* slot = partition.find_content(Index::content_of_fetch(number, fetch.hash))) {
-      entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);
-      slot->store(store_.index.content_of(entry, fetch.hash), std::memory_order_release);
-    } else {
-      Store::discard(entry);
-    }
+  const Arrival arrival{&fetch, entry.whereabouts()};
+  const Index::Locked partition(store_.index, fetch.hash);
+  const std::uint32_t number = engine_.fetches().number_of(fetch);
+  if (Index::Slot* slot = partition.find_content(Index::content_of_fetch(number, fetch.hash))) {
+    const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
+    entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);
+    slot->store(content, std::memory_order_release);
+  } else {
+    Store::discard(entry);
   }
-  ++fetch.generation;
-  fetch.release();
+  return arrival;
+}
+
+// Waiters keep taking a fetch's line away, so all are written before any locked instruction.
+void Fetcher::announce(std::span<const Arrival> arrivals, Instant now) {
+  const PinTable& pins = Scheduler::pins();
+  for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
+  for (const auto& [fetch, whereabouts] : arrivals) {
+    add_unshared(fetch->space->counters(pins).miss_ns, (now - fetch->started).count());
+    fetch->end.announce(whereabouts);
+  }
+  for (const Arrival& arrival : arrivals) arrival.fetch->release();
 }
 
 void Fetcher::fail(Fetch& fetch, std::exception_ptr error) {
@@ -188,7 +213,7 @@ void Fetcher::fail(Fetch& fetch, std::exception_ptr error) {
       partition.erase(*slot);
     }
   }
-  ++fetch.generation;
+  fetch.end.announce();
   fetch.release();
 }
 

@@ -15,6 +15,7 @@
 #include "client/reader/reader.hpp"
 #include "farheap/object_space.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 
@@ -33,6 +34,11 @@ class Fetcher final : private client::ReadSink {
 
   Fetcher(OpenHeap& heap, Engine& engine) : heap_(heap), engine_(engine), store_(engine.store()) {}
 
+  /// A hint that `prefetch` is about to be given this object.
+  void expect_start(std::uint64_t hash) const {
+    store_.index.prefetch_change(hash);
+    reader_.expect(hash, Scheduler::pins().thread().thread_number());
+  }
   /// Skips what it cannot start at once.
   void prefetch(Space& space, std::span<const Wanted> objects, Access access);
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
@@ -62,13 +68,20 @@ class Fetcher final : private client::ReadSink {
     /// Budget for the buffers that a large value passes through.
     std::shared_ptr<void> room;
   };
+  struct Arrival {
+    Fetch* fetch;
+    Whereabouts whereabouts;
+  };
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
 
   Start start(Space& space, const Wanted& object, Access access, Instant now);
-  void warm_arrivals();
+  void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline);
+  void warm(std::span<const Lookahead::Fetching> arrivals);
   Index::Slot* find(const Index::Locked& partition, SpaceIndex space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
+  Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value);
+  void announce(std::span<const Arrival> arrivals, Instant now);
   void fail(Fetch& fetch, std::exception_ptr error);
   void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
 
@@ -78,7 +91,7 @@ class Fetcher final : private client::ReadSink {
   void end_stream_read(const StreamRead& read);
 
   void expect(const client::Read& read) override;
-  void answered(client::Read& read, bool exists, std::string_view value, Instant now) override;
+  void answered(std::span<const client::Answer> answers, Instant now) override;
   void needs_stream(client::Read& read, std::size_t value_bytes) override;
   void corrupt(protocol::ServerId server, const client::Read& read) override;
   void silent(protocol::ServerId server) override;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "protocol/checksum.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -35,11 +36,22 @@ bool Outbox::has_room(bool for_eviction) const {
                            std::cmp_less(engine_.write_back_bytes(), allowed));
 }
 
-void Outbox::append(Entry& entry, Source& source, std::uint64_t hash, Order order,
-                    bool only_if_dirty) {
+Outbox::Copy::Copy(const Resident& resident, Source& from)
+    : Resident(resident),
+      source(&from),
+      checksum(protocol::object_checksum(hash, entry->value())) {}
+
+void Outbox::append(std::span<const Copy> copies, Order order, bool only_if_dirty) {
   const std::lock_guard lock(lock_);
+  for (const Copy& copy : copies) {
+    if (!only_if_dirty || copy.entry->has(State::kDirty)) append_locked(copy, order);
+  }
+}
+
+void Outbox::append_locked(const Copy& copy, Order order) {
+  Entry& entry = *copy.entry;
+  Source& source = *copy.source;
   const std::uint32_t state = entry.state.load();
-  if (only_if_dirty && (state & State::kDirty) == 0) return;
   // An older copy in this batch's ordinary part would arrive after this one.
   if (order == Order::kFirst && entry.ticket == open_ticket() && !open_.ordinary.empty()) {
     seal_locked();
@@ -48,12 +60,12 @@ void Outbox::append(Entry& entry, Source& source, std::uint64_t hash, Order orde
   if (open_.bytes() == 0) engine_.background().keep_awake(job_);
 
   client::WriteBatch& part = order == Order::kFirst ? open_.first : open_.ordinary;
-  const protocol::ShardIndex shard = protocol::shard_of(hash, shard_count_);
+  const protocol::ShardIndex shard = protocol::shard_of(copy.hash, shard_count_);
   if ((state & State::kAbsent) != 0) {
     part.erase(shard, source.container, entry.key());
   } else {
     const bool charged = (state & State::kCharged) != 0;
-    part.put(shard, source.container, entry.key(), entry.value(),
+    part.put(shard, source.container, entry.key(), entry.value(), copy.checksum,
              charged ? protocol::footprint(entry.key().size(), entry.value_bytes()) : 0);
   }
   entry.ticket.store(open_ticket(), std::memory_order_relaxed);

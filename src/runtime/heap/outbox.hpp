@@ -10,6 +10,7 @@
 #include <deque>
 #include <exception>
 #include <functional>
+#include <span>
 
 #include "client/heap_session.hpp"
 #include "client/write_batch.hpp"
@@ -29,6 +30,14 @@ class Outbox {
     std::atomic<std::int64_t> cleaned_bytes{0};
   };
 
+  /// A pinned entry, and what can be worked out about it before the outbox is locked.
+  struct Copy : Resident {
+    Copy(const Resident& resident, Source& from);
+
+    Source* source;
+    std::uint32_t checksum;
+  };
+
   /// `job` is what calls `pump`.
   Outbox(Engine& engine, Job& job, client::HeapSession& session);
   Outbox(const Outbox&) = delete;
@@ -37,8 +46,8 @@ class Outbox {
 
   /// Eviction may use the whole allowance. Other writers leave it a share.
   bool has_room(bool for_eviction) const;
-  /// Copies a pinned entry out, and marks it clean. With `only_if_dirty`, it may do nothing.
-  void append(Entry& entry, Source& source, std::uint64_t hash, Order order, bool only_if_dirty);
+  /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
+  void append(std::span<const Copy> copies, Order order, bool only_if_dirty);
   /// Sends everything so far, and returns the ticket that covers it.
   Ticket seal();
 
@@ -69,6 +78,7 @@ class Outbox {
     bool first_waits = false;
   };
 
+  void append_locked(const Copy& copy, Order order);
   void order_first_copy(bool dirty);
   void seal_locked();
   bool send(Batch& batch);

@@ -2,6 +2,7 @@
 #include "runtime/heap/space.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
 #include <mutex>
@@ -27,12 +28,22 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
       name_(std::move(name)) {}
 
 void Space::save(Entry& entry, std::uint64_t hash, Outbox::Order order, bool only_if_dirty) {
-  heap_.outbox().append(entry, source_, hash, order, only_if_dirty);
+  if (only_if_dirty && !entry.has(State::kDirty)) return;
+  heap_.outbox().append(std::array{Outbox::Copy({&entry, hash}, source_)}, order, only_if_dirty);
 }
 
-bool Space::try_save(Entry& entry, std::uint64_t hash) {
+void Space::save(std::span<const Resident> dirty) {
+  absl::InlinedVector<Outbox::Copy, 32> copies;
+  for (const Resident& each : dirty) {
+    auto& owner = static_cast<Space&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
+    copies.emplace_back(each, owner.source_);
+  }
+  heap_.outbox().append(copies, Outbox::Order::kOrdinary, true);
+}
+
+bool Space::try_save(std::span<const Resident> dirty) {
   if (!heap_.outbox().has_room(true)) return false;
-  save(entry, hash, Outbox::Order::kOrdinary, true);
+  save(dirty);
   return true;
 }
 

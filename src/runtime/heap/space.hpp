@@ -42,7 +42,7 @@ class Space final : public EntryOwner {
   WritePin write(std::string_view key, Access access);
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
   std::optional<ReadPin> read_if_resident(std::string_view key);
-  void prefetch(std::span<const std::string_view> keys, Access access);
+  std::uint64_t prefetch(std::span<const std::string_view> keys, Access access);
 
   /// Pins the key without fetching it, and sets its value. An empty `value` leaves it absent.
   WritePin overwrite(std::string_view key, std::optional<std::string_view> value, Access access);
@@ -70,7 +70,9 @@ class Space final : public EntryOwner {
 
   /// Copies a pinned entry to the outbox.
   void save(Entry& entry, std::uint64_t hash, Outbox::Order order, bool only_if_dirty);
-  bool try_save(Entry& entry, std::uint64_t hash) override;
+  /// The same for pinned, dirty entries of any of the heap's containers.
+  void save(std::span<const Resident> dirty);
+  bool try_save(std::span<const Resident> dirty) override;
   bool is_saved(Ticket ticket) const override;
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;
@@ -118,6 +120,7 @@ class Space final : public EntryOwner {
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
+  std::uint64_t prefetch_batch(std::span<const std::string_view> keys, Access access);
   ReadPin read_any(std::string_view key, Access access);
   static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
   WritePin make_write_pin(PinTable& pins, Pinned pinned);

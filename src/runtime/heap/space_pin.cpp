@@ -131,29 +131,46 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
   }
 }
 
-// Each pass starts the cache misses that the next one needs.
-void Space::prefetch(std::span<const std::string_view> keys, Access access) {
+std::uint64_t Space::prefetch(std::span<const std::string_view> keys, Access access) {
   check_open();
-  std::array<std::uint64_t, kPrefetchBatch> hashes;  // NOLINT(*-member-init)
-  std::array<Fetcher::Wanted, kPrefetchBatch> missing;
-  for (; !keys.empty(); keys = keys.subspan(std::min(keys.size(), kPrefetchBatch))) {
-    const std::size_t count = std::min(keys.size(), kPrefetchBatch);
-    for (std::size_t i = 0; i < count; ++i) {
-      hashes[i] = hash(keys[i]);
-      store_.index.prefetch(hashes[i]);
-    }
-    std::size_t misses = 0;
-    for (std::size_t i = 0; i < count; ++i) {
-      const std::uint64_t content = store_.index.peek(hashes[i]);
-      if (content == 0 && keys[i].size() <= kMaxKeyBytes) {
-        store_.index.prefetch_change(hashes[i]);
-        missing[misses++] = {keys[i], hashes[i]};
-      } else if (content != 0 && !Index::is_fetch(content)) {
-        store_.index.entry_of(content)->prefetch_blind(false);
-      }
-    }
-    if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);
+  const std::uint64_t remote =
+      prefetch_batch(keys.first(std::min(keys.size(), kPrefetchBatch)), access);
+  for (std::size_t at = kPrefetchBatch; at < keys.size(); at += kPrefetchBatch) {
+    prefetch_batch(keys.subspan(at, std::min(keys.size() - at, kPrefetchBatch)), access);
   }
+  return remote;
+}
+
+// Each pass starts the cache misses that a later one needs.
+std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Access access) {
+  // NOLINTBEGIN(*-member-init)
+  std::array<std::uint64_t, kPrefetchBatch> hashes;
+  std::array<std::uint64_t, kPrefetchBatch> resident;
+  std::array<Fetcher::Wanted, kPrefetchBatch> missing;
+  // NOLINTEND(*-member-init)
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    hashes[i] = hash(keys[i]);
+    store_.index.prefetch(hashes[i]);
+  }
+  std::uint64_t remote = 0;
+  std::size_t hits = 0;
+  std::size_t misses = 0;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const std::uint64_t content = store_.index.peek(hashes[i]);
+    if (content != 0 && !Index::is_fetch(content)) {
+      resident[hits++] = content;
+      continue;
+    }
+    remote |= std::uint64_t{1} << i;
+    if (content != 0 || keys[i].size() > kMaxKeyBytes) continue;
+    heap_.fetcher().expect_start(hashes[i]);
+    missing[misses++] = {keys[i], hashes[i]};
+  }
+  for (const std::uint64_t content : std::span(resident).first(hits)) {
+    store_.index.whereabouts_of(content).prefetch(false);
+  }
+  if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);
+  return remote;
 }
 
 bool Space::is_local(std::string_view key) {

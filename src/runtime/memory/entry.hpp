@@ -5,6 +5,7 @@
 // changes. Everything else changes only under the write lock, except where `State` says otherwise.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -57,6 +58,23 @@ struct State {
     if ((state & kFresh) != 0) return state & ~kFresh;
     return (state & kUses) == kUses ? state : state + kUseUnit;
   }
+};
+
+class Entry;
+
+/// Where an entry was, and about how long. It may be gone, so this is only for prefetching.
+struct Whereabouts {
+  /// A guess for when the length is not known.
+  static constexpr std::uint32_t kUsualBytes = 5 * kCacheLineBytes;
+  /// Past this, the processor's own prefetcher has caught on.
+  static constexpr std::uint32_t kMostBytes = 12 * kCacheLineBytes;
+
+  void prefetch(bool for_write) const {
+    prefetch_bytes(reinterpret_cast<const char*>(entry), bytes, for_write);
+  }
+
+  const Entry* entry = nullptr;
+  std::uint32_t bytes = 0;
 };
 
 class Entry {
@@ -114,12 +132,9 @@ class Entry {
     shape_.store((shape() & ~kValueMask) | value_bytes, std::memory_order_release);
   }
 
-  /// Starts loading an entry whose size is not yet known. It need not be protected.
-  void prefetch_blind(bool header_for_write) const {
-    constexpr std::size_t kLines = 5;
-    header_for_write ? prefetch_for_write(&state) : prefetch_for_read(&state);
-    for (std::size_t line = 1; line < kLines; ++line)
-      prefetch_for_read(start() + (line * kCacheLineBytes));
+  Whereabouts whereabouts() const {
+    return {this,
+            static_cast<std::uint32_t>(std::min<std::size_t>(bytes(), Whereabouts::kMostBytes))};
   }
 
   char* start() { return reinterpret_cast<char*>(this); }

@@ -1,5 +1,7 @@
 #include "runtime/memory/evictor.hpp"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <chrono>
 #include <mutex>
@@ -20,8 +22,7 @@ constexpr Duration kUnsavedPatience = 250ms;
 // paces the writers, instead of flushing the hot set out.
 constexpr std::size_t kSetAsideDivisor = 16;
 constexpr std::size_t kSlackDivisor = 64;
-constexpr std::size_t kEntriesPerStep = 48;
-constexpr std::size_t kPrefetchDistance = 10;
+constexpr std::size_t kEntriesPerStep = 32;
 
 // A survivor pays one use for another turn in the main queue.
 constexpr std::uint32_t after_surviving(std::uint32_t state) {
@@ -31,7 +32,7 @@ constexpr std::uint32_t after_surviving(std::uint32_t state) {
 // Visits entries from `at` until `visit` returns false, and returns where the next one starts.
 template <class Visit>
 char* walk(char* at, const char* end, Visit visit) {
-  constexpr std::size_t kAheadBytes = 2048;
+  constexpr std::size_t kAheadBytes = 4096;
   const char* fetched = at;
   for (bool more = true; more && at < end;) {
     fetched = std::max<const char*>(fetched, at);
@@ -148,33 +149,52 @@ void Evictor::walk_slice(Sweep& sweep) {
       });
 }
 
+// Each pass over the slice starts the cache misses that a later one needs.
 void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
-  const std::size_t end = std::min(sweep.left.size(), sweep.next + kEntriesPerStep);
-  const auto prefetch_header = [&](std::size_t i) {
-    if (i < end) prefetch_for_write(&sweep.left[i].entry->state);
-  };
-  const auto prefetch_rest = [&](std::size_t i) {
-    if (i >= end) return;
-    const auto [entry, hash] = sweep.left[i];
+  const std::size_t count = std::min(sweep.left.size() - sweep.next, kEntriesPerStep);
+  const std::span slice = std::span(sweep.left).subspan(sweep.next, count);
+  sweep.next += count;
+  for (const Resident& resident : slice) prefetch_for_write(&resident.entry->state);
+  for (const auto [entry, hash] : slice) {
     const std::uint32_t state = entry->state.load(std::memory_order_relaxed);
-    if ((state & State::kUses) != 0 && !sweep.promoting) return;
+    if ((state & State::kUses) != 0 && !sweep.promoting) continue;
     if ((state & State::kDirty) != 0) store_.dirty.prefetch(*entry);
-    if ((state & State::kDirty) != 0 && !sweep.promoting) return;
+    if ((state & State::kDirty) != 0 && !sweep.promoting) continue;
     store_.index.prefetch_change(hash);
-    sweep.promoting ? entry->prefetch_blind(true) : store_.ghosts.prefetch(hash);
-  };
-  for (std::size_t i = 0; i < 2 * kPrefetchDistance; ++i) prefetch_header(sweep.next + i);
-  for (std::size_t i = 0; i < kPrefetchDistance; ++i) prefetch_rest(sweep.next + i);
-  for (; sweep.next < end; ++sweep.next) {
-    prefetch_header(sweep.next + (2 * kPrefetchDistance));
-    prefetch_rest(sweep.next + kPrefetchDistance);
-    const Resident resident = sweep.left[sweep.next];
+    sweep.promoting ? entry->whereabouts().prefetch(false) : store_.ghosts.prefetch(hash);
+  }
+  save_dirty(slice, sweep.promoting);
+  for (const Resident resident : slice) {
     const Fate fate = sweep.promoting ? promote(resident, sweep.victim.queue, thread_number)
                                       : evict_if_cold(resident, sweep.victim.queue);
     if (fate == Fate::kGone) continue;
     sweep.fates |= 1U << static_cast<unsigned>(fate);
     sweep.left[sweep.kept++] = resident;
   }
+}
+
+// Saves those that are about to leave, or to move behind a barrier, a heap's worth to a lock.
+void Evictor::save_dirty(std::span<const Resident> slice, bool promoting) {
+  absl::InlinedVector<Resident, kEntriesPerStep> shared;
+  const auto save_shared = [&] {
+    if (!shared.empty()) store_.owner_of(*shared.front().entry).try_save(shared);
+    for (const Resident& each : shared) unshare(*each.entry);
+    shared.clear();
+  };
+  for (const Resident& resident : slice) {
+    Entry& entry = *resident.entry;
+    if (!entry.has(State::kDirty) || (!promoting && entry.has(State::kUses))) continue;
+    if (!try_share(entry)) continue;
+    if (promoting && !store_.owner_of(entry).is_awaited(entry)) {
+      unshare(entry);
+      continue;
+    }
+    if (!shared.empty() && store_.group_of(*shared.front().entry) != store_.group_of(entry)) {
+      save_shared();
+    }
+    shared.push_back(resident);
+  }
+  save_shared();
 }
 
 Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
@@ -224,7 +244,7 @@ Evictor::Fate Evictor::evict_if_cold(const Resident& resident, Queue queue) {
 Evictor::Fate Evictor::evict_locked(const Resident& resident, Queue queue) {
   Entry& entry = *resident.entry;
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty)) owner.try_save(entry, resident.hash);
+  if (entry.has(State::kDirty)) owner.try_save({&resident, 1});
   const bool held = entry.has(State::kHeld);
   if (held || entry.has(State::kDirty) || !owner.is_saved(entry.ticket)) {
     entry.change_locked(0, State::kWriter);
@@ -240,8 +260,7 @@ Evictor::Fate Evictor::promote(const Resident& resident, Queue queue, std::uint3
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty) && owner.is_awaited(entry) &&
-      !owner.try_save(entry, resident.hash)) {
+  if (entry.has(State::kDirty) && owner.is_awaited(entry) && !owner.try_save({&resident, 1})) {
     entry.change_locked(0, State::kWriter);
     return Fate::kUnsaved;
   }

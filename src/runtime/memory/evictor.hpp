@@ -35,10 +35,6 @@ class Evictor {
   void expect_large_object(std::size_t bytes);
 
  private:
-  struct Resident {
-    Entry* entry;
-    std::uint64_t hash;
-  };
   /// A sweep goes through its block once, and then through what is left as often as it must.
   struct Sweep {
     QueuedBlock victim;
@@ -63,6 +59,7 @@ class Evictor {
   SweepPtr advance(SweepPtr sweep, Instant now, std::uint32_t thread_number);
   void walk_slice(Sweep& sweep);
   void settle_slice(Sweep& sweep, std::uint32_t thread_number);
+  void save_dirty(std::span<const Resident> slice, bool promoting);
   SweepPtr end_pass(SweepPtr sweep, Instant now);
   Fate evict_if_cold(const Resident& resident, Queue queue);
   Fate evict_locked(const Resident& resident, Queue queue);
@@ -72,7 +69,7 @@ class Evictor {
 
   Store& store_;
   std::atomic<std::size_t> largest_object_bytes_{0};
-  std::atomic<std::size_t> set_aside_bytes_{0};
+  alignas(kCacheLineBytes) std::atomic<std::size_t> set_aside_bytes_{0};
   std::atomic<std::size_t> under_way_count_{0};
   SpinLock lock_;
   std::deque<SweepPtr> set_aside_;

@@ -28,8 +28,11 @@ std::size_t round_to_huge_pages(std::size_t bytes) {
 
 }  // namespace
 
-Index::Index(char* base, std::size_t budget_bytes)
-    : base_(base),
+Index::Index(std::span<char> memory, std::size_t budget_bytes)
+    : base_(memory.data()),
+      offset_mask_(memory.size() / Entry::kAlignment >> kLengthShift == 0
+                       ? (std::uint64_t{1} << kLengthShift) - 1
+                       : kFetchBit - 1),
       locks_(partitions_for(budget_bytes)),
       partition_mask_(locks_.size() - 1),
       tables_(locks_.size()),
@@ -43,6 +46,14 @@ Index::Index(char* base, std::size_t budget_bytes)
 
 Index::Locked::Locked(Index& index, std::uint64_t hash)
     : index_(index), hash_(hash), lock_(index.locks_[index.partition_of(hash)].lock) {}
+
+Index::Slot& Index::Locked::slot_of(const Entry& entry) const {
+  Slot* slot = find([&](std::uint64_t content) {
+    return !is_fetch(content) && index_.entry_of(content) == &entry;
+  });
+  FARHEAP_CHECK(slot != nullptr);
+  return *slot;
+}
 
 bool Index::Locked::insert(std::uint64_t content) {
   const std::size_t partition = index_.partition_of(hash_);
@@ -89,16 +100,12 @@ void Index::place(Table table, std::uint64_t content) {
 
 void Index::replace(std::uint64_t hash, const Entry& old_entry, const Entry& new_entry) {
   const Locked partition(*this, hash);
-  Slot* slot = partition.find_content(content_of(old_entry, hash));
-  FARHEAP_CHECK(slot != nullptr);
-  slot->store(content_of(new_entry, hash), std::memory_order_release);
+  partition.slot_of(old_entry).store(content_of(new_entry, hash), std::memory_order_release);
 }
 
 void Index::erase(std::uint64_t hash, const Entry& entry) {
   Locked partition(*this, hash);
-  Slot* slot = partition.find_content(content_of(entry, hash));
-  FARHEAP_CHECK(slot != nullptr);
-  partition.erase(*slot);
+  partition.erase(partition.slot_of(entry));
 }
 
 void Index::for_each(std::size_t partition, FunctionRef<void(Entry&)> visit) {

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -22,7 +23,8 @@ namespace farheap::runtime {
 
 class Index {
  public:
-  /// 24 bits of the hash, a bit that marks a fetch, and an entry's offset or a fetch's number.
+  /// 24 bits of the hash, a bit that marks a fetch, and an entry's offset or a fetch's number. If
+  /// offsets leave room, three bits above them give the entry's rough length.
   using Slot = std::atomic<std::uint64_t>;
   static constexpr std::uint32_t kNoFetch = ~std::uint32_t{0};
 
@@ -39,6 +41,8 @@ class Index {
     Slot* find_content(std::uint64_t content) const {
       return find([&](std::uint64_t other) { return other == content; });
     }
+    /// The entry must be in the index.
+    Slot& slot_of(const Entry& entry) const;
     /// False if the partition is too full, and the index must grow first.
     [[nodiscard]] bool insert(std::uint64_t content);
     void erase(Slot& slot);
@@ -49,11 +53,11 @@ class Index {
     std::lock_guard<SpinLock> lock_;
   };
 
-  /// Entries lie at or above `base`.
-  Index(char* base, std::size_t budget_bytes);
+  /// Entries lie within `memory`.
+  Index(std::span<char> memory, std::size_t budget_bytes);
 
   std::uint64_t content_of(const Entry& entry, std::uint64_t hash) const {
-    return tag_of(hash) << kTagShift |
+    return tag_of(hash) << kTagShift | (length_class_of(entry) << kLengthShift & ~offset_mask_) |
            static_cast<std::uint64_t>(entry.start() - base_) / Entry::kAlignment;
   }
   static std::uint64_t content_of_fetch(std::uint32_t fetch, std::uint64_t hash) {
@@ -64,8 +68,11 @@ class Index {
     return static_cast<std::uint32_t>(content);
   }
   Entry* entry_of(std::uint64_t content) const {
-    return reinterpret_cast<Entry*>(base_ + ((content & (kFetchBit - 1)) * Entry::kAlignment) +
+    return reinterpret_cast<Entry*>(base_ + ((content & offset_mask_) * Entry::kAlignment) +
                                     Entry::kStartOffset);
+  }
+  Whereabouts whereabouts_of(std::uint64_t content) const {
+    return {entry_of(content), kLengths[(content & ~offset_mask_) >> kLengthShift & 7U]};
   }
 
   /// Finds the entry, and leaves it in `hazard`. The caller clears that, found or not.
@@ -91,10 +98,17 @@ class Index {
     return probe(hash, [&](const Slot&, std::uint64_t other) { return other == content; }) !=
            nullptr;
   }
-  void prefetch(std::uint64_t hash) const { prefetch_for_read(home_of(hash)); }
+  /// A probe often runs on into the next line, and a change more often.
+  void prefetch(std::uint64_t hash) const {
+    const Slot* home = home_of(hash);
+    prefetch_for_read(home);
+    prefetch_for_read(home + 4);
+  }
   void prefetch_lock(std::uint64_t hash) const { prefetch_for_write(&locks_[partition_of(hash)]); }
   void prefetch_change(std::uint64_t hash) const {
-    prefetch_for_write(home_of(hash));
+    const Slot* home = home_of(hash);
+    prefetch_for_write(home);
+    prefetch_for_write(home + 8);
     prefetch_lock(hash);
   }
 
@@ -116,6 +130,10 @@ class Index {
   static constexpr int kTagShift = 40;
   static constexpr int kTagBits = 24;
   static constexpr std::uint64_t kFetchBit = std::uint64_t{1} << (kTagShift - 1);
+  static constexpr int kLengthShift = kTagShift - 4;
+  /// Class 0 stands for an unknown length.
+  static constexpr std::array<std::uint16_t, 8> kLengths = {
+      Whereabouts::kUsualBytes, 48, 112, 192, 288, 400, 560, Whereabouts::kMostBytes};
 
   struct alignas(kCacheLineBytes) Partition {
     SpinLock lock;
@@ -126,6 +144,13 @@ class Index {
     std::uint32_t size;
   };
 
+  static std::uint64_t length_class_of(const Entry& entry) {
+    const std::size_t bytes = entry.bytes();
+    std::uint64_t length_class = 1;
+    for (std::size_t i = 1; i + 1 < kLengths.size(); ++i)
+      length_class += bytes > kLengths[i] ? 1 : 0;
+    return length_class;
+  }
   // The pool's shards take the hash's top bits.
   static std::uint64_t tag_of(std::uint64_t hash) { return hash & ((1U << kTagBits) - 1); }
   std::size_t partition_of(std::uint64_t hash) const { return hash >> kTagBits & partition_mask_; }
@@ -159,6 +184,7 @@ class Index {
   void resize(std::uint32_t partition_slots);
 
   char* base_;
+  std::uint64_t offset_mask_;
   std::vector<Partition> locks_;
   std::size_t partition_mask_;
   std::vector<std::atomic<std::uint64_t>> tables_;  // The first slot's number, and the size.

@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
+constexpr std::size_t kWarmBytes = 8 * kKiB;
 constexpr std::size_t kProbationPercent = 5;
 constexpr std::size_t kOncePercent = 10;
 // Long enough for whoever fetched an object to use it.
@@ -74,10 +75,10 @@ Entry* Log::try_allocate(Queue queue, Urgency urgency, std::uint32_t thread_numb
     }
     entry = Entry::create(lane.cursor, space, key, value_bytes);
     lane.cursor += bytes;
-    for (std::size_t ahead = 0; ahead < std::min<std::size_t>(bytes, 512);
-         ahead += kCacheLineBytes) {
-      prefetch_for_write(lane.cursor + 1024 - ahead);
-    }
+    // Far enough ahead for a whole reply's objects.
+    const auto left = static_cast<std::size_t>(lane.limit - lane.cursor);
+    const std::size_t fresh = advanced ? kWarmBytes : std::min(bytes, kWarmBytes / 8);
+    if (left >= kWarmBytes) prefetch_bytes(lane.cursor + kWarmBytes - fresh, fresh, true);
   }
   if (advanced) on_taken_();
   return entry;

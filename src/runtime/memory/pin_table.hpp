@@ -4,8 +4,6 @@
 // this table, for an entry whose state word records the pin. Only the holder's thread uses a table.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <bit>
 #include <cstdint>
 #include <functional>
@@ -13,6 +11,7 @@
 
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
+#include "runtime/memory/lookahead.hpp"
 
 namespace farheap::runtime {
 
@@ -24,11 +23,10 @@ class PinTable {
   static constexpr Pin kDeadlock = kBusy - 1;
   static constexpr bool is_pin(Pin pin) { return pin < kDeadlock; }
 
-  static constexpr std::size_t kMostExpected = 16;
-
   explicit PinTable(ThreadHazards& thread) : thread_(thread) {}
 
   ThreadHazards& thread() const { return thread_; }
+  Lookahead& lookahead() { return lookahead_; }
   HazardSlot& lookup_slot() const { return thread_.slots[ThreadHazards::kLookupSlot]; }
   /// The hazard slot in which to look up an entry for `try_read`.
   std::uint32_t read_slot() const {
@@ -80,9 +78,6 @@ class PinTable {
   /// How many of the holder's changes to a copy of an object have thrown, and so were never stored.
   std::uint32_t undone_writes = 0;
 
-  /// The hashes of the holder's latest prefetches that missed. Only a hint.
-  absl::InlinedVector<std::uint64_t, kMostExpected> expected;
-
   Entry& entry(Pin pin) const { return *held_[pin - kFirstCounted].entry; }
   std::uint32_t write_pins() const { return write_pins_; }
   bool holds_any_of(FunctionRef<bool(const Entry&)> matches) const;
@@ -119,6 +114,7 @@ class PinTable {
   const Entry* upgrading_ = nullptr;
   std::vector<std::function<void()>> after_writes_;
   std::vector<std::function<void()>> last_after_writes_;
+  Lookahead lookahead_;
 };
 
 /// Locks an entry for the runtime's own use, if no one at all holds it.

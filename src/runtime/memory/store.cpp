@@ -14,7 +14,7 @@ constexpr std::size_t kMaxSpaces = std::size_t{1} << 22;
 Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
     : arena(budget_bytes),
       log(arena, std::move(on_pressure)),
-      index(arena.whole().begin, budget_bytes),
+      index({arena.whole().begin, arena.whole().bytes}, budget_bytes),
       ghosts(budget_bytes / Entry::kHeaderBytes, arena.pages()),
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
       space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall) {

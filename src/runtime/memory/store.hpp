@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "protocol/object.hpp"
@@ -17,13 +18,18 @@
 
 namespace farheap::runtime {
 
+struct Resident {
+  Entry* entry;
+  std::uint64_t hash;
+};
+
 /// What eviction needs of the container that an entry belongs to. The caller has the entry pinned.
 class EntryOwner {
  public:
   virtual ~EntryOwner() = default;
 
-  /// Queues a dirty entry for the pool, unless too much is queued already.
-  virtual bool try_save(Entry& entry, std::uint64_t hash) = 0;
+  /// Queues dirty entries of this owner's group for the pool, unless too much is queued already.
+  virtual bool try_save(std::span<const Resident> dirty) = 0;
   virtual bool is_saved(Ticket ticket) const = 0;
   /// Whether a barrier is under way that has yet to reach this dirty entry.
   virtual bool is_awaited(const Entry& entry) const = 0;

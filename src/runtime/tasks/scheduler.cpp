@@ -135,6 +135,7 @@ bool Scheduler::run_round(Instant now, client::Reader* reader, bool& replies_due
   if (reader != nullptr) readers.push_back(reader);
   for (const auto& task : waiting_) {
     client::Reader* wanted = task->wait->reader;
+    if (wanted != nullptr) task->pins.lookahead().prefetch_ends();
     if (wanted != nullptr && std::ranges::find(readers, wanted) == readers.end()) {
       readers.push_back(wanted);
     }

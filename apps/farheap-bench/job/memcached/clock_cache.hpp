@@ -11,9 +11,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
 #include "job/memcached/value_pool.hpp"
-#include "job/spin_lock.hpp"
 
 namespace farheap::bench {
 

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/mapping.hpp"
-#include "job/spin_lock.hpp"
+#include "base/spin_lock.hpp"
 
 namespace farheap::bench {
 

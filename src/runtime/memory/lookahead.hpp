@@ -1,0 +1,70 @@
+// The fetches that one task or thread started with its last prefetch, in order.
+//
+// All of it is a hint: for waiting once for the lot, and for loading them into this core's cache
+// together.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "runtime/memory/entry.hpp"
+
+namespace farheap::runtime {
+
+/// The part of a fetch that its waiters poll.
+class FetchEnd {
+ public:
+  std::uint32_t generation() const { return generation_.load(); }
+  bool has_come_since(std::uint32_t earlier) const {
+    return generation_.load(std::memory_order_acquire) != earlier;
+  }
+  Whereabouts whereabouts() const {
+    return {entry_.load(std::memory_order_relaxed), bytes_.load(std::memory_order_relaxed)};
+  }
+
+  /// Sends waiters back to the index. Two who race may count once, which is as good.
+  void announce(Whereabouts whereabouts = {}) {
+    entry_.store(whereabouts.entry, std::memory_order_relaxed);
+    bytes_.store(whereabouts.bytes, std::memory_order_relaxed);
+    add_unshared<std::uint32_t>(generation_, 1);
+  }
+
+ private:
+  std::atomic<std::uint32_t> generation_{0};
+  std::atomic<std::uint32_t> bytes_{0};
+  std::atomic<const Entry*> entry_{nullptr};
+};
+
+class Lookahead {
+ public:
+  struct Fetching {
+    bool has_ended() const { return end->has_come_since(generation); }
+
+    std::uint64_t hash;
+    const FetchEnd* end;
+    std::uint32_t generation;
+  };
+
+  void clear() { fetching_.clear(); }
+  void add(const Fetching& fetching) {
+    if (fetching_.size() < kMostFetches) fetching_.push_back(fetching);
+  }
+  /// The fetch with this hash and those after it, or none.
+  std::span<const Fetching> from(std::uint64_t hash) const {
+    return {std::ranges::find(fetching_, hash, &Fetching::hash), fetching_.end()};
+  }
+  void prefetch_ends() const {
+    for (const Fetching& each : fetching_) prefetch_for_read(each.end);
+  }
+
+ private:
+  static constexpr std::size_t kMostFetches = 16;
+
+  absl::InlinedVector<Fetching, kMostFetches> fetching_;
+};
+
+}  // namespace farheap::runtime
