@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/spin_lock.hpp"
 #include "transport/datagram_socket.hpp"
 #include "transport/link_faults.hpp"
 #include "transport/packet_queue.hpp"
@@ -65,6 +67,24 @@ struct DatagramServer::State {
     return &channel;
   }
 
+  /// With many clients, a channel's state has left the cache by its next request.
+  void prefetch(std::size_t received) {
+    std::array<const ActiveChannel*, kBatch> found;
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < received; ++i) {
+      const auto header = PacketHeader::parse(socket.packet(i));
+      const auto channel = header ? channels.find(header->channel) : channels.end();
+      if (channel == channels.end() || !channel->second.active) continue;
+      found[count] = channel->second.active.get();
+      __builtin_prefetch(channel->second.context);
+      for (std::size_t at = 0; at < sizeof(ActiveChannel); at += kCacheLineBytes) {
+        __builtin_prefetch(reinterpret_cast<const char*>(found[count]) + at);
+      }
+      ++count;
+    }
+    for (const ActiveChannel* active : std::span(found).first(count)) active->opener.prefetch();
+  }
+
   /// `was_delayed` means that the packet has already met its faults.
   void admit(std::span<char> packet, ReturnPath path, bool was_delayed) {
     const auto header = PacketHeader::parse(packet);
@@ -80,6 +100,7 @@ struct DatagramServer::State {
     } else if (const auto message =
                    active.opener.open(header->counter, packet.subspan(kHeaderBytes))) {
       requests.push_back({*message, channel->context, path});
+      active.sealer.prefetch();
       ++counters.requests;
     } else {
       ++counters.rejected;
@@ -137,6 +158,7 @@ std::span<const DatagramRequest> DatagramServer::receive() {
     }
   }
   const std::size_t count = state.socket.receive(kBatch - state.requests.size());
+  state.prefetch(count);
   for (std::size_t i = 0; i < count; ++i)
     state.admit(state.socket.packet(i), state.socket.path(i), false);
   return state.requests;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/system_error.hpp"
 #include "transport/packet.hpp"
@@ -41,6 +42,8 @@ DatagramSocket::DatagramSocket(const Endpoint& address)
       wildcard_(address.is_wildcard()),
       buffers_(kBatch * kRequestSlotBytes, Mapping::Pages::kSmall) {
   grow_buffers(socket_, kServerBufferBytes);
+  // A packet that may be fragmented needs an IP id, from a counter that all cores share.
+  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (wildcard_ && address.family() == AF_INET) set_option(socket_, IPPROTO_IP, IP_PKTINFO, 1);
   if (wildcard_ && address.family() == AF_INET6)
     set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
@@ -132,6 +135,10 @@ std::size_t DatagramSocket::send(std::span<PacketQueue::Entry> trains) {
     const int sent = sendmmsg(socket_.get(), &messages[next], trains.size() - next, 0);
     if (sent > 0) {
       next += sent;
+      continue;
+    }
+    if (errno == EMSGSIZE && !std::exchange(may_fragment_, true)) {
+      set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
       continue;
     }
     PacketQueue::Entry& train = trains[next++];

@@ -40,7 +40,8 @@ class DatagramSocket {
   struct Envelope {
     iovec bytes;
     sockaddr_in6 peer;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr)
+        std::array<char, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec))> control;
   };
 
   void prepare_to_receive(std::size_t index);
@@ -50,6 +51,7 @@ class DatagramSocket {
   FileDescriptor socket_;
   Endpoint endpoint_;
   bool wildcard_;
+  bool may_fragment_ = false;  ///< Once a route has turned out too narrow for a packet.
   Mapping buffers_;
   std::array<Envelope, kBatch> envelopes_{};
   std::array<mmsghdr, kBatch> received_{};

@@ -20,6 +20,8 @@ constexpr Duration kTickInterval = 20ms;
 constexpr Duration kLongestSleep = 2s;
 // Background work serves reads between its slices, but leaves the streams alone for this long.
 constexpr Duration kWorkPerTurn = 30us;
+// While every look finds reads, the streams are polled only this often.
+constexpr Duration kReadsPerTurn = 30us;
 constexpr Duration kUsualStep = 2us;
 // Decrypting this much keeps a read waiting for under 10 us.
 constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 16 * kKiB};
@@ -69,9 +71,10 @@ void Worker::deliver(protocol::ControlMessage message) {
 void Worker::run() {
   pacer_.woke(Clock::now());
   port_watcher_.watch({});
-  while (!stopping_.load(std::memory_order_relaxed)) {
+  for (Instant turn_start; !stopping_.load(std::memory_order_relaxed);) {
     bool worked = look_for_reads();
-    const Instant turn_start = pacer_.now();
+    if (worked && pacer_.now() - turn_start < kReadsPerTurn) continue;
+    turn_start = pacer_.now();
     replica_.tick(turn_start);
     const bool streams_idle = !loop_.run_once(Duration::zero());
     if (!streams_idle) {

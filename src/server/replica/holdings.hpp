@@ -39,7 +39,8 @@ struct alignas(kCacheLineBytes) WorkerCounts {
   Count busy_ns;
 
   /// The upper bounds of the classes of `reads_by_time`. One more class takes the rest.
-  static constexpr std::array kReadTimeBoundsUs{10, 15, 20, 25, 35, 50, 75, 100, 200, 1000, 10'000};
+  static constexpr std::array kReadTimeBoundsUs{10,  15,  20,  25,  35,   50,    75,
+                                                100, 150, 250, 500, 1000, 10'000};
   std::array<Count, kReadTimeBoundsUs.size() + 1> reads_by_time;
   Count read_time_ns;
 };

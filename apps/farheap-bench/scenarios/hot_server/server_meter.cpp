@@ -4,11 +4,13 @@
 #include <curl/curl.h>
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 #include <numeric>
 
 #include "farheap/errors.hpp"
 #include "harness/histogram.hpp"
+#include "server/replica/holdings.hpp"
 
 namespace farheap::bench {
 namespace {
@@ -33,6 +35,19 @@ std::string fetch(const std::string& url) {
   return body;
 }
 
+/// Interpolates within a bucket, as Prometheus does. Each bucket's count includes those before it.
+double quantile_us(const std::vector<double>& buckets, double share) {
+  const auto& bounds = server::WorkerCounts::kReadTimeBoundsUs;
+  const double rank = share * buckets.back();
+  const auto at =
+      static_cast<std::size_t>(std::ranges::lower_bound(buckets, rank) - buckets.begin());
+  if (rank == 0) return 0;
+  if (at == bounds.size()) return bounds.back();
+  const double below = at == 0 ? 0 : buckets[at - 1];
+  return std::lerp(at == 0 ? 0 : bounds[at - 1], bounds[at],
+                   (rank - below) / (buckets[at] - below));
+}
+
 }  // namespace
 
 ServerMeter::Counters ServerMeter::scrape() const {
@@ -41,6 +56,8 @@ ServerMeter::Counters ServerMeter::scrape() const {
   for (const std::string& line : std::vector<std::string>(absl::StrSplit(page, '\n'))) {
     if (const std::size_t end = line.find("_total{worker="); end != std::string::npos) {
       counters[line.substr(0, end)].push_back(std::stod(line.substr(line.rfind(' '))));
+    } else if (line.starts_with("farheap_server_read_seconds_bucket")) {
+      counters["farheap_server_read_seconds"].push_back(std::stod(line.substr(line.rfind(' '))));
     }
   }
   return counters;
@@ -69,6 +86,8 @@ Report ServerMeter::read() {
       .set("shed_per_s", sum("shed_requests"))
       .set("sleeps_per_s", sum("sleeps"))
       .set("stalled", sum("stalled_seconds"))
+      .set("read_p50_us", quantile_us(rates("read_seconds"), 0.5))
+      .set("read_p99_us", quantile_us(rates("read_seconds"), 0.99))
       .set("busy", rates("busy_seconds"));
   last_ = std::move(counters);
   last_at_ = now;

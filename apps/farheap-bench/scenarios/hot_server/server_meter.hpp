@@ -19,7 +19,7 @@ class ServerMeter {
   Report read();
 
  private:
-  /// Each counter's value for each worker.
+  /// Each counter's value for each worker, or a histogram's count for each bucket.
   using Counters = std::map<std::string, std::vector<double>>;
 
   Counters scrape() const;
