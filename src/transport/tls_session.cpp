@@ -16,8 +16,6 @@ namespace {
 using Kind = CloseReason::Kind;
 
 constexpr std::array<unsigned char, 2> kCipherSuite = {0x13, 0x01};  // TLS_AES_128_GCM_SHA256
-/// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
-constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 23;
 
 SSL_SESSION* make_psk(SSL* ssl, const Credentials& credentials) {
   const Credentials::Key key = credentials.derive("tls");
@@ -136,8 +134,10 @@ struct TlsSession::Callbacks {
   }
 };
 
-TlsSession::TlsSession(Role role, Credentials credentials, std::string_view version)
+TlsSession::TlsSession(Role role, Credentials credentials, std::string_view version,
+                       std::uint64_t records_per_key)
     : role_(role),
+      records_per_key_(records_per_key),
       credentials_(std::move(credentials)),
       protocols_(static_cast<char>(version.size()) + std::string(version)) {
   static SSL_CTX* const context = Callbacks::make_context();
@@ -212,7 +212,7 @@ std::string_view TlsSession::decrypt(std::string_view input, std::span<char> pla
 
 void TlsSession::encrypt(std::string_view plain, std::string& sealed) {
   if (failure_) return;
-  if (++records_sent_ % kRecordsPerKey == 0)
+  if (++records_sent_ % records_per_key_ == 0)
     SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   std::size_t count = 0;
   sink_ = &sealed;

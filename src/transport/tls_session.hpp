@@ -22,10 +22,13 @@ inline constexpr std::string_view kProtocolVersion = "farheap/1";
 class TlsSession {
  public:
   static constexpr std::size_t kRecordBytes = 16384;
+  /// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
+  static constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 23;
   enum class Role : std::uint8_t { kClient, kServer };
 
   /// A server's credentials are the pool secret.
-  TlsSession(Role role, Credentials credentials, std::string_view version = kProtocolVersion);
+  TlsSession(Role role, Credentials credentials, std::string_view version = kProtocolVersion,
+             std::uint64_t records_per_key = kRecordsPerKey);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
@@ -54,6 +57,7 @@ class TlsSession {
   void note_error(int result);
 
   Role role_;
+  std::uint64_t records_per_key_;
   Credentials credentials_;
   std::string protocols_;  ///< The version, in ALPN's encoding.
   std::string psk_identity_;

@@ -6,6 +6,7 @@
 #include "link_fixture.hpp"
 #include "transport/gcm_provider.hpp"
 #include "transport/openssl.hpp"
+#include "transport/tls_session.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -126,6 +127,31 @@ TEST_F(GcmProviderTest, NeverSealsTwoTextsUnderOneNonce) {
   EXPECT_FALSE(add_text());
   EXPECT_FALSE(add_header());
   EXPECT_FALSE(add_text());
+}
+
+TEST(TlsKeyUpdateTest, RecordsKeepArrivingAsTheKeysChange) {
+  const Credentials secret = Credentials::generate_pool_secret();
+  TlsSession client(TlsSession::Role::kClient, secret, kProtocolVersion, 3);
+  TlsSession server(TlsSession::Role::kServer, secret, kProtocolVersion, 3);
+  std::string plain(3 * TlsSession::kRecordBytes, '\0');
+  const auto pass = [&](TlsSession& from, TlsSession& to) {
+    return to.decrypt(std::exchange(from.output(), {}), plain);
+  };
+  pass(server, client);
+  pass(client, server);
+  pass(server, client);
+  pass(client, server);
+  ASSERT_TRUE(client.is_established() && server.is_established());
+
+  for (int record = 1; record <= 10; ++record) {
+    const std::string text = random_bytes(TlsSession::kRecordBytes);
+    for (const auto& [from, to] : {std::pair(&client, &server), std::pair(&server, &client)}) {
+      from->encrypt(text, from->output());
+      // A record has a header, a type and a tag. Any more is the message that changes the key.
+      EXPECT_EQ(from->output().size() > 5 + text.size() + 1 + kTagBytes, record % 3 == 0);
+      ASSERT_TRUE(pass(*from, *to) == text) << record;
+    }
+  }
 }
 
 }  // namespace
