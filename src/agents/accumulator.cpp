@@ -51,9 +51,17 @@ void add_up(const Column& values, Indices groups, std::vector<T>& sums, Value va
 template <class T, class Better>
 void keep_best_numbers(const Column& values, const T* in, Indices groups, T* best,
                        std::uint8_t* seen, Better better) {
+  if (groups.empty()) {
+    return for_each_value(values, {}, [=](std::size_t /*group*/, std::size_t row) {
+      if (*seen != 0 && !better(in[row], *best)) return;
+      *best = in[row];
+      *seen = 1;
+    });
+  }
   for_each_value(values, groups, [=](std::size_t group, std::size_t row) {
-    if (seen[group] != 0 && !better(in[row], best[group])) return;
-    best[group] = in[row];
+    // With many groups a branch here would be a toss-up, and would wait for a cache miss.
+    const std::array<T, 2> choices = {best[group], in[row]};
+    best[group] = choices[(seen[group] ^ 1) | static_cast<int>(better(choices[1], choices[0]))];
     seen[group] = 1;
   });
 }

@@ -16,12 +16,12 @@ namespace farheap::agents {
 /// Unless it has only one row, a row group decodes to no more than this.
 inline constexpr std::size_t kMaxDecodedBytes = std::size_t{512} << 10;
 
-/// Appends rows [begin, end) to `out`.
+/// Appends rows [begin, end) to `out`. There must be some, and no more than a group can have.
 void encode_column(const Column& column, std::size_t begin, std::size_t end, std::string& out);
 
-/// Replaces `out` with the selected ones of the `rows` rows. False if the bytes are malformed, or
-/// are not of the type that `out` has.
+/// Replaces all but the first `kept` rows of `out` with the selected ones of the `rows` rows. False
+/// if the bytes are malformed, or are not of the type that `out` has.
 [[nodiscard]] bool decode_column(std::string_view bytes, std::size_t rows, Selection selection,
-                                 Column& out);
+                                 Column& out, std::size_t kept);
 
 }  // namespace farheap::agents

@@ -5,12 +5,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "agents/wide_vectors.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::agents {
 namespace {
-
-constexpr std::size_t kCellBytes = 9;
 
 std::size_t text_begin(const Column& column, std::size_t row) {
   return row == 0 ? 0 : static_cast<std::size_t>(column.ints[row - 1]);
@@ -104,10 +103,11 @@ void append_picked(Column& to, const Column& from, Indices picked) {
   }
   if (to.type == ColumnType::kFloat64) return pick(to.floats, from.floats, picked);
   if (to.type != ColumnType::kString) return pick(to.ints, from.ints, picked);
-  for (const std::uint32_t row : picked) {
-    to.chars.append(from.text(row));
-    to.ints.push_back(static_cast<std::int64_t>(to.chars.size()));
-  }
+  append_texts(to, picked.size(), from.chars.data() + from.chars.size(),
+               [picked, chars = from.chars.data(), ends = from.ints.data()](std::size_t i) {
+                 const std::int64_t begin = picked[i] == 0 ? 0 : ends[picked[i] - 1];
+                 return std::string_view(chars + begin, chars + ends[picked[i]]);
+               });
 }
 
 void append_range(Columns& to, Rows from, std::size_t begin, std::size_t end) {
@@ -123,7 +123,12 @@ void clear_rows(Columns& columns) {
 }
 
 void null_nans(Column& column) {
-  if (std::ranges::none_of(column.floats, [](double value) { return std::isnan(value); })) return;
+  const auto count_nans = [values = std::span(column.floats)] {
+    std::size_t count = 0;
+    for (const double value : values) count += std::isnan(value) ? 1 : 0;
+    return count;
+  };
+  if (with_wide_vectors(count_nans) == 0) return;
   column.valid.resize(column.floats.size(), 1);
   for (std::size_t row = 0; row < column.floats.size(); ++row) {
     if (std::isnan(column.floats[row])) column.valid[row] = 0;

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -26,7 +27,9 @@ Columns empty_columns(const Types& types);
 /// Throws `InvalidArgument`, listing the names that there are.
 std::size_t find_field(const Schema& schema, std::string_view name);
 
-/// What rows [begin, end) take in memory, counting 9 bytes a cell and the text.
+/// What a cell counts for in memory, beside any text.
+inline constexpr std::size_t kCellBytes = 9;
+/// What rows [begin, end) take in memory.
 std::size_t decoded_bytes(Rows rows, std::size_t begin, std::size_t end);
 std::size_t decoded_bytes(const Columns& columns);
 
@@ -41,6 +44,31 @@ inline void append_cell(Column& to, const Column& from, std::size_t row) {
     to.push_int(from.ints[row]);
   }
 }
+/// Appends `text_of(i)` for each i below `count`. The texts lie in one buffer, which ends at `end`.
+template <class TextOf>
+void append_texts(Column& to, std::size_t count, const char* end, TextOf text_of) {
+  // A short text is copied as a whole block, which needs no call and no branch on its length.
+  constexpr std::ptrdiff_t kBlockBytes = 32;
+  const std::size_t first = to.ints.size();
+  to.ints.resize(first + count);
+  std::int64_t* const ends = to.ints.data() + first;
+  const std::int64_t start = std::ssize(to.chars);
+  std::int64_t total = start;
+  for (std::size_t i = 0; i < count; ++i) ends[i] = total += std::ssize(text_of(i));
+  to.chars.resize(static_cast<std::size_t>(total + kBlockBytes));
+  char* at = to.chars.data() + start;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::string_view text = text_of(i);
+    if (std::ssize(text) <= kBlockBytes && end - text.data() >= kBlockBytes) {
+      std::memcpy(at, text.data(), kBlockBytes);
+    } else {
+      std::memcpy(at, text.data(), text.size());
+    }
+    at += text.size();
+  }
+  to.chars.resize(static_cast<std::size_t>(total));
+}
+
 void append_range(Column& to, const Column& from, std::size_t begin, std::size_t end);
 void append_picked(Column& to, const Column& from, Indices picked);
 void append_range(Columns& to, Rows from, std::size_t begin, std::size_t end);

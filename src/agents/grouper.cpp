@@ -28,12 +28,12 @@ class Grouper final : public Reducer {
   }
 
   Columns take() override {
-    Columns state = table_.keys();
+    const std::size_t count = groups();
+    Columns state = table_.take_keys();
     for (Accumulator& accumulator : accumulators_) {
-      accumulator.resize(groups());
+      accumulator.resize(count);
       state.push_back(accumulator.take());
     }
-    table_ = KeyTable(key_types_);
     return state;
   }
 

@@ -5,12 +5,14 @@
 #include <functional>
 
 #include "agents/columns.hpp"
+#include "agents/wide_vectors.hpp"
 
 namespace farheap::agents {
 namespace {
 
 using Int = std::int64_t;
 using Bits = std::uint64_t;
+using Flags = std::vector<std::uint8_t>;
 
 constexpr Int kMinute = 60'000'000;
 constexpr Int kHour = 60 * kMinute;
@@ -20,9 +22,7 @@ template <class Out, class F, class... In>
 void map(std::vector<Out>& out, F f, const std::vector<In>&... in) {
   const std::size_t rows = std::max({in.size()...});
   out.resize(rows);
-  [=](Out* __restrict to, const In*... from) {
-    for (std::size_t i = 0; i < rows; ++i) to[i] = static_cast<Out>(f(from[i]...));
-  }(out.data(), in.data()...);
+  map_wide(out.data(), rows, f, in.data()...);
 }
 
 template <class F>
@@ -71,15 +71,18 @@ Int floor_modulo(Int x, Int y) {
   return rest != 0 && (rest < 0) != (y < 0) ? rest + y : rest;
 }
 
+/// Vectors have no integer division. Floating point comes within two, and the rest shows by what.
+/// The quotient must be under 2^50.
 template <Int kUnit>
 Int floor_divide(Int x) {
-  return x / kUnit - (x % kUnit < 0 ? 1 : 0);
+  const auto near = static_cast<Int>(static_cast<double>(x) * (1.0 / kUnit));
+  const auto rest = static_cast<Int>(static_cast<Bits>(x) - static_cast<Bits>(near) * kUnit);
+  return near + (rest >= kUnit ? 1 : 0) - (rest < 0 ? 1 : 0) - (rest < -kUnit ? 1 : 0);
 }
 
 template <Int kUnit, Int kCycle, Int kStart = 0>
 void clock_part(Column& out, const Column& a) {
-  const auto part = [](Int x) -> Int {
-    if (x >= 0) return static_cast<Int>((static_cast<Bits>(x) / kUnit + kStart) % kCycle);
+  const auto part = [](Int x) {
     const Int units = floor_divide<kUnit>(x) + kStart;
     return units - floor_divide<kCycle>(units) * kCycle;
   };
@@ -132,12 +135,42 @@ void logic(Column& out, const Column& a, const Column& b, F f, Int decisive) {
   }
 }
 
-template <class TakeFirst>
-void choose(Column& out, const Column& first, const Column& second, TakeFirst take_first) {
-  out.clear();
-  for (std::size_t i = 0; i < first.size(); ++i) {
-    append_cell(out, take_first(i) ? first : second, i);
+/// `take_first` has a byte for each row, or is empty to take every row from the first.
+void choose(Column& out, const Column& first, const Column& second, const Flags& take_first) {
+  if (take_first.empty()) {
+    out = first;
+    return;
   }
+  if (out.type == ColumnType::kString) {
+    out.clear();
+    for (std::size_t i = 0; i < first.size(); ++i) {
+      append_cell(out, take_first[i] != 0 ? first : second, i);
+    }
+    return;
+  }
+  const auto either = [](std::uint8_t take, auto x, auto y) { return take != 0 ? x : y; };
+  if (out.type == ColumnType::kFloat64) {
+    map(out.floats, either, take_first, first.floats, second.floats);
+  } else {
+    map(out.ints, either, take_first, first.ints, second.ints);
+  }
+  out.valid.clear();
+  if (first.valid.empty() && second.valid.empty()) return;
+  const Flags all(take_first.size(), 1);
+  map(out.valid, either, take_first, first.valid.empty() ? all : first.valid,
+      second.valid.empty() ? all : second.valid);
+}
+
+void if_else(Column& out, const Column& test, const Column& then, const Column& otherwise) {
+  Flags holds;
+  if (test.valid.empty()) {
+    map(holds, [](Int truth) { return truth != 0; }, test.ints);
+  } else {
+    map(
+        holds, [](Int truth, std::uint8_t valid) { return truth != 0 ? valid : 0; }, test.ints,
+        test.valid);
+  }
+  choose(out, then, otherwise, holds);
 }
 
 void is_null(Column& out, const Column& a) {
@@ -205,10 +238,9 @@ void run_kernel(Op op, const Operands& operands, Column& out) {
     case Op::kIsNull:
       return is_null(out, a);
     case Op::kFillNull:
-      return choose(out, a, b, [&](std::size_t i) { return !a.is_null(i); });
+      return choose(out, a, b, a.valid);
     case Op::kIfElse:
-      return choose(out, b, *operands[2],
-                    [&](std::size_t i) { return !a.is_null(i) && a.ints[i] != 0; });
+      return if_else(out, a, b, *operands[2]);
     case Op::kYear:
       return date_part(out, a, [](Date date) { return static_cast<int>(date.year()); });
     case Op::kMonth:

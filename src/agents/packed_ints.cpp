@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <utility>
+
+#include "agents/wide_vectors.hpp"
 
 namespace farheap::agents {
 namespace {
@@ -43,14 +46,23 @@ class ExactDivisor {
 std::uint64_t common_step(std::span<const std::int64_t> values, std::uint64_t base,
                           std::uint64_t range) {
   if (range <= UINT8_MAX) return 1;
+  // A few values nearly always settle it, and the rest are then only checked.
+  constexpr std::size_t kFewValues = 12;
   std::uint64_t step = range;
-  ExactDivisor divisor(step);
-  for (const std::int64_t value : values) {
-    const std::uint64_t distance = static_cast<std::uint64_t>(value) - base;
-    if (divisor.divides(distance)) continue;
-    step = std::gcd(step, distance);
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    if (i == kFewValues) {
+      const auto all_fit = [=, divisor = ExactDivisor(step)] {
+        std::uint64_t misfits = 0;
+        for (const std::int64_t value : values) {
+          misfits += divisor.divides(static_cast<std::uint64_t>(value) - base) ? 0 : 1;
+        }
+        return misfits == 0;
+      };
+      if (with_wide_vectors(all_fit)) break;
+    }
+    const std::uint64_t rest = (static_cast<std::uint64_t>(values[i]) - base) % step;
+    if (rest != 0) step = std::gcd(step, rest);
     if (step == 1) break;
-    divisor = ExactDivisor(step);
   }
   return step;
 }
@@ -58,12 +70,15 @@ std::uint64_t common_step(std::span<const std::int64_t> values, std::uint64_t ba
 }  // namespace
 
 void pack_ints(std::span<const std::int64_t> values, std::string& out) {
-  std::int64_t least = values.empty() ? 0 : values.front();
-  std::int64_t most = least;
-  for (const std::int64_t value : values) {
-    least = std::min(least, value);
-    most = std::max(most, value);
-  }
+  const auto [least, most] = with_wide_vectors([values] {
+    std::int64_t low = values.empty() ? 0 : values.front();
+    std::int64_t high = low;
+    for (const std::int64_t value : values) {
+      low = value < low ? value : low;
+      high = value > high ? value : high;
+    }
+    return std::pair(low, high);
+  });
   const auto base = static_cast<std::uint64_t>(least);
   const std::uint64_t range = static_cast<std::uint64_t>(most) - base;
   const std::uint64_t step = common_step(values, base, range);
@@ -79,12 +94,14 @@ void pack_ints(std::span<const std::int64_t> values, std::string& out) {
   const std::size_t before = out.size();
   out.resize(before + values.size() * code_bytes);
   with_code_type(code_bytes, [=, start = out.data() + before]<class Code>(Code) {
-    const ExactDivisor divisor(step);
-    char* at = start;
-    for (const std::int64_t value : values) {
-      const std::uint64_t distance = static_cast<std::uint64_t>(value) - base;
-      at = protocol::store(at, static_cast<Code>(divisor.quotient(distance)));
-    }
+    with_wide_vectors([=, divisor = ExactDivisor(step)] {
+      char* __restrict to = start;
+      const std::int64_t* from = values.data();
+      for (std::size_t i = 0, count = values.size(); i < count; ++i) {
+        const std::uint64_t distance = static_cast<std::uint64_t>(from[i]) - base;
+        protocol::store(to + i * sizeof(Code), static_cast<Code>(divisor.quotient(distance)));
+      }
+    });
   });
 }
 
@@ -96,39 +113,43 @@ bool PackedInts::parse(protocol::WireReader& input, std::size_t count) {
 }
 
 template <class T, class Convert>
-void PackedInts::convert_codes(Selection rows, std::vector<T>& out, Convert convert) const {
-  if (code_bytes_ == 0) return out.assign(rows.count, convert(std::uint8_t{0}));
-  out.resize(rows.count);
-  with_code_type(code_bytes_, [&]<class Code>(Code) {
-    T* __restrict to = out.data();
-    const char* codes = codes_.data();
-    if (rows.picked == nullptr) {
-      for (std::size_t i = 0; i < rows.count; ++i) {
-        to[i] = convert(protocol::load<Code>(codes + i * sizeof(Code)));
+void PackedInts::convert_codes(Selection rows, T* out, Convert convert) const {
+  if (code_bytes_ == 0) {
+    std::fill_n(out, rows.count, convert(std::uint8_t{0}));
+    return;
+  }
+  with_code_type(code_bytes_, [=, codes = codes_.data()]<class Code>(Code) {
+    const auto code = [codes](std::size_t row) {
+      return protocol::load<Code>(codes + row * sizeof(Code));
+    };
+    with_wide_vectors([=] {
+      T* __restrict to = out;
+      if (rows.picked == nullptr) {
+        for (std::size_t i = 0; i < rows.count; ++i) to[i] = convert(code(i));
+      } else {
+        for (std::size_t i = 0; i < rows.count; ++i) to[i] = convert(code(rows.picked[i]));
       }
-      return;
-    }
-    for (std::size_t i = 0; i < rows.count; ++i) {
-      to[i] = convert(protocol::load<Code>(codes + std::size_t{rows.picked[i]} * sizeof(Code)));
-    }
+    });
   });
 }
 
-void PackedInts::unpack(Selection rows, std::vector<std::int64_t>& out) const {
-  if (step_ == 1) {
-    return convert_codes(
-        rows, out, [base = base_](auto code) { return static_cast<std::int64_t>(base + code); });
-  }
+void PackedInts::unpack(Selection rows, std::int64_t* out) const {
   convert_codes(rows, out, [base = base_, step = step_](auto code) {
     return static_cast<std::int64_t>(base + step * code);
   });
 }
 
-void PackedInts::unpack(Selection rows, double divisor, std::vector<double>& out) const {
+void PackedInts::unpack(Selection rows, double divisor, double* out) const {
   const auto base = static_cast<double>(static_cast<std::int64_t>(base_));
   const auto step = static_cast<double>(step_);
   convert_codes(rows, out,
                 [=](auto code) { return (base + step * static_cast<double>(code)) / divisor; });
+}
+
+void PackedInts::unpack_bits(Selection rows, double* out) const {
+  convert_codes(rows, out, [base = base_, step = step_](auto code) {
+    return std::bit_cast<double>(base + step * code);
+  });
 }
 
 }  // namespace farheap::agents

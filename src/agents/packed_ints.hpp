@@ -9,7 +9,6 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "agents/columns.hpp"
 #include "protocol/wire.hpp"
@@ -32,13 +31,16 @@ class PackedInts {
   /// False if the input does not hold `count` integers.
   [[nodiscard]] bool parse(protocol::WireReader& input, std::size_t count);
 
-  void unpack(Selection rows, std::vector<std::int64_t>& out) const;
+  /// `out` has room for the rows.
+  void unpack(Selection rows, std::int64_t* out) const;
   /// Divides each by `divisor`. Exact for integers of up to 51 bits.
-  void unpack(Selection rows, double divisor, std::vector<double>& out) const;
+  void unpack(Selection rows, double divisor, double* out) const;
+  /// Takes each as the bits of a double.
+  void unpack_bits(Selection rows, double* out) const;
 
  private:
   template <class T, class Convert>
-  void convert_codes(Selection rows, std::vector<T>& out, Convert convert) const;
+  void convert_codes(Selection rows, T* out, Convert convert) const;
 
   std::uint8_t code_bytes_ = 0;
   std::uint64_t base_ = 0;

@@ -4,6 +4,7 @@
 
 #include "agents/reducer.hpp"
 #include "agents/row_order.hpp"
+#include "agents/wide_vectors.hpp"
 
 namespace farheap::agents {
 namespace {
@@ -18,6 +19,12 @@ class Ranker final : public Reducer {
 
   void add(Evaluator& block) override {
     order_.prefixes(block.output(order_.first_column()), prefixes_);
+    const auto count_contenders = [prefixes = std::span(prefixes_), worst = worst_prefix_] {
+      std::size_t count = 0;
+      for (const std::uint64_t prefix : prefixes) count += prefix <= worst ? 1 : 0;
+      return count;
+    };
+    if (with_wide_vectors(count_contenders) == 0) return;
     contenders_.clear();
     for (std::uint32_t row = 0; const std::uint64_t prefix : prefixes_) {
       if (prefix <= worst_prefix_) contenders_.push_back(row);

@@ -16,6 +16,7 @@ constexpr std::size_t kFixedBytes = 16;
 constexpr std::size_t kLeastChecksummedBytes = 4096;
 /// A group of very many columns outgrows a chunk, or it would be mostly headers.
 constexpr std::size_t kLeastBytesAColumn = 256;
+constexpr std::size_t kBytesOfAnyColumn = 32;
 
 [[noreturn]] void throw_malformed() {
   throw InvalidArgument("an object is not a row group with the columns that the query expects");
@@ -43,8 +44,10 @@ void append_checksums(std::string& group, std::size_t columns) {
 
 /// Lays out a group, calling `append_column(index, out)` for each column.
 template <class AppendColumn>
-std::string assemble(std::size_t rows, std::size_t columns, AppendColumn append_column) {
+std::string assemble(std::size_t rows, std::size_t columns, std::size_t likely_bytes,
+                     AppendColumn append_column) {
   std::string out;
+  out.reserve(likely_bytes);
   protocol::WireWriter writer(out);
   writer.put(std::uint64_t{0});
   writer.put(static_cast<std::uint32_t>(rows));
@@ -120,20 +123,17 @@ std::string_view RowGroup::column_bytes(std::size_t column) const {
 }
 
 void RowGroup::decode(std::size_t column, Selection selection, Column& out) const {
-  if (!decode_column(column_bytes(column), rows_, selection, out)) throw_malformed();
+  if (!decode_column(column_bytes(column), rows_, selection, out, 0)) throw_malformed();
 }
 
 void RowGroup::append_to(Columns& out) const {
-  Column scratch;
   for (std::size_t i = 0; i < out.size(); ++i) {
-    scratch.type = out[i].type;
-    decode(i, {rows_}, scratch);
-    append_range(out[i], scratch, 0, rows_);
+    if (!decode_column(column_bytes(i), rows_, {rows_}, out[i], out[i].size())) throw_malformed();
   }
 }
 
 std::string RowGroup::project(Indices columns) const {
-  return assemble(rows_, columns.size(),
+  return assemble(rows_, columns.size(), 0,
                   [&](std::size_t i, std::string& out) { out += column_bytes(columns[i]); });
 }
 
@@ -148,9 +148,12 @@ EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t
     while (count > 1 && decoded_bytes(rows, begin, begin + count) > kMaxDecodedBytes) {
       count = count * 3 / 4;
     }
-    std::string bytes = assemble(count, rows.size(), [&](std::size_t i, std::string& out) {
-      encode_column(*rows[i], begin, begin + count, out);
-    });
+    const std::size_t likely_bytes =
+        limit * count / rows_a_group_ + rows.size() * kBytesOfAnyColumn;
+    std::string bytes =
+        assemble(count, rows.size(), likely_bytes, [&](std::size_t i, std::string& out) {
+          encode_column(*rows[i], begin, begin + count, out);
+        });
     if (bytes.size() >= kLeastChecksummedBytes && rows.size() > 1) {
       append_checksums(bytes, rows.size());
     }

@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -14,21 +15,27 @@
 
 namespace farheap::agents {
 
+/// The longest start of `a` that `b` has too.
+std::string_view common_start(std::string_view a, std::string_view b);
+
 class RowOrder {
  public:
   explicit RowOrder(std::vector<OrderKey> keys) : keys_(std::move(keys)) {}
 
   std::size_t first_column() const { return keys_.front().column; }
-  /// `column` holds the first key.
-  void prefixes(const Column& column, std::vector<std::uint64_t>& out) const;
+  /// `column` holds the first key. Strings spend no bits on a start that most of them have, and
+  /// prefixes compare only with others of the same start.
+  void prefixes(const Column& column, std::vector<std::uint64_t>& out,
+                std::string_view usual_start = {}) const;
   bool less(Rows a, std::size_t i, Rows b, std::size_t j) const;
   /// The first `limit` rows, in order.
   Columns sorted(Rows rows, std::size_t limit = SIZE_MAX) const;
 
  private:
   /// Sorts rows that agree before this byte of this key, and then each run that agrees there too.
+  /// `words` counts those that they have been sorted by so far.
   void sort(Rows rows, std::span<RowWord> entries, std::size_t key, std::size_t offset,
-            std::vector<RowWord>& scratch) const;
+            std::size_t words, std::vector<RowWord>& scratch) const;
 
   std::vector<OrderKey> keys_;
 };

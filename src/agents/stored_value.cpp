@@ -33,6 +33,7 @@ void prefetch_range(std::string_view bytes, ByteRange range) {
     __builtin_prefetch(bytes.data() + at);
   }
   __builtin_prefetch(bytes.data() + end - 1);
+  __asm__ volatile("");  // GCC drops calls to a function that does nothing but prefetch.
 }
 
 void StoredValue::reset(std::uint64_t hash, std::uint32_t checksum) {

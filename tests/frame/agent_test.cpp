@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "agents/key_table.hpp"
 #include "agents/query_agent.hpp"
 #include "agents/registry.hpp"
 #include "agents/row_group.hpp"
@@ -82,6 +83,51 @@ TEST(RowOrderTest, OrdersStringsThatShareLongPrefixesOrEndInZeros) {
     result.columns = agents::RowOrder({{0, descending}, {1}}).sorted(agents::borrow(batch.columns));
     EXPECT_TRUE(same_rows(table_of(result), sorted(rows, {{0, descending}})));
   }
+}
+
+// Two keys with one hash are too rare to meet by chance, so this makes some.
+TEST(KeyTableTest, TellsApartKeysThatHaveTheSameHash) {
+  const auto hashes_of = [](const Batch& keys) {
+    std::vector<std::uint64_t> hashes;
+    agents::hash_keys(agents::borrow(keys.columns), agents::secret_seed(), hashes);
+    return hashes;
+  };
+  const Field number{"a", ColumnType::kInt64};
+  const std::vector<std::uint64_t> firsts = hashes_of(batch_of({number}, {{-1}, {-2}, {-3}}));
+  const auto twin = [&](int i) -> Row { return {-1 - i, static_cast<std::int64_t>(firsts[i])}; };
+  const Schema schema = {number, {"b", ColumnType::kInt64}};
+  const Batch keys = batch_of(schema, {twin(0), twin(1), twin(1), twin(0)});
+  ASSERT_THAT(hashes_of(keys), ::testing::Each(hashes_of(keys)[0]));
+
+  agents::KeyTable table(agents::types_of(schema));
+  std::vector<std::uint32_t> ids;
+  for (int round = 0; round < 2; ++round) {
+    table.insert(agents::borrow(keys.columns), ids);
+    EXPECT_THAT(ids, ::testing::ElementsAre(0, 1, 1, 0));
+  }
+  const Batch others = batch_of(schema, {twin(2), twin(1)});
+  table.find(agents::borrow(others.columns), ids);
+  EXPECT_THAT(ids, ::testing::ElementsAre(agents::KeyTable::kAbsent, 1));
+}
+
+TEST(ExprTest, ClockPartsAreExactAtEveryBoundary) {
+  namespace chrono = std::chrono;
+  Dice dice(4);
+  Table rows;
+  Row expected;
+  for (int i = 0; i < 20'000; ++i) {
+    const auto minutes = static_cast<std::int64_t>(dice.scaled(37)) * (dice.one_in(2) ? 1 : -1);
+    const chrono::minutes whole(dice.one_in(2) ? minutes : minutes / 1440 * 1440);
+    const Timestamp time(whole + chrono::microseconds(static_cast<int>(dice.below(3)) - 1));
+    const chrono::sys_days day = chrono::floor<chrono::days>(time);
+    rows.push_back({time});
+    expected.emplace_back((chrono::weekday(day).iso_encoding() - 1) * 1440 +
+                          chrono::floor<chrono::minutes>(time - day).count());
+  }
+  const Expr time = col("t");
+  EXPECT_EQ(evaluate({{"t", ColumnType::kTimestamp}}, rows,
+                     (time.weekday() * 24 + time.hour()) * 60 + time.minute()),
+            expected);
 }
 
 TEST(ExprTest, LogicIsThreeValued) {
