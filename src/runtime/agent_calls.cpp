@@ -12,7 +12,7 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kCallsInFlight = 32;
-constexpr std::size_t kKeysPerCall = 64;
+constexpr std::size_t kKeysPerCall = 192;
 
 class AgentCalls {
  public:

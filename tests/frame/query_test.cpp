@@ -75,6 +75,9 @@ TEST_P(QueryTest, SortsStablyAndRanks) {
   EXPECT_TRUE(
       same_rows(table_of(frame.filter(col("paid")).sort({"note"})), sorted(paid, {{kNote}})));
 
+  EXPECT_TRUE(same_rows(table_of(frame.select({"note", "id"}).sort({descending("note")})),
+                        sorted(projected(rows, {kNote, kId}), {{0, true}})));
+
   const Table by_price = sorted(rows, {{kPrice, true}});
   for (const std::ptrdiff_t k : {0, 1, 50, 20'000}) {
     EXPECT_TRUE(same_rows(table_of(frame.top_k(k, {descending("price")})),
@@ -102,6 +105,10 @@ TEST_P(QueryTest, JoinsSmallLargeAndSkewedSides) {
     EXPECT_TRUE(same_rows_in_any_order(table_of(frame.join(notes, {"user"}, kind)),
                                        joined(left, 2, users, kind)));
   }
+  // An inner join holds the left side in memory if that is the smaller.
+  EXPECT_TRUE(same_rows_in_any_order(
+      table_of(names.join(frame.select({"kind", "id", "user"}), {"kind"})),
+      joined(kinds, 0, projected(rows, {kKind, kId, kUser}), JoinKind::kInner)));
   EXPECT_EQ(frame.join(frame, {"id", "kind"}).size(), frame.filter(!col("kind").is_null()).size());
 }
 

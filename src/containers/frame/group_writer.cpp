@@ -12,10 +12,11 @@ using agents::EncodedGroup;
 using agents::row_count;
 using agents::Rows;
 
-PackedRows pack_rows(const agents::Columns& rows, agents::GroupEncoder& encoder) {
-  const std::vector<const Column*> borrowed = agents::borrow(rows);
-  if (!encoder.fills_group(borrowed, 0)) return {.loose = rows};
-  return {.groups = encoder.encode_all(borrowed)};
+PackedRows pack_rows(Rows rows, agents::GroupEncoder& encoder) {
+  if (encoder.fills_group(rows, 0)) return {.groups = encoder.encode_all(rows)};
+  PackedRows packed;
+  for (const Column* column : rows) packed.loose.push_back(*column);
+  return packed;
 }
 
 GroupWriter::GroupWriter(ObjectSpace space, const agents::Types& types, Extent stored,

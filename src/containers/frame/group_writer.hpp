@@ -16,7 +16,10 @@ struct PackedRows {
   agents::Columns loose;
 };
 
-PackedRows pack_rows(const agents::Columns& rows, agents::GroupEncoder& encoder);
+PackedRows pack_rows(agents::Rows rows, agents::GroupEncoder& encoder);
+inline PackedRows pack_rows(const agents::Columns& rows, agents::GroupEncoder& encoder) {
+  return pack_rows(agents::borrow(rows), encoder);
+}
 
 /// Not thread-safe. It writes with `put_first`, so a later write may refer to its groups.
 class GroupWriter {

@@ -43,6 +43,23 @@ bool Job::is_plain() const {
   return true;
 }
 
+std::uint64_t Job::most_bytes() const {
+  if (source.is_map()) return kUnknownBytes;
+  std::vector<agents::Register> texts;
+  for (const agents::Register output : plan.outputs) {
+    if (plan.program[output].type != ColumnType::kString) continue;
+    if (source.layout.shape != agents::Shape::kRowGroups ||
+        plan.program[output].op != agents::Op::kLoad || std::ranges::count(texts, output) > 0) {
+      return kUnknownBytes;
+    }
+    texts.push_back(output);
+  }
+  const std::uint64_t column_bytes = source.extent.rows * agents::kCellBytes;
+  const std::uint64_t text_bytes =
+      texts.empty() ? 0 : source.extent.decoded_bytes - column_bytes * source.schema.size();
+  return column_bytes * plan.outputs.size() + text_bytes;
+}
+
 Job plain_job(Source source, const Resources& resources) {
   agents::Plan plan{.layout = source.layout};
   for (agents::Register column = 0; column < source.schema.size(); ++column) {

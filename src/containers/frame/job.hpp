@@ -39,6 +39,11 @@ struct Job {
   std::vector<std::uint64_t> list_parts(std::uint64_t begin, std::uint64_t end) const;
   /// Whether it gives the stored rows just as they are.
   bool is_plain() const;
+
+  /// Large enough that nothing holds it, and small enough to multiply.
+  static constexpr std::uint64_t kUnknownBytes = std::uint64_t{1} << 56;
+  /// A bound on what its rows take when decoded, if one can be had without reading them.
+  std::uint64_t most_bytes() const;
 };
 
 /// Every column of every row.

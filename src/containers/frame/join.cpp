@@ -1,6 +1,7 @@
-// Hash join. A right side that fits in memory is probed by all threads as the left streams past.
-// Otherwise both sides are dealt out by key, and each pair of partitions is joined on its own. If
-// one key has too many rows for that to help, the right side is taken a block at a time.
+// Hash join. A side that fits in memory is probed by all threads as the other streams past. That is
+// the right side, or in an inner join whichever is smaller. Otherwise both sides are dealt out by
+// key, and each pair of partitions is joined on its own. If one key has too many rows for that to
+// help, the right side is taken a block at a time.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,8 +19,10 @@ namespace {
 using agents::borrow;
 using agents::Columns;
 
-/// The index over a right side can take twice as much again as its rows.
+/// The index over a side can take twice as much again as its rows.
 constexpr std::size_t kMemoryShare = 6;
+/// A pair of partitions gets all the threads if one is this many times what a thread may hold.
+constexpr std::size_t kLongestProbe = 4;
 
 class Joiner {
  public:
@@ -28,25 +31,29 @@ class Joiner {
 
   void run(const Job& left, const Job& right, unsigned level) const {
     const Resources& resources = left.resources;
-    if (try_in_memory(left, right, resources.memory_bytes / kMemoryShare)) return;
+    const std::size_t limit_bytes = resources.memory_bytes / kMemoryShare;
+    if (smaller(left, right) <= limit_bytes) return join_in_memory(left, right);
+    // A filter may leave far less of the right side than its bound.
+    if (level == 0 && try_in_memory(shape_, left, right, limit_bytes)) return;
 
-    const std::size_t count = fan_out(
-        resources, right.source.is_map() ? UINT64_MAX : right.source.extent.decoded_bytes * 2);
-    std::vector<Job> rights = deal(right, shape_.right_keys, count, level);
-    std::vector<Job> lefts = deal(left, shape_.left_keys, count, level);
-    const auto bytes = [](const Job& job) { return job.source.extent.decoded_bytes; };
+    const std::size_t count = fan_out(resources, smaller(left, right) * 2);
+    std::vector<Job> rights = deal(right, shape_.build_keys, count, level);
+    std::vector<Job> lefts = deal(left, shape_.probe_keys, count, level);
     const auto fits = [&](std::size_t i) {
-      return std::max(bytes(rights[i]) * 2, bytes(lefts[i]) / 64) <= leaf_bytes(resources);
+      const std::uint64_t larger = std::max(lefts[i].most_bytes(), rights[i].most_bytes());
+      return std::max(smaller(lefts[i], rights[i]) * 2, larger / kLongestProbe) <=
+             leaf_bytes(resources);
     };
     const auto finish = [&](std::size_t i) {
       lefts[i].resources = rights[i].resources = lefts[i].resources.one_thread();
-      try_in_memory(lefts[i], rights[i], SIZE_MAX);
+      join_in_memory(lefts[i], rights[i]);
       discard(lefts[i]);
       discard(rights[i]);
       return nullptr;
     };
     const auto split = [&](std::size_t i) {
-      if (level == 0 || bytes(rights[i]) < bytes(right) / 8 * 7) {
+      const std::uint64_t bytes = smaller(lefts[i], rights[i]);
+      if (level == 0 || bytes <= limit_bytes || bytes < smaller(left, right) / 8 * 7) {
         return run(lefts[i], rights[i], level + 1);
       }
       run_in_blocks(lefts[i], rights[i]);
@@ -55,21 +62,36 @@ class Joiner {
   }
 
  private:
-  /// Returns false, having joined nothing, if the right side has more than `limit_bytes`.
-  bool try_in_memory(const Job& left, const Job& right, std::size_t limit_bytes) const {
-    Columns rows = agents::empty_columns(right.plan.output_types());
-    const bool complete = visit_rows(right, [&](const Columns& batch) {
+  /// A bound on the side that would be held in memory.
+  std::uint64_t smaller(const Job& left, const Job& right) const {
+    return keep_unmatched_ ? right.most_bytes() : std::min(left.most_bytes(), right.most_bytes());
+  }
+
+  void join_in_memory(const Job& left, const Job& right) const {
+    if (smaller(left, right) < right.most_bytes()) {
+      try_in_memory(shape_.swapped(), right, left, SIZE_MAX);
+    } else {
+      try_in_memory(shape_, left, right, SIZE_MAX);
+    }
+  }
+
+  /// Returns false, having joined nothing, if the build side has more than `limit_bytes`.
+  bool try_in_memory(const JoinShape& shape, const Job& probing, const Job& build,
+                     std::size_t limit_bytes) const {
+    const Resources& resources = probing.resources;
+    Columns rows = agents::empty_columns(build.plan.output_types());
+    const bool complete = visit_rows(build, [&](const Columns& batch) {
       agents::append_all(rows, borrow(batch));
-      left.resources.memory->expect(agents::decoded_bytes(rows) * kMemoryShare);
+      resources.memory->expect(agents::decoded_bytes(rows) * kMemoryShare);
       if (agents::decoded_bytes(rows) > limit_bytes) throw StopScan();
     });
     if (!complete) return false;
     if (agents::row_count(rows) == 0 && !keep_unmatched_) return true;
-    const JoinTable table(shape_, std::move(rows));
-    std::vector<agents::GroupEncoder> encoders(left.resources.threads);
-    scan_rows(left, [&](unsigned thread, const Columns& batch) {
-      probe(table, batch, left.resources, encoders[thread],
-            [&](std::size_t /*row*/, bool /*matched*/) { return keep_unmatched_; });
+    const JoinTable table(shape, std::move(rows), keep_unmatched_);
+    std::vector<agents::GroupEncoder> encoders(resources.threads);
+    scan_rows(probing, [&](unsigned thread, const Columns& batch) {
+      probe(table, batch, resources, encoders[thread],
+            [](std::size_t /*row*/, bool /*matched*/) { return true; });
       return nullptr;
     });
     return true;
@@ -81,11 +103,11 @@ class Joiner {
     agents::GroupEncoder encoder;
     const auto join_block = [&](bool is_last) {
       const JoinTable table(shape_,
-                            std::exchange(block, agents::empty_columns(right.plan.output_types())));
+                            std::exchange(block, agents::empty_columns(right.plan.output_types())),
+                            keep_unmatched_);
       std::size_t first_row = 0;
       visit_rows(left, [&](const Columns& batch) {
         probe(table, batch, left.resources, encoder, [&](std::size_t row, bool matched) {
-          if (!keep_unmatched_) return false;
           if (matched) ever_matched[first_row + row] = true;
           return is_last && !ever_matched[first_row + row];
         });
@@ -104,7 +126,7 @@ class Joiner {
   void probe(const JoinTable& table, const Columns& left, const Resources& resources,
              agents::GroupEncoder& encoder, FunctionRef<bool(std::size_t, bool)> keep) const {
     table.probe(left, std::max(resources.thread_bytes() / 4, kMaxChunkBytes), keep,
-                [&](const Columns& joined) { out_.add(pack_rows(joined, encoder)); });
+                [&](agents::Rows joined) { out_.add(pack_rows(joined, encoder)); });
   }
 
   static std::vector<Job> deal(const Job& side, const std::vector<std::size_t>& keys,
@@ -129,9 +151,9 @@ ObjectSpace join(const Job& left, Job right, const std::vector<std::string>& key
   JoinShape shape;
   for (const std::string& key : keys) {
     const Field& mine =
-        left.schema[shape.left_keys.emplace_back(agents::find_field(left.schema, key))];
+        left.schema[shape.probe_keys.emplace_back(agents::find_field(left.schema, key))];
     const Field& theirs =
-        right.schema[shape.right_keys.emplace_back(agents::find_field(right.schema, key))];
+        right.schema[shape.build_keys.emplace_back(agents::find_field(right.schema, key))];
     if (mine != theirs) {
       throw InvalidArgument(
           fmt::format("the key {:?} has type {} on the left and {} on the right; convert one", key,
@@ -139,9 +161,12 @@ ObjectSpace join(const Job& left, Job right, const std::vector<std::string>& key
     }
   }
   Schema schema = left.schema;
+  for (std::size_t column = 0; column < schema.size(); ++column) {
+    shape.outputs.push_back({.from_build = false, .column = column});
+  }
   for (std::size_t column = 0; column < right.schema.size(); ++column) {
-    if (std::ranges::count(shape.right_keys, column) > 0) continue;
-    shape.right_values.push_back(column);
+    if (std::ranges::count(shape.build_keys, column) > 0) continue;
+    shape.outputs.push_back({.from_build = true, .column = column});
     Field& field = schema.emplace_back(right.schema[column]);
     if (std::ranges::count(left.schema, field.name, &Field::name) > 0) field.name += "_right";
   }

@@ -24,6 +24,13 @@ std::size_t widest_row_bytes(const Columns& rows) {
   return bytes;
 }
 
+bool is_identity(agents::Indices rows) {
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    if (rows[i] != i) return false;
+  }
+  return true;
+}
+
 agents::Types types_at(const Columns& rows, const std::vector<std::size_t>& columns) {
   agents::Types types;
   for (const Column* column : columns_at(rows, columns)) types.push_back(column->type);
@@ -40,55 +47,83 @@ std::vector<const Column*> columns_at(const Columns& rows,
   return picked;
 }
 
-JoinTable::JoinTable(const JoinShape& shape, Columns right)
+JoinShape JoinShape::swapped() const {
+  JoinShape other{build_keys, probe_keys, outputs};
+  for (Output& output : other.outputs) output.from_build = !output.from_build;
+  return other;
+}
+
+JoinTable::JoinTable(const JoinShape& shape, Columns build, bool outer)
     : shape_(shape),
-      right_(std::move(right)),
-      widest_row_bytes_(widest_row_bytes(right_)),
-      keys_(types_at(right_, shape.right_keys)) {
-  for (const std::size_t key : shape.right_keys) right_[key].valid.clear();
-  keys_.insert(columns_at(right_, shape.right_keys), next_);
-  first_.assign(keys_.size(), kNone);
+      outer_(outer),
+      build_(std::move(build)),
+      widest_row_bytes_(widest_row_bytes(build_)),
+      keys_(types_at(build_, shape.build_keys)) {
+  keys_.reserve(agents::row_count(build_));
+  keys_.insert(columns_at(build_, shape.build_keys), next_);
+  if (is_identity(next_)) {
+    next_ = std::vector<std::uint32_t>();
+  } else {
+    first_.assign(keys_.size(), kNone);
+  }
   for (auto row = static_cast<std::uint32_t>(next_.size()); row-- > 0;) {
     next_[row] = std::exchange(first_[next_[row]], row);
   }
-  for (Column& column : right_) column.push_null();
+  if (!outer) return;
+  for (Column& column : build_) column.push_null();
 }
 
-void JoinTable::probe(const Columns& left, std::size_t batch_bytes,
+void JoinTable::probe(const Columns& rows, std::size_t batch_bytes,
                       FunctionRef<bool(std::size_t, bool)> keep,
-                      FunctionRef<void(const Columns&)> emit) const {
+                      FunctionRef<void(agents::Rows)> emit) const {
   const std::size_t batch_rows = std::clamp<std::size_t>(
-      batch_bytes / (widest_row_bytes_ + widest_row_bytes(left)), 1, kMaxBatchRows);
-  std::vector<std::uint32_t> left_rows;
-  std::vector<std::uint32_t> right_rows;
-  const auto flush = [&] {
-    Columns joined;
-    const auto add = [&](const Column& from, agents::Indices rows) {
-      agents::append_picked(joined.emplace_back(Column{.type = from.type}), from, rows);
-    };
-    for (const Column& column : left) add(column, left_rows);
-    for (const std::size_t column : shape_.right_values) add(right_[column], right_rows);
-    emit(joined);
-    left_rows.clear();
-    right_rows.clear();
-  };
-  const auto pair = [&](std::uint32_t left_row, std::uint32_t right_row) {
-    left_rows.push_back(left_row);
-    right_rows.push_back(right_row);
-    if (left_rows.size() == batch_rows) flush();
-  };
-
+      batch_bytes / (widest_row_bytes_ + widest_row_bytes(rows)), 1, kMaxBatchRows);
   std::vector<std::uint32_t> ids;
-  keys_.find(columns_at(left, shape_.left_keys), ids);
+  keys_.find(columns_at(rows, shape_.probe_keys), ids);
+
+  std::vector<std::uint32_t> probe_rows;
+  std::vector<std::uint32_t> build_rows;
+  probe_rows.reserve(std::min(batch_rows, ids.size()));
+  build_rows.reserve(probe_rows.capacity());
+  const auto pair = [&](std::uint32_t probe_row, std::uint32_t build_row) {
+    probe_rows.push_back(probe_row);
+    build_rows.push_back(build_row);
+    if (probe_rows.size() < batch_rows) return;
+    emit_pairs(rows, probe_rows, build_rows, emit);
+    probe_rows.clear();
+    build_rows.clear();
+  };
   for (std::uint32_t row = 0; row < ids.size(); ++row) {
     const bool matched = ids[row] != kNone;
-    if (keep(row, matched) && !matched) pair(row, static_cast<std::uint32_t>(next_.size()));
+    if (outer_ && keep(row, matched) && !matched) {
+      pair(row, static_cast<std::uint32_t>(agents::row_count(build_) - 1));
+    }
     if (!matched) continue;
+    if (first_.empty()) {
+      pair(row, ids[row]);
+      continue;
+    }
     for (std::uint32_t other = first_[ids[row]]; other != kNone; other = next_[other]) {
       pair(row, other);
     }
   }
-  if (!left_rows.empty()) flush();
+  if (!probe_rows.empty()) emit_pairs(rows, probe_rows, build_rows, emit);
+}
+
+void JoinTable::emit_pairs(const Columns& rows, agents::Indices probe_rows,
+                           agents::Indices build_rows, FunctionRef<void(agents::Rows)> emit) const {
+  // When each row has one match, as in a look-up, its own columns need no copy.
+  const bool whole = probe_rows.size() == agents::row_count(rows) && is_identity(probe_rows);
+  Columns picked(shape_.outputs.size());
+  std::vector<const Column*> joined;
+  for (const auto [from_build, column] : shape_.outputs) {
+    const Column& from = (from_build ? build_ : rows)[column];
+    Column& to = picked[joined.size()];
+    to.type = from.type;
+    joined.push_back(whole && !from_build ? &from : &to);
+    if (joined.back() == &to) agents::append_picked(to, from, from_build ? build_rows : probe_rows);
+  }
+  emit(joined);
 }
 
 }  // namespace farheap::frame

@@ -36,6 +36,9 @@ agents::Partial decode_partial(std::string_view bytes) {
 
 Pushdown::Pushdown(const Job& job, std::size_t reply_bytes)
     : job_(job), reply_bytes_(reply_bytes), call_parts_(kFirstCallParts) {
+  // Rows are held until a call ends, and a top-k needs a threshold to send. But a group-by that
+  // reduces too little is soon declined, at the same cost however large the call.
+  if (std::holds_alternative<agents::GroupBy>(job.plan.reduction)) call_parts_ = kMaxCallParts;
   const bool promising = job.source.is_map() || (job.parts() >= kLeastParts && may_reduce(job));
   worthwhile_ = protocol::encode(job.plan).size() <= agents::kMaxArgumentBytes &&
                 (job.resources.placement == Placement::kServers ||

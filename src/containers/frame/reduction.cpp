@@ -52,6 +52,7 @@ class ThreadReducer {
     reducer_->tighten(plan);
     return plan;
   }
+  const agents::RowReader& reader() const { return evaluator_.reader(); }
   Columns take() { return reducer_->take(); }
 
  private:
@@ -86,7 +87,7 @@ void take_share(const Job& job, Pushdown& pushdown, std::atomic<std::uint64_t>& 
     if (begin >= total) return;
     std::vector<std::uint64_t> parts = job.list_parts(begin, std::min(total, begin + count));
     if (remote) parts = pushdown.run(reducer.tightened(job.plan), parts, add_object, add_piece);
-    job.source.read(parts, add_object);
+    job.source.read(parts, add_object, &reducer.reader());
   }
 }
 

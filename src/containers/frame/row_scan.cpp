@@ -39,6 +39,7 @@ class RowScan {
       : job_(job),
         process_(process),
         types_(job.plan.output_types()),
+        plain_(job.is_plain()),
         pushdown_(job, job.resources.memory_bytes / 4),
         threads_(job.resources.threads) {}
 
@@ -132,14 +133,17 @@ class RowScan {
     if (!mine.evaluator) mine.evaluator = std::make_unique<agents::Evaluator>(job_.plan);
     if (rows.empty()) rows = agents::empty_columns(types_);
     agents::clear_rows(rows);
+    const auto add_object = [&](std::string_view key, std::string_view value) {
+      if (plain_) return agents::RowGroup(value).append_to(rows);
+      if (mine.evaluator->reader().feed(key, value) && mine.evaluator->filter()) {
+        agents::append_all(rows, mine.evaluator->outputs());
+      }
+    };
     while (!parts.empty()) {
       const auto next_reduced = std::ranges::find_if(
           parts, [&](std::uint64_t part) { return window.reduced.contains(part); });
-      job_.source.read({parts.begin(), next_reduced}, [&](auto key, auto value) {
-        if (mine.evaluator->reader().feed(key, value) && mine.evaluator->filter()) {
-          agents::append_all(rows, mine.evaluator->outputs());
-        }
-      });
+      job_.source.read({parts.begin(), next_reduced}, add_object,
+                       plain_ ? nullptr : &mine.evaluator->reader());
       if (next_reduced == parts.end()) break;
       for (const std::string& group : window.reduced.at(*next_reduced)) {
         agents::RowGroup(group).append_to(rows);
@@ -152,6 +156,7 @@ class RowScan {
   const Job& job_;
   const ProcessRows process_;
   const agents::Types types_;
+  const bool plain_;
   Pushdown pushdown_;
   std::vector<Thread> threads_;
 };

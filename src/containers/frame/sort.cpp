@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "agents/evaluator.hpp"
+#include "agents/row_group.hpp"
 #include "agents/row_order.hpp"
 #include "containers/frame/appender.hpp"
 #include "containers/frame/binder.hpp"
@@ -11,6 +12,7 @@
 #include "containers/frame/partitions.hpp"
 #include "containers/frame/reduction.hpp"
 #include "containers/frame/row_scan.hpp"
+#include "containers/frame/splitters.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -20,8 +22,8 @@ using agents::Columns;
 using agents::row_count;
 using agents::RowOrder;
 
-constexpr std::size_t kSamplePartsARange = 4;
-constexpr std::size_t kSampleRowsAPart = 16;
+constexpr std::size_t kSamplePartsARange = 2;
+constexpr std::size_t kSampleRowsAPart = 32;
 
 /// Adds the row number as the job's last column, and returns the order with it as the last key.
 std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys) {
@@ -54,8 +56,7 @@ class Sorter {
   void run(std::vector<Job> ranges, unsigned level) const {
     const Resources resources = ranges.front().resources;
     const auto fits = [&](std::size_t i) {
-      const Source& source = ranges[i].source;
-      return source.parts() <= 1 || source.extent.decoded_bytes <= leaf_bytes(resources);
+      return ranges[i].parts() <= 1 || ranges[i].most_bytes() <= leaf_bytes(resources);
     };
     const auto finish_range = [&](std::size_t i) {
       Delivery delivery = finish(ranges[i]);
@@ -74,10 +75,13 @@ class Sorter {
   Delivery finish(Job& range) const {
     range.resources = range.resources.one_thread();
     Columns rows = agents::empty_columns(range.plan.output_types());
-    scan_rows(range, [&](unsigned /*thread*/, const Columns& batch) {
-      agents::append_all(rows, borrow(batch));
-      return nullptr;
-    });
+    if (range.is_plain()) {
+      range.source.read(
+          range.list_parts(0, range.parts()),
+          [&](auto /*key*/, std::string_view value) { agents::RowGroup(value).append_to(rows); });
+    } else {
+      visit_rows(range, [&](const Columns& batch) { agents::append_all(rows, borrow(batch)); });
+    }
     return [this, packed = pack_without_numbers(order_.sorted(borrow(rows)))]() mutable {
       out_.add(std::move(packed));
     };
@@ -108,32 +112,12 @@ class Sorter {
   }
 
   std::vector<Job> split(const Job& range) const {
-    const std::size_t wanted = fan_out(range.resources, range.source.extent.decoded_bytes);
-    const Columns sampled = sample(range, wanted);
-    const std::vector<const Column*> samples = borrow(sampled);
-    std::vector<std::uint64_t> sample_prefixes;
-    order_.prefixes(sampled[order_.first_column()], sample_prefixes);
-    // Each range starts at a splitter. The least sample is never one, so every range shrinks.
-    const std::size_t ranges = std::min(wanted, row_count(sampled));
-    std::vector<std::size_t> splitters;
-    for (std::size_t i = 1; i < ranges; ++i) splitters.push_back(i * row_count(sampled) / ranges);
-
-    Partitions partitions(range, range.schema, ranges);
+    const std::size_t wanted = fan_out(range.resources, range.most_bytes());
+    const Splitters splitters(order_, sample(range, wanted), wanted);
+    Partitions partitions(range, range.schema, splitters.ranges());
     scan_rows(range, [&](unsigned /*thread*/, const Columns& batch) {
       const std::vector<const Column*> rows = borrow(batch);
-      std::vector<std::uint64_t> prefixes;
-      order_.prefixes(batch[order_.first_column()], prefixes);
-      std::vector<std::uint32_t> targets(prefixes.size());
-      for (std::size_t row = 0; row < targets.size(); ++row) {
-        const auto is_reached = [&](std::size_t splitter) {
-          if (sample_prefixes[splitter] != prefixes[row]) {
-            return sample_prefixes[splitter] < prefixes[row];
-          }
-          return !order_.less(rows, row, samples, splitter);
-        };
-        targets[row] = std::ranges::partition_point(splitters, is_reached) - splitters.begin();
-      }
-      partitions.add(rows, targets);
+      partitions.add(rows, splitters.range_of_each(rows));
       return nullptr;
     });
     return partitions.finish();
@@ -149,9 +133,11 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
   for (const SortKey& key : keys) agents::find_field(job.schema, key.column);
   // Stored rows have a known size, and can be sampled.
   const Schema schema = job.schema;
-  if (!job.is_plain()) job = plain_job(snapshot_table(collect(job)), job.resources);
-  job.resources.placement = Placement::kLocal;
-  job.resources.memory->expect(job.source.extent.decoded_bytes * 3);
+  if (!job.plan.filters.empty() || job.most_bytes() == Job::kUnknownBytes ||
+      job.source.layout.shape != agents::Shape::kRowGroups) {
+    job = plain_job(snapshot_table(collect(job)), job.resources);
+  }
+  job.resources.memory->expect(job.most_bytes() * 3);
   const std::vector<agents::OrderKey> order = number_rows(job, keys);
   return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}, 0); });
 }

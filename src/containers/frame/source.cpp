@@ -19,9 +19,18 @@ void prefetch(const Source& source, std::span<const std::uint64_t> parts) {
   source.space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
 }
 
+void warm(const ObjectSpace& space, std::string_view key,
+          std::span<const agents::ByteRange> ranges) {
+  if (ranges.empty() || !space.is_local(key)) return;
+  const ReadPin pin = space.read(key, Access::kOnce);
+  if (!pin) return;
+  for (const agents::ByteRange range : ranges) agents::prefetch_range(pin.bytes(), range);
+}
+
 }  // namespace
 
-void Source::read(std::span<const std::uint64_t> parts, VisitObject visit) const {
+void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
+                  const agents::RowReader* reader) const {
   const std::size_t ahead = std::clamp<std::size_t>(
       space.local_budget_bytes() / kBudgetShare / kMaxChunkBytes, 2, kMaxAhead);
   std::size_t asked = 0;
@@ -35,6 +44,9 @@ void Source::read(std::span<const std::uint64_t> parts, VisitObject visit) const
     if (parts[i] >= extent.objects) {
       visit(key, tail.at(parts[i] - extent.objects));
       continue;
+    }
+    if (reader != nullptr && i + 1 < parts.size()) {
+      warm(space, extent.key(parts[i + 1]), reader->last_read());
     }
     const ReadPin pin = space.read(key, Access::kOnce);
     if (pin) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agents/plan.hpp"
+#include "agents/row_reader.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
@@ -42,8 +43,10 @@ struct Source {
 
   bool is_map() const { return layout.shape == agents::Shape::kEntries; }
   std::uint64_t parts() const { return extent.objects + tail.size(); }
-  /// Visits these objects or tail groups in order, non-temporally, fetching ahead.
-  void read(std::span<const std::uint64_t> parts, VisitObject visit) const;
+  /// Visits these objects or tail groups in order, non-temporally, fetching ahead. If the
+  /// visits feed a `reader`, what that read of one object is brought into the cache of the next.
+  void read(std::span<const std::uint64_t> parts, VisitObject visit,
+            const agents::RowReader* reader = nullptr) const;
 };
 
 [[noreturn]] void throw_missing_object();

@@ -4,7 +4,9 @@
 #include <absl/time/civil_time.h>
 #include <fmt/compile.h>
 
+#include <array>
 #include <iterator>
+#include <utility>
 
 namespace farheap::frame {
 namespace {
@@ -92,9 +94,21 @@ void format_timestamp(Timestamp time, std::string& out) {
   const std::int64_t micros = time.time_since_epoch().count();
   const bool borrow = micros % kSecond < 0;
   const absl::CivilSecond civil = absl::CivilSecond() + (micros / kSecond - (borrow ? 1 : 0));
-  fmt::format_to(std::back_inserter(out), FMT_COMPILE("{:04}-{:02}-{:02} {:02}:{:02}:{:02}"),
-                 civil.year(), civil.month(), civil.day(), civil.hour(), civil.minute(),
-                 civil.second());
+  const bool plain_year = civil.year() >= 0 && civil.year() <= 9999;
+  if (!plain_year) out += fmt::format("{:04}", civil.year());
+  const auto year = static_cast<int>(plain_year ? civil.year() : 0);
+  std::array text = std::to_array("0000-00-00 00:00:00");
+  for (const auto& [at, value] : {std::pair(0, year / 100),
+                                  {2, year % 100},
+                                  {5, civil.month()},
+                                  {8, civil.day()},
+                                  {11, civil.hour()},
+                                  {14, civil.minute()},
+                                  {17, civil.second()}}) {
+    text[at] = static_cast<char>('0' + value / 10);
+    text[at + 1] = static_cast<char>('0' + value % 10);
+  }
+  out.append(text.begin() + (plain_year ? 0 : 4), text.end() - 1);
   const std::int64_t fraction = micros % kSecond + (borrow ? kSecond : 0);
   if (fraction != 0) fmt::format_to(std::back_inserter(out), FMT_COMPILE(".{:06}"), fraction);
 }

@@ -6,9 +6,9 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <fstream>
-#include <iterator>
 #include <system_error>
 
 #include "base/random_id.hpp"
@@ -25,11 +25,22 @@ using agents::Columns;
 /// Other delimiters could occur in numbers and timestamps.
 constexpr std::string_view kDelimiters = ",;\t|";
 
+/// Every possible delimiter is quoted, so that a reader cannot detect the wrong one.
+bool needs_quotes(std::string_view text) {
+  static constexpr auto kSpecial = [] {
+    std::array<std::uint8_t, 256> special{};
+    for (const char c : std::string_view("\"\r\n")) special[static_cast<unsigned char>(c)] = 1;
+    for (const char c : kDelimiters) special[static_cast<unsigned char>(c)] = 1;
+    return special;
+  }();
+  return std::ranges::any_of(text,
+                             [](char c) { return kSpecial[static_cast<unsigned char>(c)] != 0; });
+}
+
 void format_text(std::string_view text, const CsvWriteOptions& options, std::string& out) {
   std::string guarded;
   if (options.guard_formulas && looks_like_formula(text)) text = (guarded = "'").append(text);
-  // Every possible delimiter is quoted, so that a reader cannot detect the wrong one.
-  if (!text.empty() && text.find_first_of("\"\r\n,;\t|") == std::string_view::npos) {
+  if (!text.empty() && !needs_quotes(text)) {
     out += text;
     return;
   }
@@ -41,21 +52,27 @@ void format_text(std::string_view text, const CsvWriteOptions& options, std::str
 void format_cell(const Column& column, std::size_t row, const CsvWriteOptions& options,
                  std::string& out) {
   if (column.is_null(row)) return;
-  const std::size_t before = out.size();
+  std::array<char, 32> digits;  // NOLINT(*-member-init)
+  const auto put = [&](auto number) {
+    const std::string_view text(digits.data(),
+                                fmt::format_to(digits.data(), FMT_COMPILE("{}"), number));
+    out += text;
+    return text;
+  };
+  const auto is_whole = [](char c) { return c == '-' || (c >= '0' && c <= '9'); };
   switch (column.type) {
     case ColumnType::kString:
       return format_text(column.text(row), options, out);
     case ColumnType::kTimestamp:
-      return format_timestamp(std::get<Timestamp>(column.at(row)), out);
+      return format_timestamp(Timestamp(std::chrono::microseconds(column.ints[row])), out);
     case ColumnType::kBool:
       out += column.ints[row] != 0 ? "true" : "false";
       return;
     case ColumnType::kInt64:
-      fmt::format_to(std::back_inserter(out), FMT_COMPILE("{}"), column.ints[row]);
+      put(column.ints[row]);
       return;
     case ColumnType::kFloat64:
-      fmt::format_to(std::back_inserter(out), FMT_COMPILE("{}"), column.floats[row]);
-      if (out.find_first_not_of("-0123456789", before) == std::string::npos) out += ".0";
+      if (std::ranges::all_of(put(column.floats[row]), is_whole)) out += ".0";
       return;
   }
 }
