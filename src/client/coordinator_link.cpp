@@ -50,6 +50,7 @@ void CoordinatorLink::on_frame(std::string_view frame) {
 }
 
 void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
+  if (reply.recalls_credit()) context_.credit_recalled = true;
   const auto found = pending_.find(reply.request);
   if (found == pending_.end()) return;
   if (reply.verdict == Verdict::kNotLeader) {

@@ -15,9 +15,14 @@ using protocol::ShardIndex;
 constexpr std::uint64_t kLeastTargetBytes = std::uint64_t{2} << 10;
 constexpr std::uint64_t kMostTargetBytes = std::uint64_t{1} << 20;
 constexpr Duration kShrinkInterval = 500ms;
+/// After a recall, idle purses shrink to nothing for this long.
+constexpr Duration kThriftyFor = 60s;
 /// After a server has given less than was wanted, only a waiting allocation asks again sooner.
 constexpr Duration kPauseWhenShort = 5ms;
 constexpr Duration kPauseWhenRefused = 20ms;
+/// Both double while the server gives nothing more, up to these.
+constexpr Duration kLongestPause = 1s;
+constexpr Duration kLongestPlea = 100ms;
 
 }  // namespace
 
@@ -60,6 +65,7 @@ void CreditBook::on_balance(ServerId server, const protocol::Balance& balance) {
 
 void CreditBook::advance(bool settled) {
   purse_->rearm();
+  if (std::exchange(context_.credit_recalled, false)) give_back();
   if (context_.due(shrink_at_)) shrink_idle_targets();
   tally();
   waiters_.remove_if([&](Waiter& waiter) { return try_finish(waiter, settled); });
@@ -117,9 +123,10 @@ void CreditBook::reclaim(ShardIndex shard) {
 }
 
 void CreditBook::set_target(ShardIndex shard, std::uint64_t bytes) {
-  budgets_[shard].target = std::clamp(bytes, kLeastTargetBytes, kMostTargetBytes);
+  const std::uint64_t least = context_.now < thrifty_until_ ? 0 : kLeastTargetBytes;
+  budgets_[shard].target = std::clamp(bytes, least, kMostTargetBytes);
   purse_->set_low_mark(shard, budgets_[shard].target / 2);
-  if (bytes > kLeastTargetBytes) shrink_at_ = std::min(shrink_at_, context_.now + kShrinkInterval);
+  if (bytes > least) shrink_at_ = std::min(shrink_at_, context_.now + kShrinkInterval);
 }
 
 // When a server is short, the first shards to be refilled must not take all that it gave.
@@ -164,6 +171,15 @@ void CreditBook::shrink_idle_targets() {
   }
 }
 
+// The purses grow again only as they are used, so an idle heap then holds nothing.
+void CreditBook::give_back() {
+  thrifty_until_ = context_.now + kThriftyFor;
+  for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
+    reclaim(shard);
+    set_target(shard, 0);
+  }
+}
+
 void CreditBook::ask_if_needed(ServerId server, Account& account) {
   if (!links_.ready(server)) account.lapsed = true;
   if (account.asking || !links_.ready(server)) return;
@@ -198,8 +214,15 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
   account.asking = false;
   const std::uint64_t granted = grant == nullptr ? 0 : grant->balance.credit_bytes;
   account.scarce = granted < request.wanted_bytes;
-  if (account.scarce) account.ask_at = context_.now + kPauseWhenShort;
-  if (granted < request.needed_bytes) account.plead_at = context_.now + kPauseWhenRefused;
+  // Each answer wakes the session, which then asks its other servers. With fixed pauses, that goes
+  // round for ever once the answers are slow, and thousands of heaps keep them slow.
+  const bool fruitless = account.scarce && granted <= account.balance;
+  account.pause = fruitless ? std::min(2 * account.pause, kLongestPause) : Duration{};
+  account.pause = std::max({account.pause, kPauseWhenShort, context_.now - asked});
+  if (account.scarce) account.ask_at = context_.now + account.pause;
+  if (granted < request.needed_bytes) {
+    account.plead_at = context_.now + std::clamp(account.pause, kPauseWhenRefused, kLongestPlea);
+  }
   if (grant == nullptr) return;
   account.refused_ask = granted < request.needed_bytes ? asked : Instant::min();
   on_balance(server, grant->balance);

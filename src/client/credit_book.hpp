@@ -52,6 +52,7 @@ class CreditBook {
     bool lapsed = true;   // Nothing has been asked on the present link.
     Instant ask_at;       // The earliest time to ask in the background,
     Instant plead_at;     // and on behalf of a waiter.
+    Duration pause{};
     /// When the last request was sent, if it was given less than it needed.
     Instant refused_ask = Instant::min();
 
@@ -96,6 +97,7 @@ class CreditBook {
   void refill(protocol::ShardIndex shard);
   static std::uint64_t fair_share(const Budget& budget);
   void shrink_idle_targets();
+  void give_back();
   void ask_if_needed(protocol::ServerId server, Account& account);
   void on_grant(protocol::ServerId server, const protocol::AskCredit& request, Instant asked,
                 const protocol::CreditGrant* grant);
@@ -116,6 +118,7 @@ class CreditBook {
   std::map<protocol::ServerId, Account> accounts_;
   std::list<Waiter> waiters_;
   Instant shrink_at_ = Instant::max();
+  Instant thrifty_until_;
   std::atomic<std::uint64_t> pool_bytes_{0};
 };
 

@@ -69,6 +69,7 @@ struct SessionContext {
   /// All that earlier owners, and this one, are known to have saved.
   protocol::Testament testament;
   bool record_is_stale = false;
+  bool credit_recalled = false;
   bool routes_changed = false;
   /// Until the open completes, a wrong key or version is fatal. Later it is one more outage.
   bool opening = true;

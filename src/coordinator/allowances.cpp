@@ -13,6 +13,12 @@ using protocol::Verdict;
 constexpr Duration kInterval = 250ms;
 /// Long enough for every server's report to be newer than the first refusal.
 constexpr Duration kFullAfter = 300ms;
+/// Owners that are paused, or whose credit is spent on unsaved writes, give nothing back.
+constexpr Duration kRecallPatience = 3s;
+
+bool worth_recalling(std::uint64_t credit_bytes, std::uint64_t budget_bytes) {
+  return credit_bytes > budget_bytes / 32;
+}
 
 bool counts(const Server& server) { return server.up() && server.about.capacity_bytes > 0; }
 
@@ -47,17 +53,18 @@ Space measure_space(Roster& roster) {
 void Allowances::note_report(const Server& server, HeapId heap) {
   Account& account = accounts_[server.id()];
   if (const auto earlier = account.heaps.find(heap); earlier != account.heaps.end()) {
-    const auto& [tenant, bytes] = earlier->second;
-    account.tenants[tenant] -= bytes;
+    const auto& [tenant, usage] = earlier->second;
+    account.tenants[tenant].committed_bytes -= usage.committed_bytes;
+    account.tenants[tenant].credit_bytes -= usage.credit_bytes;
     account.heaps.erase(earlier);
   }
   const protocol::HeapReport* report = server.report_on(heap);
   const Heap* known = pool_.catalog.find(heap);
   if (report == nullptr || known == nullptr) return;
-  std::uint64_t bytes = report->credit_bytes;
-  for (const protocol::ShardUsage& usage : report->shards) bytes += usage.bytes;
-  account.heaps[heap] = {known->record.tenant, bytes};
-  account.tenants[known->record.tenant] += bytes;
+  const Usage usage{report->used_bytes() + report->credit_bytes, report->credit_bytes};
+  account.heaps[heap] = {known->record.tenant, usage};
+  account.tenants[known->record.tenant].committed_bytes += usage.committed_bytes;
+  account.tenants[known->record.tenant].credit_bytes += usage.credit_bytes;
 }
 
 void Allowances::note_usage(const Server& server) {
@@ -72,6 +79,7 @@ void Allowances::note_join(const Server& server) {
 }
 
 void Allowances::tick() {
+  recall_.tick();
   if (pool_.now < due_at_) return;
   due_at_ = pool_.now + kInterval;
   std::erase_if(accounts_, [&](const auto& entry) {
@@ -86,7 +94,7 @@ void Allowances::tick() {
 }
 
 void Allowances::divide_pool() {
-  const Space space = measure_space(pool_.roster);
+  space_ = measure_space(pool_.roster);
   std::uint64_t incoming = 0;
   std::uint64_t outgoing = 0;
   std::vector<Ration::Demand> demands;
@@ -96,7 +104,7 @@ void Allowances::divide_pool() {
     outgoing += server.assigned.outgoing_bytes;
     demands.push_back({id, server.committed_bytes(), room_on(server)});
   }
-  const std::uint64_t budget = space.capacity_bytes - space.headroom_bytes;
+  const std::uint64_t budget = space_.capacity_bytes - space_.headroom_bytes;
   pool_ration_.divide(excess(budget + outgoing, incoming), demands, pool_.now);
 }
 
@@ -107,7 +115,8 @@ void Allowances::divide_quotas() {
     std::vector<Ration::Demand> demands;
     for (const auto& [id, account] : accounts_) {
       const auto found = account.tenants.find(tenant);
-      if (found != account.tenants.end()) demands.push_back({id, found->second, quota});
+      if (found == account.tenants.end()) continue;
+      demands.push_back({id, found->second.committed_bytes, quota});
     }
     tenant_rations_[tenant].divide(quota, demands, pool_.now);
   }
@@ -126,60 +135,73 @@ void Allowances::send_allowance(const Server& server) {
 }
 
 protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_t bytes) {
-  std::string reason = obstacle(heap, server, bytes);
+  auto [reason, recalling] = obstacle(heap, server, bytes);
   if (reason.empty()) {
     heap.refusals = {};
     return {.verdict = Verdict::kRetry, .message = "the pool is making room"};
   }
   const bool certain =
-      heap.refusals.extend(pool_.now) >= kFullAfter && !removal_.within(2 * kFullAfter, pool_.now);
+      heap.refusals.extend(pool_.now) >= (recalling ? kRecallPatience : kFullAfter) &&
+      !removal_.within(2 * kFullAfter, pool_.now);
   return {.verdict = certain ? Verdict::kPoolFull : Verdict::kRetry, .message = std::move(reason)};
 }
 
-std::string Allowances::obstacle(const Heap& heap, Server& server, std::uint64_t bytes) {
+Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std::uint64_t bytes) {
   // The last crumbs are not worth a round trip each.
   const auto exhausted = [&](const Ration& ration, std::uint64_t budget) {
     return ration.spare_bytes() / 2 < std::max(bytes, budget / 256);
   };
+  const std::uint64_t own_credit = pool_.heap_credit(heap);
   const std::string& tenant = heap.record.tenant;
   const auto quota = pool_.catalog.quotas().find(tenant);
   if (quota != pool_.catalog.quotas().end()) {
     if (!tenant_rations_.contains(tenant)) divide_quotas();
     Ration& ration = tenant_rations_[tenant];
     if (exhausted(ration, quota->second)) {
-      return fmt::format(
-          "tenant '{}' has used {} of its quota of {} bytes, counting both copies; free some "
-          "objects, or raise the quota",
-          tenant, committed_bytes(tenant), quota->second);
+      const Usage usage = usage_of(tenant);
+      if (worth_recalling(usage.credit_bytes, quota->second)) recall_.from_tenant(tenant);
+      return {fmt::format("tenant '{}' has used {} of its quota of {} bytes, counting both copies; "
+                          "free some objects, or raise the quota",
+                          tenant, usage.committed_bytes, quota->second),
+              worth_recalling(excess(usage.credit_bytes, own_credit), quota->second)};
     }
     ration.want(server.id(), bytes, pool_.now);
   }
-  const Space space = measure_space(pool_.roster);
-  const std::uint64_t budget = space.capacity_bytes - space.headroom_bytes;
+  const std::uint64_t budget = space_.capacity_bytes - space_.headroom_bytes;
   if (exhausted(pool_ration_, budget)) {
-    return fmt::format(
-        "the pool has used {} of the {} bytes that it does not keep for repair; free some objects, "
-        "or add a server",
-        space.used_bytes + space.credit_bytes, budget);
+    if (worth_recalling(space_.credit_bytes, budget)) recall_.from_every_heap();
+    return {fmt::format("the pool has used {} of the {} bytes that it does not keep for repair; "
+                        "free some objects, or add a server",
+                        space_.used_bytes + space_.credit_bytes, budget),
+            worth_recalling(excess(space_.credit_bytes, own_credit), budget)};
   }
-  if (room_on(server) < bytes && !balancer_.relieve(server)) {
-    return fmt::format(
-        "server {} is full, and none of its shards fits elsewhere; free some objects, or add a "
-        "server",
-        server.about.address);
+  if (room_on(server) < bytes) {
+    const protocol::HeapReport* own = server.report_on(heap.id());
+    const bool recalling =
+        worth_recalling(excess(server.latest.credit_bytes, own != nullptr ? own->credit_bytes : 0),
+                        server.about.capacity_bytes);
+    if (recalling) recall_.from_server(server.id());
+    if (!balancer_.relieve(server)) {
+      return {fmt::format("server {} is full, and none of its shards fits elsewhere; free some "
+                          "objects, or add a server",
+                          server.about.address),
+              recalling};
+    }
   }
   pool_ration_.want(server.id(), bytes, pool_.now);
   hurry();
-  return "";
+  return {};
 }
 
-std::uint64_t Allowances::committed_bytes(const std::string& tenant) const {
-  std::uint64_t bytes = 0;
+Allowances::Usage Allowances::usage_of(const std::string& tenant) const {
+  Usage sum;
   for (const auto& [id, account] : accounts_) {
     const auto found = account.tenants.find(tenant);
-    if (found != account.tenants.end()) bytes += found->second;
+    if (found == account.tenants.end()) continue;
+    sum.committed_bytes += found->second.committed_bytes;
+    sum.credit_bytes += found->second.credit_bytes;
   }
-  return bytes;
+  return sum;
 }
 
 }  // namespace farheap::coordinator

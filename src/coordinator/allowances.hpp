@@ -10,6 +10,7 @@
 #include "coordinator/balancer.hpp"
 #include "coordinator/pool.hpp"
 #include "coordinator/ration.hpp"
+#include "coordinator/recall.hpp"
 
 namespace farheap::coordinator {
 
@@ -41,12 +42,24 @@ class Allowances {
   /// Makes room for an allocation that a server has refused, or says why there is none.
   protocol::HeapReply refused(Heap& heap, Server& server, std::uint64_t bytes);
   /// The tenant's bytes over all copies, credit included.
-  std::uint64_t committed_bytes(const std::string& tenant) const;
+  std::uint64_t committed_bytes(const std::string& tenant) const {
+    return usage_of(tenant).committed_bytes;
+  }
 
  private:
+  struct Usage {
+    std::uint64_t committed_bytes = 0;
+    std::uint64_t credit_bytes = 0;
+  };
+
+  struct Obstacle {
+    std::string reason;      // Empty if room can be made.
+    bool recalling = false;  // Credit that other heaps give back may yet remove it.
+  };
+
   struct Account {
-    std::unordered_map<HeapId, std::pair<std::string, std::uint64_t>> heaps;  // Tenant and bytes.
-    std::map<std::string, std::uint64_t> tenants;
+    std::unordered_map<HeapId, std::pair<std::string, Usage>> heaps;  // With their tenants.
+    std::map<std::string, Usage> tenants;
     std::optional<protocol::Allowance> sent;
     std::uint64_t left_bytes = 0;  // Of the allowance, at the last round.
   };
@@ -54,12 +67,14 @@ class Allowances {
   void divide_pool();
   void divide_quotas();
   void send_allowance(const Server& server);
-  /// Empty if room can be made.
-  std::string obstacle(const Heap& heap, Server& server, std::uint64_t bytes);
+  Usage usage_of(const std::string& tenant) const;
+  Obstacle obstacle(const Heap& heap, Server& server, std::uint64_t bytes);
 
   Pool& pool_;
   Balancer& balancer_;
   std::map<ServerId, Account> accounts_;
+  Recall recall_{pool_};
+  Space space_;  // As of the last round.
   Ration pool_ration_;
   std::map<std::string, Ration> tenant_rations_;
   Streak removal_;

@@ -48,9 +48,7 @@ std::vector<std::pair<std::uint64_t, HeapId>> heaps_by_size(const Server& server
   std::vector<std::pair<std::uint64_t, HeapId>> heaps;
   for (const auto& [heap, copies] : server.assigned.copies_by_heap) {
     const protocol::HeapReport* report = server.report_on(heap);
-    if (report == nullptr) continue;
-    heaps.emplace_back(0, heap);
-    for (const protocol::ShardUsage& usage : report->shards) heaps.back().first += usage.bytes;
+    if (report != nullptr) heaps.emplace_back(report->used_bytes(), heap);
   }
   std::ranges::sort(heaps, std::greater{});
   return heaps;

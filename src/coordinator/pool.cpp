@@ -1,8 +1,23 @@
 #include "coordinator/pool.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace farheap::coordinator {
+namespace {
+
+template <class Field>
+std::uint64_t sum_reports(Roster& roster, const Heap& heap, Field field) {
+  std::uint64_t bytes = 0;
+  for (const auto& named : heap.record.servers) {
+    const Server* server = roster.find(named.server);
+    const auto* report = server != nullptr && server->up() ? server->report_on(heap.id()) : nullptr;
+    if (report != nullptr) bytes += std::invoke(field, *report);
+  }
+  return bytes;
+}
+
+}  // namespace
 
 bool Pool::has_heard_every_server() const {
   return now - elected_at > std::chrono::milliseconds(protocol::kHeartbeatIntervalMs + 100);
@@ -19,16 +34,12 @@ std::uint64_t Pool::shard_bytes(const Heap& heap, ShardIndex index) const {
   return bytes;
 }
 
-std::uint64_t Pool::heap_bytes(const Heap& heap, bool with_credit) const {
-  std::uint64_t bytes = 0;
-  for (const auto& named : heap.record.servers) {
-    const Server* server = roster.find(named.server);
-    const auto* report = server != nullptr && server->up() ? server->report_on(heap.id()) : nullptr;
-    if (report == nullptr) continue;
-    for (const protocol::ShardUsage& usage : report->shards) bytes += usage.bytes;
-    if (with_credit) bytes += report->credit_bytes;
-  }
-  return bytes;
+std::uint64_t Pool::heap_bytes(const Heap& heap) const {
+  return sum_reports(roster, heap, &protocol::HeapReport::used_bytes);
+}
+
+std::uint64_t Pool::heap_credit(const Heap& heap) const {
+  return sum_reports(roster, heap, &protocol::HeapReport::credit_bytes);
 }
 
 bool Pool::confirmed(const Heap& heap) const {

@@ -42,8 +42,9 @@ struct Pool {
   bool has_heard_every_server() const;
   /// The largest footprint that any holder of the shard has reported.
   std::uint64_t shard_bytes(const Heap& heap, ShardIndex index) const;
-  /// The heap's footprint over all copies, with or without the credit in its owner's hands.
-  std::uint64_t heap_bytes(const Heap& heap, bool with_credit = false) const;
+  /// The heap's footprint, and the credit in its owner's hands, over all copies.
+  std::uint64_t heap_bytes(const Heap& heap) const;
+  std::uint64_t heap_credit(const Heap& heap) const;
   /// Whether the record may be changed: every server that it names and that is up has shown that it
   /// holds nothing newer. Until then the store might be an old one.
   bool confirmed(const Heap& heap) const;

@@ -86,7 +86,17 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
 void outrun_lost_records(Pool& pool) {
   // Adopting a record changes the list.
   for (const auto& [name, id] : std::multimap(pool.catalog.names())) {
-    HeapRecord record = pool.catalog.find(id)->record;
+    Heap& heap = *pool.catalog.find(id);
+    // A deposed leader can make a heap that nobody ever sees, under a name that is taken.
+    const auto holds = [&](const auto& entry) {
+      return entry.second.report_on(heap.id()) != nullptr;
+    };
+    if (pool.catalog.named(name.first, name.second).size() > 1 &&
+        std::ranges::none_of(pool.roster.servers(), holds)) {
+      pool.catalog.remove(heap);
+      continue;
+    }
+    HeapRecord record = heap.record;
     start_history(pool, record, record.epoch + kMostLostEpochs);
     pool.catalog.adopt(std::move(record), pool.now);
   }

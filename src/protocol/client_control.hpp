@@ -89,6 +89,11 @@ struct HeapReply {
   Verdict verdict = Verdict::kOk;
   std::string message;               // For a person, unless `kOk`.
   std::optional<HeapRecord> record;  // With `kOk`, except after a close.
+
+  /// Sent unasked: the pool is short of space, so return all credit that is not in use. It answers
+  /// no request, and so a client that does not know of recalls ignores it.
+  static HeapReply credit_recall() { return {.verdict = Verdict::kPoolFull}; }
+  bool recalls_credit() const { return request == 0 && verdict == Verdict::kPoolFull; }
   FARHEAP_FIELDS(request, verdict, message, record)
 };
 

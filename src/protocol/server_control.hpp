@@ -48,6 +48,11 @@ struct HeapReport {
   bool owner_connected = false;  // A stream of the record's owner epoch is open.
   bool owner_active = false;     // The owner has sent something in the last second.
 
+  std::uint64_t used_bytes() const {
+    std::uint64_t bytes = 0;
+    for (const ShardUsage& usage : shards) bytes += usage.bytes;
+    return bytes;
+  }
   bool operator==(const HeapReport&) const = default;
   FARHEAP_FIELDS(heap, epoch, record, credit_bytes, shards, owner_connected, owner_active)
 };

@@ -41,6 +41,60 @@ TEST_F(Credit, AFullPoolStillReadsOverwritesFreesAndRepairs) {
   audit(sim);
 }
 
+class IdleCredit : public Credit {
+ protected:
+  /// Eight other heaps, which hold up to 512 KiB of credit each and store nothing.
+  void SetUp() override {
+    start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+    for (int index = 0; index < 8; ++index) sim.start_owner({.heap = std::to_string(index)});
+    world.run_for(3s);
+    ASSERT_GT(sim.balance().credit_bytes, 3 * kMiB);
+  }
+
+  /// The capacity less the repair headroom.
+  static constexpr std::uint64_t kUsableBytes = 23 * kMiB / 2;
+};
+
+TEST_F(IdleCredit, IsRecalledBeforeAnAllocationFails) {
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  EXPECT_GT(sim.balance().used_bytes, kUsableBytes * 90 / 100);
+}
+
+TEST_F(IdleCredit, IsRecalledForATenantsQuota) {
+  sim.coordinators[0]->call("tenant.quota",
+                            fmt::format(R"({{"tenant": "{}", "bytes": {}}})", kTenant, 6 * kMiB));
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  EXPECT_GT(sim.balance().used_bytes, 6 * kMiB * 85 / 100);
+  EXPECT_LE(sim.balance().used_bytes, 6 * kMiB);
+}
+
+TEST_F(IdleCredit, OfPausedOwnersEndsInPoolFullAndNotInAWait) {
+  for (const auto& other : sim.owners) {
+    if (other.get() != owner) other->pause();
+  }
+  const Instant start = world.now();
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  EXPECT_LT(world.now() - start, 15s);
+}
+
+TEST_F(IdleCredit, ComesBackToAHeapThatNeedsItAgain) {
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  ASSERT_EQ(await(owner->close(true)), Outcome::kOk);
+  EXPECT_EQ(await(sim.owners.back()->write({{next, kValueBytes}})), Outcome::kOk);
+}
+
+TEST_F(Credit, OwnersFallQuietInAFullPoolHoweverSlowItsAnswers) {
+  start({.servers = 8, .shards = 64, .capacity_bytes = kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  sim.network.set_weather({.latency = 50ms});
+  const Owner& late = sim.start_owner({.heap = "late"});
+  world.run_for(10s);
+  ASSERT_EQ(late.opened(), Outcome::kOk);
+  const std::uint64_t frames = late.frames_received();
+  world.run_for(10s);
+  EXPECT_EQ(late.frames_received(), frames);
+}
+
 TEST_F(Credit, OneFullServerInAPoolWithRoomFailsNoAllocation) {
   start({.shards = 16, .capacity_bytes = 2 * kMiB, .page_bytes = 64 * kKiB});
   for (int added = 0; added < 3; ++added) sim.add_server(32 * kMiB);

@@ -71,6 +71,7 @@ void SessionNode::advance() {
 }
 
 void SessionNode::on_frame(Socket socket, std::string_view frame) {
+  ++frames_received_;
   core().on_frame(links_.at(socket), frame);
 }
 

@@ -43,6 +43,7 @@ class SessionNode : public Process, private client::SessionIo {
   const protocol::HeapRecord& record() const { return core_->record(); }
   /// Whether the session waits for no timer.
   bool asleep() const { return wake_at_ == Instant::max(); }
+  std::uint64_t frames_received() const { return frames_received_; }
 
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
@@ -68,6 +69,7 @@ class SessionNode : public Process, private client::SessionIo {
   client::RouteTable routes_;
   std::map<client::LinkId, Socket> sockets_;
   std::map<Socket, client::LinkId> links_;
+  std::uint64_t frames_received_ = 0;
   bool advance_due_ = false;
   Instant wake_at_ = Instant::max();
 };

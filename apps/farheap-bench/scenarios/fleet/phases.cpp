@@ -229,6 +229,7 @@ Report Phases::fill() {
     const ClusterStatus status = pool_.status();
     const double share = used_share(status);
     objects *= (share + std::clamp((0.86 - share) / 2, 0.03, 0.25)) / share;
+    note(Report().set("filled", share).set("after_s", to_seconds(Clock::now() - start)).json());
     const auto count = static_cast<std::uint64_t>(objects);
     if (clients_.order({Order::Verb::kGrow, count}).refused_heaps == 0) continue;
     std::this_thread::sleep_for(kReportsArrive);
