@@ -23,7 +23,11 @@ constexpr std::uint64_t kFetchTimesCovered = 4;
 constexpr std::uint64_t kTransferNsPerByte = 2;
 constexpr std::uint64_t kMaxPatience = 64;
 constexpr std::int64_t kMaxSkippedChunks = 8;
-constexpr std::uint64_t kIdleVisits = 4096;
+// Among few chunks, random accesses take a stream's next step by chance, and would keep it alive.
+constexpr std::uint64_t kChunksPerIdleVisit = 16;
+constexpr std::uint64_t kLeastIdleVisits = 48;
+constexpr std::uint64_t kMostIdleVisits = 4096;
+constexpr std::uint64_t kStepsBeyondChance = 4;
 // The search for a stream is the dear part. When it finds none for long, it runs only in bursts.
 constexpr std::uint64_t kSearchBurst = 64;
 constexpr std::uint64_t kSearchPeriod = 1024;
@@ -58,7 +62,11 @@ PrefetchPlan Prefetcher::visit(std::uint64_t item, ItemRange items,
     Stream& stream = streams_[i];
     const std::int64_t steps = steps_to(stream, item, chunk_start);
     if (steps < 0) {
-      if (visits_ - stream.last_visit > kIdleVisits) retire(i);
+      const std::uint64_t idle = visits_ - stream.last_visit;
+      if (idle > kLeastIdleVisits &&
+          idle > std::min(items.size() / chunk_items_ / kChunksPerIdleVisit, kMostIdleVisits)) {
+        retire(i);
+      }
       continue;
     }
     stream.last_visit = visits_;
@@ -67,7 +75,7 @@ PrefetchPlan Prefetcher::visit(std::uint64_t item, ItemRange items,
     stream.ahead -= std::min(stream.ahead, static_cast<std::uint32_t>(steps));
     if (stream.run <= patience_) return {};
     if (steps == 0 || stream.ahead * 4 > stream.window * 3) return {.streaming = true};
-    strays_ = 0;
+    if (stream.run >= kStepsBeyondChance) strays_ = 0;
     size_window(stream, conditions());
     return top_up(stream, items);
   }

@@ -127,6 +127,7 @@ void ChunkedSequence::read_stored(std::uint64_t position, Visit visit, Take take
     lines.tags[slot].name = line + id_;
     lines.tags[slot].owner = id_;
     lines.tags[slot].version = seen;
+    newest_line = {id_, line, &version(line), seen, lines.bytes[slot].data()};
     warm_next_line(chunk.bytes(), position, packing_);
   }
   take({element, packing_.element_bytes});

@@ -25,6 +25,7 @@ struct ForgetState {
   void operator()(ThreadState* state) const {
     current = nullptr;
     detail::thread_lines = nullptr;
+    detail::newest_line = {};
     std::default_delete<ThreadState>()(state);
   }
 };
@@ -41,6 +42,7 @@ ThreadState& thread_state() {
 
 }  // namespace
 
+thread_local constinit detail::NewestLine detail::newest_line;
 thread_local constinit detail::LineCache* detail::thread_lines = nullptr;
 
 detail::LineCache& detail::make_thread_lines() { return thread_state().lines; }

@@ -90,12 +90,22 @@ class ChunkedSequence final : public SharedState {
     return std::max(end(), first) - first;
   }
 
+  /// Whether `newest_line` is a current copy of the element's line.
+  template <Packing kPacking>
+  [[gnu::always_inline]] bool is_in_newest_line(std::uint64_t position) const {
+    const NewestLine& newest = newest_line;
+    const std::uint64_t differences =
+        ((position >> kPacking.line_shift) ^ newest.line) | (newest.owner ^ id_);
+    return kPacking.line_shift != 0 && __builtin_expect(differences == 0, 1) &&
+           __builtin_expect(
+               newest.version == newest.current_version->load(std::memory_order_acquire), 1) &&
+           __builtin_expect(position < stored_end(), 1);
+  }
   /// The element's bytes if this thread has a current copy, or null.
   template <Packing kPacking>
   const char* cached(std::uint64_t position) const {
     const LineCache* const lines = thread_lines;
-    if (kPacking.line_shift == 0 || lines == nullptr) return nullptr;
-    if (position >= stored_end_.load(std::memory_order_acquire)) return nullptr;
+    if (kPacking.line_shift == 0 || lines == nullptr || position >= stored_end()) return nullptr;
     const std::uint64_t line = position >> kPacking.line_shift;
     const std::size_t slot = LineCache::slot_of(line + id_);
     if (!holds(lines->tags[slot], line, version(line).load(std::memory_order_acquire)))

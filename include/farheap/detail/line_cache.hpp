@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 
@@ -37,6 +38,16 @@ struct LineCache {
   std::array<Tag, kSlots> tags{};
   std::array<std::array<char, kLineBytes>, kSlots> bytes{};
 };
+
+/// The line that the thread copied last. A loop over one sequence finds it without a search.
+struct NewestLine {
+  std::uint64_t owner = 0;
+  std::uint64_t line = 0;
+  const std::atomic<std::uint64_t>* current_version = nullptr;
+  std::uint64_t version = 0;
+  const char* bytes = nullptr;
+};
+extern thread_local constinit NewestLine newest_line;
 
 /// Null until the thread's first call of `own_lines`.
 extern thread_local constinit LineCache* thread_lines;

@@ -34,6 +34,11 @@ struct SequencePlace {
   [[gnu::always_inline]] T load() const {
     if constexpr (Packed<T>) {
       std::array<char, sizeof(T)> bytes;
+      if (sequence->is_in_newest_line<kPackingOf<T>>(position)) [[likely]] {
+        std::memcpy(bytes.data(), newest_line.bytes + kPackingOf<T>.line_offset(position),
+                    sizeof(T));
+        return std::bit_cast<T>(bytes);
+      }
       const char* const cached = sequence->cached<kPackingOf<T>>(position);
       if (cached == nullptr) [[unlikely]] {
         return load_slowly(sequence, position, access);
