@@ -18,6 +18,17 @@ std::size_t round_up(std::size_t value, std::size_t step) {
 
 }  // namespace
 
+void prepare_to_fill(char* begin, std::size_t bytes) {
+  const auto address = reinterpret_cast<std::uintptr_t>(begin);
+  const std::size_t first = round_up(address, kHugePageBytes);
+  const std::size_t end = round_down(address + bytes, kHugePageBytes);
+  if (first >= end) return;
+  // The advice is taken back, or a later small use of these addresses would cost a huge page.
+  for (const int advice : {MADV_HUGEPAGE, MADV_POPULATE_WRITE, MADV_NOHUGEPAGE}) {
+    madvise(begin + (first - address), end - first, advice);
+  }
+}
+
 Mapping::Mapping(std::size_t bytes, Pages pages) {
   if (bytes == 0) return;
   const std::size_t length = round_up(bytes, page_bytes());

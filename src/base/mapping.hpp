@@ -9,6 +9,10 @@ namespace farheap {
 
 inline constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 
+/// Faults in memory that is about to be written in full, in huge pages where it spans them. That is
+/// several times faster than a fault for each small page. It leaves small ranges alone.
+void prepare_to_fill(char* begin, std::size_t bytes);
+
 class Mapping {
  public:
   /// Huge pages spare TLB misses, but the first touch of each one costs its whole 2 MiB.

@@ -51,7 +51,7 @@ class PostingSession final : public HeapSession {
   }
 
   void read(ContainerId container, std::string key,
-            Reply<std::optional<std::string>> reply) override {
+            Reply<std::optional<std::string_view>> reply) override {
     call(&SessionCore::read, container, std::move(key), std::move(reply));
   }
   void report_corrupt(ServerId server, ContainerId container, std::string key) override {

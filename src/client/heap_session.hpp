@@ -104,9 +104,10 @@ class HeapSession {
   /// Writes to one object apply in the order of these calls. Batches may be saved in any order.
   virtual void write(WriteBatch batch, Done saved) = 0;
 
-  /// Reads one object of any size from whichever copy can answer, and mends a corrupt copy.
+  /// Reads one object of any size from whichever copy can answer, and mends a corrupt copy. The
+  /// value lasts only until `reply` returns.
   virtual void read(protocol::ContainerId container, std::string key,
-                    Reply<std::optional<std::string>> reply) = 0;
+                    Reply<std::optional<std::string_view>> reply) = 0;
   /// Says that a datagram from this server failed its checksum, or never came.
   virtual void report_corrupt(protocol::ServerId server, protocol::ContainerId container,
                               std::string key) = 0;

@@ -80,7 +80,7 @@ void StreamReader::fetch(const std::shared_ptr<ObjectRead>& read) {
       if (!links_.ready(corrupt)) continue;
       links_.request(corrupt, protocol::Mend{shard, as_of, object}, [](const auto*) {});
     }
-    read->reply(nullptr, object.erased ? std::nullopt : std::optional<std::string>(object.value));
+    read->reply(nullptr, object.erased ? std::nullopt : std::optional(object.value));
   };
   requests_.submit({shard, protocol::Read{shard, read->container, read->key}, read->deadline,
                     read->corrupt, expecting<protocol::ReadResult>(std::move(on_result)),

@@ -15,7 +15,7 @@ namespace farheap::client {
 
 class StreamReader {
  public:
-  using ValueReply = Reply<std::optional<std::string>>;
+  using ValueReply = Reply<std::optional<std::string_view>>;
 
   StreamReader(SessionContext& context, ServerLinks& links, const Replicator& replicator,
                ShardRequests& requests)

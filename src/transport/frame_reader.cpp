@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/mapping.hpp"
+
 namespace farheap::transport {
 namespace {
 
@@ -9,6 +11,17 @@ std::string_view take(std::string_view& input, std::size_t most) {
   const std::string_view taken = input.substr(0, most);
   input.remove_prefix(taken.size());
   return taken;
+}
+
+// If `adding` more bytes would enter a huge page that the frame will fill. A peer must first have
+// sent an eighth of what that costs.
+void prepare_next_huge_page(std::string& frame, std::size_t adding, std::size_t length) {
+  const auto end = reinterpret_cast<std::uintptr_t>(frame.data() + frame.size());
+  const std::size_t start = frame.size() + (-end % kHugePageBytes);
+  if (start < frame.size() + adding && start >= kHugePageBytes / 8 &&
+      start + kHugePageBytes <= length) {
+    prepare_to_fill(frame.data() + start, kHugePageBytes);
+  }
 }
 
 }  // namespace
@@ -22,6 +35,7 @@ std::optional<std::string_view> FrameReader::next(std::string_view& input) {
   std::string_view frame = take(input, length_ - partial_.size());
   if (frame.size() < length_) {
     if (partial_.capacity() < length_) partial_.reserve(length_);
+    prepare_next_huge_page(partial_, frame.size(), length_);
     frame = partial_.append(frame);
     if (frame.size() < length_) return std::nullopt;
   }

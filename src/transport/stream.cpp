@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/system_error.hpp"
@@ -13,6 +14,8 @@ namespace {
 using Kind = CloseReason::Kind;
 
 constexpr std::size_t kReadBytes = 64 * kKiB;
+/// Within an object this large, a system call for each short slice would halve the rate.
+constexpr std::size_t kLongRunBytes = kMiB;
 /// A real handshake takes under 1 KiB.
 constexpr std::size_t kMaxHandshakeBytes = 8 * kKiB;
 /// Stalls are counted in checks, not by the clock, so that a pause of this process blames no peer.
@@ -186,8 +189,10 @@ void Stream::write_slice() {
   sealed.clear();
   sealed += std::exchange(tls_.output(), {});
   std::array<char, TlsSession::kRecordBytes> scratch;
+  const std::size_t slice_bytes =
+      std::max(options_.slice_bytes, queue_.run_bytes() > kLongRunBytes ? kReadBytes : 0);
   for (std::size_t taken = 0;
-       opened_ && taken < options_.slice_bytes && !queue_.empty() && wire_->has_room();) {
+       opened_ && taken < slice_bytes && !queue_.empty() && wire_->has_room();) {
     const std::string_view record = queue_.pop(scratch);
     tls_.encrypt(record, sealed);
     taken += record.size();

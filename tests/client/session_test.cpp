@@ -89,8 +89,11 @@ class Session : public testing::PoolTest {
   }
 
   std::optional<std::string> get(int number) {
-    return wait_for<std::optional<std::string>>(
-        [&](const auto& reply) { session_->read(kContainer, std::to_string(number), reply); });
+    return wait_for<std::optional<std::string>>([&](const auto& reply) {
+      session_->read(kContainer, std::to_string(number), [reply](const auto& error, auto value) {
+        reply(error, std::optional<std::string>(value));
+      });
+    });
   }
 
   /// Checks by scanning and counting that the heap holds just what `put(0, end, bytes)` saves.

@@ -87,7 +87,7 @@ class Fetcher final : private client::ReadSink {
 
   void start_sized_reads();
   void read_stream(const StreamRead& read);
-  void on_stream_reply(const StreamRead& read, std::optional<std::string> value);
+  void on_stream_reply(const StreamRead& read, std::optional<std::string_view> value);
   void end_stream_read(const StreamRead& read);
 
   void expect(const client::Read& read) override;

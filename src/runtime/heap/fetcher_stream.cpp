@@ -8,7 +8,7 @@
 namespace farheap::runtime {
 namespace {
 
-// A value arrives in a frame, and is copied once more on its way to its entry.
+// A value arrives in a frame, and is copied aside if its entry must wait for room.
 constexpr std::size_t kCopiesInTransit = 2;
 constexpr std::size_t kSmallestWorthReserving = kMiB;
 
@@ -49,8 +49,8 @@ void Fetcher::start_sized_reads() {
 }
 
 void Fetcher::read_stream(const StreamRead& read) {
-  const auto reply = [this, read](std::exception_ptr error, std::optional<std::string> value) {
-    if (!error) return on_stream_reply(read, std::move(value));
+  const auto reply = [this, read](std::exception_ptr error, std::optional<std::string_view> value) {
+    if (!error) return on_stream_reply(read, value);
     fail(*read.fetch, std::move(error));
     end_stream_read(read);
   };
@@ -61,15 +61,15 @@ void Fetcher::read_stream(const StreamRead& read) {
   }
 }
 
-void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string> value) {
+void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_view> value) {
   const bool exists = value.has_value();
-  std::string bytes = std::move(value).value_or(std::string());
+  const std::string_view bytes = value.value_or(std::string_view());
   const Allocation wanted = allocation_for(*read.fetch, bytes.size());
   if (Entry* entry = engine_.try_allocate(wanted)) {
     install(*read.fetch, *entry, exists, bytes, Clock::now());
     return end_stream_read(read);
   }
-  engine_.background().spawn([this, read, exists, wanted, bytes = std::move(bytes)] {
+  engine_.background().spawn([this, read, exists, wanted, bytes = std::string(bytes)] {
     try {
       Entry* entry = engine_.allocate(wanted, heap_.timeout(), [this] { return stopped_.load(); });
       if (entry == nullptr) std::rethrow_exception(heap_.outbox().failure());

@@ -81,6 +81,7 @@ std::optional<Block> Arena::take_large(std::size_t bytes, std::int64_t keep_byte
     }
     block = commit_large(bytes);
   }
+  if (block) prepare_to_fill(block->begin, bytes);
   if (block) memory_.populate(static_cast<std::size_t>(block->begin - memory_.data()), bytes);
   return block;
 }

@@ -20,13 +20,13 @@ Ticket Owner::read_by_stream(Key key) {
 
 void Owner::fetch(const Ticket& ticket, Key key, Model::Moment oldest) {
   core().read(container_of(key), bytes_of(key),
-              [=, this](const std::exception_ptr& error, Value value) {
+              [=, this](const std::exception_ptr& error, std::optional<std::string_view> value) {
                 const Outcome outcome = outcome_of(error);
                 if (outcome == Outcome::kDataLost) model_.reported_lost({key});
                 if (error) {
                   finish(ticket, outcome);
                 } else {
-                  finish_read(ticket, key, oldest, std::move(value));
+                  finish_read(ticket, key, oldest, Value(value));
                 }
               });
 }
