@@ -49,6 +49,7 @@ would have to be bypassed. A loop over each interface said otherwise (ns to seal
 Going under EVP saves about 0.1 µs a call. With two calls a side, that is 4% of a packet's cost, in
 return for code that depends on how a provider is wired. Plain EVP stayed. OCB is a quarter cheaper
 for each byte, only because OpenSSL 3.0 does not use VAES for GCM; it is in neither TLS nor FIPS.
+[Another library](cipher.md) later gave GCM with VAES.
 
 What did save work was leaving things out. The header needs no associated-data call, since each of
 its fields already feeds the key, the nonce or the ciphertext. And a server makes a channel's cipher

@@ -19,7 +19,7 @@ a tenant's key can pose as a server to that tenant's other clients.
 ## OpenSSL never touches the socket
 
 Given a socket, OpenSSL makes one system call for each 16 KiB record that it writes, and two for each
-that it reads. Here it reads and writes memory, and the stream moves up to 64 KiB in each call. That
+that it reads. Here it reads and writes memory, and the stream moves many records in each call. That
 also puts injected faults below TLS, and lets the handshake be fuzzed. It costs one more copy, which
 the profile puts at about 5%:
 
@@ -53,3 +53,54 @@ direction stops a handshake, as it would stop TCP's.
 
 The injected delay starts after a reply is sealed. Started before, it would overlap the sealing and
 hide that cost from the main job.
+
+## From a batch to the socket
+
+With [a faster cipher](cipher.md), copying was the sender's largest cost outside the kernel. Each frame was
+a copy of its records, gathered shard by shard from a batch that other cores had written.
+
+`farheap-bench write-stream` could not show this, because it fills and sends a batch on one core. Nor could
+separate runs resolve a tenth, on a host that drifts by more. So a throwaway variant of it filled batches on
+another core, at 1.1 M records a second, kept the servers polling, and switched among the options every
+60,000 records. These are the sending thread's nanoseconds for a 256 B record and its two copies, as the
+median of 25 rounds, with eight servers:
+
+| Frames | Filled on the next core | Filled six cores away |
+|---|---|---|
+| Copied from the batch | 343 | 562 |
+| The same, with the batch's chains prefetched | 340 | 575 |
+| References to records, gathered as each TLS record is filled | 344 | 375 |
+| The same, prefetching 12 records ahead | 340 | 359 |
+| The same, with each frame in one system call | 310 | 313 |
+
+The guess was that prefetching would be the gain. Most of it came from listing the records first and
+copying them later, into a buffer that is always in the cache. Records under 128 B are still copied into the
+frame: references were 7% to 9% slower for values of 8 B and 64 B, and would outweigh the records themselves.
+
+The kernel charges by the segment and by the answer. A server's share of a batch was often just over the
+64 KiB of one send, and 64 KiB with TLS's additions is itself just over loopback's largest segment.
+
+| Frame, send, batch (KiB) | 8 servers | 4 servers |
+|---|---|---|
+| 72, 64, 256 | 438 | 365 |
+| 72, 128, 256 | 381 | 359 |
+| 117, 128, 256 | 385 | 322 |
+| **144, 192, 256** | 379 | 296 |
+| 234, 256, 256 | 368 | 300 |
+| 234, 256, 512 | 346 | |
+| 234, 256, 1,024 | 348 | |
+
+The two columns are from different runs, the first in a slow minute. A server still reads and applies a frame in
+slices, so its reads wait no longer. [An earlier trial](replication.md#what-a-write-costs) of larger sends had
+lost, in separate runs and with a buffer for each connection. All of a loop's streams now seal into one.
+
+What did not help, or was left:
+
+- Reno in place of the host's BBR: 357 against 340, and 305 against 310.
+- `SSL_MODE_RELEASE_BUFFERS` stays. All of `malloc` and `free` is about 10 ns a record.
+- Injected delay copies only a server's replies, never a client's writes, so it was left as it is.
+- Sorting a batch by shard, once for both copies, was not built. It adds a copy to the one that remains.
+
+`write-stream` itself, whose servers sleep between batches and must be woken, went from 771 ns a record
+to 555 with the cipher and 442 with all of this (medians of ten alternating runs, which ranged over 580–1,138,
+432–931 and 370–678). Over half of what is left is the kernel, which on loopback also does the receiver's part.
