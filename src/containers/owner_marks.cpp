@@ -16,6 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr protocol::ContainerId kMarksContainer = 4;
+constexpr int kIdBlockBits = 32;
 // Marks are listed outside the budget, and their erasures wait inside it.
 constexpr std::size_t kBudgetBytesPerMark = 16384;
 // A full pool lets a heap overdraw by about twice this many marks, until its next barrier.
@@ -45,10 +46,21 @@ OwnerMarks::OwnerMarks(const ObjectSpace& objects)
     : SharedState(objects),
       marks_({std::shared_ptr<void>(), &objects.internal().heap().space(kMarksContainer, "")}) {
   try {
-    read_old_marks();
-  } catch (const DataLost&) {
-    in_doubt_below_ = marks_.new_id() >> 32 << 32;  // This owner's block of IDs starts here.
+    first_own_ = marks_.new_id() >> kIdBlockBits << kIdBlockBits;
+  } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+    // Then this owner can make nothing.
   }
+}
+
+void OwnerMarks::read_old_marks_once() {
+  if (old_marks_read_) return;
+  const std::lock_guard lock(old_marks_mutex_);
+  try {
+    if (!old_marks_read_) read_old_marks();
+  } catch (const DataLost&) {
+    old_marks_lost_ = true;
+  }
+  old_marks_read_ = true;
 }
 
 // Nothing has been written to the container yet, so this does not flush.
@@ -57,12 +69,16 @@ void OwnerMarks::read_old_marks() {
   any_in_doubt_ = true;
   for (ObjectScan scan = marks_.scan(/*keys_only=*/true); scan.next();) {
     const std::uint64_t object = Stored<Key>::load(scan.key()).object;
+    const std::lock_guard lock(shard_of(object).mutex);
     shard_of(object).in_doubt.insert(object);
   }
 }
 
 bool OwnerMarks::is_in_doubt(std::uint64_t object) {
-  if (object < in_doubt_below_) return true;
+  if (object < first_own_) {
+    read_old_marks_once();
+    if (old_marks_lost_) return true;
+  }
   if (!any_in_doubt_) return false;
   Shard& shard = shard_of(object);
   const std::lock_guard lock(shard.mutex);
@@ -70,6 +86,7 @@ bool OwnerMarks::is_in_doubt(std::uint64_t object) {
 }
 
 void OwnerMarks::open_change(std::uint64_t object) {
+  read_old_marks_once();
   Shard& shard = shard_of(object);
   const std::lock_guard lock(shard.mutex);
   auto found = shard.marks.find(object);

@@ -22,7 +22,7 @@ namespace farheap::containers {
 
 class OwnerMarks final : public detail::SharedState {
  public:
-  /// It lasts while that heap is open. The first call reads the marks that crashes have left.
+  /// It lasts while that heap is open.
   static OwnerMarks& of_heap(std::uint64_t heap);
 
   explicit OwnerMarks(const ObjectSpace& objects);
@@ -59,14 +59,18 @@ class OwnerMarks final : public detail::SharedState {
   };
 
   Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
+  void read_old_marks_once();
   void read_old_marks();
   void save_mark(const Key& key);
   bool pool_was_full() const;
 
   ObjectSpace marks_;
   std::atomic<bool> any_in_doubt_{false};
-  /// Not zero if some old marks could not be read.
-  std::uint64_t in_doubt_below_ = 0;
+  /// No crash can have left a mark for an ID from here up.
+  std::uint64_t first_own_ = UINT64_MAX;
+  Mutex old_marks_mutex_;
+  std::atomic<bool> old_marks_read_{false};
+  std::atomic<bool> old_marks_lost_{false};
   std::atomic<std::uint64_t> period_{0};
   std::atomic<bool> barrier_due_{false};
   std::atomic<bool> barrier_requested_{false};
