@@ -116,7 +116,9 @@ class SecondChance final : public CacheCore, public SharedState {
       return true;
     };
     prepare_to_store(key, value);
-    if (pending_.try_add(key, value, expires_ms, [&] { supersede(); })) return;
+    // Only a put that waits can be told that the line has no room in the pool.
+    if (!log_.needs_room() && pending_.try_add(key, value, expires_ms, [&] { supersede(); }))
+      return;
     pending_.settle(key);
     store(key, {value, expires_ms}, supersede);
   }
@@ -197,13 +199,9 @@ class SecondChance final : public CacheCore, public SharedState {
     return true;
   }
 
-  // What may refuse a store, short of the entry's own credit.
   void prepare_to_store(std::string_view key, std::string_view value) {
     require_fit(entry_charge(key, sizeof(EntryHeader) + value.size()));
-    Checkpoint& checkpoint = recovered();
-    if (!log_.needs_room()) return;
-    const Checkpoint::Change change(checkpoint);
-    log_.make_room();
+    recovered();
   }
   // If the value cannot be kept after all, the one that it replaces must not show again.
   void apply(const PendingPuts::Put& put) {
@@ -229,6 +227,12 @@ class SecondChance final : public CacheCore, public SharedState {
     while (true) {
       require_fit(charge);
       WritePin entry = space().write(key);
+      if (!entry.exists() && !value.accepted && log_.needs_room()) {
+        entry.reset();
+        log_.make_room();
+        log_refused_ = false;
+        continue;
+      }
       if (!proceed()) return;
       const std::uint64_t old_charge = entry.exists() ? entry_charge(key, entry.view().size()) : 0;
       const std::uint64_t growth = charge - std::min(charge, old_charge);
@@ -326,9 +330,10 @@ class SecondChance final : public CacheCore, public SharedState {
   void requeue(std::uint64_t ticket, std::string_view key) {
     log_.push(ticket, key);
     try {
-      log_.make_room();
-    } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
-      // Sweeps must work in a full pool. The record stays local, and the next store reports it.
+      if (!log_refused_) log_.make_room();
+    } catch (const PoolFull&) {
+      // Sweeps must work in a full pool. The record stays local, and the next new key reports it.
+      log_refused_ = true;
     }
   }
 
@@ -336,6 +341,7 @@ class SecondChance final : public CacheCore, public SharedState {
   EvictionLog log_;
   containers::Flights flights_;
   mutable PendingPuts pending_;
+  std::atomic<bool> log_refused_{false};
   std::atomic<std::uint64_t> capacity_bytes_{0};
   std::atomic<std::uint64_t> entries_{0};
   std::atomic<std::uint64_t> used_bytes_{0};

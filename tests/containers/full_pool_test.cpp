@@ -54,6 +54,18 @@ TEST_F(ContainersInFullPoolTest, KeepWhatTheyAcceptedAndCanBeEmptied) {
   EXPECT_EQ(vector.size(), pushed / 2);
 }
 
+TEST_F(ContainersInFullPoolTest, ACacheWhoseLineHasNoRoomStillOverwrites) {
+  auto cache = heap().root<Cache<std::string, int>>("cache", 1U << 30);
+  // Keys this long fill a segment of the line every few puts, so that is what the pool refuses.
+  const std::uint64_t cached =
+      fill([&](std::uint64_t number) { cache.put(pattern(number, 1000), 1); });
+  for (std::uint64_t number = 0; number < cached; number += 100) {
+    cache.put(pattern(number, 1000), 2);
+    ASSERT_EQ(cache.get(pattern(number, 1000)), 2);
+  }
+  EXPECT_EQ(cache.size(), cached);
+}
+
 TEST_F(ContainersInFullPoolTest, OwnersAreSharedMovedAndFreed) {
   struct Holder {
     SharedField<int> first;
