@@ -15,6 +15,7 @@ using protocol::Verdict;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kLongestPause = 400ms;
 constexpr Duration kPatience = 1s;
+constexpr Duration kPatienceWithTheOnlyOne = 4s;
 constexpr Duration kWatchInterval = 20ms;
 
 }  // namespace
@@ -108,8 +109,11 @@ void CoordinatorLink::watch_if_needed() {
 void CoordinatorLink::advance() {
   watch_if_needed();
   // Patience grows, so that a crowd of clients does not keep redialling a leader that is only busy.
+  // With nobody else to ask, only a broken link is worth another handshake.
   const Duration patience =
-      kPatience * (1 + std::min<std::size_t>(timeouts_ / addresses_.size(), 3));
+      addresses_.size() == 1
+          ? kPatienceWithTheOnlyOne * (1 + std::min<std::size_t>(timeouts_, 1))
+          : kPatience * (1 + std::min<std::size_t>(timeouts_ / addresses_.size(), 3));
   const bool overdue = std::ranges::any_of(pending_, [&](const auto& entry) {
     return entry.second.sent && context_.due(entry.second.when + patience);
   });

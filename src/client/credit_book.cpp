@@ -22,7 +22,7 @@ constexpr Duration kPauseWhenShort = 5ms;
 constexpr Duration kPauseWhenRefused = 20ms;
 /// Both double while the server gives nothing more, up to these.
 constexpr Duration kLongestPause = 1s;
-constexpr Duration kLongestPlea = 100ms;
+constexpr Duration kLongestPlea = 400ms;
 
 }  // namespace
 

@@ -17,8 +17,9 @@ constexpr std::size_t kWindowBytes = std::size_t{2} << 20;
 /// Each frame costs a send and an answer. This holds one of four servers' share of a batch.
 constexpr std::size_t kFrameBytes = std::size_t{144} << 10;
 constexpr std::size_t kMaxSections = 512;
-/// How long a watermark waits for a write to travel with.
+/// How long a watermark waits for a write to travel with. It waits longer on a pool that is slow.
 constexpr Duration kWatermarkDelay = 20ms;
+constexpr Duration kLongestWatermarkDelay = 1s;
 constexpr Duration kFirstBackoff = 2ms;
 constexpr Duration kLongestBackoff = 100ms;
 
@@ -69,7 +70,9 @@ void Replicator::follow_record() {
 }
 
 void Replicator::plan_watermarks() {
-  watermarks_at_ = std::min(watermarks_at_, context_.now + kWatermarkDelay);
+  watermarks_at_ =
+      std::min(watermarks_at_,
+               context_.now + std::clamp(8 * round_trip_, kWatermarkDelay, kLongestWatermarkDelay));
 }
 
 void Replicator::advance() {
@@ -135,7 +138,9 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
 
   const std::uint64_t id = links_.next_request_id();
   links_.request(server, id, encode_write(id, plan),
-                 [this, server, sent = std::move(sent)](const protocol::DataReply::Body* reply) {
+                 [this, server, sent = std::move(sent),
+                  at = context_.now](const protocol::DataReply::Body* reply) {
+                   round_trip_ = context_.now - at;
                    on_written(server, sent, reply);
                  });
   return true;

@@ -61,6 +61,7 @@ class Replicator {
   std::vector<ShardStream> streams_;
   std::map<protocol::ServerId, Target> targets_;
   std::size_t unsaved_batches_ = 0;
+  Duration round_trip_{};  // Of the last frame answered.
   Instant watermarks_at_ = Instant::max();
   std::vector<Run> just_saved_;  // Kept for its capacity.
 };

@@ -18,6 +18,8 @@ using protocol::ServerId;
 constexpr Duration kPingAfter = 25ms;
 constexpr Duration kSuspectAfter = 50ms;
 constexpr Duration kReportAfter = 250ms;
+/// The leader takes reports that are a second apart for separate complaints.
+constexpr Duration kReportAfterWhenBusy = 700ms;
 constexpr Duration kRedialAfter = 10s;
 constexpr Duration kFirstRedialPause = 2ms;
 constexpr Duration kLongestRedialPause = 200ms;
@@ -67,10 +69,13 @@ std::size_t ServerLinks::unanswered_bytes(ServerId server) const {
 }
 
 void ServerLinks::request(ServerId server, protocol::DataRequest::Body body, OnReply on_reply) {
+  const bool in_turn = !std::holds_alternative<protocol::Scan>(body) &&
+                       !std::holds_alternative<protocol::CallAgent>(body);
   const std::uint64_t id = next_request_id();
   const auto frame =
       transport::SharedBytes::from(protocol::encode(protocol::DataRequest{id, std::move(body)}));
   request(server, id, {&frame, 1}, std::move(on_reply));
+  peers_.at(server).pending.at(id).in_turn = in_turn;
 }
 
 void ServerLinks::request(ServerId server, std::uint64_t id,
@@ -101,7 +106,9 @@ void ServerLinks::seek_life(ServerId server, Peer& peer) {
   const std::uint64_t received = context_.io.received_bytes(peer.link);
   if (std::exchange(peer.received_bytes, received) != received) {
     peer.owing_since = context_.now;
-  } else {
+  } else if (std::ranges::none_of(peer.pending,
+                                  [](const auto& one) { return one.second.in_turn; })) {
+    // Behind any other request, a ping would only add to the work of a server that is late.
     ping(server, peer);
   }
 }
@@ -259,9 +266,12 @@ void ServerLinks::report(ServerId server, Peer& peer) {
   context_.due(peer.report_at);
   if (std::exchange(peer.report_pending, true)) return;
   coordinator_.ask(protocol::ReportUnreachable{.owner = coordinator_.ownership(), .server = server},
-                   [this, server](const protocol::HeapReply&) {
+                   [this, server, asked = context_.now](const protocol::HeapReply& reply) {
                      const auto found = peers_.find(server);
-                     if (found != peers_.end()) found->second.report_pending = false;
+                     if (found == peers_.end()) return;
+                     found->second.report_pending = false;
+                     if (reply.verdict != protocol::Verdict::kRetry) return;
+                     found->second.report_at = asked + kReportAfterWhenBusy;
                    });
 }
 

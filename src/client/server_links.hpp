@@ -62,6 +62,7 @@ class ServerLinks {
   struct Pending {
     OnReply on_reply;
     std::size_t bytes = 0;
+    bool in_turn = true;  // The server answers it before it reads the next.
   };
 
   struct Peer {

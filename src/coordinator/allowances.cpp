@@ -143,6 +143,8 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
   const bool certain =
       heap.refusals.extend(pool_.now) >= (recalling ? kRecallPatience : kFullAfter) &&
       !removal_.within(2 * kFullAfter, pool_.now);
+  // An owner that is told to try again will, however slow the pool has become.
+  heap.refusals.expect_next_within(certain ? 1s : 10s);
   return {.verdict = certain ? Verdict::kPoolFull : Verdict::kRetry, .message = std::move(reason)};
 }
 

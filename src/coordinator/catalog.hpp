@@ -27,16 +27,18 @@ using protocol::Epoch;
 using protocol::HeapRecord;
 using protocol::ShardIndex;
 
-/// A run of events, each within a second of the last.
+/// A run of events, each within a second of the last unless that said otherwise.
 class Streak {
  public:
   /// Returns how long the run has lasted.
   Duration extend(Instant now);
+  void expect_next_within(Duration gap) { gap_ = gap; }
   Duration length(Instant now) const { return active(now) ? *last_ - first_ : Duration{}; }
-  bool active(Instant now) const { return within(std::chrono::seconds(1), now); }
+  bool active(Instant now) const { return within(gap_, now); }
   bool within(Duration span, Instant now) const { return last_ && now - *last_ < span; }
 
  private:
+  Duration gap_ = std::chrono::seconds(1);
   Instant first_;
   std::optional<Instant> last_;
 };

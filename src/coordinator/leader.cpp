@@ -164,7 +164,12 @@ void Leader::serve(LinkId link, const std::string& tenant,
   }
   // The owner is sent each change anyway, and a flood of complaints must stay cheap.
   HeapReply reply{.request = request.request};
-  if (!pool_.roster.swamped()) reply.record = heap->published;
+  if (pool_.roster.swamped()) {
+    reply.verdict = Verdict::kRetry;
+    reply.message = "the pool is overloaded";
+  } else {
+    reply.record = heap->published;
+  }
   pool_.actions.send(link, std::move(reply));
 }
 

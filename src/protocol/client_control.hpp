@@ -56,7 +56,8 @@ struct Watch {
 
 /// A member has owed an answer, or refused to connect, for 250 ms. Repeat it every 250 ms while
 /// that lasts. A server that the coordinator cannot hear either is soon replaced everywhere. One
-/// that it can hear is replaced in this heap alone, after two seconds of reports. Also a `Watch`.
+/// that it can hear is replaced in this heap alone, after two seconds of reports. `kRetry` says
+/// that the pool is overloaded, and that every 700 ms will do. Also a `Watch`.
 struct ReportUnreachable {
   std::uint64_t request = 0;
   Ownership owner;
