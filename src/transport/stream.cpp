@@ -94,7 +94,9 @@ void Stream::close() {
 }
 
 void Stream::give_way() const {
-  if (!closed() && handlers_->between_steps) handlers_->between_steps();
+  // As with any handler, it may close this stream.
+  if (const auto handlers = handlers_; !closed() && handlers->between_steps)
+    handlers->between_steps();
 }
 
 void Stream::schedule_turn() {
@@ -151,6 +153,7 @@ void Stream::read_slice() {
     give_way();
     const std::string_view decrypted = tls_.decrypt(input, plain);
     give_way();
+    if (closed()) return;
     if (!opened_) follow_handshake();
     undelivered_ = deliver(decrypted);
     if (input.size() < wanted || !is_open()) return;

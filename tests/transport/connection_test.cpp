@@ -36,6 +36,25 @@ TEST_F(ConnectionTest, CarriesEverySizeBothWaysAtOnce) {
   EXPECT_TRUE(server.frames == frames);
 }
 
+TEST_F(ConnectionTest, MayBeDestroyedBetweenAnyTwoSteps) {
+  listen();
+  for (int last_step = 1; last_step <= 8; ++last_step) {
+    End& client = connect(secret);
+    Connection::Handlers handlers = client.handlers();
+    int steps = 0;
+    handlers.between_steps = [&, name = std::string(100, 'x')] {
+      if (++steps == last_step) client.connection = nullptr;
+      EXPECT_EQ(name, std::string(100, 'x'));
+    };
+    client.connection->set_handlers(std::move(handlers));
+    run_until([&] {
+      if (client.connection) client.connection->send("more");
+      return client.connection == nullptr;
+    });
+    EXPECT_EQ(steps, last_step);
+  }
+}
+
 TEST_F(ConnectionTest, OneBufferGoesToTwoPeersAndIsThenReleased) {
   auto [first, first_server] = open_link();
   auto [second, second_server] = open_link();
