@@ -19,7 +19,7 @@ class PacerTest : public testing::Test {
     const Instant start = now;
     do {
       pacer.worked(now += 100ns);
-    } while (pacer.may_skip_look());
+    } while (pacer.may_skip_look() || !pacer.reads_go_first());
     return now - start;
   }
 
@@ -28,13 +28,27 @@ class PacerTest : public testing::Test {
   Instant now{1h};
 };
 
-TEST_F(PacerTest, WorkGivesWayAtOnceToLoneReadsButIsNotStarvedByMany) {
-  read_for(8us);
+TEST_F(PacerTest, ABurstOfReadsGoesBeforeAllOtherWork) {
+  pacer.looked_for_reads(now += 1ms, false);
+  for (int i = 0; i < 20; ++i) {
+    read_for(40us);
+    ASSERT_TRUE(pacer.reads_go_first());
+  }
   EXPECT_LE(work(), 1us);
-  read_for(50us);
-  EXPECT_GE(work(), 10us);
+}
+
+TEST_F(PacerTest, EndlessReadsLeaveOtherWorkASixthInShortTurns) {
+  const Instant start = now;
+  Duration worked{};
+  while (now - start < 100ms) {
+    while (pacer.reads_go_first()) read_for(40us);
+    const Duration turn = work();
+    ASSERT_LE(turn, 16us);
+    worked += turn;
+  }
+  EXPECT_NEAR(worked / 1.0ms, 100.0 / 6, 0.5);
   read_for(10ms);
-  EXPECT_LE(work(), 15us);
+  EXPECT_LE(work(), 16us);
 }
 
 TEST_F(PacerTest, OnlySteadyReadsCountAsReaders) {

@@ -15,9 +15,10 @@ constexpr Duration kPollAfterWork = 100us;
 constexpr Duration kReadsExpectedFor = 1s;
 constexpr int kSteadyReads = 32;
 constexpr Duration kSteadyReadGap = 1ms;
-constexpr Duration kLoneRead = 10us;
-constexpr Duration kLeastWork = 1us;
+// The longest that reads may keep other work waiting, and then the reverse.
+constexpr Duration kMostReads = 1ms;
 constexpr Duration kMostWork = 15us;
+constexpr int kReadsPerWork = 5;
 constexpr Duration kYieldAfter = 30us;
 constexpr Duration kStall = 50us;
 constexpr Duration kCheckEvery = 20ms;
@@ -40,10 +41,13 @@ void Pacer::looked_for_reads(Instant now, bool found) {
   // Answering reads is no stall, so a look that found some counts up to its start.
   const Duration gap = (found ? now_ : now) - std::exchange(last_look_, now);
   if (gap > kStall) counts_.stalled_ns.add(nanoseconds_in(gap));
-  // A look that found one request took under 10 us, and buys other work no more than the least.
-  owed_to_work_ = std::clamp((now - now_ - kLoneRead) / 3, kLeastWork, kMostWork);
+  add_read_credit(found ? now_ - now : (now - now_) * kReadsPerWork);
   if (found) count_read(now);
   advance(now, found ? kPollAfterRead : Duration::zero());
+}
+
+void Pacer::add_read_credit(Duration amount) {
+  read_credit_ = std::clamp(read_credit_ + amount, -kMostWork * kReadsPerWork, kMostReads);
 }
 
 void Pacer::count_read(Instant now) {
@@ -55,7 +59,7 @@ void Pacer::count_read(Instant now) {
 }
 
 void Pacer::worked(Instant now) {
-  last_work_ = now;
+  add_read_credit((now - now_) * kReadsPerWork);
   // A server of second copies sees few reads, but each is a late one that must not wait again.
   advance(now, now - last_read_ < kReadsExpectedFor ? kPollAfterRead : kPollAfterWork);
 }

@@ -22,13 +22,12 @@ class Pacer {
   void worked(Instant now);
 
   bool should_sleep() const { return now_ >= poll_until_; }
-  /// Other work gets a share of the core however many reads there are. With no read for a while, it
-  /// need not keep stopping to look for one.
+  /// Reads go before all other work, until they have had over five sixths of the core for a while.
+  bool reads_go_first() const { return read_credit_ > Duration::zero(); }
+  /// With no read for a while, other work need not keep stopping to look for one.
   bool may_skip_look() const {
-    return now_ - last_look_ < (now_ - last_read_ > kQuietAfter ? kQuietGap : owed_to_work_);
+    return now_ - last_look_ < (now_ - last_read_ > kQuietAfter ? kQuietGap : kLeastGap);
   }
-  /// Whether the looks since the last other work have been brief.
-  bool may_look_again() const { return now_ - last_work_ < kLongestLooks; }
   /// Whether about a thousand requests a second, or more, have come lately. From any thread.
   bool has_readers(Instant now) const {
     return now < readers_until_.load(std::memory_order_relaxed);
@@ -49,10 +48,11 @@ class Pacer {
  private:
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
-  static constexpr Duration kLongestLooks = std::chrono::microseconds(20);
+  static constexpr Duration kLeastGap = std::chrono::microseconds(1);
   static constexpr Duration kJobGap = std::chrono::microseconds(60);
 
   void advance(Instant now, Duration poll_for);
+  void add_read_credit(Duration amount);
   void count_read(Instant now);
   void check_for_rivals();
 
@@ -61,8 +61,7 @@ class Pacer {
   Instant last_look_;
   Instant last_read_;
   Instant last_job_;
-  Instant last_work_;
-  Duration owed_to_work_{};
+  Duration read_credit_{};
   std::uint64_t looks_with_reads_ = 0;
   Instant counted_from_;
   std::atomic<Instant> readers_until_{};

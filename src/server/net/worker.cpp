@@ -20,8 +20,6 @@ constexpr Duration kTickInterval = 20ms;
 constexpr Duration kLongestSleep = 2s;
 // Background work serves reads between its slices, but leaves the streams alone for this long.
 constexpr Duration kWorkPerTurn = 30us;
-// While every look finds reads, the streams are polled only this often.
-constexpr Duration kReadsPerTurn = 30us;
 constexpr Duration kUsualStep = 2us;
 // Decrypting this much keeps a read waiting for under 10 us.
 constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 16 * kKiB};
@@ -71,10 +69,10 @@ void Worker::deliver(protocol::ControlMessage message) {
 void Worker::run() {
   pacer_.woke(Clock::now());
   port_watcher_.watch({});
-  for (Instant turn_start; !stopping_.load(std::memory_order_relaxed);) {
+  while (!stopping_.load(std::memory_order_relaxed)) {
     bool worked = look_for_reads();
-    if (worked && pacer_.now() - turn_start < kReadsPerTurn) continue;
-    turn_start = pacer_.now();
+    if (worked && pacer_.reads_go_first()) continue;
+    const Instant turn_start = pacer_.now();
     replica_.tick(turn_start);
     const bool streams_idle = !loop_.run_once(Duration::zero());
     if (!streams_idle) {
@@ -127,11 +125,11 @@ void Worker::serve_reads() {
 
 void Worker::give_way() {
   pacer_.worked(Clock::now());
-  if (pacer_.may_skip_look() && !port_.has_reply_due(pacer_.now() + kUsualStep)) return;
   // A step that began just before a held reply fell due would add to the injected delay.
-  do {
-    look_for_reads();
-  } while (port_.has_reply_due(pacer_.now() + kUsualStep) && pacer_.may_look_again());
+  const auto reply_due = [this] { return port_.has_reply_due(pacer_.now() + kUsualStep); };
+  for (bool more = !pacer_.may_skip_look(); pacer_.reads_go_first() && (more || reply_due());) {
+    more = look_for_reads();
+  }
 }
 
 bool Worker::look_for_reads() {
