@@ -41,7 +41,9 @@ TEST_F(PacerTest, EndlessReadsLeaveOtherWorkASixthInShortTurns) {
   const Instant start = now;
   Duration worked{};
   while (now - start < 100ms) {
-    while (pacer.reads_go_first()) read_for(40us);
+    do {
+      read_for(40us);
+    } while (pacer.reads_go_first());
     const Duration turn = work();
     ASSERT_LE(turn, 16us);
     worked += turn;
