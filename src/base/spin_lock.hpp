@@ -20,7 +20,10 @@ inline void cpu_relax() {
 #endif
 }
 
-inline void prefetch_for_read(const void* address) { __builtin_prefetch(address, 0); }
+inline void prefetch_for_read(const void* address) {
+  __builtin_prefetch(address, 0);
+  asm volatile("");  // Or GCC drops calls to a function that only prefetches.
+}
 inline void prefetch_for_write(const void* address) {
 #if defined(__x86_64__)
   asm volatile("prefetchw (%0)" : : "r"(address));  // The builtin needs a -march to emit this.

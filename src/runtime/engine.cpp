@@ -2,12 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <bit>
 #include <chrono>
 
+#include "base/cpus.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -20,17 +20,11 @@ using namespace std::chrono_literals;
 // How long an allocation may find no room, with the pool not to blame, before guards are.
 constexpr Duration kPinnedTime = 3s;
 constexpr int kEvictionStepsToHelp = 256;
-constexpr std::size_t kCoresPerHelper = 12;
+constexpr std::size_t kCoresPerHelper = 6;
 constexpr int kEvictionStepsPerTurn = 8;
 constexpr int kBorrowAttempts = 4;
 // Moving a larger index would hold up write-back, so it gets a thread of its own.
 constexpr std::size_t kSlotsToResizeInline = std::size_t{1} << 21;
-
-std::size_t usable_cores() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return static_cast<std::size_t>(CPU_COUNT(&cores));
-}
 
 std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(); }
 
@@ -42,9 +36,9 @@ Engine::Engine(const RuntimeOptions& options)
       evictor_(store_),
       fetches_(
           std::bit_floor(std::clamp<std::size_t>(limit_.most_bytes() / (64 * kKiB), 256, 8192))),
-      write_back_allowance_(std::clamp<std::size_t>(limit_.most_bytes() / 96, kMiB, 64 * kMiB)),
-      most_helpers_(static_cast<int>(1 + usable_cores() / kCoresPerHelper)) {
-  store_.arena.charge(static_cast<std::int64_t>(fetches_.bytes() + write_back_allowance_));
+      write_back_(store_.arena),
+      most_helpers_(static_cast<int>(1 + allowed_cpus().size() / kCoresPerHelper)) {
+  store_.arena.charge(static_cast<std::int64_t>(fetches_.bytes()));
   if (!limit_.follows_cgroup()) return;
   background_.call([this] {
     limit_timer_.emplace(background_.loop(), [this] { follow_memory_limit(); });
@@ -77,25 +71,19 @@ void Engine::fit_index_in_background(Instant now) {
   }
 }
 
-void Engine::count_write_back(std::int64_t bytes) {
-  const auto excess = [this](std::int64_t total) {
-    return std::max<std::int64_t>(
-        total - static_cast<std::int64_t>(write_back_allowance_ + kMiB / 2), 0);
-  };
-  const std::int64_t before = write_back_bytes_.fetch_add(bytes);
-  if (const std::int64_t change = excess(before + bytes) - excess(before))
-    store_.arena.charge(change);
-}
-
 void Engine::help_if_behind(Instant now) {
-  if (evictor_.is_behind()) help(now);
+  if (evictor_.has_lost_eighths(4)) help(now, evictor_.has_lost_eighths(6) ? most_helpers_ : 1);
 }
 
-// Evictors that save share the outbox's lock, and a crowd there does less than one alone. True if
-// it helped, or if others are helping.
-bool Engine::help(Instant now) {
-  if (helpers_.load(std::memory_order_relaxed) >= most_helpers_) return true;
-  const bool admitted = helpers_++ < most_helpers_;
+void Engine::help_in_spare_time(Instant now) {
+  if (evictor_.has_lost_eighths(2)) help(now, most_helpers_);
+}
+
+// Evictors that save share the outbox's lock, so a crowd would mostly wait. True if it helped, or
+// if others are helping.
+bool Engine::help(Instant now, int most_helpers) {
+  if (helpers_.load(std::memory_order_relaxed) >= most_helpers) return true;
+  const bool admitted = helpers_++ < most_helpers;
   const bool helped = !admitted || evictor_.step(now, thread_number());
   --helpers_;
   return helped;
@@ -110,7 +98,8 @@ void Engine::grow_index() {
 
 void Engine::follow_memory_limit() {
   Arena& arena = store_.arena;
-  if (const auto budget = limit_.revise(arena.limit_bytes(), arena.committed_bytes())) {
+  if (const auto budget =
+          limit_.revise(arena.limit_bytes(), arena.committed_bytes(), Clock::now())) {
     arena.set_limit(*budget);
     background_.keep_awake(*this);
   }
@@ -129,11 +118,11 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   }
   for (int steps = 0;; ++steps) {
     if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
-    if (steps == kEvictionStepsToHelp || !help(Clock::now())) break;
+    if (steps == kEvictionStepsToHelp || !help(Clock::now(), most_helpers_)) break;
   }
   background_.keep_awake(*this);
   // While the pool is behind, erasures would pile up in the room that read misses need.
-  if (wanted.urgency == Urgency::kErase && write_back_bytes_ == 0)
+  if (wanted.urgency == Urgency::kErase && write_back_.is_empty())
     return from(Queue::kErased, Urgency::kErase);
   if (wanted.urgency != Urgency::kReadMiss) return nullptr;
   for (int attempt = 0; attempt < kBorrowAttempts; ++attempt) {
@@ -149,7 +138,8 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
 }
 
 std::size_t Engine::evictable_bytes() const {
-  const std::size_t fixed = store_.index_bytes() + fetches_.bytes() + write_back_allowance_ +
+  const std::size_t fixed = store_.index_bytes() + fetches_.bytes() +
+                            write_back_.allowance_bytes() +
                             static_cast<std::size_t>(store_.log.reserve_bytes(Urgency::kNormal));
   return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());
 }
@@ -173,13 +163,13 @@ Entry* Engine::allocate(const Allocation& wanted, Duration timeout, FunctionRef<
     const auto ready = [&] { return (entry = try_allocate(wanted)) != nullptr || give_up(); };
     if (wait({.ready = ready, .deadline = Clock::now() + 20ms})) return entry;
     const Instant now = Clock::now();
-    if (write_back_bytes_ != 0) pool_idle_since = now;
+    if (!write_back_.is_empty()) pool_idle_since = now;
     if (now - pool_idle_since >= std::min(kPinnedTime, timeout)) {
       throw BudgetExceeded(
           fmt::format("guards pin the whole local budget of {}; release some, or raise the budget",
                       format_bytes(store_.arena.limit_bytes())));
     }
-    if (now - start >= timeout && write_back_bytes_ != 0) {
+    if (now - start >= timeout && !write_back_.is_empty()) {
       throw Unavailable(fmt::format(
           "local memory is full of unsaved objects, and the pool has made no room in {}; nothing "
           "was lost, so check `farheap status` and try again",

@@ -13,6 +13,7 @@
 #include "runtime/memory/evictor.hpp"
 #include "runtime/memory/memory_limit.hpp"
 #include "runtime/memory/store.hpp"
+#include "runtime/write_back_room.hpp"
 
 namespace farheap::runtime {
 
@@ -42,36 +43,30 @@ class Engine final : private Job {
                                        Duration timeout);
   /// For a thread that is about to wait: it takes a turn at eviction if that has fallen behind.
   void help_if_behind(Instant now);
+  /// The same for a thread with nothing else to do, which joins in sooner.
+  void help_in_spare_time(Instant now);
   /// For an insert that found its partition full.
   void grow_index();
 
-  /// How much all heaps together may have queued for the pool.
-  std::size_t write_back_allowance() const { return write_back_allowance_; }
-  std::int64_t write_back_bytes() const {
-    return write_back_bytes_.load(std::memory_order_relaxed);
-  }
-  /// Whatever exceeds the allowance, such as a large object, is taken from the budget.
-  void count_write_back(std::int64_t bytes);
-
+  WriteBackRoom& write_back() { return write_back_; }
   Store& store() { return store_; }
   FetchPool& fetches() { return fetches_; }
   Background& background() { return background_; }
 
  private:
   Progress step(Instant now) override;
-  bool help(Instant now);
+  bool help(Instant now, int most_helpers);
   void follow_memory_limit();
   void fit_index_in_background(Instant now);
   std::size_t evictable_bytes() const;
 
-  const MemoryLimit limit_;
+  MemoryLimit limit_;
   Store store_;
   Evictor evictor_;
   alignas(kCacheLineBytes) FetchPool fetches_;
-  const std::size_t write_back_allowance_;
+  WriteBackRoom write_back_;
   const int most_helpers_;
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
-  alignas(kCacheLineBytes) std::atomic<std::int64_t> write_back_bytes_{0};
 
   alignas(kCacheLineBytes) Instant next_index_check_;
   std::future<void> index_resize_;

@@ -52,9 +52,14 @@ class FetchPool {
   std::uint32_t number_of(const Fetch& fetch) const {
     return static_cast<std::uint32_t>(&fetch - fetches_.data());
   }
+  /// No other pool in this process has had it.
+  std::uint64_t id() const { return id_; }
   std::size_t bytes() const { return fetches_.size() * sizeof(Fetch); }
 
  private:
+  static inline std::atomic<std::uint64_t> last_id{0};
+
+  const std::uint64_t id_ = ++last_id;
   std::vector<Fetch> fetches_;
 };
 

@@ -29,6 +29,52 @@ TEST_F(OrderingTest, ACountSeesAWriteThatEndedDuringAnEarlierCount) {
   EXPECT_EQ(space.count(), 1U);
 }
 
+TEST_F(OrderingTest, AFlushEndsAndCoversObjectsThatKeepMovingUnderConstantEviction) {
+  constexpr std::uint64_t kKeys = 12'000;
+  constexpr unsigned kThreads = 3;
+  auto map = heap().root<HashMap<std::uint64_t, std::string>>("growing");
+  // An object's size is its version, and each write moves it.
+  std::vector<std::atomic<std::size_t>> sizes(kKeys);
+  std::vector<std::size_t> covered(kKeys);
+  {
+    std::atomic<std::uint64_t> writes{0};
+    std::vector<std::jthread> writers;
+    writers.reserve(kThreads);
+    for (unsigned thread = 0; thread < kThreads; ++thread) {
+      writers.emplace_back([&, thread](const std::stop_token& stop) {
+        for (Dice dice(thread); !stop.stop_requested(); ++writes) {
+          const std::uint64_t key = (dice.below(kKeys / kThreads) * kThreads) + thread;
+          map.put(key, std::string(sizes[key] + 32, 'x'));
+          sizes[key] += 32;
+        }
+      });
+    }
+    wait_until([&] { return writes > 30 * kKeys; });
+    std::ranges::copy(sizes, covered.begin());
+    heap().flush();
+  }
+  Heap successor = Heap::open("test", {.take_over = true});
+  const auto saved = successor.root<decltype(map)>("growing");
+  for (std::uint64_t key = 0; key < kKeys; ++key) {
+    ASSERT_GE(saved.get(key).value_or("").size(), covered[key]);
+  }
+}
+
+TEST(WriteBackRoom, NoSaverCanTakeAnothersShare) {
+  using runtime::Saver;
+  runtime::Arena arena(kSmallBudgetBytes);
+  runtime::WriteBackRoom room(arena);
+  const auto all = static_cast<std::int64_t>(room.allowance_bytes());
+  room.take({all, 0, 0});
+  EXPECT_FALSE(room.admits(Saver::kEviction));
+  EXPECT_TRUE(room.admits(Saver::kBarrier));
+  EXPECT_TRUE(room.admits(Saver::kCaller));
+  room.take({0, all, 0});
+  room.give_back({all, 0, 0});
+  EXPECT_TRUE(room.admits(Saver::kEviction));
+  EXPECT_FALSE(room.admits(Saver::kBarrier));
+}
+
 TEST_F(OrderingTest, AFlushCoversAnErasureThatALaterWriteCancels) {
   const ObjectSpace space = space_of(heap());
   space.put("key", "old");

@@ -17,7 +17,8 @@ using namespace std::chrono_literals;
 // While a request is in flight, the next waits to gather more reads. A packet costs
 // several microseconds on each side, whatever it carries.
 
-constexpr double kGatherUsPerMillionReads = 150;
+constexpr double kGatherUsPerMillionReads = 200;
+constexpr double kMillionReadsNotWorthGathering = 0.07;
 constexpr double kMostGatherUs = 32;
 constexpr double kLongestGapUs = 200;
 constexpr std::size_t kFullRequestReads = 32;
@@ -27,8 +28,9 @@ constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
 constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
 
-// Others leave a link to the thread that has served it within this time.
-constexpr Duration kAttendanceTime = 12us;
+// Others leave a link to the thread that has served it lately. The busier the link, the longer.
+constexpr Duration kShortestAttendance = 2us;
+constexpr Duration kLongestAttendance = 12us;
 
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kPatienceSlack = 50us;
@@ -105,9 +107,10 @@ void Link::drain(Inbox& inbox) {
   inbox.closed = closed_;
 }
 
-bool Link::is_due_to_send(Instant now) const {
+bool Link::is_due_to_send(Instant now, Duration least_gap) const {
   return now >= send_at_.load(std::memory_order_relaxed) ||
-         (now >= open_at_.load(std::memory_order_relaxed) && has_mail());
+         (now >= open_at_.load(std::memory_order_relaxed) &&
+          now >= last_sent_.load(std::memory_order_relaxed) + least_gap && has_mail());
 }
 
 bool Link::is_attended_by_other(Instant now) const {
@@ -116,21 +119,23 @@ bool Link::is_attended_by_other(Instant now) const {
 }
 
 // A link that stays with one thread keeps its socket and cipher in that core's cache.
-bool Link::attend(Instant now) {
+bool Link::attend(Instant now, Duration least_gap) {
   const Instant until = attended_until_.load(std::memory_order_relaxed);
   if (attendant_.load(std::memory_order_relaxed) != &this_thread_mark) {
     if (now < until) return false;
     attendant_.store(&this_thread_mark, std::memory_order_relaxed);
   }
-  if (now + kAttendanceTime / 2 >= until)
-    attended_until_.store(now + kAttendanceTime, std::memory_order_relaxed);
+  const Duration attendance =
+      std::max(attendance_time_.load(std::memory_order_relaxed), least_gap / 3);
+  if (now + attendance / 2 >= until)
+    attended_until_.store(now + attendance, std::memory_order_relaxed);
   return true;
 }
 
-bool Link::poll(Instant now) {
+bool Link::poll(Instant now, Duration least_gap) {
   if (is_attended_by_other(now)) return false;
-  if (!has_work_.load(std::memory_order_relaxed) && !is_due_to_send(now)) return false;
-  if (!attend(now)) return false;
+  if (!has_work_.load(std::memory_order_relaxed) && !is_due_to_send(now, least_gap)) return false;
+  if (!attend(now, least_gap)) return false;
   std::size_t replies = 0;
   if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
     const std::lock_guard lock(receive_lock_, std::adopt_lock);
@@ -141,12 +146,13 @@ bool Link::poll(Instant now) {
   }
   // A reply may be waiting behind the ones just taken, so look again before calling it late.
   if (replies == 0 && now >= timers_at_.load(std::memory_order_relaxed)) run_timers(now);
-  send_ready(replies == 0 ? now : Clock::now());
+  send_ready(replies == 0 ? now : Clock::now(), least_gap);
   return replies != 0;
 }
 
-void Link::send_ready(Instant now) {
-  if (is_attended_by_other(now) || !is_due_to_send(now) || !attend(now)) return;
+void Link::send_ready(Instant now, Duration least_gap) {
+  if (is_attended_by_other(now) || !is_due_to_send(now, least_gap) || !attend(now, least_gap))
+    return;
   prefetch_for_write(&lock_);
   if (!send_lock_.try_lock()) return;
   const std::lock_guard lock(send_lock_, std::adopt_lock);
@@ -155,7 +161,7 @@ void Link::send_ready(Instant now) {
     const std::string_view request = take_request(now, buffer);
     if (request.empty()) return;
     socket_->send(request);  // If it is lost, its deadline sees to that.
-  } while (is_due_to_send(now));
+  } while (is_due_to_send(now, least_gap));
 }
 
 Instant Link::urgent_may_go_at() const {
@@ -241,9 +247,12 @@ void Link::adapt_gathering(std::size_t reads, Duration since_last) {
        mean_gap_us_) *
       kWeight;
   const double reads_per_us = mean_reads_ / mean_gap_us_;
-  const std::chrono::duration<double, std::micro> by_rate(
-      std::min<double>(kGatherUsPerMillionReads * reads_per_us, kMostGatherUs));
+  const std::chrono::duration<double, std::micro> by_rate(std::min<double>(
+      kGatherUsPerMillionReads * (reads_per_us - kMillionReadsNotWorthGathering), kMostGatherUs));
   gather_time_ = std::max(std::chrono::duration_cast<Duration>(by_rate), fastest_trip_ / 16);
+  attendance_time_.store(
+      std::clamp<Duration>(gather_time_ / 2, kShortestAttendance, kLongestAttendance),
+      std::memory_order_relaxed);
 }
 
 void Link::on_reply(std::string_view reply, Instant now) {
@@ -350,6 +359,7 @@ void Link::publish_state() {
   store_if_changed(timers_at_, timers_at);
   store_if_changed(send_at_, send_at);
   store_if_changed(open_at_, open_at);
+  store_if_changed(last_sent_, urgent_.last_sent);
   store_if_changed(has_work_, used_slots_ != 0 || queued != 0 || is_suspect());
   store_if_changed(backed_up_, queued != 0 && urgent_.in_flight + bulk_.in_flight >= window_);
 }

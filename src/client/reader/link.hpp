@@ -53,9 +53,9 @@ class Link {
   }
   void prefetch_state() const { prefetch_for_read(&has_work_); }
   bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
-  void send_ready(Instant now);
+  void send_ready(Instant now, Duration least_gap);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
-  bool poll(Instant now);
+  bool poll(Instant now, Duration least_gap);
   /// Frees the socket, and returns the references that the link held.
   Reads close();
 
@@ -116,13 +116,13 @@ class Link {
   Instant urgent_may_go_at() const;
   Instant bulk_may_go_at() const;
   Queue* queue_to_send(Instant now);
-  bool is_due_to_send(Instant now) const;
+  bool is_due_to_send(Instant now, Duration least_gap) const;
   bool has_mail() const;
   void drain_inboxes();
   void drain(Inbox& inbox);
   void adapt_gathering(std::size_t reads, Duration since_last);
   bool is_attended_by_other(Instant now) const;
-  bool attend(Instant now);
+  bool attend(Instant now, Duration least_gap);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);
@@ -149,19 +149,21 @@ class Link {
   std::atomic<Instant> send_at_{Instant::max()};
   /// When reads in the inbox may go.
   std::atomic<Instant> open_at_{Instant::min()};
+  std::atomic<Instant> last_sent_{};
   std::atomic<Instant> receive_at_{Instant::max()};
-  std::atomic<Instant> timers_at_{Instant::max()};
-  std::atomic<Duration> round_trip_;
   std::atomic<const void*> attendant_{nullptr};
   std::atomic<Instant> attended_until_{};
+  std::atomic<Duration> attendance_time_{};
 
   std::array<Inbox, kInboxes> inboxes_;
   alignas(kCacheLineBytes) SpinLock send_lock_;
 
   alignas(kCacheLineBytes) SpinLock receive_lock_;
+  std::atomic<Instant> timers_at_{Instant::max()};
 
   // `lock_` guards the rest, and is never held across a system call.
   alignas(kCacheLineBytes) SpinLock lock_;
+  std::atomic<Duration> round_trip_;
   bool closed_ = false;
   bool measured_ = false;
   std::uint16_t window_ = 4;

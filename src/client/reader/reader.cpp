@@ -125,15 +125,16 @@ void Reader::unlist(const Link& link) {
   at->store(link.next.load());
 }
 
-void Reader::send_ready(Instant now) {
-  for (Link* link = open_links_; link != nullptr; link = link->next) link->send_ready(now);
+void Reader::send_ready(Instant now, Duration least_gap) {
+  for (Link* link = open_links_; link != nullptr; link = link->next)
+    link->send_ready(now, least_gap);
 }
 
-bool Reader::poll(Instant now) {
+bool Reader::poll(Instant now, Duration least_gap) {
   for (Link* link = open_links_; link != nullptr; link = link->next) link->prefetch_state();
   bool replied = false;
   for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (link->poll(now)) {
+    if (link->poll(now, least_gap)) {
       replied = true;
       now = Clock::now();
     }

@@ -21,9 +21,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestHold = 200ms;
-// The list of held erasures lies outside the budget, so it is kept to a small share of it.
-constexpr std::size_t kBudgetBytesPerHeldErasure = 8192;
-constexpr std::size_t kEntriesPerTurn = 256;
+// A barrier may be waiting for something that a paced caller holds.
+constexpr Duration kLongestPace = 1ms;
+// The lists of held erasures and moved objects lie outside the budget, so they are kept small.
+constexpr std::size_t kBudgetBytesPerListedObject = 8192;
+constexpr std::size_t kEntriesPerTurn = 512;
 constexpr std::size_t kEntriesPerCopy = 16;
 constexpr std::size_t kBytesPerCopy = 32 * kKiB;
 
@@ -117,7 +119,8 @@ void Barrier::save_dirty() {
     const absl::Cleanup stop = [this] { scanned_to_ = UINTPTR_MAX; };
     std::vector<Entry*> entries;
     const auto save_collected = [&] {
-      while (!save_some(entries, later)) wait_for([&] { return heap_.outbox().has_room(false); });
+      while (!save_some(entries, later))
+        wait_for([&] { return heap_.outbox().has_room(Saver::kBarrier); });
     };
     for (const Block& range : store.arena.used_ranges()) {
       const auto start = static_cast<std::size_t>(range.begin - store.arena.whole().begin);
@@ -125,6 +128,7 @@ void Barrier::save_dirty() {
         store.dirty.collect(at / DirtyMap::kCardBytes, entries);
         if (entries.size() < kEntriesPerTurn) continue;
         save_collected();
+        save_some_moved(later);
         scanned_to_ = reinterpret_cast<std::uintptr_t>(store.arena.whole().begin + at);
         yield();
       }
@@ -134,6 +138,7 @@ void Barrier::save_dirty() {
   {
     const std::lock_guard lock(lock_);
     std::ranges::move(std::exchange(moved_, {}), std::back_inserter(later));
+    moved_count_ = 0;
   }
   save_listed(std::move(later), State::kDirty);
 }
@@ -142,7 +147,7 @@ void Barrier::save_dirty() {
 bool Barrier::save_some(std::vector<Entry*>& entries, std::vector<Object>& later) {
   Store& store = heap_.engine().store();
   std::span<Entry*> left = entries;
-  for (std::size_t fetched = 0; !left.empty() && heap_.outbox().has_room(false);) {
+  for (std::size_t fetched = 0; !left.empty() && heap_.outbox().has_room(Saver::kBarrier);) {
     const std::size_t ahead = entries.size() - left.size() + (2 * kEntriesPerCopy);
     for (; fetched < std::min(ahead, entries.size()); ++fetched) {
       prefetch_for_write(&entries[fetched]->state);
@@ -176,9 +181,25 @@ std::size_t Barrier::save_few(std::span<Entry*> entries, std::vector<Object>& la
       later.push_back({space, std::string(entry.key())});
     }
   }
-  if (!shared.empty()) space->save(shared);
+  if (!shared.empty()) space->save(shared, Saver::kBarrier);
   for (const Resident& each : shared) unshare(*each.entry);
   return done;
+}
+
+// No more than the pass itself saves in a turn, so that the pass still ends.
+void Barrier::save_some_moved(std::vector<Object>& later) {
+  std::vector<Object> some;
+  {
+    const std::lock_guard lock(lock_);
+    const auto first = moved_.end() - std::min<std::ptrdiff_t>(std::ssize(moved_), kEntriesPerTurn);
+    some.assign(std::make_move_iterator(first), std::make_move_iterator(moved_.end()));
+    moved_.erase(first, moved_.end());
+    moved_count_ = moved_.size();
+  }
+  for (Object& object : some) {
+    wait_for([&] { return heap_.outbox().has_room(Saver::kBarrier); });
+    if (!try_save_listed(object, State::kDirty)) later.push_back(std::move(object));
+  }
 }
 
 void Barrier::save_listed(std::vector<Object> objects, std::uint32_t wanted_state) {
@@ -186,7 +207,7 @@ void Barrier::save_listed(std::vector<Object> objects, std::uint32_t wanted_stat
     std::vector<Object> busy;
     for (std::size_t i = 0; i < objects.size(); ++i) {
       if (i % kEntriesPerTurn == kEntriesPerTurn - 1) yield();
-      wait_for([&] { return heap_.outbox().has_room(false); });
+      wait_for([&] { return heap_.outbox().has_room(Saver::kBarrier); });
       if (!try_save_listed(objects[i], wanted_state)) busy.push_back(std::move(objects[i]));
     }
     if (busy.empty()) return;
@@ -212,7 +233,7 @@ bool Barrier::try_save_listed(const Object& object, std::uint32_t wanted_state) 
   // the erasure, that write is saved in its place.
   const bool due =
       wanted_state == State::kHeld && entry->has(State::kHeld) && entry->ticket == object.serial;
-  object.space->save(*entry, hash, Outbox::Order::kOrdinary, !due);
+  object.space->save(*entry, hash, Saver::kBarrier, Outbox::Order::kOrdinary, !due);
   unshare(*entry);
   return true;
 }
@@ -232,6 +253,14 @@ void Barrier::wait_until_saved() {
 void Barrier::save_by_key(Space& space, std::string_view key) {
   const std::lock_guard lock(lock_);
   moved_.push_back({&space, std::string(key)});
+  moved_count_ = moved_.size();
+}
+
+void Barrier::pace_moves(Space& space) {
+  const auto eased = [&] { return moved_count_ < most_listed() || heap_.outbox().has_failed(); };
+  if (eased()) return;
+  const PacedTime paced(space);
+  wait({.ready = eased, .deadline = Clock::now() + kLongestPace});
 }
 
 std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable& pins) {
@@ -252,16 +281,15 @@ std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable
   return serial;
 }
 
-std::size_t Barrier::most_held() const {
-  return heap_.engine().store().arena.limit_bytes() / kBudgetBytesPerHeldErasure;
+std::size_t Barrier::most_listed() const {
+  return heap_.engine().store().arena.limit_bytes() / kBudgetBytesPerListedObject;
 }
 
 void Barrier::pace_erasures(Space& space) {
-  // The barrier may be waiting for something that the caller holds, so this wait is bounded.
-  if (held_count_ < 2 * most_held() || Scheduler::pins().write_pins() != 0) return;
+  if (held_count_ < 2 * most_listed() || Scheduler::pins().write_pins() != 0) return;
   const PacedTime paced(space);
-  const auto eased = [&] { return held_count_ < 2 * most_held() || heap_.outbox().has_failed(); };
-  wait({.ready = eased, .deadline = Clock::now() + 1ms});
+  const auto eased = [&] { return held_count_ < 2 * most_listed() || heap_.outbox().has_failed(); };
+  wait({.ready = eased, .deadline = Clock::now() + kLongestPace});
 }
 
 bool Barrier::tick(Instant now) {
@@ -271,7 +299,7 @@ bool Barrier::tick(Instant now) {
     return running_;
   }
   held_since_ = std::min(held_since_, now);
-  if (held >= most_held() || now - held_since_ >= kLongestHold) request();
+  if (held >= most_listed() || now - held_since_ >= kLongestHold) request();
   return true;
 }
 

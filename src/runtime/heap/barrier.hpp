@@ -40,6 +40,8 @@ class Barrier {
   }
   /// Adds an object to the pass that is under way.
   void save_by_key(Space& space, std::string_view key);
+  /// Waits if too many have been added.
+  void pace_moves(Space& space);
 
   /// On the background thread: starts a barrier for erasures that have waited. True if any wait.
   bool tick(Instant now);
@@ -58,13 +60,14 @@ class Barrier {
   };
 
   std::shared_ptr<Round> request();
-  std::size_t most_held() const;
+  std::size_t most_listed() const;
   void run_rounds();
   void run_round();
   std::vector<Object> run_attachments();
   void save_dirty();
   bool save_some(std::vector<Entry*>& entries, std::vector<Object>& later);
   std::size_t save_few(std::span<Entry*> entries, std::vector<Object>& later);
+  void save_some_moved(std::vector<Object>& later);
   void save_listed(std::vector<Object> objects, std::uint32_t wanted_state);
   bool try_save_listed(const Object& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);
@@ -80,6 +83,7 @@ class Barrier {
 
   alignas(kCacheLineBytes) std::atomic<std::uint32_t> next_serial_{0};
   std::atomic<std::size_t> held_count_{0};
+  std::atomic<std::size_t> moved_count_{0};
   Instant held_since_ = Instant::max();
   SpinLock lock_;
   std::shared_ptr<Round> next_round_;

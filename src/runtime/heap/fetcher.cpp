@@ -22,7 +22,7 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
   for (const Wanted& object : objects) {
     if (start(space, object, access, now) == Start::kNoFetchFree) break;
   }
-  reader_.send_ready(now);
+  reader_.send_ready(now, Scheduler::of_this_thread().gather_time());
   engine_.background().keep_awake(heap_);
   engine_.help_if_behind(now);
 }
@@ -38,13 +38,13 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
   if (!Index::is_fetch(content)) {
     Scheduler::pins().lookahead().clear();
     Start started = start(space, {key, hash}, access, now);
-    reader_.send_ready(now);
+    reader_.send_ready(now, Scheduler::of_this_thread().gather_time());
     engine_.help_if_behind(now);
     if (started == Start::kNoFetchFree) {
       const auto retry = [&] {
         return start(space, {key, hash}, access, Clock::now()) != Start::kNoFetchFree;
       };
-      wait({retry, &reader_, patience.deadline});
+      wait({retry, this, patience.deadline});
     }
     const Index::Locked partition(store_.index, hash);
     const Index::Slot* slot = find(partition, space.index(), key);
@@ -60,16 +60,16 @@ void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant 
   const std::uint32_t generation = fetch.end.generation();
   if (!store_.index.contains(hash, content)) return;
   const auto ended = [&] { return fetch.end.has_come_since(generation); };
-  const std::span upcoming = Scheduler::pins().lookahead().from(hash);
+  const std::span upcoming = Scheduler::pins().lookahead().from(engine_.fetches().id(), hash);
   // A busy thread does best to come back to a task once, when all that it asked for is there.
   if (upcoming.size() > 1 && Scheduler::of_this_thread().has_other_tasks()) {
     const auto all_ended = [&] {
       return ended() && std::ranges::all_of(upcoming, &Lookahead::Fetching::has_ended);
     };
-    wait({all_ended, &reader_, std::min(deadline, now + kWaitForWholeBatch)});
+    wait({all_ended, this, std::min(deadline, now + kWaitForWholeBatch)});
   }
   // A waiter polls for itself, so the background thread is needed only once it gives up.
-  if (!wait({ended, &reader_, deadline})) engine_.background().keep_awake(heap_);
+  if (!wait({ended, this, deadline})) engine_.background().keep_awake(heap_);
   warm(upcoming);
 }
 
@@ -116,7 +116,7 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
     const std::uint32_t number = engine_.fetches().number_of(*fetch);
     if (partition.insert(Index::content_of_fetch(number, object.hash))) break;
   }
-  pins.lookahead().add({object.hash, &fetch->end, generation});
+  pins.lookahead().add(engine_.fetches().id(), {object.hash, &fetch->end, generation});
   space.counters(pins).misses.fetch_add(1, std::memory_order_relaxed);
   fetch->references.store(2, std::memory_order_relaxed);  // The index's, and the reader's.
   reader_.enqueue(*fetch);

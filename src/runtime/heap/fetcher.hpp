@@ -21,7 +21,7 @@ namespace farheap::runtime {
 
 class OpenHeap;
 
-class Fetcher final : private client::ReadSink {
+class Fetcher final : private client::ReadSink, private ReplySource {
  public:
   struct Wanted {
     std::string_view key;
@@ -89,6 +89,9 @@ class Fetcher final : private client::ReadSink {
   void read_stream(const StreamRead& read);
   void on_stream_reply(const StreamRead& read, std::optional<std::string_view> value);
   void end_stream_read(const StreamRead& read);
+
+  bool poll(Instant now, Duration gather_time) override { return reader_.poll(now, gather_time); }
+  void use_spare_time(Instant now) override { engine_.help_in_spare_time(now); }
 
   void expect(const client::Read& read) override;
   void answered(std::span<const client::Answer> answers, Instant now) override;

@@ -30,7 +30,8 @@ void Fetcher::start_sized_reads() {
     StreamRead read{};
     {
       const std::lock_guard lock(mutex_);
-      if (waiting_sized_.empty() || sized_bytes_in_flight_ >= engine_.write_back_allowance() / 2)
+      if (waiting_sized_.empty() ||
+          sized_bytes_in_flight_ >= engine_.write_back().allowance_bytes() / 2)
         return;
       read = waiting_sized_.front();
       waiting_sized_.pop_front();

@@ -30,10 +30,9 @@ Outbox::Outbox(Engine& engine, Job& job, client::HeapSession& session)
       open_{{session.heap_id(), shard_count_}, {session.heap_id(), shard_count_}} {}
 
 // A heap with nothing queued always has room, so one that is stuck cannot stop the others.
-bool Outbox::has_room(bool for_eviction) const {
-  const std::size_t allowed = engine_.write_back_allowance() / (for_eviction ? 1 : 3);
-  return !has_failed() && (sealed_bytes_.load(std::memory_order_relaxed) == 0 ||
-                           std::cmp_less(engine_.write_back_bytes(), allowed));
+bool Outbox::has_room(Saver saver) const {
+  return !has_failed() &&
+         (saved_ticket() + 1 == open_ticket() || engine_.write_back().admits(saver));
 }
 
 Outbox::Copy::Copy(const Resident& resident, Source& from)
@@ -41,14 +40,14 @@ Outbox::Copy::Copy(const Resident& resident, Source& from)
       source(&from),
       checksum(protocol::object_checksum(hash, entry->value())) {}
 
-void Outbox::append(std::span<const Copy> copies, Order order, bool only_if_dirty) {
+void Outbox::append(std::span<const Copy> copies, Saver saver, Order order, bool only_if_dirty) {
   const std::lock_guard lock(lock_);
   for (const Copy& copy : copies) {
-    if (!only_if_dirty || copy.entry->has(State::kDirty)) append_locked(copy, order);
+    if (!only_if_dirty || copy.entry->has(State::kDirty)) append_locked(copy, saver, order);
   }
 }
 
-void Outbox::append_locked(const Copy& copy, Order order) {
+void Outbox::append_locked(const Copy& copy, Saver saver, Order order) {
   Entry& entry = *copy.entry;
   Source& source = *copy.source;
   const std::uint32_t state = entry.state.load();
@@ -60,6 +59,7 @@ void Outbox::append_locked(const Copy& copy, Order order) {
   if (open_.bytes() == 0) engine_.background().keep_awake(job_);
 
   client::WriteBatch& part = order == Order::kFirst ? open_.first : open_.ordinary;
+  const std::size_t bytes_before = part.bytes();
   const protocol::ShardIndex shard = protocol::shard_of(copy.hash, shard_count_);
   if ((state & State::kAbsent) != 0) {
     part.erase(shard, source.container, entry.key());
@@ -68,6 +68,8 @@ void Outbox::append_locked(const Copy& copy, Order order) {
     part.put(shard, source.container, entry.key(), entry.value(), copy.checksum,
              charged ? protocol::footprint(entry.key().size(), entry.value_bytes()) : 0);
   }
+  open_.counted[static_cast<std::size_t>(saver)] +=
+      static_cast<std::int64_t>(part.bytes() - bytes_before);
   entry.ticket.store(open_ticket(), std::memory_order_relaxed);
   source.last_ticket.store(open_ticket(), std::memory_order_release);
   add_unshared<std::uint64_t>(source.copies, 1);
@@ -99,15 +101,10 @@ Ticket Outbox::seal() {
 void Outbox::seal_locked() {
   Batch& batch = sealed_.emplace_back(Batch{std::move(open_.first), std::move(open_.ordinary)});
   batch.first_waits = std::exchange(open_.first_waits, false);
-  batch.counted_bytes = batch.bytes();
-  count(static_cast<std::int64_t>(batch.counted_bytes));
+  batch.counted = std::exchange(open_.counted, {});
+  engine_.write_back().take(batch.counted);
   ++open_ticket_;
   engine_.background().wake(job_);
-}
-
-void Outbox::count(std::int64_t bytes) {
-  sealed_bytes_ += bytes;
-  engine_.count_write_back(bytes);
 }
 
 Job::Progress Outbox::pump(Instant now) {
@@ -120,7 +117,7 @@ Job::Progress Outbox::pump(Instant now) {
     sealed_.clear();
   }
   if (has_failed()) {
-    for (const Batch& batch : sending_) count(-static_cast<std::int64_t>(batch.counted_bytes));
+    for (const Batch& batch : sending_) engine_.write_back().give_back(batch.counted);
     sending_.clear();
     return Job::Progress::kIdle;
   }
@@ -163,7 +160,7 @@ void Outbox::on_saved(Batch& batch, Order order, const std::exception_ptr& error
 
 void Outbox::retire_saved() {
   while (fully_sent_ != 0 && sending_.front().unsaved_parts == 0) {
-    count(-static_cast<std::int64_t>(sending_.front().counted_bytes));
+    engine_.write_back().give_back(sending_.front().counted);
     sending_.pop_front();
     --fully_sent_;
     ++saved_;

@@ -44,10 +44,9 @@ class Outbox {
   Outbox& operator=(const Outbox&) = delete;
   ~Outbox() = default;
 
-  /// Eviction may use the whole allowance. Other writers leave it a share.
-  bool has_room(bool for_eviction) const;
+  bool has_room(Saver saver) const;
   /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
-  void append(std::span<const Copy> copies, Order order, bool only_if_dirty);
+  void append(std::span<const Copy> copies, Saver saver, Order order, bool only_if_dirty);
   /// Sends everything so far, and returns the ticket that covers it.
   Ticket seal();
 
@@ -72,19 +71,18 @@ class Outbox {
 
     client::WriteBatch first;
     client::WriteBatch ordinary;
-    std::size_t counted_bytes = 0;
+    WriteBackRoom::Bytes counted{};
     int unsaved_parts = 0;
     /// The first part, too, waits until every earlier one is saved.
     bool first_waits = false;
   };
 
-  void append_locked(const Copy& copy, Order order);
+  void append_locked(const Copy& copy, Saver saver, Order order);
   void order_first_copy(bool dirty);
   void seal_locked();
   bool send(Batch& batch);
   void on_saved(Batch& batch, Order order, const std::exception_ptr& error);
   void retire_saved();
-  void count(std::int64_t bytes);
 
   Engine& engine_;
   Job& job_;
@@ -93,7 +91,6 @@ class Outbox {
 
   alignas(kCacheLineBytes) std::atomic<Ticket> saved_{0};
   std::atomic<Ticket> open_ticket_{1};
-  std::atomic<std::int64_t> sealed_bytes_{0};
   std::atomic<bool> failed_{false};
   std::exception_ptr failure_;
 

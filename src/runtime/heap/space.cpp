@@ -27,23 +27,25 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
       source_{id},
       name_(std::move(name)) {}
 
-void Space::save(Entry& entry, std::uint64_t hash, Outbox::Order order, bool only_if_dirty) {
+void Space::save(Entry& entry, std::uint64_t hash, Saver saver, Outbox::Order order,
+                 bool only_if_dirty) {
   if (only_if_dirty && !entry.has(State::kDirty)) return;
-  heap_.outbox().append(std::array{Outbox::Copy({&entry, hash}, source_)}, order, only_if_dirty);
+  heap_.outbox().append(std::array{Outbox::Copy({&entry, hash}, source_)}, saver, order,
+                        only_if_dirty);
 }
 
-void Space::save(std::span<const Resident> dirty) {
+void Space::save(std::span<const Resident> dirty, Saver saver) {
   absl::InlinedVector<Outbox::Copy, 32> copies;
   for (const Resident& each : dirty) {
     auto& owner = static_cast<Space&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
     copies.emplace_back(each, owner.source_);
   }
-  heap_.outbox().append(copies, Outbox::Order::kOrdinary, true);
+  heap_.outbox().append(copies, saver, Outbox::Order::kOrdinary, true);
 }
 
 bool Space::try_save(std::span<const Resident> dirty) {
-  if (!heap_.outbox().has_room(true)) return false;
-  save(dirty);
+  if (!heap_.outbox().has_room(Saver::kEviction)) return false;
+  save(dirty, Saver::kEviction);
   return true;
 }
 
@@ -62,9 +64,9 @@ bool Space::is_awaited(const Entry& entry) const {
 void Space::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key(*this, key); }
 
 void Space::wait_for_outbox() {
-  if (heap_.outbox().has_room(false)) return;
+  if (heap_.outbox().has_room(Saver::kCaller)) return;
   const PacedTime paced(*this);
-  heap_.wait_for_pool([this] { return heap_.outbox().has_room(false); });
+  heap_.wait_for_pool([this] { return heap_.outbox().has_room(Saver::kCaller); });
 }
 
 void Space::evict(std::string_view key) {
@@ -86,7 +88,7 @@ void Space::evict(std::string_view key) {
       return;
     }
     if (saved_once) return;
-    save(entry, lookup.hash, Outbox::Order::kOrdinary, true);
+    save(entry, lookup.hash, Saver::kCaller, Outbox::Order::kOrdinary, true);
     pin.reset();
     held ? heap_.barrier().flush() : heap_.save_queued();
   }

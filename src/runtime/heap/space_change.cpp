@@ -158,6 +158,7 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
     store_.log.note_waste(*entry, entry->bytes() - Entry::bytes_for(key.size(), value_bytes));
     entry->shrink(value_bytes);
   } else {
+    if (entry->has(State::kDirty) && is_awaited(*entry)) heap_.barrier().pace_moves(*this);
     Entry* fresh = allocate({Queue::kProbation, Urgency::kNormal, index_, key, value_bytes});
     fill(*fresh);
     move_to(pin, *fresh, hash);
@@ -207,7 +208,7 @@ void Space::erase_last(WritePin& pin) {
   // Until the erasure goes out, a crash brings the object back, and it must not come back older.
   // The copy may overfill the outbox, but it only takes the place of the value, so it need not
   // wait.
-  save(entry, hash(entry.key()), Outbox::Order::kOrdinary, true);
+  save(entry, hash(entry.key()), Saver::kCaller, Outbox::Order::kOrdinary, true);
   erase(pin);
   pin.changed_ = false;
   entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);
@@ -218,7 +219,7 @@ void Space::save_first(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
   const bool unsaved = pin.changed_ || entry.has(State::kDirty) || !is_saved(entry.ticket);
   if (temporary_ || !unsaved || entry.has(State::kHeld)) return;
-  save(entry, hash(entry.key()), Outbox::Order::kFirst, false);
+  save(entry, hash(entry.key()), Saver::kCaller, Outbox::Order::kFirst, false);
   pin.changed_ = false;
   mark_unsaved();
 }

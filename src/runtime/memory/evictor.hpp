@@ -21,8 +21,10 @@ class Evictor {
 
   /// Does a few microseconds of work, if there is any. True if it did.
   bool step(Instant now, std::uint32_t thread_number);
-  /// Whether so little room is left that the background thread needs help.
-  bool is_behind() const { return is_short_of(slack_bytes() / 2); }
+  /// Whether this much of the free room that eviction aims to keep is gone.
+  bool has_lost_eighths(int eighths) const {
+    return is_short_of(slack_bytes() / 8 * (8 - eighths));
+  }
   /// Frees one block of the reserve for read misses. True if there was one.
   bool recycle_borrowed(Instant now, std::uint32_t thread_number);
   /// Whether `step` will have more to do later.

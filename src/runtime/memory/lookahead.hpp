@@ -10,6 +10,7 @@
 #include <atomic>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "runtime/memory/entry.hpp"
 
@@ -50,11 +51,14 @@ class Lookahead {
   };
 
   void clear() { fetching_.clear(); }
-  void add(const Fetching& fetching) {
+  /// `pool` tells whose fetches these are, because a thread may outlive a runtime.
+  void add(std::uint64_t pool, const Fetching& fetching) {
+    if (std::exchange(pool_, pool) != pool) clear();
     if (fetching_.size() < kMostFetches) fetching_.push_back(fetching);
   }
   /// The fetch with this hash and those after it, or none.
-  std::span<const Fetching> from(std::uint64_t hash) const {
+  std::span<const Fetching> from(std::uint64_t pool, std::uint64_t hash) const {
+    if (pool != pool_) return {};
     return {std::ranges::find(fetching_, hash, &Fetching::hash), fetching_.end()};
   }
   void prefetch_ends() const {
@@ -64,6 +68,7 @@ class Lookahead {
  private:
   static constexpr std::size_t kMostFetches = 16;
 
+  std::uint64_t pool_ = 0;
   absl::InlinedVector<Fetching, kMostFetches> fetching_;
 };
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdlib>
 #include <fstream>
 
@@ -16,6 +17,9 @@ namespace {
 
 constexpr std::size_t kMinBudgetBytes = 8 * kMiB;
 constexpr std::size_t kMaxBudgetBytes = 1024 * kGiB;
+// A program that took memory in a burst will take it again, and each giving back stalls all
+// threads.
+constexpr Duration kWaitToGrow = std::chrono::seconds(20);
 
 std::size_t page_bytes() { return static_cast<std::size_t>(sysconf(_SC_PAGESIZE)); }
 
@@ -57,13 +61,14 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options) : most_bytes_(options.bu
 }
 
 std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
-                                               std::size_t committed_bytes) const {
+                                               std::size_t committed_bytes, Instant now) {
   const std::size_t used = anonymous_bytes();
   const std::size_t others = std::min(used - std::min(used, committed_bytes), most_bytes_);
   const std::size_t allowed = most_bytes_ - others;
   // Each change costs page faults, so it aims for the middle of a band.
   const std::size_t band = most_bytes_ / 64;
-  if (budget_bytes <= allowed && budget_bytes + band >= allowed) return std::nullopt;
+  if (budget_bytes + band >= allowed) last_needed_ = now;
+  if (budget_bytes <= allowed && now < last_needed_ + kWaitToGrow) return std::nullopt;
   return std::max(allowed, kMinBudgetBytes + (band / 2)) - (band / 2);
 }
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 
+#include "base/clock.hpp"
 #include "farheap/runtime.hpp"
 
 namespace farheap::runtime {
@@ -16,11 +17,13 @@ class MemoryLimit {
   std::size_t most_bytes() const { return most_bytes_; }
   bool follows_cgroup() const { return follows_cgroup_; }
   /// The budget to change to, if the process's other memory has moved far enough to matter.
-  std::optional<std::size_t> revise(std::size_t budget_bytes, std::size_t committed_bytes) const;
+  std::optional<std::size_t> revise(std::size_t budget_bytes, std::size_t committed_bytes,
+                                    Instant now);
 
  private:
   std::size_t most_bytes_;
   bool follows_cgroup_ = false;
+  Instant last_needed_;
 };
 
 }  // namespace farheap::runtime

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/per_thread.hpp"
-#include "client/reader/reader.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -79,10 +78,11 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
   run(*task);
   (task->group != nullptr ? waiting_ : idle_).push_back(std::move(task));
   // Otherwise a burst of spawns would leave replies unread until it ended.
-  if (running_ == nullptr) poll();
+  if (running_ == nullptr && !waiting_.empty()) run_round(Clock::now(), nullptr);
 }
 
 void Scheduler::run(Task& task) {
+  load_.note_work();
   Task* const outer = std::exchange(running_, &task);
   PinTable* const outer_pins = std::exchange(running_pins, &task.pins);
   task.fiber.resume();
@@ -113,38 +113,44 @@ bool Scheduler::poll() {
     yield();
     return true;
   }
-  bool replies_due = false;
-  return !waiting_.empty() && run_round(Clock::now(), nullptr, replies_due);
+  if (waiting_.empty()) return false;
+  const Instant now = Clock::now();
+  const Round round = run_round(now, nullptr);
+  if (!round.ran && !round.replied && round.awaited != nullptr) round.awaited->use_spare_time(now);
+  return round.ran;
 }
 
 bool Scheduler::wait_on_thread(const Wait& wait) {
   Instant now = Clock::now();
   for (Instant idle_since = now;; now = Clock::now()) {
-    bool replies_due = false;
-    if (run_round(now, wait.reader, replies_due)) idle_since = now;
+    const Round round = run_round(now, wait.replies);
+    if (round.ran) idle_since = now;
     if (wait.ready()) return true;
     if (now >= wait.deadline) return false;
+    if (!round.ran && !round.replied && round.awaited != nullptr)
+      round.awaited->use_spare_time(now);
     Instant deadline = wait.deadline;
     for (const auto& task : waiting_) deadline = std::min(deadline, task->wait->deadline);
-    back_off(now - idle_since, replies_due, deadline - now);
+    back_off(now - idle_since, round.awaited != nullptr, deadline - now);
   }
 }
 
-bool Scheduler::run_round(Instant now, client::Reader* reader, bool& replies_due) {
-  absl::InlinedVector<client::Reader*, 4> readers;
-  if (reader != nullptr) readers.push_back(reader);
+Scheduler::Round Scheduler::run_round(Instant now, ReplySource* also) {
+  absl::InlinedVector<ReplySource*, 4> sources;
+  if (also != nullptr) sources.push_back(also);
   for (const auto& task : waiting_) {
-    client::Reader* wanted = task->wait->reader;
-    if (wanted != nullptr) task->pins.lookahead().prefetch_ends();
-    if (wanted != nullptr && std::ranges::find(readers, wanted) == readers.end()) {
-      readers.push_back(wanted);
-    }
+    ReplySource* source = task->wait->replies;
+    if (source == nullptr) continue;
+    task->pins.lookahead().prefetch_ends();
+    if (std::ranges::find(sources, source) == sources.end()) sources.push_back(source);
   }
-  replies_due = !readers.empty();
-  for (client::Reader* each : readers) each->poll(now);
+  load_.start_round(now);
+  const Duration gather_time = this->gather_time();
+  Round round{.awaited = sources.empty() ? nullptr : sources.front()};
+  for (ReplySource* source : sources)
+    round.replied = source->poll(now, gather_time) || round.replied;
 
   // Oldest first. Tasks that are spawned meanwhile wait for the next round.
-  bool ran = false;
   bool ended = false;
   // NOLINTNEXTLINE(modernize-loop-convert): a task that runs may add to the vector.
   for (std::size_t i = 0, count = waiting_.size(); i < count; ++i) {
@@ -152,14 +158,18 @@ bool Scheduler::run_round(Instant now, client::Reader* reader, bool& replies_due
     task.timed_out = !task.wait->ready();
     if (task.timed_out && now < task.wait->deadline) continue;
     run(task);
-    ran = true;
+    round.ran = true;
     if (task.group != nullptr) continue;
     std::unique_ptr<Task> done = std::move(waiting_[i]);
     if (idle_.size() < kMaxIdleTasks) idle_.push_back(std::move(done));
     ended = true;
   }
   if (ended) std::erase(waiting_, nullptr);
-  return ran;
+  using Spent = LoadMeter::Spent;
+  load_.note(waiting_.empty()             ? Spent::kElsewhere
+             : round.ran || round.replied ? Spent::kBusy
+                                          : Spent::kIdle);
+  return round;
 }
 
 }  // namespace farheap::runtime

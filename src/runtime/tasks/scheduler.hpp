@@ -12,17 +12,23 @@
 #include "farheap/task.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/tasks/fiber.hpp"
-
-namespace farheap::client {
-class Reader;
-}
+#include "runtime/tasks/load_meter.hpp"
 
 namespace farheap::runtime {
 
+/// Where replies come from. They are too near for a waiting thread to sleep.
+class ReplySource {
+ public:
+  virtual ~ReplySource() = default;
+  /// Sends reads, no more often than `gather_time`, and takes in replies. True if any came.
+  virtual bool poll(Instant now, Duration gather_time) = 0;
+  /// The thread has nothing to run, and can spare a few microseconds.
+  virtual void use_spare_time(Instant now) = 0;
+};
+
 struct Wait {
   FunctionRef<bool()> ready;
-  /// Polled meanwhile. Its replies are too near for the thread to sleep.
-  client::Reader* reader = nullptr;
+  ReplySource* replies = nullptr;
   Instant deadline = Instant::max();
 };
 
@@ -48,6 +54,7 @@ class Scheduler {
   void spawn(TaskGroup& group, std::function<void()> body);
   /// Runs each task that can go on, once. True if any did.
   bool poll();
+  Duration gather_time() const { return waiting_.empty() ? Duration{} : load_.gather_time(); }
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
  private:
@@ -64,12 +71,20 @@ class Scheduler {
     bool timed_out = false;
   };
 
+  struct Round {
+    bool ran = false;
+    bool replied = false;
+    /// One of those that were polled, if any was.
+    ReplySource* awaited = nullptr;
+  };
+
   static void task_main(void* argument);
   void run(Task& task);
-  bool run_round(Instant now, client::Reader* reader, bool& replies_due);
+  Round run_round(Instant now, ReplySource* also);
   bool wait_on_thread(const Wait& wait);
 
   PinTable own_pins_;
+  LoadMeter load_;
   Task* running_ = nullptr;
   std::vector<std::unique_ptr<Task>> waiting_;
   std::vector<std::unique_ptr<Task>> idle_;

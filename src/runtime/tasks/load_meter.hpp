@@ -1,0 +1,55 @@
+// How busy a thread is while its tasks wait for replies, and so how long its reads should gather.
+//
+// A packet costs several microseconds on each side, whatever it carries. A thread with time to
+// spare loses nothing by that, but a busy one serves its tasks sooner by sending fewer.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+#include "base/clock.hpp"
+
+namespace farheap::runtime {
+
+class LoadMeter {
+ public:
+  /// What the time since the last round went on.
+  enum class Spent : std::uint8_t { kElsewhere, kIdle, kBusy };
+
+  void note(Spent spent) { spent_ = spent; }
+  void note_work() {
+    if (spent_ == Spent::kIdle) spent_ = Spent::kBusy;
+  }
+  void start_round(Instant now) {
+    const Duration step = std::min(now - last_round_, kLongestStep);
+    last_round_ = now;
+    if (spent_ == Spent::kBusy) busy_ += step;
+    if ((total_ += step) < kWindow) return;
+    const double pressure =
+        (static_cast<double>(busy_.count()) / static_cast<double>(total_.count()) - kEasy) /
+        (kFull - kEasy);
+    gather_time_ =
+        std::chrono::duration_cast<Duration>(kMostGather * std::clamp(pressure, 0.0, 1.0));
+    busy_ = busy_ * 3 / 4;
+    total_ = total_ * 3 / 4;
+  }
+
+  /// The least time between two packets to one server.
+  Duration gather_time() const { return gather_time_; }
+
+ private:
+  static constexpr Duration kLongestStep = std::chrono::microseconds(100);
+  static constexpr Duration kWindow = std::chrono::milliseconds(2);
+  static constexpr Duration kMostGather = std::chrono::microseconds(42);
+  static constexpr double kEasy = 0.3;
+  static constexpr double kFull = 0.85;
+
+  Spent spent_ = Spent::kElsewhere;
+  Instant last_round_;
+  Duration busy_{};
+  Duration total_{};
+  Duration gather_time_{};
+};
+
+}  // namespace farheap::runtime
