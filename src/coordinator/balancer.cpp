@@ -96,7 +96,14 @@ void Balancer::tick() {
            std::ranges::count(server->latest.fills, protocol::FillState::kRunning,
                               &protocol::FillReport::state) > 0;
   };
-  if (ranked_.size() < 3 || std::ranges::any_of(ranked_, repairs)) return;
+  // What is even depends on where a drain ends, and on whether its server comes back.
+  const auto drains = [](const auto& entry) {
+    return entry.second.assigned.draining && entry.second.assigned.transfers > 0;
+  };
+  if (ranked_.size() < 3 || std::ranges::any_of(ranked_, repairs) ||
+      std::ranges::any_of(pool_.roster.servers(), drains)) {
+    return;
+  }
   leave_out_unsteady();
   if (ranked_.empty()) return;
   std::erase_if(overloaded_, [&](const auto& entry) { return !entry.second.active(pool_.now); });

@@ -153,6 +153,9 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
   const std::size_t width =
       role == Role::kPreferred ? pool_.policy.read_width : pool_.policy.scatter_width;
   const std::set<ServerId>& peers = servers_by_role_[static_cast<std::size_t>(role)];
+  // A planned move is in no hurry. Filling the emptiest server spares those that answer reads, and
+  // leaves nothing to even out.
+  const double incoming_weight = need == Need::kPlanned ? 0 : kIncomingWeight;
   Server* best = nullptr;
   std::optional<std::tuple<bool, bool, bool, bool, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
@@ -165,7 +168,7 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
     const bool narrow = peers.contains(id) || (peers.size() < width && !uses(server));
     const double load =
         load_of(server, nominal_bytes_) +
-        kIncomingWeight * static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
+        incoming_weight * static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
     const std::tuple rank(compromise, drew_complaints(server, kComplaintsRememberedFor),
                           shard.holds(id), crowded, !crowded && !narrow, load);
     const bool will_do = !compromise || need == Need::kDown ||

@@ -182,5 +182,38 @@ TEST_F(Placement, AFleetOpensInBatchesFailsOverInFewWritesAndIdlesInSilence) {
   EXPECT_EQ(transactions_with_writes + messages_to_servers, 0U);
 }
 
+TEST_F(Placement, ARollingRestartFillsTheServerThatHasJustComeBack) {
+  start(8);
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  std::set<std::pair<ServerId, ShardIndex>> fills;
+  std::size_t on_readers = 0;
+  const auto note_fills = [&] {
+    const HeapRecord now_stored = record(heap);
+    for (ShardIndex index = 0; index < now_stored.shards.size(); ++index) {
+      for (const Member& member : now_stored.shards[index].members) {
+        if (member.complete() || !fills.emplace(member.server, index).second) continue;
+        const auto reads_there = [&](const Shard& shard) {
+          return shard.members.front() == Member{member.server};
+        };
+        on_readers += std::ranges::any_of(now_stored.shards, reads_there) ? 1 : 0;
+      }
+    }
+  };
+  for (ServerId id = 1; id <= 8; ++id) {
+    for (ModelServer& model : servers) model.fills = FillState::kRunning;
+    call("server.drain", {{"server", hex_id(id)}});
+    run_for(5s, note_fills);
+    for (ModelServer& model : servers) model.fills = FillState::kDone;
+    while (members(heap).contains(id)) run_for(kTickInterval, note_fills);
+    restart(id);
+    run_for(500ms, note_fills);
+  }
+  // Each of 128 copies must move once, and the first drain has no empty server to fill.
+  EXPECT_LE(fills.size(), 160U);
+  EXPECT_LE(on_readers, 24U);
+  EXPECT_LE(members(heap, 0).size(), 4U);
+}
+
 }  // namespace
 }  // namespace farheap::coordinator
