@@ -32,7 +32,7 @@ farheap_bench_test(HotMemcached hot-server --store memcached --clients 10 --rate
 farheap_bench_test(ServerStore server-store --data 16MiB)
 farheap_bench_test(Scan scan --cap 32MiB --vector 64MiB --cores 2 --servers 2 --passes 1)
 farheap_bench_test(ScanBesideMainJob scan --cap 32MiB --data 32MiB --vector 32MiB --cores 2
-                   --servers 2 --beside 2e4 --seconds 0.5)
+                   --servers 2 --beside 2e4 --seconds 0.5 --passes 1)
 farheap_bench_test(Containers containers --cap 128MiB --data 64MiB --cores 2 --servers 2
                    --elements 65536 --threads 2)
 farheap_bench_test(DataFrame dataframe --cap 64MiB --data 48MiB --cores 2 --servers 3 --passes 1)

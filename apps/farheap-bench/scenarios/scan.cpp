@@ -82,6 +82,11 @@ std::uint64_t sum_strided(const Numbers& numbers) {
   return sum;
 }
 
+Report median_by_p99(std::vector<Report> runs) {
+  std::ranges::sort(runs, {}, [](const Report& run) { return run.number("p99_us"); });
+  return runs[runs.size() / 2];
+}
+
 class Scan : public Scenario {
   void declare(Flags& flags) override {
     rig_.declare(flags);
@@ -149,20 +154,30 @@ class Scan : public Scenario {
     job.load();
     job.warm_up({}, 2 * rig_.cap_bytes);
 
-    RunPlan plan{.accesses_per_s = beside_per_s_, .length = from_seconds(seconds_)};
-    const RunResult without = job.run({}, plan);
-    note("without the scan: " + without.summary());
+    const RunPlan plain{.accesses_per_s = beside_per_s_, .length = from_seconds(seconds_)};
+    RunPlan scanning = plain;
     std::vector<double> rates;
-    plan.event = [&] {
+    scanning.event = [&] {
       if (!job.crew().observer_cpu.empty()) pin_thread(job.crew().observer_cpu);
-      for (const Instant end = Clock::now() + plan.length; Clock::now() < end;) {
+      for (const Instant end = Clock::now() + plain.length; Clock::now() < end;) {
         rates.push_back(data.time(sum_spans));
       }
     };
-    const RunResult with = job.run({}, plan);
-    note("with the scan: " + with.summary());
-    return with.report(false)
-        .set("without_scan", without.report(false))
+    const auto run = [&](const RunPlan& plan, std::string_view name) {
+      const RunResult result = job.run({}, plan);
+      note(fmt::format("{} the scan: {}; paced {:.0f} ms", name, result.summary(),
+                       result.counters.paced_s * 1e3));
+      return result.report();
+    };
+    std::vector<Report> without;
+    std::vector<Report> with;
+    while (with.size() < passes_) {
+      without.push_back(run(plain, "without"));
+      with.push_back(run(scanning, "with"));
+    }
+    return median_by_p99(with)
+        .set("without_scan", median_by_p99(without))
+        .set("runs", with)
         .set("scan_gb_per_s", rates)
         .set("wrong", data.wrong + job.checker().wrong());
   }
