@@ -17,9 +17,23 @@ constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
 constexpr std::size_t kWarmBytes = 8 * kKiB;
 constexpr std::size_t kProbationPercent = 5;
 constexpr std::size_t kOncePercent = 10;
+constexpr std::size_t kOnceBlocksInUse = 2;
 // Long enough for whoever fetched an object to use it.
 constexpr Duration kBorrowedLifetime = 50ms;
 constexpr Duration kOnceLifetime = 1s;
+
+// Whether a scan has read what it fetched into a block. A sample will do for small objects.
+bool is_spent(const QueuedBlock& block) {
+  constexpr int kEntriesToCheck = 16;
+  const char* at = block.first();
+  for (int i = 0; i < kEntriesToCheck && at < block.last(); ++i) {
+    const auto& entry = *reinterpret_cast<const Entry*>(at);
+    if (!entry.has(State::kDead) && entry.has(State::kFresh | State::kDirty | State::kWriter))
+      return false;
+    at += entry.bytes();
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -217,6 +231,10 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
     queue = Queue::kBorrowed;
   } else if (!fifo(Queue::kErased).blocks.empty()) {
     queue = Queue::kErased;
+  } else if (fifo(Queue::kOnce).blocks.size() > kOnceBlocksInUse &&
+             is_spent(fifo(Queue::kOnce).blocks.front())) {
+    // Or a scan would first take its whole share from others, faster than they can be saved.
+    queue = Queue::kOnce;
   } else if (const std::optional<QueuedBlock> wasteful = pop_wasteful()) {
     return wasteful;
   } else if (exceeds(Queue::kOnce, kOncePercent) || outlived(Queue::kOnce, kOnceLifetime)) {

@@ -34,6 +34,8 @@ PinTable::Pin PinTable::try_read_counted(Entry& entry, std::uint32_t slot, bool 
       next = State::after_use(next);
       next = (next & State::kStreak) == State::kStreak ? next | State::kBiased
                                                        : next + State::kStreakUnit;
+    } else {
+      next &= ~State::kFresh;
     }
   } while (!entry.state.compare_exchange_weak(state, next));
   return remember(entry, false);
