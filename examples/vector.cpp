@@ -20,7 +20,7 @@ int main() {
   // An element is a stand-in for a reference: `->` reads a field, and `update` changes one.
   trips[0].update([](Trip& trip) { trip.cents = 0; });
   std::ranges::sort(trips.begin(), trips.begin() + 1000, {}, &Trip::metres);
-  trips.sort([](Trip a, Trip b) { return a.metres < b.metres; });  // Much faster for the whole.
+  trips.sort([](Trip a, Trip b) { return a.metres < b.metres; });  // Faster, and crash-safe.
   std::cout << "the median trip is " << trips[trips.size() / 2]->metres << " m\n";
 
   trips.update_chunks([](std::span<Trip> run) {

@@ -23,8 +23,15 @@ To keep the total exact, a store must know the size of what it replaces. For a k
 resident, that is a round trip: 27 µs, against 0.3 µs for a resident one (`farheap-bench containers`,
 one thread of a busy 32-vCPU virtual machine, 10 µs injected).
 
-A blind store would avoid it, if each queue record carried its size and gave it back at its turn.
-But then an overwritten value counts until that turn, so rewriting some keys drops others from a
-cache that is not full, and `size()` is a guess. That breaks "drops only by its policy". The usual
-store follows a miss on the same key, whose absence is then resident, and bulk loads can prefetch.
-So the exact form stays, and the blind one was not built.
+| Option | Verdict |
+|---|---|
+| A blind store, with each queue record giving its size back at its turn | An overwritten value counts until that turn, so rewriting some keys drops others from a cache that is not full. |
+| A local filter of the keys that exist | It is empty after a restart and full in a large cache. It would have helped the benchmark and few others. |
+| Return at once, and apply the put when its lookup is back | Chosen |
+
+Up to 256 puts wait, and their lookups leave 64 at a time, because a packet for each would cost 4.5 µs.
+Any call that could tell applies them first. A put takes its credit before it returns, so `PoolFull`
+still reaches the right caller, and one that cannot have it at once waits as before. A put of a new
+key with 256 B went from 33 to 1.4 µs (`farheap-bench features --groups cache`, single runs, busy).
+
+What it gives up: a waiting put joins the line a little late, behind later puts of resident keys.

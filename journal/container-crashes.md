@@ -43,15 +43,64 @@ cache serves reads before that pass, but its first store waits for it. Rebuildin
 store would hide it, and has not been built. `splice` is left out because nodes that change places
 could be saved as a cycle.
 
-## Shared counts
+## Owners: marks
 
 An increment must be saved before the field that it counts, and a decrement after. There is no way
 to order a *write* last, only an erasure. So each change is bracketed by a mark, saved first and
-erased last, and a restart that finds the mark treats the count as unknown. Separate counts of
-acquisitions and releases would give a finite overestimate instead, but the object leaks either way.
+erased last, and a restart that finds the mark never frees that object.
 
-An absent count means one owner, so an object that is never shared has no count. Learning that it is
-absent cost a round trip of 17 µs, until the local owner remembered that it was still alone.
+A `UniqueField` that moves has the same problem: the new holder can be saved and the old one not. At
+first the docs asked for a flush in between, which nothing enforced and which cannot be done under
+a guard.
+
+| Option for a move | Verdict |
+|---|---|
+| Save the old holder before the new one | A swap needs each saved before the other. |
+| A token that says which field is the real owner | The other field still dangles once the owner frees. |
+| One mark for the whole heap | After any crash nothing old could be freed. |
+| The same mark as for a count | Chosen. A crash leaks only what was moving. |
+
+Marks first lay beside their objects, so every free of a unique object would have fetched one. They
+now have a container of their own, which is read once and is empty after a clean close. A local table
+of the marks in force lets an object's later changes share its first one's mark until the next
+barrier, which also erases them. Setting and resetting a field then takes 0.3 µs for a hot object.
+A cold one still pays for its mark, which costs about as much as making an object.
+
+**An `update` that threw left a dangling field.** It works on a copy and promises to keep the old
+value, but `reset()` had already freed the object. No crash was needed. Frees now wait for the
+caller's write pins to end, and are dropped if a write was undone. That also made
+`head.reset(head.write()->next.exchange(nullptr))` work, which used to deadlock on its own guard.
+
+**A full pool refused marks and counts**, so it refused the frees that would have made room. A count
+is now paid for with its object. A prepaid page of marks was the first idea, but it needs an answer
+for when it is full, and the caller holds a guard, so it cannot wait for a barrier. Marks overdraw
+instead, by about 70 KB a heap. That exposed a fault in the server: freeing an overdraft earned real
+credit, so each mark would have made a full pool 72 B fuller. Frees now repay the debt first.
+
+## Sorting
+
+The promises say that writes after a barrier are not atomic as a group, so `std::sort` on the
+iterators breaks none when a crash leaves one element twice and another not at all. The library sees
+only separate assignments, and cannot tell that they belong together. But `Vector::sort` was one call
+of ours, and a quicksort in place that lost flushed data. A comparison that threw lost it too.
+
+| Option | Writes of the data | Extra room | Verdict |
+|---|---|---|---|
+| Quicksort, with a redo log for each batch of swaps | 2 a level, about 14 at 12.5 times the budget | Small | Too slow, and packed elements only |
+| Sort into new chunks and switch the header | 2 | 2 copies at the peak | Iterators and agents address chunks by position. |
+| A merge sort whose runs are the undo copy | 2 | 1 copy | Chosen. Only this was built. |
+
+The runs hold every element, so recovery just writes them back, and needs no comparison. With an
+unsorted copy, the same code gives `rearrange`. Three orders matter:
+
+- The header is published first. Otherwise a flushed element can move to a position beyond it.
+- The record that arms the copy is erased, and that is saved, before the call returns. If it waited
+  for the next barrier, a crash would undo later writes that were already saved.
+- Writing strings back can need more room halfway than at either end. In a full pool they are all
+  erased first. Even that failed in the first test, because the room came back on other servers, so
+  they are then written without credit.
+
+The price is that a vector which fills over half of the pool can no longer be sorted with `sort()`.
 
 ## Do the tests see it?
 

@@ -46,10 +46,18 @@ element, which is why `scan()` exists.
 
 Writes stay at the cost of a write pin, 50 ns, so `std::sort` takes 830 ns an element against 78.
 Buffering writes in each thread would fix that, but other threads and the flush would have to find
-those buffers. `Vector::sort` avoids the question. It partitions a block at a time until a range fits
-in local memory, and takes 84 ns an element against 85 (`farheap-bench containers`). A merge sort
-would make fewer passes over remote data, but needs the vector's size again in the pool, and a buffer
-for each run.
+those buffers. `Vector::sort` avoids the question by working on whole chunks
+([container-crashes.md](container-crashes.md#sorting)).
+
+## The newest line
+
+Remote passes with iterators stayed at 66–70% of the transport, because the thread that iterates also
+unseals. A loop nearly always wants the line that its thread copied last, so that one is now described
+in five thread-local words, and is checked before the search by slot. Keeping it in the iterator would
+not work: `reverse_iterator` reads through a fresh copy each time.
+
+The first attempt did little. GCC put the new path out of line, with three taken branches an element.
+Testing the line and its owner in one comparison gave a straight loop of 20 instructions.
 
 ## Strings are one object each
 

@@ -30,6 +30,10 @@ read. After 256 accesses with no stream it runs in bursts, one access in 16. The
 repeated accesses to one chunk among those, so a scan of small elements put the detector to sleep
 before it had seen three chunks. A test on a simulated clock found that.
 
+Among a few hundred chunks, random reads formed streams by chance, took their next steps by chance, and
+so kept the search awake. It was 40% of a resident random load. A stream now dies after fewer idle
+accesses the smaller its container is, and only one that has taken four steps wakes the search.
+
 Runs that end as soon as they are found waste their fetches. Each such stream doubles the number of
 steps that the next must take before it may fetch, and each useful one halves it.
 
@@ -43,10 +47,10 @@ read dirty its nodes. That has not been built.
 
 ## A scan beside the main job
 
-The target is that a job at 2 M accesses a second keeps its p99 under 200 µs. **It is not met.** All
-runs had a 128 MiB cap and lasted 3 to 10 s. Two things go wrong.
+The target is that a job at 2 M accesses a second keeps its p99 under 200 µs. Two things went wrong.
 
-**Query threads unseal the scan's replies**, because they poll the links. Pacing the scan cures that:
+**Query threads unseal the scan's replies**, because they poll the links. A socket of the scan's own
+would need a second set of keys for each server. Pacing is simpler (128 MiB cap, busy machine):
 
 | Time between a link's bulk requests | Scan | The job's p50 |
 |---|---|---|
@@ -55,21 +59,24 @@ runs had a 128 MiB cap and lasted 3 to 10 s. Two things go wrong.
 | 150 µs | 0.65 GB/s | 67 µs |
 | None | 1.4–1.6 GB/s | 74–88 µs |
 
-**The scan uses up the free room that writers need.** Eviction must save dirty objects to make more,
-and meanwhile they wait. Without a scan the p99 was 119 to 156 µs in these runs.
+**The scan used up the free room that writers need.** Non-temporal blocks were evicted only past a
+tenth of the budget. So each scan began by taking that tenth from the main queue, faster than its
+dirty objects could be saved, and writers waited. Evicting in slices, and keeping read misses to their
+reserve, cut the p99 from 100 ms to 334–652 µs. Having the scan recycle its oldest blocks once it held
+7% helped in some runs and not in others: by then it had done the damage, and those runs were on a
+machine so busy that one with no scan had a p99 of 3.6 ms.
 
-| Version | p99 with the scan |
-|---|---|
-| No pacing, eviction a block at a time | 100 ms |
-| Eviction in slices, 400 µs | 139 µs, with one second of seven over the budget |
-| 250 µs | 28, 31, 41 and 43 ms |
-| The same, with the scan recycling its own oldest blocks | 35 and 40 ms, then 2.3 ms with a lower floor |
-| 250 µs, with read misses limited to their reserve (what is shipped) | 334 and 652 µs |
-| The same, with recycling | 236 µs and 22 ms |
-| The same without recycling, at 500 µs | 11 ms |
+A lower share would evict what was prefetched and not yet read. But the runtime can tell which that
+is: a fetched object is *fresh* until its first read. So the oldest non-temporal block now leaves first
+as soon as nothing in it is fresh or dirty. These are at full size on an idle machine, alternating
+after one load, three runs of 5 s each:
 
-The first guess was that slicing had cured the stalls, from one good run. The stalls of about 50 ms
-matched the time that a borrowed block lives, and mostly went when read misses could no longer take
-all the room that eviction made. Recycling helped in some runs and not in others, so it was left out.
-A slower scan doing worse is not explained. The host was heavily loaded, and one run with no scan at
-all had a p99 of 3.6 ms, so the next step is to repeat the last three rows on a quiet machine.
+| Version | Scan | p99 | Bad seconds | Writers waited | Misses |
+|---|---|---|---|---|---|
+| No scan | | 138, 120, 107 µs | 1, 0, 0 | 0 | 21.4, 19.0, 18.8% |
+| Evicted past a tenth | 0.47 GB/s | 145, 158, 157 µs | 0, 1, 1 | 0, 12, 39 ms | 21.1, 20.1, 20.0% |
+| Evicted once read (chosen) | 0.47 GB/s | 146, 131, 127 µs | 0 | 0 | 19.9, 19.6, 19.5% |
+| The same, 600 µs between requests | 0.20 GB/s | 130, 133, 125 µs | 0 | 0 | 19.8, 19.2, 19.1% |
+
+So much of the earlier miss was the small cap and the busy machine, and the stalls were the rest.
+Slower pacing buys almost nothing, and it stays at 250 µs.
