@@ -70,8 +70,12 @@ transport::FaultInjector& faults_for(const ServerOptions& options,
 struct Server::Parts {
   explicit Parts(const ServerOptions& options)
       : holdings(random_id(), store_options(options)),
-        crew{holdings, agents, transport::Credentials::load(options.key_file),
-             faults_for(options, own_faults), !options.metrics_listen.empty()} {
+        crew{holdings,
+             agents,
+             transport::Credentials::load(options.key_file),
+             faults_for(options, own_faults),
+             Trimmer(holdings.store().pages(), options.preallocated_bytes),
+             !options.metrics_listen.empty()} {
     const std::vector<Endpoint> coordinators = Endpoint::parse_list(options.coordinators);
     for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
     Endpoint listening = unused_address(options, crew.secret);

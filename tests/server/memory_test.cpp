@@ -12,6 +12,7 @@
 #include "base/units.hpp"
 #include "server/net/forerunner.hpp"
 #include "server/store/toucher.hpp"
+#include "server/store/trimmer.hpp"
 #include "server/store_fixture.hpp"
 
 namespace farheap::server {
@@ -151,6 +152,70 @@ TEST(StoreMemory, AForerunnerStaysAheadOnlyWhileACpuIsFree) {
   take_until([&] { return pool.spare_bytes() > 0; });
   EXPECT_LE(pool.spare_bytes(), (pool.taken_bytes() / 32) + kHugePageBytes);
 }
+
+class TrimmingTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr std::uint64_t kKeys = 200'000;
+
+  /// A few values have whole pages, which never move.
+  static std::string value_of(std::uint64_t i) {
+    return patterned(i, i % 50'000 == 0 ? 70'000 : i % 100 == 0 ? 5000 : i % 500);
+  }
+  void fill(std::uint64_t count) {
+    for (std::uint64_t i = 0; i < count; ++i) {
+      while (toucher.step(GetParam())) {
+      }
+      stored.put(key_of(i), value_of(i));
+    }
+  }
+  void pass(Trimmer& trimmer, int seconds) {
+    for (int i = 0; i < seconds; ++i, now += std::chrono::seconds(1)) {
+      do {
+        stored.settle();
+      } while (trimmer.step(now));
+    }
+  }
+  std::size_t resident() { return resident_bytes(pool.base(), 3 * kGiB); }
+
+  TestTable stored;
+  PagePool& pool = stored.store.pages();
+  Toucher toucher{pool};
+  Instant now;
+};
+
+TEST_P(TrimmingTest, MemoryFreedAtRandomGoesBackAfterAPauseAndCanBeUsedAgain) {
+  Trimmer trimmer(pool, 0);
+  for (int round = 0; round < 2; ++round) {
+    fill(kKeys);
+    pass(trimmer, 4);
+    const std::size_t peak = resident();
+    for (std::uint64_t i = 0; i < kKeys; ++i) {
+      if (i % 3 != 0) stored.erase(key_of(i));
+    }
+    pass(trimmer, 1);
+    EXPECT_GE(resident(), peak);
+    pass(trimmer, 6);
+    EXPECT_FALSE(trimmer.is_waiting());
+    EXPECT_LT(resident(), peak / 2);
+    EXPECT_LE(resident(), pool.taken_bytes() + (5 * kMiB));
+    for (std::uint64_t i = 0; i < kKeys; ++i) {
+      ASSERT_EQ(stored.get(key_of(i)), i % 3 == 0 ? std::optional(value_of(i)) : std::nullopt);
+    }
+  }
+}
+
+TEST_P(TrimmingTest, PreallocatedMemoryIsKept) {
+  constexpr std::uint64_t kKept = 16 * kMiB;
+  Trimmer trimmer(pool, kKept);
+  fill(kKeys / 2);
+  stored.lane().discard(std::move(stored.table));
+  stored.lane().quiesce();
+  pass(trimmer, 6);
+  EXPECT_GE(resident(), kKept);
+  EXPECT_LT(resident(), kKept + kHugePageBytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(InSmallPagesOrNot, TrimmingTest, testing::Bool());
 
 TEST(StoreMemory, ADiscardedTableGivesEveryPageBack) {
   TestTable stored;

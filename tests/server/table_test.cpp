@@ -176,6 +176,9 @@ TEST(Table, EveryLaneReadsWholeAndFreshValuesWhileAllWriteAndCompact) {
         ASSERT_GE(object->version().number, at_least);
         ASSERT_TRUE(object->value(scratch) == value_of(object->version().number));
       }
+      if (PagePool& pool = stored.store.pages(); index == 0 && step % 20 == 0) {
+        pool.doomed_count() == 0 ? pool.doom_block() : static_cast<void>(pool.release_some());
+      }
       lane.tidy();
       lane.quiesce();
     }
@@ -184,6 +187,8 @@ TEST(Table, EveryLaneReadsWholeAndFreshValuesWhileAllWriteAndCompact) {
   std::vector<std::jthread> threads;
   threads.reserve(kLanes);
   for (std::size_t index = 0; index < kLanes; ++index) threads.emplace_back(run, index);
+  threads.clear();
+  EXPECT_GT(stored.store.pages().dooms(), 0U);
 }
 
 }  // namespace

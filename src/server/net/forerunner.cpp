@@ -2,19 +2,12 @@
 
 #include <pthread.h>
 
-#include <algorithm>
 #include <utility>
 
-#include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "server/store/trimmer.hpp"
 
 namespace farheap::server {
-namespace {
-
-constexpr std::uint64_t kMostAheadBytes = 32 * kMiB;
-constexpr std::uint64_t kAheadDivisor = 32;
-
-}  // namespace
 
 Forerunner::Forerunner(PagePool& pool, std::function<Cpus()> free_cpus)
     : pool_(pool), free_cpus_(std::move(free_cpus)), thread_([this] { run(); }) {
@@ -48,7 +41,7 @@ bool Forerunner::move_to_free_cpus() {
 void Forerunner::run() {
   for (std::uint32_t seen = signal_; !closing_; seen = signal_) {
     const std::uint64_t taken = pool_.taken_bytes();
-    const bool wanted = pool_.spare_bytes() < std::min(taken / kAheadDivisor, kMostAheadBytes);
+    const bool wanted = pool_.spare_bytes() < ahead_bytes(pool_);
     if (wanted && move_to_free_cpus() && pool_.add_huge_page()) continue;
     wake_at_bytes_ = taken + kHugePageBytes;
     signal_.wait(seen);

@@ -29,6 +29,7 @@ constexpr std::size_t kCongestedBytes = kMiB;
 
 Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address)
     : crew_(crew),
+      trims_(index == 0),
       lane_(crew.holdings.store().lane(index)),
       counts_(crew.holdings.counts(index)),
       listener_(loop_, address, crew.secret, std::bind_front(&Worker::accept, this),
@@ -85,7 +86,7 @@ void Worker::run() {
       worked = worked || stepped || (!with_jobs && replica_.has_jobs());
       if (!stepped || pacer_.now() - turn_start > kWorkPerTurn) break;
     }
-    if (worked) continue;
+    if (trim() || worked) continue;
     if (pacer_.should_sleep()) {
       sleep();
     } else if (pacer_.should_yield()) {
@@ -94,8 +95,16 @@ void Worker::run() {
   }
 }
 
+bool Worker::trim() {
+  if (!trims_ || !crew_.trimmer.step(pacer_.now())) return false;
+  wake_workers();
+  give_way();
+  return true;
+}
+
 void Worker::sleep() {
-  Duration limit = replica_.wants_ticks() ? kTickInterval : kLongestSleep;
+  const bool awaits = replica_.wants_ticks() || (trims_ && crew_.trimmer.is_waiting());
+  Duration limit = awaits ? kTickInterval : kLongestSleep;
   if (const auto due = port_.socket().next_due()) limit = std::min(limit, *due - Clock::now());
   // A timed sleep is too coarse for a packet that is held for a few microseconds.
   if (limit < 50us) return;

@@ -17,6 +17,7 @@
 #include "server/net/read_port.hpp"
 #include "server/replica/replica.hpp"
 #include "server/store/toucher.hpp"
+#include "server/store/trimmer.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::server {
@@ -30,6 +31,7 @@ struct Crew {
   const agents::Registry& agents;
   transport::Credentials secret;
   transport::FaultInjector& faults;
+  Trimmer trimmer;  // The first worker's.
   bool times_reads = false;
   ControlLink* control = nullptr;
   Forerunner* forerunner = nullptr;
@@ -65,6 +67,7 @@ class Worker final : private Outputs {
   void wake_up();
   bool look_for_reads();
   void give_way();
+  bool trim();
   void change_port(PortChange change);
   void apply_port_changes();
   void accept(std::unique_ptr<transport::Connection> connection);
@@ -83,6 +86,7 @@ class Worker final : private Outputs {
   void wake_workers() override;
 
   Crew& crew_;
+  const bool trims_;
   Lane& lane_;
   WorkerCounts& counts_;
   transport::EventLoop loop_;

@@ -71,7 +71,7 @@ bool Replica::work(bool streams_idle, bool with_jobs) {
   if (streams_idle) note(filler_.use_idle_time());
   note(forget_tombstones());
   lane_.quiesce();
-  note(lane_.tidy());
+  note(lane_.tidy([this] { outputs_.serve_reads(); }));
   return worked;
 }
 

@@ -35,8 +35,7 @@ Slot* Arena::allocate(std::size_t bytes) {
   SizeClass& size_class = classes_[index];
   const std::lock_guard hold(lock_);
   if (size_class.newest == nullptr) {
-    Page& fresh = pool_.take();
-    fresh = Page{.arena = this, .size_class = static_cast<std::uint8_t>(index)};
+    Page& fresh = pool_.take(this, static_cast<std::uint8_t>(index));
     add(held_bytes_, kPageBytes);
     count_holes(size_class, hole_bytes_of(fresh));
     link(fresh);
@@ -98,8 +97,9 @@ void Arena::free_one(Slot* slot) {
 
 bool Arena::needs_compaction() const {
   const std::uint64_t held_pages = held_bytes_.load(std::memory_order_relaxed) / kPageBytes;
-  return victim_ != nullptr || spare_pages_.load(std::memory_order_relaxed) >
-                                   std::max(held_pages / kToleratedHoleDivisor, kToleratedPages);
+  return victim_ != nullptr || pool_.dooms() != dooms_met_ ||
+         spare_pages_.load(std::memory_order_relaxed) >
+             std::max(held_pages / kToleratedHoleDivisor, kToleratedPages);
 }
 
 Slot* Arena::next_to_move() {
@@ -121,22 +121,36 @@ Slot* Arena::next_to_move() {
 }
 
 Page* Arena::choose_victim() {
-  SizeClass& worst = *std::ranges::max_element(classes_, {}, &SizeClass::hole_bytes);
-  // A recycled slot must not be handed out once its page is being emptied.
-  for (Recycled& recycled = recycled_[&worst - classes_.data()]; recycled.count > 0;) {
-    free_one(recycled.slots[--recycled.count]);
+  const std::uint64_t dooms = pool_.dooms();
+  Page* victim = dooms != dooms_met_ ? pool_.doomed_page_of(this) : emptiest_page();
+  if (victim == nullptr) {
+    dooms_met_ = dooms;
+    return nullptr;
   }
+  if (victim->used < kSlotsPerPage[victim->size_class]) unlink(*victim);
+  count_holes(classes_[victim->size_class], -hole_bytes_of(*victim));
+  victim->emptying = true;
+  ++victim->used;
+  // A recycled slot must not be handed out once its page is being emptied.
+  free_recycled(victim->size_class);
+  return victim;
+}
+
+Page* Arena::emptiest_page() {
+  const SizeClass& worst = *std::ranges::max_element(classes_, {}, &SizeClass::hole_bytes);
   if (worst.hole_bytes < kPageBytes) return nullptr;
   Page* victim = worst.oldest;
   Page* sample = victim;
   for (int i = 0; i < kVictimSamples && sample != nullptr; ++i, sample = sample->previous) {
     if (sample->used < victim->used) victim = sample;
   }
-  unlink(*victim);
-  count_holes(worst, -hole_bytes_of(*victim));
-  victim->emptying = true;
-  ++victim->used;
   return victim;
+}
+
+void Arena::free_recycled(std::size_t size_class) {
+  for (Recycled& recycled = recycled_[size_class]; recycled.count > 0;) {
+    free_one(recycled.slots[--recycled.count]);
+  }
 }
 
 void Arena::link(Page& page) {

@@ -51,6 +51,8 @@ class Arena {
   void release(Page& page);
   void count_holes(SizeClass& size_class, std::int64_t bytes);
   Page* choose_victim();
+  Page* emptiest_page();
+  void free_recycled(std::size_t size_class);
   Slot* slot_at(const Page& page, std::size_t number) const;
 
   PagePool& pool_;
@@ -61,6 +63,7 @@ class Arena {
   std::atomic<std::uint64_t> spare_pages_{0};  // What compaction could gain.
   Page* victim_ = nullptr;
   std::size_t victim_position_ = 0;
+  std::uint64_t dooms_met_ = 0;  // It has no page to empty in the blocks doomed up to this count.
 };
 
 }  // namespace farheap::server

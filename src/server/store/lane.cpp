@@ -64,9 +64,9 @@ void Lane::discard(std::unique_ptr<Table> table) {
   open_.tables.push_back(std::move(table));
 }
 
-bool Lane::tidy() {
+bool Lane::tidy(absl::FunctionRef<void()> between) {
   const bool freed = free_discarded();
-  return compact() || freed;
+  return compact(between) || freed;
 }
 
 std::uint64_t Lane::oldest_epoch_in_use() const {
@@ -87,7 +87,7 @@ void Lane::reclaim(Retired& retired) {
   retired.tables.clear();
 }
 
-bool Lane::compact() {
+bool Lane::compact(absl::FunctionRef<void()> between) {
   if (!arena_.needs_compaction()) return false;
   std::uint64_t moved = 0;
   for (int i = 0; i < kMovesPerSlice; ++i) {
@@ -96,6 +96,7 @@ bool Lane::compact() {
     // Another thread may free the slot meanwhile. Its label then names no table, or the wrong one,
     // and in neither case does a link lead to it.
     if (Table* table = store_.find_table(slot->owner())) moved += table->move(*this, slot);
+    between();
   }
   moved_bytes_.fetch_add(moved, std::memory_order_relaxed);
   return true;

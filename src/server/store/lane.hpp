@@ -4,6 +4,8 @@
 // `quiesce()` or `leave()`, and whatever is retired is freed only when every lane has passed one.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -39,7 +41,8 @@ class Lane {
   void discard(std::unique_ptr<Table> table);
 
   /// Does a few microseconds of compaction and freeing. Returns whether there was any to do.
-  bool tidy();
+  /// `between` is called after each move, with no lock held.
+  bool tidy(absl::FunctionRef<void()> between = [] {});
   /// Whether something retired still waits for another lane.
   bool awaits_others() const { return !waiting_.empty(); }
   std::uint64_t moved_bytes() const { return moved_bytes_.load(std::memory_order_relaxed); }
@@ -61,7 +64,7 @@ class Lane {
 
   std::uint64_t oldest_epoch_in_use() const;
   void reclaim(Retired& retired);
-  bool compact();
+  bool compact(absl::FunctionRef<void()> between);
   bool free_discarded();
 
   Store& store_;

@@ -1,13 +1,18 @@
 // The store's memory: one reserved range of addresses, handed out as pages of one size.
 //
-// A freed page is reused before a fresh one, so resident memory is the most that was ever in use at
-// once, plus a few spare pages that were touched ahead of need. The lower half of the range has
-// huge pages, which are quicker to use. The upper half has small ones, because the first touch of a
-// huge page cannot be cut short, and on a virtual machine can take over 5 ms.
+// A spare page is used before a fresh one. The lower half of the range has huge pages, which are
+// quicker to use. The upper half has small ones, because the first touch of a huge page cannot be
+// cut short, and on a virtual machine can take over 5 ms.
+//
+// Memory goes back to the kernel in blocks, so that no huge page is split. A doomed block hands out
+// no page, and each arena moves what it has there.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "base/mapping.hpp"
 #include "server/store/slot.hpp"
@@ -18,18 +23,22 @@ class Arena;
 
 /// Kept apart from the page's bytes, where all descriptors would share a few cache sets.
 struct Page {
-  Arena* arena;
+  Arena* arena;  // Null unless it is taken. The pool's lock guards changes to it.
   Page* previous;
   Page* next;
   std::uint16_t used;        // Slots handed out, plus one while the page is being emptied.
   std::uint16_t carved;      // Slots that have ever been handed out. The rest have no label.
   std::uint16_t first_free;  // A slot's number plus one, or zero.
   std::uint8_t size_class;
-  bool emptying;
+  bool emptying : 1;
+  bool spare : 1;
 };
 
 class PagePool {
  public:
+  using BlockNumber = std::size_t;
+  static constexpr std::size_t kBlockPages = kHugePageBytes / kPageBytes;
+
   explicit PagePool(std::uint64_t reserved_bytes);
   PagePool(const PagePool&) = delete;
   PagePool& operator=(const PagePool&) = delete;
@@ -38,15 +47,25 @@ class PagePool {
   /// Touches the first huge pages now, on several threads.
   void preallocate(std::uint64_t bytes, std::size_t threads);
 
-  /// A spare page, or else one that nobody has touched. Throws `std::bad_alloc` when the range is
-  /// used up.
-  Page& take();
+  /// A spare page, or else one that nobody has touched, with its arena and size class set. Throws
+  /// `std::bad_alloc` when the range is used up.
+  Page& take(Arena* arena = nullptr, std::uint8_t size_class = 0);
   void give_back(Page& page);
 
   /// Touches one more huge page, and makes it spare. False if there is none left.
   bool add_huge_page();
   /// A page that nobody has touched, in small pages, or null. Touch it, and give it back.
   Page* take_untouched();
+
+  /// Stops handing out the pages of a block that is cheap to empty, if it finds one.
+  void doom_block();
+  /// Changes with each doomed block.
+  std::uint64_t dooms() const { return dooms_.load(std::memory_order_relaxed); }
+  std::size_t doomed_count() const { return doomed_count_.load(std::memory_order_relaxed); }
+  /// One of the arena's pages that it should empty, or null. The caller holds the arena's lock.
+  Page* doomed_page_of(const Arena* arena);
+  /// Returns some memory of an empty doomed block to the kernel, if there is one. One caller only.
+  bool release_some();
 
   char* base() const { return memory_.data(); }
   char* bytes_of(const Page& page) const { return base() + ((&page - pages_) * kPageBytes); }
@@ -57,21 +76,54 @@ class PagePool {
   std::uint64_t taken_bytes() const { return taken_.load(std::memory_order_relaxed) * kPageBytes; }
   std::uint64_t spare_bytes() const { return spare_.load(std::memory_order_relaxed) * kPageBytes; }
   std::uint64_t touched_bytes() const { return taken_bytes() + spare_bytes(); }
+  /// The spare bytes that nobody has needed since the last call.
+  std::uint64_t take_idle_bytes();
 
  private:
-  void add_spare(Page& page);
+  /// The pages that share one huge page, or could.
+  struct Block {
+    enum class State : std::uint8_t { kUntouched, kInUse, kDoomed };
 
-  std::size_t half_count_;
+    State state;
+    std::uint8_t spare;
+    std::uint8_t immovable;
+    std::uint8_t released;
+  };
+
+  /// The untouched blocks of half of the range.
+  struct Half {
+    std::optional<BlockNumber> take();
+
+    BlockNumber next;
+    BlockNumber end;
+    std::vector<BlockNumber> released;
+  };
+
+  Block& block_of(const Page& page) const { return blocks_[(&page - pages_) / kBlockPages]; }
+  std::span<Page> pages_of(BlockNumber block) const {
+    return {pages_ + (block * kBlockPages), kBlockPages};
+  }
+  Page* next_untouched();
+  void add_spare(Page& page);
+  void remove_spare(Page& page);
+
+  Half huge_;
+  Half small_;
   Mapping memory_;
   Mapping descriptors_;
   Page* pages_;
+  Block* blocks_;
+  std::atomic<std::uint64_t> dooms_{0};
+  std::atomic<std::size_t> doomed_count_{0};
 
   alignas(kCacheLineBytes) SpinLock lock_;
-  Page* first_spare_ = nullptr;
-  std::size_t next_huge_ = 0;
-  std::size_t next_small_;
   std::atomic<std::uint64_t> taken_{0};
   std::atomic<std::uint64_t> spare_{0};
+  std::uint64_t least_spare_ = 0;
+  Page* first_spare_ = nullptr;
+  std::span<Page> untouched_;  // What is left of a block of small pages.
+  std::vector<BlockNumber> doomed_;
+  BlockNumber last_sample_ = 0;
 };
 
 /// Faults a byte's page in. Unlike MADV_POPULATE_WRITE it does not hold the process's lock on its
