@@ -34,7 +34,7 @@ TEST_F(PacerTest, ABurstOfReadsGoesBeforeAllOtherWork) {
     read_for(40us);
     ASSERT_TRUE(pacer.reads_go_first());
   }
-  EXPECT_LE(work(), 1us);
+  EXPECT_LE(work(), 2us);
 }
 
 TEST_F(PacerTest, EndlessReadsLeaveOtherWorkASixthInShortTurns) {

@@ -48,7 +48,7 @@ class Pacer {
  private:
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
-  static constexpr Duration kLeastGap = std::chrono::microseconds(1);
+  static constexpr Duration kLeastGap = std::chrono::microseconds(2);
   static constexpr Duration kJobGap = std::chrono::microseconds(60);
 
   void advance(Instant now, Duration poll_for);

@@ -20,9 +20,9 @@ constexpr Duration kTickInterval = 20ms;
 constexpr Duration kLongestSleep = 2s;
 // Background work serves reads between its slices, but leaves the streams alone for this long.
 constexpr Duration kWorkPerTurn = 30us;
-constexpr Duration kUsualStep = 2us;
-// Decrypting this much keeps a read waiting for under 10 us.
-constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 16 * kKiB};
+constexpr Duration kUsualStep = 1500ns;
+// Receiving this much keeps a read waiting for about 6 us.
+constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 32 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
 
 }  // namespace

@@ -55,11 +55,18 @@ void DatagramReads::find_tables() {
       if (lookup.table != nullptr) step(*lookup.table, lookup.hash);
     }
   };
+  for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_top(hash); });
   for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_link(hash); });
   for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_entry(hash); });
   for_each_table([](const Table& table, std::uint64_t hash) {
     table.prefetch_object(hash, kGuessedObjectBytes);
   });
+  for (Lookup& lookup : fresh) {
+    if (lookup.table != nullptr) lookup.object = lookup.table->find(lookup.hash, lookup.key);
+    if (lookup.object == nullptr || lookup.object->slot_bytes() <= kGuessedObjectBytes) continue;
+    prefetch_bytes(reinterpret_cast<const char*>(lookup.object) + kGuessedObjectBytes,
+                   lookup.object->slot_bytes() - kGuessedObjectBytes);
+  }
 }
 
 std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal signal) {
@@ -80,8 +87,7 @@ std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal 
 }
 
 void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, const Lookup& lookup) {
-  const Object* object =
-      lookup.table != nullptr ? lookup.table->find(lookup.hash, lookup.key) : nullptr;
+  const Object* object = lookup.object;
   if (lookup.tables == nullptr) {
     reply.add_status(ReadStatus::kNotServed);
   } else if (object == nullptr || object->erased()) {

@@ -35,6 +35,7 @@ class DatagramReads {
     const ShardCopy* shard;
     const TableMap* tables = nullptr;
     const Table* table = nullptr;
+    const Object* object = nullptr;
   };
 
   struct Request {

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "protocol/data_messages.hpp"
+#include "server/store/slot.hpp"
 
 namespace farheap::server {
 
@@ -34,6 +35,12 @@ class KeyLog {
     at = protocol::store(at, static_cast<std::uint16_t>(entry.key.size()));
     protocol::store_bytes(protocol::store(at, entry.erased), entry.key);
     size_ += entry.bytes();
+  }
+
+  /// Fetches where the next few pops will read, and the next few pushes write.
+  void prefetch_ends() const {
+    prefetch_bytes(buffer_.data() + start_, std::min(size_ - start_, kAheadBytes));
+    prefetch_bytes(buffer_.data() + size_, std::min(buffer_.size() - size_, kAheadBytes));
   }
 
   Entry front() const { return at(start_); }
@@ -61,6 +68,7 @@ class KeyLog {
 
  private:
   static constexpr std::size_t kHeaderBytes = 27;
+  static constexpr std::size_t kAheadBytes = 8 * kCacheLineBytes;
   static constexpr std::size_t kKeptBytes = 4096;
 
   Entry at(std::size_t offset) const {

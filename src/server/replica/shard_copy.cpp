@@ -95,6 +95,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   Applied applied{check(epochs)};
   if (applied.status != DataStatus::kOk) return applied;
   raise_watermark(saved);
+  OpenTable open;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
     if (change.write.version <= saved_) continue;
@@ -102,7 +103,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
       applied.status = DataStatus::kNoSpace;
       break;
     }
-    merge(lane, change, false, applied);
+    merge(lane, change, false, open, applied);
   }
   return applied;
 }
@@ -113,7 +114,8 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   if (generation != generation_) return {DataStatus::kStale};
   raise_watermark(saved);
   Applied applied;
-  for (const ContainerWrite& change : writes) merge(lane, change, false, applied);
+  OpenTable open;
+  for (const ContainerWrite& change : writes) merge(lane, change, false, open, applied);
   return applied;
 }
 
@@ -130,7 +132,8 @@ Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Versi
   // An erasure that the other copy has forgotten has no version. It is no newer than the watermark.
   if (sound.write.erased) sound.write.version = std::max(sound.write.version, saved_);
   Applied applied;
-  merge(lane, sound, true, applied);
+  OpenTable open;
+  merge(lane, sound, true, open, applied);
   offer_forgetting();
   return applied;
 }
@@ -196,9 +199,15 @@ bool ShardCopy::grows(const ContainerWrite& change) const {
           old->footprint() < protocol::footprint(write.key.size(), write.value.size()));
 }
 
-void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, Applied& applied) {
+void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
+                      Applied& applied) {
   const Write& write = change.write;
-  const Table::Change made = table_for(lane, change.container).merge(lane, write, force);
+  if (!open.writer || open.container != change.container) {
+    open.writer.reset();
+    open.writer.emplace(table_for(lane, change.container));
+    open.container = change.container;
+  }
+  const Table::Change made = open.writer->merge(lane, write, force);
   if (made.outcome == Table::Outcome::kTooManyCollisions) applied.status = DataStatus::kBadRequest;
   if (made.outcome != Table::Outcome::kApplied) return;
   applied.growth_bytes += made.footprint_bytes;
@@ -215,6 +224,7 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, Appl
 void ShardCopy::raise_watermark(protocol::Version saved) {
   if (saved <= saved_) return;
   saved_ = saved;
+  tail_.prefetch_ends();
   for (; !tail_.empty() && tail_.front().version <= saved_; tail_.pop()) {
     if (tail_.front().erased) saved_tombstones_.push(tail_.front());
   }

@@ -80,10 +80,17 @@ class ShardCopy {
   bool forget_some(Lane& lane);
 
  private:
+  /// The table that a run of writes last went to, which stays locked for the next.
+  struct OpenTable {
+    protocol::ContainerId container = 0;
+    std::optional<Table::Writer> writer;
+  };
+
   protocol::DataStatus check(Epochs epochs) const;
   Table& table_for(Lane& lane, protocol::ContainerId container);
   bool grows(const ContainerWrite& change) const;
-  void merge(Lane& lane, const ContainerWrite& change, bool force, Applied& applied);
+  void merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
+             Applied& applied);
   void raise_watermark(protocol::Version saved);
   void offer_forgetting();
   void prefetch_tombstones() const;

@@ -37,7 +37,7 @@ class WriteRun {
     }
     const TableMap* tables = heap.shard(shard).held();
     tables_[size_] = tables != nullptr ? tables->find(change.container) : nullptr;
-    if (tables_[size_] != nullptr) tables_[size_]->prefetch_link(write.hash);
+    if (tables_[size_] != nullptr) tables_[size_]->prefetch_top(write.hash);
     bytes_ += write.value.size();
     writes_[size_++] = change;
     return true;
@@ -50,6 +50,9 @@ class WriteRun {
       Write& last = writes_[size_ - 1].write;
       pages_ = make_pages(lane_, last.value, [this] { outputs_.serve_reads(); });
       last.pages = &pages_;
+    }
+    for (std::size_t i = 0; i < size_; ++i) {
+      if (tables_[i] != nullptr) tables_[i]->prefetch_link(writes_[i].write.hash);
     }
     // Looking for reads after each stage also gives its fetches time to arrive.
     outputs_.serve_reads();

@@ -45,6 +45,10 @@ class Index {
     }
   }
 
+  /// Fetches the first cell on the way to the position's leaf.
+  void prefetch_top(std::uint64_t position) const {
+    __builtin_prefetch(&cell_in(root_.load(std::memory_order_acquire), position));
+  }
   /// Fetches the cell that links to the position's leaf, which in a large index is rarely cached.
   void prefetch_link(std::uint64_t position) const {
     std::uint64_t link = root_.load(std::memory_order_acquire);

@@ -40,6 +40,7 @@ class Slot {
 };
 
 inline void prefetch_bytes(const void* start, std::size_t bytes) {
+  asm volatile("");  // GCC drops calls to a function that only prefetches.
   for (std::size_t offset = 0; offset < bytes; offset += kCacheLineBytes) {
     __builtin_prefetch(static_cast<const char*>(start) + offset);
   }

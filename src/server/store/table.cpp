@@ -28,9 +28,8 @@ Table::~Table() {
   if (!closed_) store_.remove_table(id_);
 }
 
-Table::Change Table::merge(Lane& lane, const Write& write, bool force) {
+Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
   const std::uint64_t position = position_of(write.hash);
-  const std::lock_guard hold(lock_);
   Index::Place place = index_.place_of(position);
   const auto [entry, old] = search(place, write.key);
   if (old == nullptr) {

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -36,13 +37,27 @@ class Table {
     std::int64_t footprint_bytes = 0;
   };
 
+  /// Holds the lock for a run of writes. Taking it waits for all earlier stores, which is slow.
+  class Writer {
+   public:
+    explicit Writer(Table& table) : table_(table), hold_(table.lock_) {}
+    Change merge(Lane& lane, const Write& write, bool force) {
+      return table_.merge_locked(lane, write, force);
+    }
+
+   private:
+    Table& table_;
+    std::lock_guard<SpinLock> hold_;
+  };
+
   Table(Store& store, std::uint64_t seed, HashRange range);
   /// Leaves its slots behind: a table that dies before its store goes through `Lane::discard`.
   ~Table();
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
 
-  // A batch calls each of these four for all of its keys in turn, so that their misses overlap.
+  // A batch calls each of these five for all of its keys in turn, so that their misses overlap.
+  void prefetch_top(std::uint64_t hash) const { index_.prefetch_top(position_of(hash)); }
   void prefetch_link(std::uint64_t hash) const { index_.prefetch_link(position_of(hash)); }
   void prefetch_entry(std::uint64_t hash) const {
     const Index::Place place = index_.place_of(position_of(hash));
@@ -64,7 +79,9 @@ class Table {
   }
 
   /// Applies the write if it is newer than what the table holds, or with `force`.
-  Change merge(Lane& lane, const Write& write, bool force = false);
+  Change merge(Lane& lane, const Write& write, bool force = false) {
+    return Writer(*this).merge(lane, write, force);
+  }
   /// Removes the key's tombstone if that is no newer than `version`.
   void forget(Lane& lane, std::uint64_t hash, std::string_view key, protocol::Version version);
 
@@ -94,6 +111,7 @@ class Table {
     });
     return {entry, entry != nullptr ? match : nullptr};
   }
+  Change merge_locked(Lane& lane, const Write& write, bool force);
   void count(const Object& object, std::int64_t sign);
 
   /// Moves the slot if it is in use here, and returns its size if so.
