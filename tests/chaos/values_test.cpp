@@ -160,5 +160,42 @@ TEST_F(CheckValues, AFlushThatEndsAfterATakeoverBindsTheNewOwner) {
   EXPECT_THAT(violations(), ElementsAre(Violation::kLostSave));
 }
 
+TEST_F(CheckValues, AWriteOfUnknownOutcomeIsSettledByTheNextRead) {
+  const Token old = put();
+  call(Call::kUpdate, kAbsent, Outcome::kUnknown);
+  read(old);
+  const Token fresh = call(Call::kUpdate, kAbsent, Outcome::kUnknown);
+  read(fresh);
+  EXPECT_THAT(violations(), IsEmpty());
+  read(old);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kStaleRead));
+}
+
+TEST_F(CheckValues, ASortIsSavedWhenItReturns) {
+  call(Call::kSort);
+  restart();
+  read(kAbsent);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kLostSave));
+}
+
+TEST_F(CheckValues, ACrashMayLeaveASortInAnyOrderButNotARearrangement) {
+  call(Call::kRearrange);
+  begin(Call::kSort);
+  restart();
+  read(kAbsent);
+  call(Call::kRearrange);
+  begin(Call::kRearrange);
+  restart();
+  EXPECT_THAT(violations(), IsEmpty());
+  read(kAbsent);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kLostSave));
+}
+
+TEST_F(CheckValues, ARearrangementThatItsCallerAbandonsIsNeverSeen) {
+  put();
+  read(call(Call::kRearrange, kAbsent, Outcome::kDeclined));
+  EXPECT_THAT(violations(), ElementsAre(Violation::kStaleRead));
+}
+
 }  // namespace
 }  // namespace farheap::chaos

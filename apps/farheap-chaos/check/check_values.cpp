@@ -50,12 +50,16 @@ class ValueCheck {
     KeyModel& model = keys_[event.key.packed()];
     model.forget(*open_calls_.begin(), flushed_);
     model.begin_write(position, event.call == Call::kErase);
+    if (event.call == Call::kSort) model.begin_write(position, /*erases=*/true);
   }
 
   void end(Position position, const Event& event) {
     if (event.call != Call::kScanned) open_calls_.erase(event.began);
     if (event.outcome == Outcome::kOk) {
       succeed(position, event);
+    } else if (event.outcome == Outcome::kUnknown ||
+               (reorders(event.call) && event.outcome != Outcome::kDeclined)) {
+      keys_[event.key.packed()].end_doubtful_write(event.began, position);
     } else if (writes(event.call)) {
       keys_[event.key.packed()].cancel_write(event.began);
     }
@@ -81,10 +85,15 @@ class ValueCheck {
       case Call::kUpdate:
         if (event.seen != kTorn && event.seen != kDangling) observe(position, event);
         break;
+      case Call::kSort:  // It can no longer leave the key absent.
+        keys_[event.key.packed()].cancel_write(event.began);
+        keys_[event.key.packed()].begin_write(event.began, /*erases=*/false);
+        break;
       default:
         break;
     }
     if (writes(event.call)) keys_[event.key.packed()].end_write(event.began, position);
+    if (reorders(event.call)) keys_[event.key.packed()].saved(position);
   }
 
   void observe(Position position, const Event& event) {

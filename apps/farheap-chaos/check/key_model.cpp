@@ -26,10 +26,14 @@ void KeyModel::begin_write(Position began, bool erases) {
 }
 
 void KeyModel::end_write(Position began, Position ended) {
+  end_doubtful_write(began, ended);
+  overwrite_others(began, began, ended);
+}
+
+void KeyModel::end_doubtful_write(Position began, Position ended) {
   for (Version& version : current_) {
     if (version.began == began) version.effective = std::min(version.effective, ended);
   }
-  overwrite_others(began, began, ended);
 }
 
 void KeyModel::cancel_write(Position began) {

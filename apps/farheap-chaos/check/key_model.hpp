@@ -17,6 +17,8 @@ class KeyModel {
  public:
   void begin_write(Position began, bool erases);
   void end_write(Position began, Position ended);
+  /// The write has ended, and may or may not have taken effect.
+  void end_doubtful_write(Position began, Position ended);
   /// The write threw or declined, so nothing may ever see it.
   void cancel_write(Position began);
   /// A read that saw `seen`, or with `replaces` the first half of an atomic update.

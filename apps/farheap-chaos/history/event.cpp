@@ -23,20 +23,23 @@ WallTime wall_time() {
 }
 
 std::string_view name_of(Container container) {
-  static constexpr std::array kNames{"map",   "pointers", "owners", "vector",
-                                     "cache", "queues",   "lists",  "frames"};
+  static constexpr std::array kNames{"map",    "pointers", "owners", "vector", "cache",
+                                     "queues", "lists",    "frames", "fields", "piles",
+                                     "orders", "sizes",    "swings"};
   return kNames.at(static_cast<std::size_t>(container));
 }
 
 std::string_view name_of(Call call) {
-  static constexpr std::array kNames{"open", "flush", "read",  "put",   "update", "erase",
-                                     "save", "make",  "probe", "other", "scan",   "scanned"};
+  static constexpr std::array kNames{"open",  "flush",   "read",      "put",   "update",
+                                     "erase", "save",    "make",      "probe", "other",
+                                     "scan",  "scanned", "rearrange", "sort"};
   return kNames.at(static_cast<std::size_t>(call));
 }
 
 std::string_view name_of(Outcome outcome) {
-  static constexpr std::array kNames{"unwritten", "begun",     "ok",     "declined", "Unavailable",
-                                     "PoolFull",  "HeapInUse", "Fenced", "DataLost", "other error"};
+  static constexpr std::array kNames{"unwritten",   "begun",       "ok",        "declined",
+                                     "Unavailable", "PoolFull",    "HeapInUse", "Fenced",
+                                     "DataLost",    "other error", "unknown"};
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 

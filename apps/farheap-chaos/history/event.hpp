@@ -37,6 +37,11 @@ enum class Container : std::uint8_t {
   kQueues,
   kLists,
   kFrames,
+  kFields,
+  kPiles,
+  kOrders,
+  kSizes,
+  kSwings,
 };
 
 struct Key {
@@ -57,12 +62,14 @@ enum class Call : std::uint8_t {
   kPut,
   kUpdate,  // Reads and writes in one atomic step.
   kErase,
-  kSave,     // Succeeds if the key is known to be saved: it was evicted, or is not local.
-  kMake,     // Sees the new object's ID.
-  kProbe,    // Writes an object that is no key, evicts it and reads it back.
-  kOther,    // Promises nothing about any key, but may fail.
-  kScan,     // Brackets the `kScanned` ends that name its beginning.
-  kScanned,  // A read, at some time during the scan.
+  kSave,       // Succeeds if the key is known to be saved: it was evicted, or is not local.
+  kMake,       // Sees the new object's ID.
+  kProbe,      // Writes an object that is no key, evicts it and reads it back.
+  kOther,      // Promises nothing about any key, but may fail.
+  kScan,       // Brackets the `kScanned` ends that name its beginning.
+  kScanned,    // A read, at some time during the scan.
+  kRearrange,  // A write that is saved when it returns, and may take effect though it throws.
+  kSort,       // The same, but if it throws or never ends, the key may also be left absent.
 };
 
 enum class Outcome : std::uint8_t {
@@ -76,6 +83,7 @@ enum class Outcome : std::uint8_t {
   kFenced,
   kDataLost,
   kOtherError,
+  kUnknown,  // A write in a batch that threw. It may have taken effect.
 };
 
 struct Event {
@@ -89,8 +97,10 @@ struct Event {
 };
 static_assert(sizeof(Event) == 32);
 
+constexpr bool reorders(Call call) { return call == Call::kRearrange || call == Call::kSort; }
+
 constexpr bool writes(Call call) {
-  return call == Call::kPut || call == Call::kUpdate || call == Call::kErase;
+  return call == Call::kPut || call == Call::kUpdate || call == Call::kErase || reorders(call);
 }
 
 constexpr bool in_container(Call call) {

@@ -31,6 +31,8 @@ struct SubjectKind {
   Container container;
   std::unique_ptr<Subject> (*open)(Heap&, Recorder&);
   unsigned weight;
+  /// Its calls flush the heap, which leaves less for a crash to catch unsaved.
+  bool flushes = false;
 };
 constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kPointers, open_pointers, 12},
@@ -39,7 +41,12 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kCache, open_cache, 6},
                                    SubjectKind{Container::kQueues, open_queues, 4},
                                    SubjectKind{Container::kLists, open_lists, 4},
-                                   SubjectKind{Container::kFrames, open_frames, 2}};
+                                   SubjectKind{Container::kFrames, open_frames, 2},
+                                   SubjectKind{Container::kFields, open_fields, 4},
+                                   SubjectKind{Container::kPiles, open_piles, 4},
+                                   SubjectKind{Container::kOrders, open_orders, 2, true},
+                                   SubjectKind{Container::kSizes, open_sizes, 4, true},
+                                   SubjectKind{Container::kSwings, open_swings, 2, true}};
 
 class Client {
  public:
@@ -76,10 +83,11 @@ class Client {
   // alone.
   void open_subjects(Heap& heap) {
     const bool map_alone = dice_.one_in(3);
+    const bool flushing = dice_.one_in(2);
     for (const SubjectKind& kind : kSubjectKinds) {
       if (!options_.only.empty() && options_.only != name_of(kind.container)) continue;
       if (!insist(Call::kOther, [&] { subjects_.push_back(kind.open(heap, recorder_)); })) continue;
-      if (weighted_.empty() || (!map_alone && !dice_.one_in(3))) {
+      if (weighted_.empty() || (!map_alone && (flushing || !kind.flushes) && !dice_.one_in(3))) {
         weighted_.insert(weighted_.end(), kind.weight, subjects_.back().get());
       }
     }

@@ -1,7 +1,9 @@
 // A `HashMap` of strings, several times the local budget, through every way to read and write it.
 #include <algorithm>
 #include <array>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "farheap/hash_map.hpp"
 #include "farheap/task.hpp"
@@ -25,6 +27,8 @@ class MapSubject final : public Subject {
     const std::uint32_t roll = dice.below(100);
     if (dice.one_in(40'000)) {
       iterate();
+    } else if (dice.one_in(100)) {
+      use_batch(dice);
     } else if (roll < 35) {
       read(key);
     } else if (roll < 39) {
@@ -54,12 +58,15 @@ class MapSubject final : public Subject {
 
   void update(Key key) {
     recorder().call(Call::kUpdate, key, [&](Token token) {
-      return Seen(map_.update(key.index, [&](std::string& value) {
-        const Token seen = value.empty() ? kAbsent : token_of(key, value);
-        value = make_value(key, token);
-        return seen;
-      }));
+      return Seen(
+          map_.update(key.index, [&](std::string& value) { return replace(key, value, token); }));
     });
+  }
+
+  static Token replace(Key key, std::string& value, Token token) {
+    const Token seen = value.empty() ? kAbsent : token_of(key, value);
+    value = make_value(key, token);
+    return seen;
   }
 
   // The value is wrong until the copy ends, so a write-back that ignored the guard would tear it.
@@ -96,6 +103,65 @@ class MapSubject final : public Subject {
       if (dice.one_in(3)) put(key_at(index));
       read(key_at(index));
     }
+  }
+
+  // A few are longer than what the map fetches at once. Keys may repeat.
+  void use_batch(Dice& dice) {
+    std::vector<std::uint32_t> indexes(dice.between(1, dice.one_in(8) ? 150 : 16));
+    for (std::uint32_t& index : indexes) index = dice.key(keys());
+    const std::uint32_t roll = dice.below(10);
+    if (roll < 4) {
+      visit_when_ready(indexes, dice);
+    } else if (roll < 7) {
+      read_many(indexes, dice.one_in(2));
+    } else {
+      write_many(indexes, roll == 9);
+    }
+  }
+
+  void visit_when_ready(std::span<const std::uint32_t> indexes, Dice& dice) {
+    recorder().call(Call::kOther, key_at(0), [&](Token) {
+      std::vector<int> visits(indexes.size());
+      map_.for_each_ready(indexes, [&](std::size_t i) {
+        ++visits.at(i);
+        dice.one_in(3) ? update(key_at(indexes[i])) : read(key_at(indexes[i]));
+      });
+      return Seen(std::ranges::count(visits, 1) == std::ssize(visits) ? kAbsent : kTorn);
+    });
+  }
+
+  void read_many(std::span<const std::uint32_t> indexes, bool copies) {
+    recorder().act(Call::kScan, key_at(0), [&](Token token) {
+      const auto found = [&](std::size_t i, const auto& value) {
+        const Key key = key_at(indexes[i]);
+        recorder().scanned(token, key, value ? token_of(key, *value) : kAbsent);
+      };
+      if (!copies) return map_.find_many(indexes, found);
+      const auto values = map_.get_many(indexes);
+      for (std::size_t i = 0; i < indexes.size(); ++i) found(i, values.at(i));
+    });
+  }
+
+  // A batch that throws does not say how far it got.
+  void write_many(std::span<const std::uint32_t> indexes, bool erases) {
+    std::vector<Event> writes;
+    const auto end_writes = [&](Outcome outcome) {
+      for (const Event& write : std::exchange(writes, {})) recorder().end(write, outcome);
+    };
+    const Outcome outcome = recorder().act(Call::kOther, key_at(0), [&](Token) {
+      if (erases) {
+        for (const std::uint32_t index : indexes)
+          writes.push_back(recorder().begin(Call::kErase, key_at(index)));
+        map_.erase_many(indexes);
+        return;
+      }
+      map_.update_many(indexes, [&](std::size_t i, std::string& value) {
+        end_writes(Outcome::kOk);
+        Event& write = writes.emplace_back(recorder().begin(Call::kUpdate, key_at(indexes[i])));
+        write.seen = replace(write.key, value, write.began);
+      });
+    });
+    end_writes(outcome == Outcome::kOk ? Outcome::kOk : Outcome::kUnknown);
   }
 
   void iterate() {

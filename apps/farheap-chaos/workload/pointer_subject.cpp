@@ -51,12 +51,7 @@ class PointerSubject final : public Subject {
 
   Seen look_up(Key key) override {
     const ReadGuard<Pointer> slot = slots_.find(key.index);
-    if (!slot || !*slot) return kAbsent;
-    try {
-      return token_of(key, *slot->read());
-    } catch (const NotFound&) {
-      return kDangling;
-    }
+    return slot ? follow(key, *slot) : kAbsent;
   }
 
   void replace(Key key, Token token) {

@@ -18,10 +18,22 @@ Outcome outcome_of(const std::exception& error) {
 
 }  // namespace
 
-Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
+Event Recorder::begin(Call call, Key key) {
   Event event{
       .time = wall_time(), .key = key, .owner = owner_, .call = call, .outcome = Outcome::kBegun};
   event.began = history_.append(event);
+  return event;
+}
+
+void Recorder::end(Event event, Outcome outcome) {
+  event.outcome = outcome;
+  event.time = wall_time();
+  history_.append(event);
+  if (outcome == Outcome::kFenced) fenced_ = true;
+}
+
+Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
+  Event event = begin(call, key);
   try {
     const Seen seen = body(event.began);
     event.seen = seen.value_or(kAbsent);
@@ -30,9 +42,7 @@ Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
     event.outcome = outcome_of(error);
     fmt::print(stderr, "{}: {}\n", describe(event.began, event), error.what());
   }
-  event.time = wall_time();
-  history_.append(event);
-  if (event.outcome == Outcome::kFenced) fenced_ = true;
+  end(event, event.outcome);
   return event.outcome;
 }
 

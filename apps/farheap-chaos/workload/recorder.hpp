@@ -20,6 +20,9 @@ class Recorder {
   Outcome call(Call call, Key key, FunctionRef<Seen(Token)> body);
   /// The same, for a call that sees nothing.
   Outcome act(Call call, Key key, FunctionRef<void(Token)> body);
+  /// For the parts of a batch call, which overlap.
+  Event begin(Call call, Key key);
+  void end(Event event, Outcome outcome);
   /// From inside a `kScan` call, whose token is `scan`.
   void scanned(Token scan, Key key, Token seen);
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "farheap/task.hpp"
+#include "workload/value.hpp"
 
 namespace farheap::chaos {
 
@@ -23,6 +24,12 @@ void Subject::read(Key key) {
   recorder_.call(Call::kRead, key, [&](Token) { return look_up(key); });
 }
 
+void Subject::read_long(Key key) {
+  recorder_.act(Call::kScan, key, [&](Token token) {
+    if (const Seen seen = look_up(key)) recorder_.scanned(token, key, *seen);
+  });
+}
+
 void Subject::scan(FunctionRef<void(FunctionRef<void(Key, Token)>)> body) {
   recorder_.act(Call::kScan, key_at(0), [&](Token token) {
     std::vector<Token> found(keys_, kAbsent);
@@ -35,6 +42,14 @@ void Subject::scan(FunctionRef<void(FunctionRef<void(Key, Token)>)> body) {
       if (found[index] == kAbsent) recorder_.scanned(token, key_at(index), kAbsent);
     }
   });
+}
+
+Token follow(Key key, Ptr<std::string> pointer) {
+  try {
+    return pointer ? token_of(key, *pointer.read()) : kAbsent;
+  } catch (const NotFound&) {
+    return kDangling;
+  }
 }
 
 }  // namespace farheap::chaos

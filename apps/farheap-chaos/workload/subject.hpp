@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "base/clock.hpp"
 #include "farheap/heap.hpp"
@@ -27,7 +28,9 @@ class Subject {
   virtual void step(Key key, Dice& dice) = 0;
   virtual Seen look_up(Key key) = 0;
 
-  void read(Key key);
+  virtual void read(Key key);
+  /// A read that takes many misses, and so is not held to the time limit of one.
+  void read_long(Key key);
   /// Evicts what `reference` names, or asks whether it has been evicted.
   template <class Reference>
   void save(Key key, const Reference& reference, Dice& dice) {
@@ -53,6 +56,9 @@ class Subject {
   std::uint32_t keys_;
 };
 
+/// The token of the value that `pointer` leads to, `kAbsent` if it is null, or `kDangling`.
+Token follow(Key key, Ptr<std::string> pointer);
+
 /// Each opens its roots, and throws what that throws.
 std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_pointers(Heap& heap, Recorder& recorder);
@@ -62,5 +68,10 @@ std::unique_ptr<Subject> open_cache(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_queues(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_lists(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_frames(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_fields(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_piles(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_orders(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_sizes(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_swings(Heap& heap, Recorder& recorder);
 
 }  // namespace farheap::chaos

@@ -65,6 +65,12 @@ Token token_of(Key key, std::string_view value, std::size_t bytes) {
   return token != kAbsent && value == make_value(key, token, bytes) ? token : kTorn;
 }
 
+Token claimed_token(std::string_view value) { return header_of(value).token; }
+
+Token claimed_token(const Cell& cell) {
+  return claimed_token({cell.bytes.data(), cell.bytes.size()});
+}
+
 bool is_value_in(Container container, std::string_view bytes) {
   const Key key{container, static_cast<std::uint32_t>(header_of(bytes).key) & Key::kMaxIndex};
   return token_of(key, bytes) != kTorn;
@@ -77,7 +83,7 @@ Cell Cell::make(Key key, Token token) {
 }
 
 Token Cell::token(Key key) const {
-  const Token claimed = header_of({bytes.data(), bytes.size()}).token;
+  const Token claimed = claimed_token(*this);
   const Cell expected = claimed == kAbsent ? Cell{} : make(key, claimed);
   return bytes == expected.bytes ? claimed : kTorn;
 }

@@ -17,6 +17,8 @@ Token token_of(Key key, std::string_view value);
 /// The same with a chosen size, of at least 16 bytes.
 std::string make_value(Key key, Token token, std::size_t bytes);
 Token token_of(Key key, std::string_view value, std::size_t bytes);
+/// The token that a value names, with no check of its other bytes.
+Token claimed_token(std::string_view value);
 bool is_value_in(Container container, std::string_view bytes);
 
 /// The same, for containers of fixed-size elements.
@@ -27,5 +29,6 @@ struct Cell {
 
   std::array<char, 96> bytes{};
 };
+Token claimed_token(const Cell& cell);
 
 }  // namespace farheap::chaos
