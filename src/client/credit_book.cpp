@@ -21,7 +21,7 @@ constexpr Duration kThriftyFor = 60s;
 constexpr Duration kPauseWhenShort = 5ms;
 constexpr Duration kPauseWhenRefused = 20ms;
 /// Both double while the server gives nothing more, up to these.
-constexpr Duration kLongestPause = 1s;
+constexpr Duration kLongestAskPause = 1s;
 constexpr Duration kLongestPlea = 400ms;
 
 }  // namespace
@@ -217,7 +217,7 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
   // Each answer wakes the session, which then asks its other servers. With fixed pauses, that goes
   // round for ever once the answers are slow, and thousands of heaps keep them slow.
   const bool fruitless = account.scarce && granted <= account.balance;
-  account.pause = fruitless ? std::min(2 * account.pause, kLongestPause) : Duration{};
+  account.pause = fruitless ? std::min(2 * account.pause, kLongestAskPause) : Duration{};
   account.pause = std::max({account.pause, kPauseWhenShort, context_.now - asked});
   if (account.scarce) account.ask_at = context_.now + account.pause;
   if (granted < request.needed_bytes) {
