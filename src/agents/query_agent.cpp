@@ -45,8 +45,9 @@ class QueryAgent final : public SelectiveAgent {
   void feed_stored(std::string_view key, StoredValue& value) override {
     take_in(key, value, [&] { return evaluator_.reader().feed_stored(key, value); });
   }
-  std::span<const ByteRange> last_read() const override {
-    return projection_.empty() ? evaluator_.reader().last_read() : projected_;
+  void prefetch(StoredValue& value) const override {
+    projection_.empty() ? evaluator_.reader().prefetch(value)
+                        : prefetch_columns(value, projection_);
   }
 
   std::size_t result_bytes() const override {
@@ -67,10 +68,7 @@ class QueryAgent final : public SelectiveAgent {
       return decline(key);
     }
     if (!projection_.empty()) {
-      RowGroup group(value);
-      projected_.clear();
-      group.log_reads(projected_);
-      add_piece(key, group.project(projection_));
+      add_piece(key, RowGroup(value).project(projection_));
     } else if (feed_reader()) {
       const bool one_object = plan_.layout.shape != Shape::kEntries;
       if (may_decline_ && one_object &&
@@ -105,7 +103,6 @@ class QueryAgent final : public SelectiveAgent {
   Plan plan_;
   bool may_decline_;
   std::vector<std::uint32_t> projection_;
-  std::vector<ByteRange> projected_;
   Evaluator evaluator_;
   std::unique_ptr<Reducer> reducer_;
   GroupEncoder encoder_;

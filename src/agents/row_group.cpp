@@ -17,6 +17,7 @@ constexpr std::size_t kLeastChecksummedBytes = 4096;
 /// A group of very many columns outgrows a chunk, or it would be mostly headers.
 constexpr std::size_t kLeastBytesAColumn = 256;
 constexpr std::size_t kBytesOfAnyColumn = 32;
+constexpr std::size_t kWidestMargin = 4;
 
 [[noreturn]] void throw_malformed() {
   throw InvalidArgument("an object is not a row group with the columns that the query expects");
@@ -40,6 +41,15 @@ void append_checksums(std::string& group, std::size_t columns) {
     checksum = crc32c(bytes.substr(body + begin, entry_before(ends, i + 1) - begin), checksum);
     protocol::store(&group[checksums + i * kEndBytes], checksum);
   }
+}
+
+/// The fixed fields and the list of ends, or nothing if the value is too short for them.
+std::string_view unverified_head(StoredValue& value) {
+  if (value.size() < kFixedBytes) return {};
+  const std::size_t columns =
+      protocol::load<std::uint32_t>(value.unverified({kFixedBytes - kEndBytes, kEndBytes}).data());
+  const std::size_t bytes = kFixedBytes + columns * kEndBytes;
+  return bytes <= value.size() ? value.unverified({0, bytes}) : std::string_view();
 }
 
 /// Lays out a group, calling `append_column(index, out)` for each column.
@@ -72,17 +82,13 @@ RowGroup::RowGroup(std::string_view bytes) : bytes_(bytes) {
 // The head and the checksums, with the last of those standing for the columns, must give the
 // object's own checksum. If they do not, that decides between damage and a group that has none.
 RowGroup::RowGroup(StoredValue& value) {
-  const std::size_t size = value.size();
-  if (size >= kLeastChecksummedBytes) {
-    const std::size_t columns = protocol::load<std::uint32_t>(
-        value.unverified({kFixedBytes - kEndBytes, kEndBytes}).data());
-    const std::size_t list_bytes = columns * kEndBytes;
-    if (kFixedBytes + 2 * list_bytes <= size) {
-      const std::string_view head = value.unverified({0, kFixedBytes + list_bytes});
-      checksums_ = value.unverified({size - list_bytes, list_bytes});
-      body_.bytes = entry_before(head.substr(kFixedBytes), columns);
-      if (head.size() + body_.bytes + list_bytes == size &&
-          value.matches(head, entry_before(checksums_, columns), checksums_)) {
+  if (const std::string_view head = unverified_head(value); !head.empty()) {
+    const std::string_view ends = head.substr(kFixedBytes);
+    const std::size_t columns = ends.size() / kEndBytes;
+    body_.bytes = entry_before(ends, columns);
+    if (head.size() + body_.bytes + ends.size() == value.size()) {
+      checksums_ = value.unverified({value.size() - ends.size(), ends.size()});
+      if (value.matches(head, entry_before(checksums_, columns), checksums_)) {
         parse_head(head);
         stored_ = &value;
         return;
@@ -102,18 +108,12 @@ void RowGroup::parse_head(std::string_view bytes) {
   body_.offset = kFixedBytes + ends_.size();
 }
 
-void RowGroup::log_reads(std::vector<ByteRange>& log) {
-  log.push_back({0, body_.offset});
-  log_ = &log;
-}
-
 std::string_view RowGroup::column_bytes(std::size_t column) const {
   if (column >= columns()) throw_malformed();
   const std::uint32_t begin = entry_before(ends_, column);
   const std::uint32_t end = entry_before(ends_, column + 1);
   if (begin > end || end > body_.bytes) throw_malformed();
   const ByteRange range{body_.offset + begin, end - begin};
-  if (log_ != nullptr) log_->push_back(range);
   if (stored_ == nullptr) return bytes_.substr(range.offset, range.bytes);
   const std::string_view bytes = stored_->unverified(range);
   if (crc32c(bytes, entry_before(checksums_, column)) == entry_before(checksums_, column + 1)) {
@@ -135,6 +135,18 @@ void RowGroup::append_to(Columns& out) const {
 std::string RowGroup::project(Indices columns) const {
   return assemble(rows_, columns.size(), 0,
                   [&](std::size_t i, std::string& out) { out += column_bytes(columns[i]); });
+}
+
+void prefetch_columns(StoredValue& group, Indices columns) {
+  const std::string_view head = unverified_head(group);
+  if (head.empty()) return;
+  const std::string_view ends = head.substr(kFixedBytes);
+  for (const std::size_t column : columns) {
+    if (column >= ends.size() / kEndBytes) continue;
+    const std::uint32_t begin = entry_before(ends, column);
+    group.prefetch({head.size() + begin, entry_before(ends, column + 1) - begin});
+  }
+  group.prefetch({group.size() - ends.size(), ends.size()});
 }
 
 void set_first_row(std::string& group, std::uint64_t first_row) {
@@ -159,9 +171,13 @@ EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t
     }
     const bool fits = bytes.size() <= limit;
     if (!fits || count == rows_a_group_) {
-      // Aiming a little low makes a second attempt rare.
-      rows_a_group_ =
-          std::clamp<std::size_t>(count * (limit - limit / 16) / bytes.size(), 1, kMaxGroupRows);
+      // Aiming a little low makes a second attempt rare. But a server keeps a group in one piece
+      // only if that is nearly full, so the margin starts small and grows where it proves too
+      // small.
+      if (!fits && has_aimed_) margin_ = std::min(margin_ * 2, kWidestMargin);
+      has_aimed_ = true;
+      rows_a_group_ = std::clamp<std::size_t>(count * (limit - limit * margin_ / 64) / bytes.size(),
+                                              1, kMaxGroupRows);
     }
     if (fits || count == 1) {
       return {std::move(bytes), count, decoded_bytes(rows, begin, begin + count)};

@@ -36,8 +36,6 @@ class RowGroup {
   void append_to(Columns& out) const;
   /// A group of just these columns, made without decoding them.
   std::string project(Indices columns) const;
-  /// Each range of bytes that is read from now on is added to `log`, and so is the directory.
-  void log_reads(std::vector<ByteRange>& log);
 
  private:
   /// Takes the fields before the first column.
@@ -53,8 +51,10 @@ class RowGroup {
   std::string_view bytes_;
   StoredValue* stored_ = nullptr;
   std::string_view checksums_;
-  std::vector<ByteRange>* log_ = nullptr;
 };
+
+/// Starts loading these columns into the processor's cache. The value may be any bytes at all.
+void prefetch_columns(StoredValue& group, Indices columns);
 
 void set_first_row(std::string& group, std::uint64_t first_row);
 
@@ -76,6 +76,9 @@ class GroupEncoder {
 
  private:
   std::size_t rows_a_group_ = 1024;
+  bool has_aimed_ = false;
+  /// In 64ths of a full group.
+  std::size_t margin_ = 1;
 };
 
 }  // namespace farheap::agents

@@ -78,28 +78,36 @@ void append_field(const FieldLayout& field, Records records, Column& out) {
 class GroupReader final : public RowReader {
  public:
   bool feed(std::string_view /*key*/, std::string_view value) override {
-    return start(RowGroup(value));
+    return start(RowGroup(value), false);
   }
   bool feed_stored(std::string_view /*key*/, StoredValue& value) override {
-    return start(RowGroup(value));
+    return start(RowGroup(value), true);
   }
-  std::span<const ByteRange> last_read() const override { return read_; }
+  void prefetch(StoredValue& value) const override { prefetch_columns(value, read_); }
   std::size_t rows() const override { return group_.rows(); }
   std::uint64_t first_row() const override { return group_.first_row(); }
   void load(std::size_t column, Selection selection, Column& out) const override {
+    // A column is verified whole, but otherwise a few rows touch little of it.
+    if (verifies_ || selection.count * kSparseRows >= rows()) {
+      read_.push_back(static_cast<std::uint32_t>(column));
+    }
     group_.decode(column, selection, out);
   }
 
  private:
-  bool start(const RowGroup& group) {
+  static constexpr std::size_t kSparseRows = 32;
+
+  bool start(const RowGroup& group, bool verifies) {
+    verifies_ = verifies;
     group_ = group;
     read_.clear();
-    group_.log_reads(read_);
     return true;
   }
 
   RowGroup group_;
-  std::vector<ByteRange> read_;
+  bool verifies_ = false;
+  /// The columns that the last group gave are the best guess for the next.
+  mutable std::vector<std::uint32_t> read_;
 };
 
 class ChunkReader final : public RowReader {

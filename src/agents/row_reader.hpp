@@ -7,12 +7,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <string_view>
 
 #include "agents/packed_ints.hpp"
 #include "agents/plan.hpp"
 #include "agents/stored_value.hpp"
+#include "farheap/object_space.hpp"
 
 namespace farheap::agents {
 
@@ -29,8 +29,8 @@ class RowReader {
   virtual bool feed_stored(std::string_view key, StoredValue& value) {
     return feed(key, value.whole());
   }
-  /// What has been read of the last object, if that is only parts of it.
-  virtual std::span<const ByteRange> last_read() const { return {}; }
+  /// Starts loading what it will probably read of an object that it is soon to be fed.
+  virtual void prefetch(StoredValue& value) const { value.prefetch({0, kMaxChunkBytes}); }
   /// Makes a block of whatever has been saved up, and returns whether there was any.
   virtual bool drain() { return false; }
 

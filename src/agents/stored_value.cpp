@@ -1,6 +1,7 @@
 #include "agents/stored_value.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "base/crc32c.hpp"
 #include "base/spin_lock.hpp"
@@ -25,16 +26,6 @@ void for_each_overlap(std::span<const std::string_view> stretches, ByteRange ran
 }
 
 }  // namespace
-
-void prefetch_range(std::string_view bytes, ByteRange range) {
-  const std::size_t end = std::min(bytes.size(), range.offset + range.bytes);
-  if (range.offset >= end) return;
-  for (std::size_t at = range.offset; at < end; at += kCacheLineBytes) {
-    __builtin_prefetch(bytes.data() + at);
-  }
-  __builtin_prefetch(bytes.data() + end - 1);
-  __asm__ volatile("");  // GCC drops calls to a function that does nothing but prefetch.
-}
 
 void StoredValue::reset(std::uint64_t hash, std::uint32_t checksum) {
   hash_ = hash;
@@ -77,7 +68,12 @@ bool StoredValue::matches(std::string_view head, std::uint32_t middle_checksum,
 }
 
 void StoredValue::prefetch(ByteRange range) const {
-  for_each_overlap(stretches_, range, prefetch_range);
+  for_each_overlap(stretches_, range, [](std::string_view stretch, ByteRange part) {
+    const char* const start = stretch.data() + part.offset;
+    for (std::size_t at = 0; at < part.bytes; at += kCacheLineBytes) __builtin_prefetch(start + at);
+    __builtin_prefetch(start + part.bytes - 1);
+    __asm__ volatile("");  // GCC drops calls to a function that does nothing but prefetch.
+  });
 }
 
 }  // namespace farheap::agents

@@ -7,7 +7,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <exception>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,9 +19,6 @@ struct ByteRange {
   std::size_t offset = 0;
   std::size_t bytes = 0;
 };
-
-/// Starts loading the part of `range` that lies in `bytes` into the processor's cache.
-void prefetch_range(std::string_view bytes, ByteRange range);
 
 /// The value does not have the checksum that its owner stored.
 class CorruptValue : public std::exception {};
@@ -42,6 +38,7 @@ class StoredValue {
   /// Whether the object's checksum is right, given the value's first and last bytes and the
   /// checksum of all that lies between them.
   bool matches(std::string_view head, std::uint32_t middle_checksum, std::string_view tail) const;
+  /// Starts loading whatever part of the range exists into the processor's cache.
   void prefetch(ByteRange range) const;
 
  private:
@@ -58,8 +55,8 @@ class SelectiveAgent : public Agent {
  public:
   /// In place of `feed`. Throws `CorruptValue`.
   virtual void feed_stored(std::string_view key, StoredValue& value) = 0;
-  /// What it read of the last object, which is the best guess for the next.
-  virtual std::span<const ByteRange> last_read() const = 0;
+  /// Starts loading what it will probably read of an object that it is soon to be fed.
+  virtual void prefetch(StoredValue& value) const = 0;
 };
 
 }  // namespace farheap::agents

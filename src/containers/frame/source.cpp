@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -19,12 +20,13 @@ void prefetch(const Source& source, std::span<const std::uint64_t> parts) {
   source.space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
 }
 
-void warm(const ObjectSpace& space, std::string_view key,
-          std::span<const agents::ByteRange> ranges) {
-  if (ranges.empty() || !space.is_local(key)) return;
-  const ReadPin pin = space.read(key, Access::kOnce);
-  if (!pin) return;
-  for (const agents::ByteRange range : ranges) agents::prefetch_range(pin.bytes(), range);
+void warm(const ObjectSpace& space, std::string_view key, const agents::RowReader& reader,
+          agents::StoredValue& scratch) {
+  const std::optional<ReadPin> pin = space.internal().read_if_resident(key);
+  if (!pin || !*pin) return;
+  scratch.reset(0, 0);
+  scratch.extend(pin->bytes());
+  reader.prefetch(scratch);
 }
 
 }  // namespace
@@ -33,6 +35,7 @@ void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
                   const agents::RowReader* reader) const {
   const std::size_t ahead = std::clamp<std::size_t>(
       space.local_budget_bytes() / kBudgetShare / kMaxChunkBytes, 2, kMaxAhead);
+  agents::StoredValue next;
   std::size_t asked = 0;
   for (std::size_t i = 0; i < parts.size(); ++i) {
     if (asked < parts.size() && asked <= i + ahead / 2) {
@@ -46,7 +49,7 @@ void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
       continue;
     }
     if (reader != nullptr && i + 1 < parts.size()) {
-      warm(space, extent.key(parts[i + 1]), reader->last_read());
+      warm(space, extent.key(parts[i + 1]), *reader, next);
     }
     const ReadPin pin = space.read(key, Access::kOnce);
     if (pin) {

@@ -44,7 +44,7 @@ struct Source {
   bool is_map() const { return layout.shape == agents::Shape::kEntries; }
   std::uint64_t parts() const { return extent.objects + tail.size(); }
   /// Visits these objects or tail groups in order, non-temporally, fetching ahead. If the
-  /// visits feed a `reader`, what that read of one object is brought into the cache of the next.
+  /// visits feed a `reader`, that gets to prefetch from each object during the visit before.
   void read(std::span<const std::uint64_t> parts, VisitObject visit,
             const agents::RowReader* reader = nullptr) const;
 };

@@ -36,8 +36,9 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
 
 /// Brings the objects and the links between their pieces into the cache. Following one chain at a
 /// time would wait for memory at every link.
-void prefetch_chains(const Table& table, std::span<const std::string> keys,
-                     std::span<const std::uint64_t> hashes) {
+[[gnu::always_inline]] inline void prefetch_chains(const Table& table,
+                                                   std::span<const std::string> keys,
+                                                   std::span<const std::uint64_t> hashes) {
   for (const std::uint64_t hash : hashes) table.prefetch_link(hash);
   for (const std::uint64_t hash : hashes) table.prefetch_entry(hash);
   for (const std::uint64_t hash : hashes) table.prefetch_object(hash, kCacheLineBytes);
@@ -46,13 +47,14 @@ void prefetch_chains(const Table& table, std::span<const std::string> keys,
     const Object* object = table.find(hashes[i], keys[i]);
     if (object != nullptr && object->value_bytes() <= kMaxChunkBytes) chains[i] = object->pieces();
   }
+  // A row group starts with its directory.
+  for (const Piece* piece : chains)
+    prefetch_bytes(piece, piece != nullptr ? 3 * kCacheLineBytes : 0);
   for (bool more = true; std::exchange(more, false);) {
     for (const Piece*& piece : chains) {
+      if (piece != nullptr) piece = piece->next.load(std::memory_order_acquire);
       if (piece == nullptr) continue;
-      const Piece* next = piece->next.load(std::memory_order_acquire);
-      // A row group ends with its columns' checksums.
-      __builtin_prefetch(next != nullptr ? static_cast<const void*>(next) : &piece->bytes().back());
-      piece = next;
+      __builtin_prefetch(piece);
       more = true;
     }
   }
@@ -153,10 +155,7 @@ class AgentJob final : public Job {
     const Object* object = table.find(hash, key);
     if (object == nullptr || object->value_bytes() > kMaxChunkBytes) return;
     describe(hash, *object, value_);
-    const auto ranges =
-        selective_ != nullptr ? selective_->last_read() : std::span<const agents::ByteRange>();
-    if (ranges.empty()) value_.prefetch({0, value_.size()});
-    for (const agents::ByteRange range : ranges) value_.prefetch(range);
+    selective_ != nullptr ? selective_->prefetch(value_) : value_.prefetch({0, value_.size()});
   }
 
   bool feed(std::uint64_t hash, const Object& object) {
