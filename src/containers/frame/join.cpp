@@ -89,10 +89,9 @@ class Joiner {
     if (agents::row_count(rows) == 0 && !keep_unmatched_) return true;
     const JoinTable table(shape, std::move(rows), keep_unmatched_);
     std::vector<agents::GroupEncoder> encoders(resources.threads);
-    scan_rows(probing, [&](unsigned thread, const Columns& batch) {
+    scan_unordered(probing, [&](unsigned thread, const Columns& batch) {
       probe(table, batch, resources, encoders[thread],
             [](std::size_t /*row*/, bool /*matched*/) { return true; });
-      return nullptr;
     });
     return true;
   }
@@ -132,9 +131,8 @@ class Joiner {
   static std::vector<Job> deal(const Job& side, const std::vector<std::size_t>& keys,
                                std::size_t count, unsigned level) {
     Partitions partitions(side, side.schema, count);
-    scan_rows(side, [&](unsigned /*thread*/, const Columns& batch) {
+    scan_unordered(side, [&](unsigned /*thread*/, const Columns& batch) {
       partitions.add_by_hash(borrow(batch), columns_at(batch, keys), level);
-      return nullptr;
     });
     return partitions.finish();
   }

@@ -14,6 +14,11 @@ namespace {
 constexpr std::uint64_t kLeastParts = 8;
 constexpr std::uint64_t kFirstCallParts = 512;
 constexpr std::uint64_t kMaxCallParts = 8192;
+/// A call is split among the shards, and each request has a cost of its own.
+constexpr std::uint64_t kLeastClaimedCallParts = 2048;
+/// A thread is not worth starting for less.
+constexpr std::uint64_t kLeastThreadParts = 16;
+constexpr std::uint64_t kFetchParts = 256;
 /// A call becomes about this many requests, one for each shard.
 constexpr std::size_t kRequestsACall = 64;
 
@@ -43,6 +48,21 @@ Pushdown::Pushdown(const Job& job, std::size_t reply_bytes)
   worthwhile_ = protocol::encode(job.plan).size() <= agents::kMaxArgumentBytes &&
                 (job.resources.placement == Placement::kServers ||
                  (job.resources.placement == Placement::kAuto && promising));
+}
+
+std::vector<std::uint64_t> Pushdown::claim_parts() {
+  const std::uint64_t total = job_.parts();
+  const std::uint64_t fair = (total - std::min(total, claimed_.load())) / job_.resources.threads;
+  const std::uint64_t count = is_worthwhile()
+                                  ? std::min(call_parts(), std::max(fair, kLeastClaimedCallParts))
+                                  : std::clamp(fair, kLeastThreadParts, kFetchParts);
+  const std::uint64_t begin = std::min(total, claimed_.fetch_add(count));
+  return job_.list_parts(begin, std::min(total, begin + count));
+}
+
+unsigned Pushdown::claimants() const {
+  return static_cast<unsigned>(
+      std::min<std::uint64_t>(job_.resources.threads, job_.parts() / kLeastThreadParts + 1));
 }
 
 std::vector<std::uint64_t> Pushdown::run(agents::Plan plan, std::span<const std::uint64_t> parts,

@@ -26,6 +26,14 @@ class Pushdown {
   /// How many parts the next call should have.
   std::uint64_t call_parts() const { return call_parts_.load(std::memory_order_relaxed); }
 
+  /// For threads that share the job out, each calling this until it gives no parts. The runs shrink
+  /// near the end, so that the threads finish together.
+  std::vector<std::uint64_t> claim_parts();
+  /// No more parts are given, as after an error.
+  void stop_claims() { claimed_ = job_.parts(); }
+  /// How many threads are worth starting for that.
+  unsigned claimants() const;
+
   /// Has the servers process those of the parts that they can. Returns, in order, the others that
   /// `on_resident` was not given. `plan` is the job's, or one that has been tightened.
   std::vector<std::uint64_t> run(agents::Plan plan, std::span<const std::uint64_t> parts,
@@ -43,6 +51,7 @@ class Pushdown {
 
   std::atomic<bool> worthwhile_;
   std::atomic<std::uint64_t> call_parts_;
+  std::atomic<std::uint64_t> claimed_{0};
 };
 
 }  // namespace farheap::frame

@@ -2,9 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <algorithm>
-#include <atomic>
-
 #include "agents/reducer.hpp"
 #include "agents/row_group.hpp"
 #include "containers/frame/parallel.hpp"
@@ -16,11 +13,6 @@ namespace {
 using agents::Columns;
 using Spill = FunctionRef<void(const Columns&)>;
 
-/// A thread is not worth starting for less.
-constexpr std::uint64_t kLeastThreadParts = 16;
-constexpr std::uint64_t kFetchParts = 256;
-/// A call is split among the shards, and each request has a cost of its own.
-constexpr std::uint64_t kLeastCallParts = 2048;
 /// A reducer has spare capacity, and copies itself when it grows or is taken.
 constexpr std::size_t kGrowthFactor = 3;
 
@@ -70,23 +62,14 @@ class ThreadReducer {
   Spill spill_;
 };
 
-/// Claims runs of parts until none is left. They shrink near the end, so threads finish together.
-void take_share(const Job& job, Pushdown& pushdown, std::atomic<std::uint64_t>& cursor,
-                ThreadReducer& reducer) {
-  const std::uint64_t total = job.parts();
-  const absl::Cleanup stop_others_on_error = [&] { cursor = total; };
+void take_share(const Job& job, Pushdown& pushdown, ThreadReducer& reducer) {
+  const absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
   const auto add_object = [&](auto key, auto value) { reducer.add_object(key, value); };
   const auto add_piece = [&](const agents::Piece& piece) { reducer.add_piece(piece); };
-  while (true) {
-    const bool remote = pushdown.is_worthwhile();
-    const std::uint64_t fair = (total - std::min(total, cursor.load())) / job.resources.threads;
-    const std::uint64_t count =
-        remote ? std::min(pushdown.call_parts(), std::max(fair, kLeastCallParts))
-               : std::clamp(fair, kLeastThreadParts, kFetchParts);
-    const std::uint64_t begin = cursor.fetch_add(count);
-    if (begin >= total) return;
-    std::vector<std::uint64_t> parts = job.list_parts(begin, std::min(total, begin + count));
-    if (remote) parts = pushdown.run(reducer.tightened(job.plan), parts, add_object, add_piece);
+  for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
+    if (pushdown.is_worthwhile()) {
+      parts = pushdown.run(reducer.tightened(job.plan), parts, add_object, add_piece);
+    }
     job.source.read(parts, add_object, &reducer.reader());
   }
 }
@@ -104,14 +87,12 @@ Columns reduce(const Job& job, std::size_t limit_bytes, Spill spill) {
     pushdown.run_on_map([&](const agents::Piece& piece) { total.add_piece(piece); });
     return total.take();
   }
-  std::atomic<std::uint64_t> cursor = 0;
-  const std::uint64_t shares =
-      std::min<std::uint64_t>(job.resources.threads, job.parts() / kLeastThreadParts + 1);
-  run_ordered(shares, job.resources.threads, [&](unsigned /*thread*/, std::uint64_t /*share*/) {
-    ThreadReducer mine(job, limit_bytes, spill);
-    take_share(job, pushdown, cursor, mine);
-    return [&total, state = mine.take()] { total.merge(state); };
-  });
+  run_ordered(pushdown.claimants(), job.resources.threads,
+              [&](unsigned /*thread*/, std::uint64_t /*share*/) {
+                ThreadReducer mine(job, limit_bytes, spill);
+                take_share(job, pushdown, mine);
+                return [&total, state = mine.take()] { total.merge(state); };
+              });
   return total.take();
 }
 

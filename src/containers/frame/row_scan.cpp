@@ -1,8 +1,11 @@
-// The job goes forward a window at a time. The servers first reduce what they can of the window,
-// and then threads turn runs of its parts into batches, from those results or from the objects.
+// In order, the job goes forward a window at a time. The servers first reduce what they can of the
+// window, and then threads turn runs of its parts into batches, from those results or from the
+// objects. With no order to keep, each thread calls the servers for itself and waits for no other.
 #include "containers/frame/row_scan.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <memory>
@@ -33,20 +36,83 @@ std::uint64_t batch_parts(const Job& job) {
                                    kMaxBatchParts);
 }
 
+/// Gathers one thread's rows, from objects and from the servers' results.
+class BatchMaker {
+ public:
+  explicit BatchMaker(const Job& job) : job_(job), plain_(job.is_plain()), evaluator_(job.plan) {}
+
+  /// The last batch may have been moved from.
+  void clear() {
+    if (rows_.empty()) rows_ = agents::empty_columns(job_.plan.output_types());
+    agents::clear_rows(rows_);
+  }
+  void add_group(std::string_view group) { agents::RowGroup(group).append_to(rows_); }
+  void add_parts(std::span<const std::uint64_t> parts) {
+    const auto add_object = [&](std::string_view key, std::string_view value) {
+      if (plain_) return add_group(value);
+      if (evaluator_.reader().feed(key, value) && evaluator_.filter()) {
+        agents::append_all(rows_, evaluator_.outputs());
+      }
+    };
+    job_.source.read(parts, add_object, plain_ ? nullptr : &evaluator_.reader());
+  }
+  Columns& rows() { return rows_; }
+
+ private:
+  const Job& job_;
+  const bool plain_;
+  agents::Evaluator evaluator_;
+  Columns rows_;
+};
+
+void expect_batches(const Job& job) {
+  const std::uint64_t most_parts = batch_parts(job) * job.resources.threads * 3;
+  job.resources.memory->expect(std::min(job.parts(), most_parts) * part_bytes(job));
+}
+
+void scan_share(const Job& job, Pushdown& pushdown, FunctionRef<void(Columns&)> process) {
+  const absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
+  BatchMaker batch(job);
+  batch.clear();
+  const std::uint64_t step = batch_parts(job);
+  const std::uint64_t full_bytes = step * part_bytes(job) / 2;
+  const auto process_from = [&](std::size_t least_bytes) {
+    if (agents::decoded_bytes(batch.rows()) < least_bytes) return;
+    process(batch.rows());
+    batch.clear();
+  };
+  for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
+    if (pushdown.is_worthwhile()) {
+      // Resident objects wait until after the call, so that `process` runs with none pinned.
+      std::vector<std::uint64_t> resident;
+      const auto on_resident = [&](std::string_view key, std::string_view /*value*/) {
+        resident.push_back(job.source.extent.object_of(key));
+      };
+      parts = pushdown.run(job.plan, parts, on_resident, [&](const agents::Piece& piece) {
+        batch.add_group(piece.group);
+        process_from(full_bytes);
+      });
+      parts.insert(parts.begin(), resident.begin(), resident.end());
+    }
+    for (std::size_t done = 0; done < parts.size(); done += step) {
+      batch.add_parts(std::span(parts).subspan(done, std::min(step, parts.size() - done)));
+      process_from(full_bytes);
+    }
+  }
+  process_from(1);
+}
+
 class RowScan {
  public:
   RowScan(const Job& job, ProcessRows process)
       : job_(job),
         process_(process),
-        types_(job.plan.output_types()),
-        plain_(job.is_plain()),
         pushdown_(job, job.resources.memory_bytes / 4),
         threads_(job.resources.threads) {}
 
   void run() {
     if (job_.source.is_map()) return run_on_map();
-    const std::uint64_t most_parts = batch_parts(job_) * job_.resources.threads * 3;
-    job_.resources.memory->expect(std::min(job_.parts(), most_parts) * part_bytes(job_));
+    expect_batches(job_);
     for (Window window = make_window(0);;) {
       if (window.end == job_.parts()) return process(window);
       // Another thread waits for the servers to reduce the next window, while this one is used.
@@ -61,21 +127,21 @@ class RowScan {
   }
 
  private:
+  struct Reduced {
+    absl::InlinedVector<std::string, 1> groups;
+    std::uint64_t rows = 0;
+  };
   struct Window {
     /// Where the next begins, among the job's parts.
     std::uint64_t end = 0;
     /// Those that are still to be read, or that gave rows.
     std::vector<std::uint64_t> parts;
-    absl::flat_hash_map<std::uint64_t, std::vector<std::string>> reduced;
-  };
-  struct Thread {
-    std::unique_ptr<agents::Evaluator> evaluator;
-    Columns rows;
+    absl::flat_hash_map<std::uint64_t, Reduced> reduced;
   };
 
   void run_on_map() {
     pushdown_.run_on_map([&](const agents::Piece& piece) {
-      Columns rows = agents::empty_columns(types_);
+      Columns rows = agents::empty_columns(job_.plan.output_types());
       agents::RowGroup(piece.group).append_to(rows);
       if (const Delivery delivery = process_(0, rows)) delivery();
     });
@@ -95,9 +161,10 @@ class RowScan {
       window.parts.push_back(extent.object_of(key));
     };
     const auto reduced = [&](agents::Piece& piece) {
-      std::vector<std::string>& groups = window.reduced[extent.object_of(piece.key)];
-      if (groups.empty()) window.parts.push_back(extent.object_of(piece.key));
-      groups.push_back(std::move(piece.group));
+      Reduced& part = window.reduced[extent.object_of(piece.key)];
+      if (part.groups.empty()) window.parts.push_back(extent.object_of(piece.key));
+      part.rows += agents::RowGroup(piece.group).rows();
+      part.groups.push_back(std::move(piece.group));
     };
     const std::vector<std::uint64_t> rest =
         pushdown_.run(job_.plan, job_.list_parts(begin, window.end), resident, reduced);
@@ -110,17 +177,16 @@ class RowScan {
   void process(const Window& window) {
     const std::uint64_t whole = job_.source.extent.rows / (job_.source.parts() + 1) + 1;
     std::vector<std::span<const std::uint64_t>> batches;
+    const std::uint64_t batch_rows = batch_parts(job_) * whole;
     std::uint64_t room = 0;
     for (const std::uint64_t& part : window.parts) {
       if (room == 0) {
         batches.emplace_back(&part, 0);
-        room = batch_parts(job_) * whole;
+        room = batch_rows;
       }
       batches.back() = {batches.back().data(), &part + 1};
       const auto found = window.reduced.find(part);
-      const bool small = found != window.reduced.end() && found->second.size() == 1;
-      room -=
-          std::min<std::uint64_t>(room, small ? agents::RowGroup(found->second[0]).rows() : whole);
+      room -= std::min(room, found != window.reduced.end() ? found->second.rows : whole);
     }
     run_ordered(batches.size(), job_.resources.threads, [&](unsigned thread, std::uint64_t batch) {
       return make_batch(thread, window, batches[batch]);
@@ -128,37 +194,25 @@ class RowScan {
   }
 
   Delivery make_batch(unsigned thread, const Window& window, std::span<const std::uint64_t> parts) {
-    Thread& mine = threads_[thread];
-    Columns& rows = mine.rows;
-    if (!mine.evaluator) mine.evaluator = std::make_unique<agents::Evaluator>(job_.plan);
-    if (rows.empty()) rows = agents::empty_columns(types_);
-    agents::clear_rows(rows);
-    const auto add_object = [&](std::string_view key, std::string_view value) {
-      if (plain_) return agents::RowGroup(value).append_to(rows);
-      if (mine.evaluator->reader().feed(key, value) && mine.evaluator->filter()) {
-        agents::append_all(rows, mine.evaluator->outputs());
-      }
-    };
+    if (!threads_[thread]) threads_[thread] = std::make_unique<BatchMaker>(job_);
+    BatchMaker& batch = *threads_[thread];
+    batch.clear();
     while (!parts.empty()) {
       const auto next_reduced = std::ranges::find_if(
           parts, [&](std::uint64_t part) { return window.reduced.contains(part); });
-      job_.source.read({parts.begin(), next_reduced}, add_object,
-                       plain_ ? nullptr : &mine.evaluator->reader());
+      if (next_reduced != parts.begin()) batch.add_parts({parts.begin(), next_reduced});
       if (next_reduced == parts.end()) break;
-      for (const std::string& group : window.reduced.at(*next_reduced)) {
-        agents::RowGroup(group).append_to(rows);
-      }
+      for (const std::string& group : window.reduced.at(*next_reduced).groups)
+        batch.add_group(group);
       parts = {next_reduced + 1, parts.end()};
     }
-    return agents::row_count(rows) == 0 ? nullptr : process_(thread, rows);
+    return agents::row_count(batch.rows()) == 0 ? nullptr : process_(thread, batch.rows());
   }
 
   const Job& job_;
   const ProcessRows process_;
-  const agents::Types types_;
-  const bool plain_;
   Pushdown pushdown_;
-  std::vector<Thread> threads_;
+  std::vector<std::unique_ptr<BatchMaker>> threads_;
 };
 
 }  // namespace
@@ -170,6 +224,20 @@ bool scan_rows(const Job& job, ProcessRows process) {
   } catch (const StopScan&) {
     return false;
   }
+}
+
+void scan_unordered(const Job& job, FunctionRef<void(unsigned, Columns&)> process) {
+  if (job.source.is_map() || job.schema.empty()) {
+    scan_rows(job,
+              [process](unsigned thread, Columns& rows) { return process(thread, rows), nullptr; });
+    return;
+  }
+  expect_batches(job);
+  Pushdown pushdown(job, job.resources.thread_bytes() / 4);
+  run_ordered(pushdown.claimants(), job.resources.threads, [&](unsigned thread, std::uint64_t) {
+    scan_share(job, pushdown, [&](Columns& rows) { process(thread, rows); });
+    return nullptr;
+  });
 }
 
 bool visit_rows(const Job& job, FunctionRef<void(Columns& rows)> visit) {

@@ -17,6 +17,10 @@ using ProcessRows = FunctionRef<Delivery(unsigned thread, agents::Columns& rows)
 /// The deliveries run in the order of the rows. Returns false if it was stopped.
 bool scan_rows(const Job& job, ProcessRows process);
 
+/// The same, for work that needs no order. It is faster, most of all through the servers.
+void scan_unordered(const Job& job,
+                    FunctionRef<void(unsigned thread, agents::Columns& rows)> process);
+
 /// The same, for work that is all done in order.
 bool visit_rows(const Job& job, FunctionRef<void(agents::Columns& rows)> visit);
 

@@ -115,10 +115,9 @@ class Sorter {
     const std::size_t wanted = fan_out(range.resources, range.most_bytes());
     const Splitters splitters(order_, sample(range, wanted), wanted);
     Partitions partitions(range, range.schema, splitters.ranges());
-    scan_rows(range, [&](unsigned /*thread*/, const Columns& batch) {
+    scan_unordered(range, [&](unsigned /*thread*/, const Columns& batch) {
       const std::vector<const Column*> rows = borrow(batch);
       partitions.add(rows, splitters.range_of_each(rows));
-      return nullptr;
     });
     return partitions.finish();
   }
