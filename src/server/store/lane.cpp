@@ -10,6 +10,7 @@ namespace farheap::server {
 namespace {
 
 constexpr int kMovesPerSlice = 16;
+constexpr std::uint64_t kMovedBytesPerSlice = std::uint64_t{16} << 10;
 constexpr std::size_t kFreesPerSlice = 64;
 
 }  // namespace
@@ -90,7 +91,7 @@ void Lane::reclaim(Retired& retired) {
 bool Lane::compact(absl::FunctionRef<void()> between) {
   if (!arena_.needs_compaction()) return false;
   std::uint64_t moved = 0;
-  for (int i = 0; i < kMovesPerSlice; ++i) {
+  for (int i = 0; i < kMovesPerSlice && moved < kMovedBytesPerSlice; ++i) {
     Slot* slot = arena_.next_to_move();
     if (slot == nullptr) break;
     // Another thread may free the slot meanwhile. Its label then names no table, or the wrong one,

@@ -1,6 +1,7 @@
 #include "server/store/object.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "server/store/lane.hpp"
@@ -9,7 +10,6 @@ namespace farheap::server {
 namespace {
 
 constexpr std::size_t kWholePieceBytes = kPageBytes - sizeof(Piece);
-constexpr std::size_t kSmallPieceBytes = kMaxSharedSlotBytes - sizeof(Piece);
 
 Piece* make_piece(Lane& lane, TableId table, std::uint64_t hash, std::string_view bytes,
                   Piece* next) {
@@ -25,15 +25,24 @@ Piece* make_piece(Lane& lane, TableId table, std::uint64_t hash, std::string_vie
 /// The leading bytes that go in small pieces. A remainder that all but fills a page takes one.
 std::size_t small_part_of(std::size_t value_bytes) {
   const std::size_t remainder = value_bytes % kWholePieceBytes;
-  return remainder > kWholePieceBytes - kSmallPieceBytes ? 0 : remainder;
+  return remainder >= kWholePieceBytes - kPageBytes / 32 ? 0 : remainder;
+}
+
+/// How many of the remaining bytes the next piece takes. Few pieces mean few cache misses for a
+/// reader, and rounding up wastes at most 1/32.
+std::size_t piece_bytes(std::size_t remaining) {
+  const std::size_t wanted = std::min(sizeof(Piece) + remaining, kPageBytes);
+  const std::size_t slot = std::bit_ceil(wanted);
+  const bool fills = wanted <= kMaxSharedSlotBytes || wanted >= slot - slot / 32;
+  return (fills ? wanted : slot / 2) - sizeof(Piece);
 }
 
 /// Pieces are allocated in the order of reading, which suits the processor's prefetcher.
 Piece* make_chain(Lane& lane, TableId table, std::uint64_t hash, std::string_view bytes,
-                  std::size_t piece_bytes, Piece* rest, absl::FunctionRef<void()> between) {
+                  Piece* rest, absl::FunctionRef<void()> between) {
   std::atomic<Piece*> first{rest};
   for (std::atomic<Piece*>* link = &first; !bytes.empty(); between()) {
-    Piece* piece = make_piece(lane, table, hash, bytes.substr(0, piece_bytes), rest);
+    Piece* piece = make_piece(lane, table, hash, bytes.substr(0, piece_bytes(bytes.size())), rest);
     bytes.remove_prefix(piece->size);
     std::exchange(link, &piece->next)->store(piece, std::memory_order_relaxed);
   }
@@ -44,8 +53,7 @@ Piece* make_chain(Lane& lane, TableId table, std::uint64_t hash, std::string_vie
 
 Piece* make_pages(Lane& lane, std::string_view value, absl::FunctionRef<void()> between) {
   // Compaction never moves a whole page, so these need not name their table or object.
-  return make_chain(lane, 0, 0, value.substr(small_part_of(value.size())), kWholePieceBytes,
-                    nullptr, between);
+  return make_chain(lane, 0, 0, value.substr(small_part_of(value.size())), nullptr, between);
 }
 
 void retire_chain(Lane& lane, Piece* first) {
@@ -69,9 +77,8 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
     Piece* pages = write.pages != nullptr ? std::exchange(*write.pages, nullptr)
                                           : make_pages(lane, write.value, [] {});
     const std::string_view start = write.value.substr(0, small_part_of(write.value.size()));
-    object->first_piece().store(
-        make_chain(lane, table, write.hash, start, kSmallPieceBytes, pages, [] {}),
-        std::memory_order_relaxed);
+    object->first_piece().store(make_chain(lane, table, write.hash, start, pages, [] {}),
+                                std::memory_order_relaxed);
   } else {
     std::ranges::copy(write.value, std::ranges::copy(write.key, object->body()).out);
   }
@@ -90,7 +97,7 @@ bool Object::move_piece(Lane& lane, Piece* piece) {
   if (!chained()) return false;
   for (Link* link = &first_piece();;) {
     Piece* current = link->load(std::memory_order_relaxed);
-    if (current == nullptr || current->size > kSmallPieceBytes) return false;
+    if (current == nullptr || current->size > kPageBytes / 2) return false;
     if (current == piece) {
       link->store(make_piece(lane, owner(), piece->object_hash, piece->bytes(), piece->next),
                   std::memory_order_release);

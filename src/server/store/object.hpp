@@ -1,8 +1,8 @@
 // An object as the store holds it. Nothing in it changes once it is published, except the links
 // between its pieces, so readers need no lock and an overwrite makes a new one.
 //
-// A value too large for a shared slot is a chain of pieces: first up to 33 small ones, then whole
-// pages. So objects of every size draw on one pool of pages.
+// A value too large for a shared slot is a chain of pieces: first a few that share pages, each
+// as large as it can be, then whole pages. So objects of every size draw on one pool of pages.
 #pragma once
 
 #include <absl/functional/function_ref.h>

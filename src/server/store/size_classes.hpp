@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -9,10 +10,11 @@
 
 namespace farheap::server {
 
-inline constexpr std::size_t kSizeClassCount = 97;
+inline constexpr std::size_t kSizeClassCount = 101;
 inline constexpr std::size_t kWholePageClass = kSizeClassCount - 1;
 
-/// Steps of 16 bytes to 1 KiB, then the largest sizes of which a page holds 63, 62, ... 32.
+/// Steps of 16 bytes to 1 KiB, then the largest sizes of which a page holds 63, 62, ... 32, and
+/// then powers of two. Only pieces use those, and only where they all but fill them.
 inline constexpr auto kClassBytes = [] {
   std::array<std::uint32_t, kSizeClassCount> sizes{};
   std::size_t next = 0;
@@ -20,7 +22,7 @@ inline constexpr auto kClassBytes = [] {
   for (std::size_t slots = 63; slots >= kPageBytes / kMaxSharedSlotBytes; --slots) {
     sizes[next++] = kPageBytes / slots / kSlotAlignment * kSlotAlignment;
   }
-  sizes[next] = kPageBytes;
+  for (; next < kSizeClassCount; ++next) sizes[next] = sizes[next - 1] * 2;
   return sizes;
 }();
 
@@ -35,7 +37,10 @@ inline constexpr auto kClassOfUnits = [] {
 }();
 
 constexpr std::size_t size_class_of(std::size_t bytes) {
-  if (bytes > kMaxSharedSlotBytes) return kWholePageClass;
+  if (bytes > kMaxSharedSlotBytes) {
+    return kWholePageClass -
+           static_cast<std::size_t>(std::countr_zero(kPageBytes / std::bit_ceil(bytes)));
+  }
   return kClassOfUnits[(bytes + kSlotAlignment - 1) / kSlotAlignment];
 }
 

@@ -15,7 +15,7 @@ using TableId = std::uint32_t;
 
 inline constexpr std::size_t kSlotAlignment = 16;
 inline constexpr std::size_t kPageBytes = std::size_t{64} << 10;
-/// Slots up to this size share pages. The only larger size is a whole page.
+/// Slots up to this size come in fine steps. Larger ones are powers of two, and hold pieces.
 inline constexpr std::size_t kMaxSharedSlotBytes = 2048;
 
 enum class SlotKind : std::uint8_t { kFree, kObject, kPiece, kLeaf };
