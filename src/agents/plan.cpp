@@ -75,6 +75,19 @@ Types Plan::output_types() const {
   return types;
 }
 
+std::vector<std::uint32_t> Plan::loaded_columns() const {
+  std::vector<Register> wanted = outputs;
+  wanted.insert(wanted.end(), filters.begin(), filters.end());
+  std::vector<std::uint32_t> columns;
+  for (const Register reg : dependencies(program, wanted)) {
+    if (program[reg].op != Op::kLoad) continue;
+    columns.push_back(static_cast<std::uint32_t>(program[reg].number));
+  }
+  std::ranges::sort(columns);
+  columns.erase(std::ranges::unique(columns).begin(), columns.end());
+  return columns;
+}
+
 bool is_valid(const Plan& plan) {
   const auto exists = [&](Register reg) { return reg < plan.program.size(); };
   const auto is_test = [&](Register reg) {

@@ -87,6 +87,8 @@ struct Plan {
   FARHEAP_FIELDS(layout, rows, program, filters, outputs, reduction, max_result_bytes)
 
   Types output_types() const;
+  /// The input columns that its filters and outputs need, in order.
+  std::vector<std::uint32_t> loaded_columns() const;
 };
 
 /// Whether it is safe to run, whoever wrote it.

@@ -133,8 +133,23 @@ void RowGroup::append_to(Columns& out) const {
 }
 
 std::string RowGroup::project(Indices columns) const {
-  return assemble(rows_, columns.size(), 0,
-                  [&](std::size_t i, std::string& out) { out += column_bytes(columns[i]); });
+  const std::size_t likely_bytes = body_.bytes * columns.size() / (this->columns() + 1);
+  std::string group =
+      assemble(rows_, columns.size(), likely_bytes,
+               [&](std::size_t i, std::string& out) { out += column_bytes(columns[i]); });
+  set_first_row(group, first_row_);
+  return group;
+}
+
+std::string RowGroup::spread(Indices places, std::size_t width) const {
+  std::size_t next = 0;
+  std::string group = assemble(rows_, width, kFixedBytes + width * kEndBytes + body_.bytes,
+                               [&](std::size_t i, std::string& out) {
+                                 if (next < places.size() && places[next] == i)
+                                   out += column_bytes(next++);
+                               });
+  set_first_row(group, first_row_);
+  return group;
 }
 
 void prefetch_columns(StoredValue& group, Indices columns) {

@@ -36,6 +36,9 @@ class RowGroup {
   void append_to(Columns& out) const;
   /// A group of just these columns, made without decoding them.
   std::string project(Indices columns) const;
+  /// The reverse: a group of `width` columns, with this one's at these ascending places. The others
+  /// cannot be decoded.
+  std::string spread(Indices places, std::size_t width) const;
 
  private:
   /// Takes the fields before the first column.

@@ -143,15 +143,9 @@ class ChunkReader final : public RowReader {
 /// Copies out only the fields that the plan reads.
 class EntryReader final : public RowReader {
  public:
-  explicit EntryReader(const Plan& plan) : layout_(plan.layout), saved_(layout_.columns.size()) {
-    std::vector<Register> wanted = plan.outputs;
-    wanted.insert(wanted.end(), plan.filters.begin(), plan.filters.end());
-    for (const Register reg : dependencies(plan.program, wanted)) {
-      if (plan.program[reg].op != Op::kLoad) continue;
-      const auto column = static_cast<std::size_t>(plan.program[reg].number);
-      if (std::ranges::find(read_, column) == read_.end()) read_.push_back(column);
-      saved_[column].type = plan.program[reg].type;
-    }
+  explicit EntryReader(const Plan& plan)
+      : layout_(plan.layout), saved_(layout_.columns.size()), read_(plan.loaded_columns()) {
+    for (const std::size_t column : read_) saved_[column].type = layout_.columns[column].type();
   }
 
   bool feed(std::string_view key, std::string_view value) override {
@@ -189,7 +183,7 @@ class EntryReader final : public RowReader {
 
   const Layout& layout_;
   Columns saved_;
-  std::vector<std::size_t> read_;
+  std::vector<std::uint32_t> read_;
   std::size_t rows_ = 0;
   std::size_t bytes_ = 0;
   bool given_ = false;

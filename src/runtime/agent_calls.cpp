@@ -11,17 +11,20 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::size_t kCallsInFlight = 32;
 constexpr std::size_t kKeysPerCall = 192;
 
 class AgentCalls {
  public:
   AgentCalls(Space& space, std::string_view agent, std::string_view arguments,
-             FunctionRef<void(std::string_view)> on_partial)
-      : space_(space), agent_(agent), arguments_(arguments), on_partial_(on_partial) {}
+             FunctionRef<void(std::string_view)> on_partial, std::size_t in_flight)
+      : space_(space),
+        agent_(agent),
+        arguments_(arguments),
+        on_partial_(on_partial),
+        in_flight_(in_flight) {}
 
   void start(protocol::ShardIndex shard, std::vector<std::string> keys) {
-    while (calls_.size() >= kCallsInFlight) finish_one();
+    while (calls_.size() >= in_flight_) finish_one();
     send(shard, std::move(keys), 0);
   }
   void finish() {
@@ -56,6 +59,7 @@ class AgentCalls {
   std::string_view agent_;
   std::string_view arguments_;
   FunctionRef<void(std::string_view)> on_partial_;
+  std::size_t in_flight_;
   std::deque<Call> calls_;
 };
 
@@ -64,17 +68,20 @@ class AgentCalls {
 void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
                std::span<const std::string> keys,
                FunctionRef<void(std::string_view, std::string_view)> on_resident,
-               FunctionRef<void(std::string_view)> on_partial) {
+               FunctionRef<void(std::string_view)> on_partial, std::size_t in_flight) {
   Space& space = handle.internal();
-  AgentCalls calls(space, agent, arguments, on_partial);
+  AgentCalls calls(space, agent, arguments, on_partial, in_flight);
   std::vector<std::vector<std::string>> remote(space.heap().shard_count());
   const auto add_remote = [&](const std::string& key) {
     const protocol::ShardIndex shard = space.heap().shard_of(space.hash(key));
     remote[shard].push_back(key);
     if (remote[shard].size() == kKeysPerCall) calls.start(shard, std::exchange(remote[shard], {}));
   };
+  const std::size_t first_shard = keys.empty() ? 0 : space.heap().shard_of(space.hash(keys[0]));
   const auto start_the_rest = [&] {
-    for (protocol::ShardIndex shard = 0; shard < remote.size(); ++shard) {
+    // Threads that all began with one shard would queue at the same two servers.
+    for (std::size_t i = 0; i < remote.size(); ++i) {
+      const auto shard = static_cast<protocol::ShardIndex>((first_shard + i) % remote.size());
       if (!remote[shard].empty()) calls.start(shard, std::exchange(remote[shard], {}));
     }
   };
@@ -97,7 +104,7 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
                FunctionRef<void(std::string_view)> on_partial) {
   Space& space = handle.internal();
   space.save_all();
-  AgentCalls calls(space, agent, arguments, on_partial);
+  AgentCalls calls(space, agent, arguments, on_partial, kMaxAgentRequests);
   for (protocol::ShardIndex shard = 0; shard < space.heap().shard_count(); ++shard) {
     calls.start(shard, {});
   }

@@ -3,6 +3,7 @@
 // thread.
 #pragma once
 
+#include <cstddef>
 #include <span>
 #include <string>
 #include <string_view>
@@ -12,10 +13,14 @@
 
 namespace farheap::runtime {
 
+inline constexpr std::size_t kMaxAgentRequests = 32;
+
+/// At most `in_flight` requests are unanswered, or have replies that wait for `on_partial`.
 void run_agent(const ObjectSpace& space, std::string_view agent, std::string_view arguments,
                std::span<const std::string> keys,
                FunctionRef<void(std::string_view key, std::string_view value)> on_resident,
-               FunctionRef<void(std::string_view partial_result)> on_partial);
+               FunctionRef<void(std::string_view partial_result)> on_partial,
+               std::size_t in_flight = kMaxAgentRequests);
 
 /// Over the whole container, which is saved first.
 void run_agent(const ObjectSpace& space, std::string_view agent, std::string_view arguments,

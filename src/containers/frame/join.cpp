@@ -5,9 +5,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "containers/frame/appender.hpp"
-#include "containers/frame/binder.hpp"
 #include "containers/frame/join_table.hpp"
 #include "containers/frame/operators.hpp"
 #include "containers/frame/partitions.hpp"
@@ -24,6 +24,22 @@ constexpr std::size_t kMemoryShare = 6;
 /// A pair of partitions gets all the threads if one is this many times what a thread may hold.
 constexpr std::size_t kLongestProbe = 4;
 
+/// A null key matches nothing.
+void drop_null_keys(Columns& rows, const std::vector<std::size_t>& key_columns) {
+  std::vector<const Column*> keys = columns_at(rows, key_columns);
+  std::erase_if(keys, [](const Column* key) { return key->valid.empty(); });
+  if (keys.empty()) return;
+  std::vector<std::uint32_t> kept;
+  for (std::uint32_t row = 0; row < agents::row_count(rows); ++row) {
+    if (std::ranges::none_of(keys, [=](auto* key) { return key->is_null(row); }))
+      kept.push_back(row);
+  }
+  for (Column& column : rows) {
+    const Column all = std::exchange(column, {.type = column.type});
+    agents::append_picked(column, all, kept);
+  }
+}
+
 class Joiner {
  public:
   Joiner(const JoinShape& shape, JoinKind kind, Appender& out)
@@ -34,11 +50,12 @@ class Joiner {
     const std::size_t limit_bytes = resources.memory_bytes / kMemoryShare;
     if (smaller(left, right) <= limit_bytes) return join_in_memory(left, right);
     // A filter may leave far less of the right side than its bound.
-    if (level == 0 && try_in_memory(shape_, left, right, limit_bytes)) return;
+    const bool may_fit = !right.plan.filters.empty() || right.most_bytes() == Job::kUnknownBytes;
+    if (may_fit && try_in_memory(shape_, left, right, limit_bytes)) return;
 
     const std::size_t count = fan_out(resources, smaller(left, right) * 2);
-    std::vector<Job> rights = deal(right, shape_.build_keys, count, level);
-    std::vector<Job> lefts = deal(left, shape_.probe_keys, count, level);
+    std::vector<Job> rights = deal(right, shape_.build_keys, false, count, level);
+    std::vector<Job> lefts = deal(left, shape_.probe_keys, keep_unmatched_, count, level);
     const auto fits = [&](std::size_t i) {
       const std::uint64_t larger = std::max(lefts[i].most_bytes(), rights[i].most_bytes());
       return std::max(smaller(lefts[i], rights[i]) * 2, larger / kLongestProbe) <=
@@ -80,7 +97,8 @@ class Joiner {
                      std::size_t limit_bytes) const {
     const Resources& resources = probing.resources;
     Columns rows = agents::empty_columns(build.plan.output_types());
-    const bool complete = visit_rows(build, [&](const Columns& batch) {
+    const bool complete = visit_rows(build, [&](Columns& batch) {
+      drop_null_keys(batch, shape.build_keys);
       agents::append_all(rows, borrow(batch));
       resources.memory->expect(agents::decoded_bytes(rows) * kMemoryShare);
       if (agents::decoded_bytes(rows) > limit_bytes) throw StopScan();
@@ -129,9 +147,10 @@ class Joiner {
   }
 
   static std::vector<Job> deal(const Job& side, const std::vector<std::size_t>& keys,
-                               std::size_t count, unsigned level) {
+                               bool keep_nulls, std::size_t count, unsigned level) {
     Partitions partitions(side, side.schema, count);
-    scan_unordered(side, [&](unsigned /*thread*/, const Columns& batch) {
+    scan_unordered(side, [&](unsigned /*thread*/, Columns& batch) {
+      if (!keep_nulls) drop_null_keys(batch, keys);
       partitions.add_by_hash(borrow(batch), columns_at(batch, keys), level);
     });
     return partitions.finish();
@@ -144,7 +163,8 @@ class Joiner {
 
 }  // namespace
 
-ObjectSpace join(const Job& left, Job right, const std::vector<std::string>& keys, JoinKind kind) {
+ObjectSpace join(const Job& left, const Job& right, const std::vector<std::string>& keys,
+                 JoinKind kind) {
   if (keys.empty()) throw InvalidArgument("a join needs at least one key");
   JoinShape shape;
   for (const std::string& key : keys) {
@@ -168,9 +188,6 @@ ObjectSpace join(const Job& left, Job right, const std::vector<std::string>& key
     Field& field = schema.emplace_back(right.schema[column]);
     if (std::ranges::count(left.schema, field.name, &Field::name) > 0) field.name += "_right";
   }
-  Binder binder(right.schema, right.plan);
-  for (const std::string& key : keys) binder.add_filter(!col(key).is_null());
-
   return make_result(left, schema,
                      [&](Appender& out) { Joiner(shape, kind, out).run(left, right, 0); });
 }

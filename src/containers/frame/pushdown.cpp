@@ -1,9 +1,11 @@
 #include "containers/frame/pushdown.hpp"
 
 #include <algorithm>
+#include <iterator>
 
 #include "agents/query_agent.hpp"
 #include "agents/registry.hpp"
+#include "agents/row_group.hpp"
 #include "base/pause_point.hpp"
 #include "runtime/agent_calls.hpp"
 
@@ -21,12 +23,13 @@ constexpr std::uint64_t kLeastThreadParts = 16;
 constexpr std::uint64_t kFetchParts = 256;
 /// A call becomes about this many requests, one for each shard.
 constexpr std::size_t kRequestsACall = 64;
+constexpr std::size_t kLeastInFlight = 4;
 
-bool may_reduce(const Job& job) {
-  const agents::Plan& plan = job.plan;
-  return !plan.filters.empty() || plan.rows ||
-         plan.outputs.size() * 2 <= job.source.schema.size() ||
-         !std::holds_alternative<agents::Select>(plan.reduction);
+std::vector<std::uint32_t> columns_worth_copying(const Job& job) {
+  if (job.source.layout.shape != agents::Shape::kRowGroups) return {};
+  std::vector<std::uint32_t> columns = job.plan.loaded_columns();
+  if (columns.size() * 4 > job.source.schema.size() * 3) return {};
+  return columns;
 }
 
 agents::Partial decode_partial(std::string_view bytes) {
@@ -39,15 +42,34 @@ agents::Partial decode_partial(std::string_view bytes) {
 
 }  // namespace
 
-Pushdown::Pushdown(const Job& job, std::size_t reply_bytes)
-    : job_(job), reply_bytes_(reply_bytes), call_parts_(kFirstCallParts) {
-  // Rows are held until a call ends, and a top-k needs a threshold to send. But a group-by that
-  // reduces too little is soon declined, at the same cost however large the call.
-  if (std::holds_alternative<agents::GroupBy>(job.plan.reduction)) call_parts_ = kMaxCallParts;
-  const bool promising = job.source.is_map() || (job.parts() >= kLeastParts && may_reduce(job));
-  worthwhile_ = protocol::encode(job.plan).size() <= agents::kMaxArgumentBytes &&
-                (job.resources.placement == Placement::kServers ||
-                 (job.resources.placement == Placement::kAuto && promising));
+Pushdown::Pushdown(const Job& job, Replies replies, std::size_t reply_bytes)
+    : job_(job),
+      replies_(replies),
+      reply_bytes_(reply_bytes),
+      columns_(replies == Replies::kStreamed ? columns_worth_copying(job)
+                                             : std::vector<std::uint32_t>()),
+      mode_(first_mode()),
+      // A top-k needs a threshold to send. But a group-by that reduces too little is soon declined,
+      // at the same cost however large the call.
+      call_parts_(std::holds_alternative<agents::GroupBy>(job.plan.reduction) ? kMaxCallParts
+                                                                              : kFirstCallParts),
+      request_bytes_(agents::kPageResultBytes / 2) {}
+
+Pushdown::Mode Pushdown::first_mode() const {
+  const agents::Plan& plan = job_.plan;
+  const Placement placement = job_.resources.placement;
+  if (placement == Placement::kLocal || protocol::encode(plan).size() > agents::kMaxArgumentBytes) {
+    return Mode::kFetch;
+  }
+  if (placement == Placement::kServers || job_.source.is_map()) return Mode::kRunPlan;
+  if (job_.parts() < kLeastParts) return Mode::kFetch;
+  if (!plan.filters.empty() || plan.rows ||
+      !std::holds_alternative<agents::Select>(plan.reduction)) {
+    return Mode::kRunPlan;
+  }
+  if (!columns_.empty() && columns_.size() <= plan.outputs.size()) return Mode::kCopyColumns;
+  const bool narrows = !columns_.empty() || plan.outputs.size() * 2 <= job_.source.schema.size();
+  return narrows ? Mode::kRunPlan : Mode::kFetch;
 }
 
 std::vector<std::uint64_t> Pushdown::claim_parts() {
@@ -65,52 +87,116 @@ unsigned Pushdown::claimants() const {
       std::min<std::uint64_t>(job_.resources.threads, job_.parts() / kLeastThreadParts + 1));
 }
 
-std::vector<std::uint64_t> Pushdown::run(agents::Plan plan, std::span<const std::uint64_t> parts,
-                                         VisitObject on_resident, VisitPiece on_piece) {
-  const Extent& extent = job_.source.extent;
+std::vector<std::uint64_t> Pushdown::run(const agents::Plan& plan, std::vector<std::uint64_t> parts,
+                                         const Visitor& visitor) {
+  if (mode_ == Mode::kRunPlan) {
+    Outcome outcome = call(plan, parts, visitor.on_resident, visitor.on_piece);
+    learn(Mode::kRunPlan, outcome);
+    parts = std::move(outcome.rest);
+  }
   std::vector<std::uint64_t> rest;
-  std::vector<std::string> keys;
-  for (const std::uint64_t part : parts) {
-    part < extent.objects ? keys.push_back(extent.key(part)) : rest.push_back(part);
+  std::span<const std::uint64_t> left = parts;
+  while (!left.empty() && mode_ == Mode::kCopyColumns) {
+    const auto some = left.first(std::min<std::size_t>(left.size(), call_parts()));
+    std::ranges::copy(copy_columns(some, visitor), std::back_inserter(rest));
+    left = left.subspan(some.size());
   }
-  if (keys.empty()) return rest;
-
-  std::uint64_t accounted = 0;
-  std::uint64_t bytes_read = 0;
-  std::uint64_t reply_bytes = 0;
-  const auto resident = [&](std::string_view key, std::string_view value) {
-    ++accounted;
-    on_resident(key, value);
-  };
-  const auto replied = [&](std::string_view bytes) {
-    agents::Partial partial = decode_partial(bytes);
-    accounted += partial.objects_read + partial.declined.size();
-    // What was declined will be fetched whole.
-    bytes_read += partial.bytes_read + partial.declined.size() * kMaxChunkBytes;
-    reply_bytes += bytes.size() + partial.declined.size() * kMaxChunkBytes;
-    for (const std::string& key : partial.declined) rest.push_back(extent.object_of(key));
-    for (agents::Piece& piece : partial.pieces) on_piece(piece);
-  };
-  // Rows are held until the call ends, but states are merged as they come.
-  const bool held = std::holds_alternative<agents::Select>(plan.reduction);
-  plan.max_result_bytes =
-      std::max(reply_bytes_ / kRequestsACall, held ? kMaxChunkBytes : agents::kPageResultBytes);
-  runtime::run_agent(job_.source.space, agents::kQueryAgent, protocol::encode(plan), keys, resident,
-                     replied);
-  if (accounted != keys.size() && job_.plan.layout.shape == agents::Shape::kRowGroups) {
-    throw_missing_object();
-  }
-  learn(keys.size(), bytes_read, reply_bytes);
+  rest.insert(rest.end(), left.begin(), left.end());
   std::ranges::sort(rest);
   return rest;
 }
 
-void Pushdown::learn(std::uint64_t parts, std::uint64_t bytes_read, std::uint64_t reply_bytes) {
-  if (job_.resources.placement == Placement::kAuto && reply_bytes * 2 > bytes_read) {
-    worthwhile_ = false;
+std::vector<std::uint64_t> Pushdown::copy_columns(std::span<const std::uint64_t> parts,
+                                                  const Visitor& visitor) {
+  agents::Plan plan = plain_job({.schema = job_.source.schema}, {}).plan;
+  plan.outputs = columns_;
+  std::vector<std::uint64_t> unplaced;
+  Outcome outcome = call(std::move(plan), parts, visitor.on_resident, [&](agents::Piece& piece) {
+    const agents::RowGroup group(piece.group);
+    // A server of version 0.1.0 does not say where the rows are in the frame.
+    if (const std::uint64_t part = job_.source.extent.object_of(piece.key);
+        part > 0 && group.first_row() == 0) {
+      unplaced.push_back(part);
+      return move_on(Mode::kFetch);
+    }
+    visitor.on_copy(piece.key, group.spread(columns_, job_.source.schema.size()));
+  });
+  learn(Mode::kCopyColumns, outcome);
+  outcome.rest.insert(outcome.rest.end(), unplaced.begin(), unplaced.end());
+  return std::move(outcome.rest);
+}
+
+Pushdown::Outcome Pushdown::call(agents::Plan plan, std::span<const std::uint64_t> parts,
+                                 VisitObject on_resident, VisitPiece on_piece) {
+  const Extent& extent = job_.source.extent;
+  Outcome outcome;
+  std::vector<std::string> keys;
+  for (const std::uint64_t part : parts) {
+    part < extent.objects ? keys.push_back(extent.key(part)) : outcome.rest.push_back(part);
   }
-  const std::uint64_t affordable = parts * reply_bytes_ / (2 * reply_bytes + 1);
+  if (keys.empty()) return outcome;
+
+  std::uint64_t residents = 0;
+  const auto resident = [&](std::string_view key, std::string_view value) {
+    ++residents;
+    on_resident(key, value);
+  };
+  const auto replied = [&](std::string_view bytes) {
+    agents::Partial partial = decode_partial(bytes);
+    ++outcome.requests;
+    outcome.objects_read += partial.objects_read;
+    outcome.bytes_read += partial.bytes_read;
+    outcome.reply_bytes += bytes.size();
+    outcome.declined += partial.declined.size();
+    for (const std::string& key : partial.declined) outcome.rest.push_back(extent.object_of(key));
+    for (agents::Piece& piece : partial.pieces) on_piece(piece);
+  };
+  const bool held = replies_ == Replies::kHeld;
+  plan.max_result_bytes =
+      held ? std::max(reply_bytes_ / kRequestsACall, kMaxChunkBytes) : agents::kPageResultBytes;
+  const std::size_t in_flight =
+      held ? runtime::kMaxAgentRequests
+           : std::clamp(reply_bytes_ / request_bytes_, kLeastInFlight, runtime::kMaxAgentRequests);
+  runtime::run_agent(job_.source.space, agents::kQueryAgent, protocol::encode(plan), keys, resident,
+                     replied, in_flight);
+  if (residents + outcome.objects_read + outcome.declined != keys.size() &&
+      job_.plan.layout.shape == agents::Shape::kRowGroups) {
+    throw_missing_object();
+  }
+  return outcome;
+}
+
+void Pushdown::learn(Mode mode, const Outcome& outcome) {
+  if (outcome.requests == 0 || mode != mode_) return;
+  request_bytes_ = 2 * outcome.reply_bytes / outcome.requests + 1;
+  // Each request should use about half of what it may.
+  const std::uint64_t call_bytes =
+      replies_ == Replies::kHeld ? reply_bytes_ : kRequestsACall * agents::kPageResultBytes;
+  const std::uint64_t affordable =
+      outcome.objects_read * call_bytes / (2 * outcome.reply_bytes + 1);
   call_parts_ = std::clamp(std::min(affordable, call_parts() * 4), kLeastParts, kMaxCallParts);
+  if (job_.resources.placement != Placement::kAuto) return;
+
+  if (mode == Mode::kCopyColumns) {
+    if (outcome.reply_bytes * 4 >= outcome.bytes_read * 3) move_on(Mode::kFetch);
+    return;
+  }
+  // The next mode would move about this share of each object. What is declined is fetched whole.
+  const double share = columns_.empty() ? 1 : 1.0 * columns_.size() / job_.source.schema.size();
+  const auto declined_bytes = static_cast<double>(outcome.declined * kMaxChunkBytes);
+  if (2 * static_cast<double>(outcome.reply_bytes) + declined_bytes >
+      share * static_cast<double>(outcome.bytes_read)) {
+    move_on(columns_.empty() ? Mode::kFetch : Mode::kCopyColumns);
+  }
+}
+
+void Pushdown::move_on(Mode next) {
+  for (Mode now = mode_; now < next;) {
+    if (!mode_.compare_exchange_weak(now, next)) continue;
+    call_parts_ = kFirstCallParts;
+    request_bytes_ = agents::kPageResultBytes / 2;
+    return;
+  }
 }
 
 void Pushdown::run_on_map(VisitPiece on_piece) const {

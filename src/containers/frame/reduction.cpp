@@ -68,7 +68,8 @@ void take_share(const Job& job, Pushdown& pushdown, ThreadReducer& reducer) {
   const auto add_piece = [&](const agents::Piece& piece) { reducer.add_piece(piece); };
   for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
     if (pushdown.is_worthwhile()) {
-      parts = pushdown.run(reducer.tightened(job.plan), parts, add_object, add_piece);
+      parts = pushdown.run(reducer.tightened(job.plan), std::move(parts),
+                           {add_object, add_piece, add_object});
     }
     job.source.read(parts, add_object, &reducer.reader());
   }
@@ -81,7 +82,7 @@ Columns reduce(const Job& job) {
 }
 
 Columns reduce(const Job& job, std::size_t limit_bytes, Spill spill) {
-  Pushdown pushdown(job, job.resources.thread_bytes() / 4);
+  Pushdown pushdown(job, Pushdown::Replies::kStreamed, job.resources.thread_bytes() / 4);
   ThreadReducer total(job, limit_bytes, spill);
   if (job.source.is_map()) {
     pushdown.run_on_map([&](const agents::Piece& piece) { total.add_piece(piece); });

@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "agents/evaluator.hpp"
@@ -47,14 +48,15 @@ class BatchMaker {
     agents::clear_rows(rows_);
   }
   void add_group(std::string_view group) { agents::RowGroup(group).append_to(rows_); }
+  void add_object(std::string_view key, std::string_view value) {
+    if (plain_) return add_group(value);
+    if (evaluator_.reader().feed(key, value) && evaluator_.filter()) {
+      agents::append_all(rows_, evaluator_.outputs());
+    }
+  }
   void add_parts(std::span<const std::uint64_t> parts) {
-    const auto add_object = [&](std::string_view key, std::string_view value) {
-      if (plain_) return add_group(value);
-      if (evaluator_.reader().feed(key, value) && evaluator_.filter()) {
-        agents::append_all(rows_, evaluator_.outputs());
-      }
-    };
-    job_.source.read(parts, add_object, plain_ ? nullptr : &evaluator_.reader());
+    job_.source.read(parts, std::bind_front(&BatchMaker::add_object, this),
+                     plain_ ? nullptr : &evaluator_.reader());
   }
   Columns& rows() { return rows_; }
 
@@ -88,10 +90,15 @@ void scan_share(const Job& job, Pushdown& pushdown, FunctionRef<void(Columns&)> 
       const auto on_resident = [&](std::string_view key, std::string_view /*value*/) {
         resident.push_back(job.source.extent.object_of(key));
       };
-      parts = pushdown.run(job.plan, parts, on_resident, [&](const agents::Piece& piece) {
+      const auto on_piece = [&](const agents::Piece& piece) {
         batch.add_group(piece.group);
         process_from(full_bytes);
-      });
+      };
+      const auto on_copy = [&](std::string_view key, std::string_view value) {
+        batch.add_object(key, value);
+        process_from(full_bytes);
+      };
+      parts = pushdown.run(job.plan, std::move(parts), {on_resident, on_piece, on_copy});
       parts.insert(parts.begin(), resident.begin(), resident.end());
     }
     for (std::size_t done = 0; done < parts.size(); done += step) {
@@ -107,7 +114,7 @@ class RowScan {
   RowScan(const Job& job, ProcessRows process)
       : job_(job),
         process_(process),
-        pushdown_(job, job.resources.memory_bytes / 4),
+        pushdown_(job, Pushdown::Replies::kHeld, job.resources.memory_bytes / 4),
         threads_(job.resources.threads) {}
 
   void run() {
@@ -167,7 +174,7 @@ class RowScan {
       part.groups.push_back(std::move(piece.group));
     };
     const std::vector<std::uint64_t> rest =
-        pushdown_.run(job_.plan, job_.list_parts(begin, window.end), resident, reduced);
+        pushdown_.run(job_.plan, job_.list_parts(begin, window.end), {resident, reduced, resident});
     window.parts.insert(window.parts.end(), rest.begin(), rest.end());
     std::ranges::sort(window.parts);
     return window;
@@ -233,7 +240,7 @@ void scan_unordered(const Job& job, FunctionRef<void(unsigned, Columns&)> proces
     return;
   }
   expect_batches(job);
-  Pushdown pushdown(job, job.resources.thread_bytes() / 4);
+  Pushdown pushdown(job, Pushdown::Replies::kStreamed, job.resources.thread_bytes() / 4);
   run_ordered(pushdown.claimants(), job.resources.threads, [&](unsigned thread, std::uint64_t) {
     scan_share(job, pushdown, [&](Columns& rows) { process(thread, rows); });
     return nullptr;

@@ -23,7 +23,8 @@ namespace fs = std::filesystem;
 
 class Stopwatch {
  public:
-  Stopwatch(std::string only, unsigned passes) : only_(std::move(only)), passes_(passes) {}
+  Stopwatch(const Heap& heap, std::string only, unsigned passes)
+      : heap_(heap), only_(std::move(only)), passes_(passes) {}
 
   /// Whether any call whose name starts like this is to be timed.
   bool wants(const std::string& name) const {
@@ -34,6 +35,7 @@ class Stopwatch {
             const std::function<std::uint64_t()>& call) {
     if (!name.starts_with(only_)) return;
     std::vector<double> seconds;
+    const HeapStats before = heap_.stats();
     for (unsigned pass = 0; pass < passes_; ++pass) {
       const Instant began = Clock::now();
       wrong_ += call() == expected ? 0 : 1;
@@ -41,12 +43,16 @@ class Stopwatch {
     }
     std::ranges::sort(seconds);
     const double median_ms = seconds[seconds.size() / 2] * 1e3;
-    note(fmt::format("{:24} {:10.3f} ms", name, median_ms));
+    const HeapStats after = heap_.stats();
+    note(fmt::format("{:24} {:10.3f} ms, sending {} MiB and receiving {}", name, median_ms,
+                     (after.bytes_sent - before.bytes_sent) / passes_ / kMiB,
+                     (after.bytes_received - before.bytes_received) / passes_ / kMiB));
     report_.set(name + "_ms", median_ms);
   }
   Report report() { return report_.set("wrong", wrong_); }
 
  private:
+  const Heap& heap_;
   std::string only_;
   unsigned passes_;
   std::uint64_t wrong_ = 0;
@@ -188,7 +194,7 @@ class FrameOperationsScenario : public Scenario {
       if (std::error_code ignored; folder_.empty()) fs::remove_all(folder, ignored);
     };
     Heap heap = Heap::open("tables", {.runtime = Runtime({.budget_bytes = rig_.cap_bytes})});
-    Stopwatch watch(only_, passes_);
+    Stopwatch watch(heap, only_, passes_);
     if (watch.wants("mixed")) {
       const DataFrame mixed = time_transfers(watch, heap, "mixed", make_mixed_table(rows_), folder);
       time_scans(watch, mixed);
