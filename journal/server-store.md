@@ -64,8 +64,8 @@ a worker.
 ## Large objects are chains
 
 Classes beyond 2 KiB either waste more than 3% or need larger pages, and then space freed by small
-objects does not serve large ones. A larger value is a chain instead: up to 33 small pieces, then whole
-pages. There is one pool of pages and nothing to rebalance.
+objects does not serve large ones. A larger value is a chain instead: a few pieces that share pages, then
+whole pages. There is one pool of pages and nothing to rebalance.
 
 That made a flat 48 B of footprint an unkeepable promise: a 2,017 B value rounds up by more than that.
 The footprint is now 56 B plus a sixteenth of what lies beyond 256 B, and a test checks real memory
@@ -74,6 +74,11 @@ against it just past each boundary of the layout.
 Chains cost agents a gather, which was 19% of a worker's time on dataframe columns. The first version
 allocated pieces back to front, which defeated the processor's prefetcher. They now go in reading
 order, and the next piece is prefetched whole.
+
+Shared pieces were at first all 2 KiB, so a 32 KiB chunk was 17 of them, and an agent that wanted one
+column still missed the cache at every link. Pieces now also come in powers of two from 4 to 32 KiB,
+used only where they are 31/32 full, so the footprint is unchanged.
+[agents.md](agents.md) has the figures.
 
 ## The index
 

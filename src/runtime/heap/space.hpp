@@ -50,7 +50,8 @@ class Space final : public EntryOwner {
   WritePin create(std::string_view key, std::string_view value);
   /// Sets the size, and the first bytes to `prefix`, which may be the old value.
   /// `unpaid` spends no credit. It is for the few small records that a full pool must still take.
-  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid = false);
+  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid = false,
+              Queue queue = Queue::kProbation);
   void erase(WritePin& pin);
   void erase_last(WritePin& pin);
   void save_first(WritePin& pin);

@@ -42,7 +42,8 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
       if (value && !heap_.try_charge(lookup.hash, cost)) {
         // With the old size known, an overwrite may need no credit at all.
         WritePin pin = write(key, access);
-        pin.assign(*value);
+        resize(pin, value->size(), *value, false,
+               access == Access::kOnce ? Queue::kOnce : Queue::kProbation);
         return pin;
       }
       absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
@@ -129,7 +130,8 @@ void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
 }
 
-void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid) {
+void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid,
+                   Queue queue) {
   Entry* entry = &pin.table_->entry(pin.slot_);
   const auto fill = [&](Entry& target) {
     if (!prefix.empty()) std::memmove(target.value_data(), prefix.data(), prefix.size());
@@ -159,7 +161,7 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
     entry->shrink(value_bytes);
   } else {
     if (entry->has(State::kDirty) && is_awaited(*entry)) heap_.barrier().pace_moves(*this);
-    Entry* fresh = allocate({Queue::kProbation, Urgency::kNormal, index_, key, value_bytes});
+    Entry* fresh = allocate({queue, Urgency::kNormal, index_, key, value_bytes});
     fill(*fresh);
     move_to(pin, *fresh, hash);
     entry = fresh;
