@@ -35,6 +35,7 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
   PinTable& pins = Scheduler::pins();
   counters(pins).count_access();
   const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
+  const Queue queue = access == Access::kOnce ? Queue::kOnce : Queue::kProbation;
   while (true) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     if (pinned.pin == kMissing) {
@@ -42,8 +43,7 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
       if (value && !heap_.try_charge(lookup.hash, cost)) {
         // With the old size known, an overwrite may need no credit at all.
         WritePin pin = write(key, access);
-        resize(pin, value->size(), *value, false,
-               access == Access::kOnce ? Queue::kOnce : Queue::kProbation);
+        resize(pin, value->size(), *value, false, queue);
         return pin;
       }
       absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
@@ -55,7 +55,7 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
     WritePin pin = make_write_pin(pins, pinned);
     if (!value) return pin;
     if (pinned.entry->has(State::kBorrowed) && !leave_reserve(pin)) continue;
-    pin.assign(*value);
+    resize(pin, value->size(), *value, false, queue);
     return pin;
   }
 }
