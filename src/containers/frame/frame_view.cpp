@@ -27,6 +27,17 @@ FrameView derive(const View& from, FunctionRef<void(Schema&, agents::Plan&)> cha
   return FrameView(std::move(view));
 }
 
+/// Growing by doubling would touch twice the memory, and the first touch is most of the cost.
+void reserve_like(Columns& columns, const Columns& sample, std::uint64_t rows,
+                  std::uint64_t most_bytes) {
+  for (std::size_t i = 0; Column & column : columns) {
+    const Column& like = sample[i++];
+    column.type == ColumnType::kFloat64 ? column.floats.reserve(rows) : column.ints.reserve(rows);
+    if (like.chars.empty() || most_bytes == Job::kUnknownBytes) continue;
+    column.chars.reserve(std::min(most_bytes, (like.chars.size() / like.size() + 1) * rows));
+  }
+}
+
 }  // namespace
 
 ObjectSpace frame::collect(const Job& job) {
@@ -143,6 +154,9 @@ Batch FrameView::head(std::uint64_t rows) const {
   frame::visit_rows(job, [&](const Columns& batch) {
     const std::uint64_t count =
         std::min<std::uint64_t>(rows - result.size(), agents::row_count(batch));
+    if (result.size() == 0 && job.plan.filters.empty()) {
+      reserve_like(result.columns, batch, std::min(rows, job.source.extent.rows), job.most_bytes());
+    }
     agents::append_range(result.columns, agents::borrow(batch), 0, count);
     if (result.size() == rows) throw frame::StopScan();
   });

@@ -15,7 +15,7 @@ constexpr std::size_t kRowsACall = 2048;
 
 }  // namespace
 
-Batch gather(Job job, std::span<const std::uint64_t> rows) {
+Batch gather(const Job& job, std::span<const std::uint64_t> rows) {
   if (job.source.is_map() || !job.plan.filters.empty()) {
     throw UsageError(
         "the rows of a map or a filtered view have no positions; collect() them first");
@@ -29,14 +29,23 @@ Batch gather(Job job, std::span<const std::uint64_t> rows) {
   }
 
   Batch found(job.schema);
-  for (std::size_t begin = 0; begin < wanted.size(); begin += kRowsACall) {
-    const auto some = std::span(wanted).subspan(begin, std::min(kRowsACall, wanted.size() - begin));
-    job.plan.rows.emplace(some.begin(), some.end());
-    job.only = parts_holding(job.source, some);
-    visit_rows(job, [&](const agents::Columns& batch) {
-      agents::append_all(found.columns, agents::borrow(batch));
-    });
-  }
+  const std::size_t calls = (wanted.size() + kRowsACall - 1) / kRowsACall;
+  run_ordered(calls, job.resources.threads,
+              [&](unsigned /*thread*/, std::uint64_t call) -> Delivery {
+                const auto rest = std::span(wanted).subspan(call * kRowsACall);
+                const auto some = rest.first(std::min(kRowsACall, rest.size()));
+                Job part = job;
+                if (calls > 1) part.resources = job.resources.one_thread();
+                part.plan.rows.emplace(some.begin(), some.end());
+                part.only = parts_holding(job.source, some);
+                agents::Columns got = agents::empty_columns(job.plan.output_types());
+                visit_rows(part, [&](const agents::Columns& batch) {
+                  agents::append_all(got, agents::borrow(batch));
+                });
+                return [&found, got = std::move(got)] {
+                  agents::append_all(found.columns, agents::borrow(got));
+                };
+              });
   if (found.size() != wanted.size()) throw UsageError("the vector shrank during gather()");
 
   std::vector<std::uint32_t> order(rows.size());

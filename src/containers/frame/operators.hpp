@@ -11,7 +11,7 @@
 namespace farheap::frame {
 
 Batch aggregate(Job job, const std::vector<NamedAggregate>& aggregates);
-Batch gather(Job job, std::span<const std::uint64_t> rows);
+Batch gather(const Job& job, std::span<const std::uint64_t> rows);
 
 /// These give the temporary container of a frame.
 ObjectSpace collect(const Job& job);
