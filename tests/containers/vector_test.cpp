@@ -169,6 +169,25 @@ TEST_F(VectorTest, ThreadsAppendUpdateAndReadAtOnce) {
   EXPECT_EQ(numbers.size(), kThreads * kEach + 1);
 }
 
+// The reader holds a copy of the last line, whose next slot is empty, and asks for just that slot.
+TEST_F(VectorTest, AnElementIsNeverSeenBeforeItsValue) {
+  constexpr std::uint64_t kSize = 300'000;
+  Numbers numbers = counting(1);
+  const std::jthread writer([&] {
+    for (std::uint64_t value = 1; value < kSize; ++value) numbers.append({value});
+  });
+  auto& sequence = *detail::SharedState::of<detail::ChunkedSequence>(
+      numbers.space(), detail::kPackingOf<std::uint64_t>, std::uint64_t{0});
+  for (std::uint64_t next = 1; next < kSize; next = numbers.size()) {
+    for (int i = 0; i < 2; ++i) ASSERT_EQ(numbers.at(next - 1), next - 1);
+    for (int spins = 0; spins < 1000; ++spins) {
+      if (!sequence.is_in_newest_line<detail::kPackingOf<std::uint64_t>>(next)) continue;
+      const std::size_t offset = detail::kPackingOf<std::uint64_t>.line_offset(next);
+      ASSERT_EQ(Stored<std::uint64_t>::load({detail::newest_line.bytes + offset, 8}), next);
+    }
+  }
+}
+
 TEST_F(VectorTest, HandlesShareStateAndThrowOnceTheHeapHasClosed) {
   Numbers numbers = counting(10);
   heap().root<Numbers>("numbers").push_back(10);

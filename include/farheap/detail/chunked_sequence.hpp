@@ -96,10 +96,11 @@ class ChunkedSequence final : public SharedState {
     const NewestLine& newest = newest_line;
     const std::uint64_t differences =
         ((position >> kPacking.line_shift) ^ newest.line) | (newest.owner ^ id_);
+    // The end is read before the version: an append raises the version, and then moves the end.
     return kPacking.line_shift != 0 && __builtin_expect(differences == 0, 1) &&
+           __builtin_expect(position < stored_end(), 1) &&
            __builtin_expect(
-               newest.version == newest.current_version->load(std::memory_order_acquire), 1) &&
-           __builtin_expect(position < stored_end(), 1);
+               newest.version == newest.current_version->load(std::memory_order_acquire), 1);
   }
   /// The element's bytes if this thread has a current copy, or null.
   template <Packing kPacking>
