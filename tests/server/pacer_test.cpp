@@ -29,7 +29,8 @@ class PacerTest : public testing::Test {
 };
 
 TEST_F(PacerTest, ABurstOfReadsGoesBeforeAllOtherWork) {
-  pacer.looked_for_reads(now += 1ms, false);
+  read_for(10ms);
+  pacer.found_no_work();
   for (int i = 0; i < 20; ++i) {
     read_for(40us);
     ASSERT_TRUE(pacer.reads_go_first());
@@ -37,7 +38,7 @@ TEST_F(PacerTest, ABurstOfReadsGoesBeforeAllOtherWork) {
   EXPECT_LE(work(), 2us);
 }
 
-TEST_F(PacerTest, EndlessReadsLeaveOtherWorkASixthInShortTurns) {
+TEST_F(PacerTest, EndlessReadsLeaveOtherWorkAQuarterInShortTurns) {
   const Instant start = now;
   Duration worked{};
   while (now - start < 100ms) {
@@ -48,7 +49,7 @@ TEST_F(PacerTest, EndlessReadsLeaveOtherWorkASixthInShortTurns) {
     ASSERT_LE(turn, 16us);
     worked += turn;
   }
-  EXPECT_NEAR(worked / 1.0ms, 100.0 / 6, 0.5);
+  EXPECT_NEAR(worked / 1.0ms, 25, 0.5);
   read_for(10ms);
   EXPECT_LE(work(), 16us);
 }

@@ -15,10 +15,7 @@ constexpr Duration kPollAfterWork = 100us;
 constexpr Duration kReadsExpectedFor = 1s;
 constexpr int kSteadyReads = 32;
 constexpr Duration kSteadyReadGap = 1ms;
-// The longest that reads may keep other work waiting, and then the reverse.
-constexpr Duration kMostReads = 1ms;
-constexpr Duration kMostWork = 15us;
-constexpr int kReadsPerWork = 5;
+constexpr int kReadsPerWork = 3;
 constexpr Duration kYieldAfter = 30us;
 constexpr Duration kStall = 50us;
 constexpr Duration kCheckEvery = 20ms;

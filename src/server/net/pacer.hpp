@@ -22,8 +22,11 @@ class Pacer {
   void worked(Instant now);
 
   bool should_sleep() const { return now_ >= poll_until_; }
-  /// Reads go before all other work, until they have had over five sixths of the core for a while.
+  /// Reads go before all other work, until they have left it under a quarter of the core for a
+  /// while.
   bool reads_go_first() const { return read_credit_ > Duration::zero(); }
+  /// Reads have kept nothing waiting.
+  void found_no_work() { read_credit_ = kMostReads; }
   /// With no read for a while, other work need not keep stopping to look for one.
   bool may_skip_look() const {
     return now_ - last_look_ < (now_ - last_read_ > kQuietAfter ? kQuietGap : kLeastGap);
@@ -48,6 +51,9 @@ class Pacer {
  private:
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
+  // The longest that reads may keep other work waiting, and then the reverse.
+  static constexpr Duration kMostReads = std::chrono::milliseconds(1);
+  static constexpr Duration kMostWork = std::chrono::microseconds(15);
   static constexpr Duration kLeastGap = std::chrono::microseconds(2);
   static constexpr Duration kJobGap = std::chrono::microseconds(60);
 

@@ -71,28 +71,32 @@ void Worker::run() {
   pacer_.woke(Clock::now());
   port_watcher_.watch({});
   while (!stopping_.load(std::memory_order_relaxed)) {
-    bool worked = look_for_reads();
-    if (worked && pacer_.reads_go_first()) continue;
-    const Instant turn_start = pacer_.now();
-    replica_.tick(turn_start);
-    const bool streams_idle = !loop_.run_once(Duration::zero());
-    if (!streams_idle) {
-      worked = true;
-      serve_reads();
-    }
-    while (true) {
-      const bool with_jobs = pacer_.take_job_slice(streams_idle);
-      const bool stepped = replica_.work(streams_idle, with_jobs);
-      worked = worked || stepped || (!with_jobs && replica_.has_jobs());
-      if (!stepped || pacer_.now() - turn_start > kWorkPerTurn) break;
-    }
-    if (trim() || worked) continue;
+    const bool read = look_for_reads();
+    if ((read && pacer_.reads_go_first()) || take_turn()) continue;
+    pacer_.found_no_work();
+    if (read) continue;
     if (pacer_.should_sleep()) {
       sleep();
     } else if (pacer_.should_yield()) {
       std::this_thread::yield();
     }
   }
+}
+
+// Everything but reads. Returns whether there was anything to do.
+bool Worker::take_turn() {
+  const Instant start = pacer_.now();
+  replica_.tick(start);
+  const bool streams_idle = !loop_.run_once(Duration::zero());
+  if (!streams_idle) serve_reads();
+  bool worked = !streams_idle;
+  while (true) {
+    const bool with_jobs = pacer_.take_job_slice(streams_idle);
+    const bool stepped = replica_.work(streams_idle, with_jobs);
+    worked = worked || stepped || (!with_jobs && replica_.has_jobs());
+    if (!stepped || pacer_.now() - start > kWorkPerTurn) break;
+  }
+  return trim() || worked;
 }
 
 bool Worker::trim() {

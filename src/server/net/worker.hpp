@@ -67,6 +67,7 @@ class Worker final : private Outputs {
   void wake_up();
   bool look_for_reads();
   void give_way();
+  bool take_turn();
   bool trim();
   void change_port(PortChange change);
   void apply_port_changes();
