@@ -133,6 +133,48 @@ void etcd_forgets(const Scene& scene) {
   hold(scene);
 }
 
+// With every member down, so that the copies agree.
+void copy_etcd(const Scene& scene, std::string_view from_suffix, std::string_view to_suffix) {
+  const std::vector<Node> members = scene.stage.shuffled(NodeKind::kEtcd, scene.dice);
+  for (const Node member : members) scene.stage.kill(member);
+  for (const Node member : members) {
+    const std::filesystem::path data = scene.stage.pool().etcd_data(member.index);
+    const std::string to = data.string().append(to_suffix);
+    std::filesystem::remove_all(to);
+    std::filesystem::copy(data.string().append(from_suffix), to,
+                          std::filesystem::copy_options::recursive);
+  }
+  for (const Node member : members) scene.stage.restart(member);
+}
+
+// Servers are replaced and keep stale copies. Then the whole control plane forgets that, and may
+// hear from them sooner than from those that know better. No server loses its memory.
+void etcd_goes_back(const Scene& scene) {
+  scene.chronicle.note("back up etcd");
+  copy_etcd(scene, "", ".backup");
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  const std::size_t stale = scene.dice.between(1, 2);
+  for (std::size_t i = 0; i < stale; ++i) {
+    pause(scene, servers[i]);
+    linger(scene.dice, 2500, 5000);
+  }
+  crash(scene.any_client(), scene.chronicle);
+  linger(scene.dice, 0, scene.dice.one_in(2) ? 100 : 1500);
+
+  for (std::size_t i = stale; i < servers.size(); ++i) {
+    if (!scene.dice.one_in(4)) pause(scene, servers[i]);
+  }
+  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice))
+    kill(scene, node);
+  scene.chronicle.note("restore etcd, restart the coordinators, and wake the replaced servers");
+  copy_etcd(scene, ".backup", "");
+  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice))
+    scene.stage.restart(node);
+  for (std::size_t i = 0; i < stale; ++i) scene.stage.resume(servers[i]);
+  for (const auto& client : scene.clients) crash(*client, scene.chronicle);
+  linger(scene.dice, 2000, 10'000);
+}
+
 // Planned moves give shards a third member, and something fails while they do.
 void drain(const Scene& scene) {
   const Node server = scene.any(NodeKind::kServer);
@@ -160,6 +202,7 @@ constexpr std::array kScenarios{
     Scenario{"late-packets", late_packets, 1},
     Scenario{"crash-loop", crash_loop, 1},
     Scenario{"etcd-forgets", etcd_forgets, 1},
+    Scenario{"etcd-goes-back", etcd_goes_back, 1},
     Scenario{"drain", drain, 1},
 };
 
