@@ -96,8 +96,8 @@ struct Server::Parts {
     // best.
     const Cpus cpus = allowed_cpus();
     if (cpus.size() > 1) {
-      crew.forerunner = &forerunner.emplace(holdings.store().pages(),
-                                            [this, cpus] { return without_reads(cpus); });
+      crew.forerunner =
+          &forerunner.emplace(holdings.store().pages(), [this, cpus] { return idle_among(cpus); });
     }
     for (std::size_t index = 0; index < options.workers; ++index) {
       crew.workers[index]->start(cpus.size() == options.workers ? Cpus{cpus[index]} : cpus);
@@ -111,10 +111,10 @@ struct Server::Parts {
   }
 
   /// Where workers are not pinned, it trusts the kernel to find a CPU that is left over.
-  Cpus without_reads(const Cpus& cpus) const {
+  Cpus idle_among(const Cpus& cpus) const {
     Cpus found;
     for (std::size_t index = 0; index < cpus.size(); ++index) {
-      if (index >= crew.workers.size() || !crew.workers[index]->has_readers()) {
+      if (index >= crew.workers.size() || crew.workers[index]->can_lend_cpu()) {
         found.push_back(cpus[index]);
       }
     }

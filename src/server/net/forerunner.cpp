@@ -21,7 +21,7 @@ Forerunner::~Forerunner() {
 }
 
 void Forerunner::wake() {
-  wake_at_bytes_ = UINT64_MAX;
+  seen_bytes_ = kAwake;
   ++signal_;
   signal_.notify_one();
 }
@@ -43,7 +43,7 @@ void Forerunner::run() {
     const std::uint64_t taken = pool_.taken_bytes();
     const bool wanted = pool_.spare_bytes() < ahead_bytes(pool_);
     if (wanted && move_to_free_cpus() && pool_.add_huge_page()) continue;
-    wake_at_bytes_ = taken + kHugePageBytes;
+    seen_bytes_ = taken;
     signal_.wait(seen);
   }
 }

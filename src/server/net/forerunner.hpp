@@ -1,6 +1,7 @@
-// A thread that touches huge pages ahead of the workers' need, on CPUs where no reads would wait.
+// A thread that touches huge pages ahead of the workers' need, on CPUs that no worker is using.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <thread>
@@ -18,12 +19,17 @@ class Forerunner {
   Forerunner(const Forerunner&) = delete;
   Forerunner& operator=(const Forerunner&) = delete;
 
-  /// Wakes the thread if the pool has grown since it last looked. Cheap, and from any thread.
+  /// Wakes the thread if the pool has changed by a huge page since it last looked. Cheap, and from
+  /// any thread.
   void nudge() {
-    if (pool_.taken_bytes() >= wake_at_bytes_.load(std::memory_order_relaxed)) wake();
+    const std::uint64_t seen = seen_bytes_.load(std::memory_order_relaxed);
+    const std::uint64_t taken = pool_.taken_bytes();
+    if (seen != kAwake && std::max(seen, taken) - std::min(seen, taken) >= kHugePageBytes) wake();
   }
 
  private:
+  static constexpr std::uint64_t kAwake = UINT64_MAX;
+
   void wake();
   bool move_to_free_cpus();
   void run();
@@ -31,7 +37,7 @@ class Forerunner {
   PagePool& pool_;
   std::function<Cpus()> free_cpus_;
   Cpus cpus_;
-  std::atomic<std::uint64_t> wake_at_bytes_{0};
+  std::atomic<std::uint64_t> seen_bytes_{kAwake};
   std::atomic<std::uint32_t> signal_{0};
   std::atomic<bool> closing_{false};
   std::thread thread_;

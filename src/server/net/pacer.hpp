@@ -1,4 +1,5 @@
-// Decides when an idle worker stops polling and sleeps, and measures how busy it is.
+// Divides a worker's time between reads and other work, decides when an idle one stops polling and
+// sleeps, and measures how busy it is.
 //
 // Polling saves a read the 60 us or more of a wake-up, but only on a core that nobody else wants.
 // A worker that finds itself sharing one sleeps at once, and later tries polling again.

@@ -123,7 +123,8 @@ void Worker::sleep() {
 
 // The loop calls handlers before it returns from a sleep, so each one starts with this.
 void Worker::wake_up() {
-  if (!std::exchange(asleep_, false)) return;
+  if (!asleep_.load(std::memory_order_relaxed)) return;
+  asleep_ = false;
   lane_.enter();
   const Instant now = Clock::now();
   pacer_.woke(now);

@@ -50,8 +50,8 @@ class Worker final : private Outputs {
   void stop();
   /// From any thread.
   void deliver(protocol::ControlMessage message);
-  /// Whether reads keep coming. From any thread.
-  bool has_readers() const { return pacer_.has_readers(Clock::now()); }
+  /// Whether it sleeps, and expects no reads. From any thread.
+  bool can_lend_cpu() const { return asleep_ && !pacer_.has_readers(Clock::now()); }
 
  private:
   struct Link {
@@ -100,7 +100,7 @@ class Worker final : private Outputs {
   Toucher toucher_;
   absl::flat_hash_map<ConnectionId, Link> links_;
   ConnectionId last_connection_ = 0;
-  bool asleep_ = false;
+  std::atomic<bool> asleep_{false};
 
   // Apart from the loop's own queue, so that a new channel is known before its first datagram.
   std::mutex port_changes_mutex_;
