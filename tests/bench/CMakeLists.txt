@@ -30,7 +30,8 @@ farheap_bench_test(HotServer hot-server --clients 40 --rate 4000 --workers 2 --s
 farheap_bench_test(HotMemcached hot-server --store memcached --clients 10 --rate 2000 --workers 1
                    --cores 1 --background-cores 1 --data 4MiB --warm-up 0.2 --seconds 0.5)
 farheap_bench_test(ServerStore server-store --data 16MiB)
-farheap_bench_test(Scan scan --cap 32MiB --vector 64MiB --cores 2 --servers 2 --passes 1)
+farheap_bench_test(Scan scan --cap 32MiB --vector 64MiB --cores 2 --servers 2 --passes 1
+                   --sort own)
 farheap_bench_test(ScanBesideMainJob scan --cap 32MiB --data 32MiB --vector 32MiB --cores 2
                    --servers 2 --beside 2e4 --seconds 0.5 --passes 1)
 farheap_bench_test(Containers containers --cap 128MiB --data 64MiB --cores 2 --servers 2

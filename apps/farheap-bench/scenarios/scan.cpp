@@ -38,6 +38,18 @@ class ScannedData {
     return gb_per_s_since(began);
   }
 
+  /// Returns the nanoseconds for each element.
+  double time_sort(bool own) {
+    const Instant began = Clock::now();
+    own ? numbers_.sort() : std::sort(numbers_.begin(), numbers_.end());
+    const double ns = to_us(Clock::now() - began) * 1e3 / static_cast<double>(numbers_.size());
+    const bool right =
+        std::is_sorted(numbers_.cbegin(), numbers_.cend()) &&
+        std::accumulate(numbers_.cbegin(), numbers_.cend(), std::uint64_t{0}) == sum_;
+    wrong += right ? 0 : 1;
+    return ns;
+  }
+
   double append_gb_per_s = 0;
   std::uint64_t wrong = 0;
 
@@ -92,16 +104,20 @@ class Scan : public Scenario {
     rig_.declare(flags);
     flags.add_bytes("--vector", vector_bytes_, "The size of the scanned vector");
     flags.add("--passes", passes_, "Passes of each kind; the median counts");
+    flags.add("--sort", sort_, "Then sort it: 'own' for Vector::sort, or 'std' for std::sort");
     flags.add("--beside", beside_per_s_, "Scan beside the main job at this many accesses a second");
     flags.add("--seconds", seconds_, "The length of a run of the main job");
   }
 
   Report run() override {
     if (passes_ == 0) throw InvalidArgument("--passes must be above zero");
+    if (!sort_.empty() && sort_ != "own" && sort_ != "std") {
+      throw InvalidArgument("--sort is 'own' or 'std'");
+    }
     const bool beside = beside_per_s_ > 0;
     const std::uint64_t table_bytes = beside ? rig_.data_bytes : 0;
     Rig rig = rig_;
-    rig.data_bytes = table_bytes + vector_bytes_;
+    rig.data_bytes = table_bytes + vector_bytes_ * (sort_ == "own" ? 2 : 1);
     return rig.run({.measure = [&](Parent&) { return beside ? beside_main_job() : alone(); },
                     .bookkeeping_bytes = Bookkeeping::bytes_for(table_bytes)});
   }
@@ -130,6 +146,7 @@ class Scan : public Scenario {
                            .set("ratio_to_transport", median * std::min(fetched, 1.0) /
                                                           report.number("transport_gb_per_s")));
     }
+    if (!sort_.empty()) report.set("sort_ns_per_element", data.time_sort(sort_ == "own"));
     return report.set("append_gb_per_s", data.append_gb_per_s).set("wrong", data.wrong);
   }
 
@@ -184,6 +201,7 @@ class Scan : public Scenario {
 
   Rig rig_;
   std::uint64_t vector_bytes_ = 4 * kGiB;
+  std::string sort_;
   unsigned passes_ = 3;
   double beside_per_s_ = 0;
   double seconds_ = 20;
