@@ -49,7 +49,6 @@ class MergeSort {
   struct Cursor {
     ItemRange unread;
     std::vector<Item> items;
-    Item* next = nullptr;  // Null once the run has ended.
   };
   using Write = FunctionRef<void(std::uint64_t block, std::string_view bytes)>;
 
@@ -126,37 +125,42 @@ class MergeSort {
     const std::size_t at_once =
         std::clamp<std::size_t>(memory_bytes_ / count / largest_block_bytes_, 1, kMostBlocksAtOnce);
     std::vector<Cursor> cursors(count);
-    std::vector<Cursor*> losers(count, nullptr);
-    // Takes a run's next element up the tree. While that is being filled, it stops at a gap.
-    const auto play = [&](Cursor* winner) -> Cursor* {
-      for (std::size_t node = (count + (winner - cursors.data())) / 2; node != 0; node /= 2) {
-        if (losers[node] == nullptr) return std::exchange(losers[node], winner);
-        const Item* rival = losers[node]->next;
-        if (rival != nullptr &&
-            (winner->next == nullptr || less_(rival->value, winner->next->value))) {
-          std::swap(winner, losers[node]);
-        }
+    std::vector<Item*> heads(count);  // Null once the run has ended.
+    std::vector<std::size_t> losers(count, count);
+    // Takes a run's head up the tree. While that is being filled, it stops at the first gap.
+    const auto play = [&](std::size_t winner) {
+      for (std::size_t node = (count + winner) / 2; node != 0; node /= 2) {
+        if (losers[node] == count) return std::exchange(losers[node], winner);
+        const Item* const rival = heads[losers[node]];
+        const bool lost = rival != nullptr &&
+                          (heads[winner] == nullptr || less_(rival->value, heads[winner]->value));
+        // A swap with no branch, which would be mispredicted half the time.
+        const std::size_t difference = (winner ^ losers[node]) & -static_cast<std::size_t>(lost);
+        winner ^= difference;
+        losers[node] ^= difference;
       }
       return winner;
     };
-    Cursor* winner = nullptr;
-    for (std::size_t i = 0; i < count; ++i) {
-      cursors[i].unread = runs[i];
-      refill(from, cursors[i], at_once);
-      winner = play(&cursors[i]);
+    std::size_t winner = 0;
+    for (std::size_t run = 0; run < count; ++run) {
+      cursors[run].unread = runs[run];
+      heads[run] = refill(from, cursors[run], at_once);
+      winner = play(run);
     }
     std::vector<Item> output;
-    for (std::uint64_t block = runs.front().begin; winner->next != nullptr; ++block) {
+    for (std::uint64_t block = runs.front().begin; heads[winner] != nullptr; ++block) {
       output.clear();
-      for (; output.size() < kBlockItems && winner->next != nullptr; winner = play(winner)) {
-        output.push_back(std::move(*winner->next));
-        if (winner->next++ == &winner->items.back()) refill(from, *winner, at_once);
+      for (; output.size() < kBlockItems && heads[winner] != nullptr; winner = play(winner)) {
+        Item*& head = heads[winner];
+        output.push_back(std::move(*head));
+        head = head != &cursors[winner].items.back() ? head + 1
+                                                     : refill(from, cursors[winner], at_once);
       }
       write(block, encode(output));
     }
   }
 
-  void refill(UndoCopy::Area from, Cursor& cursor, std::size_t blocks) {
+  Item* refill(UndoCopy::Area from, Cursor& cursor, std::size_t blocks) {
     ItemRange& unread = cursor.unread;
     const std::uint64_t end = std::min(unread.begin + blocks, unread.end);
     copy_.prefetch(from, {unread.begin, std::min(end + blocks, unread.end)});
@@ -164,7 +168,7 @@ class MergeSort {
     for (; unread.begin < end; ++unread.begin) {
       copy_.read(from, unread.begin, [&](std::string_view block) { decode(block, cursor.items); });
     }
-    cursor.next = cursor.items.empty() ? nullptr : cursor.items.data();
+    return cursor.items.empty() ? nullptr : cursor.items.data();
   }
 
   UndoCopy& copy_;
