@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 
 // How long an allocation may find no room, with the pool not to blame, before guards are.
 constexpr Duration kPinnedTime = 3s;
+constexpr Duration kLongestPace = 20ms;
 constexpr int kEvictionStepsToHelp = 256;
 constexpr std::size_t kCoresPerHelper = 6;
 constexpr int kEvictionStepsPerTurn = 8;
@@ -33,10 +34,10 @@ std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(
 Engine::Engine(const RuntimeOptions& options)
     : limit_(options),
       store_(limit_.most_bytes(), [this] { background_.wake(*this); }),
-      evictor_(store_),
+      write_back_(store_.arena),
+      evictor_(store_, write_back_),
       fetches_(
           std::bit_floor(std::clamp<std::size_t>(limit_.most_bytes() / (64 * kKiB), 256, 8192))),
-      write_back_(store_.arena),
       most_helpers_(static_cast<int>(1 + allowed_cpus().size() / kCoresPerHelper)) {
   store_.arena.charge(static_cast<std::int64_t>(fetches_.bytes()));
   if (!limit_.follows_cgroup()) return;
@@ -53,6 +54,7 @@ Engine::~Engine() {
 
 Job::Progress Engine::step(Instant now) {
   fit_index_in_background(now);
+  pacer_.turn(evictor_.has_lost_eighths(3) && write_back_.is_nearly_full(Saver::kEviction));
   int steps = 0;
   while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
   if (steps != 0 || store_.arena.prepare_segment()) return Progress::kWorked;
@@ -69,6 +71,13 @@ void Engine::fit_index_in_background(Instant now) {
   } else {
     index_resize_ = std::async(std::launch::async, [this] { grow_index(); });
   }
+}
+
+void Engine::pace_write(std::size_t bytes) {
+  const auto passed = [&] {
+    return pacer_.try_pass(bytes, store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal));
+  };
+  if (!passed()) wait({.ready = passed, .deadline = Clock::now() + kLongestPace});
 }
 
 void Engine::help_if_behind(Instant now) {

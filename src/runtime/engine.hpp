@@ -13,7 +13,8 @@
 #include "runtime/memory/evictor.hpp"
 #include "runtime/memory/memory_limit.hpp"
 #include "runtime/memory/store.hpp"
-#include "runtime/write_back_room.hpp"
+#include "runtime/memory/write_back_room.hpp"
+#include "runtime/memory/write_pacer.hpp"
 
 namespace farheap::runtime {
 
@@ -45,6 +46,9 @@ class Engine final : private Job {
   void help_if_behind(Instant now);
   /// The same for a thread with nothing else to do, which joins in sooner.
   void help_in_spare_time(Instant now);
+  bool paces_writes() const { return pacer_.is_on(); }
+  /// Waits a little, while the pool is behind, before a write that fills this much new room.
+  void pace_write(std::size_t bytes);
   /// For an insert that found its partition full.
   void grow_index();
 
@@ -62,9 +66,10 @@ class Engine final : private Job {
 
   MemoryLimit limit_;
   Store store_;
-  Evictor evictor_;
-  alignas(kCacheLineBytes) FetchPool fetches_;
   WriteBackRoom write_back_;
+  Evictor evictor_;
+  WritePacer pacer_;
+  alignas(kCacheLineBytes) FetchPool fetches_;
   const int most_helpers_;
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
 

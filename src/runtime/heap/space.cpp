@@ -19,6 +19,7 @@ namespace farheap::runtime {
 
 Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary)
     : seed_(protocol::container_seed(heap.id(), id)),
+      engine_(heap.engine()),
       store_(heap.engine().store()),
       index_(store_.add_space(*this, &heap, seed_)),
       temporary_(temporary),
@@ -43,8 +44,9 @@ void Space::save(std::span<const Resident> dirty, Saver saver) {
   heap_.outbox().append(copies, saver, Outbox::Order::kOrdinary, true);
 }
 
-bool Space::try_save(std::span<const Resident> dirty) {
-  if (!heap_.outbox().has_room(Saver::kEviction)) return false;
+bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
+  if (admitted ? heap_.outbox().has_failed() : !heap_.outbox().has_room(Saver::kEviction))
+    return false;
   save(dirty, Saver::kEviction);
   return true;
 }

@@ -73,7 +73,7 @@ class Space final : public EntryOwner {
   void save(Entry& entry, std::uint64_t hash, Saver saver, Outbox::Order order, bool only_if_dirty);
   /// The same for pinned, dirty entries of any of the heap's containers.
   void save(std::span<const Resident> dirty, Saver saver);
-  bool try_save(std::span<const Resident> dirty) override;
+  bool try_save(std::span<const Resident> dirty, bool admitted) override;
   bool is_saved(Ticket ticket) const override;
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;
@@ -126,6 +126,8 @@ class Space final : public EntryOwner {
   static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
   WritePin make_write_pin(PinTable& pins, Pinned pinned);
 
+  void pace_if_new(PinTable& pins, const Lookup& lookup, Access access);
+  void pace(std::size_t new_bytes);
   bool leave_reserve(WritePin& pin);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Access access);
@@ -139,6 +141,7 @@ class Space final : public EntryOwner {
 
   // Read on every access.
   const std::uint64_t seed_;
+  Engine& engine_;
   Store& store_;
   const SpaceIndex index_;
   std::atomic<bool> closed_{false};

@@ -76,6 +76,7 @@ WritePin Space::create(std::string_view key, std::string_view value) {
 // Returns an empty pin if another thread made the object resident first.
 WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
                              std::optional<std::string_view> value, Access access) {
+  if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
   store_.index.prefetch_lock(lookup.hash);
   const Queue queue = value ? heap_.fetcher().queue_for(lookup.hash, access) : Queue::kOnce;
   Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index_, lookup.key,
@@ -92,12 +93,16 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
   return pin;
 }
 
+void Space::pace(std::size_t new_bytes) {
+  const PacedTime paced(*this);
+  engine_.pace_write(new_bytes);
+}
+
 Entry* Space::allocate(const Allocation& wanted) {
-  if (Entry* entry = heap_.engine().try_allocate(wanted)) return entry;
+  if (Entry* entry = engine_.try_allocate(wanted)) return entry;
   const PacedTime paced(*this);
   const Outbox& outbox = heap_.outbox();
-  Entry* entry =
-      heap_.engine().allocate(wanted, heap_.timeout(), [&] { return outbox.has_failed(); });
+  Entry* entry = engine_.allocate(wanted, heap_.timeout(), [&] { return outbox.has_failed(); });
   if (entry == nullptr) std::rethrow_exception(outbox.failure());
   return entry;
 }
@@ -112,7 +117,7 @@ bool Space::leave_reserve(WritePin& pin) {
   }
   const std::string key(entry.key());
   const Allocation wanted{Queue::kProbation, Urgency::kNormal, index_, key, entry.value_bytes()};
-  if (Entry* fresh = heap_.engine().try_allocate(wanted)) {
+  if (Entry* fresh = engine_.try_allocate(wanted)) {
     entry.value().copy(fresh->value_data(), entry.value_bytes());
     move_to(pin, *fresh, hash(key));
     return true;

@@ -80,6 +80,8 @@ WritePin Space::write(std::string_view key, Access access) {
   PinTable& pins = Scheduler::pins();
   counters(pins).count_access();
   const Lookup lookup{key, hash(key), access == Access::kNormal, true};
+  if (engine_.paces_writes()) [[unlikely]]
+    pace_if_new(pins, lookup, access);
   while (true) {
     Pinned pinned = try_pin(pins, lookup, false);
     if (pinned.pin >= kMissing) [[unlikely]]
@@ -88,6 +90,14 @@ WritePin Space::write(std::string_view key, Access access) {
     WritePin pin = make_write_pin(pins, pinned);
     if (!pinned.entry->has(State::kBorrowed) || leave_reserve(pin)) return pin;
   }
+}
+
+// A write is paced if the object is fetched for it. It holds nothing meanwhile.
+void Space::pace_if_new(PinTable& pins, const Lookup& lookup, Access access) {
+  const Pinned pinned = pin_fetched(pins, {lookup.key, lookup.hash, false, false}, access);
+  const std::size_t bytes = pinned.entry->has(State::kFresh) ? pinned.entry->bytes() : 0;
+  pins.end_read(pinned.pin);
+  if (bytes != 0) pace(bytes);
 }
 
 std::optional<ReadPin> Space::read_if_resident(std::string_view key) {

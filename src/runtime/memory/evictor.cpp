@@ -14,7 +14,9 @@ using namespace std::chrono_literals;
 
 // When to look at a block again.
 constexpr Duration kPinTime = 50us;
-constexpr Duration kSaveTime = 1ms;
+constexpr Duration kSaveTime = 250us;
+// While the pool takes more at least this often, blocks wait their turn, and so come free evenly.
+constexpr Duration kLongestHoldBack = 5ms;
 // After these, a block is put back to use around whatever could not leave it.
 constexpr Duration kPinnedPatience = 5ms;
 constexpr Duration kUnsavedPatience = 250ms;
@@ -81,6 +83,11 @@ void Evictor::expect_large_object(std::size_t bytes) {
 bool Evictor::step(Instant now, std::uint32_t thread_number) {
   SweepPtr sweep = take_sweep(now);
   if (!sweep) return false;
+  if (still_waits_for_pool(*sweep, now)) {
+    const Instant until = now + std::max(kSaveTime, (now - sweep->started) / 8);
+    set_aside(std::move(sweep), until);
+    return true;
+  }
   sweep = advance(std::move(sweep), now, thread_number);
   if (sweep) {
     const std::lock_guard lock(lock_);
@@ -118,9 +125,45 @@ Evictor::SweepPtr Evictor::take_sweep(Instant now) {
       set_aside_bytes_ >= store_.arena.limit_bytes() / kSetAsideDivisor) {
     return nullptr;
   }
-  if (const auto victim = store_.log.pop_victim(now, false)) return start(*victim, now);
+  const bool admitted = write_back_.admits(Saver::kEviction);
+  if (admitted) held_back_since_.store(Instant::max(), std::memory_order_relaxed);
+  if (!admitted && is_held_back(now)) return nullptr;
+  if (const auto victim = store_.log.pop_victim(now, false)) {
+    SweepPtr sweep = start(*victim, now);
+    sweep->admitted = admitted;
+    return sweep;
+  }
   if (set_aside_bytes_ == 0) store_.log.seal_all();
   return nullptr;
+}
+
+bool Evictor::is_held_back(Instant now) {
+  const Instant since = held_back_since_.load(std::memory_order_relaxed);
+  if (since == Instant::max()) held_back_since_.store(now, std::memory_order_relaxed);
+  return since > now - kLongestHoldBack;
+}
+
+// Batches are saved in order, so one entry speaks for the rest.
+bool Evictor::still_waits_for_pool(Sweep& sweep, Instant now) {
+  if (sweep.next != 0 || sweep.unsaved == nullptr) return false;
+  Entry& entry = *sweep.unsaved;
+  bool waits = false;
+  if (now - sweep.started <= kUnsavedPatience && try_share(entry)) {
+    waits =
+        !entry.has(State::kDirty | State::kHeld) && !store_.owner_of(entry).is_saved(entry.ticket);
+    unshare(entry);
+  }
+  if (!waits) sweep.unsaved = nullptr;
+  return waits;
+}
+
+void Evictor::set_aside(SweepPtr sweep, Instant until) {
+  sweep->retry_at = until;
+  const std::lock_guard lock(lock_);
+  set_aside_bytes_ += sweep->victim.block.bytes;
+  const auto place = std::ranges::upper_bound(
+      set_aside_, until, {}, [](const SweepPtr& other) { return other->retry_at; });
+  set_aside_.insert(place, std::move(sweep));
 }
 
 Evictor::SweepPtr Evictor::start(const QueuedBlock& victim, Instant now) {
@@ -163,21 +206,23 @@ void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
     store_.index.prefetch_change(hash);
     sweep.promoting ? entry->whereabouts().prefetch(false) : store_.ghosts.prefetch(hash);
   }
-  save_dirty(slice, sweep.promoting);
+  save_dirty(sweep, slice);
   for (const Resident resident : slice) {
     const Fate fate = sweep.promoting ? promote(resident, sweep.victim.queue, thread_number)
                                       : evict_if_cold(resident, sweep.victim.queue);
     if (fate == Fate::kGone) continue;
+    if (fate == Fate::kUnsaved) sweep.unsaved = resident.entry;
     sweep.fates |= 1U << static_cast<unsigned>(fate);
     sweep.left[sweep.kept++] = resident;
   }
 }
 
 // Saves those that are about to leave, or to move behind a barrier, a heap's worth to a lock.
-void Evictor::save_dirty(std::span<const Resident> slice, bool promoting) {
+void Evictor::save_dirty(const Sweep& sweep, std::span<const Resident> slice) {
+  const bool promoting = sweep.promoting;
   absl::InlinedVector<Resident, kEntriesPerStep> shared;
   const auto save_shared = [&] {
-    if (!shared.empty()) store_.owner_of(*shared.front().entry).try_save(shared);
+    if (!shared.empty()) store_.owner_of(*shared.front().entry).try_save(shared, sweep.admitted);
     for (const Resident& each : shared) unshare(*each.entry);
     shared.clear();
   };
@@ -202,6 +247,7 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   const unsigned fates = std::exchange(sweep->fates, 0);
   const Block block = sweep->victim.block;
   sweep->next = sweep->kept = 0;
+  sweep->admitted = false;
   // Hot entries move last, so that the room they take is given back at once.
   sweep->promoting = fates == bit(Fate::kHot);
   if (sweep->promoting) {
@@ -222,13 +268,8 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
     if (!offer_gaps(*sweep)) keep_in_place(*sweep);
     return nullptr;
   }
-  sweep->retry_at =
-      now + std::max((fates & bit(Fate::kUnsaved)) != 0 ? kSaveTime : kPinTime, waited / 4);
-  const std::lock_guard lock(lock_);
-  set_aside_bytes_ += block.bytes;
-  const auto place = std::ranges::upper_bound(
-      set_aside_, sweep->retry_at, {}, [](const SweepPtr& other) { return other->retry_at; });
-  set_aside_.insert(place, std::move(sweep));
+  set_aside(std::move(sweep),
+            now + std::max((fates & bit(Fate::kUnsaved)) != 0 ? kSaveTime : kPinTime, waited / 4));
   return nullptr;
 }
 
@@ -244,7 +285,7 @@ Evictor::Fate Evictor::evict_if_cold(const Resident& resident, Queue queue) {
 Evictor::Fate Evictor::evict_locked(const Resident& resident, Queue queue) {
   Entry& entry = *resident.entry;
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty)) owner.try_save({&resident, 1});
+  if (entry.has(State::kDirty)) owner.try_save({&resident, 1}, false);
   const bool held = entry.has(State::kHeld);
   if (held || entry.has(State::kDirty) || !owner.is_saved(entry.ticket)) {
     entry.change_locked(0, State::kWriter);
@@ -260,7 +301,8 @@ Evictor::Fate Evictor::promote(const Resident& resident, Queue queue, std::uint3
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty) && owner.is_awaited(entry) && !owner.try_save({&resident, 1})) {
+  if (entry.has(State::kDirty) && owner.is_awaited(entry) &&
+      !owner.try_save({&resident, 1}, false)) {
     entry.change_locked(0, State::kWriter);
     return Fate::kUnsaved;
   }

@@ -12,12 +12,13 @@
 #include "base/clock.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/memory/store.hpp"
+#include "runtime/memory/write_back_room.hpp"
 
 namespace farheap::runtime {
 
 class Evictor {
  public:
-  explicit Evictor(Store& store) : store_(store) {}
+  Evictor(Store& store, const WriteBackRoom& write_back) : store_(store), write_back_(write_back) {}
 
   /// Does a few microseconds of work, if there is any. True if it did.
   bool step(Instant now, std::uint32_t thread_number);
@@ -47,6 +48,10 @@ class Evictor {
     std::size_t kept = 0;
     unsigned fates = 0;
     bool promoting = false;
+    /// There was room to save its entries when it began, so they need not ask again.
+    bool admitted = false;
+    /// The last entry that the last pass left for the pool.
+    Entry* unsaved = nullptr;
     Instant started;
     Instant retry_at;
   };
@@ -56,12 +61,15 @@ class Evictor {
   std::int64_t slack_bytes() const;
   bool is_short_of(std::int64_t slack_bytes) const;
   SweepPtr take_sweep(Instant now);
+  bool is_held_back(Instant now);
+  bool still_waits_for_pool(Sweep& sweep, Instant now);
+  void set_aside(SweepPtr sweep, Instant until);
   static SweepPtr start(const QueuedBlock& victim, Instant now);
   /// Returns the sweep if its pass has more to do.
   SweepPtr advance(SweepPtr sweep, Instant now, std::uint32_t thread_number);
   void walk_slice(Sweep& sweep);
   void settle_slice(Sweep& sweep, std::uint32_t thread_number);
-  void save_dirty(std::span<const Resident> slice, bool promoting);
+  void save_dirty(const Sweep& sweep, std::span<const Resident> slice);
   SweepPtr end_pass(SweepPtr sweep, Instant now);
   Fate evict_if_cold(const Resident& resident, Queue queue);
   Fate evict_locked(const Resident& resident, Queue queue);
@@ -70,9 +78,11 @@ class Evictor {
   bool offer_gaps(const Sweep& sweep);
 
   Store& store_;
+  const WriteBackRoom& write_back_;
   std::atomic<std::size_t> largest_object_bytes_{0};
   alignas(kCacheLineBytes) std::atomic<std::size_t> set_aside_bytes_{0};
   std::atomic<std::size_t> under_way_count_{0};
+  std::atomic<Instant> held_back_since_{Instant::max()};
   SpinLock lock_;
   std::deque<SweepPtr> set_aside_;
   std::vector<SweepPtr> under_way_;

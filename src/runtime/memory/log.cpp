@@ -117,7 +117,7 @@ Entry* Log::allocate_large(Queue queue, Urgency urgency, SpaceIndex space, std::
 bool Log::advance(Lane& lane, Queue queue, Urgency urgency) {
   if (lane.more_gaps.empty()) {
     Offer next;
-    if (urgency == Urgency::kNormal) {
+    if (urgency == Urgency::kNormal && offered_bytes() != 0) {
       const std::lock_guard lock(lock_);
       if (!offers_.empty()) {
         next = std::move(offers_.back());

@@ -28,8 +28,9 @@ class EntryOwner {
  public:
   virtual ~EntryOwner() = default;
 
-  /// Queues dirty entries of this owner's group for the pool, unless too much is queued already.
-  virtual bool try_save(std::span<const Resident> dirty) = 0;
+  /// Queues dirty entries of this owner's group for the pool, unless too much is queued already and
+  /// they were not `admitted` beforehand.
+  virtual bool try_save(std::span<const Resident> dirty, bool admitted) = 0;
   virtual bool is_saved(Ticket ticket) const = 0;
   /// Whether a barrier is under way that has yet to reach this dirty entry.
   virtual bool is_awaited(const Entry& entry) const = 0;

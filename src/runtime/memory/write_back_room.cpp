@@ -1,4 +1,4 @@
-#include "runtime/write_back_room.hpp"
+#include "runtime/memory/write_back_room.hpp"
 
 #include <algorithm>
 
@@ -7,7 +7,7 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr WriteBackRoom::Bytes kSharePercent = {55, 35, 10};
+constexpr WriteBackRoom::Bytes kSharePercent = {70, 20, 10};
 
 }  // namespace
 
@@ -19,10 +19,14 @@ WriteBackRoom::WriteBackRoom(Arena& arena)
 }
 
 bool WriteBackRoom::admits(Saver saver) const {
-  const auto index = static_cast<std::size_t>(saver);
   return total_.load(std::memory_order_relaxed) < allowance_bytes_ / 3 ||
-         queued_[index].load(std::memory_order_relaxed) * 100 <
-             allowance_bytes_ * kSharePercent[index];
+         !has_used_quarters(saver, 4);
+}
+
+bool WriteBackRoom::has_used_quarters(Saver saver, int quarters) const {
+  const auto index = static_cast<std::size_t>(saver);
+  return queued_[index].load(std::memory_order_relaxed) * 400 >=
+         allowance_bytes_ * kSharePercent[index] * quarters;
 }
 
 void WriteBackRoom::count(const Bytes& bytes, int sign) {
