@@ -4,6 +4,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -61,9 +62,16 @@ class SpinLock {
 
  private:
   void lock_contended() {
-    constexpr int kSpinsBeforeYield = 1000;  // By then the holder has lost its core.
-    for (int spins = 0; !try_lock(); ++spins) {
-      spins < kSpinsBeforeYield ? cpu_relax() : static_cast<void>(sched_yield());
+    // Each look takes the line from the holder, so they grow rarer.
+    constexpr int kLongestPause = 64;
+    constexpr int kPausesBeforeYield = 1000;  // By then the holder has lost its core.
+    for (int paused = 0, pause = 1; !try_lock(); pause = std::min(2 * pause, kLongestPause)) {
+      if (paused >= kPausesBeforeYield) {
+        sched_yield();
+        continue;
+      }
+      for (int i = 0; i < pause; ++i) cpu_relax();
+      paused += pause;
     }
   }
 

@@ -30,7 +30,6 @@ void Replicator::write(WriteBatch batch, Done saved) {
     saved(nullptr);
     return;
   }
-  batch.prefetch_chains();
   const auto pending =
       std::make_shared<PendingBatch>(PendingBatch{std::move(batch), std::move(saved)});
   ++unsaved_batches_;

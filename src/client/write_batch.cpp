@@ -14,6 +14,7 @@ constexpr std::size_t kPooledBytes = WriteBatch::kUsualBytes + (std::size_t{32} 
 constexpr std::size_t kMaxPooledBuffers = 16;
 /// A batch starts this small, so that many batches of a few records do not each hold a full buffer.
 constexpr std::size_t kSmallBytes = 4096;
+constexpr std::size_t kMostPrefetchedBytes = 6144;
 
 // NOLINTNEXTLINE(*-avoid-c-arrays): a vector would zero it first.
 using Bytes = std::unique_ptr<char[]>;
@@ -49,11 +50,13 @@ class BufferPool {
 struct WriteBatch::Storage {
   struct Link {
     std::size_t offset = 0;
+    std::uint64_t charged_bytes = 0;
     std::uint32_t bytes = 0;
-    std::uint32_t next = 0;  // The same shard's next record.
+    /// The same shard's next record. Until the chains are made, the shard.
+    std::uint32_t next = 0;
   };
 
-  explicit Storage(std::uint32_t shard_count) : parts(shard_count) {}
+  Storage() = default;
   Storage(const Storage&) = delete;
   Storage& operator=(const Storage&) = delete;
   ~Storage() { replace(nullptr, 0); }
@@ -73,10 +76,25 @@ struct WriteBatch::Storage {
     capacity = other_capacity;
   }
 
+  // Left to the sender, because the threads that fill a batch would pass these lines back and
+  // forth.
+  void make_chains() {
+    for (; chained < links.size(); ++chained) {
+      Link& link = links[chained];
+      Part& part = parts[std::exchange(link.next, 0)];
+      const auto index = static_cast<std::uint32_t>(chained);
+      (part.record_count++ == 0 ? part.first : links[part.last].next) = index;
+      part.last = index;
+      part.encoded_bytes += link.bytes;
+      part.charged_bytes += link.charged_bytes;
+    }
+  }
+
   Bytes data;
   std::size_t size = 0;
   std::size_t capacity = 0;
   std::vector<Link> links;
+  std::size_t chained = 0;
   std::vector<Part> parts;
 };
 
@@ -106,38 +124,33 @@ void WriteBatch::erase(protocol::ShardIndex shard, protocol::ContainerId contain
 
 void WriteBatch::add(protocol::ShardIndex shard, const protocol::WriteRecord& record,
                      std::uint64_t charged_bytes) {
-  if (!storage_) storage_ = std::make_unique<Storage>(shard_count_);
+  if (!storage_) storage_ = std::make_unique<Storage>();
   Storage& storage = *storage_;
   const std::size_t bytes = record.encoded_bytes();
   if (storage.size + bytes > storage.capacity) storage.grow(storage.size + bytes);
   record.encode(storage.data.get() + storage.size);
 
-  const auto index = static_cast<std::uint32_t>(storage.links.size());
-  storage.links.push_back({.offset = storage.size, .bytes = static_cast<std::uint32_t>(bytes)});
+  storage.links.push_back({storage.size, charged_bytes, static_cast<std::uint32_t>(bytes), shard});
   storage.size += bytes;
-  for (std::size_t ahead = 0; ahead < std::min<std::size_t>(bytes, 512); ahead += kCacheLineBytes) {
-    prefetch_for_write(storage.data.get() + storage.size + 1024 - ahead);
-  }
-  Part& part = storage.parts[shard];
-  (part.record_count++ == 0 ? part.first : storage.links[part.last].next) = index;
-  part.last = index;
-  part.encoded_bytes += bytes;
-  part.charged_bytes += charged_bytes;
+}
+
+void WriteBatch::expect(std::size_t records, std::size_t bytes) const {
+  if (!storage_) return;
+  const Storage& storage = *storage_;
+  prefetch_bytes(storage.data.get() + storage.size,
+                 std::min({bytes, storage.capacity - storage.size, kMostPrefetchedBytes}), true);
+  prefetch_bytes(reinterpret_cast<const char*>(storage.links.data() + storage.links.size()),
+                 records * sizeof(Storage::Link), true);
 }
 
 std::size_t WriteBatch::bytes() const { return storage_ ? storage_->size : 0; }
 
 const std::vector<WriteBatch::Part>& WriteBatch::parts() const {
   static const std::vector<Part> kNone;
-  return storage_ ? storage_->parts : kNone;
-}
-
-void WriteBatch::prefetch_chains() const {
-  const std::vector<Storage::Link>& links = storage_->links;
-  for (std::size_t index = 0; index < links.size();
-       index += kCacheLineBytes / sizeof(Storage::Link)) {
-    __builtin_prefetch(&links[index]);
-  }
+  if (!storage_) return kNone;
+  storage_->parts.resize(shard_count_);
+  storage_->make_chains();
+  return storage_->parts;
 }
 
 std::string_view WriteBatch::next_record(std::uint32_t& index) const {

@@ -43,6 +43,9 @@ class WriteBatch {
            std::string_view value, std::uint32_t checksum, std::uint64_t charged_bytes);
   void erase(protocol::ShardIndex shard, protocol::ContainerId container, std::string_view key);
 
+  /// A hint that about this much is about to be added.
+  void expect(std::size_t records, std::size_t bytes) const;
+
   /// Both are also valid after a move, which leaves an empty batch that can be filled again.
   std::size_t bytes() const;
   bool empty() const { return bytes() == 0; }
@@ -50,9 +53,8 @@ class WriteBatch {
   /// Indexed by shard. Empty in an empty batch.
   const std::vector<Part>& parts() const;
 
-  /// Starts to load what next_record() walks, which other cores may have written.
-  void prefetch_chains() const;
-  /// The encoded record at `index`, which it moves on to the same shard's next record.
+  /// The encoded record at `index`, which it moves on to the same shard's next record. Call
+  /// `parts` first.
   std::string_view next_record(std::uint32_t& index) const;
 
  private:

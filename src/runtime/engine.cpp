@@ -56,7 +56,10 @@ Job::Progress Engine::step(Instant now) {
   fit_index_in_background(now);
   pacer_.turn(evictor_.has_lost_eighths(3) && write_back_.is_nearly_full(Saver::kEviction));
   int steps = 0;
-  while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
+  // Only this thread can send, so while there is much to send it leaves eviction to others.
+  const bool sending = write_back_.is_nearly_full(Saver::kBarrier) && !evictor_.has_lost_eighths(4);
+  while (steps < (sending ? 1 : kEvictionStepsPerTurn) && evictor_.step(now, thread_number()))
+    ++steps;
   if (steps != 0 || store_.arena.prepare_segment()) return Progress::kWorked;
   return evictor_.has_work() ? Progress::kWaiting : Progress::kIdle;
 }

@@ -348,7 +348,8 @@ void Link::publish_state() {
   Instant timers_at = is_suspect() ? probe_at_ : Instant::max();
   for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
     const Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
-    receive_at = std::min(receive_at, request.sent + std::min<Duration>(fastest_trip_ / 2, 10us));
+    receive_at =
+        std::min(receive_at, request.sent + std::min<Duration>(fastest_trip_ * 3 / 4, 40us));
     timers_at = std::min(timers_at, request.deadline);
   }
   const Instant open_at = urgent_may_go_at();

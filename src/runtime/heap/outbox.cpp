@@ -19,6 +19,7 @@ constexpr std::size_t kBatchBytes = client::WriteBatch::kUsualBytes;
 constexpr Duration kGatherTime = 1ms;
 // However little it holds, a batch may occupy a whole buffer.
 constexpr std::size_t kSmallBatchesInFlight = 2;
+constexpr std::size_t kBytesToWarmAhead = 512;
 
 }  // namespace
 
@@ -41,7 +42,10 @@ Outbox::Copy::Copy(const Resident& resident, Source& from)
       checksum(protocol::object_checksum(hash, entry->value())) {}
 
 void Outbox::append(std::span<const Copy> copies, Saver saver, Order order, bool only_if_dirty) {
+  std::size_t bytes = kBytesToWarmAhead;
+  for (const Copy& copy : copies) bytes += copy.entry->bytes();
   const std::lock_guard lock(lock_);
+  part_for(order).expect(copies.size(), bytes);
   for (const Copy& copy : copies) {
     if (!only_if_dirty || copy.entry->has(State::kDirty)) append_locked(copy, saver, order);
   }
@@ -58,7 +62,7 @@ void Outbox::append_locked(const Copy& copy, Saver saver, Order order) {
   if (order == Order::kFirst) order_first_copy((state & State::kDirty) != 0);
   if (open_.bytes() == 0) engine_.background().keep_awake(job_);
 
-  client::WriteBatch& part = order == Order::kFirst ? open_.first : open_.ordinary;
+  client::WriteBatch& part = part_for(order);
   const std::size_t bytes_before = part.bytes();
   const protocol::ShardIndex shard = protocol::shard_of(copy.hash, shard_count_);
   if ((state & State::kAbsent) != 0) {

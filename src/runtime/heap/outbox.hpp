@@ -78,6 +78,9 @@ class Outbox {
   };
 
   void append_locked(const Copy& copy, Saver saver, Order order);
+  client::WriteBatch& part_for(Order order) {
+    return order == Order::kFirst ? open_.first : open_.ordinary;
+  }
   void order_first_copy(bool dirty);
   void seal_locked();
   bool send(Batch& batch);

@@ -82,7 +82,8 @@ class Index {
     const Slot* found = probe(hash, [&](const Slot& slot, std::uint64_t content) {
       if (is_fetch(content)) return false;
       entry = entry_of(content);
-
+      // Otherwise the value's first cache miss would start only once the header's was over.
+      prefetch_for_read(entry->start() + kCacheLineBytes);
       hazard.exchange(entry);
       return slot.load() == content && entry->is(space, key);
     });
