@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kMaxResultBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20;
+/// Enough to make the cost of starting a piece small, and little enough for one slice to encode.
+constexpr std::size_t kGatheredBytes = std::size_t{24} << 10;
 /// About a millisecond of work.
 constexpr std::size_t kMaxCellsAnObject = std::size_t{1} << 20;
 
@@ -37,7 +39,11 @@ class QueryAgent final : public SelectiveAgent {
         may_decline_(may_decline),
         projection_(plain_projection(plan_)),
         evaluator_(plan_),
-        reducer_(make_reducer(plan_)) {}
+        reducer_(make_reducer(plan_)) {
+    if (plan_.layout.shape == Shape::kRowGroups && plan_.layout.chunk_records > 1 && !reducer_) {
+      gathered_ = empty_columns(plan_.output_types());
+    }
+  }
 
   void feed(std::string_view key, std::string_view value) override {
     take_in(key, value, [&] { return evaluator_.reader().feed(key, value); });
@@ -51,12 +57,13 @@ class QueryAgent final : public SelectiveAgent {
   }
 
   std::size_t result_bytes() const override {
-    return bytes_ + (reducer_ ? reducer_->memory_bytes() : 0);
+    return bytes_ + decoded_bytes(gathered_) + (reducer_ ? reducer_->memory_bytes() : 0);
   }
 
   std::string finish() override {
     if (evaluator_.reader().drain()) process_block("");
     if (reducer_) add_rows("", borrow(reducer_->take()));
+    if (!gathered_.empty()) add_rows("", borrow(gathered_));
     return protocol::encode(partial_);
   }
 
@@ -83,7 +90,12 @@ class QueryAgent final : public SelectiveAgent {
 
   void process_block(std::string_view key) {
     if (!evaluator_.filter()) return;
-    reducer_ ? reducer_->add(evaluator_) : add_rows(key, evaluator_.outputs());
+    if (reducer_) return reducer_->add(evaluator_);
+    if (gathered_.empty()) return add_rows(key, evaluator_.outputs());
+    append_all(gathered_, evaluator_.outputs());
+    if (decoded_bytes(gathered_) < kGatheredBytes) return;
+    add_rows("", borrow(gathered_));
+    clear_rows(gathered_);
   }
 
   void add_rows(std::string_view key, Rows rows) {
@@ -105,6 +117,8 @@ class QueryAgent final : public SelectiveAgent {
   std::vector<std::uint32_t> projection_;
   Evaluator evaluator_;
   std::unique_ptr<Reducer> reducer_;
+  /// Rows that wait to share a piece. It has no columns unless the plan allows that.
+  Columns gathered_;
   GroupEncoder encoder_;
   Partial partial_;
   std::size_t bytes_ = 0;

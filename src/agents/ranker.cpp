@@ -24,7 +24,15 @@ class Ranker final : public Reducer {
       for (const std::uint64_t prefix : prefixes) count += prefix <= worst ? 1 : 0;
       return count;
     };
-    if (with_wide_vectors(count_contenders) == 0) return;
+    const std::size_t contenders = with_wide_vectors(count_contenders);
+    if (contenders == 0) return;
+    if (contenders > k_) {
+      // This block alone has k rows that beat any with a larger prefix.
+      std::vector<std::uint64_t> ranked = prefixes_;
+      const auto last = ranked.begin() + static_cast<std::ptrdiff_t>(k_ - 1);
+      std::ranges::nth_element(ranked, last);
+      worst_prefix_ = *last;
+    }
     contenders_.clear();
     for (std::uint32_t row = 0; const std::uint64_t prefix : prefixes_) {
       if (prefix <= worst_prefix_) contenders_.push_back(row);

@@ -17,7 +17,6 @@ constexpr std::size_t kLeastChecksummedBytes = 4096;
 /// A group of very many columns outgrows a chunk, or it would be mostly headers.
 constexpr std::size_t kLeastBytesAColumn = 256;
 constexpr std::size_t kBytesOfAnyColumn = 32;
-constexpr std::size_t kWidestMargin = 4;
 
 [[noreturn]] void throw_malformed() {
   throw InvalidArgument("an object is not a row group with the columns that the query expects");
@@ -186,13 +185,9 @@ EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t
     }
     const bool fits = bytes.size() <= limit;
     if (!fits || count == rows_a_group_) {
-      // Aiming a little low makes a second attempt rare. But a server keeps a group in one piece
-      // only if that is nearly full, so the margin starts small and grows where it proves too
-      // small.
-      if (!fits && has_aimed_) margin_ = std::min(margin_ * 2, kWidestMargin);
-      has_aimed_ = true;
-      rows_a_group_ = std::clamp<std::size_t>(count * (limit - limit * margin_ / 64) / bytes.size(),
-                                              1, kMaxGroupRows);
+      // Aiming a little low makes a second attempt rare.
+      rows_a_group_ =
+          std::clamp<std::size_t>(count * (limit - limit / 16) / bytes.size(), 1, kMaxGroupRows);
     }
     if (fits || count == 1) {
       return {std::move(bytes), count, decoded_bytes(rows, begin, begin + count)};

@@ -79,9 +79,6 @@ class GroupEncoder {
 
  private:
   std::size_t rows_a_group_ = 1024;
-  bool has_aimed_ = false;
-  /// In 64ths of a full group.
-  std::size_t margin_ = 1;
 };
 
 }  // namespace farheap::agents

@@ -70,7 +70,8 @@ bool StoredValue::matches(std::string_view head, std::uint32_t middle_checksum,
 void StoredValue::prefetch(ByteRange range) const {
   for_each_overlap(stretches_, range, [](std::string_view stretch, ByteRange part) {
     const char* const start = stretch.data() + part.offset;
-    for (std::size_t at = 0; at < part.bytes; at += kCacheLineBytes) __builtin_prefetch(start + at);
+    for (std::size_t at = 0; at < part.bytes; at += kCacheLineBytes)
+      __builtin_prefetch(start + at, 0, 2);
     __builtin_prefetch(start + part.bytes - 1);
     __asm__ volatile("");  // GCC drops calls to a function that does nothing but prefetch.
   });

@@ -12,6 +12,7 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kKeysPerCall = 192;
+constexpr std::size_t kFirstKeysPerCall = 32;
 
 class AgentCalls {
  public:
@@ -72,10 +73,17 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
   Space& space = handle.internal();
   AgentCalls calls(space, agent, arguments, on_partial, in_flight);
   std::vector<std::vector<std::string>> remote(space.heap().shard_count());
+  const bool is_large = keys.size() > 4 * kFirstKeysPerCall * remote.size();
+  std::size_t started = 0;
   const auto add_remote = [&](const std::string& key) {
     const protocol::ShardIndex shard = space.heap().shard_of(space.hash(key));
     remote[shard].push_back(key);
-    if (remote[shard].size() == kKeysPerCall) calls.start(shard, std::exchange(remote[shard], {}));
+    // The first requests are small, so that the servers need not wait for all the look-ups.
+    const std::size_t enough =
+        started < in_flight / 2 && is_large ? kFirstKeysPerCall : kKeysPerCall;
+    if (remote[shard].size() < enough) return;
+    calls.start(shard, std::exchange(remote[shard], {}));
+    ++started;
   };
   const std::size_t first_shard = keys.empty() ? 0 : space.heap().shard_of(space.hash(keys[0]));
   const auto start_the_rest = [&] {

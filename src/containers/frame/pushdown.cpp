@@ -15,7 +15,7 @@ namespace {
 /// Fewer objects than this arrive in one round trip anyway.
 constexpr std::uint64_t kLeastParts = 8;
 constexpr std::uint64_t kFirstCallParts = 512;
-constexpr std::uint64_t kMaxCallParts = 8192;
+constexpr std::uint64_t kMaxCallParts = 32768;
 /// A call is split among the shards, and each request has a cost of its own.
 constexpr std::uint64_t kLeastClaimedCallParts = 2048;
 /// A thread is not worth starting for less.

@@ -74,6 +74,9 @@ void expect_batches(const Job& job) {
 
 void scan_share(const Job& job, Pushdown& pushdown, FunctionRef<void(Columns&)> process) {
   const absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
+  agents::Plan plan = job.plan;
+  if (plan.layout.shape == agents::Shape::kRowGroups)
+    plan.layout.chunk_records = agents::kMaxGroupRows;
   BatchMaker batch(job);
   batch.clear();
   const std::uint64_t step = batch_parts(job);
@@ -98,7 +101,7 @@ void scan_share(const Job& job, Pushdown& pushdown, FunctionRef<void(Columns&)> 
         batch.add_object(key, value);
         process_from(full_bytes);
       };
-      parts = pushdown.run(job.plan, std::move(parts), {on_resident, on_piece, on_copy});
+      parts = pushdown.run(plan, std::move(parts), {on_resident, on_piece, on_copy});
       parts.insert(parts.begin(), resident.begin(), resident.end());
     }
     for (std::size_t done = 0; done < parts.size(); done += step) {

@@ -23,7 +23,7 @@ constexpr std::size_t kBytesPerObject = 256;
 // A page ends after this much input, so that the client hears of progress and can fail over.
 constexpr std::uint64_t kPageInputBytes = std::uint64_t{32} << 20;
 /// How many of a call's objects are looked up together, so that their cache misses overlap.
-constexpr std::size_t kLookAhead = 16;
+constexpr std::size_t kLookAhead = 32;
 
 void describe(std::uint64_t hash, const Object& object, agents::StoredValue& value) {
   value.reset(hash, object.checksum());
