@@ -119,6 +119,7 @@ class CreditBook {
   std::list<Waiter> waiters_;
   Instant shrink_at_ = Instant::max();
   Instant thrifty_until_;
+  std::uint64_t refused_at_bytes_ = 0;  // `pool_bytes()` at the last `PoolFull`.
   std::atomic<std::uint64_t> pool_bytes_{0};
 };
 

@@ -17,6 +17,7 @@ using protocol::ServerId;
 using protocol::ShardIndex;
 
 constexpr Duration kSettlingTime = 50ms;
+constexpr Duration kReportingTime = 600ms;
 
 }  // namespace
 
@@ -78,7 +79,11 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
       if (waiter.shard != report.shard || waiter.since > asked || waiter.bytes < report.bytes) {
         continue;
       }
-      waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull;
+      // The leader may not yet have heard of what was freed since it last refused.
+      const bool hasty = pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
+                         asked < waiter.since + kReportingTime;
+      waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull && !hasty;
+      if (waiter.hopeless) refused_at_bytes_ = pool_bytes();
       waiter.refusal = waiter.hopeless ? reply.message
                                        : "a server is full, and the pool did not make room in "
                                          "time; free some objects, or add a server";

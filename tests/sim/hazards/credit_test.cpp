@@ -19,6 +19,11 @@ class Credit : public Hazard {
     return Outcome::kOk;
   }
 
+  void set_quota(std::uint64_t bytes) {
+    sim.coordinators[0]->call("tenant.quota",
+                              fmt::format(R"({{"tenant": "{}", "bytes": {}}})", kTenant, bytes));
+  }
+
   Key next = kKeys;
 };
 
@@ -41,6 +46,20 @@ TEST_F(Credit, AFullPoolStillReadsOverwritesFreesAndRepairs) {
   audit(sim);
 }
 
+TEST_F(Credit, AnOwnerThatHasJustFreedSpaceGivesTheLeaderTimeToHearOfIt) {
+  start({.servers = 4, .shards = 64, .page_bytes = 64 * kKiB});
+  set_quota(4 * kMiB);
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  // This keeps the leader refusing, as late reports would.
+  set_quota(0);
+  std::vector<Change> frees;
+  for (Key key = kKeys; key < next; ++key) frees.push_back({key});
+  ASSERT_EQ(await(owner->write(frees)), Outcome::kOk);
+  world.run_for(300ms);
+  world.after(200ms, [&] { set_quota(4 * kMiB); });
+  EXPECT_EQ(fill(kMiB), Outcome::kOk);
+}
+
 class IdleCredit : public Credit {
  protected:
   /// Eight other heaps, which hold up to 512 KiB of credit each and store nothing.
@@ -61,8 +80,7 @@ TEST_F(IdleCredit, IsRecalledBeforeAnAllocationFails) {
 }
 
 TEST_F(IdleCredit, IsRecalledForATenantsQuota) {
-  sim.coordinators[0]->call("tenant.quota",
-                            fmt::format(R"({{"tenant": "{}", "bytes": {}}})", kTenant, 6 * kMiB));
+  set_quota(6 * kMiB);
   ASSERT_EQ(fill(), Outcome::kPoolFull);
   EXPECT_GT(sim.balance().used_bytes, 6 * kMiB * 85 / 100);
   EXPECT_LE(sim.balance().used_bytes, 6 * kMiB);

@@ -15,6 +15,7 @@ class Rollback : public Hazard {
     sim.restore_etcd(backup);
     sim.start_coordinator(0);
   }
+  std::size_t leader() const { return sim.etcd.claim.starts_with(coordinator_address(0)) ? 0 : 1; }
   void silence(std::size_t server) { sim.network.block(server_address(server), "*"); }
 
   void expect_to_wait_until_healed() {
@@ -94,7 +95,7 @@ TEST_F(Rollback, NeedsNoSilentServerOnceEveryRecordIsBack) {
 
 TEST_F(Rollback, ToTheClaimOfAPausedLeaderDoesNotLetItUndoItsSuccessor) {
   start({.servers = 5, .coordinators = 2, .shards = 1});
-  const std::size_t first = sim.etcd.claim.starts_with(coordinator_address(0)) ? 0 : 1;
+  const std::size_t first = leader();
   const auto resume = sim.coordinators[first]->pause();
   world.run_for(100ms);
   backup = sim.etcd;
@@ -112,7 +113,8 @@ TEST_F(Rollback, ToTheClaimOfAPausedLeaderDoesNotLetItUndoItsSuccessor) {
 }
 
 TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
-  start({.servers = 7, .shards = 1});
+  start({.servers = 7, .coordinators = 2, .shards = 1});
+  const std::size_t first = leader();
   backup = sim.etcd;
   const protocol::Epoch before = owner->record().epoch;
   // The witnesses get the roll, and the order to move the shard then reaches no server.
@@ -123,20 +125,21 @@ TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
     };
     if (std::ranges::count_if(sim.servers, knows) < 4) return;
     for (std::size_t server = 0; server < sim.servers.size(); ++server) {
-      sim.network.block(coordinator_address(0), server_address(server));
+      sim.network.block(coordinator_address(first), server_address(server));
     }
   });
   sim.drain(holder(0, 1), true);
   ASSERT_TRUE(eventually([&] { return owner->record().epoch > before; }));
   sim.network.after_each_frame({});
-  sim.network.reset_streams(coordinator_address(0));
+  sim.coordinators[first]->pause();
   sim.restore_etcd(backup);
-  sim.start_coordinator(0);
   const protocol::Epoch lost = owner->record().epoch;
   ASSERT_LT(sim.record().epoch, lost);
-  heal();
+  ASSERT_TRUE(eventually([&] { return sim.record().epoch > lost; }));
   put(0);
-  EXPECT_GT(sim.record().epoch, lost);
+  EXPECT_EQ(owner->record(), sim.record());
+  heal();
+  sim.start_coordinator(first);
   audit(sim);
 }
 
