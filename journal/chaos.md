@@ -24,8 +24,12 @@ rule catches an attach that does not level the copies.
 
 **Other containers are made to look like registers.** A queue or list holds a chain whose elements
 name their predecessors, and its value is the last one. A dataframe's rows hold steps that add up to
-the last append's token only if every row counts once. So one model of about 150 lines judges eight
-kinds of container.
+the last append's token only if every row counts once. A sorted sequence's elements never change, and their
+order spells the token. So one model of about 170 lines judges every kind of container.
+
+**A write may end in doubt.** A batch that throws does not say how far it got, and a sort may throw
+from its last flush. Such a version stays a candidate until a read settles it. Treating these as
+failed, as other writes are, would accuse a correct store.
 
 | Option | Why not |
 |---|---|
@@ -53,6 +57,18 @@ once. While one copy lags, a single `make` holds back every later write, which i
 keeps pointers from dangling. So almost nothing was ever on one copy only, and there was nothing to
 level. Now each owner draws its own mix, a third of them use the map alone, and a full read comes
 before and after the failover. The "now" column is with `--only map`.
+
+Over 20 episodes of each bug, 59 of the 60 reported a wrong answer, and 23 of 24 when all three ran on
+two cores. The test used to ask for one episode in ten, which a checker that caught one in four would
+pass 94% of the time. It now asks for two in five. That checker passes 37% of the time for each bug,
+and one that catches 95% fails once in 30,000.
+
+The workloads for moves and sorts were tried against a build whose headers skipped the mark before a
+move, and the arming of a sort's undo copy. In 30 s of `crash-loop` each, `fields` reported 18 dangling
+pointers, `piles` 244, and `orders` 226 torn sequences. `sizes`, `swings` and the batch calls have not
+been tried against a planted bug. `etcd-goes-back` was run for 150 s on the pool of version 0.1.0, and
+did not find that version's known wrong answer, which needs a narrower coincidence. The simulator's
+rollback tests are the evidence that it is closed.
 
 One test was wrong in a way that made it pass. The corruption test skipped large mappings, so it
 damaged receive buffers and never the store. Its twin, which corrupts both copies and expects
@@ -89,9 +105,8 @@ Clean runs are evidence, not proof. Reading the runtime later found gaps in its 
 of runs had not hit (commits 8af56b0 and eceb3ee). Most need a crash inside one barrier, and a run
 has a crash every few seconds, not thousands a second. It also misses these outright:
 
-- Pointers stored in a `Vector` or a `Queue`. Only maps and nodes hold pointers here.
 - A save that no call reveals. Background eviction counts only where a later `is_local()` asks.
-- `size()` of a map, which no call checks.
 - A pop that a crash undoes although it was flushed: a chain is judged by its back and its links.
 - Time bounds during overlapping faults, which are not promised.
-- etcd restored from an old backup, and corruption. The fault tests force those, but chaos does not.
+- Corruption. The fault tests force it, but chaos does not.
+- A `PoolFull` that comes too soon in a pool that is meant to be full, and any leak.
