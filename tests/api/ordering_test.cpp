@@ -75,6 +75,50 @@ TEST(WriteBackRoom, NoSaverCanTakeAnothersShare) {
   EXPECT_FALSE(room.admits(Saver::kBarrier));
 }
 
+TEST_F(OrderingTest, ObjectsThatManyThreadsMakeAreSavedBeforeWhatRefersToThem) {
+  constexpr unsigned kThreads = 4;
+  using Latest = HashMap<unsigned, Ptr<std::uint64_t>>;
+  for (int round = 0; round < 4; ++round) {
+    Heap owner = Heap::open("test", {.take_over = true});
+    auto latest = owner.root<Latest>("latest");
+    for (const auto& [thread, pointer] : latest) ASSERT_EQ(pointer.load(), thread);
+    std::atomic<int> saves{0};
+    std::jthread usurper([&] {
+      wait_until([&] { return saves > 200; });
+      Heap::open("test", {.take_over = true}).close();
+    });
+    on_threads(kThreads, [&](unsigned thread) {
+      try {
+        for (Dice dice(thread);; ++saves) {
+          const std::uint64_t value = thread;
+          ObjectId id;
+          for (auto i = dice.below(40) + 1; i != 0; --i) id = owner.make<std::uint64_t>(value).id();
+          latest.put(thread, Ptr<std::uint64_t>(id));
+          latest.ref(thread).evict();
+        }
+      } catch (const Fenced&) {  // NOLINT(bugprone-empty-catch)
+      }
+    });
+  }
+}
+
+TEST_F(OrderingTest, AFirstCopyFollowsOneThatAnotherThreadHasStaged) {
+  const ObjectSpace space = space_of(heap());
+  constexpr int kKeys = 300;
+  std::atomic<int> turn{0};
+  on_threads(2, [&](unsigned thread) {
+    for (int key = 0; key < kKeys; ++key) {
+      wait_until([&] { return turn % 2 == static_cast<int>(thread); });
+      space.put_first(std::to_string(key), thread == 0 ? "old" : "new");
+      ++turn;
+    }
+  });
+  close_heap();
+  for (int key = 0; key < kKeys; ++key) {
+    ASSERT_EQ(space_of(heap()).read(std::to_string(key)).bytes(), "new");
+  }
+}
+
 TEST_F(OrderingTest, AFlushCoversAnErasureThatALaterWriteCancels) {
   const ObjectSpace space = space_of(heap());
   space.put("key", "old");

@@ -75,32 +75,23 @@ void Barrier::run_rounds() {
   }
 }
 
-// Returns the erasures that this barrier covers. One that another thread makes meanwhile may follow
-// a change, such as a pop, that its container will not write until the next barrier.
-std::vector<Barrier::Object> Barrier::run_attachments() {
-  std::ptrdiff_t earlier = 0;
-  {
-    const std::lock_guard lock(lock_);
-    earlier = std::ssize(held_);
-  }
+// This barrier covers the erasures that came before, and those that its attachments make. One that
+// another thread makes meanwhile may follow a change, such as a pop, that its container will not
+// write until the next barrier.
+void Barrier::run_attachments() {
+  covered_count_ += held_.take(covered_);
   own_pins_ = &Scheduler::pins();
   const absl::Cleanup disown = [this] { own_pins_ = nullptr; };
   for (Space* space : heap_.spaces()) {
     const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
     if (attachment) attachment->before_flush();
   }
-  const std::lock_guard lock(lock_);
-  std::vector<Object> covered = std::exchange(held_, {});
-  const auto later = std::partition(covered.begin() + earlier, covered.end(),
-                                    [](const Object& object) { return object.by_barrier; });
-  held_.assign(std::make_move_iterator(later), std::make_move_iterator(covered.end()));
-  covered.erase(later, covered.end());
-  return covered;
 }
 
 void Barrier::run_round() {
-  std::vector<Object> erasures = run_attachments();
-  const absl::Cleanup uncount = [this, count = erasures.size()] { held_count_ -= count; };
+  run_attachments();
+  std::vector<Object> erasures = std::exchange(covered_, {});
+  const absl::Cleanup uncount = [this] { held_.forget(std::exchange(covered_count_, 0)); };
   pause_point("flush.started");
   save_dirty();
   pause_point("flush.queued");
@@ -202,11 +193,24 @@ void Barrier::save_some_moved(std::vector<Object>& later) {
   }
 }
 
+// Starts the cache misses of the first few: all their slots, and then all their entries.
+void Barrier::warm(std::span<const Object> objects) const {
+  const Index& index = heap_.engine().store().index;
+  objects = objects.first(std::min(objects.size(), kEntriesPerCopy));
+  for (const Object& object : objects) index.prefetch_change(object.space->hash(object.key));
+  for (const Object& object : objects) {
+    const std::uint64_t content = index.peek(object.space->hash(object.key));
+    if (content != 0 && !Index::is_fetch(content))
+      prefetch_for_write(&index.entry_of(content)->state);
+  }
+}
+
 void Barrier::save_listed(std::vector<Object> objects, std::uint32_t wanted_state) {
   while (!objects.empty()) {
     std::vector<Object> busy;
     for (std::size_t i = 0; i < objects.size(); ++i) {
       if (i % kEntriesPerTurn == kEntriesPerTurn - 1) yield();
+      if (i % kEntriesPerCopy == 0) warm(std::span(objects).subspan(i));
       wait_for([&] { return heap_.outbox().has_room(Saver::kBarrier); });
       if (!try_save_listed(objects[i], wanted_state)) busy.push_back(std::move(objects[i]));
     }
@@ -264,17 +268,19 @@ void Barrier::pace_moves(Space& space) {
 }
 
 std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable& pins) {
-  const std::uint32_t serial = ++next_serial_;
-  Object erasure{&space, std::string(key), serial, &pins == own_pins_};
+  const std::uint32_t thread = pins.thread().thread_number();
+  const std::uint32_t serial = held_.next_serial(thread);
+  if (&pins == own_pins_) {
+    covered_.push_back({&space, std::string(key), serial});
+    space.mark_unsaved();
+    return serial;
+  }
   // An open write may be the one that unlinks this object.
-  pins.after_writes([this, alive = pins.write_pins() > 1 ? heap_.shared_from_this() : nullptr,
-                     object = std::move(erasure)]() mutable {
-    Space& erased_from = *object.space;
-    {
-      const std::lock_guard lock(lock_);
-      held_.push_back(std::move(object));
-      ++held_count_;
-    }
+  pins.after_writes([this, thread,
+                     alive = pins.write_pins() > 1 ? heap_.shared_from_this() : nullptr,
+                     erasure = Object{&space, std::string(key), serial}]() mutable {
+    Space& erased_from = *erasure.space;
+    held_.add(std::move(erasure), thread);
     erased_from.mark_unsaved();
     heap_.engine().background().keep_awake(heap_);
   });
@@ -286,14 +292,16 @@ std::size_t Barrier::most_listed() const {
 }
 
 void Barrier::pace_erasures(Space& space) {
-  if (held_count_ < 2 * most_listed() || Scheduler::pins().write_pins() != 0) return;
+  if (held_.count() < 2 * most_listed() || Scheduler::pins().write_pins() != 0) return;
   const PacedTime paced(space);
-  const auto eased = [&] { return held_count_ < 2 * most_listed() || heap_.outbox().has_failed(); };
+  const auto eased = [&] {
+    return held_.count() < 2 * most_listed() || heap_.outbox().has_failed();
+  };
   wait({.ready = eased, .deadline = Clock::now() + kLongestPace});
 }
 
 bool Barrier::tick(Instant now) {
-  const std::size_t held = held_count_;
+  const std::size_t held = held_.count();
   if (held == 0 || running_ || heap_.outbox().has_failed()) {
     held_since_ = Instant::max();
     return running_;

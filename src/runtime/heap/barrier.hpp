@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "runtime/heap/held_erasures.hpp"
 #include "runtime/memory/pin_table.hpp"
 
 namespace farheap::runtime {
@@ -48,12 +49,7 @@ class Barrier {
   bool is_running() const { return running_; }
 
  private:
-  struct Object {
-    Space* space;
-    std::string key;
-    std::uint32_t serial = 0;
-    bool by_barrier = false;
-  };
+  using Object = ListedObject;
   struct Round {
     std::atomic<bool> done{false};
     std::exception_ptr error;
@@ -63,11 +59,12 @@ class Barrier {
   std::size_t most_listed() const;
   void run_rounds();
   void run_round();
-  std::vector<Object> run_attachments();
+  void run_attachments();
   void save_dirty();
   bool save_some(std::vector<Entry*>& entries, std::vector<Object>& later);
   std::size_t save_few(std::span<Entry*> entries, std::vector<Object>& later);
   void save_some_moved(std::vector<Object>& later);
+  void warm(std::span<const Object> objects) const;
   void save_listed(std::vector<Object> objects, std::uint32_t wanted_state);
   bool try_save_listed(const Object& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);
@@ -81,14 +78,16 @@ class Barrier {
   std::atomic<const PinTable*> own_pins_{nullptr};
   std::atomic<bool> waiting_for_guard_{false};
 
-  alignas(kCacheLineBytes) std::atomic<std::uint32_t> next_serial_{0};
-  std::atomic<std::size_t> held_count_{0};
-  std::atomic<std::size_t> moved_count_{0};
+  HeldErasures held_;
+  /// The barrier's own: the erasures that it covers, and what they count for in `held_`.
+  std::vector<Object> covered_;
+  std::size_t covered_count_ = 0;
+
+  alignas(kCacheLineBytes) std::atomic<std::size_t> moved_count_{0};
   Instant held_since_ = Instant::max();
   SpinLock lock_;
   std::shared_ptr<Round> next_round_;
   std::vector<Object> moved_;
-  std::vector<Object> held_;
 };
 
 }  // namespace farheap::runtime

@@ -51,6 +51,47 @@ void Outbox::append(std::span<const Copy> copies, Saver saver, Order order, bool
   }
 }
 
+void Outbox::append_first(const Copy& copy, std::uint32_t thread_number) {
+  const Entry& entry = *copy.entry;
+  FirstStage& stage = stages_[thread_number % stages_.size()];
+  // Any other copy must keep its place among earlier ones.
+  const bool fits = !entry.has(State::kDirty | State::kAbsent) && is_saved(entry.ticket) &&
+                    entry.bytes() <= FirstStage::kMostObjectBytes;
+  if (fits && try_stage(copy, stage)) return;
+  const std::lock_guard lock(lock_);
+  if (staging_ != nullptr) {
+    // A copy of this entry may still be in another thread's stage.
+    for (FirstStage& each :
+         entry.ticket == open_ticket() ? std::span<FirstStage>(stages_) : std::span(&stage, 1)) {
+      const std::lock_guard stage_lock(each.lock);
+      empty_stage(each);
+    }
+  }
+  append_locked(copy, Saver::kCaller, Order::kFirst);
+  if (fits && staging_ == nullptr && entry.ticket == open_ticket()) staging_ = copy.source;
+}
+
+bool Outbox::try_stage(const Copy& copy, FirstStage& stage) {
+  const std::lock_guard lock(stage.lock);
+  if (staging_ != copy.source || stage.is_full()) return false;
+  Entry& entry = *copy.entry;
+  stage.add({protocol::shard_of(copy.hash, shard_count_), copy.checksum,
+             static_cast<std::uint32_t>(entry.key().size()),
+             static_cast<std::uint32_t>(entry.value_bytes()), charged_bytes(entry)},
+            entry.key(), entry.value());
+  entry.ticket.store(open_ticket(), std::memory_order_relaxed);
+  entry.state.fetch_and(~State::kCharged);
+  return true;
+}
+
+void Outbox::empty_stage(FirstStage& stage) {
+  Source& source = *staging_;
+  const std::size_t bytes_before = open_.first.bytes();
+  add_unshared<std::uint64_t>(source.copies, stage.move_to(open_.first, source.container));
+  open_.counted[static_cast<std::size_t>(Saver::kCaller)] +=
+      static_cast<std::int64_t>(open_.first.bytes() - bytes_before);
+}
+
 void Outbox::append_locked(const Copy& copy, Saver saver, Order order) {
   Entry& entry = *copy.entry;
   Source& source = *copy.source;
@@ -68,9 +109,8 @@ void Outbox::append_locked(const Copy& copy, Saver saver, Order order) {
   if ((state & State::kAbsent) != 0) {
     part.erase(shard, source.container, entry.key());
   } else {
-    const bool charged = (state & State::kCharged) != 0;
     part.put(shard, source.container, entry.key(), entry.value(), copy.checksum,
-             charged ? protocol::footprint(entry.key().size(), entry.value_bytes()) : 0);
+             charged_bytes(entry));
   }
   open_.counted[static_cast<std::size_t>(saver)] +=
       static_cast<std::int64_t>(part.bytes() - bytes_before);
@@ -103,6 +143,12 @@ Ticket Outbox::seal() {
 }
 
 void Outbox::seal_locked() {
+  if (staging_ != nullptr) {
+    for (FirstStage& stage : stages_) stage.lock.lock();
+    for (FirstStage& stage : stages_) empty_stage(stage);
+    staging_ = nullptr;
+    for (FirstStage& stage : stages_) stage.lock.unlock();
+  }
   Batch& batch = sealed_.emplace_back(Batch{std::move(open_.first), std::move(open_.ordinary)});
   batch.first_waits = std::exchange(open_.first_waits, false);
   batch.counted = std::exchange(open_.counted, {});

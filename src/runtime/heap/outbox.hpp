@@ -3,9 +3,11 @@
 // An entry remembers the ticket of the last batch that carried it, and tickets are saved in order.
 // So an acknowledgement touches no entry, and one comparison says whether an entry may be dropped.
 // Each batch has a first part, and no ordinary part is sent until every earlier first part is
-// saved.
+// saved. Small copies for a first part may wait in their thread's stage, but they belong to the
+// open batch: it is not sealed without them.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <exception>
@@ -15,8 +17,15 @@
 #include "client/heap_session.hpp"
 #include "client/write_batch.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/heap/first_stage.hpp"
 
 namespace farheap::runtime {
+
+/// The credit that has been spent on an entry, and not yet named in a batch.
+inline std::uint64_t charged_bytes(const Entry& entry) {
+  return entry.has(State::kCharged) ? protocol::footprint(entry.key().size(), entry.value_bytes())
+                                    : 0;
+}
 
 class Outbox {
  public:
@@ -47,6 +56,8 @@ class Outbox {
   bool has_room(Saver saver) const;
   /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
   void append(std::span<const Copy> copies, Saver saver, Order order, bool only_if_dirty);
+  /// The same for one entry of a first part that its caller saves. It seldom takes the main lock.
+  void append_first(const Copy& copy, std::uint32_t thread_number);
   /// Sends everything so far, and returns the ticket that covers it.
   Ticket seal();
 
@@ -81,6 +92,9 @@ class Outbox {
   client::WriteBatch& part_for(Order order) {
     return order == Order::kFirst ? open_.first : open_.ordinary;
   }
+  bool try_stage(const Copy& copy, FirstStage& stage);
+  /// Needs both locks.
+  void empty_stage(FirstStage& stage);
   void order_first_copy(bool dirty);
   void seal_locked();
   bool send(Batch& batch);
@@ -96,6 +110,10 @@ class Outbox {
   std::atomic<Ticket> open_ticket_{1};
   std::atomic<bool> failed_{false};
   std::exception_ptr failure_;
+  /// The container that may use the stages, because the open batch already orders a first copy of
+  /// its. It is set under the main lock, and cleared under that and every stage's.
+  std::atomic<Source*> staging_{nullptr};
+  std::array<FirstStage, 16> stages_;
 
   alignas(kCacheLineBytes) SpinLock lock_;
   Batch open_;

@@ -13,11 +13,6 @@
 namespace farheap::runtime {
 namespace {
 
-std::uint64_t charged_bytes(const Entry& entry) {
-  return entry.has(State::kCharged) ? protocol::footprint(entry.key().size(), entry.value_bytes())
-                                    : 0;
-}
-
 void check_no_reader(const PinTable& pins, const Entry& entry) {
   if (pins.is_reading(entry)) {
     throw UsageError(
@@ -226,7 +221,8 @@ void Space::save_first(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
   const bool unsaved = pin.changed_ || entry.has(State::kDirty) || !is_saved(entry.ticket);
   if (temporary_ || !unsaved || entry.has(State::kHeld)) return;
-  save(entry, hash(entry.key()), Saver::kCaller, Outbox::Order::kFirst, false);
+  heap_.outbox().append_first({{&entry, hash(entry.key())}, source_},
+                              pin.table_->thread().thread_number());
   pin.changed_ = false;
   mark_unsaved();
 }
