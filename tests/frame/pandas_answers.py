@@ -1,8 +1,8 @@
 """Answers the questions of pandas_test.cpp with pandas, as one CSV file each.
 
-Usage: pandas_answers.py FOLDER [TRIPS.csv]
+Usage: pandas_answers.py FOLDER TRIPS.csv|plain|odd
 
-With no file of trips it makes one up, as FOLDER/trips.csv.
+With a word in place of a file of trips it makes one up, as FOLDER/trips.csv.
 """
 
 import sys
@@ -38,6 +38,32 @@ def make_trips(rows: int) -> Any:
             "congestion_surcharge": with_nulls(random.choice([0, 2.5], rows), "float64"),
         }
     )
+
+
+def make_odd(trips: Any) -> Any:
+    """The same columns, with extremes, long runs of nulls, and texts that are nearly alike."""
+    random = np.random.default_rng(8)
+    rows = len(trips)
+
+    def among(values: list[Any], dtype: str) -> Any:
+        return pd.Series([values[i] for i in random.integers(0, len(values), rows)], dtype=dtype)
+
+    long = "p" * 300
+    texts = [None, " ", "N", "N ", "n", "é", "語", long, long + "a", long + "é", long[1:], "\n", ","]
+    edges = ["1900-02-28 23:59:59", "1969-12-31 23:59:59", "2000-02-29", "2150-01-01"]
+    pickup = pd.Series(random.choice(pd.to_datetime(edges), rows))
+    pickup += pd.to_timedelta(random.integers(-2, 3, rows) * 500_001, "us")
+    odd = trips.assign(
+        vendor_id=among([-(2**40), -1, 0, 8191, 8192, 2**40], "int64"),
+        pickup_datetime=pickup,
+        dropoff_datetime=pickup + pd.to_timedelta(random.integers(-1, 2, rows), "s"),
+        passenger_count=trips.passenger_count.mask(trips.index < rows // 2) - 3,
+        trip_distance=among([None, 0.0, -0.0, 5e-324, 1e-7, 0.1, 700.0, 1e300], "float64"),
+        store_and_fwd_flag=among(texts, "object"),
+        fare_amount=among([-1e15, -0.5, -0.0, 0.0, 20.0, 20.000000000000004, 2.0**52], "float64"),
+        congestion_surcharge=among([None] * 999 + [2.0**-20], "float64"),
+    )
+    return odd.assign(dropoff_location_id=np.where(odd.index % 2, 7, odd.dropoff_location_id))
 
 
 def summarise(trips: Any, keys: list[str], value: str) -> Any:
@@ -90,9 +116,11 @@ def answer(trips: Any) -> dict[str, Any]:
 
 def main() -> None:
     folder = Path(sys.argv[1])
-    source = Path(sys.argv[2]) if len(sys.argv) > 2 else folder / "trips.csv"
-    if len(sys.argv) == 2:
-        make_trips(20_000).to_csv(source, index=False)
+    source = Path(sys.argv[2])
+    if not source.suffix:
+        made = make_trips(20_000)
+        source = folder / "trips.csv"
+        (make_odd(made) if sys.argv[2] == "odd" else made).to_csv(source, index=False)
     trips = pd.read_csv(source, parse_dates=TIMES, float_precision="round_trip")
     with np.errstate(invalid="ignore"):
         for name, table in answer(trips).items():

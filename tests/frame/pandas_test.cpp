@@ -43,14 +43,13 @@ DataFrame summary(const FrameView& trips, const std::vector<std::string>& keys, 
 
 class PandasTest : public SmallHeapTest {
  protected:
-  /// With no file, the script makes one up.
+  /// The script makes up the trips if `file` is "plain" or "odd".
   void compare_on(const fs::path& file) {
     const std::string command = std::string(FARHEAP_PYTHON " '" FARHEAP_PANDAS_SCRIPT "' '") +
-                                pool().folder().string() + "'" +
-                                (file.empty() ? "" : " '" + file.string() + "'");
+                                pool().folder().string() + "' '" + file.string() + "'";
     ASSERT_EQ(std::system(command.c_str()), 0) << command;
     auto frame = heap().root<DataFrame>("trips");
-    read_csv(frame, file.empty() ? pool().folder() / "trips.csv" : file);
+    read_csv(frame, file.has_extension() ? file : pool().folder() / "trips.csv");
     compare(frame.with_options({Placement::kLocal}));
     close_heap();
     compare(heap().root<DataFrame>("trips").with_options({Placement::kServers}));
@@ -102,7 +101,9 @@ class PandasTest : public SmallHeapTest {
   }
 };
 
-TEST_F(PandasTest, AgreesOnGeneratedTrips) { compare_on({}); }
+TEST_F(PandasTest, AgreesOnGeneratedTrips) { compare_on("plain"); }
+
+TEST_F(PandasTest, AgreesOnOddValues) { compare_on("odd"); }
 
 TEST_F(PandasTest, AgreesOnRealTrips) {
   if (outside_data().empty()) GTEST_SKIP() << "FARHEAP_TEST_DATA is not set";
