@@ -1,5 +1,6 @@
 #include "agents/kernels.hpp"
 
+#include <bit>
 #include <chrono>
 #include <cmath>
 #include <functional>
@@ -71,22 +72,44 @@ Int floor_modulo(Int x, Int y) {
   return rest != 0 && (rest < 0) != (y < 0) ? rest + y : rest;
 }
 
-/// Vectors have no integer division. Floating point comes within two, and the rest shows by what.
-/// The quotient must be under 2^50.
 template <Int kUnit>
 Int floor_divide(Int x) {
-  const auto near = static_cast<Int>(static_cast<double>(x) * (1.0 / kUnit));
-  const auto rest = static_cast<Int>(static_cast<Bits>(x) - static_cast<Bits>(near) * kUnit);
-  return near + (rest >= kUnit ? 1 : 0) - (rest < 0 ? 1 : 0) - (rest < -kUnit ? 1 : 0);
+  return x / kUnit - (x % kUnit < 0 ? 1 : 0);
 }
 
+/// Adding this to a double leaves the nearest integer in its low bits.
+constexpr double kRounding = 0x1.8p52;
+
+/// Exact for a whole `x` under 2^49.
+template <Int kUnit>
+double floor_divide_real(double x) {
+  return ((x + 0.5) * (1.0 / kUnit) - 0.5 + kRounding) - kRounding;
+}
+
+/// Vectors have no integer division, so times within 2,000 years of 1970 go by floating point.
 template <Int kUnit, Int kCycle, Int kStart = 0>
 void clock_part(Column& out, const Column& a) {
-  const auto part = [](Int x) {
+  static constexpr Bits kWholeWeeks = (Bits{1} << 56) / (7 * kDay) * (7 * kDay);
+  static constexpr int kSpareBits = 8;
+  static_assert(kUnit % (1 << kSpareBits) == 0);
+  const Bits bits_used = with_wide_vectors([times = std::span(a.ints)] {
+    Bits all = 0;
+    for (const Int time : times) all |= static_cast<Bits>(time) + kWholeWeeks;
+    return all;
+  });
+  const auto near_part = [](Bits x) {
+    constexpr auto kZero = std::bit_cast<Bits>(kRounding);
+    const double time =
+        std::bit_cast<double>(kZero + ((x + kWholeWeeks) >> kSpareBits)) - kRounding;
+    const double units = floor_divide_real<(kUnit >> kSpareBits)>(time) + kStart;
+    return std::bit_cast<Bits>(units - floor_divide_real<kCycle>(units) * kCycle + kRounding) -
+           kZero;
+  };
+  const auto any_part = [](Int x) {
     const Int units = floor_divide<kUnit>(x) + kStart;
     return units - floor_divide<kCycle>(units) * kCycle;
   };
-  map(out.ints, part, a.ints);
+  bits_used >> 57 == 0 ? map(out.ints, near_part, a.ints) : map(out.ints, any_part, a.ints);
 }
 
 template <class Part>

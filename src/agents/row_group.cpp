@@ -5,6 +5,7 @@
 #include "base/crc32c.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/object_space.hpp"
+#include "protocol/object.hpp"
 
 namespace farheap::agents {
 namespace {
@@ -22,24 +23,33 @@ constexpr std::size_t kBytesOfAnyColumn = 32;
   throw InvalidArgument("an object is not a row group with the columns that the query expects");
 }
 
-/// Entry `index - 1` of a list of ends or of checksums, before whose first comes a zero.
-std::uint32_t entry_before(std::string_view list, std::size_t index) {
-  return index == 0 ? 0 : protocol::load<std::uint32_t>(list.data() + (index - 1) * kEndBytes);
+std::uint32_t entry_at(std::string_view list, std::size_t index) {
+  return protocol::load<std::uint32_t>(list.data() + index * kEndBytes);
 }
 
-/// Appends the running checksum of the columns' bytes, as it stands at the end of each.
+/// Where a column starts, which for the one after the last is where they all end.
+std::uint32_t start_of(std::string_view ends, std::size_t column) {
+  return column == 0 ? 0 : entry_at(ends, column - 1);
+}
+
+/// Not a CRC, which takes three times as long on a processor with no wide carry-less multiply.
+std::uint32_t column_checksum(std::string_view bytes) {
+  return static_cast<std::uint32_t>(protocol::key_hash(0, bytes));
+}
+
+/// A checksum for each column, and then the CRC of them all, from which the object's follows.
 void append_checksums(std::string& group, std::size_t columns) {
-  const std::size_t body = kFixedBytes + columns * kEndBytes;
-  const std::size_t checksums = group.size();
-  group.resize(checksums + columns * kEndBytes);
-  const std::string_view bytes = group;
-  const std::string_view ends = bytes.substr(kFixedBytes);
-  std::uint32_t checksum = 0;
+  const std::size_t head_bytes = kFixedBytes + columns * kEndBytes;
+  const std::size_t body_bytes = group.size() - head_bytes;
+  group.resize(group.size() + (columns + 1) * kEndBytes);
+  const std::string_view ends = std::string_view(group).substr(kFixedBytes);
+  const std::string_view body = std::string_view(group).substr(head_bytes, body_bytes);
+  char* at = &group[head_bytes + body_bytes];
   for (std::size_t i = 0; i < columns; ++i) {
-    const std::uint32_t begin = entry_before(ends, i);
-    checksum = crc32c(bytes.substr(body + begin, entry_before(ends, i + 1) - begin), checksum);
-    protocol::store(&group[checksums + i * kEndBytes], checksum);
+    const std::uint32_t start = start_of(ends, i);
+    at = protocol::store(at, column_checksum(body.substr(start, entry_at(ends, i) - start)));
   }
+  protocol::store(at, crc32c(body));
 }
 
 /// The fixed fields and the list of ends, or nothing if the value is too short for them.
@@ -84,10 +94,10 @@ RowGroup::RowGroup(StoredValue& value) {
   if (const std::string_view head = unverified_head(value); !head.empty()) {
     const std::string_view ends = head.substr(kFixedBytes);
     const std::size_t columns = ends.size() / kEndBytes;
-    body_.bytes = entry_before(ends, columns);
-    if (head.size() + body_.bytes + ends.size() == value.size()) {
-      checksums_ = value.unverified({value.size() - ends.size(), ends.size()});
-      if (value.matches(head, entry_before(checksums_, columns), checksums_)) {
+    body_.bytes = start_of(ends, columns);
+    if (head.size() + body_.bytes + ends.size() + kEndBytes == value.size()) {
+      checksums_ = value.unverified({head.size() + body_.bytes, ends.size() + kEndBytes});
+      if (value.matches(head, entry_at(checksums_, columns), checksums_)) {
         parse_head(head);
         stored_ = &value;
         return;
@@ -109,15 +119,13 @@ void RowGroup::parse_head(std::string_view bytes) {
 
 std::string_view RowGroup::column_bytes(std::size_t column) const {
   if (column >= columns()) throw_malformed();
-  const std::uint32_t begin = entry_before(ends_, column);
-  const std::uint32_t end = entry_before(ends_, column + 1);
+  const std::uint32_t begin = start_of(ends_, column);
+  const std::uint32_t end = entry_at(ends_, column);
   if (begin > end || end > body_.bytes) throw_malformed();
   const ByteRange range{body_.offset + begin, end - begin};
   if (stored_ == nullptr) return bytes_.substr(range.offset, range.bytes);
   const std::string_view bytes = stored_->unverified(range);
-  if (crc32c(bytes, entry_before(checksums_, column)) == entry_before(checksums_, column + 1)) {
-    return bytes;
-  }
+  if (column_checksum(bytes) == entry_at(checksums_, column)) return bytes;
   return stored_->whole().substr(range.offset, range.bytes);
 }
 
@@ -157,10 +165,10 @@ void prefetch_columns(StoredValue& group, Indices columns) {
   const std::string_view ends = head.substr(kFixedBytes);
   for (const std::size_t column : columns) {
     if (column >= ends.size() / kEndBytes) continue;
-    const std::uint32_t begin = entry_before(ends, column);
-    group.prefetch({head.size() + begin, entry_before(ends, column + 1) - begin});
+    const std::uint32_t begin = start_of(ends, column);
+    group.prefetch({head.size() + begin, entry_at(ends, column) - begin});
   }
-  group.prefetch({group.size() - ends.size(), ends.size()});
+  group.prefetch({group.size() - ends.size() - kEndBytes, ends.size() + kEndBytes});
 }
 
 void set_first_row(std::string& group, std::uint64_t first_row) {

@@ -116,7 +116,10 @@ TEST(ExprTest, ClockPartsAreExactAtEveryBoundary) {
   Table rows;
   Row expected;
   for (int i = 0; i < 20'000; ++i) {
-    const auto minutes = static_cast<std::int64_t>(dice.scaled(37)) * (dice.one_in(2) ? 1 : -1);
+    // Times within 2,000 years of 1970 have a path of their own, if a whole group keeps to them.
+    const std::uint64_t size =
+        i < 15'000 ? dice.below(1U << 30) >> dice.below(30) : dice.scaled(37);
+    const auto minutes = static_cast<std::int64_t>(size) * (dice.one_in(2) ? 1 : -1);
     const chrono::minutes whole(dice.one_in(2) ? minutes : minutes / 1440 * 1440);
     const Timestamp time(whole + chrono::microseconds(static_cast<int>(dice.below(3)) - 1));
     const chrono::sys_days day = chrono::floor<chrono::days>(time);

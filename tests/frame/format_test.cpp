@@ -110,7 +110,7 @@ TEST_F(StoredGroupTest, AnotherObjectsBytesNeverPass) {
 // Otherwise the client would mend a sound copy, and ask again, until its deadline.
 TEST_F(StoredGroupTest, AWrongColumnChecksumInASoundObjectIsNoCorruption) {
   std::string odd = sound;
-  ++odd[odd.size() - (sample_schema().size() - kPrice) * sizeof(std::uint32_t)];
+  ++odd[odd.size() - (sample_schema().size() + 1 - kPrice) * sizeof(std::uint32_t)];
   const std::optional<std::string> right = sum(sound);
   checksum = protocol::object_checksum(kHash, odd);
   EXPECT_EQ(sum(odd), right);

@@ -163,6 +163,24 @@ TEST_F(RemoteTest, UsesAgentsByItselfOnlyWhereTheyMoveLess) {
   EXPECT_GT(chunks_fetched([&] { view.filter(col("n") != 0).for_each_batch([](auto&) {}); }), 500);
 }
 
+TEST_F(RemoteTest, MovesOnlyTheColumnsThatItReadsWhenAQueryReducesNothing) {
+  const Table rows = sample_table(11, 0, 150'000);
+  heap().root<DataFrame>("frame").append(batch_of(sample_schema(), rows));
+  const auto received = [&](Placement placement) {
+    close_heap();
+    const auto frame = heap().root<DataFrame>("frame");
+    const std::uint64_t before = heap().stats().bytes_received;
+    const Batch groups =
+        frame.with_options({placement, 2, std::size_t{4} << 20})
+            .with_column("row", row_number())
+            .group_by({"row"}, {{"id", col("id").min()}})
+            .aggregate({{"rows", count_rows()}, {"same", (col("row") == col("id")).sum()}});
+    EXPECT_EQ(groups.row(0), (Row{150'000, 150'000}));
+    return heap().stats().bytes_received - before;
+  };
+  EXPECT_LT(received(Placement::kAuto), received(Placement::kLocal) / 3);
+}
+
 // Hazard 16. The server stops first, so that it certainly dies with requests unanswered.
 TEST_F(RemoteTest, AServerKilledDuringAnAgentCallChangesNoResult) {
   start_pool({.servers = 4});

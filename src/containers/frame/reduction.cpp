@@ -2,10 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <mutex>
+
 #include "agents/reducer.hpp"
 #include "agents/row_group.hpp"
 #include "containers/frame/parallel.hpp"
 #include "containers/frame/pushdown.hpp"
+#include "farheap/task.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -62,14 +65,14 @@ class ThreadReducer {
   Spill spill_;
 };
 
-void take_share(const Job& job, Pushdown& pushdown, ThreadReducer& reducer) {
+void take_share(const Job& job, Pushdown& pushdown, ThreadReducer& reducer,
+                FunctionRef<agents::Plan()> next_plan) {
   const absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
   const auto add_object = [&](auto key, auto value) { reducer.add_object(key, value); };
   const auto add_piece = [&](const agents::Piece& piece) { reducer.add_piece(piece); };
   for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
     if (pushdown.is_worthwhile()) {
-      parts = pushdown.run(reducer.tightened(job.plan), std::move(parts),
-                           {add_object, add_piece, add_object});
+      parts = pushdown.run(next_plan(), std::move(parts), {add_object, add_piece, add_object});
     }
     job.source.read(parts, add_object, &reducer.reader());
   }
@@ -88,12 +91,22 @@ Columns reduce(const Job& job, std::size_t limit_bytes, Spill spill) {
     pushdown.run_on_map([&](const agents::Piece& piece) { total.add_piece(piece); });
     return total.take();
   }
-  run_ordered(pushdown.claimants(), job.resources.threads,
-              [&](unsigned /*thread*/, std::uint64_t /*share*/) {
-                ThreadReducer mine(job, limit_bytes, spill);
-                take_share(job, pushdown, mine);
-                return [&total, state = mine.take()] { total.merge(state); };
-              });
+  Mutex merging;
+  const auto share = [&](unsigned /*thread*/, std::uint64_t /*share*/) -> Delivery {
+    ThreadReducer mine(job, limit_bytes, spill);
+    take_share(job, pushdown, mine, [&] {
+      if (!std::holds_alternative<agents::TopK>(job.plan.reduction)) return job.plan;
+      // The best rows of all the threads give the servers a far better threshold than one's.
+      const std::scoped_lock lock(merging);
+      total.merge(mine.take());
+      return total.tightened(job.plan);
+    });
+    return [&, state = mine.take()] {
+      const std::scoped_lock lock(merging);
+      total.merge(state);
+    };
+  };
+  run_ordered(pushdown.claimants(), job.resources.threads, share);
   return total.take();
 }
 
