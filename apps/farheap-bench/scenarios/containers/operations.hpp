@@ -97,16 +97,14 @@ void time_vector(Side& side, std::uint64_t size, std::uint64_t probes) {
     std::sort(all.begin(), all.begin() + sorted);
     return digest(std::as_const(all)[sorted / 2]);
   });
-  if constexpr (!std::is_same_v<T, std::string>) {
-    side.whole("sort()", size, [size](auto& all) {
-      if constexpr (requires { all.sort(); }) {
-        all.sort();
-      } else {
-        std::sort(all.begin(), all.end());
-      }
-      return digest(std::as_const(all)[size / 3]);
-    });
-  }
+  side.whole("sort()", size, [size](auto& all) {
+    if constexpr (requires { all.sort(); }) {
+      all.sort();
+    } else {
+      std::sort(all.begin(), all.end());
+    }
+    return digest(std::as_const(all)[size / 3]);
+  });
 }
 
 template <class T, class Side>
