@@ -12,6 +12,7 @@ void Walk::list(const Table& table) {
     pending_.push_back({hash, static_cast<std::uint32_t>(keys_.size()),
                         static_cast<std::uint32_t>(object->key().size())});
     keys_.append(object->key());
+    if (pending_.size() <= kAhead) prefetch_bytes(object, kAheadBytes);
   }
 }
 

@@ -22,6 +22,11 @@ std::size_t capacity_for(std::size_t objects) {
 
 std::uint64_t span_mask(int depth) { return UINT64_MAX >> depth; }
 
+std::optional<std::uint64_t> after_span(std::uint64_t position, int depth) {
+  const std::uint64_t last = position | span_mask(depth);
+  return last != UINT64_MAX ? std::optional(last + 1) : std::nullopt;
+}
+
 void put(Leaf& leaf, std::size_t capacity, std::uint64_t word) {
   std::size_t at = Leaf::home(Leaf::tag_of(word), capacity);
   while (leaf.entries()[at].load(std::memory_order_relaxed) > Leaf::kRemoved) {
@@ -58,9 +63,22 @@ void Index::delete_node(std::uint64_t node) {  // NOLINT(misc-no-recursion): six
 std::optional<std::uint64_t> Index::list(std::uint64_t position, Objects& objects) const {
   const Place place = place_of(position);
   for (const std::uint64_t word : words_of(place)) objects.push_back(Leaf::object_of(word, base_));
-  const std::uint64_t last = position | span_mask(place.depth);
-  if (last == UINT64_MAX) return std::nullopt;
-  return last + 1;
+  return after_span(position, place.depth);
+}
+
+std::optional<std::uint64_t> Index::list_part(std::uint64_t position, Objects& objects) const {
+  int level_start = 0;
+  const Place place = descend(position, level_start);
+  // Hashes stretch by up to 32 bits, so a deeper span might lie between two of them.
+  const bool divide = place.capacity > kDoubleBelow && place.depth + 2 <= 32;
+  const int depth = place.depth + (divide ? 2 : 0);
+  // A tag starts with the position's bits from its level on.
+  const int other_bits = Leaf::kTagBits - (depth - level_start);
+  for (const std::uint64_t word : words_of(place)) {
+    if ((Leaf::tag_of(word) ^ place.tag) >> other_bits != 0) continue;
+    objects.push_back(Leaf::object_of(word, base_));
+  }
+  return after_span(position, depth);
 }
 
 std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,

@@ -38,11 +38,8 @@ class Index {
   Index& operator=(const Index&) = delete;
 
   Place place_of(std::uint64_t position) const {
-    std::uint64_t link = root_.load(std::memory_order_acquire);
-    for (int level_start = 0;; level_start += kLevelBits) {
-      link = cell_in(link, position << level_start).load(std::memory_order_acquire);
-      if (!is_node(link)) return place_in(link, position << level_start);
-    }
+    int level_start = 0;
+    return descend(position, level_start);
   }
 
   /// Fetches the first cell on the way to the position's leaf.
@@ -78,6 +75,9 @@ class Index {
 
   /// Lists the objects of the leaf that covers `position`. Returns where the next leaf starts.
   std::optional<std::uint64_t> list(std::uint64_t position, Objects& objects) const;
+
+  /// The same for a quarter of the leaf, if that is a large one.
+  std::optional<std::uint64_t> list_part(std::uint64_t position, Objects& objects) const;
 
   /// Makes sure that the next `insert` at this position has room, and returns its place.
   /// Fails only if a tenant has made hundreds of keys with the same hash.
@@ -116,6 +116,14 @@ class Index {
   static Place place_in(std::uint64_t link, std::uint64_t rest) {
     return {target_of<Leaf>(link), tag_at(rest), static_cast<std::uint16_t>(link & 0xFF),
             static_cast<std::uint16_t>(bits_of(link))};
+  }
+
+  Place descend(std::uint64_t position, int& level_start) const {
+    std::uint64_t link = root_.load(std::memory_order_acquire);
+    for (level_start = 0;; level_start += kLevelBits) {
+      link = cell_in(link, position << level_start).load(std::memory_order_acquire);
+      if (!is_node(link)) return place_in(link, position << level_start);
+    }
   }
 
   static Words words_of(const Place& place);

@@ -72,7 +72,7 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
   if (from_hash > range_.last) return std::nullopt;
   from_hash = std::max(from_hash, range_.first);
   Index::Objects objects;
-  const std::optional<std::uint64_t> next = index_.list(position_of(from_hash), objects);
+  const std::optional<std::uint64_t> next = index_.list_part(position_of(from_hash), objects);
   for (const Object* object : objects) prefetch_bytes(object, 2 * kCacheLineBytes);
   for (const Object* object : objects) {
     const std::uint64_t hash = hash_of(object->key());

@@ -85,7 +85,7 @@ class Table {
   /// Removes the key's tombstone if that is no newer than `version`.
   void forget(Lane& lane, std::uint64_t hash, std::string_view key, protocol::Version version);
 
-  /// Lists up to about 200 objects and tombstones, from `from_hash` on, in order. Returns the hash
+  /// Lists up to about 50 objects and tombstones, from `from_hash` on, in order. Returns the hash
   /// to go on from. An object that is present throughout a scan is listed exactly once.
   std::optional<std::uint64_t> scan(std::uint64_t from_hash, std::vector<HashedObject>& out) const;
 
