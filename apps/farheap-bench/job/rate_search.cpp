@@ -3,28 +3,21 @@
 namespace farheap::bench {
 namespace {
 
-// One stall of the machine can spoil a short probe, so a near miss gets a second one.
-bool passes(const RateSearch::Trial& probe, double rate) {
-  const RunResult first = probe(rate);
-  if (first.within_budget()) return true;
-  return first.tally.latency.quantile_us(0.9) < to_us(kLatencyBudget) &&
-         probe(rate).within_budget();
-}
+constexpr double kLeastShare = 0.05;
+
+// Steps grow once the answer is clearly far below the flat-out rate.
+double step_down(double share) { return share * (share > 0.6 ? 0.95 : 0.85); }
 
 }  // namespace
 
 RunResult RateSearch::run(double flat_out_per_s) const {
-  double good = 0;
-  double bad = flat_out_per_s;
-  for (unsigned i = 0; i < bisections; ++i) {
-    const double rate = (good + bad) / 2;
-    (passes(probe, rate) ? good : bad) = rate;
-  }
-  if (good == 0) return confirm(bad);
-  RunResult result = confirm(good);
-  for (unsigned i = 1; i < confirmations && !result.within_budget(); ++i) {
-    good *= i < 3 ? 0.95 : 0.9;
-    result = confirm(good);
+  double share = step_down(1);
+  while (share > kLeastShare && !probe(share * flat_out_per_s).within_budget())
+    share = step_down(share);
+  RunResult result = confirm(share * flat_out_per_s);
+  for (unsigned i = 1; i < confirmations && share > kLeastShare && !result.within_budget(); ++i) {
+    share = step_down(share);
+    result = confirm(share * flat_out_per_s);
   }
   return result;
 }

@@ -1,7 +1,7 @@
 // Finds the highest rate that keeps the latency budget.
 //
-// Short probes bisect below the flat-out rate. Only a full-length run counts as the result: if it
-// fails, the rate comes down and it is run again.
+// Short probes step down from the flat-out rate, so one that the machine spoils costs only a step.
+// Only a full-length run counts as the result: if it fails, the rate comes down again.
 #pragma once
 
 #include <functional>
@@ -18,7 +18,6 @@ struct RateSearch {
 
   Trial probe;
   Trial confirm;
-  unsigned bisections = 5;
   unsigned confirmations = 12;
 };
 

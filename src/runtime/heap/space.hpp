@@ -25,8 +25,18 @@ class OpenHeap;
 /// Each thread counts in a line of its own, unless there are more threads than lines.
 struct alignas(kCacheLineBytes) Counters {
   void count_access() { add_unshared<std::uint64_t>(accesses, 1); }
+  void count_write() {
+    last_write.store(accesses.load(std::memory_order_relaxed), std::memory_order_relaxed);
+  }
+  /// A line that is only read is best left shared, but one that is often written never stays so.
+  bool writes_often() const {
+    constexpr std::uint64_t kRecentAccesses = 6;
+    return accesses.load(std::memory_order_relaxed) <
+           last_write.load(std::memory_order_relaxed) + kRecentAccesses;
+  }
 
   std::atomic<std::uint64_t> accesses{0};
+  std::atomic<std::uint64_t> last_write{0};
   std::atomic<std::uint64_t> misses{0};
   std::atomic<std::int64_t> miss_ns{0};
   std::atomic<std::int64_t> paced_ns{0};

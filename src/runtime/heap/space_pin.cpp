@@ -80,6 +80,7 @@ WritePin Space::write(std::string_view key, Access access) {
   PinTable& pins = Scheduler::pins();
   counters(pins).count_access();
   const Lookup lookup{key, hash(key), access == Access::kNormal, true};
+  counters(pins).count_write();
   if (engine_.paces_writes()) [[unlikely]]
     pace_if_new(pins, lookup, access);
   while (true) {
@@ -176,8 +177,9 @@ std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Acce
     heap_.fetcher().expect_start(hashes[i]);
     missing[misses++] = {keys[i], hashes[i]};
   }
+  const bool for_write = counters(Scheduler::pins()).writes_often();
   for (const std::uint64_t content : std::span(resident).first(hits)) {
-    store_.index.whereabouts_of(content).prefetch(false);
+    store_.index.whereabouts_of(content).prefetch(for_write);
   }
   if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);
   return remote;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <mutex>
 #include <utility>
@@ -25,11 +26,6 @@ constexpr Duration kUnsavedPatience = 250ms;
 constexpr std::size_t kSetAsideDivisor = 16;
 constexpr std::size_t kSlackDivisor = 64;
 constexpr std::size_t kEntriesPerStep = 32;
-
-// A survivor pays one use for another turn in the main queue.
-constexpr std::uint32_t after_surviving(std::uint32_t state) {
-  return (state & State::kUses) != 0 ? state - State::kUseUnit : state;
-}
 
 // Visits entries from `at` until `visit` returns false, and returns where the next one starts.
 template <class Visit>
@@ -184,12 +180,22 @@ Evictor::SweepPtr Evictor::advance(SweepPtr sweep, Instant now, std::uint32_t th
 }
 
 void Evictor::walk_slice(Sweep& sweep) {
-  const std::size_t enough = sweep.left.size() + kEntriesPerStep;
-  sweep.walked_to =
-      walk(sweep.walked_to, sweep.victim.last(), [&](Entry& entry, bool dead, std::size_t) {
-        if (!dead) sweep.left.push_back({&entry, store_.hash_of(entry)});
-        return sweep.left.size() < enough;
-      });
+  const std::size_t before = sweep.left.size();
+  const Queue queue = sweep.victim.queue;
+  const auto salt = static_cast<std::uint64_t>(sweep.started.time_since_epoch().count());
+  float total_burden = 0;
+  const auto list = [&](Entry& entry, bool dead, std::size_t bytes) {
+    if (dead) return true;
+    const std::uint64_t hash = store_.hash_of(entry);
+    const float burden = Rents::burden_of(bytes);
+    Rent rent = rents_.draw(burden, static_cast<std::uint16_t>((hash >> 16) + salt));
+    if (queue != Queue::kMain || entry.has(State::kAbsent)) rent.uses = 1;
+    total_burden += burden;
+    sweep.left.push_back({{&entry, hash}, rent});
+    return sweep.left.size() < before + kEntriesPerStep;
+  };
+  sweep.walked_to = walk(sweep.walked_to, sweep.victim.last(), list);
+  if (queue == Queue::kProbation) rents_.learn(total_burden, sweep.left.size() - before);
 }
 
 // Each pass over the slice starts the cache misses that a later one needs.
@@ -197,17 +203,18 @@ void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
   const std::size_t count = std::min(sweep.left.size() - sweep.next, kEntriesPerStep);
   const std::span slice = std::span(sweep.left).subspan(sweep.next, count);
   sweep.next += count;
-  for (const Resident& resident : slice) prefetch_for_write(&resident.entry->state);
-  for (const auto [entry, hash] : slice) {
+  for (const Tenant& resident : slice) prefetch_for_write(&resident.entry->state);
+  for (const Tenant& resident : slice) {
+    const Entry* entry = resident.entry;
     const std::uint32_t state = entry->state.load(std::memory_order_relaxed);
-    if ((state & State::kUses) != 0 && !sweep.promoting) continue;
+    if (resident.rent.is_covered_by(state) && !sweep.promoting) continue;
     if ((state & State::kDirty) != 0) store_.dirty.prefetch(*entry);
     if ((state & State::kDirty) != 0 && !sweep.promoting) continue;
-    store_.index.prefetch_change(hash);
-    sweep.promoting ? entry->whereabouts().prefetch(false) : store_.ghosts.prefetch(hash);
+    store_.index.prefetch_change(resident.hash);
+    sweep.promoting ? entry->whereabouts().prefetch(false) : store_.ghosts.prefetch(resident.hash);
   }
   save_dirty(sweep, slice);
-  for (const Resident resident : slice) {
+  for (const Tenant resident : slice) {
     const Fate fate = sweep.promoting ? promote(resident, sweep.victim.queue, thread_number)
                                       : evict_if_cold(resident, sweep.victim.queue);
     if (fate == Fate::kGone) continue;
@@ -218,7 +225,7 @@ void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
 }
 
 // Saves those that are about to leave, or to move behind a barrier, a heap's worth to a lock.
-void Evictor::save_dirty(const Sweep& sweep, std::span<const Resident> slice) {
+void Evictor::save_dirty(const Sweep& sweep, std::span<const Tenant> slice) {
   const bool promoting = sweep.promoting;
   absl::InlinedVector<Resident, kEntriesPerStep> shared;
   const auto save_shared = [&] {
@@ -226,9 +233,10 @@ void Evictor::save_dirty(const Sweep& sweep, std::span<const Resident> slice) {
     for (const Resident& each : shared) unshare(*each.entry);
     shared.clear();
   };
-  for (const Resident& resident : slice) {
+  for (const Tenant& resident : slice) {
     Entry& entry = *resident.entry;
-    if (!entry.has(State::kDirty) || (!promoting && entry.has(State::kUses))) continue;
+    if (!entry.has(State::kDirty) || (!promoting && resident.rent.is_covered_by(entry.state)))
+      continue;
     if (!try_share(entry)) continue;
     if (promoting && !store_.owner_of(entry).is_awaited(entry)) {
       unshare(entry);
@@ -252,7 +260,7 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   sweep->promoting = fates == bit(Fate::kHot);
   if (sweep->promoting) {
     std::size_t hot_bytes = 0;
-    for (const Resident& resident : sweep->left) hot_bytes += resident.entry->bytes();
+    for (const Tenant& resident : sweep->left) hot_bytes += resident.entry->bytes();
     const std::size_t dense_bytes = block.bytes / 8 * (store_.arena.is_segment(block) ? 7 : 4);
     if (hot_bytes < dense_bytes || sweep->victim.queue == Queue::kBorrowed) return sweep;
     keep_in_place(*sweep);
@@ -273,36 +281,37 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   return nullptr;
 }
 
-Evictor::Fate Evictor::evict_if_cold(const Resident& resident, Queue queue) {
+Evictor::Fate Evictor::evict_if_cold(const Tenant& resident, Queue queue) {
   Entry& entry = *resident.entry;
   if (entry.has(State::kDead)) return Fate::kGone;
   // A held erasure waits for a barrier, so it moves out of the way instead of keeping its block.
   if (entry.has(State::kHeld)) return Fate::kHot;
-  if (entry.has(State::kUses) && queue != Queue::kBorrowed) return Fate::kHot;
+  if (resident.rent.is_covered_by(entry.state) && queue != Queue::kBorrowed) return Fate::kHot;
   return try_lock_unused(entry) ? evict_locked(resident, queue) : Fate::kPinned;
 }
 
-Evictor::Fate Evictor::evict_locked(const Resident& resident, Queue queue) {
+Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
   Entry& entry = *resident.entry;
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty)) owner.try_save({&resident, 1}, false);
+  if (entry.has(State::kDirty)) owner.try_save(std::array<Resident, 1>{resident}, false);
   const bool held = entry.has(State::kHeld);
   if (held || entry.has(State::kDirty) || !owner.is_saved(entry.ticket)) {
     entry.change_locked(0, State::kWriter);
     return held ? Fate::kPinned : Fate::kUnsaved;
   }
-  if (queue == Queue::kProbation || queue == Queue::kBorrowed) store_.ghosts.add(resident.hash);
+  const bool was_new = queue == Queue::kProbation || queue == Queue::kBorrowed;
+  if (was_new && resident.rent.remembered) store_.ghosts.add(resident.hash);
   store_.drop(entry, resident.hash);
   return Fate::kGone;
 }
 
-Evictor::Fate Evictor::promote(const Resident& resident, Queue queue, std::uint32_t thread_number) {
+Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_t thread_number) {
   Entry& entry = *resident.entry;
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
   EntryOwner& owner = store_.owner_of(entry);
   if (entry.has(State::kDirty) && owner.is_awaited(entry) &&
-      !owner.try_save({&resident, 1}, false)) {
+      !owner.try_save(std::array<Resident, 1>{resident}, false)) {
     entry.change_locked(0, State::kWriter);
     return Fate::kUnsaved;
   }
@@ -316,16 +325,16 @@ Evictor::Fate Evictor::promote(const Resident& resident, Queue queue, std::uint3
   store_.supersede(entry, *fresh, resident.hash);
   // Uses during probation come in bursts, and say little about the long run.
   const std::uint32_t state =
-      queue == Queue::kMain ? after_surviving(fresh->state) : fresh->state & ~State::kUses;
+      queue == Queue::kMain ? resident.rent.paid_from(fresh->state) : fresh->state & ~State::kUses;
   fresh->state.store(state & ~State::kWriter, std::memory_order_release);
   return Fate::kGone;
 }
 
 void Evictor::keep_in_place(const Sweep& sweep) {
-  for (const Resident& resident : sweep.left) {
+  for (const Tenant& resident : sweep.left) {
     std::uint32_t state = resident.entry->state.load();
     if ((state & (State::kWriter | State::kDead)) != 0) continue;
-    resident.entry->state.compare_exchange_strong(state, after_surviving(state));
+    resident.entry->state.compare_exchange_strong(state, resident.rent.paid_from(state));
   }
   const bool borrowed = sweep.victim.queue == Queue::kBorrowed;
   store_.log.requeue(sweep.victim.block, borrowed ? Queue::kBorrowed : Queue::kMain);

@@ -11,6 +11,7 @@
 
 #include "base/clock.hpp"
 #include "runtime/memory/pin_table.hpp"
+#include "runtime/memory/rent.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
 
@@ -38,11 +39,14 @@ class Evictor {
   void expect_large_object(std::size_t bytes);
 
  private:
+  struct Tenant : Resident {
+    Rent rent;
+  };
   /// A sweep goes through its block once, and then through what is left as often as it must.
   struct Sweep {
     QueuedBlock victim;
     char* walked_to = nullptr;
-    std::vector<Resident> left;
+    std::vector<Tenant> left;
     /// The present pass over `left`: how far it is, how many it has kept, and their fates.
     std::size_t next = 0;
     std::size_t kept = 0;
@@ -69,11 +73,11 @@ class Evictor {
   SweepPtr advance(SweepPtr sweep, Instant now, std::uint32_t thread_number);
   void walk_slice(Sweep& sweep);
   void settle_slice(Sweep& sweep, std::uint32_t thread_number);
-  void save_dirty(const Sweep& sweep, std::span<const Resident> slice);
+  void save_dirty(const Sweep& sweep, std::span<const Tenant> slice);
   SweepPtr end_pass(SweepPtr sweep, Instant now);
-  Fate evict_if_cold(const Resident& resident, Queue queue);
-  Fate evict_locked(const Resident& resident, Queue queue);
-  Fate promote(const Resident& resident, Queue queue, std::uint32_t thread_number);
+  Fate evict_if_cold(const Tenant& resident, Queue queue);
+  Fate evict_locked(const Tenant& resident, Queue queue);
+  Fate promote(const Tenant& resident, Queue queue, std::uint32_t thread_number);
   void keep_in_place(const Sweep& sweep);
   bool offer_gaps(const Sweep& sweep);
 
@@ -83,6 +87,7 @@ class Evictor {
   alignas(kCacheLineBytes) std::atomic<std::size_t> set_aside_bytes_{0};
   std::atomic<std::size_t> under_way_count_{0};
   std::atomic<Instant> held_back_since_{Instant::max()};
+  Rents rents_;
   SpinLock lock_;
   std::deque<SweepPtr> set_aside_;
   std::vector<SweepPtr> under_way_;
