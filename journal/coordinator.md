@@ -81,6 +81,25 @@ One guess here was wrong. A server admitted again was to start empty, for fear t
 undo erasures. The simulator then lost a shard to one death and two pauses; see
 [replication](replication.md).
 
+### Two deaths in a move
+
+The simulator once lost a shard whose third copy was alive, and was then told not to try that (bdd52b3).
+With the old rule back, 3 of 50,000 seeds lost data, and the stricter seeds that followed found worse.
+
+| Cause | Now |
+|---|---|
+| A silent member of a move was ousted with no newcomer in its place, on heartbeats up to 0.55 s old. If the other two had died, no member was left whose span touched its own, though nothing had been saved without it. | It first becomes the move's leaver, which changes no epoch. It goes only once a whole copy has reported that record. This adds a heartbeat or two to a failover during a move. |
+| A server that was admitted again kept only its oldest span, so that records stayed small. A later one was the only bridge between two others. | It keeps eight. |
+| **A wrong "not found".** B pulled from A's ousted copy while A, a member again, was still filling. A finished first, and B's report was then read as a pull from a complete member. | When such a member's span grows, the other fills start over. |
+| A fill ended while no record could change, and its source died before one could. | The last report still counts. |
+
+The third was in the first release, and needs a member to be ousted and admitted again within one repair.
+The rule "a filling member is no source" was there, but did not cover a server that is both.
+
+What is left is the leaver of a finished move. The order that drops it lets the other two save without it,
+so if both die around that moment, nobody alive can say whether they had. Another round of messages only
+moves the moment.
+
 ## Allowances
 
 Servers grant credit without asking, so a quota has to be split among them, from reports that are a
@@ -105,16 +124,11 @@ remember that there was more. Only the last option here was built.
 | Every new leader waits while two servers are silent | It stops opens after an ordinary double failure, and an empty etcd does not say whom to wait for. |
 | Every server keeps the list of servers, with its version | It misses a backup taken since the list last changed. It also costs the square of the pool: about 30 MB a change at 1,000 servers. |
 | Coordinators watch for the claim going back | Whatever destroys etcd often restarts them too. |
-| A number in the claim, raised after any change, and kept with the list by 16 servers | Chosen. It needs no new key, and an idle pool sends nothing. |
+| A number in the claim, raised after any change, and kept with the list by 16 servers | Chosen at first. It needs no new key, and an idle pool sends nothing. |
 
-The number stands still during the wait, or a leader that restarted would find etcd caught up and stop
-waiting. Afterwards it leaps, so that a late sleeper's roll proves nothing twice. Repairs and closes wait
-as well as opens: an edit to the old record forks it, and the stale side could win the vote.
-
-The first version listed only servers, and waited for an operator whenever two were dead, since dead
-holders are just when an old copy would be served without a word. In 21 of 4,000 simulated seeds that
-stopped the pool for good; in the seven that were traced, servers had died soon after the restore. So the roll
-also lists each heap's epoch, at 16 bytes a heap, and the dead are excused when no record is missing.
+That roll followed a change by 0.3 s and lived on 16 servers that might all be silent, so it left a wrong
+answer. The simulator could not see it, because it called a truce around every restore. Its seed 136285
+made a second heap all the same. [Witnesses](witnesses.md) tells how it was closed.
 
 ## Small things that cost time
 

@@ -53,8 +53,26 @@ room. The need now covers only the oldest.
 if bytes pour like water. Shards move whole and never beside their other copy, and two of 64 were left
 with nowhere to go. Headroom is now an eighth more.
 
+## Recall
+
+An idle heap holds 512 KiB, so 4,000 of them got `PoolFull` from a 4 GiB pool that was a third full.
+
+| Option | Verdict |
+|---|---|
+| Smaller purses for everyone | It moves the threshold, and every idle heap's first allocation waits, even in an empty pool. |
+| Credit that expires | Every idle heap needs a timer and a renewal, and a charge could lose its cover in flight. |
+| Servers take it back | The owner may be spending it at that instant, and the evictor would then be the one refused. |
+| The leader asks owners, once someone is refused | Chosen. It costs nothing until the pool is short. |
+
+Only the last was built. The request is a reply to request zero, which older clients drop. The asker's own
+credit is left out of the decision to wait, or a lone heap with many dirty objects would wait 3 s for itself.
+
+Recall alone made things worse: the run that had failed at 31% now never ended. That was
+[an older fault](fleet.md#a-full-pool-never-fell-quiet).
+
 ## What remains
 
+- A paused owner, or a client of the first release, gives nothing back.
 - An unreachable member's credit is waived, or every allocation would stall until it is replaced. The
   headroom pays for that. If it comes back full, it may be overdrawn by the owner's dirty bytes.
 - An object over 1 MiB always waits for the session's thread.

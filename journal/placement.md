@@ -86,6 +86,19 @@ have only just ended (264b2b8) brought the first rule to 422 changes, and slowed
 take a share of a single heap. In a pool of 80 that only moved data. They now spread only when that puts
 every server to use.
 
+## A drain is not a repair
+
+A drain chose its targets as a repair does, spreading the copies so that it would end soon. In a rolling
+restart that sent them past the empty server that had just come back, into servers that were answering
+reads. The balancer, seeing those grow, moved more. In the model, with eight servers and 128 copies:
+
+| Rule | Copies made | Into a server that is being read |
+|---|---|---|
+| As a repair | 258 | 76 |
+| To the emptiest, and no evening out meanwhile (2e4f14f) | 146 | 19 |
+
+The price is that one server takes the whole drain, which can then last longer.
+
 ## What remains
 
 Placement knows bytes, not requests. Two hot heaps can share a server, and only the reader's steering

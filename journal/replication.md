@@ -94,7 +94,7 @@ been the reverse.
 
 One hole seemed to have no fix. If etcd goes back while every holder of the newer record is silent, that
 looks exactly like an ordinary failure under the old record. Other nodes can tell the two apart: see
-[the roll](coordinator.md#noticing-that-etcd-went-back).
+[witnesses](witnesses.md).
 
 ## What a write costs
 

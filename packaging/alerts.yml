@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: No coordinator leads, so heaps cannot open and failed servers are not replaced.
 
+      - alert: FarheapStandstill
+        expr: max(farheap_pool_standstill) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No heap opens and nothing is repaired until silent servers answer.
+
       - alert: FarheapDegraded
         expr: max(farheap_pool_degraded_shards) > 0
         for: 1m

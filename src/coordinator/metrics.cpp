@@ -40,6 +40,9 @@ class Series {
 
 void add_pool(Series& series, const PoolStatus& status) {
   series.add("farheap_pool_heaps", "Heaps that exist.", status.heaps);
+  series.add("farheap_pool_standstill",
+             "Whether the leader is waiting for servers to vouch for etcd.",
+             !status.standstill.empty());
   series.add("farheap_pool_servers_up", "Servers that answer.", status.servers_up);
   series.add("farheap_pool_capacity_bytes", "Capacity of the servers that are up and staying.",
              status.capacity_bytes);
