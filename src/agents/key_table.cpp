@@ -199,7 +199,8 @@ bool KeyTable::pack_small_ints(Rows keys, std::vector<std::uint32_t>& codes) {
   for (std::size_t i = 0; i < keys.size(); ++i) {
     const std::int64_t* values = keys[i]->ints.data();
     const std::uint8_t* valid = keys[i]->valid.empty() ? nullptr : keys[i]->valid.data();
-    with_wide_vectors([=, all = std::span(codes), bits = small_bits_[i]] {
+    const int bits = small_bits_[i];
+    with_wide_vectors([=, all = std::span(codes)] {
       std::uint32_t* __restrict code = all.data();
       for (std::size_t row = 0; row < all.size(); ++row) {
         const auto part = static_cast<std::uint32_t>(values[row]) + 1;

@@ -15,7 +15,6 @@ namespace {
 /// Fewer objects than this arrive in one round trip anyway.
 constexpr std::uint64_t kLeastParts = 8;
 constexpr std::uint64_t kFirstCallParts = 512;
-constexpr std::uint64_t kMaxCallParts = 32768;
 /// A call is split among the shards, and each request has a cost of its own.
 constexpr std::uint64_t kLeastClaimedCallParts = 2048;
 /// A thread is not worth starting for less.
@@ -24,6 +23,12 @@ constexpr std::uint64_t kFetchParts = 256;
 /// A call becomes about this many requests, one for each shard.
 constexpr std::size_t kRequestsACall = 64;
 constexpr std::size_t kLeastInFlight = 4;
+
+/// Servers idle between calls, so large ones are best, but each part of one takes some memory.
+std::uint64_t most_call_parts(std::size_t memory_bytes) {
+  constexpr std::size_t kPartBytes = 96;
+  return std::clamp<std::uint64_t>(memory_bytes / kPartBytes, 4096, 32768);
+}
 
 std::vector<std::uint32_t> columns_worth_copying(const Job& job) {
   if (job.source.layout.shape != agents::Shape::kRowGroups) return {};
@@ -51,8 +56,9 @@ Pushdown::Pushdown(const Job& job, Replies replies, std::size_t reply_bytes)
       mode_(first_mode()),
       // A top-k needs a threshold to send. But a group-by that reduces too little is soon declined,
       // at the same cost however large the call.
-      call_parts_(std::holds_alternative<agents::GroupBy>(job.plan.reduction) ? kMaxCallParts
-                                                                              : kFirstCallParts),
+      call_parts_(std::holds_alternative<agents::GroupBy>(job.plan.reduction)
+                      ? most_call_parts(reply_bytes)
+                      : kFirstCallParts),
       request_bytes_(agents::kPageResultBytes / 2) {}
 
 Pushdown::Mode Pushdown::first_mode() const {
@@ -174,7 +180,8 @@ void Pushdown::learn(Mode mode, const Outcome& outcome) {
       replies_ == Replies::kHeld ? reply_bytes_ : kRequestsACall * agents::kPageResultBytes;
   const std::uint64_t affordable =
       outcome.objects_read * call_bytes / (2 * outcome.reply_bytes + 1);
-  call_parts_ = std::clamp(std::min(affordable, call_parts() * 4), kLeastParts, kMaxCallParts);
+  call_parts_ = std::clamp(std::min(affordable, call_parts() * 4), kLeastParts,
+                           most_call_parts(reply_bytes_));
   if (job_.resources.placement != Placement::kAuto) return;
 
   if (mode == Mode::kCopyColumns) {
