@@ -112,11 +112,15 @@ void clock_part(Column& out, const Column& a) {
   bits_used >> 57 == 0 ? map(out.ints, near_part, a.ints) : map(out.ints, any_part, a.ints);
 }
 
+/// `part` takes a date and the years to add to it. The calendar repeats every 400 years, and the
+/// standard library's ends at 32,767, long before a timestamp's does.
 template <class Part>
 void date_part(Column& out, const Column& a, Part part) {
+  constexpr Int kCycleDays = 146'097;
   const auto of_time = [part](Int x) {
-    const std::chrono::sys_days day{std::chrono::days(floor_divide<kDay>(x))};
-    return part(std::chrono::year_month_day(day));
+    const Int days = floor_divide<kDay>(x);
+    const std::chrono::sys_days day{std::chrono::days(days % kCycleDays)};
+    return part(std::chrono::year_month_day(day), days / kCycleDays * 400);
   };
   map(out.ints, of_time, a.ints);
 }
@@ -265,11 +269,12 @@ void run_kernel(Op op, const Operands& operands, Column& out) {
     case Op::kIfElse:
       return if_else(out, a, b, *operands[2]);
     case Op::kYear:
-      return date_part(out, a, [](Date date) { return static_cast<int>(date.year()); });
+      return date_part(out, a,
+                       [](Date date, Int years) { return static_cast<int>(date.year()) + years; });
     case Op::kMonth:
-      return date_part(out, a, [](Date date) { return static_cast<unsigned>(date.month()); });
+      return date_part(out, a, [](Date date, Int) { return static_cast<unsigned>(date.month()); });
     case Op::kDay:
-      return date_part(out, a, [](Date date) { return static_cast<unsigned>(date.day()); });
+      return date_part(out, a, [](Date date, Int) { return static_cast<unsigned>(date.day()); });
     case Op::kWeekday:
       return clock_part<kDay, 7, 3>(out, a);  // 1970 began on a Thursday.
     case Op::kHour:

@@ -133,6 +133,13 @@ TEST(ExprTest, ClockPartsAreExactAtEveryBoundary) {
             expected);
 }
 
+TEST(ExprTest, DatesAreRightAtTheEndsOfTime) {
+  const Expr time = col("t");
+  EXPECT_EQ(evaluate({{"t", ColumnType::kTimestamp}}, {{Timestamp::max()}, {Timestamp::min()}},
+                     time.year().abs() * 10'000 + time.month() * 100 + time.day()),
+            (Row{2'942'470'110, 2'903'081'221}));
+}
+
 TEST(ExprTest, LogicIsThreeValued) {
   const Schema schema = {{"a", ColumnType::kBool}, {"b", ColumnType::kBool}};
   const Table rows = {{true, {}}, {false, {}}, {{}, true}, {{}, false}, {{}, {}}, {true, false}};
