@@ -103,3 +103,19 @@ stalled on page walks.
 Newest-first reuse was at first only by page, so a page's old, cold holes went out before the slot that
 had just been replaced elsewhere. The segments' reuse lists were borrowed for that: each class keeps its
 last 15 overwritten slots. Two runs each gave 299 and 358 ns before, and 223 and 313 ns after.
+
+## Giving memory back
+
+Under `churn` the pool held 2.9 to 3.0 B for each byte of value. The first suspects were its long keys
+and the holes that changing sizes leave. But pages in use were 0.97 of the footprint throughout, or
+about 2.46 B. The rest was the peak: values swell and shrink, and a server kept all that it had touched.
+
+Releasing each spare 64 KiB page would have been ten lines. Spare pages are scattered, though, so that
+would split nearly every huge page, and the kernel frees the parts of a split one only under pressure.
+It was not built. Instead the pool *dooms* the blocks of 2 MiB that have the most spare pages, with a
+preference for those in small pages. Compaction empties them, and they are released whole. With
+`churn --cores 4 --servers 2 --cap 256MiB --data 2400MiB --seconds 23 --rate 3e5`, a server's RSS
+followed the values from 3.58 GB down to 2.89 GB, and the run ended at 2.47 B.
+
+The price is that memory is touched again at the next swell. Only what stayed spare for a whole window of
+2 s is given up. Whole pages of large values name no owner, so they cannot move, and pin their blocks.
