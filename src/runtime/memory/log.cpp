@@ -226,18 +226,19 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
   const auto outlived = [&](Queue queue, Duration lifetime) {
     return !fifo(queue).blocks.empty() && now >= fifo(queue).blocks.front().queued + lifetime;
   };
+  // What a scan has read goes early, or it would take its whole share from the others, faster than
+  // they can be saved.
+  const bool spent = fifo(Queue::kOnce).blocks.size() > kOnceBlocksInUse &&
+                     is_spent(fifo(Queue::kOnce).blocks.front());
   Queue queue = Queue::kMain;
   if (only_borrowed || outlived(Queue::kBorrowed, kBorrowedLifetime)) {
     queue = Queue::kBorrowed;
   } else if (!fifo(Queue::kErased).blocks.empty()) {
     queue = Queue::kErased;
-  } else if (fifo(Queue::kOnce).blocks.size() > kOnceBlocksInUse &&
-             is_spent(fifo(Queue::kOnce).blocks.front())) {
-    // Or a scan would first take its whole share from others, faster than they can be saved.
-    queue = Queue::kOnce;
-  } else if (const std::optional<QueuedBlock> wasteful = pop_wasteful()) {
+  } else if (const std::optional<QueuedBlock> wasteful = spent ? std::nullopt : pop_wasteful()) {
     return wasteful;
-  } else if (exceeds(Queue::kOnce, kOncePercent) || outlived(Queue::kOnce, kOnceLifetime)) {
+  } else if (spent || exceeds(Queue::kOnce, kOncePercent) ||
+             outlived(Queue::kOnce, kOnceLifetime)) {
     queue = Queue::kOnce;
   } else if (exceeds(Queue::kProbation, kProbationPercent) || fifo(Queue::kMain).blocks.empty()) {
     queue = Queue::kProbation;
