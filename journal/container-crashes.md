@@ -100,7 +100,9 @@ unsorted copy, the same code gives `rearrange`. Three orders matter:
   erased first. Even that failed in the first test, because the room came back on other servers, so
   they are then written without credit.
 
-The price is that a vector which fills over half of the pool can no longer be sorted with `sort()`.
+There are two prices. A vector that fills over half of the pool can no longer be sorted with `sort()`.
+And one that is resident takes 140 ns an element against 84, because it is saved twice before the call
+returns. From remote it takes 134 ns against 129, and `std::sort` takes 953 (`farheap-bench containers`).
 
 ## Do the tests see it?
 

@@ -57,7 +57,14 @@ in five thread-local words, and is checked before the search by slot. Keeping it
 not work: `reverse_iterator` reads through a fresh copy each time.
 
 The first attempt did little. GCC put the new path out of line, with three taken branches an element.
-Testing the line and its owner in one comparison gave a straight loop of 20 instructions.
+Testing the line and its owner in one comparison gave a straight loop of 20 instructions. On an idle
+machine a remote pass went from 1.54 to 1.85 GB/s forward, and from 1.48 to 1.73 backward. Spans gained
+as much between those two commits, though, so the share that is due to this change is not known.
+
+That version checked the line's version and then the sequence's end. An append raises the version and
+then moves the end, so a reader could pass both and return the empty slot from its copy. The test of
+concurrent appends caught it once, under AddressSanitizer. `AnElementIsNeverSeenBeforeItsValue` catches
+it in every run.
 
 ## Strings are one object each
 

@@ -52,8 +52,15 @@ thread, which makes the shortage worse.
 Giving eviction strict priority on the background thread (64 slices a turn against 8) did not help the tail,
 and pushed flushes from about 0.6 s to 1.1–1.7 s.
 
-## Still weak
+## Making and freeing on many threads
 
-`make` and `free` go through the outbox's and the barrier's locks, so eight threads make no more objects a
-second than one. Staging per thread would fix the locks, but the one sending thread would then be the limit
-at about the same rate.
+`make` and `free` went through the outbox's and the barrier's locks, so eight threads did fewer a second
+than one. Small first copies now gather in a 4 KiB stage for each thread, and held erasures in lanes. A
+stage may be used only after its batch has taken one copy from the same container in the usual way, so
+the rules of order needed no change, and a batch with nothing staged is sealed without their locks. A
+whole batch for each thread was the first idea, but each would hold a 288 KiB buffer for a few records.
+
+In a loop over 400,000 objects of 256 B that was not kept, on a busy machine, eight threads went from
+0.8–1.3 to 1.3–3.0 million makes a second, and from 1.2–1.7 to 3.1–4.3 million frees. They then spend
+over half their time waiting for the one sending thread. In `farheap-bench features`, whose servers
+start with untouched memory, a free fell from 4.8 to 2.5 µs, but a make only from 5.8 to 5.3.
