@@ -94,20 +94,20 @@ void Arena::give_back(Block block) {
     spare_large_.emplace(block.bytes, block.begin);
   }
   account(0, cost(block.bytes));
-  trim(0);
+  trim();
 }
 
 void Arena::charge(std::int64_t bytes) {
   const std::lock_guard lock(lock_);
   account(bytes, 0);
-  trim(0);
+  trim();
 }
 
 void Arena::set_limit(std::size_t bytes) {
   const std::lock_guard lock(lock_);
   limit_ = static_cast<std::int64_t>(std::min(bytes, large_start_));
   account(0, 0);
-  trim(0);
+  trim();
 }
 
 bool Arena::prepare_segment() {
@@ -126,7 +126,6 @@ bool Arena::prepare_segment() {
 }
 
 std::optional<Block> Arena::commit_segment() {
-  trim(cost(segment_bytes_));
   Block block{memory_.data() + segments_end_, segment_bytes_};
   if (!released_segments_.empty()) {
     block.begin = released_segments_.back();
@@ -137,11 +136,11 @@ std::optional<Block> Arena::commit_segment() {
     return std::nullopt;
   }
   account(cost(block.bytes), 0);
+  trim();
   return block;
 }
 
 std::optional<Block> Arena::commit_large(std::size_t bytes) {
-  trim(cost(bytes));
   const auto range = std::ranges::find_if(unused_large_ranges_,
                                           [&](const auto& gap) { return gap.second >= bytes; });
   if (range == unused_large_ranges_.end()) return std::nullopt;
@@ -150,12 +149,14 @@ std::optional<Block> Arena::commit_large(std::size_t bytes) {
   unused_large_ranges_.erase(range);
   large_end_ = std::max(large_end_, static_cast<std::size_t>(block.end() - memory_.data()));
   account(cost(bytes), 0);
+  trim();
   return block;
 }
 
-// Releases spare memory until `wanted_bytes` more can be committed within the limit.
-void Arena::trim(std::int64_t wanted_bytes) {
-  while (committed_ + wanted_bytes > limit_ && spare_bytes_ != 0) {
+// Releases spare memory until what is committed is within the limit. Callers count a new block
+// first, or another thread could take the room as fast as this makes it.
+void Arena::trim() {
+  while (committed_ > limit_ && spare_bytes_ != 0) {
     if (!spare_large_.empty()) {
       const auto spare = spare_large_.extract(std::prev(spare_large_.end()));
       release({spare.mapped(), spare.key()});

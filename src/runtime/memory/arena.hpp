@@ -59,7 +59,7 @@ class Arena {
  private:
   std::optional<Block> commit_segment();
   std::optional<Block> commit_large(std::size_t bytes);
-  void trim(std::int64_t wanted_bytes);
+  void trim();
   void release(Block block);
   void account(std::int64_t committed, std::int64_t spare);
 
