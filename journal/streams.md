@@ -99,7 +99,10 @@ What did not help, or was left:
 - Reno in place of the host's BBR: 357 against 340, and 305 against 310.
 - `SSL_MODE_RELEASE_BUFFERS` stays. All of `malloc` and `free` is about 10 ns a record.
 - Injected delay copies only a server's replies, never a client's writes, so it was left as it is.
-- Sorting a batch by shard, once for both copies, was not built. It adds a copy to the one that remains.
+
+Sorting a batch by shard, once for both copies, adds a copy and so looked like a loss. It won: the sort reads
+the batch in order, and a run is then one piece. In the main job, copying and queueing fell from 21% of the
+sending thread to 16%. It also took over from the copying of tiny records.
 
 `write-stream` itself, whose servers sleep between batches and must be woken, went from 771 ns a record
 to 555 with the cipher and 442 with all of this (medians of ten alternating runs, which ranged over 580–1,138,

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxPooledBuffers = 16;
 /// A batch starts this small, so that many batches of a few records do not each hold a full buffer.
 constexpr std::size_t kSmallBytes = 4096;
 constexpr std::size_t kMostPrefetchedBytes = 6144;
+/// Larger records are sent from where they lie.
+constexpr std::size_t kLargestMeanToSort = 2048;
 
 // NOLINTNEXTLINE(*-avoid-c-arrays): a vector would zero it first.
 using Bytes = std::unique_ptr<char[]>;
@@ -50,10 +52,10 @@ class BufferPool {
 struct WriteBatch::Storage {
   struct Link {
     std::size_t offset = 0;
-    std::uint64_t charged_bytes = 0;
+    std::uint32_t charged_bytes = 0;
     std::uint32_t bytes = 0;
-    /// The same shard's next record. Until the chains are made, the shard.
-    std::uint32_t next = 0;
+    protocol::ShardIndex shard = 0;
+    std::uint32_t next = 0;  // The same shard's next record.
   };
 
   Storage() = default;
@@ -81,7 +83,7 @@ struct WriteBatch::Storage {
   void make_chains() {
     for (; chained < links.size(); ++chained) {
       Link& link = links[chained];
-      Part& part = parts[std::exchange(link.next, 0)];
+      Part& part = parts[link.shard];
       const auto index = static_cast<std::uint32_t>(chained);
       (part.record_count++ == 0 ? part.first : links[part.last].next) = index;
       part.last = index;
@@ -90,11 +92,29 @@ struct WriteBatch::Storage {
     }
   }
 
+  // Lays each shard's records end to end, so that both copies are sent a run in one piece.
+  void sort_by_shard() {
+    std::vector<std::size_t> ends;
+    ends.reserve(parts.size());
+    std::size_t start = 0;
+    for (const Part& part : parts) ends.push_back(std::exchange(start, start + part.encoded_bytes));
+    Bytes sorted =
+        capacity == kPooledBytes ? BufferPool::instance().take() : Bytes(new char[capacity]);
+    for (Link& link : links) {
+      prefetch_bytes(data.get() + link.offset + kMostPrefetchedBytes / 2, link.bytes, false);
+      protocol::store_bytes(sorted.get() + ends[link.shard],
+                            {data.get() + link.offset, link.bytes});
+      link.offset = std::exchange(ends[link.shard], ends[link.shard] + link.bytes);
+    }
+    replace(std::move(sorted), capacity);
+  }
+
   Bytes data;
   std::size_t size = 0;
   std::size_t capacity = 0;
   std::vector<Link> links;
   std::size_t chained = 0;
+  bool is_sorted = false;
   std::vector<Part> parts;
 };
 
@@ -130,7 +150,8 @@ void WriteBatch::add(protocol::ShardIndex shard, const protocol::WriteRecord& re
   if (storage.size + bytes > storage.capacity) storage.grow(storage.size + bytes);
   record.encode(storage.data.get() + storage.size);
 
-  storage.links.push_back({storage.size, charged_bytes, static_cast<std::uint32_t>(bytes), shard});
+  storage.links.push_back({storage.size, static_cast<std::uint32_t>(charged_bytes),
+                           static_cast<std::uint32_t>(bytes), shard});
   storage.size += bytes;
 }
 
@@ -148,9 +169,19 @@ std::size_t WriteBatch::bytes() const { return storage_ ? storage_->size : 0; }
 const std::vector<WriteBatch::Part>& WriteBatch::parts() const {
   static const std::vector<Part> kNone;
   if (!storage_) return kNone;
-  storage_->parts.resize(shard_count_);
-  storage_->make_chains();
+  if (storage_->chained != storage_->links.size()) {
+    storage_->parts.resize(shard_count_);
+    storage_->make_chains();
+    storage_->is_sorted = storage_->size < storage_->links.size() * kLargestMeanToSort;
+    if (storage_->is_sorted) storage_->sort_by_shard();
+  }
   return storage_->parts;
+}
+
+std::optional<std::string_view> WriteBatch::in_one_piece(std::uint32_t index,
+                                                         std::size_t bytes) const {
+  if (!storage_->is_sorted) return std::nullopt;
+  return std::string_view(storage_->data.get() + storage_->links[index].offset, bytes);
 }
 
 std::string_view WriteBatch::next_record(std::uint32_t& index) const {

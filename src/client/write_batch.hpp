@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -53,6 +54,8 @@ class WriteBatch {
   /// Indexed by shard. Empty in an empty batch.
   const std::vector<Part>& parts() const;
 
+  /// This many bytes of one shard's records, from the one at `index`, if they lie end to end.
+  std::optional<std::string_view> in_one_piece(std::uint32_t index, std::size_t bytes) const;
   /// The encoded record at `index`, which it moves on to the same shard's next record. Call
   /// `parts` first.
   std::string_view next_record(std::uint32_t& index) const;

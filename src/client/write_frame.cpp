@@ -6,12 +6,7 @@
 namespace farheap::client {
 namespace {
 
-constexpr std::size_t kTinyRecordBytes = 128;
 constexpr std::size_t kHeaderRoomBytes = 48;
-
-bool stays_in_batch(const Run& run) {
-  return run.encoded_bytes >= run.record_count * kTinyRecordBytes;
-}
 
 /// Corrects the count of the empty vector or string that was encoded last.
 void set_last_count(std::string& frame, std::size_t count) {
@@ -22,22 +17,12 @@ void set_last_count(std::string& frame, std::size_t count) {
 
 std::vector<transport::SharedBytes> encode_write(std::uint64_t id,
                                                  std::span<const PlannedSection> sections) {
-  std::size_t room = kHeaderRoomBytes * (1 + sections.size());
-  std::size_t part_count = 1;
-  for (const auto& [header, run] : sections) {
-    if (run == nullptr) continue;
-    if (stays_in_batch(*run)) {
-      part_count += 1 + run->record_count;
-    } else {
-      room += run->encoded_bytes;
-    }
-  }
   // Parts point into the frame while it grows, so it must never move.
   const auto frame = std::make_shared<std::string>();
-  frame->reserve(room);
+  frame->reserve(kHeaderRoomBytes * (1 + sections.size()));
 
   std::vector<transport::SharedBytes> parts;
-  parts.reserve(part_count);
+  parts.reserve(1 + (2 * sections.size()));
   std::size_t parted = 0;
   const auto end_part = [&] {
     if (parted < frame->size()) parts.push_back({std::string_view(*frame).substr(parted), frame});
@@ -53,15 +38,15 @@ std::vector<transport::SharedBytes> encode_write(std::uint64_t id,
     set_last_count(*frame, run->encoded_bytes);
     const WriteBatch& records = run->batch->records;
     std::uint32_t next = run->first_record;
-    if (stays_in_batch(*run)) {
-      end_part();
+    end_part();
+    if (const auto whole = records.in_one_piece(next, run->encoded_bytes)) {
+      parts.emplace_back().bytes = *whole;
+    } else {
       for (auto left = run->record_count; left > 0; --left) {
         parts.emplace_back().bytes = records.next_record(next);
       }
-      parts.back().owner = run->batch;
-      continue;
     }
-    for (auto left = run->record_count; left > 0; --left) frame->append(records.next_record(next));
+    parts.back().owner = run->batch;
   }
   end_part();
   return parts;

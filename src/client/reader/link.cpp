@@ -33,7 +33,7 @@ constexpr Duration kShortestAttendance = 2us;
 constexpr Duration kLongestAttendance = 12us;
 
 constexpr Duration kFirstRoundTrip = 1ms;
-constexpr Duration kPatienceSlack = 50us;
+constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 
 constinit thread_local const char this_thread_mark = 0;
 

@@ -237,7 +237,7 @@ bool Barrier::try_save_listed(const Object& object, std::uint32_t wanted_state) 
   // the erasure, that write is saved in its place.
   const bool due =
       wanted_state == State::kHeld && entry->has(State::kHeld) && entry->ticket == object.serial;
-  object.space->save(*entry, hash, Saver::kBarrier, Outbox::Order::kOrdinary, !due);
+  object.space->save(*entry, hash, Saver::kBarrier, !due);
   unshare(*entry);
   return true;
 }

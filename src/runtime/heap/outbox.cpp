@@ -41,13 +41,14 @@ Outbox::Copy::Copy(const Resident& resident, Source& from)
       source(&from),
       checksum(protocol::object_checksum(hash, entry->value())) {}
 
-void Outbox::append(std::span<const Copy> copies, Saver saver, Order order, bool only_if_dirty) {
+void Outbox::append(std::span<const Copy> copies, Saver saver, bool only_if_dirty) {
   std::size_t bytes = kBytesToWarmAhead;
   for (const Copy& copy : copies) bytes += copy.entry->bytes();
   const std::lock_guard lock(lock_);
-  part_for(order).expect(copies.size(), bytes);
+  open_.ordinary.expect(copies.size(), bytes);
   for (const Copy& copy : copies) {
-    if (!only_if_dirty || copy.entry->has(State::kDirty)) append_locked(copy, saver, order);
+    if (!only_if_dirty || copy.entry->has(State::kDirty))
+      append_locked(copy, saver, Order::kOrdinary);
   }
 }
 

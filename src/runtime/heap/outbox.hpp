@@ -55,7 +55,7 @@ class Outbox {
 
   bool has_room(Saver saver) const;
   /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
-  void append(std::span<const Copy> copies, Saver saver, Order order, bool only_if_dirty);
+  void append(std::span<const Copy> copies, Saver saver, bool only_if_dirty);
   /// The same for one entry of a first part that its caller saves. It seldom takes the main lock.
   void append_first(const Copy& copy, std::uint32_t thread_number);
   /// Sends everything so far, and returns the ticket that covers it.

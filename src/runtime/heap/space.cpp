@@ -28,11 +28,9 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
       source_{id},
       name_(std::move(name)) {}
 
-void Space::save(Entry& entry, std::uint64_t hash, Saver saver, Outbox::Order order,
-                 bool only_if_dirty) {
+void Space::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) {
   if (only_if_dirty && !entry.has(State::kDirty)) return;
-  heap_.outbox().append(std::array{Outbox::Copy({&entry, hash}, source_)}, saver, order,
-                        only_if_dirty);
+  heap_.outbox().append(std::array{Outbox::Copy({&entry, hash}, source_)}, saver, only_if_dirty);
 }
 
 void Space::save(std::span<const Resident> dirty, Saver saver) {
@@ -41,7 +39,7 @@ void Space::save(std::span<const Resident> dirty, Saver saver) {
     auto& owner = static_cast<Space&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
     copies.emplace_back(each, owner.source_);
   }
-  heap_.outbox().append(copies, saver, Outbox::Order::kOrdinary, true);
+  heap_.outbox().append(copies, saver, true);
 }
 
 bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
@@ -90,7 +88,7 @@ void Space::evict(std::string_view key) {
       return;
     }
     if (saved_once) return;
-    save(entry, lookup.hash, Saver::kCaller, Outbox::Order::kOrdinary, true);
+    save(entry, lookup.hash, Saver::kCaller, true);
     pin.reset();
     held ? heap_.barrier().flush() : heap_.save_queued();
   }

@@ -80,7 +80,7 @@ class Space final : public EntryOwner {
   void clear();
 
   /// Copies a pinned entry to the outbox.
-  void save(Entry& entry, std::uint64_t hash, Saver saver, Outbox::Order order, bool only_if_dirty);
+  void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty);
   /// The same for pinned, dirty entries of any of the heap's containers.
   void save(std::span<const Resident> dirty, Saver saver);
   bool try_save(std::span<const Resident> dirty, bool admitted) override;

@@ -210,7 +210,7 @@ void Space::erase_last(WritePin& pin) {
   // Until the erasure goes out, a crash brings the object back, and it must not come back older.
   // The copy may overfill the outbox, but it only takes the place of the value, so it need not
   // wait.
-  save(entry, hash(entry.key()), Saver::kCaller, Outbox::Order::kOrdinary, true);
+  save(entry, hash(entry.key()), Saver::kCaller, true);
   erase(pin);
   pin.changed_ = false;
   entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);
