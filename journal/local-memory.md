@@ -45,10 +45,19 @@ guess (sweep wasteful segments early) was useful, but was not the bug. Borrowing
 **The process was killed at its cap.** An object that moves during a flush could be missed, so each mover
 listed its key. Under load that was an unbounded list, outside the budget. Now a mover saves the object
 itself if the flush has yet to reach it. The kills stopped with that change, and with a limit on
-part-filled batches in flight; which of the two mattered more was not separated.
+part-filled batches in flight; which of the two mattered more was not separated. Objects that change size
+still used the list: see [pacing.md](pacing.md).
 
 **Giving memory back is slow.** Releasing part of a huge page under the arena's lock stalled every
 allocator for up to 3.5 ms. The lock is now dropped around the system calls.
+
+Splitting a huge page also stalls every thread that touches it, for 2 to 4 ms. A backlog of queries touches
+5 MB of task stacks, so the budget shrank, which stalled, which made a backlog. The budget now grows back only
+after 20 s, so that happens once.
+
+**Two threads undid each other.** A large allocation released spare segments until it fitted, and the
+background thread faulted each back in as soon as there was room. A 256 KiB push took 28 ms. It looked like
+contention with `khugepaged`. The allocation now counts its block first, and takes 0.3 ms.
 
 ## Policy
 
@@ -61,6 +70,20 @@ Misses against an exact S3-FIFO of the same resident bytes, with a 32 MiB budget
 | That, probation 5%, half the ghosts (chosen) | 1.017 | 1.000 | 1.031 | 0.992 |
 
 Asking for two hits before promotion gained nothing. The whole range is a few percent.
+
+Size is a better lever, because a miss costs much the same for 100 B as for 600 B. In a throwaway simulation
+with log-normal sizes, against the chosen row:
+
+| Variant | Main job | Flat | Shifting | Recent | The trace, given sizes |
+|---|---|---|---|---|---|
+| Half the ghosts | 0.990 | 0.990 | 1.032 | 0.997 | 1.000 |
+| Twice the ghosts | 1.018 | 1.017 | 0.971 | 1.005 | 1.006 |
+| Probation 2% | 0.993 | 0.995 | 1.013 | 0.987 | 1.012 |
+| A turn in the main queue priced by size | 0.970 | 0.970 | 0.986 | 0.963 | 0.941 |
+| That, and fewer ghosts for large objects (chosen) | 0.963 | 0.964 | 0.988 | 0.961 | 0.938 |
+| That, more steeply, and half as many for all | 0.954 | 0.955 | 1.004 | 0.959 | 0.939 |
+
+Every other knob trades one workload for another. In the real half-size job, misses fell from 20.4% to 19.0%.
 
 ## Still weak
 

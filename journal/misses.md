@@ -35,8 +35,8 @@ mostly that. Flat out on the half-size job, in 2 s runs whose noise is about 15%
 | Prefetching headers for writing (two ways), and values for writing | 7.40–7.48 M/s with or without | removed |
 | Reading from two servers, not four | 6.4 M/s, and no rate tried held the budget (on a smaller cap) | not adopted |
 
-A fixed 26 µs of gathering would tax a lightly loaded program for nothing, so the time follows the rate of
-reads: 150 µs for each million a second on the link, up to 32 µs.
+A fixed time of gathering would tax a lightly loaded program for nothing, so it follows the rate of reads on
+the link, up to 32 µs.
 
 ## Tasks
 
@@ -45,17 +45,70 @@ when asked. Under a backlog the program's loop spawned 64 queries before it poll
 up to 5 ms, hedges fired, and the slower mode sustained itself. `spawn` now polls too. Flat out, that took
 the p99 from 1.7 ms to about 200 µs, with no clear change of rate.
 
-## Where it stands
+## From 4 to 8 million
 
-The tuning above used 2 s runs, and they flattered it: they held 5 to 7 M/s, but of three 60 s runs at
-5 M/s none kept enough of its seconds within the budget. The p99 sits at 150–220 µs over a wide range of
-rates, so a small drift of the host decides a run.
+At commit `c35d229` the job held 4 M/s, and no function was above 8% of the profile. The guess then was
+that only a new design would help, such as handing each key to one thread. That was wrong. The profile was
+flat because the same fault was everywhere: cache misses taken one at a time.
 
-Flat out, a query thread's time is about a quarter hits, a sixth the benchmark's own generator and checker, a
-quarter the miss path in user space, and a fifth the kernel and cipher. No function is above 8%. What is left
-is cache lines crossing cores, so the next step would be a design in which fewer do, such as handing each
-key's accesses to one thread.
+| Nanoseconds an object, with this many in flight | 1 | 4 | 16 | 64 |
+|---|---|---|---|---|
+| One line, from DRAM | 244 | 69 | 23 | 11 |
+| One line, dirty in another core | 208 | 62 | 18 | 11 |
+| Five lines, dirty in another core | 229 | 70 | 30 | 21 |
+| One shared line, prefetched for reading and then written | 230 | 129 | 97 | 16 |
 
-Two companions cannot be reached this way. *Dependent* queries make seven misses in a row at their 99th
-percentile, and a miss takes over 30 µs with 10 µs injected. *Plain threads* spend about 45 µs on a query,
-so seven of them are nearly saturated at 2 M/s.
+A locked instruction waits for every earlier store, so a counter's `fetch_add` after a `memcpy` to cold
+memory costs the whole miss. Most hot spots were that.
+
+**Measuring.** Two runs of one binary differ by 15%, which had hidden every gain of a few percent. So a
+temporary switch changed the variant every 13 to 110 ms inside one run, and queries were counted for each.
+That is good to about 1.5%. It misleads for anything with a buffer behind it: eviction done in one variant's
+turn is a gift to the next.
+
+| Change, flat out | Rate | |
+|---|---|---|
+| Visit a query's resident keys first (`for_each_ready`) | +8 to +11% | kept |
+| Wake a task once, for all of its fetches | +3% | kept |
+| Prefetch the index line after the home line too | +3% | kept |
+| Load resident objects for writing, if the thread has been writing | +2% | kept |
+| Prefetch each object's real length, from three bits in its slot | 0 to +1% | kept, for small objects |
+| Prefetch every link's state, and every fetch's, at the start of a round | 0 to +2% each | kept |
+| Load a query's resident objects again after its wait | +2 to +4% | replaced by the first row |
+| Prefetch arrivals, and run the task one round later | 0%, and 8 µs slower | dropped |
+| Poll for a reply only after 7/8 of the fastest trip | +1% | kept, at 3/4 |
+
+The first row is the lesson. A query used to stop at its first miss, and in the 60 µs that it waited, other
+cores took its hot lines back.
+
+Three changes were judged by the profile alone. A line for each thread in front of a link's queue took
+queueing from 3.6% to 0.8%. Installing a reply's objects and then announcing them together took installing
+from 3.1% to 1.4%. And the list of fetches had shared a line with the evictor's lock.
+
+## How long to gather
+
+Gathering by the rate of reads alone has a trap. On four cores the rate on a link is low, so packets were
+small, so the threads were saturated, so the rate stayed low: 3.2 M/s flat out, and 2 M/s missed the budget
+by milliseconds. Now each thread measures how busy it is while it has tasks waiting, and from 30% to 85%
+busy its gathering grows to 42 µs. A like machine then did 4.8 M/s, and held 3.
+
+| Longest gathering, at 8 M/s and flat out | p99 at 8 M/s | Flat out |
+|---|---|---|
+| 32 µs | 174 µs | 0.96 |
+| **42 µs** | 173 µs | 1 |
+| 56 µs | 182 µs | 0.99 |
+
+Hedging sooner was the obvious cure for a p99 twice the median, and it made things worse. A timer tick takes
+about 35 µs from a server 450 times a second. A hedge then finds the other copy's caches cold, and takes the
+traffic with it. With plain threads, the p99 was 247, 219 and 188 µs for hedges after 1.5 trips + 15 µs,
+2 trips + 50 µs and 2 trips + 150 µs. The last cost the flat-out p99 25 µs, so it is 80.
+
+## What is left
+
+Flat out, a query thread's time is about a third hits, a seventh the benchmark's generator and checker, a
+quarter the miss path in user space, an eighth the kernel, and a twelfth eviction. A query costs 9 to 11 µs,
+against 4 µs in RAM. Half of RAM's rate needs about 7.
+
+*Dependent* queries cannot meet the budget this way. They make seven misses in a row at their 99th
+percentile, and a miss takes 31 µs with 10 µs injected. *Plain threads* spend about 40 µs on a query, so
+seven of them are three quarters busy at 2 M/s, and a slow minute of the host decides the run.
