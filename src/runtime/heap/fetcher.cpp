@@ -12,6 +12,8 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kRememberedFailures = 64;
+// A thread this busy polls again before its reads would be due.
+constexpr Duration kGatherTimeToLeaveToPolls = std::chrono::microseconds(20);
 constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
 
 }  // namespace
@@ -22,7 +24,8 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
   for (const Wanted& object : objects) {
     if (start(space, object, access, now) == Start::kNoFetchFree) break;
   }
-  reader_.send_ready(now, Scheduler::of_this_thread().gather_time());
+  const Duration gather_time = Scheduler::of_this_thread().gather_time();
+  if (gather_time < kGatherTimeToLeaveToPolls) reader_.send_ready(now, gather_time);
   engine_.background().keep_awake(heap_);
   engine_.help_if_behind(now);
 }
