@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "farheap/hash_map.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -40,6 +41,24 @@ TEST_F(HeapTest, HandlesThrowOnceTheirRootOrHeapHasGone) {
   close_heap();
   EXPECT_THROW(remade.get(2), UsageError);
   EXPECT_THROW(remade.put(2, "deux"), UsageError);
+}
+
+TEST_F(HeapTest, AHeapOfTheFirstFormatIsConvertedAndALaterOneRefused) {
+  const auto map = [this] { return heap().root<HashMap<int, int>>("map"); };
+  const auto settings = [&] {
+    runtime::OpenHeap& open = map().space().internal().heap();
+    return open.handle(open.space(0, ""));
+  };
+  map().put(1, 2);
+  settings().put("format", "1");
+  close_heap();
+  EXPECT_EQ(map().get(1), 2);
+  close_heap();
+  EXPECT_EQ(settings().read("format").bytes(), "2");
+
+  settings().put("format", "3");
+  close_heap();
+  EXPECT_THROW(heap(), InvalidArgument);
 }
 
 TEST_F(HeapTest, AHeapHasOneOwnerAtATime) {

@@ -18,7 +18,9 @@ constexpr protocol::ContainerId kRoots = 2;
 constexpr protocol::ContainerId kGarbage = 3;
 
 constexpr std::string_view kFormatKey = "format";
-constexpr std::string_view kFormat = "1";
+constexpr std::string_view kFormat = "2";
+/// Format 2 only adds to it, but a library that does not know the additions must keep out.
+constexpr std::string_view kFirstFormat = "1";
 constexpr std::string_view kIdBlockKey = "id-block";
 // An owner takes IDs in blocks, and each block is saved before any of its IDs is used.
 constexpr int kIdBlockBits = 32;
@@ -46,11 +48,14 @@ Catalog::Catalog(OpenHeap& heap)
 
 void Catalog::start() {
   try {
-    const ReadPin format = settings_.read(kFormatKey);
+    ReadPin format = settings_.read(kFormatKey);
     if (!format) return;  // Nothing has been made in it yet.
-    if (format.bytes() != kFormat) {
+    if (format.bytes() == kFirstFormat) {
+      format.reset();
+      settings_.put_first(kFormatKey, kFormat);
+    } else if (format.bytes() != kFormat) {
       throw InvalidArgument(fmt::format(
-          "heap \"{}\" has format {}, and this library reads format {}; upgrade the library",
+          "heap \"{}\" has format {}, and this library reads up to format {}; upgrade the library",
           heap_.name(), format.bytes(), kFormat));
     }
   } catch (const DataLost&) {
