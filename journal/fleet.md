@@ -57,12 +57,48 @@ its share. The benchmark now says when its new server has ended.
 **Saving resumed after 4.3 s**, and in another run 1.6 s. Most of that is the measurement: 4,000 flushes at
 one instant take 1.4 s on this machine with no failure at all. The benchmark now reports both.
 
+## A full pool never fell quiet
+
+One run ended in `Unavailable` while 4,000 heaps read their objects back, and the coordinator was losing
+handshakes. Clients redialling a slow leader were the suspects, and they were only a symptom. What mattered
+was that the run had just filled the pool.
+
+A quarter of the fleet on four CPUs shows it every time: the first release does not finish `--phases fill`
+in 110 s. The profile had servers and sessions passing small frames, with no read or write among them.
+A server that gave less credit than was wanted was asked again after 5 ms. An idle session set no timer for
+that, and asked only when something else woke it. But each answer woke it, and by then its other servers'
+5 ms were up. So once answers were slow, a session with eight servers went round for ever, and thousands of
+them kept the answers slow. The simulator shows it with one idle owner and 50 ms of latency.
+
+The pause now doubles while a server gives nothing more, and is never less than the last round trip (c90e828).
+The same run fills 96% to 99% of the pool. Its last round still took 80 s at first, because the leader wanted
+refusals under a second apart before it would say `PoolFull`, and starved owners could not manage that.
+
+## Lateness made work
+
+Saving resumed in 1.7 and 2.06 s after a kill, and 1.4 s of that was the 4,000 flushes alone. Each late link
+added to the load that had made it late.
+
+| For each of 32,000 links | Now (18bb758) |
+|---|---|
+| A ping after 25 ms, which queued behind the very write that was late | Only behind scans and agent calls, which it can overtake |
+| A bare watermark 20 ms after the save, while other heaps' writes still waited | After eight round trips, up to 1 s |
+| A complaint every 250 ms | Every 700 ms once the leader says that the pool is overloaded |
+
+They were changed together, so their shares are not known. [The sizing page](../docs/sizing.md#the-measured-fleet)
+has the result.
+
+## Separate machines
+
+Throughput at 80 servers was 69% of ten times that at 8, with the same packets an access. The control was
+to run ten unrelated pools of 8 on the same machines at once. They did no better than the one pool, so
+the baseline had flattered: it was one pair of machines, the fastest, with the others idle.
+
+A destroyed machine first stopped saves for 1.9 s, though its servers were condemned in under 0.8 s. The
+guess was a slow search for targets, but the same failure costs the leader 0.25 s of CPU. The one vCPU that
+it shared with etcd and the tunnel was saturated. On four, saves stopped for 0.81 s.
+
 ## What remains
 
-- An open heap's 512 KiB of credit cannot be recalled, so 4,000 heaps get `PoolFull` from a pool of 4 GiB
-  when it is about half full. The cure is for the leader to ask owners for it before it refuses anyone.
 - The leader is one thread, and opening 4,000 heaps keeps it about 80% busy.
-- 4,000 heaps reading 7 GB back flat out overloaded the machine until a call timed out at 30 s. The
-  coordinator was again losing handshakes, and the cause was not found. Clients redial a leader that has
-  been slow for a second, which is the next thing to look at.
-- Nothing here ran on separate machines.
+- When the network itself is saturated, reads are asked again until an access takes up to eight packets.

@@ -160,11 +160,11 @@ Report Phases::serve() {
 Report Phases::fail(int signal) {
   const Outcome rehearsal = clients_.serve(0.7, Clock::now() + 500ms);
   const ClusterStatus before = pool_.status();
+  // Asking can take a second on a busy machine, and the kill must not be late.
+  const std::size_t victim = busiest_server(pool_);
   const Instant killed = Clock::now() + 1s;
   std::future<Outcome> serving =
       std::async(std::launch::async, [&] { return clients_.serve(1.2, killed); });
-  std::this_thread::sleep_until(killed - 300ms);
-  const std::size_t victim = busiest_server(pool_);
   const ServerSummary held = server_at(before, pool_.address(NodeKind::kServer, victim));
   // Just before the probes, so that none can finish on the living server.
   std::this_thread::sleep_until(killed - 5ms);
