@@ -67,6 +67,10 @@ An idle heap holds 512 KiB, so 4,000 of them got `PoolFull` from a 4 GiB pool th
 Only the last was built. The request is a reply to request zero, which older clients drop. The asker's own
 credit is left out of the decision to wait, or a lone heap with many dirty objects would wait 3 s for itself.
 
+Backing off went too far at first. Each new allocation in a full pool waited out the pause before it was
+refused, so a chaos run saw 41 refusals a second instead of 1,400, and readers starved behind those writers.
+Only a repeated plea backs off now.
+
 Recall alone made things worse: the run that had failed at 31% now never ended. That was
 [an older fault](fleet.md#a-full-pool-never-fell-quiet).
 

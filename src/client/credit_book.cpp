@@ -44,6 +44,10 @@ void CreditBook::follow_record() {
 }
 
 void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done) {
+  // Only a plea that is being repeated backs off.
+  for (const auto& [server, account] : budgets_[shard].accounts) {
+    account->plead_at = std::min(account->plead_at, account->answered_at + kPauseWhenRefused);
+  }
   waiters_.push_back(
       {shard, bytes, std::move(done), context_.now, context_.deadline(), context_.now});
 }
@@ -212,6 +216,7 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
   if (found == accounts_.end()) return;
   Account& account = found->second;
   account.asking = false;
+  account.answered_at = context_.now;
   const std::uint64_t granted = grant == nullptr ? 0 : grant->balance.credit_bytes;
   account.scarce = granted < request.wanted_bytes;
   // Each answer wakes the session, which then asks its other servers. With fixed pauses, that goes

@@ -53,6 +53,7 @@ class CreditBook {
     Instant ask_at;       // The earliest time to ask in the background,
     Instant plead_at;     // and on behalf of a waiter.
     Duration pause{};
+    Instant answered_at;
     /// When the last request was sent, if it was given less than it needed.
     Instant refused_ask = Instant::min();
 
@@ -119,6 +120,9 @@ class CreditBook {
   std::list<Waiter> waiters_;
   Instant shrink_at_ = Instant::max();
   Instant thrifty_until_;
+  /// The leader's last word was that the pool is full, and it stands until then.
+  std::string full_because_;
+  Instant full_until_;
   std::uint64_t refused_at_bytes_ = 0;  // `pool_bytes()` at the last `PoolFull`.
   std::atomic<std::uint64_t> pool_bytes_{0};
 };

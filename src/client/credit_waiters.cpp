@@ -18,6 +18,8 @@ using protocol::ShardIndex;
 
 constexpr Duration kSettlingTime = 50ms;
 constexpr Duration kReportingTime = 600ms;
+constexpr Duration kFullFor = 1s;
+constexpr Duration kTimeToRepeat = 100ms;
 
 }  // namespace
 
@@ -54,6 +56,13 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     if (settled || context_.due(waiter.since + kSettlingTime)) {
       report_full(server, waiter.shard, waiter.bytes);
     }
+    // The caller may hold a key, so a leader that is slow to repeat itself is not waited for.
+    if (waiter.since < full_until_ && context_.due(waiter.since + kTimeToRepeat)) {
+      full_until_ = context_.now + kFullFor;
+      waiter.refusal = full_because_;
+      waiter.done(explain(waiter));
+      return true;
+    }
   }
   return false;
 }
@@ -75,6 +84,7 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
       .owner = coordinator_.ownership(), .server = server, .shard = shard, .bytes = bytes};
   coordinator_.ask(report, [this, report, asked = context_.now](const protocol::HeapReply& reply) {
     budgets_[report.shard].reporting = false;
+    if (reply.verdict != protocol::Verdict::kPoolFull) full_until_ = {};
     for (Waiter& waiter : waiters_) {
       if (waiter.shard != report.shard || waiter.since > asked || waiter.bytes < report.bytes) {
         continue;
@@ -83,7 +93,11 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
       const bool hasty = pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
                          asked < waiter.since + kReportingTime;
       waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull && !hasty;
-      if (waiter.hopeless) refused_at_bytes_ = pool_bytes();
+      full_until_ = waiter.hopeless ? context_.now + kFullFor : Instant{};
+      if (waiter.hopeless) {
+        refused_at_bytes_ = pool_bytes();
+        full_because_ = reply.message;
+      }
       waiter.refusal = waiter.hopeless ? reply.message
                                        : "a server is full, and the pool did not make room in "
                                          "time; free some objects, or add a server";

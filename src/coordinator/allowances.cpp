@@ -15,6 +15,7 @@ constexpr Duration kInterval = 250ms;
 constexpr Duration kFullAfter = 300ms;
 /// Owners that are paused, or whose credit is spent on unsaved writes, give nothing back.
 constexpr Duration kRecallPatience = 3s;
+constexpr Duration kRecallTriedFor = 30s;
 
 bool worth_recalling(std::uint64_t credit_bytes, std::uint64_t budget_bytes) {
   return credit_bytes > budget_bytes / 32;
@@ -140,9 +141,12 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
     heap.refusals = {};
     return {.verdict = Verdict::kRetry, .message = "the pool is making room"};
   }
+  // Others' credit is waited for once. What they hold after that, they are using.
+  if (heap.found_full.within(kRecallTriedFor, pool_.now)) recalling = false;
   const bool certain =
       heap.refusals.extend(pool_.now) >= (recalling ? kRecallPatience : kFullAfter) &&
       !removal_.within(2 * kFullAfter, pool_.now);
+  if (certain) heap.found_full.extend(pool_.now);
   // An owner that is told to try again will, however slow the pool has become.
   heap.refusals.expect_next_within(certain ? 1s : 10s);
   return {.verdict = certain ? Verdict::kPoolFull : Verdict::kRetry, .message = std::move(reason)};

@@ -60,6 +60,19 @@ TEST_F(Credit, AnOwnerThatHasJustFreedSpaceGivesTheLeaderTimeToHearOfIt) {
   EXPECT_EQ(fill(kMiB), Outcome::kOk);
 }
 
+TEST_F(Credit, AFullPoolRefusesPromptlyEvenWithNoCoordinator) {
+  start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  const auto time_to_refuse = [&](int times) {
+    const Instant start = world.now();
+    for (int index = 0; index < times; ++index) EXPECT_EQ(fill(), Outcome::kPoolFull);
+    return (world.now() - start) / times;
+  };
+  time_to_refuse(100);
+  EXPECT_LT(time_to_refuse(100), 30ms);
+  sim.coordinators[0] = nullptr;
+  EXPECT_LT(time_to_refuse(100), 150ms);
+}
+
 class IdleCredit : public Credit {
  protected:
   /// Eight other heaps, which hold up to 512 KiB of credit each and store nothing.
