@@ -105,6 +105,7 @@ class CreditBook {
 
   // In credit_waiters.cpp.
   bool try_cover(const Waiter& waiter);
+  bool leader_is_late(const Waiter& waiter);
   bool try_finish(Waiter& waiter, bool settled);
   void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
   std::exception_ptr explain(const Waiter& waiter) const;
@@ -120,9 +121,10 @@ class CreditBook {
   std::list<Waiter> waiters_;
   Instant shrink_at_ = Instant::max();
   Instant thrifty_until_;
-  /// The leader's last word was that the pool is full, and it stands until then.
+  // The last `PoolFull`, and whether the leader has said nothing better since.
   std::string full_because_;
-  Instant full_until_;
+  Instant full_at_;
+  bool still_full_ = false;
   std::uint64_t refused_at_bytes_ = 0;  // `pool_bytes()` at the last `PoolFull`.
   std::atomic<std::uint64_t> pool_bytes_{0};
 };

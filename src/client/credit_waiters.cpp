@@ -19,6 +19,7 @@ using protocol::ShardIndex;
 constexpr Duration kSettlingTime = 50ms;
 constexpr Duration kReportingTime = 600ms;
 constexpr Duration kFullFor = 1s;
+constexpr Duration kFullRememberedFor = 30s;
 constexpr Duration kTimeToRepeat = 100ms;
 
 }  // namespace
@@ -36,6 +37,13 @@ bool CreditBook::try_cover(const Waiter& waiter) {
   if (available(budget) < waiter.bytes) return false;
   issue(budget, waiter.bytes);
   return true;
+}
+
+// The caller may hold a key, so a leader that has lately said "full" is not waited for long.
+bool CreditBook::leader_is_late(const Waiter& waiter) {
+  if (full_because_.empty() || waiter.since > full_at_ + kFullRememberedFor) return false;
+  const bool fresh = still_full_ && waiter.since < full_at_ + kFullFor;
+  return context_.due(waiter.fresh_from + (fresh ? kTimeToRepeat : kFullFor));
 }
 
 bool CreditBook::try_finish(Waiter& waiter, bool settled) {
@@ -56,9 +64,9 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     if (settled || context_.due(waiter.since + kSettlingTime)) {
       report_full(server, waiter.shard, waiter.bytes);
     }
-    // The caller may hold a key, so a leader that is slow to repeat itself is not waited for.
-    if (waiter.since < full_until_ && context_.due(waiter.since + kTimeToRepeat)) {
-      full_until_ = context_.now + kFullFor;
+    if (leader_is_late(waiter)) {
+      full_at_ = context_.now;
+      still_full_ = true;
       waiter.refusal = full_because_;
       waiter.done(explain(waiter));
       return true;
@@ -84,7 +92,7 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
       .owner = coordinator_.ownership(), .server = server, .shard = shard, .bytes = bytes};
   coordinator_.ask(report, [this, report, asked = context_.now](const protocol::HeapReply& reply) {
     budgets_[report.shard].reporting = false;
-    if (reply.verdict != protocol::Verdict::kPoolFull) full_until_ = {};
+    if (reply.verdict != protocol::Verdict::kPoolFull) still_full_ = false;
     for (Waiter& waiter : waiters_) {
       if (waiter.shard != report.shard || waiter.since > asked || waiter.bytes < report.bytes) {
         continue;
@@ -93,8 +101,9 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
       const bool hasty = pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
                          asked < waiter.since + kReportingTime;
       waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull && !hasty;
-      full_until_ = waiter.hopeless ? context_.now + kFullFor : Instant{};
+      still_full_ = waiter.hopeless;
       if (waiter.hopeless) {
+        full_at_ = context_.now;
         refused_at_bytes_ = pool_bytes();
         full_because_ = reply.message;
       }

@@ -71,6 +71,8 @@ TEST_F(Credit, AFullPoolRefusesPromptlyEvenWithNoCoordinator) {
   EXPECT_LT(time_to_refuse(100), 30ms);
   sim.coordinators[0] = nullptr;
   EXPECT_LT(time_to_refuse(100), 150ms);
+  world.run_for(10s);
+  EXPECT_LT(time_to_refuse(1), 1500ms);
 }
 
 class IdleCredit : public Credit {
