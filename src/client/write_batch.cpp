@@ -11,7 +11,7 @@ namespace farheap::client {
 namespace {
 
 constexpr std::size_t kPooledBytes = WriteBatch::kUsualBytes + (std::size_t{32} << 10);
-constexpr std::size_t kMaxPooledBuffers = 16;
+constexpr std::size_t kMaxPooledBuffers = 32;
 /// A batch starts this small, so that many batches of a few records do not each hold a full buffer.
 constexpr std::size_t kSmallBytes = 4096;
 constexpr std::size_t kMostPrefetchedBytes = 6144;

@@ -10,7 +10,7 @@ struct CrewOptions {
   /// Zero means one for each core that is left free.
   unsigned threads = 0;
   /// The most queries that a thread has in progress. Others wait in the shared stream.
-  unsigned tasks = 64;
+  unsigned tasks = 32;
   bool unpinned = false;
   /// Keeps a core for a thread that watches the run.
   bool observer = false;

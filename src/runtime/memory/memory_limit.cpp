@@ -67,9 +67,12 @@ std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
   const std::size_t allowed = most_bytes_ - others;
   // Each change costs page faults, so it aims for the middle of a band.
   const std::size_t band = most_bytes_ / 64;
-  if (budget_bytes + band >= allowed) last_needed_ = now;
-  if (budget_bytes <= allowed && now < last_needed_ + kWaitToGrow) return std::nullopt;
-  return std::max(allowed, kMinBudgetBytes + (band / 2)) - (band / 2);
+  // Most programs are still growing when they start a runtime, and giving back splits huge pages.
+  const bool first = last_needed_ == Instant{};
+  if (first || budget_bytes + band >= allowed) last_needed_ = now;
+  if (!first && budget_bytes <= allowed && now < last_needed_ + kWaitToGrow) return std::nullopt;
+  const std::size_t spare = (first ? 2 * band : 0) + (band / 2);
+  return std::max(allowed, kMinBudgetBytes + spare) - spare;
 }
 
 }  // namespace farheap::runtime
