@@ -1,9 +1,9 @@
 # A thousand clients on one server
 
-The target was 1 M single-object requests a second from 1,000 clients on 8 workers, with a p99 of
-100 µs. It is missed: the server saturates at 0.72 to 0.97 M. [docs/server.md](../docs/server.md) has the
-figures. This is what was in the way, in the order found. All runs are `farheap-bench hot-server` on
-shared virtual machines with 32 vCPUs of AMD EPYC.
+The target was 1 M single-object requests a second from 1,000 clients on 8 workers, with a p99 of 100
+µs. It is missed: the server saturates at 0.72 to 0.97 M, and so do the senders.
+[docs/server.md](../docs/server.md) has the figures. This is what was in the way, in the order found.
+All runs are `farheap-bench hot-server` on shared virtual machines with 32 vCPUs of AMD EPYC.
 
 ## The first bottlenecks were in the client
 
@@ -34,6 +34,36 @@ for a whole batch at once. Even with no cost in user space, the kernel's share w
 65% busy at 1 M a second, and queueing at that load already puts the p99 near 100 µs: it is 170 µs at
 70% busy. The target needs a cheaper packet (AF_XDP, or a real NIC that takes delivery off the sender's
 core) or twice the workers. Clients with one read in flight have nothing to batch.
+
+## Is there a cheaper packet?
+
+With a faster cipher, each batch's channels fetched together, and fewer polls of the streams, the kernel's
+share of a saturated worker is 77%, and none of its functions has 2.5%. A bare echo server then tried each
+way of calling it: one saturated core, 128 client sockets, 60 B in and 330 B out, on a busy Zen 5 machine.
+
+| Way | µs a request, median of five | Range |
+|---|---|---|
+| `recvmmsg` and `sendmmsg`, with no IP id (as farheap does) | 4.6 | 4.4–5.3 |
+| The same, with an IP id | 4.7 | 4.5–5.2 |
+| With arrival stamps, as when metrics are on | 4.8 | 4.6–5.1 |
+| With no UDP checksum | 4.7 | 4.4–5.0 |
+| `recvmmsg` and `sendto` | 4.7 | 4.5–5.9 |
+| `recvfrom` and `sendto` | 5.0 | 4.6–5.8 |
+| A connected socket for each client | 5.1 | 4.4–5.8 |
+| io_uring, with a multishot receive and provided buffers | 5.5 | 5.0–6.8 |
+
+Nothing beats what was there. A farheap worker on that machine takes about 6.5 µs, so all of its own
+work is under a third. Leaving out the IP id was kept for the counter that it shares among cores, which
+this probe does not test. Its gain at full size was not measured apart.
+
+The senders are a limit too. At 1 M offered on a Zen 3 machine, their backlog grew to hundreds of
+milliseconds while a request's p99 inside the server was 410 to 470 µs. Three sets completed 0.89, 0.91
+and 0.98 M, the last on the quietest host. So the benchmark needs more than 32 vCPUs of that kind,
+whatever the server does.
+
+Letting an idle worker take requests from a stalled one's socket was considered, and not built. It needs
+a lock in every channel. It would shorten the tail at half load, where the p99 inside the server is
+150 µs, but it adds no capacity, and at 90% busy nobody is idle.
 
 ## A window alone does not steer
 

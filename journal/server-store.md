@@ -115,7 +115,8 @@ would split nearly every huge page, and the kernel frees the parts of a split on
 It was not built. Instead the pool *dooms* the blocks of 2 MiB that have the most spare pages, with a
 preference for those in small pages. Compaction empties them, and they are released whole. With
 `churn --cores 4 --servers 2 --cap 256MiB --data 2400MiB --seconds 23 --rate 3e5`, a server's RSS
-followed the values from 3.58 GB down to 2.89 GB, and the run ended at 2.47 B.
+followed the values from 3.58 GB down to 2.89 GB, and the run ended at 2.47 B. At full size it ended
+at 2.53 B.
 
 The price is that memory is touched again at the next swell. Only what stayed spare for a whole window of
 2 s is given up. Whole pages of large values name no owner, so they cannot move, and pin their blocks.

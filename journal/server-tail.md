@@ -96,7 +96,11 @@ lock on the process's mappings, so a worker on another core could wait for it in
 
 Only the third was measured. The range now has a half of each kind. A worker with readers grows the
 store from the small half, one page between looks, and everyone else from the huge half, by a plain
-write. The first runs after that had no bad second in 15, and none in 56.
+write. The first runs after that had no bad second in 15, and none in 56. A second pair had none in 15
+and none in 62. `failover --held-gb 30` repaired in 27.6 and 24.0 s, where it had taken 68, and its longest
+read was 5.3 and 6.5 ms, where it had been 48. The old figures are from a busy machine with two cores a
+server, and the new from an idle one with four, after other changes too. In the first of the new runs the
+host was slow, and 18 seconds of 30 missed the query budget.
 
 The cost is that a store which grows while it is read stays in small pages. A worker whose reads begin
 during a huge page's fault still makes them wait for it once, which is the likely cause of the longest
