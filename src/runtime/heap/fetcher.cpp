@@ -154,7 +154,7 @@ Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) 
 void Fetcher::expect(const client::Read& read) {
   store_.index.prefetch_change(read.hash);
   store_.ghosts.prefetch(read.hash);
-  prefetch_for_read(&static_cast<const Fetch&>(read).space);  // NOLINT(*-downcast)
+  prefetch_for_read(&static_cast<const Fetch&>(read).end);  // NOLINT(*-downcast)
 }
 
 void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {

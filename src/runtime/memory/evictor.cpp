@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <array>
 #include <chrono>
 #include <mutex>
 #include <utility>
@@ -43,6 +42,10 @@ char* walk(char* at, const char* end, Visit visit) {
     at += bytes;
   }
   return at;
+}
+
+bool try_save(EntryOwner& owner, const Resident& dirty) {
+  return owner.try_save({&dirty, 1}, false);
 }
 
 bool is_watched(const Block& block) {
@@ -293,7 +296,7 @@ Evictor::Fate Evictor::evict_if_cold(const Tenant& resident, Queue queue) {
 Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
   Entry& entry = *resident.entry;
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty)) owner.try_save(std::array<Resident, 1>{resident}, false);
+  if (entry.has(State::kDirty)) try_save(owner, resident);
   const bool held = entry.has(State::kHeld);
   if (held || entry.has(State::kDirty) || !owner.is_saved(entry.ticket)) {
     entry.change_locked(0, State::kWriter);
@@ -310,8 +313,7 @@ Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty) && owner.is_awaited(entry) &&
-      !owner.try_save(std::array<Resident, 1>{resident}, false)) {
+  if (entry.has(State::kDirty) && owner.is_awaited(entry) && !try_save(owner, resident)) {
     entry.change_locked(0, State::kWriter);
     return Fate::kUnsaved;
   }
