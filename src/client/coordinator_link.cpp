@@ -15,7 +15,7 @@ using protocol::Verdict;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kLongestPause = 400ms;
 constexpr Duration kPatience = 1s;
-constexpr Duration kPatienceWithTheOnlyOne = 4s;
+constexpr Duration kPatienceWithTheOnlyOne = 8s;
 constexpr Duration kWatchInterval = 20ms;
 
 }  // namespace

@@ -123,7 +123,10 @@ void Roster::summon(const protocol::ServerAddress& named, Instant now) {
 }
 
 void Roster::suspect(Server& server) {
-  server.suspected_until = ticked_at_ + kSuspectedFor;
+  const bool fresh =
+      std::exchange(server.suspected_until, ticked_at_ + kSuspectedFor) <= ticked_at_;
+  // Not left to the next tick, which a flood of complaints can hold up for seconds.
+  if (fresh) count_suspects(ticked_at_);
   if (server.up() && !swamped() && server.silence >= policy_.server_timeout / 4) {
     set_liveness(server, Liveness::kDown, "is silent, and a client cannot reach it");
   }

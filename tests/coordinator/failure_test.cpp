@@ -52,6 +52,18 @@ TEST_F(Failure, AKilledServerIsReplacedAtOnceAndOnlyItsShardsStall) {
   EXPECT_LE(members(heap, 0).size(), 4U);
 }
 
+TEST_F(Failure, AFloodOfComplaintsIsKnownForOneBeforeTheNextTick) {
+  policy.read_width = policy.scatter_width = 16;
+  start(32);
+  heap = open("a");
+  HeapReply reply;
+  for (const ServerId id : members(heap)) {
+    reply = ask(ReportUnreachable{.owner = owner(heap), .server = id});
+  }
+  EXPECT_EQ(reply.verdict, Verdict::kRetry);
+  EXPECT_FALSE(reply.record.has_value());
+}
+
 TEST_F(Failure, RebalancingWaitsUntilARepairHasEnded) {
   start(8);
   heap = open("a", kMiB);
