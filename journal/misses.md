@@ -103,6 +103,11 @@ about 35 µs from a server 450 times a second. A hedge then finds the other copy
 traffic with it. With plain threads, the p99 was 247, 219 and 188 µs for hedges after 1.5 trips + 15 µs,
 2 trips + 50 µs and 2 trips + 150 µs. The last cost the flat-out p99 25 µs, so it is 80.
 
+**A saturated network made itself worse.** With 4,000 heaps on separate machines, packets for each access
+went from 1 to 7. A request was forgotten after 10 ms, so its late reply never reached the estimate of the
+round trip, and every read was repeated six times. A reply to a forgotten request now doubles the estimate.
+In a test with 40 ms of delay, 40 reads had made 280 repeats. The fleet has not been run again.
+
 ## What is left
 
 Flat out, a query thread's time is about a third hits, a seventh the benchmark's generator and checker, a

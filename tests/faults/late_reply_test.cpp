@@ -36,6 +36,20 @@ TEST_F(LateReply, NeverReplacesANewerWriteEvenOneThatWasEvicted) {
   EXPECT_EQ(table().tally(kFew), expected);
 }
 
+TEST_F(LateReply, OnANetworkThatTurnsSlowReadsSoonStopBeingRepeated) {
+  start(2);
+  open_with(kKeys);
+  EXPECT_EQ(table().tally(kFirstHalf), all(kFirstHalf, 1));
+  network().delay("server-*", kMe, 40ms);
+  const auto repeats_in = [&](Keys keys) {
+    const std::uint64_t before = heap().stats().hedged_reads;
+    for (std::uint32_t key = keys.begin; key < keys.end; ++key) EXPECT_EQ(table().read(key), 1);
+    return heap().stats().hedged_reads - before;
+  };
+  repeats_in({1000, 1040});
+  EXPECT_LT(repeats_in({1040, 1080}), 20U);
+}
+
 TEST_F(LateReply, ToAWaitingThreadDoesNotUndoAnotherThreadsWrite) {
   start(2);
   open_with(kFew);

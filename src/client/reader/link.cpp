@@ -33,6 +33,7 @@ constexpr Duration kShortestAttendance = 2us;
 constexpr Duration kLongestAttendance = 12us;
 
 constexpr Duration kFirstRoundTrip = 1ms;
+constexpr Duration kLongestRoundTrip = 200ms;
 constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 
 constinit thread_local const char this_thread_mark = 0;
@@ -309,9 +310,19 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
                       std::memory_order_relaxed);
     fastest_trip_ = measured_ ? std::min(trip, fastest_trip_ + fastest_trip_ / 256) : trip;
     measured_ = true;
+  } else if (reply.count() != 0) {
+    note_forgotten_reply(now);
   }
   publish_state();
   return known;
+}
+
+// The path is slower than any trip that can be timed. Unless the estimate grows, every read is
+// repeated, which makes it slower still.
+void Link::note_forgotten_reply(Instant now) {
+  if (now < slowed_at_ + std::max<Duration>(patience(), 1ms)) return;
+  slowed_at_ = now;
+  round_trip_.store(std::min(2 * round_trip(), kLongestRoundTrip), std::memory_order_relaxed);
 }
 
 void Link::judge(Read& read, const protocol::ReadItem& item, Answers& answers) {

@@ -126,6 +126,7 @@ class Link {
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);
+  void note_forgotten_reply(Instant now);
   void judge(Read& read, const protocol::ReadItem& item, Answers& answers);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
@@ -178,6 +179,7 @@ class Link {
   double mean_reads_ = 1;
   double mean_gap_us_ = 200;
   Instant last_reply_;
+  Instant slowed_at_;
   Instant suspect_since_;
   Instant probe_at_;
   Instant report_at_;

@@ -138,6 +138,7 @@ class Space final : public EntryOwner {
 
   void pace_if_new(PinTable& pins, const Lookup& lookup, Access access);
   void pace(std::size_t new_bytes);
+  bool find_credit(WritePin& pin, std::uint64_t hash, std::size_t value_bytes);
   bool leave_reserve(WritePin& pin);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Access access);

@@ -13,6 +13,13 @@
 namespace farheap::runtime {
 namespace {
 
+// Keeping within what the pool already holds is free. Anything else is covered in full.
+std::uint64_t cost_to_resize(const Entry& entry, std::size_t value_bytes) {
+  const bool free =
+      !entry.has(State::kCharged | State::kAbsent) && value_bytes <= entry.value_bytes();
+  return free ? 0 : protocol::footprint(entry.key().size(), value_bytes);
+}
+
 void check_no_reader(const PinTable& pins, const Entry& entry) {
   if (pins.is_reading(entry)) {
     throw UsageError(
@@ -31,28 +38,47 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
   counters(pins).count_access();
   const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
   const Queue queue = access == Access::kOnce ? Queue::kOnce : Queue::kProbation;
-  while (true) {
+  for (bool waited = false;;) {
     const Pinned pinned = pin_resident(pins, lookup, false);
-    if (pinned.pin == kMissing) {
-      const std::uint64_t cost = value ? protocol::footprint(key.size(), value->size()) : 0;
-      if (value && !heap_.try_charge(lookup.hash, cost)) {
-        // With the old size known, an overwrite may need no credit at all.
-        WritePin pin = write(key, access);
-        resize(pin, value->size(), *value, false, queue);
-        return pin;
-      }
+    WritePin pin;
+    if (pinned.pin != kMissing) {
+      pin = make_write_pin(pins, pinned);
+      if (!value) return pin;
+      if (pinned.entry->has(State::kBorrowed) && !leave_reserve(pin)) continue;
+    } else if (const std::uint64_t cost =
+                   value ? protocol::footprint(key.size(), value->size()) : 0;
+               !value || heap_.try_charge(lookup.hash, cost)) {
       absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
-      WritePin pin = insert_blind(pins, lookup, value, access);
+      pin = insert_blind(pins, lookup, value, access);
       if (pin.table_ == nullptr) continue;
       std::move(refund).Cancel();
       return pin;
+    } else {
+      pin = write(key, access);  // With the old size known, an overwrite may need no credit at all.
     }
-    WritePin pin = make_write_pin(pins, pinned);
-    if (!value) return pin;
-    if (pinned.entry->has(State::kBorrowed) && !leave_reserve(pin)) continue;
+    if (!waited && !find_credit(pin, lookup.hash, value->size())) {
+      waited = true;
+      continue;
+    }
     resize(pin, value->size(), *value, false, queue);
     return pin;
   }
+}
+
+// If the credit for this size is not at hand, it releases the pin, waits until it is, and returns
+// false. So readers of the object do not wait for the pool.
+bool Space::find_credit(WritePin& pin, std::uint64_t hash, std::size_t value_bytes) {
+  const Entry& entry = pin.table_->entry(pin.slot_);
+  const std::uint64_t paid = charged_bytes(entry);
+  const std::uint64_t cost = cost_to_resize(entry, value_bytes);
+  if (cost <= paid) return true;
+  const bool at_hand = heap_.try_charge(hash, cost - paid);
+  if (!at_hand) {
+    pin.reset();
+    heap_.charge(*this, hash, cost - paid);
+  }
+  heap_.refund(hash, cost - paid);
+  return at_hand;
 }
 
 WritePin Space::create(std::string_view key, std::string_view value) {
@@ -146,11 +172,9 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   check_sizes(key, value_bytes);
   check_no_reader(*pin.table_, *entry);
 
-  // Shrinking what the pool already holds is free. Anything else is covered in full.
   const std::uint64_t hash = this->hash(key);
   const std::uint64_t paid = charged_bytes(*entry);
-  const bool free = unpaid || (paid == 0 && pin.exists_ && value_bytes < entry->value_bytes());
-  const std::uint64_t cost = free ? 0 : protocol::footprint(key.size(), value_bytes);
+  const std::uint64_t cost = unpaid ? 0 : cost_to_resize(*entry, value_bytes);
   if (cost > paid) heap_.charge(*this, hash, cost - paid);
   absl::Cleanup refund = [&] { heap_.refund(hash, cost > paid ? cost - paid : 0); };
 
