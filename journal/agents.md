@@ -1,8 +1,8 @@
-# Agents: from a fifth of the speed of RAM to 62%
+# Agents: how near to the speed of RAM
 
-The target is an analysis of far data at 80% of its speed with everything resident. It stands at 62%.
-Figures are from `farheap-bench dataframe`, on 16 of 32 vCPUs of AMD EPYC, a shared virtual machine
-whose other cores were busy. They are single runs, and repeats differ by tens of percent.
+The target is an analysis of far data at 80% of its speed with everything resident. It stands at 65%.
+Figures are from `farheap-bench dataframe`, on 16 of 32 vCPUs of AMD EPYC, a shared virtual machine.
+They are single runs unless stated, and repeats differ by tens of percent.
 
 ## One operation, on both sides
 
@@ -40,15 +40,62 @@ All have 1,600 MiB of data. The 0.69 was partly false: a slow sort was in both t
   it (3ea2a16).
 - **Building the kernels for AVX2 gained about a tenth**, which was within the noise, so I left it.
 
+## Reading only the columns
+
+At that point a resident query touched only its own columns, a sixth of a group or less. A server
+copied the whole object out of its 2 KiB pieces and verified its checksum, about 4 µs for a group.
+
+| Way to verify less | Against it |
+|---|---|
+| Verify in place, with no copy | It still reads all 32 KiB from memory. |
+| Checksums in the group's directory | The first release could not read such a group, and another object's sound bytes would pass. |
+| **Checksums after the last column, tied to the object's** | The server must reach the end of the chain. |
+
+The first release ignores bytes after the last column, so each version reads the other's frames. The
+tie uses the linearity of a CRC. The trailer has the CRC of the columns, and joining that to those of
+the head and the trailer must give the checksum that the owner stored. So the directory is verified,
+key and heap included, without touching a column. On any mismatch the server verifies the whole
+object, and only that can declare it corrupt. A group with no trailer takes the same path.
+
+## Faster on both sides, and no nearer
+
+These are at full size (241 million trips), with the other cores idle, on a processor with AVX2 but
+not AVX-512. The host differs from row to row, except in the first and last, and the second and third.
+
+| Change | Far | Resident | Ratio |
+|---|---|---|---|
+| The first release (c35d229) | 3.78 s | 2.03 s | 0.54 |
+| Column checksums, wide vectors, prefetch on both sides, unordered scans (271bedc) | 2.39 s | 1.61 s | 0.70 |
+| Large pieces in the store (e584d35) | 1.88 s | 1.33 s | 0.73 |
+| Larger calls, shared pieces for rows in no order (e709b88) | 1.88 s | 1.48 s | 0.78 |
+| Clock parts that suit AVX2, XXH3 for columns (1be8d96; median of three) | 1.60 s | 1.09 s | 0.65 |
+
+The middle rows' times are sums of the questions' medians. Far data is now analysed faster than
+resident data was. But the ratio measures a fixed cost for each object against the arithmetic, so
+every gain in the arithmetic lowers it. The 0.78 was partly false, like the 0.69 above: my way of
+finding the hour of a time was fast only with AVX-512, and took a sixth of the servers' time there.
+
+- **All eight servers do work.** A heap reads from four, but agents use both copies. In a profile the
+  busiest had 12% more samples than the idlest.
+- **Guessing the next group's offsets from the last group's** missed whenever their sizes differed.
+  Each group's own directory is now read one object ahead. Resident scans do the same.
+- **Aiming groups at 63/64 of 32 KiB**, so that each is one piece on the server (95c954b), failed. A
+  column's width flips from group to group, and sizes ranged from 28 to 32 KB. Most groups are four or
+  five pieces, which is still better than 17.
+- **A pipeline with one look-up step for each object** was slower than looking up 32 at once, because
+  the later links of a chain still missed one at a time: 1.1 µs a group, against 0.4.
+- **XXH3 in place of a CRC for each column.** The CRC was 9% of the servers' time on that processor.
+  I expected to win most of it back, but the gap to RAM did not visibly change.
+- **Letting the client's idle cores help**, by sending them columns, was not built. By estimate it
+  gains a tenth on two questions, and moves a hundred times the bytes.
+
 ## What remains
 
-A resident query touches only its own columns, a sixth of a group or less. A server copies the whole
-object out of its 2 KiB pieces, verifies its checksum and looks for reads. That adds about 4 µs to a
-group whose arithmetic takes 5 to 15. So the questions with the most arithmetic come nearest to RAM.
-
-Sharing the work with the client's idle cores would not help, because sending an object costs a server
-more than running the agent on it. Closing the gap needs a checksum for each column, and a store that
-keeps 32 KiB in one piece, so that an agent can skip what it does not use. I built neither.
+Each of the six scans takes 0.05 to 0.1 s longer than in RAM, whatever it computes: 2 to 4 µs for a
+group. On a server that is the look-up and the chain, the checksums, copying columns that span two
+pieces, looking for reads, and time when it is idle as calls start and end.
+Groups four times as large would divide most of it by four. But a slice would then keep a read
+waiting for up to 40 µs, and objects over 32 KiB take a slower path in the client. I did not build it.
 
 ## Beside the main job
 

@@ -58,7 +58,7 @@ memory, which is over the budget, and at equal memory they copy 8.5 times as muc
 
 The reason is in what one copy buys. Emptying a page of a size class fills holes, so it frees the whole
 page however full it was: at most one byte moved for each byte gained. Emptying a segment that is 98%
-full gains 2%. Size classes stay. Their cost is a part-filled page for each of 96 classes, about 6 MiB
+full gains 2%. Size classes stay. Their cost is a part-filled page for each of 100 classes, about 6 MiB
 a worker.
 
 ## Large objects are chains

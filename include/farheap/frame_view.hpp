@@ -98,7 +98,7 @@ class FrameView {
   DataFrame top_k(std::uint64_t k, const std::vector<SortKey>& keys) const;
   /// Pairs rows whose `keys` columns are equal and not null, in no order. The result has this
   /// view's columns and then the others of `right`, with "_right" added to a name that both have.
-  /// It is fastest when `right` is the smaller.
+  /// A left join is fastest when `right` is the smaller.
   DataFrame join(const FrameView& right, const std::vector<std::string>& keys,
                  JoinKind kind = JoinKind::kInner) const;
 
