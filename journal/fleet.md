@@ -85,8 +85,16 @@ added to the load that had made it late.
 | A bare watermark 20 ms after the save, while other heaps' writes still waited | After eight round trips, up to 1 s |
 | A complaint every 250 ms | Every 700 ms once the leader says that the pool is overloaded |
 
-They were changed together, so their shares are not known. [The sizing page](../docs/sizing.md#the-measured-fleet)
-has the result.
+They were changed together. The next three kills took 1.0 to 1.4 s on half the CPUs, which looked like a cure.
+Thirteen later ones took 1.8 to 3.6 s, and six of the first release between them 1.2 to 2.7 s. Other work shared
+those CPUs, and the runs with no kill varied fourfold. So no gain is shown, and a loss is not ruled out. It needs
+alternating runs on a quiet machine.
+
+One of the kills before cd38f78 stopped saves for 28 s, with the leader losing handshakes for 12 s of it. The
+likely cause: it counted complaints only at its next tick, and until then gave each a review and a record. Short
+of CPU, it fell 4 s behind, and every owner redialled it. It now counts them as they come, and an owner gives
+its only coordinator 8 s. That did not recur in the 13 kills, which is too few to call it gone. Owners that have
+several coordinators still move on after 1 to 4 s.
 
 ## Separate machines
 
