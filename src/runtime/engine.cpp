@@ -78,7 +78,8 @@ void Engine::fit_index_in_background(Instant now) {
 
 void Engine::pace_write(std::size_t bytes) {
   const auto passed = [&] {
-    return pacer_.try_pass(bytes, store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal));
+    return pacer_.try_pass(bytes, store_.arena.room() + store_.log.slabs.free_bytes() / 2 -
+                                      store_.log.reserve_bytes(Urgency::kNormal));
   };
   if (!passed()) wait({.ready = passed, .deadline = Clock::now() + kLongestPace});
 }
@@ -125,7 +126,7 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
     return store_.log.try_allocate(queue, urgency, thread, wanted.space, wanted.key,
                                    wanted.value_bytes);
   };
-  if (wanted.value_bytes > store_.arena.segment_bytes()) {
+  if (wanted.value_bytes > store_.arena.reserve_unit_bytes()) {
     evictor_.expect_large_object(wanted.value_bytes);
   }
   for (int steps = 0;; ++steps) {

@@ -187,7 +187,7 @@ Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
     entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);
     slot->store(content, std::memory_order_release);
   } else {
-    Store::discard(entry);
+    store_.discard(entry);
   }
   return arrival;
 }

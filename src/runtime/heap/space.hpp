@@ -144,6 +144,7 @@ class Space final : public EntryOwner {
   Entry* allocate(const Allocation& wanted);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
   void erase_unsaved();
+  Entry* try_smaller_slot(const Entry& entry, std::size_t value_bytes, Queue queue);
   void cancel_hold(Entry& entry);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_sizes(std::string_view key, std::size_t value_bytes);

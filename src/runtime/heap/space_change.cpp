@@ -79,7 +79,7 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
   if (value) value->copy(entry.value_data(), value->size());
   entry.change_locked(value ? State::kCharged : State::kAbsent, 0);
   if (!heap_.fetcher().insert_over_fetch(entry, lookup.hash)) {
-    Store::discard(entry);
+    store_.discard(entry);
     return {};
   }
   heap_.expect_credit_back();
@@ -118,7 +118,7 @@ bool Space::leave_reserve(WritePin& pin) {
     return true;
   }
   pin.reset();
-  Store::discard(*allocate(wanted));
+  store_.discard(*allocate(wanted));
   return false;
 }
 
@@ -155,7 +155,18 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   absl::Cleanup refund = [&] { heap_.refund(hash, cost > paid ? cost - paid : 0); };
 
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
-  if (Entry::bytes_for(key.size(), value_bytes) <= entry->bytes()) {
+  const std::size_t new_bytes = Entry::bytes_for(key.size(), value_bytes);
+  const std::size_t slot_bytes = store_.log.slabs.slot_bytes_of(*entry);
+  if (new_bytes <= slot_bytes) {
+    if (Entry* fresh = try_smaller_slot(*entry, value_bytes, queue)) {
+      fill(*fresh);
+      move_to(pin, *fresh, hash);
+      entry = fresh;
+    } else {
+      fill(*entry);
+      entry->fit_in_slot(value_bytes);
+    }
+  } else if (new_bytes <= entry->bytes()) {
     fill(*entry);
     store_.log.note_waste(*entry, entry->bytes() - Entry::bytes_for(key.size(), value_bytes));
     entry->shrink(value_bytes);
@@ -178,6 +189,16 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   pin.exists_ = pin.changed_ = true;
 }
 
+// An entry that would waste a quarter of its slot moves, if that takes no waiting.
+Entry* Space::try_smaller_slot(const Entry& entry, std::size_t value_bytes, Queue queue) {
+  const std::size_t bytes = Entry::bytes_for(entry.key().size(), value_bytes);
+  if (4 * bytes + 64 > 3 * store_.log.slabs.slot_bytes_of(entry)) return nullptr;
+  if (entry.has(State::kDirty) && is_awaited(entry)) return nullptr;
+  return store_.log.try_allocate(queue, Urgency::kNormal,
+                                 Scheduler::pins().thread().thread_number(), index_, entry.key(),
+                                 value_bytes);
+}
+
 void Space::cancel_hold(Entry& entry) {
   if (!entry.has(State::kHeld)) return;
   entry.ticket = heap_.outbox().open_ticket();  // No older than the ticket that the hold displaced.
@@ -197,6 +218,9 @@ void Space::erase(WritePin& pin) {
   entry.shrink(0);
   heap_.expect_credit_back();
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
+  if (Entry* fresh = try_smaller_slot(entry, 0, Queue::kProbation)) {
+    move_to(pin, *fresh, hash(entry.key()));
+  }
   pin.bytes_ = {};
   pin.exists_ = false;
   pin.changed_ = true;
@@ -213,8 +237,9 @@ void Space::erase_last(WritePin& pin) {
   save(entry, hash(entry.key()), Saver::kCaller, true);
   erase(pin);
   pin.changed_ = false;
-  entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);
-  entry.change_locked(State::kHeld, 0);
+  Entry& erased = pin.table_->entry(pin.slot_);
+  erased.ticket = heap_.barrier().hold_erasure(*this, erased.key(), *pin.table_);
+  erased.change_locked(State::kHeld, 0);
 }
 
 void Space::save_first(WritePin& pin) {

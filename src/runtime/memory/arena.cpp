@@ -29,7 +29,8 @@ std::int64_t cost(std::size_t bytes) {
 }  // namespace
 
 Arena::Arena(std::size_t limit_bytes)
-    : segment_bytes_(limit_bytes < kSmallBudgetBytes ? 128 * kKiB : 256 * kKiB),
+    : segment_bytes_(limit_bytes < 2 * kSmallBudgetBytes ? 32 * kKiB : 64 * kKiB),
+      reserve_unit_bytes_(limit_bytes < kSmallBudgetBytes ? 128 * kKiB : 256 * kKiB),
       pages_(limit_bytes < kSmallBudgetBytes ? Mapping::Pages::kSmall : Mapping::Pages::kHuge),
       large_start_(round_up(limit_bytes, kHugePageBytes)),
       memory_(large_start_ * (1 + kLargeAddressesPerByte), Mapping::Pages::kSmall),
@@ -114,7 +115,7 @@ bool Arena::prepare_segment() {
   std::optional<Block> block;
   {
     const std::lock_guard lock(lock_);
-    const std::size_t wanted = std::min<std::size_t>(segments_end_ / segment_bytes_ / 4, 32);
+    const std::size_t wanted = std::min<std::size_t>(segments_end_ / segment_bytes_ / 4, 128);
     if (spare_segments_.size() >= wanted || limit_ - committed_ < cost(segment_bytes_))
       return false;
     block = commit_segment();

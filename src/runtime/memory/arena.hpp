@@ -35,6 +35,7 @@ class Arena {
   /// The parts of `whole()` that have ever been used.
   std::array<Block, 2> used_ranges() const;
   std::size_t segment_bytes() const { return segment_bytes_; }
+  std::size_t reserve_unit_bytes() const { return reserve_unit_bytes_; }
   std::size_t most_segments() const { return large_start_ / segment_bytes_; }
   bool is_segment(const Block& block) const { return block.begin < memory_.data() + large_start_; }
   /// What `take_large` takes for a request of this size.
@@ -64,6 +65,7 @@ class Arena {
   void account(std::int64_t committed, std::int64_t spare);
 
   const std::size_t segment_bytes_;
+  const std::size_t reserve_unit_bytes_;
   const Mapping::Pages pages_;
   const std::size_t large_start_;
   Mapping memory_;

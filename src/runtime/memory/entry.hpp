@@ -91,8 +91,10 @@ class Entry {
   }
 
   /// The entry starts write-locked.
-  static Entry* create(char* at, SpaceIndex space, std::string_view key, std::size_t value_bytes) {
-    auto* entry = new (at) Entry(pack(space, key.size(), value_bytes), State::kWriter);
+  static Entry* create(char* at, SpaceIndex space, std::string_view key, std::size_t value_bytes,
+                       std::uint64_t generation = 0) {
+    auto* entry = new (at) Entry(
+        pack(space, key.size(), value_bytes) | generation << kGenerationShift, State::kWriter);
     key.copy(at + kHeaderBytes, key.size());
     return entry;
   }
@@ -100,10 +102,14 @@ class Entry {
     if (bytes != 0) new (at) Entry(pack(0, 0, bytes), State::kDead);
   }
 
-  SpaceIndex space() const { return static_cast<SpaceIndex>(shape() >> kSpaceShift); }
+  SpaceIndex space() const { return static_cast<SpaceIndex>(shape() << 4 >> 4 >> kSpaceShift); }
+  /// Tells the tenants of one slot apart.
+  std::uint32_t generation() const {
+    return static_cast<std::uint32_t>(shape() >> kGenerationShift);
+  }
   std::string_view key() const { return {start() + kHeaderBytes, key_bytes(shape())}; }
   bool is(SpaceIndex space, std::string_view key) const {
-    if (shape() >> kKeyShift != pack(space, key.size(), 0) >> kKeyShift) return false;
+    if (shape() << 4 >> 4 >> kKeyShift != pack(space, key.size(), 0) >> kKeyShift) return false;
     const char* own = start() + kHeaderBytes;
     if (key.size() == sizeof(std::uint64_t)) {
       return std::memcmp(own, key.data(), sizeof(std::uint64_t)) == 0;
@@ -132,6 +138,11 @@ class Entry {
     shape_.store((shape() & ~kValueMask) | value_bytes, std::memory_order_release);
   }
 
+  /// The same for an entry in a slot, which may also grow.
+  void fit_in_slot(std::size_t value_bytes) {
+    shape_.store((shape() & ~kValueMask) | value_bytes, std::memory_order_release);
+  }
+
   Whereabouts whereabouts() const {
     return {this,
             static_cast<std::uint32_t>(std::min<std::size_t>(bytes(), Whereabouts::kMostBytes))};
@@ -149,6 +160,7 @@ class Entry {
  private:
   static constexpr int kKeyShift = 27;
   static constexpr int kSpaceShift = 38;
+  static constexpr int kGenerationShift = 60;
   static constexpr std::uint64_t kValueMask = (std::uint64_t{1} << kKeyShift) - 1;
   static constexpr std::uint64_t kKeyMask = (std::uint64_t{1} << (kSpaceShift - kKeyShift)) - 1;
 

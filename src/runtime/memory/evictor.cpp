@@ -59,7 +59,7 @@ bool is_watched(const Block& block) {
 std::int64_t Evictor::slack_bytes() const {
   const std::size_t limit = store_.arena.limit_bytes();
   return static_cast<std::int64_t>(
-      std::max(limit / kSlackDivisor, 3 * store_.arena.segment_bytes()) +
+      std::max(limit / kSlackDivisor, 3 * store_.arena.reserve_unit_bytes()) +
       std::min(limit / 4, 2 * largest_object_bytes_.load(std::memory_order_relaxed)));
 }
 
@@ -67,8 +67,8 @@ bool Evictor::is_short_of(std::int64_t slack_bytes) const {
   const std::int64_t demand = store_.log.demand_bytes();
   const std::int64_t room = store_.arena.room();
   if (room < store_.log.reserve_bytes(Urgency::kEviction)) return true;
-  // Gaps are of no use to the large allocations that make up the demand.
-  return room + (demand == 0 ? store_.log.offered_bytes() : 0) <
+  // Free slots serve only their own class, so they make up half of the slack at most.
+  return room + std::min(store_.log.slabs.free_bytes(), slack_bytes / 2) <
          store_.log.reserve_bytes(Urgency::kNormal) + demand + slack_bytes;
 }
 
@@ -77,8 +77,10 @@ void Evictor::expect_large_object(std::size_t bytes) {
 }
 
 bool Evictor::step(Instant now, std::uint32_t thread_number) {
-  SweepPtr sweep = take_sweep(now);
-  if (!sweep) return false;
+  if (slabs_.continue_drain(now, thread_number) || slabs_.retry_unsaved(now)) return true;
+  bool worked = slabs_.purge_stale();
+  SweepPtr sweep = take_sweep(now, worked);
+  if (!sweep) return worked;
   if (still_waits_for_pool(*sweep, now)) {
     const Instant until = now + std::max(kSaveTime, (now - sweep->started) / 8);
     set_aside(std::move(sweep), until);
@@ -102,7 +104,15 @@ bool Evictor::recycle_borrowed(Instant now, std::uint32_t thread_number) {
   return true;
 }
 
-Evictor::SweepPtr Evictor::take_sweep(Instant now) {
+// Keeps half of the slack in whole slabs, which any class can take.
+bool Evictor::rebalance(Instant now) {
+  const auto coming = static_cast<std::int64_t>(slabs_.drains() * store_.arena.segment_bytes());
+  const std::int64_t spare = store_.arena.room() + coming - store_.log.demand_bytes() -
+                             store_.log.reserve_bytes(Urgency::kNormal);
+  return spare < slack_bytes() / 2 && slabs_.start_drain(spare < slack_bytes() / 4 ? 4 : 6, now);
+}
+
+Evictor::SweepPtr Evictor::take_sweep(Instant now, bool& worked) {
   if (under_way_count_.load(std::memory_order_relaxed) != 0 || set_aside_bytes_ != 0) {
     const std::lock_guard lock(lock_);
     SweepPtr sweep;
@@ -117,14 +127,23 @@ Evictor::SweepPtr Evictor::take_sweep(Instant now) {
     }
     if (sweep) return sweep;
   }
+  if (rebalance(now)) {
+    worked = true;
+    return nullptr;
+  }
   if (!is_short_of(slack_bytes()) ||
-      set_aside_bytes_ >= store_.arena.limit_bytes() / kSetAsideDivisor) {
+      set_aside_bytes_ + slabs_.unsaved_bytes() >= store_.arena.limit_bytes() / kSetAsideDivisor) {
     return nullptr;
   }
   const bool admitted = write_back_.admits(Saver::kEviction);
   if (admitted) held_back_since_.store(Instant::max(), std::memory_order_relaxed);
   if (!admitted && is_held_back(now)) return nullptr;
   if (const auto victim = store_.log.pop_victim(now, false)) {
+    if (victim->block.begin == nullptr) {
+      worked = slabs_.evict(victim->size_class, victim->queue, admitted, now);
+      if (!worked) store_.log.slabs.flush_all();
+      return nullptr;
+    }
     SweepPtr sweep = start(*victim, now);
     sweep->admitted = admitted;
     return sweep;
@@ -273,7 +292,7 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   const Duration waited = now - sweep->started;
   if (!sweep->left.empty() &&
       waited > ((fates & bit(Fate::kUnsaved)) != 0 ? kUnsavedPatience : kPinnedPatience)) {
-    if (!offer_gaps(*sweep)) keep_in_place(*sweep);
+    keep_in_place(*sweep);
     return nullptr;
   }
   set_aside(std::move(sweep),
@@ -338,27 +357,6 @@ void Evictor::keep_in_place(const Sweep& sweep) {
   }
   const bool borrowed = sweep.victim.queue == Queue::kBorrowed;
   store_.log.requeue(sweep.victim.block, borrowed ? Queue::kBorrowed : Queue::kMain);
-}
-
-bool Evictor::offer_gaps(const Sweep& sweep) {
-  const Block& block = sweep.victim.block;
-  if (!store_.arena.is_segment(block) || sweep.victim.queue == Queue::kBorrowed) return false;
-  std::vector<Block> gaps;
-  std::size_t gap_bytes = 0;
-  walk(sweep.victim.first(), sweep.victim.last(), [&](Entry& entry, bool dead, std::size_t bytes) {
-    if (!dead) return true;
-    if (gaps.empty() || gaps.back().end() != entry.start()) gaps.push_back({entry.start(), 0});
-    gaps.back().bytes += bytes;
-    gap_bytes += bytes;
-    return true;
-  });
-  const bool watched = ThreadHazards::any([&](const ThreadHazards&, std::uint32_t, Entry* entry) {
-    return block.contains(entry) &&
-           std::ranges::any_of(gaps, [&](const Block& gap) { return gap.contains(entry); });
-  });
-  if (watched || gap_bytes < block.bytes / 8) return false;
-  store_.log.offer_gaps(block, std::move(gaps));
-  return true;
 }
 
 }  // namespace farheap::runtime

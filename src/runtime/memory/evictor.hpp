@@ -12,6 +12,7 @@
 #include "base/clock.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/memory/rent.hpp"
+#include "runtime/memory/slab_evictor.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
 
@@ -32,7 +33,7 @@ class Evictor {
   /// Whether `step` will have more to do later.
   bool has_work() const {
     return set_aside_bytes_.load() != 0 || under_way_count_.load() != 0 ||
-           is_short_of(slack_bytes());
+           slabs_.unsaved_bytes() != 0 || slabs_.drains() != 0 || is_short_of(slack_bytes());
   }
 
   /// Copies of a large object pass through other memory on their way to and from the pool.
@@ -64,7 +65,8 @@ class Evictor {
 
   std::int64_t slack_bytes() const;
   bool is_short_of(std::int64_t slack_bytes) const;
-  SweepPtr take_sweep(Instant now);
+  SweepPtr take_sweep(Instant now, bool& worked);
+  bool rebalance(Instant now);
   bool is_held_back(Instant now);
   bool still_waits_for_pool(Sweep& sweep, Instant now);
   void set_aside(SweepPtr sweep, Instant until);
@@ -79,7 +81,6 @@ class Evictor {
   Fate evict_locked(const Tenant& resident, Queue queue);
   Fate promote(const Tenant& resident, Queue queue, std::uint32_t thread_number);
   void keep_in_place(const Sweep& sweep);
-  bool offer_gaps(const Sweep& sweep);
 
   Store& store_;
   const WriteBackRoom& write_back_;
@@ -88,6 +89,7 @@ class Evictor {
   std::atomic<std::size_t> under_way_count_{0};
   std::atomic<Instant> held_back_since_{Instant::max()};
   Rents rents_;
+  SlabEvictor slabs_{store_, rents_};
   SpinLock lock_;
   std::deque<SweepPtr> set_aside_;
   std::vector<SweepPtr> under_way_;

@@ -13,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
 constexpr std::size_t kWarmBytes = 8 * kKiB;
 constexpr std::size_t kProbationPercent = 5;
 constexpr std::size_t kOncePercent = 10;
@@ -38,10 +37,11 @@ bool is_spent(const QueuedBlock& block) {
 }  // namespace
 
 Log::Log(Arena& arena, std::function<void()> on_taken)
-    : arena_(arena),
+    : slabs(arena, on_taken),
+      arena_(arena),
       on_taken_(std::move(on_taken)),
       read_reserve_bytes_(static_cast<std::int64_t>(std::clamp<std::size_t>(
-          arena.limit_bytes() / 256, 4 * arena.segment_bytes(), 256 * kMiB))),
+          arena.limit_bytes() / 256, 4 * arena.reserve_unit_bytes(), 256 * kMiB))),
       lane_mask_(static_cast<std::uint32_t>(std::bit_floor(std::clamp<std::size_t>(
                      arena.limit_bytes() / arena.segment_bytes() / 64, 1, 32))) -
                  1),
@@ -50,7 +50,7 @@ Log::Log(Arena& arena, std::function<void()> on_taken)
 }
 
 std::int64_t Log::reserve_bytes(Urgency urgency) const {
-  const auto segment = static_cast<std::int64_t>(arena_.segment_bytes());
+  const auto segment = static_cast<std::int64_t>(arena_.reserve_unit_bytes());
   switch (urgency) {
     case Urgency::kNormal:
       return read_reserve_bytes_ + (5 * segment);
@@ -65,7 +65,7 @@ std::int64_t Log::reserve_bytes(Urgency urgency) const {
 }
 
 std::size_t Log::block_bytes_for(std::size_t entry_bytes) const {
-  return entry_bytes <= kMaxSharedEntryBytes
+  return entry_bytes <= slabs.most_entry_bytes()
              ? arena_.segment_bytes()
              : Arena::large_block_bytes(entry_bytes + (2 * Entry::kStartOffset));
 }
@@ -73,7 +73,13 @@ std::size_t Log::block_bytes_for(std::size_t entry_bytes) const {
 Entry* Log::try_allocate(Queue queue, Urgency urgency, std::uint32_t thread_number,
                          SpaceIndex space, std::string_view key, std::size_t value_bytes) {
   const std::size_t bytes = Entry::bytes_for(key.size(), value_bytes);
-  if (bytes > kMaxSharedEntryBytes) return allocate_large(queue, urgency, space, key, value_bytes);
+  if (bytes > slabs.most_entry_bytes())
+    return allocate_large(queue, urgency, space, key, value_bytes);
+  if (Slabs::holds(queue)) {
+    const std::int64_t keep_bytes =
+        reserve_bytes(urgency) + (urgency == Urgency::kNormal ? demand_bytes() : 0);
+    return slabs.try_allocate(queue, keep_bytes, thread_number, space, key, value_bytes);
+  }
 
   // The reserves are too small to spread over many lanes.
   const bool from_reserve = urgency == Urgency::kErase || urgency == Urgency::kReadMiss;
@@ -154,6 +160,7 @@ void Log::seal(Lane& lane, Queue queue) {
 }
 
 void Log::seal_all() {
+  slabs.flush_all();
   for (std::size_t queue = 0; queue < kQueues; ++queue) {
     for (Lane& lane : lanes_[queue]) {
       const std::lock_guard lock(lane.lock);
@@ -176,7 +183,7 @@ bool Log::has_lent_enough() {
 }
 
 void Log::requeue(Block block, Queue queue) {
-  const Instant now = Clock::now();
+  const Instant now = Slabs::holds(queue) ? slabs.stamp(queue, block.bytes) : Clock::now();
   const std::lock_guard lock(lock_);
   fifo(queue).blocks.push_back({block, queue, now});
   fifo(queue).bytes += block.bytes;
@@ -191,7 +198,8 @@ void Log::offer_gaps(Block segment, std::vector<Block> gaps) {
 }
 
 void Log::note_waste(const Entry& entry, std::size_t bytes) {
-  if (!arena_.is_segment({const_cast<char*>(entry.start())})) return;
+  if (!arena_.is_segment({const_cast<char*>(entry.start())}) || slabs.slot_bytes_of(entry) != 0)
+    return;
   waste_of(entry.start()).fetch_add(static_cast<std::uint32_t>(bytes), std::memory_order_relaxed);
 }
 
@@ -219,17 +227,24 @@ std::optional<QueuedBlock> Log::pop_wasteful() {
 std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
   const std::lock_guard lock(lock_);
   const auto exceeds = [&](Queue queue, std::size_t percent) {
-    std::size_t total = 0;
+    std::size_t total = slabs.slab_bytes();
     for (const Fifo& each : fifos_) total += each.bytes;
-    return fifo(queue).bytes * 100 > total * percent;
+    return (fifo(queue).bytes + slabs.queued_bytes(queue)) * 100 > total * percent;
+  };
+  const auto is_empty = [&](Queue queue) {
+    return fifo(queue).blocks.empty() && slabs.queued_bytes(queue) == 0;
   };
   const auto outlived = [&](Queue queue, Duration lifetime) {
+    if (slabs.oldest(queue).queued <= now - lifetime) return true;
     return !fifo(queue).blocks.empty() && now >= fifo(queue).blocks.front().queued + lifetime;
   };
   // What a scan has read goes early, or it would take its whole share from the others, faster than
   // they can be saved.
-  const bool spent = fifo(Queue::kOnce).blocks.size() > kOnceBlocksInUse &&
-                     is_spent(fifo(Queue::kOnce).blocks.front());
+  const bool spent =
+      (fifo(Queue::kOnce).blocks.size() > kOnceBlocksInUse &&
+       is_spent(fifo(Queue::kOnce).blocks.front())) ||
+      (slabs.queued_bytes(Queue::kOnce) > kOnceBlocksInUse * arena_.reserve_unit_bytes() &&
+       slabs.is_spent(slabs.oldest(Queue::kOnce).size_class));
   Queue queue = Queue::kMain;
   if (only_borrowed || outlived(Queue::kBorrowed, kBorrowedLifetime)) {
     queue = Queue::kBorrowed;
@@ -240,10 +255,14 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
   } else if (spent || exceeds(Queue::kOnce, kOncePercent) ||
              outlived(Queue::kOnce, kOnceLifetime)) {
     queue = Queue::kOnce;
-  } else if (exceeds(Queue::kProbation, kProbationPercent) || fifo(Queue::kMain).blocks.empty()) {
-    queue = Queue::kProbation;
+  } else if (exceeds(Queue::kProbation, kProbationPercent) || is_empty(Queue::kMain)) {
+    queue = is_empty(Queue::kProbation) ? Queue::kOnce : Queue::kProbation;
   }
   Fifo& from = fifo(queue);
+  const Slabs::Head head = slabs.oldest(queue);
+  if (head.queued < (from.blocks.empty() ? Instant::max() : from.blocks.front().queued)) {
+    return QueuedBlock{{}, queue, head.queued, head.size_class};
+  }
   if (from.blocks.empty()) return std::nullopt;
   const QueuedBlock victim = from.blocks.front();
   from.blocks.pop_front();

@@ -1,7 +1,5 @@
-// Lays new entries end to end in segments, and queues full segments for eviction, oldest first.
-//
-// The queues are those of S3-FIFO, with segments for links: an entry costs no pointers, any mix of
-// sizes packs tightly, and eviction reads memory in order. Every call is thread-safe.
+// Sends small entries to slabs, keeps large blocks and the reserves' segments in queues of their
+// own, and chooses among them all what to evict next. Every call is thread-safe.
 #pragma once
 
 #include <array>
@@ -13,16 +11,9 @@
 #include "base/clock.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/entry.hpp"
+#include "runtime/memory/slabs.hpp"
 
 namespace farheap::runtime {
-
-enum class Queue : std::uint8_t {
-  kProbation,  // New objects. Most leave from here.
-  kMain,       // Those that were used again.
-  kOnce,       // Non-temporal.
-  kBorrowed,   // Read misses that found no other room. Never dirty.
-  kErased,     // Erasures that found no other room.
-};
 
 /// How far into the reserves an allocation may reach.
 enum class Urgency : std::uint8_t { kNormal, kEviction, kReadMiss, kErase };
@@ -35,6 +26,8 @@ struct QueuedBlock {
   Block block;
   Queue queue = Queue::kProbation;
   Instant queued;
+  /// With no block, the victims are the oldest entries of this class.
+  std::uint32_t size_class = 0;
 };
 
 class Log {
@@ -67,6 +60,8 @@ class Log {
   /// Room that large allocations are waiting for. Ordinary small ones leave it alone.
   void add_demand(std::int64_t bytes) { demand_bytes_ += bytes; }
   std::int64_t demand_bytes() const { return demand_bytes_.load(std::memory_order_relaxed); }
+
+  Slabs slabs;
 
  private:
   static constexpr std::size_t kQueues = 5;

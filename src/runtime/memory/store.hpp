@@ -61,7 +61,10 @@ class Store {
   /// Removes a write-locked entry.
   void drop(Entry& entry, std::uint64_t hash);
   /// Gives up an entry that never reached the index.
-  static void discard(Entry& entry) { entry.state.store(State::kDead, std::memory_order_release); }
+  void discard(Entry& entry) {
+    entry.state.store(State::kDead, std::memory_order_release);
+    log.slabs.retire(entry);
+  }
 
   /// Resizes the index if it needs it. `make_room` runs once a larger one has been charged.
   void fit_index(FunctionRef<void()> make_room);
