@@ -8,19 +8,92 @@ they like, and eviction has to keep up with 1.5 million misses a second.
 
 ## Options
 
-| | Size classes, with list links | Segments as FIFO queues (chosen) |
+Both were built, with the same index, pins, dirty map, outbox, large blocks and reserves. The size classes
+are commit `33f8e8b`, and the segments measured here are its parent.
+
+| | Size classes | Segments as FIFO queues (in use) |
 |---|---|---|
-| Per object | 16 B header, 8 B of links, about 12 B of rounding | 16 B header, 8 B of rounding |
-| Sizes drift | Slabs must be rebalanced | Nothing to do |
-| Eviction | A dependent cache miss for each object | Reads memory in order |
+| Layout | 64 KiB slabs, 16 classes a doubling up to 1 KiB and 8 above; smaller and fewer under 128 MiB | Entries end to end in 256 KiB |
+| Queues | For each class, rings of 4-byte records; the class with the oldest head goes first | The segments themselves |
+| Eviction | Scattered headers, prefetched 32 at a time | Reads memory in order |
 | A survivor | Relinked | Copied, and its slot updated |
-| A long-held guard | Pins one object | Pins its segment, unless gaps are reused |
+| A dead entry | Its slot is reused at once, through per-thread caches | Waits for its segment's sweep |
+| Sizes drift | A class with a slab to spare empties one, and gives it back | Nothing to do |
+| A long-held guard | Pins one slot, and keeps its slab in the class | Pins its segment, unless gaps are reused |
 
-**Only segments were built here.** The left column is arithmetic, not measurement. The server's store was
-built both ways, and there size classes won ([server-store.md](server-store.md)): it has no eviction, so
-its copying buys nothing, while here the copy *is* the promotion.
+**Size classes win clearly when sizes drift. With steady sizes the two miss alike, and segments take less
+CPU.** No run of either gave a wrong answer.
 
-Measured, resident values were 73–75% of the main job's cap, and 71% once eviction was given more slack.
+### Misses
+
+`farheap-bench miss-ratio`, with its 64 MiB budget. Each cell is the miss ratio, then values' share of the budget.
+
+| Workload | Size classes | Segments |
+|---|---|---|
+| `drifting`, `--accesses 4e6` | 24.3%, 73% | 29.2%, 59% |
+| `drifting`, 12e6 | 23.8%, 72% | 35.0%, 59% |
+| The same again | 23.8%, 72% | 29.5%, 55% |
+| `main`, 4e6 | 22.9%, 74% | 23.4%, 75% |
+| `main`, 12e6 | 20.8%, 73% | 20.8%, 74% |
+
+On `drifting`, size classes miss 0.99 to 1.02 times as often as an exact S3-FIFO of the same resident bytes,
+and segments 1.13 to 1.37 times. Why the segments' two long runs differ so much is not known.
+
+### Under a cap
+
+Three runs of each, taken in turn, on 16 of the 32 vCPUs of a shared AMD EPYC virtual machine. **Other work
+was loading the same cores heavily**, so rates moved fourfold between identical runs, and every open-loop run
+missed its latency budget. The rates and p99s settle nothing. Even the resident share is low and noisy, because
+a backlog's task stacks shrink the budget: less busy, segments held 73–75% of the main job's cap, and 71% once
+eviction was given more slack.
+
+`main-job --cap 256MiB --data 3200MiB --seconds 4 --skip-check --rate 5e6,max`:
+
+| Runs 1, 2, 3 | Size classes | Segments |
+|---|---|---|
+| Achieved of 5 M/s | 1.58, 4.54, 3.20 | 1.79, 4.97, 4.68 |
+| Its p99, ms | 4,994, 359, 2,513 | 4,993, 4.5, 419 |
+| Flat out, M/s | 1.33, 4.82, 3.21 | 1.51, 6.42, 4.55 |
+| Its p99, ms | 22.6, 12.5, 6.9 | 18.9, 4.6, 6.8 |
+| Its misses, % | 20.5, 20.5, 20.3 | 20.4, 19.8, 20.6 |
+| Values' share of the cap, % | 65.6, 61.7, 64.4 | 66.0, 66.7, 63.2 |
+| Profile: allocation and eviction, % | 5.9, 18.8, 13.3 | 2.0, 11.2, 9.4 |
+| Of those points, the allocator | 2.1, 3.4, 3.2 | 0.2, 1.3, 1.1 |
+
+The profile is 3.5 s of `perf record -e cpu-clock` on the client, flat out. It counts the own time of the log,
+slabs, evictors, hazard scans and index removals, polling included, and leaves out `memcpy`.
+
+`churn --cap 256MiB --data 3200MiB --seconds 12`:
+
+| Runs 1, 2, 3 | Size classes | Segments |
+|---|---|---|
+| Flat out, M/s | 1.03, 1.13, 1.59 | 0.73, 2.04, 1.40 |
+| p99 at 1 M/s, ms | 31.7, 7.8, 6.5 | 1,754, 44.2, 26.2 |
+| Misses at 1 M/s, % | 44.6, 44.1, 44.2 | 44.9, 44.1, 43.9 |
+| Values' share of the cap, % | 47.5, 52.7, 51.8 | 49.0, 44.3, 45.6 |
+
+### Wrong guesses
+
+- **That size classes cost 12 B more an object.** That assumed list links and coarse classes. With rings and
+  fine classes, they hold under one point less of the budget.
+- **That drift is their weakness.** It is the segments'. Evicting by age across classes leaves free slots where
+  they are not wanted, so rebalancing only has to follow them.
+- **That their eviction pays a dependent cache miss for each object.** A ring can be prefetched. Allocation is
+  what costs: in the one profile examined, two thirds of the allocator's time was in prefetching scattered slots.
+- **That never copying a survivor saves much.** `memcpy` was 0.7–1.1% of the profile with segments, and 0.5–1.0%
+  without. And rebalancing copies too: with steady sizes it moved 20,000 to 90,000 objects a second.
+
+### Why segments stay
+
+The main job's sizes are steady. There they miss no more, had the smaller profile share in all three pairs, and
+were faster in all three, for what that is worth. They have also been through the fault tests and sanitizers,
+and the size classes have not. For objects that change size, size classes are the better design.
+
+The size classes are unfinished. Their records reach only 4 GiB of slabs. Dead entries leave stale records,
+which can double a ring and are not charged to the budget. They passed all of `api_test` in one of two runs. In
+the other, `LargeObjectTest` peaked 10 MB over its limit, which 15 more runs did not repeat, and the cause was not
+found. The server's store was also built both ways, and there size classes won
+([server-store.md](server-store.md)).
 
 ## Pins
 
@@ -88,4 +161,13 @@ Every other knob trades one workload for another. In the real half-size job, mis
 ## Still weak
 
 Objects that keep changing size leave dead bytes in the main queue. In `farheap-bench churn`, values filled
-40–53% of the cap when segments were swept early at half waste, and still only half at a third.
+40–53% of the cap when segments were swept early at half waste, and 44–49% at a third. On `drifting`, segments
+miss 1.2 to 1.5 times as often as size classes.
+
+Dead bytes are not the main reason for `churn`'s figure, as was assumed: size classes reach only 47–53%, and
+miss as often. Near the end of one instrumented run of theirs, the 256 MiB cap gave a budget of 209 MiB and
+185 MiB of slabs. Those held 124 MiB of values, 21 of keys, 15 of headers and padding, and 19 of unused ends of
+slots. An object that shrinks by less than about a quarter keeps its slot, and a stricter rule was not tried.
+
+Two things remain to do: time both on a quiet machine, and try segments for probation with slabs for the main
+queue. That might keep the cheap allocation of new objects, and reuse dead bytes where they linger.
