@@ -50,7 +50,7 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options) : most_bytes_(options.bu
         std::min<std::size_t>(cgroup_memory_limit().value_or(machine), machine);
     follows_cgroup_ = limit < machine;
     // For page tables, socket buffers, code, and growth between two looks.
-    const std::size_t margin = std::min(limit, std::max<std::size_t>(limit / 32, 14 * kMiB));
+    const std::size_t margin = std::min(limit, std::max<std::size_t>(limit / 40, 14 * kMiB));
     most_bytes_ = std::min(follows_cgroup_ ? limit - margin : machine / 2, kMaxBudgetBytes);
   }
   if (most_bytes_ < kMinBudgetBytes || most_bytes_ > kMaxBudgetBytes) {
@@ -66,12 +66,12 @@ std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
   const std::size_t others = std::min(used - std::min(used, committed_bytes), most_bytes_);
   const std::size_t allowed = most_bytes_ - others;
   // Each change costs page faults, so it aims for the middle of a band.
-  const std::size_t band = most_bytes_ / 64;
+  const std::size_t band = most_bytes_ / 96;
   // Most programs are still growing when they start a runtime, and giving back splits huge pages.
   const bool first = last_needed_ == Instant{};
   if (first || budget_bytes + band >= allowed) last_needed_ = now;
   if (!first && budget_bytes <= allowed && now < last_needed_ + kWaitToGrow) return std::nullopt;
-  const std::size_t spare = (first ? 2 * band : 0) + (band / 2);
+  const std::size_t spare = (first ? 3 * band : 0) + (band / 2);
   return std::max(allowed, kMinBudgetBytes + spare) - spare;
 }
 
