@@ -1,6 +1,8 @@
 // The checker accepts every history that the promises allow, and names what is wrong with others.
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "chaos/script.hpp"
 
 namespace farheap::chaos {
@@ -158,6 +160,28 @@ TEST_F(CheckValues, AFlushThatEndsAfterATakeoverBindsTheNewOwner) {
   read(kAbsent);
   end(slow);
   EXPECT_THAT(violations(), ElementsAre(Violation::kLostSave));
+}
+
+TEST_F(CheckValues, ADeposedOwnersEraseMayCountAsSavedOnlyIfItChangedNothing) {
+  const auto erase_late = [&] {
+    const Owner deposed = owner;
+    restart();
+    const Owner successor = std::exchange(owner, deposed);
+    call(Call::kErase);
+    call(Call::kSave);
+    owner = successor;
+  };
+  const Token value = put();
+  call(Call::kErase);
+  erase_late();
+  EXPECT_THAT(violations(), IsEmpty());
+  read(value);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kLostSave));
+
+  key.index = 1;
+  put();
+  erase_late();
+  EXPECT_THAT(violations(), ElementsAre(Violation::kLostSave, Violation::kFencedOwnerSaved));
 }
 
 TEST_F(CheckValues, AWriteOfUnknownOutcomeIsSettledByTheNextRead) {

@@ -22,7 +22,11 @@ void KeyModel::overwrite(Position ended, Test test) {
 }
 
 void KeyModel::begin_write(Position began, bool erases) {
-  current_.push_back({.began = began, .absent = erases});
+  Position since = began;
+  for (const Version& version : current_) {
+    if (erases && version.absent) since = std::min(since, version.since);
+  }
+  current_.push_back({.began = began, .since = since, .absent = erases});
 }
 
 void KeyModel::end_write(Position began, Position ended) {
@@ -85,7 +89,7 @@ bool KeyModel::hand_over(Position flushed, Position fence) {
   std::vector<Version> survivors;
   bool may_be_absent = false;
   for_each_readable(std::max(saved_, flushed), [&](const Version& version) {
-    if (version.began > fence || (version.absent && std::exchange(may_be_absent, true))) return;
+    if (version.since > fence || (version.absent && std::exchange(may_be_absent, true))) return;
     survivors.push_back(
         {.began = version.began, .effective = 0, .absent = version.absent, .inherited = true});
   });

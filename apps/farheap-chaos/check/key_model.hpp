@@ -35,6 +35,8 @@ class KeyModel {
  private:
   struct Version {
     Position began = 0;
+    /// Since when the key may have been like this: erasing an absent key changes nothing.
+    Position since = 0;
     /// By when it had taken effect.
     Position effective = kNever;
     Position overwritten = kNever;
