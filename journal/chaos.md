@@ -86,10 +86,18 @@ damaged receive buffers and never the store. Its twin, which corrupts both copie
 | Freeing a resident object waited for a stalled server | `WriteBackInFlight.*` | It queued behind write-back's bound. |
 | A heap never moved off a server that its owner could not reach | `unavailable`, twice, once in a 30-minute run | An earlier complaint barred a server from that heap for 30 s, which left no target. |
 | In a full pool, reads of a resident key took 8.5 s | `slow_miss`, with `--capacity 28MiB` | Each write waited 1 s for credit before `PoolFull`, and held its key meanwhile. |
+| In a full pool, reads of a resident key took up to 11 s | `slow_miss`, 12 times in two runs of e709b88 | A new back-off made every write wait 0.4 s for its `PoolFull`, with its key held. Refusals fell from 1,400 a second to 41. 1be8d96, fcedb2f and be5b978 brought them to about 570. |
+| The same, for 5.4 s, with every coordinator down | `slow_miss`, twice in release 0.1.0 | A write held its key while it waited for a leader. A `put` no longer does. An `update` still can, if its heap has not been refused lately. |
 
 No run has seen a lost, stale or torn value without a planted bug. The [simulator](../docs/simulator.md)
 ran first and had already found the protocol's faults, which it reaches thousands of times faster.
 What real processes added was the runtime: memory, guards and threads under stalls.
+
+**The checker has made one false accusation.** Seed 12002 on 57eed42 reported `fenced_owner_saved`. A
+deposed owner had erased a key that it had already erased five seconds earlier, and was then told that the
+key was saved. That was true: the second erase changed nothing, and the next owner found the key absent.
+The model now dates an erasure from when the key may first have been absent. An erase past the fence
+that does remove a value is still a violation. The same history was judged again, not run again.
 
 Three runs of 30 minutes were started, each with a new seed.
 
