@@ -45,9 +45,9 @@ when asked. Under a backlog the program's loop spawned 64 queries before it poll
 up to 5 ms, hedges fired, and the slower mode sustained itself. `spawn` now polls too. Flat out, that took
 the p99 from 1.7 ms to about 200 µs, with no clear change of rate.
 
-## From 4 to 8 million
+## From 5 to 8 million
 
-At commit `c35d229` the job held 4 M/s, and no function was above 8% of the profile. The guess then was
+At commit `c35d229` the job held 4 or 5 M/s, as the host allowed, and no function was above 8% of the profile. The guess then was
 that only a new design would help, such as handing each key to one thread. That was wrong. The profile was
 flat because the same fault was everywhere: cache misses taken one at a time.
 

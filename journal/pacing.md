@@ -43,6 +43,9 @@ The third lets writes spend the free room no faster than over 4 ms. It needs no 
 the room settles where the two rates agree, and in a hiccup it decays instead of ending. Waiters poll for the
 next turn. Booking turns ahead would make a stall of its own, from prices set while room was short.
 
+That is not the end of it. At full size on a slower machine, throughput held at 98% of its peak, but all
+threads still stalled for 12 to 31 ms. Why is not known.
+
 ## Who evicts
 
 At 10 M/s eviction needs over half a core, and the background thread is busy sending. When only a thread that
