@@ -27,9 +27,9 @@ foreach(first RANGE 1 1000 250)
   add_test(NAME Simulator.SeedsFrom${first} COMMAND farheap-sim --seed ${first} --seeds ${seeds})
 endforeach()
 
-# A bug may show as a wrong count first, but must also give a wrong read.
+# The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
-  add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 10)
+  add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)
   set_tests_properties(Simulator.Catches.${bug} PROPERTIES ENVIRONMENT FARHEAP_PLANTED_BUG=${bug}
                        PASS_REGULAR_EXPRESSION "seed [0-9]+: [ 0-9.]+ owner [0-9]+ read")
 endforeach()

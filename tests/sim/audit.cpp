@@ -53,10 +53,14 @@ class Auditor {
     await(goal, [&] { return ticket->outcome == Outcome::kOk; });
   }
 
-  /// It then erases the keys that were corrupted, whose copies need not agree.
+  /// From each copy, so that copies that differ give a wrong read. It then erases the keys that
+  /// were corrupted, whose copies need not agree.
   void read_everything() {
     std::map<Key, Ticket> reads;
-    for (const Key key : simulation_.model.keys()) reads[key] = owner_->read(key);
+    for (const Key key : simulation_.model.keys()) {
+      reads[key] = owner_->read(key);
+      owner_->read_each_copy(key);
+    }
     await("every read ends", [&] { return owner_->pending_calls() == 0; });
     std::vector<Change> changes;
     for (const auto& [key, read] : reads) {

@@ -36,6 +36,8 @@ class Owner final : public SessionNode {
   Ticket write(std::vector<Change> changes);
   /// Asks either copy by datagram, and falls back on a stream.
   Ticket read(Key key);
+  /// Only the model hears the answers.
+  void read_each_copy(Key key);
   Ticket read_by_stream(Key key);
   /// Reads every key in this one's shard and container, by a scan or through an agent.
   Ticket scan_around(Key key);
@@ -68,6 +70,7 @@ class Owner final : public SessionNode {
   void pay(const Ticket& ticket, const std::shared_ptr<Purchase>& purchase);
   void submit(const Ticket& ticket, const Purchase& purchase);
 
+  Ticket read_copy(Key key, std::size_t copy);
   void fetch(const Ticket& ticket, Key key, Model::Moment oldest);
   void on_datagram(const Ticket& ticket, Key key, Model::Moment oldest, protocol::ServerId server,
                    std::string_view reply);

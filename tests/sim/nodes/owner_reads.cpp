@@ -38,10 +38,19 @@ void Owner::finish_read(const Ticket& ticket, Key key, Model::Moment oldest, Val
 }
 
 Ticket Owner::read(Key key) {
-  const client::ShardRoute& route = routes().shards[shard_of(key)];
-  if (route.count == 0) return read_by_stream(key);
+  const std::size_t copies = routes().shards[shard_of(key)].count;
+  return copies == 0 ? read_by_stream(key) : read_copy(key, world().below(copies));
+}
+
+void Owner::read_each_copy(Key key) {
+  for (std::size_t copy = 0; copy < routes().shards[shard_of(key)].count; ++copy) {
+    read_copy(key, copy);
+  }
+}
+
+Ticket Owner::read_copy(Key key, std::size_t copy) {
   const client::RouteTable::Server& server =
-      routes().servers[route.servers.at(world().below(route.count))];
+      routes().servers[routes().shards[shard_of(key)].servers.at(copy)];
   Ticket ticket = begin();
   const Model::Moment oldest = model_.oldest_allowed(epoch(), key);
 
