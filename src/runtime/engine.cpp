@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 #include <chrono>
 
 #include "base/cpus.hpp"
@@ -36,10 +35,8 @@ Engine::Engine(const RuntimeOptions& options)
       store_(limit_.most_bytes(), [this] { background_.wake(*this); }),
       write_back_(store_.arena),
       evictor_(store_, write_back_),
-      fetches_(
-          std::bit_floor(std::clamp<std::size_t>(limit_.most_bytes() / (64 * kKiB), 256, 8192))),
+      fetches_(store_.arena, limit_.most_bytes()),
       most_helpers_(static_cast<int>(1 + allowed_cpus().size() / kCoresPerHelper)) {
-  store_.arena.charge(static_cast<std::int64_t>(fetches_.bytes()));
   if (!limit_.follows_cgroup()) return;
   background_.call([this] {
     limit_timer_.emplace(background_.loop(), [this] { follow_memory_limit(); });

@@ -1,13 +1,20 @@
 // The fetches that a runtime may have in progress. While one runs, the index holds its number in
 // the object's place, so that other misses share it and a newer write can cancel it.
+//
+// Most are common to all heaps. Each heap also has a few of its own, so its misses go on while a
+// heap whose pool is down holds all of the common ones.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
+#include <span>
 #include <vector>
 
+#include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
 #include "client/reader/read.hpp"
+#include "runtime/memory/arena.hpp"
 #include "runtime/memory/lookahead.hpp"
 
 namespace farheap::runtime {
@@ -25,42 +32,71 @@ inline Fetch& as_fetch(client::Read& read) {
 
 class FetchPool {
  public:
-  /// `count` is a power of two.
-  explicit FetchPool(std::size_t count) : fetches_(count) {}
+  /// The fetches that only one heap may take.
+  class Reserve {
+   public:
+    explicit Reserve(FetchPool& pool) : pool_(pool), fetches_(pool.take_reserve()) {}
+    Reserve(const Reserve&) = delete;
+    Reserve& operator=(const Reserve&) = delete;
+    ~Reserve() { pool_.give_back(fetches_); }
+
+   private:
+    friend class FetchPool;
+    FetchPool& pool_;
+    const std::span<Fetch> fetches_;
+  };
+
+  /// Its memory is charged to the arena's budget.
+  FetchPool(Arena& arena, std::size_t budget_bytes);
+  FetchPool(const FetchPool&) = delete;
+  FetchPool& operator=(const FetchPool&) = delete;
+  ~FetchPool();
 
   /// Returns a fetch with one reference, or null if none was found free.
-  Fetch* try_take(std::uint32_t thread_number) {
+  Fetch* try_take(std::uint32_t thread_number, const Reserve& reserve) {
     // Each thread goes round its own stretch, and only then looks further.
-    constexpr std::uint32_t kStretch = 128;
     thread_local std::uint32_t turn = 0;
-    const std::uint32_t start = thread_number * kStretch;
-    const Fetch& later = at(start + ((turn + 8) % kStretch));
+    Fetch* const stretch = &at(thread_number * kStretch & (common_count_ - 1));
+    const Fetch& later = stretch[(turn + 8) % kStretch];
     prefetch_for_write(&later);
     prefetch_for_write(&later.end);
-    for (std::uint32_t tries = 0; tries < fetches_.size(); ++tries) {
-      Fetch& fetch = at(start + (tries < kStretch ? ++turn % kStretch : tries));
-      std::uint32_t free = 0;
-      if (fetch.references.load(std::memory_order_relaxed) == 0 &&
-          fetch.references.compare_exchange_strong(free, 1, std::memory_order_acquire)) {
-        return &fetch;
-      }
+    for (std::uint32_t tries = 0; tries < kStretch; ++tries) {
+      if (Fetch& fetch = stretch[++turn % kStretch]; try_claim(fetch)) return &fetch;
     }
-    return nullptr;
+    return try_take_beyond(*stretch, reserve);
   }
 
-  Fetch& at(std::uint32_t number) { return fetches_[number & (fetches_.size() - 1)]; }
+  Fetch& at(std::uint32_t number) const { return reinterpret_cast<Fetch*>(memory_.data())[number]; }
   std::uint32_t number_of(const Fetch& fetch) const {
-    return static_cast<std::uint32_t>(&fetch - fetches_.data());
+    return static_cast<std::uint32_t>(&fetch - &at(0));
   }
   /// No other pool in this process has had it.
   std::uint64_t id() const { return id_; }
-  std::size_t bytes() const { return fetches_.size() * sizeof(Fetch); }
+  std::size_t bytes() const { return count_ * sizeof(Fetch); }
 
  private:
+  static constexpr std::uint32_t kStretch = 128;
   static inline std::atomic<std::uint64_t> last_id{0};
 
+  static bool try_claim(Fetch& fetch) {
+    std::uint32_t free = 0;
+    return fetch.references.load(std::memory_order_relaxed) == 0 &&
+           fetch.references.compare_exchange_strong(free, 1, std::memory_order_acquire);
+  }
+  Fetch* try_take_beyond(const Fetch& stretch, const Reserve& reserve);
+  std::span<Fetch> add(std::uint32_t count);
+  std::span<Fetch> take_reserve();
+  void give_back(std::span<Fetch> reserve);
+
   const std::uint64_t id_ = ++last_id;
-  std::vector<Fetch> fetches_;
+  /// A power of two.
+  const std::uint32_t common_count_;
+  /// Waiters keep pointers to fetches, so none moves or ends before the pool does.
+  const Mapping memory_;
+  Arena& arena_;
+  std::atomic<std::uint32_t> count_{0};
+  std::mutex mutex_;
+  std::vector<std::span<Fetch>> unused_reserves_;
 };
 
 }  // namespace farheap::runtime

@@ -98,7 +98,7 @@ Index::Slot* Fetcher::find(const Index::Locked& partition, SpaceIndex space, std
 
 Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access, Instant now) {
   PinTable& pins = Scheduler::pins();
-  Fetch* fetch = engine_.fetches().try_take(pins.thread().thread_number());
+  Fetch* fetch = engine_.fetches().try_take(pins.thread().thread_number(), reserve_);
   if (fetch == nullptr) return Start::kNoFetchFree;
   fetch->claimed.store(false, std::memory_order_relaxed);
   fetch->retries.store(0, std::memory_order_relaxed);

@@ -102,6 +102,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   OpenHeap& heap_;
   Engine& engine_;
   Store& store_;
+  const FetchPool::Reserve reserve_{engine_.fetches()};
   client::Reader reader_{*this};
   std::atomic<std::uint64_t> failure_serial_{0};
   std::atomic<bool> stopped_{false};

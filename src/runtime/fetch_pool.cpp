@@ -1,0 +1,66 @@
+#include "runtime/fetch_pool.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <memory>
+
+#include "base/units.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kBudgetBytesPerFetch = 64 * kKiB;
+constexpr std::uint32_t kFetchesPerReserve = 64;
+// Heaps beyond this many have only the common fetches.
+constexpr std::size_t kMostReserves = 4096;
+
+}  // namespace
+
+FetchPool::FetchPool(Arena& arena, std::size_t budget_bytes)
+    : common_count_(static_cast<std::uint32_t>(
+          std::bit_floor(std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerFetch, 256, 8192)))),
+      memory_((common_count_ + (kMostReserves * kFetchesPerReserve)) * sizeof(Fetch),
+              Mapping::Pages::kSmall),
+      arena_(arena) {
+  add(common_count_);
+}
+
+FetchPool::~FetchPool() { std::destroy_n(&at(0), count_.load()); }
+
+// The reserve comes first, because it is quick to search.
+Fetch* FetchPool::try_take_beyond(const Fetch& stretch, const Reserve& reserve) {
+  for (Fetch& fetch : reserve.fetches_) {
+    if (try_claim(fetch)) return &fetch;
+  }
+  for (std::uint32_t offset = kStretch; offset < common_count_; ++offset) {
+    Fetch& fetch = at((number_of(stretch) + offset) & (common_count_ - 1));
+    if (try_claim(fetch)) return &fetch;
+  }
+  return nullptr;
+}
+
+std::span<Fetch> FetchPool::add(std::uint32_t count) {
+  const std::span added(&at(count_), count);
+  std::ranges::uninitialized_default_construct(added);
+  count_ += count;
+  arena_.charge(static_cast<std::int64_t>(added.size_bytes()));
+  return added;
+}
+
+std::span<Fetch> FetchPool::take_reserve() {
+  const std::lock_guard lock(mutex_);
+  if (unused_reserves_.empty()) {
+    const bool fits = bytes() + (kFetchesPerReserve * sizeof(Fetch)) <= memory_.size();
+    return fits ? add(kFetchesPerReserve) : std::span<Fetch>();
+  }
+  const std::span reserve = unused_reserves_.back();
+  unused_reserves_.pop_back();
+  return reserve;
+}
+
+void FetchPool::give_back(std::span<Fetch> reserve) {
+  const std::lock_guard lock(mutex_);
+  if (!reserve.empty()) unused_reserves_.push_back(reserve);
+}
+
+}  // namespace farheap::runtime
