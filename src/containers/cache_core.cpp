@@ -218,7 +218,8 @@ class SecondChance final : public CacheCore, public SharedState {
       throw;
     }
   }
-  // `proceed` runs under the entry's pin, and may call the store off.
+  // `proceed` runs under the entry's pin, and may call the store off. It runs again at the end,
+  // because a flight may have read the old entry while the store waited for the pool.
   void store(std::string_view key, const Value& value, FunctionRef<bool()> proceed) {
     const std::uint64_t charge = entry_charge(key, sizeof(EntryHeader) + value.bytes.size());
     const Checkpoint::Change change(checkpoint_);
@@ -239,6 +240,7 @@ class SecondChance final : public CacheCore, public SharedState {
       if (claim(growth)) {
         fill(key, entry, value, growth);
         if (old_charge > charge) used_bytes_ -= old_charge - charge;
+        proceed();
         return;
       }
       entry.reset();

@@ -127,23 +127,6 @@ TEST_F(Unreachable, ServersDoNotHoldUpResidentObjects) {
   flush.get();
 }
 
-TEST_F(Unreachable, APutThatWaitsForCreditLetsReadersSeeTheOldValue) {
-  start(2);
-  open_with(kKeys);
-  ASSERT_EQ(table().read(0), 1);
-  stage().pause(kCoordinator);
-  for (const std::size_t index : {0, 1}) stage().pause(server(index));
-  const std::string large(2 * kMiB, 'x');
-  auto put = std::async(std::launch::async, [&] { table().map().put(0, large); });
-  std::this_thread::sleep_for(200ms);
-
-  EXPECT_EQ(table().read(0), 1);
-  EXPECT_EQ(put.wait_for(0s), std::future_status::timeout);
-  stage().heal();
-  put.get();
-  EXPECT_EQ(table().map().get(0), large);
-}
-
 TEST_F(Unreachable, PausedServerTakesNoOtherWithIt) {
   start(4);
   open_with(kKeys);

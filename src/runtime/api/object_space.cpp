@@ -16,10 +16,7 @@ void WritePin::resize(std::size_t size_bytes) {
 
 void WritePin::erase() { space_->erase(*this); }
 
-void WritePin::save_first() {
-  space_->wait_for_outbox();
-  space_->save_first(*this);
-}
+void WritePin::save_first() { space_->save_first_in_turn(*this); }
 
 void WritePin::erase_last() { space_->erase_last(*this); }
 

@@ -65,6 +65,8 @@ class Space final : public EntryOwner {
   void erase(WritePin& pin);
   void erase_last(WritePin& pin);
   void save_first(WritePin& pin);
+  /// The same, once the outbox has room.
+  void save_first_in_turn(WritePin& pin);
   void end_write(WritePin& pin) noexcept;
   /// Paces those who copy objects out themselves.
   void wait_for_outbox();
@@ -139,6 +141,7 @@ class Space final : public EntryOwner {
   void pace_if_new(PinTable& pins, const Lookup& lookup, Access access);
   void pace(std::size_t new_bytes);
   bool find_credit(WritePin& pin, std::uint64_t hash, std::size_t value_bytes);
+  void wait_beside_readers(WritePin& pin, FunctionRef<void()> wait_for_pool);
   bool leave_reserve(WritePin& pin);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Access access);

@@ -158,6 +158,7 @@ void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
 
 void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid,
                    Queue queue) {
+  if (pin.table_ == nullptr) throw UsageError("an empty write guard cannot change an object");
   Entry* entry = &pin.table_->entry(pin.slot_);
   const auto fill = [&](Entry& target) {
     if (!prefix.empty()) std::memmove(target.value_data(), prefix.data(), prefix.size());
@@ -173,33 +174,88 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   check_no_reader(*pin.table_, *entry);
 
   const std::uint64_t hash = this->hash(key);
-  const std::uint64_t paid = charged_bytes(*entry);
-  const std::uint64_t cost = unpaid ? 0 : cost_to_resize(*entry, value_bytes);
-  if (cost > paid) heap_.charge(*this, hash, cost - paid);
-  absl::Cleanup refund = [&] { heap_.refund(hash, cost > paid ? cost - paid : 0); };
+  const bool fits = Entry::bytes_for(key.size(), value_bytes) <= entry->bytes();
+  const Allocation wanted{queue, Urgency::kNormal, index_, key, value_bytes};
+  Entry* fresh = nullptr;
+  std::uint64_t bought = 0;
+  absl::Cleanup undo = [&] {
+    heap_.refund(hash, bought);
+    if (fresh != nullptr) Store::discard(*fresh);
+  };
+  if (!fits && entry->has(State::kDirty) && is_awaited(*entry)) heap_.barrier().pace_moves(*this);
+  // While it waits, the old value may be saved, and so use up the credit that it had.
+  const auto cost = [&] { return unpaid ? 0 : cost_to_resize(*entry, value_bytes); };
+  const auto in_hand = [&] { return charged_bytes(*entry) + bought; };
+  while (cost() > in_hand() || (!fits && fresh == nullptr)) {
+    if (cost() > in_hand()) {
+      const std::uint64_t lack = cost() - in_hand();
+      if (heap_.try_charge(hash, lack)) {
+        bought += lack;
+      } else {
+        wait_beside_readers(pin, [&] {
+          heap_.charge(*this, hash, lack);
+          bought += lack;
+        });
+      }
+    } else if ((fresh = engine_.try_allocate(wanted)) == nullptr) {
+      wait_beside_readers(pin, [&] { fresh = allocate(wanted); });
+    }
+  }
+  std::move(undo).Cancel();
+  const bool charged = cost() != 0;
+  heap_.refund(hash, in_hand() - cost());
 
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
-  if (Entry::bytes_for(key.size(), value_bytes) <= entry->bytes()) {
+  if (fits) {
     fill(*entry);
     store_.log.note_waste(*entry, entry->bytes() - Entry::bytes_for(key.size(), value_bytes));
     entry->shrink(value_bytes);
   } else {
-    if (entry->has(State::kDirty) && is_awaited(*entry)) heap_.barrier().pace_moves(*this);
-    Entry* fresh = allocate({queue, Urgency::kNormal, index_, key, value_bytes});
     fill(*fresh);
     move_to(pin, *fresh, hash);
     entry = fresh;
   }
-  std::move(refund).Cancel();
-  if (paid > cost) heap_.refund(hash, paid - cost);
   if (pin.exists_) heap_.expect_credit_back();
   if (entry->has(State::kDirty)) {
     count_dirty(*pin.table_, static_cast<std::int64_t>(value_bytes) - old_bytes);
   }
   cancel_hold(*entry);
-  entry->change_locked(cost != 0 ? State::kCharged : 0, State::kAbsent);
+  entry->change_locked(charged ? State::kCharged : 0, State::kAbsent);
   pin.bytes_ = {entry->value_data(), value_bytes};
   pin.exists_ = pin.changed_ = true;
+}
+
+// Readers, and barriers, may share the old value meanwhile. Not so if it is half written, or if the
+// caller has other write pins, which a reader that came in might then wait for.
+void Space::wait_beside_readers(WritePin& pin, FunctionRef<void()> wait_for_pool) {
+  PinTable& pins = *pin.table_;
+  if (pin.changed_ || pins.write_pins() != 1 || pins.is_reading(pins.entry(pin.slot_))) {
+    return wait_for_pool();
+  }
+  pins.lend(pin.slot_);
+  std::exception_ptr error;
+  try {
+    wait_for_pool();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  const auto taken_back = [&] { return pins.try_take_back(pin.slot_); };
+  if (!taken_back() && !wait({.ready = taken_back, .deadline = Clock::now() + heap_.timeout()})) {
+    pin.bytes_ = {};
+    pin.exists_ = false;
+    std::exchange(pin.table_, nullptr)->abandon_lent(pin.slot_);
+    throw Unavailable(
+        "a write waited for the pool, and a read guard taken meanwhile was never released; the "
+        "object is unchanged and the write guard is now empty, so take a new one and try again");
+  }
+  if (error) std::rethrow_exception(error);
+}
+
+void Space::save_first_in_turn(WritePin& pin) {
+  if (!heap_.outbox().has_room(Saver::kCaller)) {
+    wait_beside_readers(pin, [this] { wait_for_outbox(); });
+  }
+  save_first(pin);
 }
 
 void Space::cancel_hold(Entry& entry) {

@@ -58,6 +58,8 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
       if ((state & State::kUpgrading) != 0 && upgrading_ != &entry) return kDeadlock;
       marks |= State::kUpgrading;
     }
+    const bool lent = (state & (State::kWanted | State::kUpgrading)) == State::kUpgrading;
+    if (lent && upgrading_ != &entry) return kBusy;
     if (!entry.state.compare_exchange_weak(state, state | marks)) continue;
     if ((marks & State::kUpgrading) != 0) upgrading_ = &entry;
     return kBusy;
@@ -68,6 +70,30 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
   if ((state & State::kBiased) != 0 && !is_reading(entry)) state &= ~State::kBiased;
   entry.state.store(counts_as_use ? State::after_use(state) : state, std::memory_order_relaxed);
   return adopt_write(entry);
+}
+
+void PinTable::lend(Pin pin) {
+  Entry& lent = entry(pin);
+  held_[pin - kFirstCounted].write = false;
+  lent.change_locked(State::kUpgrading | 1, State::kWriter);
+}
+
+bool PinTable::try_take_back(Pin pin) {
+  Entry& lent = entry(pin);
+  upgrading_ = &lent;
+  const Pin again = try_write(lent, false, true);
+  if (!is_pin(again)) return false;
+  end_write(again);
+  held_[pin - kFirstCounted].write = true;
+  unshare(lent);
+  return true;
+}
+
+void PinTable::abandon_lent(Pin pin) {
+  upgrading_ = nullptr;
+  entry(pin).state.fetch_and(~(State::kWanted | State::kUpgrading));
+  unshare(entry(pin));
+  end_write(pin);
 }
 
 bool PinTable::others_hold_biased(const Entry& entry) const {

@@ -63,6 +63,12 @@ class PinTable {
     return remember(entry, true);
   }
   void move_write(Pin pin, Entry& entry) { held_[pin - kFirstCounted].entry = &entry; }
+  /// Lets readers share an entry that is write-locked and unchanged. Writers still keep out.
+  void lend(Pin pin);
+  /// Locks it again, unless readers remain. From the first try, new ones are held off.
+  bool try_take_back(Pin pin);
+  /// Ends a write whose entry is still lent.
+  void abandon_lent(Pin pin);
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
     forget(pin);

@@ -1,0 +1,236 @@
+// A write that needs credit or room while the pool is down, and the others who want its key.
+#include <future>
+
+#include "faults/fault_test.hpp"
+
+namespace farheap::faults {
+namespace {
+
+using Map = HashMap<std::uint32_t, std::string>;
+
+constexpr std::uint32_t kAbsentKey = kKeys.end;
+/// More than the credit that a heap keeps at hand.
+const std::string kLarge(2 * kMiB, 'x');
+
+template <class Call>
+auto in_background(Call call) {
+  return std::async(std::launch::async, std::move(call));
+}
+
+bool is_waiting(const auto& future) {
+  return future.wait_for(200ms) == std::future_status::timeout;
+}
+
+bool ends(const auto& future) { return future.wait_for(10s) == std::future_status::ready; }
+
+class WaitingWrite : public FaultTest {
+ protected:
+  void start_paused(const HeapOptions& options = {}) {
+    start(2);
+    open_with(kKeys);
+    open(options);  // A new owner has the least credit.
+    ASSERT_EQ(table().read(0), 1);
+    ASSERT_EQ(table().read(kAbsentKey), kAbsent);
+    pause_the_pool();
+  }
+  void pause_the_pool() {
+    stage().pause(kCoordinator);
+    for (const std::size_t index : {0, 1}) stage().pause(server(index));
+  }
+  Map& map() { return table().map(); }
+  auto read_in_background(std::uint32_t key) {
+    return in_background([this, key] { return table().read(key); });
+  }
+  auto grow_in_background() {
+    return in_background([this] { map().update(0, [](std::string& value) { value = kLarge; }); });
+  }
+};
+
+struct Growth {
+  const char* name;
+  std::uint32_t key;
+  void (*call)(Map&, std::uint32_t key);
+};
+
+void PrintTo(const Growth& growth, std::ostream* out) { *out << growth.name; }
+
+class WaitingForCredit : public WaitingWrite, public ::testing::WithParamInterface<Growth> {};
+
+TEST_P(WaitingForCredit, LetsReadersSeeTheOldValue) {
+  start_paused();
+  const std::uint32_t key = GetParam().key;
+  auto write = in_background([&] { GetParam().call(map(), key); });
+  ASSERT_TRUE(is_waiting(write));
+
+  auto read = read_in_background(key);
+  EXPECT_TRUE(ends(read));
+  EXPECT_TRUE(is_waiting(write));
+  stage().heal();
+  EXPECT_EQ(read.get(), key == kAbsentKey ? kAbsent : 1);
+  write.get();
+  table().push_out({key, key + 1});
+  EXPECT_TRUE(map().get(key) == kLarge);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , WaitingForCredit,
+    ::testing::Values(
+        Growth{"Put", 0, [](Map& map, std::uint32_t key) { map.put(key, kLarge); }},
+        Growth{"Insert", kAbsentKey, [](Map& map, std::uint32_t key) { map.insert(key, kLarge); }},
+        Growth{"Store", 0, [](Map& map, std::uint32_t key) { map.ref(key).store(kLarge); }},
+        Growth{"Update", 0,
+               [](Map& map, std::uint32_t key) {
+                 map.update(key, [](std::string& value) { value = kLarge; });
+               }},
+        Growth{"Assign", 0,
+               [](Map& map, std::uint32_t key) { map.find_for_write(key).assign(kLarge); }},
+        Growth{"Resize", 0,
+               [](Map& map, std::uint32_t key) {
+                 WriteGuard<std::string> guard = map.find_for_write(key);
+                 guard.resize(std::max(guard.view().size(), kLarge.size()));
+                 std::ranges::copy(kLarge, (*guard).begin());
+               }}),
+    ::testing::PrintToStringParamName());
+
+TEST_F(WaitingWrite, ForLocalRoomLetsReadersSeeTheOldValue) {
+  start(2);
+  open_with(kKeys);
+  const ReadGuard<std::string> resident = map().find(1);
+  // With the pool down, nothing gives this room back.
+  std::shared_ptr<void> room = map().space().reserve_local(5 * kMiB);
+  ASSERT_EQ(table().read(0), 1);
+  auto write = grow_in_background();
+  ASSERT_TRUE(is_waiting(write));
+
+  auto read = read_in_background(0);
+  EXPECT_TRUE(ends(read));
+  EXPECT_TRUE(is_waiting(write));
+  room.reset();
+  EXPECT_EQ(read.get(), 1);
+  write.get();
+  EXPECT_TRUE(map().get(0) == kLarge);
+}
+
+TEST_F(WaitingWrite, KeepsOtherWritersOutAndTheyKeepNoReaderOut) {
+  start_paused();
+  auto first = grow_in_background();
+  ASSERT_TRUE(is_waiting(first));
+  auto second = in_background([&] { map().update(0, [](std::string& value) { value[0] = 'y'; }); });
+  ASSERT_TRUE(is_waiting(second));
+
+  auto read = read_in_background(0);
+  EXPECT_TRUE(ends(read));
+  stage().heal();
+  EXPECT_EQ(read.get(), 1);
+  first.get();
+  second.get();
+  EXPECT_TRUE(map().get(0) == 'y' + kLarge.substr(1));
+}
+
+TEST_F(WaitingWrite, ChangesNothingUnderAReaderThatCameMeanwhile) {
+  start_paused();
+  auto write = grow_in_background();
+  ASSERT_TRUE(is_waiting(write));
+  // Many reads make an object's pins biased, and those are counted elsewhere.
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(table().read(0), 1);
+  ReadGuard<std::string> reader = map().find(0);
+  EXPECT_THROW(map().find_for_write(0), UsageError);
+  stage().heal();
+  map().put(1, kLarge);
+
+  EXPECT_TRUE(is_waiting(write));
+  EXPECT_EQ(*reader, table().value(0, 1));
+  reader.reset();
+  write.get();
+  EXPECT_TRUE(map().get(0) == kLarge);
+}
+
+TEST_F(WaitingWrite, GivesUpOnAReaderThatWaitsForIt) {
+  start_paused({.timeout = kShortDeadline});
+  auto write = grow_in_background();
+  ASSERT_TRUE(is_waiting(write));
+  ReadGuard<std::string> reader = map().find(0);
+  stage().heal();
+  EXPECT_THROW(write.get(), Unavailable);
+
+  reader.reset();
+  EXPECT_EQ(table().read(0), 1);
+  insist([&] { grow_in_background().get(); });
+  EXPECT_TRUE(map().get(0) == kLarge);
+}
+
+TEST_F(WaitingWrite, ThatFailsStillHoldsItsGuard) {
+  start_paused({.timeout = kShortDeadline});
+  WriteGuard<std::string> guard = map().find_for_write(0);
+  EXPECT_THROW(guard.assign(kLarge), Unavailable);
+  auto read = read_in_background(0);
+  EXPECT_TRUE(is_waiting(read));
+  std::ranges::copy(table().value(0, 2), (*guard).begin());
+  guard.reset();
+  EXPECT_EQ(read.get(), 2);
+}
+
+TEST_F(WaitingWrite, ShowsNoReaderWhatItHasHalfWritten) {
+  start_paused();
+  auto write = in_background([&] {
+    WriteGuard<std::string> guard = map().find_for_write(0);
+    (*guard)[0] = 'x';
+    guard.assign(kLarge);
+  });
+  ASSERT_TRUE(is_waiting(write));
+  auto read = in_background([&] { return map().get(0); });
+  EXPECT_TRUE(is_waiting(read));
+  stage().heal();
+  EXPECT_TRUE(read.get() == kLarge);
+}
+
+TEST_F(WaitingWrite, ToACacheIsNotUndoneByAValueComputedMeanwhile) {
+  start(2);
+  open();
+  auto cache = heap().root<Cache<std::uint32_t, std::string>>("cache", 64 * kMiB);
+  cache.put(1, "first");
+  heap().flush();
+  ASSERT_FALSE(cache.contains(0));
+  pause_the_pool();
+  auto put = in_background([&] { cache.put(0, kLarge); });
+  ASSERT_TRUE(is_waiting(put));
+
+  std::promise<void> computing;
+  auto computed = in_background([&] {
+    return cache.get_or_compute(0, [&] {
+      computing.set_value();
+      put.wait();
+      return std::string("computed");
+    });
+  });
+  EXPECT_TRUE(ends(computing.get_future()));
+  stage().heal();
+  computed.get();
+  EXPECT_TRUE(cache.get(0) == kLarge);
+}
+
+TEST_F(WaitingWrite, HoldsUpNoFlush) {
+  start(2, 32 * kMiB);
+  open_with(kKeys);
+  const Keys filled = table().fill_pool(1, kKeys.end);
+  table().write({0, 1}, 2);
+  // Only a coordinator may say that the pool is full, and it has said nothing to this owner.
+  open();
+  ASSERT_EQ(table().read(0), 2);
+  table().write({0, 1}, 3);
+  stage().pause(kCoordinator);
+  auto write = in_background([&] { map().find_for_write(0).resize(4 * kMiB); });
+  ASSERT_TRUE(is_waiting(write));
+
+  auto flush = in_background([&] { heap().flush(); });
+  EXPECT_TRUE(ends(flush));
+  EXPECT_TRUE(is_waiting(write));
+  stage().heal();
+  EXPECT_THROW(write.get(), PoolFull);
+  table().push_out({0, 1});
+  EXPECT_EQ(table().read(0), 3);
+  EXPECT_EQ(map().size(), filled.end);
+}
+
+}  // namespace
+}  // namespace farheap::faults
