@@ -23,8 +23,6 @@ constexpr int kEvictionStepsToHelp = 256;
 constexpr std::size_t kCoresPerHelper = 6;
 constexpr int kEvictionStepsPerTurn = 8;
 constexpr int kBorrowAttempts = 4;
-// Moving a larger index would hold up write-back, so it gets a thread of its own.
-constexpr std::size_t kSlotsToResizeInline = std::size_t{1} << 21;
 
 std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(); }
 
@@ -44,33 +42,19 @@ Engine::Engine(const RuntimeOptions& options)
   });
 }
 
-Engine::~Engine() {
-  background_.stop();
-  if (index_resize_.valid()) index_resize_.wait();
-}
+Engine::~Engine() { background_.stop(); }
 
 Job::Progress Engine::step(Instant now) {
-  fit_index_in_background(now);
+  index_fitter_.step(now);
+  store_.arena.limit_closing_time(now);
   pacer_.turn(evictor_.has_lost_eighths(3) && write_back_.is_nearly_full(Saver::kEviction));
   int steps = 0;
   // Only this thread can send, so while there is much to send it leaves eviction to others.
   const bool sending = write_back_.is_nearly_full(Saver::kBarrier) && !evictor_.has_lost_eighths(4);
   while (steps < (sending ? 1 : kEvictionStepsPerTurn) && evictor_.step(now, thread_number()))
     ++steps;
-  if (steps != 0 || store_.arena.prepare_segment()) return Progress::kWorked;
-  return evictor_.has_work() ? Progress::kWaiting : Progress::kIdle;
-}
-
-void Engine::fit_index_in_background(Instant now) {
-  if (!store_.index.is_crowded() && now < next_index_check_) return;
-  if (index_resize_.valid() && index_resize_.wait_for(0s) != std::future_status::ready) return;
-  next_index_check_ = now + 1s;
-  if (!store_.index.is_misfit()) return;
-  if (store_.index.slots() <= kSlotsToResizeInline) {
-    grow_index();
-  } else {
-    index_resize_ = std::async(std::launch::async, [this] { grow_index(); });
-  }
+  if (steps != 0 || store_.arena.prepare_segments()) return Progress::kWorked;
+  return evictor_.has_work() || index_fitter_.has_work() ? Progress::kWaiting : Progress::kIdle;
 }
 
 void Engine::pace_write(std::size_t bytes) {
@@ -99,7 +83,7 @@ bool Engine::help(Instant now, int most_helpers) {
 }
 
 void Engine::grow_index() {
-  store_.fit_index([this] {
+  index_fitter_.fit_now([this] {
     while (store_.arena.room() < 0 && evictor_.step(Clock::now(), thread_number())) {
     }
   });
@@ -109,7 +93,7 @@ void Engine::follow_memory_limit() {
   Arena& arena = store_.arena;
   if (const auto budget =
           limit_.revise(arena.limit_bytes(), arena.committed_bytes(), Clock::now())) {
-    arena.set_limit(*budget);
+    arena.set_limit(*budget, limit_.grace_bytes());
     background_.keep_awake(*this);
   }
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
@@ -147,7 +131,7 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
 }
 
 std::size_t Engine::evictable_bytes() const {
-  const std::size_t fixed = store_.index_bytes() + fetches_.bytes() +
+  const std::size_t fixed = index_fitter_.bytes() + fetches_.bytes() +
                             write_back_.allowance_bytes() +
                             static_cast<std::size_t>(store_.log.reserve_bytes(Urgency::kNormal));
   return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <future>
 #include <memory>
 #include <optional>
 
@@ -11,6 +10,7 @@
 #include "runtime/background.hpp"
 #include "runtime/fetch_pool.hpp"
 #include "runtime/memory/evictor.hpp"
+#include "runtime/memory/index_fitter.hpp"
 #include "runtime/memory/memory_limit.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
@@ -61,7 +61,6 @@ class Engine final : private Job {
   Progress step(Instant now) override;
   bool help(Instant now, int most_helpers);
   void follow_memory_limit();
-  void fit_index_in_background(Instant now);
   std::size_t evictable_bytes() const;
 
   MemoryLimit limit_;
@@ -73,8 +72,7 @@ class Engine final : private Job {
   const int most_helpers_;
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
 
-  alignas(kCacheLineBytes) Instant next_index_check_;
-  std::future<void> index_resize_;
+  alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
   Background background_;
   std::optional<transport::Timer> limit_timer_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <chrono>
 #include <mutex>
 
 #include "base/units.hpp"
@@ -16,6 +17,7 @@ constexpr std::size_t kSmallBudgetBytes = 64 * kMiB;
 constexpr std::size_t kPageBytes = 4 * kKiB;
 // Addresses cost nothing, and plenty of them keep large blocks from running out of gaps.
 constexpr std::size_t kLargeAddressesPerByte = 4;
+constexpr Duration kLongestClosing = std::chrono::milliseconds(100);
 
 std::size_t round_up(std::size_t bytes, std::size_t unit) {
   return (bytes + unit - 1) / unit * unit;
@@ -34,6 +36,8 @@ Arena::Arena(std::size_t limit_bytes)
       large_start_(round_up(limit_bytes, kHugePageBytes)),
       memory_(large_start_ * (1 + kLargeAddressesPerByte), Mapping::Pages::kSmall),
       limit_(static_cast<std::int64_t>(limit_bytes)),
+      segments_({memory_.data(), large_start_}, segment_bytes_,
+                pages_ == Mapping::Pages::kHuge ? kHugePageBytes : segment_bytes_),
       large_end_(large_start_) {
   // The first segments stay on small pages, so that a small heap stays small.
   if (pages_ == Mapping::Pages::kHuge) {
@@ -45,7 +49,7 @@ Arena::Arena(std::size_t limit_bytes)
 
 std::array<Block, 2> Arena::used_ranges() const {
   const std::lock_guard lock(lock_);
-  return {Block{memory_.data(), segments_end_},
+  return {Block{memory_.data(), segments_.used_bytes()},
           Block{memory_.data() + large_start_, large_end_ - large_start_}};
 }
 
@@ -59,10 +63,11 @@ std::optional<Block> Arena::take_segment(std::int64_t keep_bytes) {
   if (is_short()) return std::nullopt;  // Those who poll for room stay off the lock.
   const std::lock_guard lock(lock_);
   if (is_short()) return std::nullopt;
-  if (spare_segments_.empty()) return commit_segment();
-  const Block block{spare_segments_.back(), segment_bytes_};
-  spare_segments_.pop_back();
+  if (segments_.spare_count() == 0) add_spare_segments(commit_segments());
+  const Block block{segments_.take_spare(), segment_bytes_};
+  if (block.begin == nullptr) return std::nullopt;
   account(0, -cost(block.bytes));
+  trim();
   return block;
 }
 
@@ -89,11 +94,11 @@ std::optional<Block> Arena::take_large(std::size_t bytes, std::int64_t keep_byte
 void Arena::give_back(Block block) {
   const std::lock_guard lock(lock_);
   if (is_segment(block)) {
-    spare_segments_.push_back(block.begin);
+    add_spare_segments(block);
   } else {
     spare_large_.emplace(block.bytes, block.begin);
+    account(0, cost(block.bytes));
   }
-  account(0, cost(block.bytes));
   trim();
 }
 
@@ -103,41 +108,49 @@ void Arena::charge(std::int64_t bytes) {
   trim();
 }
 
-void Arena::set_limit(std::size_t bytes) {
+void Arena::set_limit(std::size_t bytes, std::size_t grace_bytes) {
   const std::lock_guard lock(lock_);
+  grace_bytes_ = static_cast<std::int64_t>(grace_bytes + kHugePageBytes);
   limit_ = static_cast<std::int64_t>(std::min(bytes, large_start_));
   account(0, 0);
   trim();
 }
 
-bool Arena::prepare_segment() {
-  std::optional<Block> block;
+bool Arena::prepare_segments() {
+  Block block;
   {
     const std::lock_guard lock(lock_);
-    const std::size_t wanted = std::min<std::size_t>(segments_end_ / segment_bytes_ / 4, 32);
-    if (spare_segments_.size() >= wanted || limit_ - committed_ < cost(segment_bytes_))
+    const std::size_t wanted =
+        std::min<std::size_t>(segments_.used_bytes() / segment_bytes_ / 4, 32);
+    if (segments_.spare_count() >= wanted ||
+        limit_ - committed_ < cost(segments_.next_uncommitted_bytes())) {
       return false;
-    block = commit_segment();
+    }
+    block = commit_segments();
   }
-  if (!block) return false;
-  memory_.populate(static_cast<std::size_t>(block->begin - memory_.data()), block->bytes);
-  give_back(*block);
+  if (block.bytes == 0) return false;
+  memory_.populate(static_cast<std::size_t>(block.begin - memory_.data()), block.bytes);
+  give_back(block);
   return true;
 }
 
-std::optional<Block> Arena::commit_segment() {
-  Block block{memory_.data() + segments_end_, segment_bytes_};
-  if (!released_segments_.empty()) {
-    block.begin = released_segments_.back();
-    released_segments_.pop_back();
-  } else if (segments_end_ < large_start_) {
-    segments_end_ += segment_bytes_;
-  } else {
-    return std::nullopt;
-  }
+void Arena::limit_closing_time(Instant now) {
+  if (closing_page().bytes == 0) return;
+  const std::lock_guard lock(lock_);
+  if (now >= closing_since_ + kLongestClosing) trim(0);
+}
+
+Block Arena::commit_segments() {
+  const Block block = segments_.take_uncommitted();
   account(cost(block.bytes), 0);
-  trim();
   return block;
+}
+
+void Arena::add_spare_segments(Block block) {
+  for (char* end = block.end(); end != block.begin; end -= segment_bytes_) {
+    segments_.add_spare(end - segment_bytes_);
+  }
+  account(0, cost(block.bytes));
 }
 
 std::optional<Block> Arena::commit_large(std::size_t bytes) {
@@ -155,17 +168,23 @@ std::optional<Block> Arena::commit_large(std::size_t bytes) {
 
 // Releases spare memory until what is committed is within the limit. Callers count a new block
 // first, or another thread could take the room as fast as this makes it.
-void Arena::trim() {
-  while (committed_ > limit_ && spare_bytes_ != 0) {
+void Arena::trim(std::int64_t grace_bytes) {
+  while (committed_ > limit_) {
     if (!spare_large_.empty()) {
       const auto spare = spare_large_.extract(std::prev(spare_large_.end()));
       release({spare.mapped(), spare.key()});
+    } else if (const std::optional<Block> spare = segments_.take_to_release()) {
+      release(*spare);
+    } else if (committed_ > limit_ + grace_bytes && segments_.spare_count() != 0) {
+      release(segments_.break_off());
     } else {
-      const Block spare{spare_segments_.back(), segment_bytes_};
-      spare_segments_.pop_back();
-      release(spare);
+      break;
     }
   }
+  if (committed_ <= limit_) segments_.stop_closing();
+  if (segments_.closing().begin == closing_page().begin) return;
+  closing_since_ = Clock::now();
+  closing_page_.store(segments_.closing().begin, std::memory_order_relaxed);
 }
 
 // The lock is let go around the system calls, which can take a millisecond.
@@ -173,7 +192,7 @@ void Arena::release(Block block) {
   const auto offset = static_cast<std::size_t>(block.begin - memory_.data());
   account(-cost(block.bytes), -cost(block.bytes));
   lock_.unlock();
-  if (is_segment(block) && pages_ == Mapping::Pages::kHuge) {
+  if (is_segment(block) && block.bytes < segments_.page_of(block.begin).bytes) {
     // Until the huge page is split, the cgroup counts all of it. And the kernel must not fill the
     // hole again to rebuild it.
     madvise(block.begin, block.bytes, MADV_COLD);
@@ -181,7 +200,7 @@ void Arena::release(Block block) {
   }
   memory_.release(offset, block.bytes);
   lock_.lock();
-  if (is_segment(block)) return released_segments_.push_back(block.begin);
+  if (is_segment(block)) return segments_.add_uncommitted(block);
   auto after = unused_large_ranges_.lower_bound(block.begin);
   if (after != unused_large_ranges_.end() && after->first == block.end()) {
     block.bytes += after->second;

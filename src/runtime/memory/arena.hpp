@@ -10,20 +10,14 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <vector>
 
+#include "base/clock.hpp"
 #include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
+#include "runtime/memory/block.hpp"
+#include "runtime/memory/segment_pool.hpp"
 
 namespace farheap::runtime {
-
-struct Block {
-  char* end() const { return begin + bytes; }
-  bool contains(const void* address) const { return address >= begin && address < end(); }
-
-  char* begin = nullptr;
-  std::size_t bytes = 0;
-};
 
 class Arena {
  public:
@@ -47,9 +41,18 @@ class Arena {
 
   /// Counts memory that lies elsewhere. It never fails: eviction makes up for any excess.
   void charge(std::int64_t bytes);
-  void set_limit(std::size_t bytes);
-  /// Faults in one more spare segment if few are ready. True if it did.
-  bool prepare_segment();
+  /// For a moment, what is committed may stay above it by `grace_bytes` and a huge page.
+  void set_limit(std::size_t bytes, std::size_t grace_bytes);
+  /// Faults in more spare segments if few are ready. True if it did.
+  bool prepare_segments();
+
+  /// The huge page that is to be given back as soon as eviction has emptied it, or nothing.
+  Block closing_page() const {
+    char* const page = closing_page_.load(std::memory_order_relaxed);
+    return {page, page != nullptr ? kHugePageBytes : 0};
+  }
+  /// Breaks pages instead, if that one has taken too long.
+  void limit_closing_time(Instant now);
 
   /// What could be taken without evicting. It is negative when the budget is overdrawn.
   std::int64_t room() const { return room_.load(std::memory_order_relaxed); }
@@ -57,9 +60,11 @@ class Arena {
   std::size_t committed_bytes() const { return static_cast<std::size_t>(committed_.load()); }
 
  private:
-  std::optional<Block> commit_segment();
+  Block commit_segments();
+  void add_spare_segments(Block block);
   std::optional<Block> commit_large(std::size_t bytes);
-  void trim();
+  void trim(std::int64_t grace_bytes);
+  void trim() { trim(grace_bytes_); }
   void release(Block block);
   void account(std::int64_t committed, std::int64_t spare);
 
@@ -69,14 +74,15 @@ class Arena {
   Mapping memory_;
 
   alignas(kCacheLineBytes) std::atomic<std::int64_t> room_{0};
+  std::atomic<char*> closing_page_{nullptr};
   alignas(kCacheLineBytes) mutable SpinLock lock_;
   std::atomic<std::int64_t> limit_;
   std::atomic<std::int64_t> committed_{0};  // Spare memory included.
   std::int64_t spare_bytes_ = 0;
-  std::size_t segments_end_ = 0;
+  std::int64_t grace_bytes_ = kHugePageBytes;
+  Instant closing_since_;
+  SegmentPool segments_;
   std::size_t large_end_;
-  std::vector<char*> spare_segments_;
-  std::vector<char*> released_segments_;
   std::multimap<std::size_t, char*> spare_large_;
   std::map<char*, std::size_t> unused_large_ranges_;
 };

@@ -120,6 +120,7 @@ Evictor::SweepPtr Evictor::take_sweep(Instant now) {
     }
     if (sweep) return sweep;
   }
+  if (const auto victim = store_.log.pop_closing()) return start(*victim, now);
   if (!is_short_of(slack_bytes()) ||
       set_aside_bytes_ >= store_.arena.limit_bytes() / kSetAsideDivisor) {
     return nullptr;
@@ -265,7 +266,10 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
     std::size_t hot_bytes = 0;
     for (const Tenant& resident : sweep->left) hot_bytes += resident.entry->bytes();
     const std::size_t dense_bytes = block.bytes / 8 * (store_.arena.is_segment(block) ? 7 : 4);
-    if (hot_bytes < dense_bytes || sweep->victim.queue == Queue::kBorrowed) return sweep;
+    if (hot_bytes < dense_bytes || sweep->victim.queue == Queue::kBorrowed ||
+        store_.arena.closing_page().contains(block.begin)) {
+      return sweep;
+    }
     keep_in_place(*sweep);
     return nullptr;
   }

@@ -32,7 +32,7 @@ class Evictor {
   /// Whether `step` will have more to do later.
   bool has_work() const {
     return set_aside_bytes_.load() != 0 || under_way_count_.load() != 0 ||
-           is_short_of(slack_bytes());
+           is_short_of(slack_bytes()) || store_.arena.closing_page().bytes != 0;
   }
 
   /// Copies of a large object pass through other memory on their way to and from the pool.

@@ -2,6 +2,7 @@
 // probation. A newer ghost overwrites an older one, so memories fade by themselves.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 
@@ -16,6 +17,12 @@ class Ghosts {
 
   Ghosts(std::size_t max_count, Mapping::Pages pages) : memory_(max_count * sizeof(Print), pages) {}
 
+  /// Faults in the memory for a later `resize`.
+  void prepare(std::size_t count) const {
+    const std::size_t end = std::min(count * sizeof(Print), memory_.size());
+    const std::size_t start = std::min(count_ * sizeof(Print), end);
+    memory_.populate(start, end - start);
+  }
   /// Forgets most of what it knew.
   void resize(std::size_t count) {
     count = std::min(count, memory_.size() / sizeof(Print));

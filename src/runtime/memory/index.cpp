@@ -9,7 +9,6 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kBudgetBytesPerPartition = std::size_t{1} << 20;
-constexpr std::uint32_t kMinPartitionSlots = 64;
 constexpr std::size_t kSmallestEntryBytes = Entry::bytes_for(0, 0);
 
 // Loads of the fullest partition, in percent.
@@ -20,10 +19,6 @@ constexpr std::uint32_t kFullLoad = 90;
 
 std::size_t partitions_for(std::size_t budget_bytes) {
   return std::bit_floor(std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerPartition, 16, 4096));
-}
-
-std::size_t round_to_huge_pages(std::size_t bytes) {
-  return (bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
 }
 
 }  // namespace
@@ -38,10 +33,12 @@ Index::Index(std::span<char> memory, std::size_t budget_bytes)
       tables_(locks_.size()),
       max_partition_slots_(
           static_cast<std::uint32_t>(2 * budget_bytes / kSmallestEntryBytes / locks_.size())),
-      memory_(2 * round_to_huge_pages(locks_.size() * max_partition_slots_ * sizeof(Slot)),
+      memory_(locks_.size() * max_partition_slots_ * sizeof(Slot),
               budget_bytes >= 32 * kHugePageBytes ? Mapping::Pages::kHuge : Mapping::Pages::kSmall),
       first_slot_(reinterpret_cast<Slot*>(memory_.data())) {
-  resize(kMinPartitionSlots);
+  for (std::size_t partition = 0; partition < partitions(); ++partition) {
+    tables_[partition] = (partition * kMinPartitionSlots) << kTagBits | kMinPartitionSlots;
+  }
 }
 
 Index::Locked::Locked(Index& index, std::uint64_t hash)
@@ -117,62 +114,40 @@ void Index::for_each(std::size_t partition, FunctionRef<void(Entry&)> visit) {
   }
 }
 
-std::uint32_t Index::fitted_partition_slots() const {
+std::uint32_t Index::fitted_partition_slots(std::uint32_t present_slots) {
+  crowded_.store(false, std::memory_order_relaxed);
   std::uint32_t fullest = 0;
   for (const Partition& partition : locks_) fullest = std::max(fullest, partition.count.load());
-  const std::uint32_t size = partition_slots_;
-  const std::uint32_t load = fullest * 100 / size;
-  if (load >= kSparseLoad && load < kCrowdedLoad && !is_crowded()) return size;
+  const std::uint32_t load = fullest * 100 / present_slots;
+  if (load >= kSparseLoad && load < kCrowdedLoad) return present_slots;
   // A small table costs little memory and fills quickly, so it grows in longer steps.
-  const bool small = size < max_partition_slots_ / 32;
+  const bool small = present_slots < max_partition_slots_ / 32;
   const std::uint32_t fitted = fullest * 100 / (small ? kFittedLoad * 2 / 3 : kFittedLoad);
   return std::clamp(fitted, kMinPartitionSlots, max_partition_slots_);
 }
 
-void Index::fit(FunctionRef<void(std::size_t, std::size_t)> on_change) {
-  const std::lock_guard lock(resize_mutex_);
-  const std::uint32_t wanted = fitted_partition_slots();
-  if (wanted != partition_slots_) {
-    on_change(slots(), partitions() * wanted);
-    resize(wanted);
+std::size_t Index::move(std::size_t partition, std::size_t first_slot, std::uint32_t slots) {
+  const std::lock_guard lock(locks_[partition].lock);
+  const Table from = table(partition);
+  const std::uint32_t needed = (locks_[partition].count * 100 / kCrowdedLoad) + 1;
+  const Table to{first_slot_ + first_slot, std::max(slots, std::min(needed, from.size))};
+  moving_.clear();
+  for (const Slot& slot : std::span(from.slots, from.size)) {
+    if (const std::uint64_t content = slot.load(std::memory_order_relaxed))
+      moving_.push_back(content);
   }
-  crowded_.store(false, std::memory_order_relaxed);
-}
-
-void Index::resize(std::uint32_t partition_slots) {
-  const std::size_t region_slots = memory_.size() / 2 / sizeof(Slot);
-  const std::size_t old_start = region_ * region_slots;
-  region_ ^= 1U;
-  std::size_t next = region_ * region_slots;
-  std::size_t released = old_start * sizeof(Slot);
-  for (std::size_t partition = 0; partition < partitions(); ++partition) {
-    memory_.populate(next * sizeof(Slot), partition_slots * sizeof(Slot));
-    std::size_t old_end = 0;
-    {
-      const std::lock_guard lock(locks_[partition].lock);
-      const Table from = table(partition);
-      // A partition may have filled since a smaller size was chosen.
-      const std::uint32_t size =
-          std::max(partition_slots, locks_[partition].count * 100 / kCrowdedLoad + 1);
-      const Table to{first_slot_ + next, size};
-      for (std::uint32_t at = 0; at < from.size; ++at) {
-        const std::uint64_t content = from.slots[at].load(std::memory_order_relaxed);
-        if (content != 0) place(to, content);
-      }
-      tables_[partition].store(next << kTagBits | size, std::memory_order_release);
-      for (std::uint32_t at = 0; at < from.size; ++at) {
-        from.slots[at].store(0, std::memory_order_relaxed);
-      }
-      next += size;
-      old_end = static_cast<std::size_t>(from.slots + from.size - first_slot_) * sizeof(Slot);
-    }
-    const bool last = partition + 1 == partitions();
-    const std::size_t done =
-        last ? round_to_huge_pages(old_end) : old_end / kHugePageBytes * kHugePageBytes;
-    if (done > released) memory_.release(released, done - released);
-    released = std::max(released, done);
-  }
-  partition_slots_ = partition_slots;
+  const auto clear = [](Slot* begin, const Slot* end) {
+    for (; begin < end; ++begin) begin->store(0, std::memory_order_relaxed);
+  };
+  // Lookups go on finding whatever does not have to make way.
+  Slot* const from_end = from.slots + from.size;
+  Slot* const to_end = to.slots + to.size;
+  clear(std::max(from.slots, to.slots), std::min(from_end, to_end));
+  for (const std::uint64_t content : moving_) place(to, content);
+  tables_[partition].store(first_slot << kTagBits | to.size, std::memory_order_release);
+  clear(from.slots, std::min(from_end, to.slots));
+  clear(std::max(from.slots, to_end), from_end);
+  return first_slot + to.size;
 }
 
 }  // namespace farheap::runtime

@@ -1,9 +1,9 @@
 // Finds resident entries, and fetches in progress, by hash. A remote object has no slot.
 //
 // The table is cut into partitions, each probed linearly and changed under its own lock. Lookups
-// take no lock: one may miss an entry that is being shifted, but never finds a wrong one. A resize
-// moves one partition at a time between two regions that stay mapped, so a late reader finds only
-// zeroes or slots that are valid.
+// take no lock: one may miss an entry that is being shifted, but never finds a wrong one.
+// Partitions move one at a time within memory that stays mapped, so a late reader finds only zeroes
+// or slots that are valid.
 #pragma once
 
 #include <array>
@@ -26,6 +26,7 @@ class Index {
   /// 24 bits of the hash, a bit that marks a fetch, and an entry's offset or a fetch's number. If
   /// offsets leave room, three bits above them give the entry's rough length.
   using Slot = std::atomic<std::uint64_t>;
+  static constexpr std::uint32_t kMinPartitionSlots = 64;
   static constexpr std::uint32_t kNoFetch = ~std::uint32_t{0};
 
   /// A partition, locked.
@@ -120,12 +121,17 @@ class Index {
   void for_each(std::size_t partition, FunctionRef<void(Entry&)> visit);
   std::size_t partitions() const { return locks_.size(); }
 
-  std::size_t slots() const { return partitions() * partition_slots_.load(); }
+  /// Roughly, while the partitions are being moved.
+  std::size_t slots() const { return partitions() * table(0).size; }
   bool is_crowded() const { return crowded_.load(std::memory_order_relaxed); }
-  bool is_misfit() const { return fitted_partition_slots() != partition_slots_; }
-  /// Resizes the table to suit its contents, if it does not. `on_change` is told the old and the
-  /// new number of slots beforehand.
-  void fit(FunctionRef<void(std::size_t from, std::size_t to)> on_change);
+
+  /// The rest are for the one thread at a time that resizes the table.
+  /// The size that would suit the partitions' contents. It resets `is_crowded`.
+  std::uint32_t fitted_partition_slots(std::uint32_t present_slots);
+  /// Gives a partition this many slots, or more if it needs them, but then no more than it has.
+  /// No other partition may lie there. Returns the slot after its last.
+  std::size_t move(std::size_t partition, std::size_t first_slot, std::uint32_t slots);
+  const Mapping& memory() const { return memory_; }
 
  private:
   static constexpr int kTagShift = 40;
@@ -181,8 +187,6 @@ class Index {
     return nullptr;
   }
   static void place(Table table, std::uint64_t content);
-  std::uint32_t fitted_partition_slots() const;
-  void resize(std::uint32_t partition_slots);
 
   char* base_;
   std::uint64_t offset_mask_;
@@ -194,9 +198,7 @@ class Index {
   Slot* first_slot_;
 
   alignas(kCacheLineBytes) std::atomic<bool> crowded_{false};
-  std::atomic<std::uint32_t> partition_slots_{0};
-  std::mutex resize_mutex_;
-  std::size_t region_ = 0;
+  alignas(kCacheLineBytes) std::vector<std::uint64_t> moving_;
 };
 
 }  // namespace farheap::runtime

@@ -153,13 +153,17 @@ void Log::seal(Lane& lane, Queue queue) {
   requeue(std::exchange(lane.segment, {}), queue);
 }
 
-void Log::seal_all() {
+void Log::seal_if(FunctionRef<bool(const Block&)> matches) {
   for (std::size_t queue = 0; queue < kQueues; ++queue) {
     for (Lane& lane : lanes_[queue]) {
       const std::lock_guard lock(lane.lock);
-      seal(lane, static_cast<Queue>(queue));
+      if (matches(lane.segment)) seal(lane, static_cast<Queue>(queue));
     }
   }
+}
+
+void Log::seal_all() {
+  seal_if([](const Block&) { return true; });
   std::vector<Offer> untaken;
   {
     const std::lock_guard lock(lock_);
@@ -214,6 +218,35 @@ std::optional<QueuedBlock> Log::pop_wasteful() {
     return found;
   }
   return std::nullopt;
+}
+
+std::optional<QueuedBlock> Log::pop_closing() {
+  const Block page = arena_.closing_page();
+  if (gathered_page_.load(std::memory_order_relaxed) != page.begin &&
+      gathered_page_.exchange(page.begin) != page.begin && page.bytes != 0) {
+    gather_closing(page);
+  }
+  if (!has_closing_.load(std::memory_order_relaxed)) return std::nullopt;
+  const std::lock_guard lock(lock_);
+  if (closing_.empty()) return std::nullopt;
+  const QueuedBlock victim = closing_.back();
+  closing_.pop_back();
+  has_closing_ = !closing_.empty();
+  return victim;
+}
+
+void Log::gather_closing(Block page) {
+  seal_if([&](const Block& segment) { return page.contains(segment.begin); });
+  const std::lock_guard lock(lock_);
+  for (Fifo& each : fifos_) {
+    std::erase_if(each.blocks, [&](const QueuedBlock& queued) {
+      if (!page.contains(queued.block.begin)) return false;
+      closing_.push_back(queued);
+      each.bytes -= queued.block.bytes;
+      return true;
+    });
+  }
+  has_closing_ = !closing_.empty();
 }
 
 std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "farheap/function_ref.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/entry.hpp"
 
@@ -52,6 +53,8 @@ class Log {
 
   /// The next block to evict from. With `only_borrowed`, no cached object is put at risk.
   std::optional<QueuedBlock> pop_victim(Instant now, bool only_borrowed);
+  /// A queued block in the arena's closing page, out of its turn.
+  std::optional<QueuedBlock> pop_closing();
   /// Past this, read misses must reuse their own blocks. Or they would take all the room that
   /// eviction makes, and no ordinary allocation would ever succeed again.
   bool has_lent_enough();
@@ -93,7 +96,9 @@ class Log {
                         std::size_t value_bytes);
   bool advance(Lane& lane, Queue queue, Urgency urgency);
   void seal(Lane& lane, Queue queue);
+  void seal_if(FunctionRef<bool(const Block&)> matches);
   std::optional<QueuedBlock> pop_wasteful();
+  void gather_closing(Block page);
   std::atomic<std::uint32_t>& waste_of(const char* address) {
     return waste_[static_cast<std::size_t>(address - arena_.whole().begin) /
                   arena_.segment_bytes()];
@@ -109,6 +114,9 @@ class Log {
 
   alignas(kCacheLineBytes) SpinLock lock_;
   std::array<Fifo, kQueues> fifos_;
+  std::atomic<char*> gathered_page_{nullptr};
+  std::atomic<bool> has_closing_{false};
+  std::vector<QueuedBlock> closing_;
   std::size_t waste_cursor_ = 0;
   std::vector<Offer> offers_;
   std::atomic<std::int64_t> offered_bytes_{0};

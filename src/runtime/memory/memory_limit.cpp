@@ -66,7 +66,7 @@ std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
   const std::size_t others = std::min(used - std::min(used, committed_bytes), most_bytes_);
   const std::size_t allowed = most_bytes_ - others;
   // Each change costs page faults, so it aims for the middle of a band.
-  const std::size_t band = most_bytes_ / 96;
+  const std::size_t band = 2 * grace_bytes();
   // Most programs are still growing when they start a runtime, and giving back splits huge pages.
   const bool first = last_needed_ == Instant{};
   if (first || budget_bytes + band >= allowed) last_needed_ = now;

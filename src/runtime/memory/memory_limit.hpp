@@ -19,6 +19,8 @@ class MemoryLimit {
   /// The budget to change to, if the process's other memory has moved far enough to matter.
   std::optional<std::size_t> revise(std::size_t budget_bytes, std::size_t committed_bytes,
                                     Instant now);
+  /// How far a revised budget is below what the process could have.
+  std::size_t grace_bytes() const { return most_bytes_ / 192; }
 
  private:
   std::size_t most_bytes_;

@@ -17,10 +17,7 @@ Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
       index({arena.whole().begin, arena.whole().bytes}, budget_bytes),
       ghosts(budget_bytes / Entry::kHeaderBytes, arena.pages()),
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
-      space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall) {
-  ghosts.resize(index.slots() / kSlotsPerGhost);
-  arena.charge(static_cast<std::int64_t>(index_bytes()));
-}
+      space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall) {}
 
 SpaceIndex Store::add_space(EntryOwner& owner, const void* group, std::uint64_t seed) {
   const std::lock_guard lock(spaces_mutex_);
@@ -69,15 +66,6 @@ void Store::drop(Entry& entry, std::uint64_t hash) {
   if (entry.has(State::kDirty)) dirty.clear(entry);
   index.erase(hash, entry);
   discard(entry);
-}
-
-void Store::fit_index(FunctionRef<void()> make_room) {
-  index.fit([&](std::size_t from, std::size_t to) {
-    arena.charge(static_cast<std::int64_t>(bytes_for_slots(to)) -
-                 static_cast<std::int64_t>(bytes_for_slots(from)));
-    make_room();
-    ghosts.resize(to / kSlotsPerGhost);
-  });
 }
 
 }  // namespace farheap::runtime

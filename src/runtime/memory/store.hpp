@@ -63,11 +63,6 @@ class Store {
   /// Gives up an entry that never reached the index.
   static void discard(Entry& entry) { entry.state.store(State::kDead, std::memory_order_release); }
 
-  /// Resizes the index if it needs it. `make_room` runs once a larger one has been charged.
-  void fit_index(FunctionRef<void()> make_room);
-  /// What eviction cannot free.
-  std::size_t index_bytes() const { return bytes_for_slots(index.slots()); }
-
   Arena arena;
   Log log;
   Index index;
@@ -75,17 +70,12 @@ class Store {
   DirtyMap dirty;
 
  private:
-  static constexpr std::size_t kSlotsPerGhost = 2;
-
   struct SpaceRow {
     std::atomic<std::uint64_t> seed;
     std::atomic<EntryOwner*> owner;
     std::atomic<const void*> group;
   };
 
-  static std::size_t bytes_for_slots(std::size_t slots) {
-    return (slots * sizeof(Index::Slot)) + (slots / kSlotsPerGhost * sizeof(Ghosts::Print));
-  }
   SpaceRow* spaces() const { return reinterpret_cast<SpaceRow*>(space_rows_.data()); }
 
   Mapping space_rows_;

@@ -1,0 +1,1 @@
+farheap_test(runtime_test)

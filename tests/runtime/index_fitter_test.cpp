@@ -1,0 +1,84 @@
+#include "runtime/memory/index_fitter.hpp"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <chrono>
+#include <thread>
+
+#include "base/units.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Fetches stand in for entries, because the index does not follow them.
+class IndexFitterTest : public testing::Test {
+ protected:
+  static std::uint64_t hash_of(std::uint32_t number) {
+    return protocol::key_hash(1, {reinterpret_cast<const char*>(&number), sizeof number});
+  }
+  static std::uint64_t content_of(std::uint32_t number) {
+    return Index::content_of_fetch(number, hash_of(number));
+  }
+  void insert(std::uint32_t number) {
+    while (!Index::Locked(store_.index, hash_of(number)).insert(content_of(number))) {
+      fitter_.fit_now([] {});
+    }
+  }
+  bool erase(std::uint32_t number) {
+    Index::Locked partition(store_.index, hash_of(number));
+    Index::Slot* slot = partition.find_content(content_of(number));
+    if (slot != nullptr) partition.erase(*slot);
+    return slot != nullptr;
+  }
+  void step() { fitter_.step(now_ += 1h); }
+  void settle() {
+    do {
+      step();
+    } while (fitter_.has_work());
+  }
+
+  Store store_{64 * kMiB, [] {}};
+  IndexFitter fitter_{store_};
+  Instant now_ = Clock::now();
+};
+
+TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
+  const std::size_t empty_bytes = store_.arena.committed_bytes();
+  std::uint32_t count = 0;
+  while (count < 500'000) insert(count++);
+  settle();
+  settle();
+  while (!store_.index.is_crowded()) insert(count++);
+  const std::size_t crowded_bytes = store_.arena.committed_bytes();
+  do {
+    const std::size_t before = store_.arena.committed_bytes();
+    step();
+    ASSERT_LT(store_.arena.committed_bytes(), before + (kMiB / 2));
+  } while (fitter_.has_work());
+  EXPECT_GT(store_.arena.committed_bytes(), crowded_bytes + kMiB);
+
+  while (count != 0) ASSERT_TRUE(erase(--count));
+  settle();
+  EXPECT_EQ(store_.arena.committed_bytes(), empty_bytes);
+}
+
+TEST_F(IndexFitterTest, NoSlotIsLostOrLeftBehindWhileTheTableGrowsAndShrinksUnderChanges) {
+  std::atomic<bool> done{false};
+  const std::jthread fitting([&] {
+    while (!done) step();
+  });
+  std::uint32_t wrong = 0;
+  for (const std::uint32_t count : {150'000U, 4'000U, 60'000U, 200'000U}) {
+    for (std::uint32_t number = 0; number < count; ++number) insert(number);
+    for (std::uint32_t number = 0; number < count; ++number) wrong += erase(number) ? 0 : 1;
+    for (std::uint32_t number = 0; number < count; ++number) wrong += erase(number) ? 1 : 0;
+  }
+  done = true;
+  EXPECT_EQ(wrong, 0U);
+}
+
+}  // namespace
+}  // namespace farheap::runtime
