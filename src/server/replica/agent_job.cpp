@@ -1,9 +1,7 @@
 // Feeds an agent the objects that a call names, or one page of a scan, verifying all that it
 // reads of them.
 #include <algorithm>
-#include <array>
 #include <exception>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -22,8 +20,10 @@ constexpr std::size_t kSliceBytes = std::size_t{16} << 10;
 constexpr std::size_t kBytesPerObject = 256;
 // A page ends after this much input, so that the client hears of progress and can fail over.
 constexpr std::uint64_t kPageInputBytes = std::uint64_t{32} << 20;
-/// How many of a call's objects are looked up together, so that their cache misses overlap.
-constexpr std::size_t kLookAhead = 32;
+/// A row group seldom has more pieces than this.
+constexpr std::size_t kChainLinks = 5;
+/// How many objects ahead a look-up starts: three steps find the object, and then come its links.
+constexpr std::size_t kLookAhead = 3 + kChainLinks + 1;
 
 void describe(std::uint64_t hash, const Object& object, agents::StoredValue& value) {
   value.reset(hash, object.checksum());
@@ -34,30 +34,14 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
   }
 }
 
-/// Brings the objects and the links between their pieces into the cache. Following one chain at a
-/// time would wait for memory at every link.
-[[gnu::always_inline]] inline void prefetch_chains(const Table& table,
-                                                   std::span<const std::string> keys,
-                                                   std::span<const std::uint64_t> hashes) {
-  for (const std::uint64_t hash : hashes) table.prefetch_link(hash);
-  for (const std::uint64_t hash : hashes) table.prefetch_entry(hash);
-  for (const std::uint64_t hash : hashes) table.prefetch_object(hash, kCacheLineBytes);
-  std::array<const Piece*, kLookAhead> chains{};
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    const Object* object = table.find(hashes[i], keys[i]);
-    if (object != nullptr && object->value_bytes() <= kMaxChunkBytes) chains[i] = object->pieces();
-  }
+/// Follows `links` links, which should be in the processor's cache, and starts loading the next.
+void prefetch_piece(const Object* object, std::size_t links) {
+  const Piece* piece = object != nullptr ? object->pieces() : nullptr;
   // A row group starts with its directory.
-  for (const Piece* piece : chains)
-    prefetch_bytes(piece, piece != nullptr ? 3 * kCacheLineBytes : 0);
-  for (bool more = true; std::exchange(more, false);) {
-    for (const Piece*& piece : chains) {
-      if (piece != nullptr) piece = piece->next.load(std::memory_order_acquire);
-      if (piece == nullptr) continue;
-      __builtin_prefetch(piece);
-      more = true;
-    }
-  }
+  const std::size_t bytes = (links == 0 ? 3 : 1) * kCacheLineBytes;
+  for (; piece != nullptr && links > 0; --links)
+    piece = piece->next.load(std::memory_order_acquire);
+  if (piece != nullptr) prefetch_bytes(piece, bytes);
 }
 
 class AgentJob final : public Job {
@@ -125,34 +109,42 @@ class AgentJob final : public Job {
     if (table == nullptr) next_key_ = keys_.size();
     for (const std::uint64_t limit = fed_bytes_ + kSliceBytes;
          next_key_ < keys_.size() && fed_bytes_ < limit; fed_bytes_ += kBytesPerObject) {
-      if (next_key_ + 1 >= checked_keys_) look_ahead(*table);
-      const std::string& key = keys_[next_key_++];
-      const std::uint64_t hash = table->hash_of(key);
-      if (next_key_ < keys_.size()) prefetch_value(*table, keys_[next_key_]);
-      const Object* object = table->find(hash, key);
-      if (object != nullptr && !feed(hash, *object)) return;
+      look_ahead(*table);
+      const Object* object = find(*table, next_key_);
+      if (object != nullptr && !feed(hashes_[next_key_], *object)) return;
+      ++next_key_;
     }
   }
 
-  /// A table must never be asked for a key of another shard, so this comes before any lookup.
+  const Object* find(const Table& table, std::size_t key) const {
+    return table.find(hashes_[key], keys_[key]);
+  }
+
+  /// Each of the next objects takes one step of its look-up, which loads while the agent works. No
+  /// pointer may outlast a slice, so each step repeats the earlier ones from the cache.
   void look_ahead(const Table& table) {
-    const auto keys =
-        std::span(keys_).subspan(checked_keys_, std::min(kLookAhead, keys_.size() - checked_keys_));
-    std::array<std::uint64_t, kLookAhead> hashes{};
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      hashes[i] = table.hash_of(keys[i]);
-      if (protocol::shard_of(hashes[i], owner_.heap->shard_count()) != shard_) {
+    while (hashes_.size() < std::min(keys_.size(), next_key_ + kLookAhead + 1)) {
+      // A table must never be asked for a key of another shard.
+      const std::uint64_t hash = table.hash_of(keys_[hashes_.size()]);
+      if (protocol::shard_of(hash, owner_.heap->shard_count()) != shard_) {
         throw InvalidArgument("an agent call names a key of another shard");
       }
+      hashes_.push_back(hash);
+      table.prefetch_link(hash);
     }
-    prefetch_chains(table, keys, std::span(hashes).first(keys.size()));
-    checked_keys_ += keys.size();
+    for (std::size_t key = next_key_ + 1; key < hashes_.size(); ++key) {
+      const std::size_t step = kLookAhead - (key - next_key_);
+      if (step == 1) table.prefetch_entry(hashes_[key]);
+      if (step == 2) table.prefetch_object(hashes_[key], kCacheLineBytes);
+      if (step < 3) continue;
+      const Object* object = find(table, key);
+      key == next_key_ + 1 ? prefetch_value(hashes_[key], object)
+                           : prefetch_piece(object, step - 3);
+    }
   }
 
-  /// The parts that the agent will probably read load while it works on the object before.
-  void prefetch_value(const Table& table, std::string_view key) {
-    const std::uint64_t hash = table.hash_of(key);
-    const Object* object = table.find(hash, key);
+  /// Loads the parts that the agent will probably read.
+  void prefetch_value(std::uint64_t hash, const Object* object) {
     if (object == nullptr || object->value_bytes() > kMaxChunkBytes) return;
     describe(hash, *object, value_);
     selective_ != nullptr ? selective_->prefetch(value_) : value_.prefetch({0, value_.size()});
@@ -185,7 +177,7 @@ class AgentJob final : public Job {
   std::unique_ptr<Agent> agent_;
   agents::SelectiveAgent* selective_ = nullptr;  // The same agent, if it is of that kind.
   std::size_t next_key_ = 0;
-  std::size_t checked_keys_ = 0;
+  std::vector<std::uint64_t> hashes_;  // Of the first keys.
   std::uint64_t fed_bytes_ = 0;
   agents::StoredValue value_;
   std::optional<std::string> corrupt_key_;
