@@ -1,7 +1,9 @@
 // Feeds an agent the objects that a call names, or one page of a scan, verifying all that it
 // reads of them.
 #include <algorithm>
+#include <array>
 #include <exception>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -20,10 +22,8 @@ constexpr std::size_t kSliceBytes = std::size_t{16} << 10;
 constexpr std::size_t kBytesPerObject = 256;
 // A page ends after this much input, so that the client hears of progress and can fail over.
 constexpr std::uint64_t kPageInputBytes = std::uint64_t{32} << 20;
-/// A row group seldom has more pieces than this.
-constexpr std::size_t kChainLinks = 5;
-/// How many objects ahead a look-up starts: three steps find the object, and then come its links.
-constexpr std::size_t kLookAhead = 3 + kChainLinks + 1;
+/// How many of a call's objects are looked up together, so that their cache misses overlap.
+constexpr std::size_t kLookAhead = 32;
 
 void describe(std::uint64_t hash, const Object& object, agents::StoredValue& value) {
   value.reset(hash, object.checksum());
@@ -34,14 +34,30 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
   }
 }
 
-/// Follows `links` links, which should be in the processor's cache, and starts loading the next.
-void prefetch_piece(const Object* object, std::size_t links) {
-  const Piece* piece = object != nullptr ? object->pieces() : nullptr;
+/// Brings the objects and the links between their pieces into the cache. Following one chain at a
+/// time would wait for memory at every link.
+[[gnu::always_inline]] inline void prefetch_chains(const Table& table,
+                                                   std::span<const std::string> keys,
+                                                   std::span<const std::uint64_t> hashes) {
+  for (const std::uint64_t hash : hashes) table.prefetch_link(hash);
+  for (const std::uint64_t hash : hashes) table.prefetch_entry(hash);
+  for (const std::uint64_t hash : hashes) table.prefetch_object(hash, kCacheLineBytes);
+  std::array<const Piece*, kLookAhead> chains{};
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const Object* object = table.find(hashes[i], keys[i]);
+    if (object != nullptr && object->value_bytes() <= kMaxChunkBytes) chains[i] = object->pieces();
+  }
   // A row group starts with its directory.
-  const std::size_t bytes = (links == 0 ? 3 : 1) * kCacheLineBytes;
-  for (; piece != nullptr && links > 0; --links)
-    piece = piece->next.load(std::memory_order_acquire);
-  if (piece != nullptr) prefetch_bytes(piece, bytes);
+  for (const Piece* piece : chains)
+    prefetch_bytes(piece, piece != nullptr ? 3 * kCacheLineBytes : 0);
+  for (bool more = true; std::exchange(more, false);) {
+    for (const Piece*& piece : chains) {
+      if (piece != nullptr) piece = piece->next.load(std::memory_order_acquire);
+      if (piece == nullptr) continue;
+      __builtin_prefetch(piece);
+      more = true;
+    }
+  }
 }
 
 class AgentJob final : public Job {
@@ -109,44 +125,32 @@ class AgentJob final : public Job {
     if (table == nullptr) next_key_ = keys_.size();
     for (const std::uint64_t limit = fed_bytes_ + kSliceBytes;
          next_key_ < keys_.size() && fed_bytes_ < limit; fed_bytes_ += kBytesPerObject) {
-      look_ahead(*table);
-      const Object* object = find(*table, next_key_);
-      if (object != nullptr && !feed(hashes_[next_key_], *object)) return;
-      ++next_key_;
+      if (next_key_ + 1 >= hashes_.size()) look_ahead(*table);
+      const std::size_t key = next_key_++;
+      if (next_key_ < keys_.size()) prefetch_value(*table, next_key_);
+      const Object* object = table->find(hashes_[key], keys_[key]);
+      if (object != nullptr && !feed(hashes_[key], *object)) return;
     }
   }
 
-  const Object* find(const Table& table, std::size_t key) const {
-    return table.find(hashes_[key], keys_[key]);
-  }
-
-  /// Each of the next objects takes one step of its look-up, which loads while the agent works. No
-  /// pointer may outlast a slice, so each step repeats the earlier ones from the cache.
+  /// A table must never be asked for a key of another shard, so this comes before any lookup.
   void look_ahead(const Table& table) {
-    while (hashes_.size() < std::min(keys_.size(), next_key_ + kLookAhead + 1)) {
-      // A table must never be asked for a key of another shard.
-      const std::uint64_t hash = table.hash_of(keys_[hashes_.size()]);
+    const auto keys = std::span(keys_).subspan(hashes_.size(),
+                                               std::min(kLookAhead, keys_.size() - hashes_.size()));
+    for (const std::string& key : keys) {
+      const std::uint64_t hash = hashes_.emplace_back(table.hash_of(key));
       if (protocol::shard_of(hash, owner_.heap->shard_count()) != shard_) {
         throw InvalidArgument("an agent call names a key of another shard");
       }
-      hashes_.push_back(hash);
-      table.prefetch_link(hash);
     }
-    for (std::size_t key = next_key_ + 1; key < hashes_.size(); ++key) {
-      const std::size_t step = kLookAhead - (key - next_key_);
-      if (step == 1) table.prefetch_entry(hashes_[key]);
-      if (step == 2) table.prefetch_object(hashes_[key], kCacheLineBytes);
-      if (step < 3) continue;
-      const Object* object = find(table, key);
-      key == next_key_ + 1 ? prefetch_value(hashes_[key], object)
-                           : prefetch_piece(object, step - 3);
-    }
+    prefetch_chains(table, keys, std::span(hashes_).last(keys.size()));
   }
 
-  /// Loads the parts that the agent will probably read.
-  void prefetch_value(std::uint64_t hash, const Object* object) {
+  /// The parts that the agent will probably read load while it works on the object before.
+  void prefetch_value(const Table& table, std::size_t key) {
+    const Object* object = table.find(hashes_[key], keys_[key]);
     if (object == nullptr || object->value_bytes() > kMaxChunkBytes) return;
-    describe(hash, *object, value_);
+    describe(hashes_[key], *object, value_);
     selective_ != nullptr ? selective_->prefetch(value_) : value_.prefetch({0, value_.size()});
   }
 
@@ -177,7 +181,7 @@ class AgentJob final : public Job {
   std::unique_ptr<Agent> agent_;
   agents::SelectiveAgent* selective_ = nullptr;  // The same agent, if it is of that kind.
   std::size_t next_key_ = 0;
-  std::vector<std::uint64_t> hashes_;  // Of the first keys.
+  std::vector<std::uint64_t> hashes_;  // Of the keys that have been looked ahead at.
   std::uint64_t fed_bytes_ = 0;
   agents::StoredValue value_;
   std::optional<std::string> corrupt_key_;
