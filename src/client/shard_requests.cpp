@@ -16,6 +16,8 @@ using protocol::DataStatus;
 using protocol::ServerId;
 
 constexpr Duration kRequestRetryPause = 5ms;
+/// A few milliseconds of a server's work. More would tie work to a server that may turn out slow.
+constexpr std::size_t kMostAgentObjects = 1024;
 
 bool contains(const ServerSet& servers, ServerId server) {
   return std::ranges::find(servers, server) != servers.end();
@@ -24,6 +26,11 @@ bool contains(const ServerSet& servers, ServerId server) {
 bool is_long(const protocol::DataRequest::Body& request) {
   return std::holds_alternative<protocol::CallAgent>(request) ||
          std::holds_alternative<protocol::Scan>(request);
+}
+
+std::size_t agent_objects(const protocol::DataRequest::Body& request) {
+  const auto* call = std::get_if<protocol::CallAgent>(&request);
+  return call != nullptr ? call->keys.size() : 0;
 }
 
 }  // namespace
@@ -68,19 +75,26 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     return !links_.ready(copy) || contains(progress->asked, copy) ||
            contains(progress->refused, copy);
   });
-  if (is_long(request.body) && copies.size() > 1 &&
-      links_.unanswered_requests(copies[1]) < links_.unanswered_requests(copies[0])) {
+  const auto load = [this](ServerId copy) {
+    return std::pair(agent_objects_[copy], links_.unanswered_requests(copy));
+  };
+  if (is_long(request.body) && copies.size() > 1 && load(copies[1]) < load(copies[0])) {
     std::swap(copies[0], copies[1]);
   }
-  const auto best = std::ranges::find_if(copies, responsive);
-  if (best != copies.end()) copies = {*best};
+  if (const auto best = std::ranges::find_if(copies, responsive); best != copies.end()) {
+    if (agent_objects(request.body) > 0 && agent_objects_[*best] >= kMostAgentObjects) return;
+    copies = {*best};
+  }
   for (const ServerId copy : copies) ask(progress, copy);
 }
 
 void ShardRequests::ask(const std::shared_ptr<Progress>& progress, ServerId server) {
   progress->asked.push_back(server);
+  const std::size_t objects = agent_objects(progress->request.body);
+  agent_objects_[server] += objects;
   links_.request(server, progress->request.body,
-                 [this, progress, server](const protocol::DataReply::Body* reply) {
+                 [this, progress, server, objects](const protocol::DataReply::Body* reply) {
+                   agent_objects_[server] -= objects;
                    if (!progress->ended) on_reply(*progress, server, reply);
                  });
   links_.responsive(server);  // For the wake-up.

@@ -2,13 +2,15 @@
 //
 // The preferred copy is asked first, or for a long request the less busy one. The next is asked too
 // when that one refuses, disconnects or goes quiet, and the first answer wins. No coordinator is
-// involved.
+// involved. An agent call waits here while both copies have plenty of others, so a slow server
+// gets fewer.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -60,6 +62,8 @@ class ShardRequests {
   ServerLinks& links_;
   const Replicator& replicator_;
   std::list<std::shared_ptr<Progress>> requests_;
+  /// How many objects each server's unanswered agent calls name.
+  std::map<protocol::ServerId, std::size_t> agent_objects_;
 };
 
 }  // namespace farheap::client

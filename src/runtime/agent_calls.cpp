@@ -11,7 +11,8 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::size_t kKeysPerCall = 192;
+/// A request costs a server about as much as ten objects do.
+constexpr std::size_t kKeysPerCall = 512;
 constexpr std::size_t kFirstKeysPerCall = 32;
 
 class AgentCalls {

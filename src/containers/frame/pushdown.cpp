@@ -37,6 +37,18 @@ std::vector<std::uint32_t> columns_worth_copying(const Job& job) {
   return columns;
 }
 
+bool is_mostly_remote(const Job& job) {
+  constexpr std::uint64_t kSamples = 16;
+  if (job.parts() < kLeastClaimedCallParts) return false;
+  std::uint64_t residents = 0;
+  for (std::uint64_t i = 0; i < kSamples; ++i) {
+    const std::uint64_t at = i * job.parts() / kSamples;
+    const std::string key = job.source.extent.key(job.list_parts(at, at + 1).front());
+    residents += job.source.space.is_local(key) ? 1 : 0;
+  }
+  return residents <= kSamples / 4;
+}
+
 agents::Partial decode_partial(std::string_view bytes) {
   pause_point("agent.replied");
   std::optional<agents::Partial> partial = protocol::decode<agents::Partial>(bytes);
@@ -53,6 +65,7 @@ Pushdown::Pushdown(const Job& job, Replies replies, std::size_t reply_bytes)
       reply_bytes_(reply_bytes),
       columns_(replies == Replies::kStreamed ? columns_worth_copying(job)
                                              : std::vector<std::uint32_t>()),
+      mostly_remote_(is_mostly_remote(job)),
       mode_(first_mode()),
       // A top-k needs a threshold to send. But a group-by that reduces too little is soon declined,
       // at the same cost however large the call.
@@ -81,8 +94,10 @@ Pushdown::Mode Pushdown::first_mode() const {
 std::vector<std::uint64_t> Pushdown::claim_parts() {
   const std::uint64_t total = job_.parts();
   const std::uint64_t fair = (total - std::min(total, claimed_.load())) / job_.resources.threads;
+  // What the servers do, they share out among themselves, and they like few and large requests.
+  const std::uint64_t share = mostly_remote_ ? total / job_.resources.threads + 1 : fair;
   const std::uint64_t count = is_worthwhile()
-                                  ? std::min(call_parts(), std::max(fair, kLeastClaimedCallParts))
+                                  ? std::min(call_parts(), std::max(share, kLeastClaimedCallParts))
                                   : std::clamp(fair, kLeastThreadParts, kFetchParts);
   const std::uint64_t begin = std::min(total, claimed_.fetch_add(count));
   return job_.list_parts(begin, std::min(total, begin + count));

@@ -80,6 +80,7 @@ class Pushdown {
   const std::size_t reply_bytes_;
   /// The source's columns that the plan reads, or none if copying those is no gain.
   const std::vector<std::uint32_t> columns_;
+  const bool mostly_remote_;
 
   std::atomic<Mode> mode_;
   std::atomic<std::uint64_t> call_parts_;
