@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "containers/frame/operators.hpp"
 #include "containers/frame/row_scan.hpp"
@@ -15,7 +16,7 @@ constexpr std::size_t kRowsACall = 2048;
 
 }  // namespace
 
-Batch gather(const Job& job, std::span<const std::uint64_t> rows) {
+Batch gather(const Job& job, std::span<const std::uint64_t> rows, std::size_t limit_bytes) {
   if (job.source.is_map() || !job.plan.filters.empty()) {
     throw UsageError(
         "the rows of a map or a filtered view have no positions; collect() them first");
@@ -29,6 +30,7 @@ Batch gather(const Job& job, std::span<const std::uint64_t> rows) {
   }
 
   Batch found(job.schema);
+  std::atomic<std::size_t> found_bytes = 0;
   const std::size_t calls = (wanted.size() + kRowsACall - 1) / kRowsACall;
   run_ordered(calls, job.resources.threads,
               [&](unsigned /*thread*/, std::uint64_t call) -> Delivery {
@@ -39,9 +41,11 @@ Batch gather(const Job& job, std::span<const std::uint64_t> rows) {
                 part.plan.rows.emplace(some.begin(), some.end());
                 part.only = parts_holding(job.source, some);
                 agents::Columns got = agents::empty_columns(job.plan.output_types());
-                visit_rows(part, [&](const agents::Columns& batch) {
+                const bool fits = visit_rows(part, [&](const agents::Columns& batch) {
+                  if ((found_bytes += agents::decoded_bytes(batch)) > limit_bytes) throw StopScan();
                   agents::append_all(got, agents::borrow(batch));
                 });
+                if (!fits) throw StopScan();
                 return [&found, got = std::move(got)] {
                   agents::append_all(found.columns, agents::borrow(got));
                 };

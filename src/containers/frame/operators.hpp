@@ -11,7 +11,9 @@
 namespace farheap::frame {
 
 Batch aggregate(Job job, const std::vector<NamedAggregate>& aggregates);
-Batch gather(const Job& job, std::span<const std::uint64_t> rows);
+/// Throws `StopScan` if the rows take more than `limit_bytes`.
+Batch gather(const Job& job, std::span<const std::uint64_t> rows,
+             std::size_t limit_bytes = SIZE_MAX);
 
 /// These give the temporary container of a frame.
 ObjectSpace collect(const Job& job);

@@ -126,6 +126,36 @@ class Sorter {
   Appender& out_;
 };
 
+/// The first k rows, with their numbers. Throws `StopScan` if they do not fit in memory.
+Columns rank(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
+  job.plan.reduction = agents::TopK{k, number_rows(job, keys)};
+  if (k == 0) return agents::empty_columns(job.plan.output_types());
+  const auto give_up = [](const Columns& /*state*/) { throw StopScan(); };
+  return reduce(job, job.resources.thread_bytes() / 2, give_up);
+}
+
+/// Many more than k rows are among the best so far at some time, and reading their other columns is
+/// wasted. But only a frame's rows are sure to be the same when they are read again.
+bool should_rank_keys_alone(const Job& job, std::uint64_t k, const std::vector<SortKey>& keys) {
+  return job.source.layout.shape == agents::Shape::kRowGroups && job.schema.size() > keys.size() &&
+         k < job.parts();
+}
+
+Columns rank_and_gather(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
+  Job narrow = job;
+  narrow.schema.clear();
+  narrow.plan.outputs.clear();
+  for (const SortKey& key : keys) {
+    const std::size_t column = agents::find_field(job.schema, key.column);
+    narrow.schema.push_back(job.schema[column]);
+    narrow.plan.outputs.push_back(job.plan.outputs[column]);
+  }
+  const Column numbers = rank(std::move(narrow), k, keys).back();
+  job.plan.filters.clear();
+  const std::vector<std::uint64_t> rows(numbers.ints.begin(), numbers.ints.end());
+  return gather(job, rows, job.resources.memory_bytes / 4).columns;
+}
+
 }  // namespace
 
 ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
@@ -142,15 +172,11 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
 }
 
 ObjectSpace top_k(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
-  Job ranking = job;
-  const std::vector<agents::OrderKey> order = number_rows(ranking, keys);
-  ranking.plan.reduction = agents::TopK{k, order};
+  for (const SortKey& key : keys) agents::find_field(job.schema, key.column);
   return make_result(job, job.schema, [&](Appender& out) {
-    if (k == 0) return;
     try {
-      const auto give_up = [](const Columns& /*state*/) { throw StopScan(); };
-      out.add(pack_without_numbers(reduce(ranking, job.resources.thread_bytes() / 2, give_up)));
-      return;
+      if (should_rank_keys_alone(job, k, keys)) return out.add(rank_and_gather(job, k, keys));
+      return out.add(pack_without_numbers(rank(job, k, keys)));
     } catch (const StopScan&) {  // NOLINT(bugprone-empty-catch): k rows do not fit in memory.
     }
     out.add(plain_job(snapshot_table(sort(job, keys)), job.resources), k);
