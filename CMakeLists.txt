@@ -30,6 +30,10 @@ farheap_sources(sources src/base src/transport src/protocol src/agents src/clien
                 src/containers)
 # Tests plant bugs by linking their own version of this file, so it must stay an object of its own.
 set_source_files_properties(src/protocol/safety_rules.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(src/agents/column_checksum.cpp PROPERTIES COMPILE_OPTIONS -mavx2
+                              SKIP_UNITY_BUILD_INCLUSION ON)
+endif()
 add_library(farheap STATIC ${sources})
 add_library(farheap::farheap ALIAS farheap)
 target_include_directories(farheap PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

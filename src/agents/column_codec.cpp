@@ -173,16 +173,38 @@ bool decode_floats(WireReader& input, std::size_t rows, Selection selection, dou
   return places == kRawBits;
 }
 
-/// Appends to `out`.
-bool decode_strings(WireReader& input, std::size_t rows, Selection selection, Column& out) {
+/// What a column starts with.
+struct ColumnHead {
+  bool parse(WireReader& input, std::size_t rows) {
+    return input.get(type) && input.get(has_nulls) &&
+           input.get_bytes(has_nulls ? (rows + 7) / 8 : 0, bits);
+  }
+
+  ColumnType type{};
+  bool has_nulls = false;
+  std::string_view bits;
+};
+
+struct TextList {
+  bool parse(WireReader& input, std::size_t rows) {
+    return input.get(coded) && input.get(count) && (coded ? count <= rows : count == rows) &&
+           ends.parse(input, count) && input.get(chars);
+  }
+
   bool coded = false;
   std::uint32_t count = 0;
-  PackedInts packed;
+  PackedInts ends;
   std::string_view chars;
-  if (!input.get(coded) || !input.get(count) || count > rows || (!coded && count < rows) ||
-      !packed.parse(input, count) || !input.get(chars)) {
-    return false;
-  }
+};
+
+/// Appends to `out`.
+bool decode_strings(WireReader& input, std::size_t rows, Selection selection, Column& out) {
+  TextList list;
+  if (!list.parse(input, rows)) return false;
+  const bool coded = list.coded;
+  const std::uint32_t count = list.count;
+  PackedInts packed = list.ends;
+  const std::string_view chars = list.chars;
   auto& scratch = per_thread<CodecScratch>();
   const std::span<std::int64_t> bounds = take_scratch(scratch.ints, count + 1);
   bounds[0] = 0;
@@ -244,16 +266,41 @@ void encode_column(const Column& column, std::size_t begin, std::size_t end, std
   }
 }
 
+bool cut_column(std::string_view bytes, std::size_t rows, std::size_t kept, std::string& out) {
+  WireReader input(bytes);
+  WireWriter writer(out);
+  ColumnHead head;
+  if (!head.parse(input, rows)) return false;
+  writer.put(head.type);
+  writer.put(head.has_nulls);
+  out += head.bits.substr(0, (kept + 7) / 8);
+  if (std::uint8_t places = 0; head.type == ColumnType::kFloat64) {
+    if (!input.get(places)) return false;
+    writer.put(places);
+  } else if (TextList list; head.type == ColumnType::kString) {
+    // A list of distinct texts stays whole.
+    if (!list.parse(input, rows) || (list.coded && list.count > kept)) return false;
+    const auto last = static_cast<std::uint32_t>((list.coded ? list.count : kept) - 1);
+    std::int64_t end = 0;
+    list.ends.unpack({1, &last}, &end);
+    writer.put(list.coded);
+    writer.put(last + 1);
+    list.ends.append_first(last + 1, out);
+    writer.put(list.chars.substr(0, static_cast<std::size_t>(end)));
+    if (!list.coded) return true;
+  }
+  PackedInts packed;
+  if (!packed.parse(input, rows)) return false;
+  packed.append_first(kept, out);
+  return true;
+}
+
 bool decode_column(std::string_view bytes, std::size_t rows, Selection selection, Column& out,
                    std::size_t kept) {
   WireReader input(bytes);
-  ColumnType type{};
-  bool has_nulls = false;
-  std::string_view bits;
-  if (!input.get(type) || type != out.type || !input.get(has_nulls) ||
-      !input.get_bytes(has_nulls ? (rows + 7) / 8 : 0, bits)) {
-    return false;
-  }
+  ColumnHead head;
+  if (!head.parse(input, rows) || head.type != out.type) return false;
+  const auto [type, has_nulls, bits] = head;
   const std::size_t size = kept + selection.count;
   out.valid.resize(std::min(kept, out.valid.size()));
   if (has_nulls || !out.valid.empty()) out.valid.resize(size, 1);

@@ -30,6 +30,7 @@ void find_true_rows(const Column& test, std::vector<std::uint32_t>& rows) {
   std::uint32_t* out = rows.data();
   const std::int64_t* truth = test.ints.data();
   const std::uint8_t* valid = test.valid.empty() ? nullptr : test.valid.data();
+#pragma GCC unroll 4
   for (std::uint32_t row = 0; row < size; ++row) {
     *out = row;
     out += truth[row] & (valid == nullptr ? 1 : valid[row]);

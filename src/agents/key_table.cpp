@@ -217,6 +217,7 @@ void KeyTable::insert(Rows keys, std::vector<std::uint32_t>& ids) {
   if (pack_small_ints(keys, ids)) {
     hashes_.clear();
     std::uint32_t* const known = small_ids_.data();
+#pragma GCC unroll 4
     for (std::uint32_t& code : ids) {
       if (known[code] == kAbsent) [[unlikely]] {
         if (hashes_.empty()) hash_keys(keys, seed_, hashes_);

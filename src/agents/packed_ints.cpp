@@ -67,6 +67,13 @@ std::uint64_t common_step(std::span<const std::int64_t> values, std::uint64_t ba
   return step;
 }
 
+void put_head(std::uint8_t code_bytes, std::uint64_t base, std::uint64_t step, std::string& out) {
+  protocol::WireWriter writer(out);
+  writer.put(code_bytes);
+  writer.put(base);
+  if (code_bytes != 0) writer.put(step);
+}
+
 }  // namespace
 
 void pack_ints(std::span<const std::int64_t> values, std::string& out) {
@@ -86,11 +93,8 @@ void pack_ints(std::span<const std::int64_t> values, std::string& out) {
   const auto code_bytes =
       static_cast<std::uint8_t>(range == 0 ? 0 : std::bit_ceil((code_bits + 7) / 8));
 
-  protocol::WireWriter writer(out);
-  writer.put(code_bytes);
-  writer.put(base);
+  put_head(code_bytes, base, step, out);
   if (code_bytes == 0) return;
-  writer.put(step);
   const std::size_t before = out.size();
   out.resize(before + values.size() * code_bytes);
   with_code_type(code_bytes, [=, start = out.data() + before]<class Code>(Code) {
@@ -110,6 +114,11 @@ bool PackedInts::parse(protocol::WireReader& input, std::size_t count) {
   if (code_bytes_ == 0) return true;
   return std::has_single_bit(code_bytes_) && code_bytes_ <= sizeof base_ && input.get(step_) &&
          input.get_bytes(count * code_bytes_, codes_);
+}
+
+void PackedInts::append_first(std::size_t count, std::string& out) const {
+  put_head(code_bytes_, base_, step_, out);
+  out += codes_.substr(0, count * code_bytes_);
 }
 
 template <class T, class Convert>

@@ -38,6 +38,9 @@ class PackedInts {
   /// Takes each as the bits of a double.
   void unpack_bits(Selection rows, double* out) const;
 
+  /// Packs the first `count` again, with the same base, step and width.
+  void append_first(std::size_t count, std::string& out) const;
+
  private:
   template <class T, class Convert>
   void convert_codes(Selection rows, T* out, Convert convert) const;

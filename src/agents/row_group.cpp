@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agents/column_checksum.hpp"
 #include "base/crc32c.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/object_space.hpp"
@@ -18,6 +19,11 @@ constexpr std::size_t kLeastChecksummedBytes = 4096;
 /// A group of very many columns outgrows a chunk, or it would be mostly headers.
 constexpr std::size_t kLeastBytesAColumn = 256;
 constexpr std::size_t kBytesOfAnyColumn = 32;
+/// A server keeps a value in one piece if it is just under a chunk, and otherwise in about five,
+/// each of which costs an agent a cache miss.
+constexpr std::size_t kOnePieceBytes = kMaxChunkBytes - 64;
+/// With fewer rows, a group cannot be cut so finely.
+constexpr std::size_t kLeastRowsToCut = 64;
 
 [[noreturn]] void throw_malformed() {
   throw InvalidArgument("an object is not a row group with the columns that the query expects");
@@ -32,9 +38,13 @@ std::uint32_t start_of(std::string_view ends, std::size_t column) {
   return column == 0 ? 0 : entry_at(ends, column - 1);
 }
 
-/// Not a CRC, which takes three times as long on a processor with no wide carry-less multiply.
 std::uint32_t column_checksum(std::string_view bytes) {
-  return static_cast<std::uint32_t>(protocol::key_hash(0, bytes));
+#if defined(__x86_64__)
+  if (!__builtin_cpu_supports("avx2")) {
+    return static_cast<std::uint32_t>(protocol::key_hash(0, bytes));
+  }
+#endif
+  return wide_column_checksum(bytes.data(), bytes.size());
 }
 
 /// A checksum for each column, and then the CRC of them all, from which the object's follows.
@@ -148,6 +158,16 @@ std::string RowGroup::project(Indices columns) const {
   return group;
 }
 
+std::string RowGroup::first_rows(std::size_t count) const {
+  bool cut = true;
+  std::string group =
+      assemble(count, columns(), bytes_.size(), [&](std::size_t i, std::string& out) {
+        cut = cut && cut_column(column_bytes(i), rows_, count, out);
+      });
+  if (!cut) group.clear();
+  return group;
+}
+
 std::string RowGroup::spread(Indices places, std::size_t width) const {
   std::size_t next = 0;
   std::string group = assemble(rows_, width, kFixedBytes + width * kEndBytes + body_.bytes,
@@ -175,31 +195,44 @@ void set_first_row(std::string& group, std::uint64_t first_row) {
   protocol::store(group.data(), first_row);
 }
 
+// Sizes vary from group to group, so filling a piece takes aiming high and cutting the rest off.
 EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t end) {
-  const std::size_t limit = std::max(kMaxChunkBytes, rows.size() * kLeastBytesAColumn);
+  const std::size_t limit = std::max(kOnePieceBytes, rows.size() * kLeastBytesAColumn);
+  const std::size_t room = limit - (rows.size() + 1) * kEndBytes;
   while (true) {
     std::size_t count = std::min(rows_a_group_, end - begin);
     while (count > 1 && decoded_bytes(rows, begin, begin + count) > kMaxDecodedBytes) {
       count = count * 3 / 4;
     }
     const std::size_t likely_bytes =
-        limit * count / rows_a_group_ + rows.size() * kBytesOfAnyColumn;
+        (limit + limit / 8) * count / rows_a_group_ + rows.size() * kBytesOfAnyColumn;
     std::string bytes =
         assemble(count, rows.size(), likely_bytes, [&](std::size_t i, std::string& out) {
           encode_column(*rows[i], begin, begin + count, out);
         });
+    const bool cuts = cuts_work_ && limit == kOnePieceBytes && count >= kLeastRowsToCut;
+    const std::size_t fitting = count * room / bytes.size();
+    const bool learns = bytes.size() > room || count == rows_a_group_;
+    if (cuts && bytes.size() > room && bytes.size() <= room + room / 4) {
+      const std::size_t kept = fitting - fitting / 64;
+      std::string fewer = RowGroup(bytes).first_rows(kept);
+      cuts_work_ = !fewer.empty() && fewer.size() <= room;
+      if (cuts_work_) {
+        bytes = std::move(fewer);
+        count = kept;
+      }
+    }
+    const bool fits = bytes.size() <= room;
+    if (learns) {
+      // Where nothing is cut, aiming a little low makes a second attempt rare.
+      const std::size_t aim = cuts && fits ? fitting + fitting / 16 : fitting * 15 / 16;
+      rows_a_group_ = std::clamp<std::size_t>(aim, 1, kMaxGroupRows);
+    }
+    if (!fits && count > 1) continue;
     if (bytes.size() >= kLeastChecksummedBytes && rows.size() > 1) {
       append_checksums(bytes, rows.size());
     }
-    const bool fits = bytes.size() <= limit;
-    if (!fits || count == rows_a_group_) {
-      // Aiming a little low makes a second attempt rare.
-      rows_a_group_ =
-          std::clamp<std::size_t>(count * (limit - limit / 16) / bytes.size(), 1, kMaxGroupRows);
-    }
-    if (fits || count == 1) {
-      return {std::move(bytes), count, decoded_bytes(rows, begin, begin + count)};
-    }
+    return {std::move(bytes), count, decoded_bytes(rows, begin, begin + count)};
   }
 }
 

@@ -4,6 +4,7 @@
 // A group fits `kMaxChunkBytes`, unless it has one large row or hundreds of columns.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -39,6 +40,8 @@ class RowGroup {
   /// The reverse: a group of `width` columns, with this one's at these ascending places. The others
   /// cannot be decoded.
   std::string spread(Indices places, std::size_t width) const;
+  /// A group of its first rows, made without decoding them, or nothing if that cannot be done.
+  std::string first_rows(std::size_t count) const;
 
  private:
   /// Takes the fields before the first column.
@@ -70,6 +73,11 @@ struct EncodedGroup {
 /// Cuts rows into groups that are nearly full. It learns how many rows fill one as it goes.
 class GroupEncoder {
  public:
+  GroupEncoder() = default;
+  /// Starts from a guess at how many rows fill a group.
+  explicit GroupEncoder(std::size_t likely_rows)
+      : rows_a_group_(std::clamp<std::size_t>(likely_rows + likely_rows / 16, 1, kMaxGroupRows)) {}
+
   /// One group, of the first of rows [begin, end). There must be some.
   EncodedGroup encode_next(Rows rows, std::size_t begin, std::size_t end);
   std::vector<EncodedGroup> encode_range(Rows rows, std::size_t begin, std::size_t end);
@@ -79,6 +87,8 @@ class GroupEncoder {
 
  private:
   std::size_t rows_a_group_ = 1024;
+  /// They do not where much of a group is lists of distinct texts.
+  bool cuts_work_ = true;
 };
 
 }  // namespace farheap::agents

@@ -2,6 +2,10 @@
 
 #include <isa-l/crc.h>
 
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
 #include <array>
 #include <climits>
 
@@ -32,6 +36,23 @@ constexpr std::uint32_t multiply(std::uint32_t a, std::uint32_t b) {
   return product;
 }
 
+#if defined(__x86_64__)
+/// The processor's CRC step reduces the product's low half, and the high half needs no reducing.
+[[gnu::target("pclmul,sse4.2")]] std::uint32_t multiply_quickly(std::uint32_t a, std::uint32_t b) {
+  const __m128i wide = _mm_clmulepi64_si128(_mm_cvtsi64_si128(a), _mm_cvtsi64_si128(b), 0);
+  const std::uint64_t product = static_cast<std::uint64_t>(_mm_cvtsi128_si64(wide)) << 1;
+  return _mm_crc32_u32(0, static_cast<std::uint32_t>(product)) ^
+         static_cast<std::uint32_t>(product >> 32);
+}
+#endif
+
+auto* best_multiply() {
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("pclmul") && __builtin_cpu_supports("sse4.2")) return multiply_quickly;
+#endif
+  return multiply;
+}
+
 /// What a checksum is multiplied by when `digit * 256^place` bytes follow it.
 constexpr auto kShifts = [] {
   std::array<std::array<std::uint32_t, 256>, 4> shifts{};
@@ -49,7 +70,7 @@ constexpr auto kShifts = [] {
 
 std::uint32_t crc32c_join(std::uint32_t of_a, std::uint32_t of_b, std::uint32_t b_bytes) noexcept {
   for (std::size_t place = 0; b_bytes != 0; ++place, b_bytes >>= 8) {
-    of_a = multiply(of_a, kShifts[place][b_bytes & 0xFF]);
+    of_a = best_multiply()(of_a, kShifts[place][b_bytes & 0xFF]);
   }
   return of_a ^ of_b;
 }

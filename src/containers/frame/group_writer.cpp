@@ -24,7 +24,9 @@ GroupWriter::GroupWriter(ObjectSpace space, const agents::Types& types, Extent s
     : space_(std::move(space)),
       stored_(stored),
       before_put_(std::move(before_put)),
-      pending_(agents::empty_columns(types)) {}
+      pending_(agents::empty_columns(types)) {
+  if (stored.objects > 0) encoder_ = agents::GroupEncoder(stored.rows / stored.objects);
+}
 
 void GroupWriter::add(Rows rows) {
   // A slice at a time, so that a huge batch is never copied whole.
