@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -14,6 +13,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/cpus.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/system_error.hpp"
 
@@ -93,12 +93,7 @@ struct Plan {
 }
 
 pid_t spawn(const ChildOptions& options) {
-  if (!options.cpus.empty()) {
-    cpu_set_t cpus;
-    CPU_ZERO(&cpus);
-    for (const int cpu : options.cpus) CPU_SET(cpu, &cpus);
-    if (sched_setaffinity(0, sizeof cpus, &cpus) != 0) throw_errno("cannot use the CPUs asked for");
-  }
+  if (!options.cpus.empty()) pin_thread(options.cpus);
   const FileDescriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
   FileDescriptor log;
   if (!options.log_file.empty()) {

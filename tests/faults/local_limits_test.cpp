@@ -1,5 +1,5 @@
 // The local budget, guards and tasks at their limits. None of this may hang.
-#include <sched.h>
+#include "base/cpus.hpp"
 #include "faults/fault_test.hpp"
 
 namespace farheap::faults {
@@ -61,18 +61,15 @@ class BulkLoad : public FaultTest, public ::testing::WithParamInterface<int> {
  protected:
   /// Threads that this one starts, the runtime's included, keep to that many of its cores.
   void keep_to_cores(int cores) {
-    ASSERT_EQ(::sched_getaffinity(0, sizeof allowed_, &allowed_), 0);
-    cpu_set_t chosen = allowed_;
-    for (int cpu = 0; cpu < CPU_SETSIZE && CPU_COUNT(&chosen) > cores; ++cpu) CPU_CLR(cpu, &chosen);
-    ASSERT_EQ(::sched_setaffinity(0, sizeof chosen, &chosen), 0);
+    pin_thread({allowed_.begin(), std::ranges::next(allowed_.begin(), cores, allowed_.end())});
   }
   void TearDown() override {
-    ::sched_setaffinity(0, sizeof allowed_, &allowed_);
+    pin_thread(allowed_);
     FaultTest::TearDown();
   }
 
  private:
-  cpu_set_t allowed_{};
+  const Cpus allowed_ = allowed_cpus();
 };
 
 TEST_P(BulkLoad, OfTwentyTimesTheBudgetReadsBack) {
