@@ -45,11 +45,21 @@ fs::path unescape_mount_path(const std::string& text) {
                              {{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}});
 }
 
-/// Empty for a missing file, and for version 2's "max".
-std::optional<std::uint64_t> read_bytes(const fs::path& path) {
+/// A missing file, and version 2's "max", are no limit.
+std::uint64_t read_limit(const fs::path& path) {
   std::uint64_t bytes = 0;
-  if (std::ifstream(path) >> bytes && bytes < kUnlimitedBytes) return bytes;
-  return std::nullopt;
+  return std::ifstream(path) >> bytes ? bytes : kUnlimitedBytes;
+}
+
+/// The sum of these lines of memory.stat, if it has any of them.
+std::optional<std::uint64_t> read_stat(const fs::path& group, const Fields& names) {
+  std::optional<std::uint64_t> sum;
+  std::ifstream file(group / "memory.stat");
+  std::string name;
+  for (std::uint64_t bytes = 0; file >> name >> bytes;) {
+    if (std::ranges::find(names, name) != names.end()) sum = sum.value_or(0) + bytes;
+  }
+  return sum;
 }
 
 }  // namespace
@@ -76,32 +86,27 @@ std::optional<MemoryCgroup> MemoryCgroup::find(const fs::path& root) {
   return std::nullopt;
 }
 
-std::optional<std::uint64_t> MemoryCgroup::limit_bytes() const {
-  // Past memory.high the kernel throttles the process, which is as bad as the hard limit.
-  const Fields names =
-      version == 1 ? Fields{"memory.limit_in_bytes"} : Fields{"memory.max", "memory.high"};
-  std::optional<std::uint64_t> tightest;
+std::vector<MemoryCgroup::Limit> MemoryCgroup::limits() const {
+  std::vector<Limit> found;
+  std::error_code ignored;
   for (fs::path group = directory;; group = group.parent_path()) {
-    for (const std::string& name : names) {
-      const auto limit = read_bytes(group / name);
-      if (limit && (!tightest || *limit < *tightest)) tightest = limit;
+    const bool is_top = group == mount || !group.has_relative_path();
+    // Past memory.high the kernel throttles the process, which is as bad as the hard limit.
+    std::uint64_t bytes =
+        version == 2 ? std::min(read_limit(group / "memory.max"), read_limit(group / "memory.high"))
+                     : read_limit(group / "memory.limit_in_bytes");
+    // Only this line tells of the groups above a container's own. The true root has a
+    // release_agent.
+    if (version == 1 && is_top && !fs::exists(group / "release_agent", ignored)) {
+      bytes = read_stat(group, {"hierarchical_memory_limit"}).value_or(bytes);
     }
-    if (group == mount || !group.has_relative_path()) return tightest;
+    if (bytes < kUnlimitedBytes) {
+      const Fields held =
+          version == 2 ? Fields{"anon", "shmem", "sock"} : Fields{"total_rss", "total_shmem"};
+      found.push_back({bytes, read_stat(group, held).value_or(0)});
+    }
+    if (is_top) return found;
   }
-}
-
-std::optional<std::uint64_t> MemoryCgroup::usage_bytes() const {
-  return read_bytes(directory / (version == 1 ? "memory.usage_in_bytes" : "memory.current"));
-}
-
-std::optional<std::uint64_t> cgroup_memory_limit() {
-  const auto group = MemoryCgroup::find();
-  return group ? group->limit_bytes() : std::nullopt;
-}
-
-std::optional<std::uint64_t> cgroup_memory_usage() {
-  const auto group = MemoryCgroup::find();
-  return group ? group->usage_bytes() : std::nullopt;
 }
 
 }  // namespace farheap

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 namespace farheap {
 
@@ -11,17 +12,18 @@ struct MemoryCgroup {
   /// Finds this process's group. `root` stands for "/", so that a test can supply a tree of files.
   static std::optional<MemoryCgroup> find(const std::filesystem::path& root = "/");
 
-  /// The tightest limit of this group and its visible ancestors, if any of them has one.
-  std::optional<std::uint64_t> limit_bytes() const;
-  /// What is charged to this group now, page cache included.
-  std::optional<std::uint64_t> usage_bytes() const;
+  struct Limit {
+    std::uint64_t bytes = 0;
+    /// What the kernel cannot drop to stay within it: the anonymous and shared memory of every
+    /// process below, and under version 2 their socket buffers. The kernel's figure lags a little.
+    std::uint64_t held_bytes = 0;
+  };
+  /// The present limits of this group and its ancestors. Version 2 hides those outside a container.
+  std::vector<Limit> limits() const;
 
   int version = 2;
   std::filesystem::path mount;
   std::filesystem::path directory;  ///< At or below `mount`.
 };
-
-std::optional<std::uint64_t> cgroup_memory_limit();
-std::optional<std::uint64_t> cgroup_memory_usage();
 
 }  // namespace farheap

@@ -1,16 +1,22 @@
 // Finding the memory limit in each layout of /proc and /sys that hosts and containers have.
 #include "base/cgroup.hpp"
 
-#include <gtest/gtest.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
 
 #include <fstream>
 
 #include "base/random_id.hpp"
+#include "base/units.hpp"
+#include "runtime/memory/memory_limit.hpp"
 
 namespace farheap {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
 
 class CgroupTest : public testing::Test {
  protected:
@@ -20,22 +26,23 @@ class CgroupTest : public testing::Test {
     fs::create_directories((root / path).parent_path());
     std::ofstream(root / path) << text << '\n';
   }
-  MemoryCgroup group() { return MemoryCgroup::find(root).value(); }
+  void enter_version_2() {
+    write("proc/self/cgroup", "0::/a/b:c");
+    write("proc/self/mountinfo", "30 23 0:26 / /cg rw shared:4 - cgroup2 cgroup2 rw");
+  }
+  std::vector<MemoryCgroup::Limit> limits() { return MemoryCgroup::find(root).value().limits(); }
 
   const fs::path root = testing::TempDir() + "cgroup-" + std::to_string(random_id());
 };
 
-TEST_F(CgroupTest, Version2TakesTheTightestAncestor) {
-  write("proc/self/cgroup", "0::/a/b:c");
-  write("proc/self/mountinfo", "30 23 0:26 / /sys/fs/cgroup rw shared:4 - cgroup2 cgroup2 rw");
-  write("sys/fs/cgroup/a/b:c/memory.max", "max");
-  write("sys/fs/cgroup/a/b:c/memory.current", "77");
-  EXPECT_EQ(group().limit_bytes(), std::nullopt);
-  write("sys/fs/cgroup/a/memory.max", "2000");
-  EXPECT_EQ(group().limit_bytes(), 2000);
-  write("sys/fs/cgroup/a/b:c/memory.high", "1000");
-  EXPECT_EQ(group().limit_bytes(), 1000);
-  EXPECT_EQ(group().usage_bytes(), 77);
+TEST_F(CgroupTest, Version2HasALimitForEachAncestorThatSetsOne) {
+  enter_version_2();
+  write("cg/a/b:c/memory.max", "max");
+  EXPECT_THAT(limits(), IsEmpty());
+  write("cg/a/memory.max", "2000");
+  write("cg/a/memory.stat", "anon 100\nfile 900\nsock 20\nshmem 3\nanon_thp 50");
+  write("cg/a/b:c/memory.high", "1000");
+  EXPECT_THAT(limits(), ElementsAre(FieldsAre(1000, 0), FieldsAre(2000, 123)));
 }
 
 TEST_F(CgroupTest, AHybridHostUsesVersion1) {
@@ -45,9 +52,10 @@ TEST_F(CgroupTest, AHybridHostUsesVersion1) {
         "31 23 0:27 / /cg/pids rw - cgroup cgroup rw,pids\n"
         "32 23 0:28 / /cg/my\\040memory rw - cgroup cgroup rw,cpu,memory");
   write("cg/my memory/memory.limit_in_bytes", "9223372036854771712");
-  EXPECT_EQ(group().limit_bytes(), std::nullopt);
+  EXPECT_THAT(limits(), IsEmpty());
   write("cg/my memory/job/memory.limit_in_bytes", "536870912");
-  EXPECT_EQ(group().limit_bytes(), 536870912);
+  write("cg/my memory/job/memory.stat", "rss 1\ntotal_cache 900\ntotal_rss 70\ntotal_shmem 7");
+  EXPECT_THAT(limits(), ElementsAre(FieldsAre(536870912, 77)));
 }
 
 TEST_F(CgroupTest, AContainerSeesOnlyItsOwnSubtree) {
@@ -55,7 +63,30 @@ TEST_F(CgroupTest, AContainerSeesOnlyItsOwnSubtree) {
   write("proc/self/mountinfo", "32 23 0:28 /docker/abc /cg ro - cgroup cgroup rw,memory");
   write("cg/memory.limit_in_bytes", "4096");
   write("memory.limit_in_bytes", "1");
-  EXPECT_EQ(group().limit_bytes(), 4096);
+  EXPECT_THAT(limits(), ElementsAre(FieldsAre(4096, 0)));
+  write("cg/memory.stat", "hierarchical_memory_limit 2048");
+  EXPECT_THAT(limits(), ElementsAre(FieldsAre(2048, 0)));
+}
+
+TEST_F(CgroupTest, ADefaultBudgetMakesRoomForSocketsNeighboursAndALowerLimit) {
+  using namespace std::chrono_literals;
+  enter_version_2();
+  write("cg/a/memory.max", std::to_string(4 * kGiB));
+  runtime::MemoryLimit limit({}, root);
+  std::size_t budget = limit.most_bytes();
+  Instant now = Clock::now();
+  const auto gib_after = [&](Duration time) {
+    budget = limit.revise(budget, 0, now += time).value_or(budget);
+    return static_cast<double>(budget) / kGiB;
+  };
+  EXPECT_NEAR(gib_after(0s), 3.8, 0.2);
+  write("cg/a/memory.stat", fmt::format("anon {}\nfile {}\nsock {}", kGiB, kGiB, kGiB));
+  EXPECT_NEAR(gib_after(100ms), 1.9, 0.1);
+  write("cg/a/memory.max", std::to_string(3 * kGiB));
+  EXPECT_NEAR(gib_after(100ms), 0.9, 0.1);
+  write("cg/a/memory.stat", "");
+  EXPECT_NEAR(gib_after(1s), 0.9, 0.1);
+  EXPECT_NEAR(gib_after(20s), 2.8, 0.2);
 }
 
 TEST_F(CgroupTest, AHostMayHaveNone) { EXPECT_FALSE(MemoryCgroup::find(root)); }

@@ -8,7 +8,6 @@
 #include <cstdlib>
 #include <fstream>
 
-#include "base/cgroup.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 
@@ -20,7 +19,10 @@ constexpr std::size_t kMaxBudgetBytes = 1024 * kGiB;
 // A program that took memory in a burst will take it again, and each giving back stalls all
 // threads.
 constexpr Duration kWaitToGrow = std::chrono::seconds(20);
+// The cgroup's files cost far more to read than the process's own size.
+constexpr Duration kBetweenLooks = std::chrono::milliseconds(50);
 
+std::size_t minus(std::size_t from, std::size_t amount) { return from - std::min(from, amount); }
 std::size_t page_bytes() { return static_cast<std::size_t>(sysconf(_SC_PAGESIZE)); }
 
 std::size_t anonymous_bytes() {
@@ -31,9 +33,26 @@ std::size_t anonymous_bytes() {
   return (resident - from_files) * page_bytes();
 }
 
+// For page tables, code, and growth between two looks.
+std::size_t margin_of(std::size_t limit) { return std::max<std::size_t>(limit / 40, 14 * kMiB); }
+
+// What the limits leave for this process's anonymous memory.
+std::size_t share_of(const MemoryCgroup& group) {
+  const std::size_t own = anonymous_bytes();
+  std::size_t share = kMaxBudgetBytes;
+  for (const MemoryCgroup::Limit& limit : group.limits()) {
+    const std::size_t margin = margin_of(limit.bytes);
+    // Half of the margin goes to sockets and other processes, and hides the lag in their figure.
+    const std::size_t kept = std::max(margin, minus(limit.held_bytes, own) + (margin / 2));
+    share = std::min(share, minus(limit.bytes, kept));
+  }
+  return share;
+}
+
 }  // namespace
 
-MemoryLimit::MemoryLimit(const RuntimeOptions& options) : most_bytes_(options.budget_bytes) {
+MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::path& root)
+    : most_bytes_(options.budget_bytes) {
   const char* source = "RuntimeOptions::budget_bytes";
   const char* setting = std::getenv("FARHEAP_BUDGET");  // NOLINT(concurrency-mt-unsafe)
   if (most_bytes_ == 0 && setting != nullptr) {
@@ -46,12 +65,12 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options) : most_bytes_(options.bu
   } else if (most_bytes_ == 0) {
     source = "the memory cgroup's limit";
     const std::size_t machine = static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES)) * page_bytes();
-    const std::size_t limit =
-        std::min<std::size_t>(cgroup_memory_limit().value_or(machine), machine);
-    follows_cgroup_ = limit < machine;
-    // For page tables, socket buffers, code, and growth between two looks.
-    const std::size_t margin = std::min(limit, std::max<std::size_t>(limit / 40, 14 * kMiB));
-    most_bytes_ = std::min(follows_cgroup_ ? limit - margin : machine / 2, kMaxBudgetBytes);
+    std::size_t limit = machine;
+    if (const auto group = MemoryCgroup::find(root)) {
+      for (const MemoryCgroup::Limit& each : group->limits()) limit = std::min(limit, each.bytes);
+      if (limit < machine) group_ = group;
+    }
+    most_bytes_ = std::min(group_ ? minus(limit, margin_of(limit)) : machine / 2, kMaxBudgetBytes);
   }
   if (most_bytes_ < kMinBudgetBytes || most_bytes_ > kMaxBudgetBytes) {
     throw InvalidArgument(fmt::format(
@@ -62,9 +81,11 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options) : most_bytes_(options.bu
 
 std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
                                                std::size_t committed_bytes, Instant now) {
-  const std::size_t used = anonymous_bytes();
-  const std::size_t others = std::min(used - std::min(used, committed_bytes), most_bytes_);
-  const std::size_t allowed = most_bytes_ - others;
+  if (group_ && now >= next_look_) {
+    share_bytes_ = std::min(share_of(*group_), most_bytes_);
+    next_look_ = now + kBetweenLooks;
+  }
+  const std::size_t allowed = minus(share_bytes_, minus(anonymous_bytes(), committed_bytes));
   // Each change costs page faults, so it aims for the middle of a band.
   const std::size_t band = 2 * grace_bytes();
   // Most programs are still growing when they start a runtime, and giving back splits huge pages.

@@ -1,9 +1,11 @@
-// Works out a runtime's budget, and keeps a default one in step with the rest of the process.
+// Works out a runtime's budget, and keeps a default one in step with its cgroup and the rest of the
+// process.
 #pragma once
 
 #include <cstddef>
 #include <optional>
 
+#include "base/cgroup.hpp"
 #include "base/clock.hpp"
 #include "farheap/runtime.hpp"
 
@@ -11,12 +13,12 @@ namespace farheap::runtime {
 
 class MemoryLimit {
  public:
-  /// Throws `InvalidArgument` if the budget is too small or too large.
-  explicit MemoryLimit(const RuntimeOptions& options);
+  /// Throws `InvalidArgument` if the budget is too small or too large. `root` is for tests.
+  explicit MemoryLimit(const RuntimeOptions& options, const std::filesystem::path& root = "/");
 
   std::size_t most_bytes() const { return most_bytes_; }
-  bool follows_cgroup() const { return follows_cgroup_; }
-  /// The budget to change to, if the process's other memory has moved far enough to matter.
+  bool follows_cgroup() const { return group_.has_value(); }
+  /// The budget to change to, if a limit or other memory has moved far enough to matter.
   std::optional<std::size_t> revise(std::size_t budget_bytes, std::size_t committed_bytes,
                                     Instant now);
   /// How far a revised budget is below what the process could have.
@@ -24,7 +26,10 @@ class MemoryLimit {
 
  private:
   std::size_t most_bytes_;
-  bool follows_cgroup_ = false;
+  std::optional<MemoryCgroup> group_;
+  /// What the group's limits left for this process at the last look.
+  std::size_t share_bytes_ = 0;
+  Instant next_look_;
   Instant last_needed_;
 };
 
