@@ -24,8 +24,8 @@ class TaskGroup {
  public:
   static constexpr std::size_t kDefaultStackBytes = std::size_t{256} << 10;
 
-  /// A stack uses memory only as deep as it is touched, and ends in a guard page.
-  explicit TaskGroup(std::size_t stack_bytes = kDefaultStackBytes) : stack_bytes_(stack_bytes) {}
+  /// A stack has at least 64 KiB, uses memory only as deep as it is touched, and ends in a guard.
+  explicit TaskGroup(std::size_t stack_bytes = kDefaultStackBytes);
   TaskGroup(const TaskGroup&) = delete;
   TaskGroup& operator=(const TaskGroup&) = delete;
   /// Waits for the tasks, and discards any exception that `wait()` has not thrown.

@@ -1,7 +1,10 @@
 // Tasks and `Mutex`, with real misses to yield on.
 #include "farheap/task.hpp"
 
+#include <array>
+#include <cstdlib>
 #include <mutex>
+#include <thread>
 
 #include "farheap/hash_map.hpp"
 #include "support/small_heap.hpp"
@@ -122,6 +125,64 @@ TEST(Tasks, ATaskMayWaitForAGroupOfItsOwn) {
   }
   outer.wait();
   EXPECT_EQ(leaves, 25);
+}
+
+TEST(Tasks, AStackOfNoBytesIsEnoughToWaitAndThrow) {
+  TaskGroup tasks(0);
+  tasks.spawn([] {
+    sleep_for(std::chrono::milliseconds(1));
+    throw std::domain_error("thrown");
+  });
+  EXPECT_THROW(tasks.wait(), std::domain_error);
+}
+
+TEST(Tasks, AThreadLocalGroupFinishesItsTasksAsTheThreadEnds) {
+  bool finished = false;
+  std::jthread([&] {
+    thread_local TaskGroup tasks;
+    tasks.spawn([&] {
+      sleep_for(std::chrono::milliseconds(5));
+      finished = true;
+    });
+  }).join();
+  EXPECT_TRUE(finished);
+}
+
+void exit_from_a_task() {
+  // This skips the leak check, which would find the abandoned tasks.
+  ASSERT_EQ(std::atexit([] { std::_Exit(7); }), 0);
+  static TaskGroup tasks;
+  tasks.spawn([] { wait_until([] { return false; }); });
+  tasks.spawn([] {
+    yield();
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  });
+  tasks.wait();
+}
+
+[[gnu::noinline]] void write_far_down_the_stack() {
+  std::array<volatile char, TaskGroup::kDefaultStackBytes * 5 / 4> large;  // NOLINT(*-member-init)
+  large.front() = 1;
+}
+
+void overflow_beside_other_stacks() {
+  TaskGroup tasks;
+  for (int i = 0; i < 8; ++i) {
+    tasks.spawn([i] {
+      sleep_for(std::chrono::milliseconds(20));
+      if (i == 4) write_far_down_the_stack();
+    });
+  }
+}
+
+TEST(TasksDeathTest, ATaskMayCallExit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_from_a_task(), ::testing::ExitedWithCode(7), "");
+}
+
+TEST(TasksDeathTest, ALargeArrayCannotStepOverTheGuard) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH(overflow_beside_other_stacks(), "");
 }
 
 }  // namespace

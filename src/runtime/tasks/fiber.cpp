@@ -2,9 +2,14 @@
 
 #include <absl/base/config.h>
 #include <cxxabi.h>
+#include <sys/mman.h>
 
-#include <boost/context/protected_fixedsize_stack.hpp>
+#include <algorithm>
+#include <memory>
 #include <utility>
+
+#include "base/system_error.hpp"
+#include "base/units.hpp"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
 #include <sanitizer/asan_interface.h>
@@ -20,31 +25,67 @@
 #endif
 
 namespace farheap::runtime {
+namespace {
 
-namespace context = boost::context::detail;
+// Enough for farheap's own calls and a signal handler.
+constexpr std::size_t kLeastStackBytes = 64 * kKiB;
+constexpr std::size_t kMostStackBytes = 1024 * kGiB;
+// A function with a large local array steps over a single page, into another task's stack.
+constexpr std::size_t kGuardBytes = 256 * kKiB;
+
+/// A stack allocator that lends the fiber's own mapping.
+struct LentStack {
+  boost::context::stack_context allocate() const {
+    boost::context::stack_context stack;
+    stack.size = memory->size();
+    stack.sp = memory->data() + memory->size();
+    return stack;
+  }
+  void deallocate(boost::context::stack_context& /*stack*/) const noexcept {}
+
+  const Mapping* memory;
+};
+
+}  // namespace
 
 Fiber::Fiber(std::size_t stack_bytes, Main main, void* argument)
     : main_(main),
       argument_(argument),
-      stack_(boost::context::protected_fixedsize_stack(stack_bytes).allocate()),
-      inside_(context::make_fcontext(stack_.sp, stack_.size, &Fiber::enter)) {
-  FARHEAP_TSAN(tsan_inside_ = __tsan_create_fiber(0);)
+      stack_(kGuardBytes + std::clamp(stack_bytes, kLeastStackBytes, kMostStackBytes),
+             Mapping::Pages::kSmall) {
+  if (mprotect(stack_.data(), kGuardBytes, PROT_NONE) != 0) {
+    throw_errno("cannot make another task's stack; run fewer at once, or raise vm.max_map_count");
+  }
+  // Boost goes onto the stack and back here, and tells the sanitizers nothing.
+  FARHEAP_TSAN(void* const tsan_outside = __tsan_get_current_fiber();
+               __tsan_switch_to_fiber(tsan_inside_ = __tsan_create_fiber(0), 0);)
+  FARHEAP_ASAN(void* fake_stack = nullptr;
+               __sanitizer_start_switch_fiber(&fake_stack, stack_.data(), stack_.size());)
+  inside_ =
+      boost::context::fiber(std::allocator_arg, LentStack{&stack_},
+                            [this](boost::context::fiber&& from) { return run(std::move(from)); });
+  FARHEAP_ASAN(__sanitizer_finish_switch_fiber(nullptr, &outside_stack_, &outside_stack_bytes_);
+               __sanitizer_start_switch_fiber(nullptr, outside_stack_, outside_stack_bytes_);
+               __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);)
+  FARHEAP_TSAN(__tsan_switch_to_fiber(tsan_outside, 0);)
 }
 
+// Boost would end the fiber with an exception, which is slow.
 Fiber::~Fiber() {
+  main_ = nullptr;
+  resume();
   FARHEAP_TSAN(__tsan_destroy_fiber(tsan_inside_);)
-  FARHEAP_ASAN(
-      __asan_unpoison_memory_region(static_cast<char*>(stack_.sp) - stack_.size, stack_.size);)
-  boost::context::protected_fixedsize_stack().deallocate(stack_);
+  FARHEAP_ASAN(__asan_unpoison_memory_region(stack_.data(), stack_.size());)
 }
 
 void Fiber::resume() {
   swap_exceptions();
-  FARHEAP_ASAN(void* fake_stack = nullptr; __sanitizer_start_switch_fiber(
-                   &fake_stack, static_cast<char*>(stack_.sp) - stack_.size, stack_.size);)
-  const context::fcontext_t inside = inside_;
-  FARHEAP_TSAN(tsan_outside_ = __tsan_get_current_fiber(); __tsan_switch_to_fiber(tsan_inside_, 0);)
-  inside_ = context::jump_fcontext(inside, this).fctx;
+  FARHEAP_ASAN(void* fake_stack = nullptr;
+               __sanitizer_start_switch_fiber(&fake_stack, stack_.data(), stack_.size());)
+  FARHEAP_TSAN(void* const tsan_outside = __tsan_get_current_fiber();
+               __tsan_switch_to_fiber(tsan_inside_, 0);)
+  inside_ = std::move(inside_).resume();
+  FARHEAP_TSAN(__tsan_switch_to_fiber(tsan_outside, 0);)
   FARHEAP_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);)
   swap_exceptions();
 }
@@ -52,18 +93,17 @@ void Fiber::resume() {
 void Fiber::suspend() {
   FARHEAP_ASAN(void* fake_stack = nullptr;
                __sanitizer_start_switch_fiber(&fake_stack, outside_stack_, outside_stack_bytes_);)
-  const context::fcontext_t outside = outside_;
-  FARHEAP_TSAN(__tsan_switch_to_fiber(tsan_outside_, 0);)
-  outside_ = context::jump_fcontext(outside, nullptr).fctx;
+  outside_ = std::move(outside_).resume();
   FARHEAP_ASAN(__sanitizer_finish_switch_fiber(fake_stack, &outside_stack_, &outside_stack_bytes_);)
 }
 
-void Fiber::enter(context::transfer_t from) {
-  auto& self = *static_cast<Fiber*>(from.data);
-  FARHEAP_ASAN(
-      __sanitizer_finish_switch_fiber(nullptr, &self.outside_stack_, &self.outside_stack_bytes_);)
-  self.outside_ = from.fctx;
-  self.main_(self.argument_);
+// A frame that outlives the last switch cannot be on AddressSanitizer's stack, which ends there.
+[[gnu::no_sanitize_address]] boost::context::fiber Fiber::run(boost::context::fiber&& outside) {
+  FARHEAP_ASAN(__sanitizer_finish_switch_fiber(nullptr, &outside_stack_, &outside_stack_bytes_);)
+  outside_ = std::move(outside);
+  for (; main_ != nullptr; suspend()) main_(argument_);
+  FARHEAP_ASAN(__sanitizer_start_switch_fiber(nullptr, outside_stack_, outside_stack_bytes_);)
+  return std::move(outside_);
 }
 
 void Fiber::swap_exceptions() {

@@ -3,24 +3,25 @@
 // The state of exception handling travels with the stack, so code may wait inside a `catch`.
 #pragma once
 
-#include <boost/context/detail/fcontext.hpp>
-#include <boost/context/stack_context.hpp>
+#include <boost/context/fiber.hpp>
 #include <cstddef>
+
+#include "base/mapping.hpp"
 
 namespace farheap::runtime {
 
 class Fiber {
  public:
-  using Main = void (*)(void* argument);
+  using Main = void (*)(void* argument) noexcept;
 
-  /// `main` starts at the first `resume`, and never returns. It must own nothing while the fiber is
-  /// suspended for the last time.
+  /// Throws `Error` if the stack cannot be mapped.
   Fiber(std::size_t stack_bytes, Main main, void* argument);
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
+  /// `main` must not be under way.
   ~Fiber();
 
-  /// Runs the fiber until it calls `suspend`.
+  /// Runs until `main` suspends or returns. If it is not under way, it starts afresh.
   void resume();
   void suspend();
 
@@ -31,19 +32,18 @@ class Fiber {
     unsigned int uncaught = 0;
   };
 
-  static void enter(boost::context::detail::transfer_t from);
+  boost::context::fiber run(boost::context::fiber&& outside);
   void swap_exceptions();
 
-  Main main_;
+  Main main_;  // Null tells the fiber to end.
   void* argument_;
-  boost::context::stack_context stack_;
-  boost::context::detail::fcontext_t inside_;
-  boost::context::detail::fcontext_t outside_ = nullptr;
+  boost::context::fiber inside_;
+  boost::context::fiber outside_;
   Exceptions exceptions_;
+  Mapping stack_;
 
   // What the sanitizers need in order to follow a switch.
   [[maybe_unused]] void* tsan_inside_ = nullptr;
-  [[maybe_unused]] void* tsan_outside_ = nullptr;
   [[maybe_unused]] const void* outside_stack_ = nullptr;
   [[maybe_unused]] std::size_t outside_stack_bytes_ = 0;
 };

@@ -40,6 +40,11 @@ Scheduler& Scheduler::of_this_thread() { return per_thread<Scheduler>(); }
 Scheduler::Scheduler() : own_pins_(ThreadHazards::acquire()) { running_pins = &own_pins_; }
 
 Scheduler::~Scheduler() {
+  // `exit` ends a thread's objects while it has tasks, and may itself be running on one's stack.
+  for (std::unique_ptr<Task>& task : waiting_) {
+    if (task) task.release()->group->running_ = 0;
+  }
+  if (running_ != nullptr) running_->group->running_ = 0;
   running_pins = nullptr;
   own_pins_.thread().release();
 }
@@ -50,17 +55,14 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
       fiber(bytes, &Scheduler::task_main, this),
       pins(owner.own_pins_.thread()) {}
 
-void Scheduler::task_main(void* argument) {
+void Scheduler::task_main(void* argument) noexcept {
   Task& task = *static_cast<Task*>(argument);
-  while (true) {
-    try {
-      std::exchange(task.body, nullptr)();
-    } catch (...) {
-      if (!task.group->error_) task.group->error_ = std::current_exception();
-    }
-    --std::exchange(task.group, nullptr)->running_;
-    task.fiber.suspend();
+  try {
+    std::exchange(task.body, nullptr)();
+  } catch (...) {
+    if (!task.group->error_) task.group->error_ = std::current_exception();
   }
+  --std::exchange(task.group, nullptr)->running_;
 }
 
 void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {

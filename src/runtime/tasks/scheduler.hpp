@@ -78,7 +78,7 @@ class Scheduler {
     ReplySource* awaited = nullptr;
   };
 
-  static void task_main(void* argument);
+  static void task_main(void* argument) noexcept;
   void run(Task& task);
   Round run_round(Instant now, ReplySource* also);
   bool wait_on_thread(const Wait& wait);

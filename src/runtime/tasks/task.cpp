@@ -8,6 +8,11 @@ namespace farheap {
 
 using runtime::Scheduler;
 
+// The scheduler is made first, so that it outlasts a `thread_local` group.
+TaskGroup::TaskGroup(std::size_t stack_bytes) : stack_bytes_(stack_bytes) {
+  Scheduler::of_this_thread();
+}
+
 TaskGroup::~TaskGroup() {
   wait_until([this] { return running_ == 0; });
 }
