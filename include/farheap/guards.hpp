@@ -61,7 +61,10 @@ class WriteGuard {
 
  public:
   WriteGuard() = default;
-  explicit WriteGuard(WritePin pin) : pin_(std::move(pin)) {
+  explicit WriteGuard(WritePin pin) : WriteGuard([&] { return std::move(pin); }) {}
+  /// Has `take_pin` make the pin in place.
+  template <std::invocable TakePin>
+  explicit WriteGuard(const TakePin& take_pin) : pin_(take_pin()) {
     if (pin_.exists()) Stored<T>::check(pin_.view());
   }
 

@@ -54,7 +54,7 @@ class HashMap {
     return ReadGuard<V>([&] { return space_.read(KeyBytes(key), access); });
   }
   auto find_for_write(Key key, Access access = Access::kNormal) {
-    return WriteGuard<V>(space_.write(KeyBytes(key), access));
+    return WriteGuard<V>([&] { return space_.write(KeyBytes(key), access); });
   }
   /// A reference with the interface of a `Ptr`, including `is_local()` and `evict()`.
   Ref<V> ref(Key key) const { return Ref<V>(space_, KeyBytes(key)); }

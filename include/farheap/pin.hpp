@@ -5,6 +5,7 @@
 // tasks, but not its holder's own read pins.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -22,38 +23,55 @@ class Space;
 /// Every object's bytes start on this boundary.
 inline constexpr std::size_t kObjectAlignment = 16;
 
-class ReadPin {
+namespace detail {
+
+struct ReadPinState {
+  /// Null in an empty pin.
+  const char* data_ = nullptr;
+  /// The pin is either this hazard slot of the holder's thread, or a place in the holder's table.
+  std::atomic<runtime::Entry*>* hazard_ = nullptr;
+  runtime::PinTable* table_ = nullptr;
+  std::uint32_t size_ = 0;
+  std::uint32_t slot_ = 0;
+};
+
+struct WritePinState {
+  /// Null in an empty pin.
+  runtime::PinTable* table_ = nullptr;
+  runtime::Space* space_ = nullptr;
+  std::span<char> bytes_;
+  std::uint32_t slot_ = 0;
+  bool changed_ = false;
+  bool exists_ = false;
+};
+
+}  // namespace detail
+
+class ReadPin : detail::ReadPinState {
  public:
   ReadPin() = default;
   ReadPin(ReadPin&& other) noexcept { *this = std::move(other); }
   ReadPin& operator=(ReadPin&& other) noexcept {
     reset();
-    table_ = std::exchange(other.table_, nullptr);
-    data_ = other.data_;
-    size_ = other.size_;
-    slot_ = other.slot_;
+    ReadPinState::operator=(std::exchange(static_cast<ReadPinState&>(other), {}));
     return *this;
   }
-  ReadPin(const ReadPin&) = delete;
-  ReadPin& operator=(const ReadPin&) = delete;
   ~ReadPin() { reset(); }
 
   /// False when the object does not exist.
-  explicit operator bool() const { return table_ != nullptr; }
+  explicit operator bool() const { return data_ != nullptr; }
   std::string_view bytes() const { return {data_, size_}; }
 
   void reset() noexcept {
-    if (table_ != nullptr) release();
+    if (data_ == nullptr) return;
+    hazard_ != nullptr ? hazard_->store(nullptr, std::memory_order_release) : release();
+    data_ = nullptr;
+    size_ = 0;
   }
 
  private:
   friend class runtime::Space;
-  void release() noexcept;
-
-  runtime::PinTable* table_ = nullptr;
-  const char* data_ = nullptr;
-  std::uint32_t size_ = 0;
-  std::uint32_t slot_ = 0;
+  void release() const noexcept;
 };
 
 /// Holds a key exclusively, whether or not its object exists. The write ends with the pin.
@@ -61,22 +79,15 @@ class ReadPin {
 /// throws `UsageError` if the holder also has a read pin on the object. While it waits for the
 /// pool, others may read the old value, unless the holder has called `bytes()` or has other write
 /// pins.
-class WritePin {
+class WritePin : detail::WritePinState {
  public:
   WritePin() = default;
   WritePin(WritePin&& other) noexcept { *this = std::move(other); }
   WritePin& operator=(WritePin&& other) noexcept {
     reset();
-    table_ = std::exchange(other.table_, nullptr);
-    space_ = other.space_;
-    bytes_ = other.bytes_;
-    slot_ = other.slot_;
-    changed_ = other.changed_;
-    exists_ = other.exists_;
+    WritePinState::operator=(std::exchange(static_cast<WritePinState&>(other), {}));
     return *this;
   }
-  WritePin(const WritePin&) = delete;
-  WritePin& operator=(const WritePin&) = delete;
   ~WritePin() { reset(); }
 
   bool exists() const { return table_ != nullptr && exists_; }
@@ -107,13 +118,6 @@ class WritePin {
  private:
   friend class runtime::Space;
   void release() noexcept;
-
-  runtime::PinTable* table_ = nullptr;
-  runtime::Space* space_ = nullptr;
-  std::span<char> bytes_;
-  std::uint32_t slot_ = 0;
-  bool changed_ = false;
-  bool exists_ = false;
 };
 
 }  // namespace farheap

@@ -26,7 +26,9 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
   }
   /// Reads, with the object pinned until the end of the full expression.
   ReadGuard<T> operator->() const { return read(); }
-  auto write(Access access = Access::kNormal) const { return WriteGuard<T>(pin_existing(access)); }
+  auto write(Access access = Access::kNormal) const {
+    return WriteGuard<T>([&] { return pin_existing(access); });
+  }
 
   T load(Access access = Access::kNormal) const {
     const ReadPin pin = self().pin(access);

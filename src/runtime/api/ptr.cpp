@@ -34,23 +34,27 @@ struct Remembered {
 constinit std::atomic<std::uint64_t> generation{1};
 constinit thread_local std::array<Remembered, 16> remembered{};
 
-[[gnu::noinline]] Remembered look_up(std::uint64_t heap) {
+runtime::Space* recall(std::uint64_t heap) {
+  const Remembered& last = remembered[heap % remembered.size()];
+  const bool valid =
+      last.heap == heap && last.generation == generation.load(std::memory_order_relaxed);
+  return valid ? last.objects : nullptr;
+}
+
+[[gnu::noinline]] runtime::Space& look_up(std::uint64_t heap) {
   if (heap == 0) throw UsageError("a null farheap::Ptr was dereferenced");
   const std::lock_guard lock(registry().mutex);
   const auto found = registry().heaps.find(heap);
   if (found == registry().heaps.end()) {
     throw UsageError("a farheap::Ptr was used while its heap is not open in this process");
   }
-  return {heap, generation, found->second};
+  remembered[heap % remembered.size()] = {heap, generation, found->second};
+  return *found->second;
 }
 
-runtime::Space& space_of(std::uint64_t heap) {
-  Remembered& last = remembered[heap % remembered.size()];
-  if (last.heap != heap || last.generation != generation.load(std::memory_order_relaxed))
-      [[unlikely]] {
-    last = look_up(heap);
-  }
-  return *last.objects;
+// Apart, so that the usual case saves no registers.
+[[gnu::noinline]] ReadPin look_up_and_read(ObjectId id, Access access) {
+  return look_up(id.heap).read_numbered(id.number, access);
 }
 
 }  // namespace
@@ -69,11 +73,13 @@ void runtime::unregister_objects(std::uint64_t heap, const Space& objects) {
 }
 
 ObjectSpace detail::objects_of(std::uint64_t heap) {
-  return ObjectSpace({std::shared_ptr<void>(), &space_of(heap)});
+  runtime::Space* space = recall(heap);
+  return ObjectSpace({std::shared_ptr<void>(), space != nullptr ? space : &look_up(heap)});
 }
 
 ReadPin detail::read_object(ObjectId id, Access access) {
-  return space_of(id.heap).read_numbered(id.number, access);
+  runtime::Space* space = recall(id.heap);
+  return space != nullptr ? space->read_numbered(id.number, access) : look_up_and_read(id, access);
 }
 
 void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {

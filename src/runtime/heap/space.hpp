@@ -11,6 +11,7 @@
 #include <span>
 #include <string>
 
+#include "farheap/codec.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/stats.hpp"
 #include "farheap/task.hpp"
@@ -47,7 +48,10 @@ class Space final : public EntryOwner {
  public:
   Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
 
-  ReadPin read(std::string_view key, Access access);
+  ReadPin read(std::string_view key, Access access) {
+    if (key.size() != sizeof(std::uint64_t)) return read_named(key, access);
+    return read_numbered(Stored<std::uint64_t>::load(key), access);
+  }
   ReadPin read_numbered(std::uint64_t number, Access access);
   WritePin write(std::string_view key, Access access);
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
@@ -134,7 +138,15 @@ class Space final : public EntryOwner {
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
   std::uint64_t prefetch_batch(std::span<const std::string_view> keys, Access access);
-  ReadPin read_any(std::string_view key, Access access);
+  ReadPin read_named(std::string_view key, Access access);
+  /// A `Key` is a number or a string view.
+  template <class Key>
+  ReadPin read_any(Key key, Access access);
+  template <class Key>
+  ReadPin read_counted(Key key, Access access, Entry& entry, HazardSlot& hazard);
+  template <class Key>
+  ReadPin read_surely(Key key, Access access);
+  static ReadPin make_biased_pin(const Entry& entry, std::size_t key_bytes, HazardSlot& hazard);
   static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
   WritePin make_write_pin(PinTable& pins, Pinned pinned);
 

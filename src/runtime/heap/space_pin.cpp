@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <array>
 
-#include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -15,19 +14,20 @@ namespace {
 constexpr int kSpinsForGuard = 64;
 constexpr std::size_t kPrefetchBatch = 64;
 
+std::string_view key_bytes(std::string_view key) { return key; }
+std::string_view key_bytes(const std::uint64_t& number) {
+  return {reinterpret_cast<const char*>(&number), sizeof number};
+}
+
 }  // namespace
 
 [[gnu::always_inline]] inline Space::Pinned Space::try_pin(PinTable& pins, const Lookup& lookup,
                                                            bool insist) {
-  const std::uint32_t slot = lookup.for_write ? ThreadHazards::kLookupSlot : pins.read_slot();
-  HazardSlot& hazard = pins.thread().slots[slot];
-  Entry* entry = store_.index.protect(lookup.hash, index_, lookup.key, hazard);
-  if (entry != nullptr && !lookup.for_write) {
-    return {entry, pins.try_read(*entry, slot, lookup.counts_as_use)};
-  }
-  const HazardScope scope(hazard);
-  return {entry,
-          entry != nullptr ? pins.try_write(*entry, lookup.counts_as_use, insist) : kMissing};
+  const HazardScope hazard(pins.lookup_slot());
+  Entry* entry = store_.index.protect(lookup.hash, index_, lookup.key, hazard.slot());
+  if (entry == nullptr) return {nullptr, kMissing};
+  return {entry, lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)
+                                  : pins.try_read(*entry, lookup.counts_as_use)};
 }
 
 [[gnu::always_inline]] inline ReadPin Space::make_read_pin(PinTable& pins, Pinned pinned) {
@@ -37,10 +37,20 @@ constexpr std::size_t kPrefetchBatch = 64;
     return pin;
   }
   const std::string_view value = pinned.entry->value();
-  pin.table_ = &pins;
   pin.data_ = value.data();
+  pin.table_ = &pins;
   pin.size_ = static_cast<std::uint32_t>(value.size());
   pin.slot_ = pinned.pin;
+  return pin;
+}
+
+[[gnu::always_inline]] inline ReadPin Space::make_biased_pin(const Entry& entry,
+                                                             std::size_t key_bytes,
+                                                             HazardSlot& hazard) {
+  ReadPin pin;
+  pin.data_ = entry.start() + Entry::value_offset(key_bytes);
+  pin.hazard_ = &hazard;
+  pin.size_ = static_cast<std::uint32_t>(entry.value_bytes());
   return pin;
 }
 
@@ -54,28 +64,59 @@ WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
   return pin;
 }
 
-ReadPin Space::read(std::string_view key, Access access) {
-  if (key.size() != sizeof(std::uint64_t)) return read_any(key, access);
-  return read_numbered(Stored<std::uint64_t>::load(key), access);
+// The usual cases of a read, with nothing that has to be kept across a call.
+template <class Key>
+[[gnu::always_inline]] inline ReadPin Space::read_any(Key key, Access access) {
+  PinTable* pins = running_pins;
+  if (pins == nullptr || closed_.load(std::memory_order_relaxed)) [[unlikely]]
+    return read_surely(key, access);
+  HazardSlot* hazard = pins->free_slot();
+  if (hazard == nullptr) [[unlikely]]
+    return read_surely(key, access);
+  Entry* entry = store_.index.protect_likely(hash(key_bytes(key)), *hazard);
+  if (entry == nullptr || !entry->is(index_, key_bytes(key))) [[unlikely]] {
+    hazard->store(nullptr, std::memory_order_release);
+    return read_surely(key, access);
+  }
+  const std::uint32_t state = entry->state.load();
+  if (!pins->try_read_biased(state, *hazard)) return read_counted(key, access, *entry, *hazard);
+  counters(*pins).count_access();
+  if ((state & State::kAbsent) == 0) return make_biased_pin(*entry, key_bytes(key).size(), *hazard);
+  hazard->store(nullptr, std::memory_order_release);
+  return {};
 }
 
-// Most keys are 8 bytes. With that known, hashing and comparing come to a few instructions.
-[[gnu::flatten]] ReadPin Space::read_numbered(std::uint64_t number, Access access) {
-  return read_any({reinterpret_cast<const char*>(&number), sizeof number}, access);
+template <class Key>
+[[gnu::noinline]] ReadPin Space::read_counted(Key key, Access access, Entry& entry,
+                                              HazardSlot& hazard) {
+  PinTable& pins = Scheduler::pins();
+  const PinTable::Pin pin = pins.try_read(entry, access == Access::kNormal);
+  hazard.store(nullptr, std::memory_order_release);
+  if (!PinTable::is_pin(pin)) [[unlikely]]
+    return read_surely(key, access);
+  counters(pins).count_access();
+  return make_read_pin(pins, {&entry, pin});
 }
 
-[[gnu::always_inline]] inline ReadPin Space::read_any(std::string_view key, Access access) {
+template <class Key>
+[[gnu::noinline]] ReadPin Space::read_surely(Key key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
   counters(pins).count_access();
-  const Lookup lookup{key, hash(key), access == Access::kNormal, false};
-  Pinned pinned = try_pin(pins, lookup, false);
-  if (pinned.pin >= kMissing) [[unlikely]]
-    pinned = pin_fetched(pins, lookup, access);
-  return make_read_pin(pins, pinned);
+  const Lookup lookup{key_bytes(key), hash(key_bytes(key)), access == Access::kNormal, false};
+  return make_read_pin(pins, pin_fetched(pins, lookup, access));
 }
 
-WritePin Space::write(std::string_view key, Access access) {
+[[gnu::noinline]] ReadPin Space::read_named(std::string_view key, Access access) {
+  return read_any(key, access);
+}
+
+// Most keys are 8 bytes. With that known, hashing and comparing come to a few instructions.
+[[gnu::flatten, gnu::noinline]] ReadPin Space::read_numbered(std::uint64_t number, Access access) {
+  return read_any(number, access);
+}
+
+[[gnu::flatten]] WritePin Space::write(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
   counters(pins).count_access();
@@ -83,18 +124,18 @@ WritePin Space::write(std::string_view key, Access access) {
   counters(pins).count_write();
   if (engine_.paces_writes()) [[unlikely]]
     pace_if_new(pins, lookup, access);
-  while (true) {
-    Pinned pinned = try_pin(pins, lookup, false);
-    if (pinned.pin >= kMissing) [[unlikely]]
-      pinned = pin_fetched(pins, lookup, access);
-    if (!pinned.entry->has(State::kDirty)) store_.dirty.prefetch(*pinned.entry);
-    WritePin pin = make_write_pin(pins, pinned);
-    if (!pinned.entry->has(State::kBorrowed) || leave_reserve(pin)) return pin;
-  }
+  Pinned pinned = try_pin(pins, lookup, false);
+  if (pinned.pin >= kMissing) [[unlikely]]
+    pinned = pin_fetched(pins, lookup, access);
+  if (!pinned.entry->has(State::kDirty)) store_.dirty.prefetch(*pinned.entry);
+  WritePin pin = make_write_pin(pins, pinned);
+  while (pins.entry(pin.slot_).has(State::kBorrowed) && !leave_reserve(pin)) [[unlikely]]
+    pin = make_write_pin(pins, pin_fetched(pins, lookup, access));
+  return pin;
 }
 
 // A write is paced if the object is fetched for it. It holds nothing meanwhile.
-void Space::pace_if_new(PinTable& pins, const Lookup& lookup, Access access) {
+[[gnu::noinline]] void Space::pace_if_new(PinTable& pins, const Lookup& lookup, Access access) {
   const Pinned pinned = pin_fetched(pins, {lookup.key, lookup.hash, false, false}, access);
   const std::size_t bytes = pinned.entry->has(State::kFresh) ? pinned.entry->bytes() : 0;
   pins.end_read(pinned.pin);
@@ -203,6 +244,6 @@ WritePin ObjectSpace::write(std::string_view key, Access access) const {
   return space_->write(key, access);
 }
 
-void ReadPin::release() noexcept { std::exchange(table_, nullptr)->end_read(slot_); }
+void ReadPin::release() const noexcept { table_->end_read(slot_); }
 
 }  // namespace farheap

@@ -36,9 +36,8 @@ class ThreadHazards {
   std::uint32_t thread_number() const { return number_; }
 
   alignas(kCacheLineBytes) std::array<HazardSlot, kSlots> slots{};
-  /// Only the record's own thread uses these two.
+  /// Whose pin each full slot is. Only the record's own thread uses this.
   alignas(kCacheLineBytes) std::array<const PinTable*, kSlots> holders{};
-  std::uint32_t free_slots = (1U << kSlots) - 2;
 
  private:
   std::uint32_t number_ = 0;

@@ -81,14 +81,17 @@ class Index {
                                         HazardSlot& hazard) const {
     Entry* entry = nullptr;
     const Slot* found = probe(hash, [&](const Slot& slot, std::uint64_t content) {
-      if (is_fetch(content)) return false;
-      entry = entry_of(content);
-      // Otherwise the value's first cache miss would start only once the header's was over.
-      prefetch_for_read(entry->start() + kCacheLineBytes);
-      hazard.exchange(entry);
-      return slot.load() == content && entry->is(space, key);
+      entry = protect(slot, content, hazard);
+      return entry != nullptr && entry->is(space, key);
     });
     return found != nullptr ? entry : nullptr;
+  }
+  /// The same for the entry that is very likely this key's. The caller compares the key.
+  [[gnu::always_inline]] Entry* protect_likely(std::uint64_t hash, HazardSlot& hazard) const {
+    std::uint64_t first = 0;
+    const Slot* slot =
+        probe(hash, [&](const Slot&, std::uint64_t content) { return (first = content) != 0; });
+    return slot != nullptr ? protect(*slot, first, hazard) : nullptr;
   }
   /// The content of a slot that is very likely this key's, or zero. No key is compared.
   std::uint64_t peek(std::uint64_t hash) const {
@@ -173,6 +176,15 @@ class Index {
     return table.slots + home(tag_of(hash), table.size);
   }
 
+  [[gnu::always_inline]] Entry* protect(const Slot& slot, std::uint64_t content,
+                                        HazardSlot& hazard) const {
+    if (is_fetch(content)) return nullptr;
+    Entry* entry = entry_of(content);
+    // Otherwise the value's first cache miss would start only once the header's was over.
+    prefetch_for_read(entry->start() + kCacheLineBytes);
+    hazard.exchange(entry);
+    return slot.load() == content ? entry : nullptr;
+  }
   template <class Matches>
   [[gnu::always_inline]] Slot* probe(std::uint64_t hash, Matches matches) const {
     const Table table = this->table(partition_of(hash));

@@ -8,16 +8,15 @@ namespace farheap::runtime {
 PinTable::Pin PinTable::remember(Entry& entry, bool write) {
   if (holes_.empty()) {
     held_.push_back({&entry, write});
-    return static_cast<Pin>(held_.size()) - 1 + kFirstCounted;
+    return static_cast<Pin>(held_.size()) - 1;
   }
   const Pin pin = holes_.back();
   holes_.pop_back();
-  held_[pin - kFirstCounted] = {&entry, write};
+  held_[pin] = {&entry, write};
   return pin;
 }
 
-PinTable::Pin PinTable::try_read_counted(Entry& entry, std::uint32_t slot, bool counts_as_use) {
-  const HazardScope hazard(thread_.slots[slot]);
+PinTable::Pin PinTable::try_read(Entry& entry, bool counts_as_use) {
   std::uint32_t state = entry.state.load();
   std::uint32_t next = 0;
   do {
@@ -74,7 +73,7 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
 
 void PinTable::lend(Pin pin) {
   Entry& lent = entry(pin);
-  held_[pin - kFirstCounted].write = false;
+  held_[pin].write = false;
   lent.change_locked(State::kUpgrading | 1, State::kWriter);
 }
 
@@ -84,7 +83,7 @@ bool PinTable::try_take_back(Pin pin) {
   const Pin again = try_write(lent, false, true);
   if (!is_pin(again)) return false;
   end_write(again);
-  held_[pin - kFirstCounted].write = true;
+  held_[pin].write = true;
   unshare(lent);
   return true;
 }
@@ -110,7 +109,7 @@ std::uint32_t PinTable::count_held(const Entry& entry, bool write) const {
 
 bool PinTable::holds_any_of(FunctionRef<bool(const Entry&)> matches) const {
   for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
-    if (thread_.holders[slot] == this && matches(*thread_.slots[slot].load())) return true;
+    if (const Entry* entry = biased_pin(slot); entry != nullptr && matches(*entry)) return true;
   }
   return std::ranges::any_of(
       held_, [&](const Held& held) { return held.entry != nullptr && matches(*held.entry); });
@@ -119,7 +118,7 @@ bool PinTable::holds_any_of(FunctionRef<bool(const Entry&)> matches) const {
 bool PinTable::is_reading(const Entry& entry) const {
   if (entry.has(State::kReaders) && count_held(entry, false) != 0) return true;
   for (std::uint32_t slot = 0; entry.has(State::kBiased) && slot < ThreadHazards::kSlots; ++slot) {
-    if (thread_.holders[slot] == this && thread_.slots[slot] == &entry) return true;
+    if (biased_pin(slot) == &entry) return true;
   }
   return false;
 }

@@ -1,12 +1,13 @@
 // The pins that one task, or one thread outside any task, holds, and the rules for taking them.
 //
-// A pin's number below `kFirstCounted` is a hazard slot on a biased entry. Any other is a place in
-// this table, for an entry whose state word records the pin. Only the holder's thread uses a table.
+// A read pin on a biased entry is just a hazard slot, and ends when that is cleared. Any other pin
+// is a place in this table, for an entry whose state word records it. Only the holder's thread uses
+// a table.
 #pragma once
 
-#include <bit>
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "runtime/memory/entry.hpp"
@@ -28,31 +29,29 @@ class PinTable {
   ThreadHazards& thread() const { return thread_; }
   Lookahead& lookahead() { return lookahead_; }
   HazardSlot& lookup_slot() const { return thread_.slots[ThreadHazards::kLookupSlot]; }
-  /// The hazard slot in which to look up an entry for `try_read`.
-  std::uint32_t read_slot() const {
-    return static_cast<std::uint32_t>(std::countr_zero(thread_.free_slots)) % ThreadHazards::kSlots;
+  /// An empty hazard slot that can become a pin, or null.
+  HazardSlot* free_slot() const {
+    for (HazardSlot& slot : std::span(thread_.slots).subspan<ThreadHazards::kLookupSlot + 1>()) {
+      if (slot.load(std::memory_order_relaxed) == nullptr) [[likely]]
+        return &slot;
+    }
+    return nullptr;
   }
 
-  /// Pins the entry that `slot` protects. The slot is then either the pin, or cleared.
-  Pin try_read(Entry& entry, std::uint32_t slot, bool counts_as_use) {
+  /// Makes a pin of the slot that protects an entry in this state, if a read need write nothing.
+  bool try_read_biased(std::uint32_t state, const HazardSlot& slot) {
     constexpr std::uint32_t kSettled = State::kBiased | State::kUses;
     constexpr std::uint32_t kRelevant = kSettled | State::kWriter | State::kWanted | State::kDead;
-    if ((entry.state.load() & kRelevant) == kSettled && slot != ThreadHazards::kLookupSlot) {
-      thread_.free_slots &= ~(1U << slot);
-      thread_.holders[slot] = this;
-      return slot;
-    }
-    return try_read_counted(entry, slot, counts_as_use);
+    const bool pinned = (state & kRelevant) == kSettled;
+    thread_.holders[static_cast<std::size_t>(&slot - thread_.slots.data())] =
+        pinned ? this : nullptr;
+    return pinned;
   }
+  /// Pins the entry that one of the thread's slots protects.
+  Pin try_read(Entry& entry, bool counts_as_use);
   void end_read(Pin pin) {
-    if (pin < kFirstCounted) {
-      thread_.slots[pin].store(nullptr, std::memory_order_release);
-      thread_.holders[pin] = nullptr;
-      thread_.free_slots |= 1U << pin;
-    } else {
-      entry(pin).state.fetch_sub(1, std::memory_order_release);
-      forget(pin);
-    }
+    entry(pin).state.fetch_sub(1, std::memory_order_release);
+    forget(pin);
   }
 
   /// Locks the entry that the lookup slot protects. `insist` holds off new readers if it is busy.
@@ -62,7 +61,7 @@ class PinTable {
     ++write_pins_;
     return remember(entry, true);
   }
-  void move_write(Pin pin, Entry& entry) { held_[pin - kFirstCounted].entry = &entry; }
+  void move_write(Pin pin, Entry& entry) { held_[pin].entry = &entry; }
   /// Lets readers share an entry that is write-locked and unchanged. Writers still keep out.
   void lend(Pin pin);
   /// Locks it again, unless readers remain. From the first try, new ones are held off.
@@ -84,28 +83,28 @@ class PinTable {
   /// How many of the holder's changes to a copy of an object have thrown, and so were never stored.
   std::uint32_t undone_writes = 0;
 
-  Entry& entry(Pin pin) const { return *held_[pin - kFirstCounted].entry; }
+  Entry& entry(Pin pin) const { return *held_[pin].entry; }
   std::uint32_t write_pins() const { return write_pins_; }
   bool holds_any_of(FunctionRef<bool(const Entry&)> matches) const;
   bool is_reading(const Entry& entry) const;
 
  private:
-  static constexpr Pin kFirstCounted = ThreadHazards::kSlots;
-
   struct Held {
     Entry* entry;
     bool write;
   };
 
-  Pin try_read_counted(Entry& entry, std::uint32_t slot, bool counts_as_use);
+  const Entry* biased_pin(std::uint32_t slot) const {
+    return thread_.holders[slot] == this ? thread_.slots[slot].load() : nullptr;
+  }
   bool others_hold_biased(const Entry& entry) const;
   std::uint32_t count_held(const Entry& entry, bool write) const;
   void run_after_writes();
 
   Pin remember(Entry& entry, bool write);
   void forget(Pin pin) {
-    held_[pin - kFirstCounted].entry = nullptr;
-    if (pin - kFirstCounted + 1 != held_.size()) return holes_.push_back(pin);
+    held_[pin].entry = nullptr;
+    if (pin + 1 != held_.size()) return holes_.push_back(pin);
     held_.pop_back();
     if (holes_.size() == held_.size()) {
       held_.clear();
