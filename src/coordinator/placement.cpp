@@ -146,6 +146,9 @@ Placer::Placer(Pool& pool, const Heap& heap)
   for (std::set<ServerId>& servers : servers_by_role_) {
     std::erase_if(servers, [&](ServerId id) { return !pool.roster.at(id).takes_shards(); });
   }
+  uses_whole_pool_ = std::ranges::all_of(pool.roster.servers(), [&](const auto& entry) {
+    return !entry.second.takes_shards() || uses(entry.second);
+  });
 }
 
 Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes, Need need) const {
@@ -165,7 +168,9 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
     const bool compromise = !suits(server, shard, leaver, bytes);
     const bool crowded =
         server.settled_bytes() + static_cast<double>(bytes) > kCrowded * server.capacity();
-    const bool narrow = peers.contains(id) || (peers.size() < width && !uses(server));
+    // Roles are kept apart where there is a choice. A repair without one is spread all the same.
+    const bool fresh = !uses(server) || (uses_whole_pool_ && need != Need::kPlanned);
+    const bool narrow = peers.contains(id) || (peers.size() < width && fresh);
     const double load =
         load_of(server, nominal_bytes_) +
         incoming_weight * static_cast<double>(server.assigned.incoming_bytes) / server.capacity();

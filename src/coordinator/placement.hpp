@@ -52,6 +52,7 @@ class Placer {
   const Heap& heap_;
   double nominal_bytes_;
   std::array<std::set<ServerId>, 2> servers_by_role_;
+  bool uses_whole_pool_;
 };
 
 }  // namespace farheap::coordinator

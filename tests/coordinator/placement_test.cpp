@@ -42,6 +42,26 @@ TEST_F(Placement, ServersFillInProportionToTheirCapacity) {
   EXPECT_LT(imbalance(), 1.06);
 }
 
+TEST_F(Placement, EverySurvivorOfASmallPoolTakesItsShareOfARepair) {
+  const ServerId large = add_server("", 3 * kGiB);
+  start(3);
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);  // Until every server has reported its sizes.
+  const HeapRecord before = record(heap);
+  kill(large);
+  run_for(1s);
+  std::map<ServerId, std::size_t> taken;
+  std::size_t lost = 0;
+  for (std::size_t index = 0; index < before.shards.size(); ++index) {
+    lost += before.shards[index].holds(large) ? 1 : 0;
+    const Shard after = record(heap).shards[index];
+    for (const Member& member : after.members) {
+      taken[member.server] += before.shards[index].holds(member.server) ? 0 : 1;
+    }
+  }
+  for (const auto& [id, shards] : taken) EXPECT_LE(shards, (lost / 3) + 2) << "server " << id;
+}
+
 TEST_F(Placement, CopiesMoveApartWhenASecondDomainAppears) {
   for (int i = 0; i < 4; ++i) add_server("east");
   start(0);
