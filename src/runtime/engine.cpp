@@ -68,8 +68,9 @@ void Engine::help_if_behind(Instant now) {
   if (evictor_.has_lost_eighths(4)) help(now, evictor_.has_lost_eighths(6) ? most_helpers_ : 1);
 }
 
-void Engine::help_in_spare_time(Instant now) {
-  if (evictor_.has_lost_eighths(2)) help(now, most_helpers_);
+bool Engine::help_in_spare_time(Instant now) {
+  return evictor_.has_lost_eighths(2) && helpers_.load(std::memory_order_relaxed) < most_helpers_ &&
+         help(now, most_helpers_);
 }
 
 // Evictors that save share the outbox's lock, so a crowd would mostly wait. True if it helped, or

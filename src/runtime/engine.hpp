@@ -44,8 +44,8 @@ class Engine final : private Job {
                                        Duration timeout);
   /// For a thread that is about to wait: it takes a turn at eviction if that has fallen behind.
   void help_if_behind(Instant now);
-  /// The same for a thread with nothing else to do, which joins in sooner.
-  void help_in_spare_time(Instant now);
+  /// The same for a thread with nothing else to do, which joins in sooner. True if it did.
+  bool help_in_spare_time(Instant now);
   bool paces_writes() const { return pacer_.is_on(); }
   /// Waits a little, while the pool is behind, before a write that fills this much new room.
   void pace_write(std::size_t bytes);

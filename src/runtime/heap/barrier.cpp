@@ -1,7 +1,6 @@
 #include "runtime/heap/barrier.hpp"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <chrono>
@@ -9,7 +8,6 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
-#include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -26,8 +24,7 @@ constexpr Duration kLongestPace = 1ms;
 // The lists of held erasures and moved objects lie outside the budget, so they are kept small.
 constexpr std::size_t kBudgetBytesPerListedObject = 8192;
 constexpr std::size_t kEntriesPerTurn = 512;
-constexpr std::size_t kEntriesPerCopy = 16;
-constexpr std::size_t kBytesPerCopy = 32 * kKiB;
+constexpr std::size_t kObjectsToWarm = 16;
 
 }  // namespace
 
@@ -103,28 +100,17 @@ void Barrier::run_round() {
 }
 
 void Barrier::save_dirty() {
-  Store& store = heap_.engine().store();
   std::vector<Object> later;
   {
-    scanned_to_ = 0;
-    const absl::Cleanup stop = [this] { scanned_to_ = UINTPTR_MAX; };
-    std::vector<Entry*> entries;
-    const auto save_collected = [&] {
-      while (!save_some(entries, later))
-        wait_for([&] { return heap_.outbox().has_room(Saver::kBarrier); });
+    pass_.start();
+    const absl::Cleanup finish = [&] {
+      std::ranges::move(pass_.finish(), std::back_inserter(later));
     };
-    for (const Block& range : store.arena.used_ranges()) {
-      const auto start = static_cast<std::size_t>(range.begin - store.arena.whole().begin);
-      for (std::size_t at = start; at < start + range.bytes; at += DirtyMap::kCardBytes) {
-        store.dirty.collect(at / DirtyMap::kCardBytes, entries);
-        if (entries.size() < kEntriesPerTurn) continue;
-        save_collected();
-        save_some_moved(later);
-        scanned_to_ = reinterpret_cast<std::uintptr_t>(store.arena.whole().begin + at);
-        yield();
-      }
+    for (pass_.advance(kEntriesPerTurn); !pass_.is_done(); pass_.advance(kEntriesPerTurn)) {
+      save_some_moved(later);
+      yield();
+      wait_for([&] { return pass_.is_done() || is_time_to_copy(); });
     }
-    save_collected();
   }
   {
     const std::lock_guard lock(lock_);
@@ -134,47 +120,12 @@ void Barrier::save_dirty() {
   save_listed(std::move(later), State::kDirty);
 }
 
-// Saves and removes entries until the outbox is full. True if none is left.
-bool Barrier::save_some(std::vector<Entry*>& entries, std::vector<Object>& later) {
-  Store& store = heap_.engine().store();
-  std::span<Entry*> left = entries;
-  for (std::size_t fetched = 0; !left.empty() && heap_.outbox().has_room(Saver::kBarrier);) {
-    const std::size_t ahead = entries.size() - left.size() + (2 * kEntriesPerCopy);
-    for (; fetched < std::min(ahead, entries.size()); ++fetched) {
-      prefetch_for_write(&entries[fetched]->state);
-      Whereabouts{entries[fetched], Whereabouts::kUsualBytes}.prefetch(false);
-      store.dirty.prefetch(*entries[fetched]);
-    }
-    left = left.subspan(save_few(left.first(std::min(left.size(), kEntriesPerCopy)), later));
-  }
-  entries.erase(entries.begin(), entries.end() - std::ssize(left));
-  return entries.empty();
-}
-
-// Returns how many it dealt with. Entries that are being written go to `later`.
-std::size_t Barrier::save_few(std::span<Entry*> entries, std::vector<Object>& later) {
-  Store& store = heap_.engine().store();
-  const HazardScope hazard(Scheduler::pins().lookup_slot());
-  absl::InlinedVector<Resident, kEntriesPerCopy> shared;
-  Space* space = nullptr;
-  std::size_t done = 0;
-  for (std::size_t bytes = 0; done < entries.size() && bytes < kBytesPerCopy; ++done) {
-    Entry& entry = *entries[done];
-    hazard.slot().exchange(&entry);
-    if (!store.dirty.contains(entry) || store.group_of(entry) != &heap_) continue;
-    space = &static_cast<Space&>(store.owner_of(entry));  // NOLINT(*-static-cast-downcast)
-    if (!space->is_flushed()) continue;
-    if (try_share(entry)) {
-      entry.whereabouts().prefetch(false);
-      shared.push_back({&entry, space->hash(entry.key())});
-      bytes += entry.bytes();
-    } else {
-      later.push_back({space, std::string(entry.key())});
-    }
-  }
-  if (!shared.empty()) space->save(shared, Saver::kBarrier);
-  for (const Resident& each : shared) unshare(*each.entry);
-  return done;
+// Only this thread can send, so while there is enough to send it leaves the copying to helpers.
+bool Barrier::is_time_to_copy() const {
+  const Outbox& outbox = heap_.outbox();
+  return outbox.has_room(Saver::kBarrier) &&
+         !(outbox.has_unsent() && pass_.wants_help(Clock::now()) &&
+           heap_.engine().write_back().is_half_full(Saver::kBarrier));
 }
 
 // No more than the pass itself saves in a turn, so that the pass still ends.
@@ -196,7 +147,7 @@ void Barrier::save_some_moved(std::vector<Object>& later) {
 // Starts the cache misses of the first few: all their slots, and then all their entries.
 void Barrier::warm(std::span<const Object> objects) const {
   const Index& index = heap_.engine().store().index;
-  objects = objects.first(std::min(objects.size(), kEntriesPerCopy));
+  objects = objects.first(std::min(objects.size(), kObjectsToWarm));
   for (const Object& object : objects) index.prefetch_change(object.space->hash(object.key));
   for (const Object& object : objects) {
     const std::uint64_t content = index.peek(object.space->hash(object.key));
@@ -210,7 +161,7 @@ void Barrier::save_listed(std::vector<Object> objects, std::uint32_t wanted_stat
     std::vector<Object> busy;
     for (std::size_t i = 0; i < objects.size(); ++i) {
       if (i % kEntriesPerTurn == kEntriesPerTurn - 1) yield();
-      if (i % kEntriesPerCopy == 0) warm(std::span(objects).subspan(i));
+      if (i % kObjectsToWarm == 0) warm(std::span(objects).subspan(i));
       wait_for([&] { return heap_.outbox().has_room(Saver::kBarrier); });
       if (!try_save_listed(objects[i], wanted_state)) busy.push_back(std::move(objects[i]));
     }

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "runtime/heap/dirty_pass.hpp"
 #include "runtime/heap/held_erasures.hpp"
 #include "runtime/memory/pin_table.hpp"
 
@@ -36,9 +37,7 @@ class Barrier {
   std::uint32_t hold_erasure(Space& space, std::string_view key, PinTable& pins);
   /// Waits if too many erasures are held.
   void pace_erasures(Space& space);
-  bool has_yet_to_reach(const Entry& entry) const {
-    return reinterpret_cast<std::uintptr_t>(&entry) >= scanned_to_.load();
-  }
+  DirtyPass& pass() { return pass_; }
   /// Adds an object to the pass that is under way.
   void save_by_key(Space& space, std::string_view key);
   /// Waits if too many have been added.
@@ -61,8 +60,7 @@ class Barrier {
   void run_round();
   void run_attachments();
   void save_dirty();
-  bool save_some(std::vector<Entry*>& entries, std::vector<Object>& later);
-  std::size_t save_few(std::span<Entry*> entries, std::vector<Object>& later);
+  bool is_time_to_copy() const;
   void save_some_moved(std::vector<Object>& later);
   void warm(std::span<const Object> objects) const;
   void save_listed(std::vector<Object> objects, std::uint32_t wanted_state);
@@ -71,8 +69,7 @@ class Barrier {
   void wait_until_saved();
 
   OpenHeap& heap_;
-  /// The pass goes in order of address.
-  std::atomic<std::uintptr_t> scanned_to_{UINTPTR_MAX};
+  DirtyPass pass_{heap_};
   std::atomic<bool> running_{false};
   /// The pins of the barrier's task, while it runs attachments.
   std::atomic<const PinTable*> own_pins_{nullptr};

@@ -151,6 +151,10 @@ Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) 
           fetch.space->index(), fetch.key, value_bytes};
 }
 
+void Fetcher::use_spare_time(Instant now) {
+  if (!engine_.help_in_spare_time(now)) heap_.barrier().pass().help(now);
+}
+
 void Fetcher::expect(const client::Read& read) {
   store_.index.prefetch_change(read.hash);
   store_.ghosts.prefetch(read.hash);

@@ -91,7 +91,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void end_stream_read(const StreamRead& read);
 
   bool poll(Instant now, Duration gather_time) override { return reader_.poll(now, gather_time); }
-  void use_spare_time(Instant now) override { engine_.help_in_spare_time(now); }
+  void use_spare_time(Instant now) override;
 
   void expect(const client::Read& read) override;
   void answered(std::span<const client::Answer> answers, Instant now) override;

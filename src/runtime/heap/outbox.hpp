@@ -73,6 +73,7 @@ class Outbox {
 
   /// The rest are for the background thread.
   Job::Progress pump(Instant now);
+  bool has_unsent() const { return open_ticket() - saved_ticket() - 1 > fully_sent_; }
   /// Gives up on everything that is not yet saved.
   void fail(std::exception_ptr error);
 

@@ -58,7 +58,7 @@ std::optional<std::uint64_t> Space::saved_version() const {
 }
 
 bool Space::is_awaited(const Entry& entry) const {
-  return heap_.barrier().has_yet_to_reach(entry) && is_flushed();
+  return heap_.barrier().pass().has_yet_to_reach(entry) && is_flushed();
 }
 
 void Space::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key(*this, key); }

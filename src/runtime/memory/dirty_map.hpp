@@ -4,13 +4,16 @@
 // A bit is cleared before its entry dies, so a set bit vouches for a hazard pointer.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <mutex>
 #include <vector>
 
 #include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
+#include "runtime/memory/block.hpp"
 #include "runtime/memory/entry.hpp"
 
 namespace farheap::runtime {
@@ -34,8 +37,24 @@ class DirtyMap {
   void clear(const Entry& entry) { word(entry).fetch_and(~bit(entry)); }
   bool contains(const Entry& entry) const { return (word(entry).load() & bit(entry)) != 0; }
 
-  /// Appends the card's dirty entries. One thread at a time may call this.
-  void collect(std::size_t card, std::vector<Entry*>& out) {
+  /// Appends the dirty entries of whole cards from the start of `range`, until `out` has `enough`.
+  /// Returns how much of the range that covered.
+  std::size_t collect(Block range, std::vector<Entry*>& out, std::size_t enough) {
+    const auto start = static_cast<std::size_t>(range.begin - base_);
+    const std::lock_guard lock(collecting_);
+    std::size_t done = 0;
+    for (; done < range.bytes && out.size() < enough; done += kCardBytes) {
+      collect_card((start + done) / kCardBytes, out);
+    }
+    return std::min(done, range.bytes);
+  }
+
+ private:
+  using Word = std::atomic<std::uint64_t>;
+  static constexpr std::size_t kWordBits = 64;
+  static constexpr std::size_t kWordsPerCard = kCardBytes / Entry::kAlignment / kWordBits;
+
+  void collect_card(std::size_t card, std::vector<Entry*>& out) {
     if (!flag(card).load()) return;
     flag(card).store(false);
     const std::size_t before = out.size();
@@ -49,12 +68,6 @@ class DirtyMap {
     }
     if (out.size() != before) flag(card).store(true);
   }
-
- private:
-  using Word = std::atomic<std::uint64_t>;
-  static constexpr std::size_t kWordBits = 64;
-  static constexpr std::size_t kWordsPerCard = kCardBytes / Entry::kAlignment / kWordBits;
-
   std::size_t offset(const Entry& entry) const {
     return static_cast<std::size_t>(entry.start() - base_);
   }
@@ -72,6 +85,8 @@ class DirtyMap {
   char* base_;
   Mapping bits_;
   Mapping flags_;
+  /// A card's flag is down for a moment while it is read, which another reader must not see.
+  alignas(kCacheLineBytes) SpinLock collecting_;
 };
 
 }  // namespace farheap::runtime

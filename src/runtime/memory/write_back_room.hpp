@@ -30,6 +30,7 @@ class WriteBackRoom {
   std::size_t allowance_bytes() const { return static_cast<std::size_t>(allowance_bytes_); }
   bool is_empty() const { return total_.load(std::memory_order_relaxed) == 0; }
   bool admits(Saver saver) const;
+  bool is_half_full(Saver saver) const { return has_used_quarters(saver, 2); }
   bool is_nearly_full(Saver saver) const { return has_used_quarters(saver, 3); }
 
   /// Whatever exceeds the allowance, such as a large object, is taken from the budget.
