@@ -12,6 +12,7 @@
 #include "transport/link_faults.hpp"
 #include "transport/packet_queue.hpp"
 #include "transport/sealing.hpp"
+#include "transport/send_tray.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -118,6 +119,29 @@ struct DatagramServer::State {
     }
   }
 
+  void send(DatagramSocket& from, std::span<PacketQueue::Entry> due) {
+    counters.unsent += from.send(due);
+    if (!on_sent) return;
+    const auto sent = std::chrono::system_clock::now();
+    for (const PacketQueue::Entry& entry : due) {
+      // The clock may have been set back.
+      on_sent(std::max<Duration>(sent - entry.path.arrived, {}));
+    }
+  }
+
+  /// Each idle helper takes half of what is left. Returns the rest.
+  std::span<PacketQueue::Entry> share(std::span<PacketQueue::Entry> due) {
+    if (due.size() < 2) return due;
+    for (const SendTray* helper : helpers) helper->prefetch();
+    for (SendTray* helper : helpers) {
+      const std::size_t half = due.size() / 2;
+      if (half != 0 && helper->fill(socket, due.last(half))) due = due.first(due.size() - half);
+    }
+    return due;
+  }
+
+  SendTray tray;
+  std::vector<SendTray*> helpers;
   DatagramSocket socket;
   FaultInjector& injector;
   absl::flat_hash_map<ChannelId, Channel> channels;
@@ -189,15 +213,20 @@ void DatagramServer::flush() {
   if (state.replies.empty()) return;
   const Instant now = Clock::now();
   while (state.replies.next_due() <= now) {
-    const std::span<PacketQueue::Entry> due = state.replies.take_due(now, kBatch);
-    state.counters.unsent += state.socket.send(due);
-    if (!state.on_sent) continue;
-    const auto sent = std::chrono::system_clock::now();
-    for (const PacketQueue::Entry& entry : due) {
-      // The clock may have been set back.
-      state.on_sent(std::max<Duration>(sent - entry.path.arrived, {}));
-    }
+    state.send(state.socket, state.share(state.replies.take_due(now, kBatch)));
   }
+}
+
+void DatagramServer::add_helper(DatagramServer& helper) {
+  state_->helpers.push_back(&helper.state_->tray);
+}
+
+void DatagramServer::offer_help() { state_->tray.open(); }
+
+bool DatagramServer::withdraw_help() { return state_->tray.close(); }
+
+bool DatagramServer::help() {
+  return state_->tray.empty_into(std::bind_front(&State::send, state_.get()));
 }
 
 std::optional<Instant> DatagramServer::next_due() const {

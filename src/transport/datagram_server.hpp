@@ -70,6 +70,16 @@ class DatagramServer {
   /// When a delayed packet next needs receive() and flush(). Do not sleep past it.
   std::optional<Instant> next_due() const;
 
+  /// Lets flush() leave replies with `helper`, which may be in use by another thread. Stop using
+  /// both before either is destroyed.
+  void add_helper(DatagramServer& helper);
+  /// Takes one lot of another's replies. Keep calling help() until the offer is withdrawn.
+  void offer_help();
+  /// False if it is too late, and help() is still due.
+  bool withdraw_help();
+  /// Sends what was left here, if anything was. That ends the offer.
+  bool help();
+
   /// The bound address, with the real port.
   const Endpoint& endpoint() const;
   /// For a Watcher, when the worker would rather sleep.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <utility>
 
 #include "base/system_error.hpp"
 #include "transport/packet.hpp"
@@ -137,7 +136,7 @@ std::size_t DatagramSocket::send(std::span<PacketQueue::Entry> trains) {
       next += sent;
       continue;
     }
-    if (errno == EMSGSIZE && !std::exchange(may_fragment_, true)) {
+    if (errno == EMSGSIZE && !may_fragment_.exchange(true)) {
       set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
       continue;
     }

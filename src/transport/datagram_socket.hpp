@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <span>
 
 #include "base/file_descriptor.hpp"
@@ -30,7 +31,8 @@ class DatagramSocket {
   /// With no channel yet.
   ReturnPath path(std::size_t index) const;
 
-  /// Sends up to kBatch trains of packets, and returns how many the kernel refused.
+  /// Sends up to kBatch trains of packets, and returns how many the kernel refused. From any
+  /// thread.
   std::size_t send(std::span<PacketQueue::Entry> trains);
 
   const Endpoint& endpoint() const { return endpoint_; }
@@ -51,7 +53,7 @@ class DatagramSocket {
   FileDescriptor socket_;
   Endpoint endpoint_;
   bool wildcard_;
-  bool may_fragment_ = false;  ///< Once a route has turned out too narrow for a packet.
+  std::atomic<bool> may_fragment_{false};  ///< Once a route has turned out too narrow for a packet.
   Mapping buffers_;
   std::array<Envelope, kBatch> envelopes_{};
   std::array<mmsghdr, kBatch> received_{};

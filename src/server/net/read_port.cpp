@@ -44,10 +44,14 @@ void ReadPort::time_reads() {
 }
 
 bool ReadPort::serve(Instant now) {
+  const bool helped = socket_.help();
   if (has_reply_due(now)) socket_.flush();
   std::span<const DatagramRequest> requests = socket_.receive();
   const std::size_t waiting = requests.size() + light_.size() + heavy_.size();
-  if (waiting > 0) shares_.observe(now, waiting);
+  if (waiting > 0) {
+    socket_.withdraw_help();
+    shares_.observe(now, waiting);
+  }
   if (waiting > requests.size() || waiting > kTurnRequests) {
     hold(requests);
     for (int i = 1; i < kMaxReceivesPerTurn && requests.size() == transport::DatagramServer::kBatch;
@@ -63,7 +67,7 @@ bool ReadPort::serve(Instant now) {
   }
   socket_.flush();
   counts_.rejected_datagrams.add(socket_.counters().rejected - counts_.rejected_datagrams.get());
-  return waiting > 0;
+  return waiting > 0 || helped;
 }
 
 void ReadPort::hold(std::span<const DatagramRequest> requests) {

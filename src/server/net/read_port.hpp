@@ -28,13 +28,14 @@ class ReadPort {
   /// Counts requests by their time in the server.
   void time_reads();
 
-  /// Answers a few requests, and sends what is due. Returns whether there was any request.
+  /// Answers a few requests, and sends what is due. Returns whether there was any request, or
+  /// another worker's reply to send.
   bool serve(Instant now);
 
   /// Whether an injected delay ends by then.
   bool has_reply_due(Instant by) const { return socket_.next_due().value_or(Instant::max()) <= by; }
 
-  const transport::DatagramServer& socket() const { return socket_; }
+  transport::DatagramServer& socket() { return socket_; }
 
  private:
   struct Channel {

@@ -24,11 +24,14 @@ constexpr Duration kUsualStep = 1500ns;
 // Receiving this much keeps a read waiting for about 6 us.
 constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 32 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
+// Each costs a cache miss whenever a worker has several replies to send.
+constexpr std::size_t kMostHelpers = 7;
 
 }  // namespace
 
 Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address)
     : crew_(crew),
+      index_(index),
       trims_(index == 0),
       lane_(crew.holdings.store().lane(index)),
       counts_(crew.holdings.counts(index)),
@@ -46,6 +49,10 @@ Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address
 Worker::~Worker() { stop(); }
 
 void Worker::start(const Cpus& cpus) {
+  const std::size_t count = crew_.workers.size();
+  for (std::size_t step = 1; step < std::min(count, kMostHelpers + 1); ++step) {
+    port_.socket().add_helper(crew_.workers[(index_ + step) % count]->port_.socket());
+  }
   thread_ = std::thread([this, cpus] {
     pin_thread(cpus);
     run();
@@ -75,10 +82,11 @@ void Worker::run() {
     if ((read && pacer_.reads_go_first()) || take_turn()) continue;
     pacer_.found_no_work();
     if (read) continue;
-    if (pacer_.should_sleep()) {
+    if (!pacer_.should_sleep()) {
+      port_.socket().offer_help();
+      if (pacer_.should_yield()) std::this_thread::yield();
+    } else if (port_.socket().withdraw_help()) {
       sleep();
-    } else if (pacer_.should_yield()) {
-      std::this_thread::yield();
     }
   }
 }
@@ -138,6 +146,7 @@ void Worker::serve_reads() {
 }
 
 void Worker::give_way() {
+  port_.socket().withdraw_help();
   pacer_.worked(Clock::now());
   // A step that began just before a held reply fell due would add to the injected delay.
   const auto reply_due = [this] { return port_.has_reply_due(pacer_.now() + kUsualStep); };

@@ -1,5 +1,6 @@
 // One core's share of a server: its own listener, connections and datagram socket, and the thread
-// that runs every request on them to completion. No request passes from one worker to another.
+// that runs every request on them to completion. Only the sending of a sealed reply may pass
+// to another worker.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -87,6 +88,7 @@ class Worker final : private Outputs {
   void wake_workers() override;
 
   Crew& crew_;
+  const std::size_t index_;
   const bool trims_;
   Lane& lane_;
   WorkerCounts& counts_;
