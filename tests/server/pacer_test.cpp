@@ -35,7 +35,7 @@ TEST_F(PacerTest, ABurstOfReadsGoesBeforeAllOtherWork) {
     read_for(40us);
     ASSERT_TRUE(pacer.reads_go_first());
   }
-  EXPECT_LE(work(), 2us);
+  EXPECT_LE(work(), 4us);
 }
 
 TEST_F(PacerTest, EndlessReadsLeaveOtherWorkAQuarterInShortTurns) {

@@ -55,7 +55,7 @@ class Pacer {
   // The longest that reads may keep other work waiting, and then the reverse.
   static constexpr Duration kMostReads = std::chrono::milliseconds(1);
   static constexpr Duration kMostWork = std::chrono::microseconds(15);
-  static constexpr Duration kLeastGap = std::chrono::microseconds(2);
+  static constexpr Duration kLeastGap = std::chrono::microseconds(4);
   static constexpr Duration kJobGap = std::chrono::microseconds(60);
 
   void advance(Instant now, Duration poll_for);

@@ -3,8 +3,15 @@
 #include "protocol/write_record.hpp"
 
 namespace farheap::server {
+namespace {
 
 using protocol::DataStatus;
+
+// A long frame has left the nearest caches by the time that it is whole, and only a record's header
+// says where the next one starts.
+constexpr std::size_t kAheadBytes = 2048;
+
+}  // namespace
 
 StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outputs)
     : ledger_(holdings.ledger()),
@@ -45,6 +52,7 @@ DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write
     }
     protocol::WriteRecord record;
     if (!record.decode_from(rest)) return DataStatus::kBadRequest;
+    prefetch_bytes(record.key.data() + kAheadBytes, std::min(record.encoded_bytes(), kAheadBytes));
     const Write change{.key = record.key,
                        .value = record.value,
                        .version = {owner.epoch, number},
