@@ -35,6 +35,7 @@ constexpr Duration kLongestAttendance = 12us;
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kLongestRoundTrip = 200ms;
 constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
+constexpr Duration kPatiencePerLoad = 4us;
 
 constinit thread_local const char this_thread_mark = 0;
 
@@ -376,7 +377,11 @@ void Link::publish_state() {
   store_if_changed(backed_up_, queued != 0 && urgent_.in_flight + bulk_.in_flight >= window_);
 }
 
-Duration Link::patience() const { return 2 * round_trip() + kPatienceSlack; }
+// A server that says it has a queue is expected to be late. Hedging then would only add load.
+Duration Link::patience() const {
+  return 2 * round_trip() + kPatienceSlack +
+         kPatiencePerLoad * load_.load(std::memory_order_relaxed);
+}
 
 Reads Link::close() {
   const std::scoped_lock lock(receive_lock_, send_lock_, lock_);

@@ -65,6 +65,10 @@ class Link {
   bool is_backed_up() const { return backed_up_.load(std::memory_order_relaxed); }
   /// The more loaded the server says it is, the more reads go to the other copy, up to half.
   bool sheds(std::uint8_t dice) const { return dice < load_.load(std::memory_order_relaxed) / 2; }
+  /// A loaded server is spared most of what the other copy sheds. The rest keeps its load known.
+  bool declines(std::uint8_t dice) const {
+    return dice < load_.load(std::memory_order_relaxed) * 7 / 8;
+  }
   protocol::ServerId server() const { return server_; }
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
   void add_stats(LinkStats& total);

@@ -12,9 +12,9 @@ namespace {
 constexpr int kMaxRetries = 6;
 
 // Reads that start within about 16 us of each other throw alike, and so still share a packet.
-std::uint8_t dice_of(const Read& read) {
+std::uint8_t dice_of(const Read& read, int throw_number) {
   const auto moment = static_cast<std::uint64_t>(read.started.time_since_epoch().count()) >> 14;
-  return static_cast<std::uint8_t>((moment * 0x9E3779B97F4A7C15U) >> 56);
+  return static_cast<std::uint8_t>((moment * 0x9E3779B97F4A7C15U) >> (56 - 8 * throw_number));
 }
 
 }  // namespace
@@ -80,6 +80,7 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
   const auto shard = protocol::shard_of(read.hash, static_cast<std::uint32_t>(shards_.size()));
   Link* backed_up = nullptr;
   Link* doubtful = nullptr;
+  bool shed = false;
   for (const auto& slot : shards_[shard]) {
     Copy* copy = slot.load(std::memory_order_acquire);
     for (std::size_t channel = 0; copy != nullptr && channel < copy->links.size(); ++channel) {
@@ -90,10 +91,12 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
         if (doubtful == nullptr || doubtful == avoid) doubtful = link;
         break;
       }
-      if (backed_up == nullptr && link->sheds(dice_of(read))) {
+      if (backed_up == nullptr && link->sheds(dice_of(read, 0))) {
         backed_up = link;
+        shed = true;
         break;
       }
+      if (shed && link->declines(dice_of(read, 1))) return backed_up;
       if (!link->is_backed_up()) return link;
       if (backed_up == nullptr || (read.hash >> channel & 1U) != 0) backed_up = link;
     }
