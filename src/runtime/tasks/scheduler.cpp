@@ -16,6 +16,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxIdleTasks = 256;
+// Each source costs a system call. Were all polled at each spawn, late replies would slow a thread
+// that serves many heaps until it never caught up.
+constexpr Duration kBurstTimePerSource = 4us;
 
 // Spins at first, then lets other threads have the core, and at last sleeps, for a time that is
 // small beside how long the wait has already been.
@@ -80,7 +83,8 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
   run(*task);
   (task->group != nullptr ? waiting_ : idle_).push_back(std::move(task));
   // Otherwise a burst of spawns would leave replies unread until it ended.
-  if (running_ == nullptr && !waiting_.empty()) run_round(Clock::now(), nullptr);
+  if (running_ != nullptr || waiting_.empty()) return;
+  if (const Instant now = Clock::now(); now >= next_round_in_burst_) run_round(now, nullptr);
 }
 
 void Scheduler::run(Task& task) {
@@ -146,6 +150,7 @@ Scheduler::Round Scheduler::run_round(Instant now, ReplySource* also) {
     task->pins.lookahead().prefetch_ends();
     if (std::ranges::find(sources, source) == sources.end()) sources.push_back(source);
   }
+  next_round_in_burst_ = now + kBurstTimePerSource * (std::ssize(sources) - 1);
   load_.start_round(now);
   const Duration gather_time = this->gather_time();
   Round round{.awaited = sources.empty() ? nullptr : sources.front()};

@@ -85,6 +85,7 @@ class Scheduler {
 
   PinTable own_pins_;
   LoadMeter load_;
+  Instant next_round_in_burst_;
   Task* running_ = nullptr;
   std::vector<std::unique_ptr<Task>> waiting_;
   std::vector<std::unique_ptr<Task>> idle_;

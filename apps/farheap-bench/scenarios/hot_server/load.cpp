@@ -48,9 +48,9 @@ struct alignas(64) Reader {
         next = {&from[random.below(from.size())], due};
         tasks.spawn([this, &period] { request(next, period); });
         due += from_seconds(random.exponential(1 / requests_per_s));
+      } else if (!tasks.poll() && Clock::now() < due) {
+        cpu_relax();  // Spinning hard would slow a worker that shares the physical core.
       }
-      // Spinning hard would slow a worker that shares the physical core.
-      if (!tasks.poll() && Clock::now() < due) cpu_relax();
     }
     tasks.wait();
   }
