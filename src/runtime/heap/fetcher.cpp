@@ -169,7 +169,7 @@ void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
     if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
       arrivals.push_back(put_in_index(fetch, *entry, exists, value));
     } else {
-      needs_stream(fetch, std::max<std::size_t>(value.size(), 1));  // That path can wait for room.
+      keep_until_room(fetch, exists, value, now);
     }
   }
   announce(arrivals, now);

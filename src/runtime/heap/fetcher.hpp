@@ -49,12 +49,18 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Where an object that is becoming resident should go.
   Queue queue_for(std::uint64_t hash, Access access);
 
+  bool poll(Instant now, Duration gather_time) override {
+    while (kept_bytes_.load(std::memory_order_relaxed) != 0 && install_kept(now)) {
+    }
+    return reader_.poll(now, gather_time);
+  }
+  bool has_work() const { return kept_bytes_ != 0 || reader_.has_work(); }
   client::Reader& reader() { return reader_; }
   void set_routes(const client::ReadRoutes& routes);
   /// On the background thread: sends no more reads. `is_drained` turns true once the session
   /// closes.
   void stop();
-  bool is_drained() const { return stream_reads_ == 0; }
+  bool is_drained() const { return kept_bytes_ == 0 && stream_reads_ == 0; }
 
  private:
   struct Failure {
@@ -67,6 +73,14 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     std::size_t value_bytes;
     /// Budget for the buffers that a large value passes through.
     std::shared_ptr<void> room;
+  };
+  struct KeptAnswer {
+    std::size_t bytes() const { return sizeof(KeptAnswer) + value.size(); }
+
+    Fetch* fetch;
+    bool exists;
+    std::string value;
+    Instant since;
   };
   struct Arrival {
     Fetch* fetch;
@@ -85,12 +99,15 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void fail(Fetch& fetch, std::exception_ptr error);
   void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
 
+  void keep_until_room(Fetch& fetch, bool exists, std::string_view value, Instant now);
+  bool install_kept(Instant now);
+  void give_up_on(const KeptAnswer& answer);
+
   void start_sized_reads();
   void read_stream(const StreamRead& read);
   void on_stream_reply(const StreamRead& read, std::optional<std::string_view> value);
   void end_stream_read(const StreamRead& read);
 
-  bool poll(Instant now, Duration gather_time) override { return reader_.poll(now, gather_time); }
   void use_spare_time(Instant now) override;
 
   void expect(const client::Read& read) override;
@@ -106,10 +123,12 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   client::Reader reader_{*this};
   std::atomic<std::uint64_t> failure_serial_{0};
   std::atomic<bool> stopped_{false};
+  std::atomic<std::size_t> kept_bytes_{0};
 
   alignas(kCacheLineBytes) std::atomic<int> stream_reads_{0};
   std::mutex mutex_;
   std::deque<Failure> recent_failures_;
+  std::deque<KeptAnswer> kept_;
   /// Reads of a known size go a few at a time, which bounds their buffers.
   std::deque<StreamRead> waiting_sized_;
   std::size_t sized_bytes_in_flight_ = 0;

@@ -104,9 +104,9 @@ Job::Progress OpenHeap::step(Instant now) {
   Progress progress = outbox_.pump(now);
   bool waiting = barrier_.tick(now);
   if (now >= next_read_poll_) {
-    if (fetcher_.reader().poll(now)) progress = Progress::kWorked;
+    if (fetcher_.poll(now, {})) progress = Progress::kWorked;
     next_read_poll_ = now + kReadPollPeriod;
-    waiting = waiting || fetcher_.reader().has_work();
+    waiting = waiting || fetcher_.has_work();
   }
   return std::max(progress, waiting ? Progress::kWaiting : Progress::kIdle);
 }
