@@ -101,6 +101,13 @@ TEST_F(ServerLoss, WithEtcdDownAndEverythingDirtyMissesStillSucceed) {
   EXPECT_THROW(table().write(fresh, 2), Unavailable);
   const Keys sample{0, 8000};
   EXPECT_EQ(table().tally(sample), all(sample, 1));
+  // These lie in the reserve for read misses. A write to one would wait, so they are not local.
+  std::size_t resident_but_not_local = 0;
+  for (std::uint32_t key = sample.end; key < 2 * sample.end; ++key) {
+    const ReadGuard<std::string> pinned = table().map().find(key);
+    resident_but_not_local += table().map().ref(key).is_local() ? 0 : 1;
+  }
+  EXPECT_GT(resident_but_not_local, 0);
 
   stage().heal();
   insist([&] { heap().flush(); });

@@ -229,7 +229,9 @@ std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Acce
 bool Space::is_local(std::string_view key) {
   check_open();
   const HazardScope hazard(Scheduler::pins().lookup_slot());
-  return store_.protect_surely(hash(key), index_, key, hazard.slot()) != nullptr;
+  const Entry* entry = store_.protect_surely(hash(key), index_, key, hazard.slot());
+  // One in the reserve for read misses is saved, and cannot be written until there is room.
+  return entry != nullptr && !entry->has(State::kBorrowed);
 }
 
 }  // namespace farheap::runtime
