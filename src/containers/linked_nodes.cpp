@@ -17,6 +17,7 @@
 
 #include "containers/bytes_of.hpp"
 #include "containers/checkpoint.hpp"
+#include "containers/deposit.hpp"
 #include "containers/strays.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/codec.hpp"
@@ -120,21 +121,27 @@ class Ring final : public LinkedNodes, public SharedState {
 
   Id insert(Id id, Side side, std::string_view value) override {
     const Checkpoint::Change change(checkpoint_);
-    const std::lock_guard lock(mutex_);
-    WritePin near = pin_for_write(id);
-    Links links;
-    links.on(opposite(side)) = id;
-    links.on(side) = links_of(near.view()).on(side);
-    WritePin far = links.on(side) == id ? WritePin() : pin_for_write(links.on(side));
-    const Id added = links.next == kEnd       ? summary_.end_ids.end
-                     : links.previous == kEnd ? summary_.end_ids.begin - 1
-                                              : summary_.next_middle_id;
-    space().put_first(bytes_of(added), std::string(bytes_of(links)).append(value));
-    change_links(near).on(side) = added;
-    change_links(far.exists() ? far : near).on(opposite(side)) = added;
-    summary_.add(added);
-    size_.store(summary_.size, std::memory_order_release);
-    return added;
+    for (containers::Deposit deposit(space());; deposit.wait()) {
+      space().internal().wait_for_outbox();
+      const std::lock_guard lock(mutex_);
+      Links links;
+      links.on(opposite(side)) = id;
+      links.on(side) = links_of(pin(id, Access::kNormal).bytes()).on(side);
+      const Id added = links.next == kEnd       ? summary_.end_ids.end
+                       : links.previous == kEnd ? summary_.end_ids.begin - 1
+                                                : summary_.next_middle_id;
+      if (!deposit.try_cover({added, added + 1}, sizeof links + value.size())) continue;
+      fetch(links.on(side));
+      WritePin near = pin_for_write(id);
+      WritePin far = links.on(side) == id ? WritePin() : pin_for_write(links.on(side));
+      deposit.release(added);
+      space().put_first(bytes_of(added), std::string(bytes_of(links)).append(value));
+      change_links(near).on(side) = added;
+      change_links(far.exists() ? far : near).on(opposite(side)) = added;
+      summary_.add(added);
+      size_.store(summary_.size, std::memory_order_release);
+      return added;
+    }
   }
   Id erase(Id id) override {
     require_element(id);
@@ -163,6 +170,8 @@ class Ring final : public LinkedNodes, public SharedState {
     if (!node) throw_erased();
     return node;
   }
+  // So that no node's readers wait while its neighbour is fetched.
+  void fetch(Id id) const { pin(id, Access::kNormal); }
   WritePin pin_for_write(Id id) const {
     WritePin node = space().write(bytes_of(id));
     if (!node.exists()) throw_erased();
@@ -178,8 +187,10 @@ class Ring final : public LinkedNodes, public SharedState {
 
   // All that can fail comes before the first change.
   Id unlink(Id id, Take take) {
+    const Links links = links_of(pin(id, Access::kNormal).bytes());
+    fetch(links.previous);
+    fetch(links.next);
     WritePin node = pin_for_write(id);
-    const Links links = links_of(node.view());
     WritePin before = pin_for_write(links.previous);
     WritePin after = links.next == links.previous ? WritePin() : pin_for_write(links.next);
     take(node.view().substr(sizeof(Links)));

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "containers/chunk_ledger.hpp"
+#include "containers/deposit.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
@@ -114,12 +115,28 @@ std::uint64_t ChunkedSequence::place(std::uint64_t position, std::string_view el
   return count;
 }
 
+// Whether the deposit covers the new chunks that these elements need, if they start at `position`.
+bool ChunkedSequence::try_cover(containers::Deposit& deposit, std::uint64_t position,
+                                std::string_view elements) const {
+  const std::uint64_t count = packing_.packed() ? packing_.count(elements.size()) : 1;
+  ItemRange chunks{packing_.chunk_of(position), packing_.chunk_of(position + count - 1) + 1};
+  while (!chunks.empty() && ledger_->holds(chunks.begin)) ++chunks.begin;
+  return deposit.try_cover(chunks, packing_.packed() ? packing_.chunk_bytes() : elements.size());
+}
+
 void ChunkedSequence::append(std::string_view elements) {
-  const auto lock = lock_after_flush();
-  if (packing_.packed() && elements.empty()) return;
+  for (containers::Deposit deposit(space());; deposit.wait()) {
+    const auto lock = lock_after_flush();
+    if (packing_.packed() && elements.empty()) return;
+    if (try_cover(deposit, end(), elements)) return append_covered(deposit, elements);
+  }
+}
+
+void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_view elements) {
   drain();
   std::uint64_t position = end();
   do {
+    deposit.release(packing_.chunk_of(position));
     const std::uint64_t placed = place(position, elements);
     position += placed;
     elements.remove_prefix(packing_.packed() ? placed * packing_.element_bytes : elements.size());
@@ -132,15 +149,19 @@ void ChunkedSequence::append(std::string_view elements) {
 }
 
 void ChunkedSequence::push_front(std::string_view element) {
-  const auto lock = lock_after_flush();
-  const std::uint64_t position = begin() - 1;
-  highest_begin_ = std::max(highest_begin_, begin());
-  if (position >= stored_end()) {
-    element.copy(staged(position, packing_), element.size());
-  } else {
-    place(position, element);
+  for (containers::Deposit deposit(space());; deposit.wait()) {
+    const auto lock = lock_after_flush();
+    const std::uint64_t position = begin() - 1;
+    highest_begin_ = std::max(highest_begin_, begin());
+    if (position >= stored_end()) {
+      element.copy(staged(position, packing_), element.size());
+    } else {
+      if (!try_cover(deposit, position, element)) continue;
+      deposit.release(packing_.chunk_of(position));
+      place(position, element);
+    }
+    return begin_.store(position, std::memory_order_release);
   }
-  begin_.store(position, std::memory_order_release);
 }
 
 bool ChunkedSequence::pop(End side, Take take) {

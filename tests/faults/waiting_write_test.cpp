@@ -209,6 +209,41 @@ TEST_F(WaitingWrite, ToACacheIsNotUndoneByAValueComputedMeanwhile) {
   EXPECT_TRUE(cache.get(0) == kLarge);
 }
 
+TEST_F(WaitingWrite, ToAContainerHoldsUpNeitherItsReadersNorAFlush) {
+  start(2, 32 * kMiB);
+  open();
+  const auto numbers = [&] { return heap().root<Vector<int>>("numbers"); };
+  const auto queue = [&] { return heap().root<Queue<std::string>>("queue"); };
+  const auto list = [&] { return heap().root<List<std::string>>("list"); };
+  numbers().push_back(1);
+  queue().push_back("old");
+  list().push_back("old");
+  const Keys filled = table().fill_pool(1);
+  table().write({0, filled.end / 50}, kAbsent);
+  // Only a coordinator may say that the pool is full, and it has said nothing to the next owner.
+  open();
+  numbers().push_back(2);
+  queue().push_back("second");
+  list().push_back("second");
+  stage().pause(kCoordinator);
+  std::array writes{in_background([&] { numbers().append(std::vector<int>(kMiB)); }),
+                    in_background([&] { queue().push_back(kLarge); }),
+                    in_background([&] { queue().push_front(kLarge); }),
+                    in_background([&] { list().push_back(kLarge); })};
+  for (const auto& write : writes) ASSERT_TRUE(is_waiting(write));
+
+  auto others = in_background([&] {
+    EXPECT_EQ(numbers().pop_back(), 2);
+    EXPECT_EQ(queue().pop_front(), "old");
+    EXPECT_EQ(list().back(), "second");
+    heap().flush();
+  });
+  EXPECT_TRUE(ends(others));
+  stage().heal();
+  others.get();
+  for (auto& write : writes) EXPECT_THROW(write.get(), PoolFull);
+}
+
 TEST_F(WaitingWrite, HoldsUpNoFlush) {
   start(2, 32 * kMiB);
   open_with(kKeys);

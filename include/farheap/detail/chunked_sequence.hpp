@@ -25,7 +25,8 @@
 
 namespace farheap::containers {
 class ChunkLedger;
-}
+class Deposit;
+}  // namespace farheap::containers
 
 namespace farheap::detail {
 
@@ -227,6 +228,9 @@ class ChunkedSequence final : public SharedState {
   std::lock_guard<Mutex> lock_for_undo();
   void publish();
   void drain();
+  bool try_cover(containers::Deposit& deposit, std::uint64_t position,
+                 std::string_view elements) const;
+  void append_covered(containers::Deposit& deposit, std::string_view elements);
   std::uint64_t place(std::uint64_t position, std::string_view elements);
   void prepare_to_free();
   void trim_if_much_is_dead();
