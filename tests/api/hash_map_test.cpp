@@ -221,6 +221,26 @@ TEST_F(HashMapTest, ForEachReadyVisitsEachKeyOnceAndLocalOnesFirst) {
   }
 }
 
+TEST_F(HashMapTest, IteratingAResidentMapFetchesFewValuesAndSeesThoseEvictedMeanwhile) {
+  constexpr std::uint64_t kKeys = 600;
+  constexpr std::size_t kValueBytes = 4000;
+  auto map = heap().root<HashMap<std::uint64_t, std::string>>("map");
+  for (std::uint64_t key = 0; key < kKeys; ++key) map.put(key, pattern(key, kValueBytes));
+  const auto count_right = [&](std::uint64_t evict_after) {
+    std::set<std::uint64_t> right;
+    for (const auto& [key, value] : map) {
+      EXPECT_TRUE(value == pattern(key, kValueBytes) && right.insert(key).second);
+      if (right.size() != evict_after) continue;
+      for (std::uint64_t each = 0; each < kKeys; ++each) map.ref(each).evict();
+    }
+    return right.size();
+  };
+  const std::uint64_t before = heap().stats().bytes_received;
+  EXPECT_EQ(count_right(0), kKeys);
+  EXPECT_LT(heap().stats().bytes_received - before, kKeys * kValueBytes / 2);
+  EXPECT_EQ(count_right(kKeys / 2), kKeys);
+}
+
 TEST_F(HashMapTest, CountersFromManyThreadsLoseNoUpdateAndAreNeverTorn) {
   using Counter = std::array<std::uint64_t, 256>;
   constexpr unsigned kThreads = 6;

@@ -11,7 +11,11 @@ namespace {
 
 constexpr std::size_t kPagesAhead = 4;
 constexpr std::size_t kRereadsAhead = 64;
+constexpr std::size_t kRereadBytesAhead = std::size_t{2} << 20;
 constexpr std::size_t kLookupsAhead = 8;
+// Fetching an object by its key costs about as much as carrying this many in a page.
+constexpr int kValuesPerFetch = 8;
+constexpr int kMostResidency = 64;
 
 }  // namespace
 
@@ -31,14 +35,15 @@ bool Scan::next() {
   return false;
 }
 
-void Scan::ask(const client::ScanRequest& request) {
+void Scan::ask(client::ScanRequest request) {
+  request.keys_only = keys_only_ || residency_ >= kValuesPerFetch / 2;
   Asked& asked = asked_.emplace_back(Asked{.request = request, .version = space_.saved_version()});
   space_.heap().session().scan(request, asked.page.callback());
 }
 
 bool Scan::turn_page() {
   while (asked_.size() < kPagesAhead && next_shard_ < space_.heap().shard_count()) {
-    ask({.container = space_.id(), .shard = next_shard_++, .keys_only = keys_only_});
+    ask({.container = space_.id(), .shard = next_shard_++});
   }
   if (asked_.empty()) return false;
   Asked asked = std::move(asked_.front());
@@ -50,7 +55,7 @@ bool Scan::turn_page() {
     throw;
   }
   position_ = prefetched_ = 0;
-  page_version_ = asked.version;
+  page_version_ = asked.request.keys_only ? std::nullopt : asked.version;
   if (page_.next_hash) {
     asked.request.from_hash = *page_.next_hash;
     ask(asked.request);
@@ -67,6 +72,7 @@ bool Scan::take(const client::ScannedObject& object) {
     space_.heap().engine().store().index.prefetch_change(ahead);
   }
   std::optional<ReadPin> pin = space_.read_if_resident(key_);
+  if (position_ >= prefetched_) note_seen(pin.has_value());
   if (!pin) {
     if (page_version_ == space_.version()) return true;
     prefetch_rest();
@@ -77,13 +83,22 @@ bool Scan::take(const client::ScannedObject& object) {
   return true;
 }
 
+void Scan::note_seen(bool resident) {
+  residency_ =
+      std::clamp(residency_ + (resident ? 1 : -kValuesPerFetch), -kMostResidency, kMostResidency);
+}
+
 void Scan::prefetch_rest() {
-  if (prefetched_ > position_ + kRereadsAhead) return;
+  const std::size_t last_bytes = std::max(value_.size(), newer_value_.size());
+  const std::size_t ahead =
+      std::clamp<std::size_t>(kRereadBytesAhead / (last_bytes + 1), 1, kRereadsAhead);
+  if (prefetched_ > position_ + ahead) return;
   prefetched_ = std::max(prefetched_, position_);
   std::array<std::string_view, kRereadsAhead> keys;
-  const std::size_t count = std::min(keys.size(), page_.objects.size() - prefetched_);
+  const std::size_t count = std::min(ahead, page_.objects.size() - prefetched_);
   for (std::size_t i = 0; i < count; ++i) keys[i] = page_.objects[prefetched_++].key;
-  space_.prefetch({keys.data(), count}, Access::kOnce);
+  const std::uint64_t remote = space_.prefetch({keys.data(), count}, Access::kOnce);
+  for (std::size_t i = 0; i < count; ++i) note_seen((remote >> i & 1) == 0);
 }
 
 }  // namespace farheap::runtime

@@ -1,6 +1,6 @@
 // Goes through a container's objects in the pool, a page at a time, with a few pages on their way.
 // Pages bypass the resident set. An object that has changed since its page was asked for is read
-// again.
+// again. While nearly all objects turn out to be resident, pages leave the values out.
 #pragma once
 
 #include <deque>
@@ -32,20 +32,24 @@ class Scan {
     std::optional<std::uint64_t> version;
   };
 
-  void ask(const client::ScanRequest& request);
+  void ask(client::ScanRequest request);
   bool turn_page();
   bool take(const client::ScannedObject& object);
   void prefetch_rest();
+  void note_seen(bool resident);
 
   Space& space_;
   const bool keys_only_;
   std::shared_ptr<void> keep_alive_;
   protocol::ShardIndex next_shard_ = 0;
   std::deque<Asked> asked_;
+  /// Rises with each resident object, and falls faster with each remote one.
+  int residency_ = 0;
 
   client::ScanPage page_;
   std::size_t position_ = 0;
   std::size_t prefetched_ = 0;
+  /// Empty if the page's values cannot be used.
   std::optional<std::uint64_t> page_version_;
   std::string_view key_;
   std::string_view value_;
