@@ -29,6 +29,16 @@ void prepare_to_fill(char* begin, std::size_t bytes) {
   }
 }
 
+void append_to_large(std::string& text, std::string_view more, std::size_t final_bytes) {
+  const auto end = reinterpret_cast<std::uintptr_t>(text.data() + text.size());
+  const std::size_t start = text.size() + (-end % kHugePageBytes);
+  if (start < text.size() + more.size() && start >= kHugePageBytes / 8 &&
+      start + kHugePageBytes <= final_bytes) {
+    prepare_to_fill(text.data() + start, kHugePageBytes);
+  }
+  text.append(more);
+}
+
 Mapping::Mapping(std::size_t bytes, Pages pages) {
   if (bytes == 0) return;
   const std::size_t length = round_up(bytes, page_bytes());

@@ -3,6 +3,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <utility>
 
 namespace farheap {
@@ -12,6 +14,9 @@ inline constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 /// Faults in memory that is about to be written in full, in huge pages where it spans them. That is
 /// several times faster than a fault for each small page. It leaves small ranges alone.
 void prepare_to_fill(char* begin, std::size_t bytes);
+/// Appends to a string that has room for `final_bytes` and will grow to that. It prepares each huge
+/// page on reaching it, but only once the string holds an eighth of what that costs.
+void append_to_large(std::string& text, std::string_view more, std::size_t final_bytes);
 
 class Mapping {
  public:

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
 #include "protocol/checksum.hpp"
 
@@ -67,6 +68,7 @@ struct WriteBatch::Storage {
     std::size_t bytes = std::max(needed + needed / 16, 2 * capacity);
     if (needed <= kPooledBytes) bytes = needed <= kSmallBytes ? kSmallBytes : kPooledBytes;
     Bytes larger = bytes == kPooledBytes ? BufferPool::instance().take() : Bytes(new char[bytes]);
+    prepare_to_fill(larger.get(), needed);
     protocol::store_bytes(larger.get(), {data.get(), size});
     replace(std::move(larger), bytes);
     if (bytes == kPooledBytes) links.reserve(1024);

@@ -13,17 +13,6 @@ std::string_view take(std::string_view& input, std::size_t most) {
   return taken;
 }
 
-// If `adding` more bytes would enter a huge page that the frame will fill. A peer must first have
-// sent an eighth of what that costs.
-void prepare_next_huge_page(std::string& frame, std::size_t adding, std::size_t length) {
-  const auto end = reinterpret_cast<std::uintptr_t>(frame.data() + frame.size());
-  const std::size_t start = frame.size() + (-end % kHugePageBytes);
-  if (start < frame.size() + adding && start >= kHugePageBytes / 8 &&
-      start + kHugePageBytes <= length) {
-    prepare_to_fill(frame.data() + start, kHugePageBytes);
-  }
-}
-
 }  // namespace
 
 std::optional<std::string_view> FrameReader::next(std::string_view& input) {
@@ -35,8 +24,8 @@ std::optional<std::string_view> FrameReader::next(std::string_view& input) {
   std::string_view frame = take(input, length_ - partial_.size());
   if (frame.size() < length_) {
     if (partial_.capacity() < length_) partial_.reserve(length_);
-    prepare_next_huge_page(partial_, frame.size(), length_);
-    frame = partial_.append(frame);
+    append_to_large(partial_, frame, length_);
+    frame = partial_;
     if (frame.size() < length_) return std::nullopt;
   }
   length_bytes_ = 0;

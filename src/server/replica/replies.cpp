@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "base/mapping.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -75,9 +77,10 @@ std::string encode_found(std::uint64_t id, protocol::ContainerId container, cons
   std::string frame = head_of<protocol::ReadResult>(id);
   WireWriter(frame).put(true);
   put_stored_head(frame, container, object);
-  frame.reserve(frame.size() + object.value_bytes());
+  const std::size_t frame_bytes = frame.size() + object.value_bytes();
+  frame.reserve(frame_bytes);
   object.visit_value([&](std::string_view part) {
-    frame.append(part);
+    append_to_large(frame, part, frame_bytes);
     if (part.size() > kMaxSharedSlotBytes) outputs.serve_reads();
   });
   return frame;
