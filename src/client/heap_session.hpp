@@ -105,8 +105,9 @@ class HeapSession {
   virtual void write(WriteBatch batch, Done saved) = 0;
 
   /// Reads one object of any size from whichever copy can answer, and mends a corrupt copy. The
-  /// value lasts only until `reply` returns.
-  virtual void read(protocol::ContainerId container, std::string key,
+  /// value lasts only until `reply` returns. `expected_bytes` is its size, or zero if that is not
+  /// known.
+  virtual void read(protocol::ContainerId container, std::string key, std::size_t expected_bytes,
                     Reply<std::optional<std::string_view>> reply) = 0;
   /// Says that a datagram from this server failed its checksum, or never came.
   virtual void report_corrupt(protocol::ServerId server, protocol::ContainerId container,

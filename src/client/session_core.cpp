@@ -224,8 +224,10 @@ void SessionCore::write(WriteBatch batch, Done saved) {
   if (admit(saved)) replicator_.write(std::move(batch), std::move(saved));
 }
 
-void SessionCore::read(ContainerId container, std::string key, StreamReader::ValueReply reply) {
-  if (admit(reply, std::nullopt)) reader_.read(container, std::move(key), std::move(reply));
+void SessionCore::read(ContainerId container, std::string key, StreamReader::ValueReply reply,
+                       std::size_t expected_bytes) {
+  if (admit(reply, std::nullopt))
+    reader_.read(container, std::move(key), std::move(reply), expected_bytes);
 }
 
 void SessionCore::report_corrupt(protocol::ServerId server, ContainerId container,

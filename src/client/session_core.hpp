@@ -43,7 +43,8 @@ class SessionCore {
 
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done);
   void write(WriteBatch batch, Done saved);
-  void read(protocol::ContainerId container, std::string key, StreamReader::ValueReply reply);
+  void read(protocol::ContainerId container, std::string key, StreamReader::ValueReply reply,
+            std::size_t expected_bytes = 0);
   void report_corrupt(protocol::ServerId server, protocol::ContainerId container, std::string key);
   void report_silent(protocol::ServerId server);
   void scan(const ScanRequest& request, const Reply<ScanPage>& reply);

@@ -16,6 +16,9 @@ using protocol::DataStatus;
 using protocol::ServerId;
 
 constexpr Duration kRequestRetryPause = 5ms;
+/// A server is quiet while it copies a large value out, and a second answer would double the
+/// memory.
+constexpr Duration kQuietPerAnswerByte = 10ns;
 /// A few milliseconds of a server's work. More would tie work to a server that may turn out slow.
 constexpr std::size_t kMostAgentObjects = 1024;
 
@@ -55,6 +58,10 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     return;
   }
   if (std::ranges::any_of(progress->asked, responsive)) return;
+  if (!progress->asked.empty() &&
+      !context_.due(progress->asked_at + kQuietPerAnswerByte * request.expected_bytes)) {
+    return;
+  }
 
   const protocol::Shard& shard = record.shards[request.shard];
   std::vector<ServerId> copies = protocol::readable_members(shard);
@@ -90,6 +97,7 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
 
 void ShardRequests::ask(const std::shared_ptr<Progress>& progress, ServerId server) {
   progress->asked.push_back(server);
+  progress->asked_at = context_.now;
   const std::size_t objects = agent_objects(progress->request.body);
   agent_objects_[server] += objects;
   links_.request(server, progress->request.body,

@@ -31,6 +31,8 @@ struct ShardRequest {
   /// Returns false if the answer is of the wrong kind. Either this succeeds or `on_error` runs.
   std::function<bool(protocol::ServerId, const protocol::DataReply::Body&)> on_answer;
   Done on_error;
+  /// How long the answer will be, if that is known.
+  std::size_t expected_bytes = 0;
 };
 
 class ShardRequests {
@@ -50,6 +52,7 @@ class ShardRequests {
     ServerSet asked;    // These owe an answer.
     ServerSet refused;  // These are not asked again before `retry_at`.
     Instant retry_at;
+    Instant asked_at;
   };
 
   void pursue(const std::shared_ptr<Progress>& progress);

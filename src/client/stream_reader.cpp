@@ -45,9 +45,10 @@ ScanPage copy_page(const protocol::ScanResult& result) {
 
 }  // namespace
 
-void StreamReader::read(ContainerId container, std::string key, ValueReply reply) {
-  fetch(std::make_shared<ObjectRead>(
-      ObjectRead{container, std::move(key), context_.deadline(), {}, std::move(reply)}));
+void StreamReader::read(ContainerId container, std::string key, ValueReply reply,
+                        std::size_t expected_bytes) {
+  fetch(std::make_shared<ObjectRead>(ObjectRead{
+      container, std::move(key), context_.deadline(), {}, std::move(reply), expected_bytes}));
 }
 
 void StreamReader::mend(ServerId corrupt, ContainerId container, std::string key, Instant deadline,
@@ -84,7 +85,8 @@ void StreamReader::fetch(const std::shared_ptr<ObjectRead>& read) {
   };
   requests_.submit({shard, protocol::Read{shard, read->container, read->key}, read->deadline,
                     read->corrupt, expecting<protocol::ReadResult>(std::move(on_result)),
-                    [read](std::exception_ptr error) { read->reply(std::move(error), {}); }});
+                    [read](std::exception_ptr error) { read->reply(std::move(error), {}); },
+                    read->expected_bytes});
 }
 
 template <class Result>

@@ -21,7 +21,8 @@ class StreamReader {
                ShardRequests& requests)
       : context_(context), links_(links), replicator_(replicator), requests_(requests) {}
 
-  void read(protocol::ContainerId container, std::string key, ValueReply reply);
+  void read(protocol::ContainerId container, std::string key, ValueReply reply,
+            std::size_t expected_bytes);
   /// `done` runs once the mend has been sent, or has proved impossible.
   void mend(protocol::ServerId corrupt, protocol::ContainerId container, std::string key,
             Instant deadline, Done done);
@@ -37,6 +38,7 @@ class StreamReader {
     Instant deadline;
     ServerSet corrupt;
     ValueReply reply;
+    std::size_t expected_bytes = 0;
   };
 
   void fetch(const std::shared_ptr<ObjectRead>& read);

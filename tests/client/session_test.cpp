@@ -90,7 +90,7 @@ class Session : public testing::PoolTest {
 
   std::optional<std::string> get(int number) {
     return wait_for<std::optional<std::string>>([&](const auto& reply) {
-      session_->read(kContainer, std::to_string(number), [reply](const auto& error, auto value) {
+      session_->read(kContainer, std::to_string(number), 0, [reply](const auto& error, auto value) {
         reply(error, std::optional<std::string>(value));
       });
     });

@@ -58,7 +58,7 @@ void Fetcher::read_stream(const StreamRead& read) {
   if (stopped_) {
     engine_.background().loop().post([this, reply] { reply(heap_.outbox().failure(), {}); });
   } else {
-    heap_.session().read(read.fetch->container, read.fetch->key, reply);
+    heap_.session().read(read.fetch->container, read.fetch->key, read.value_bytes, reply);
   }
 }
 
