@@ -158,7 +158,8 @@ void EtcdClient::compact(const std::string& revision) {
 
 std::string EtcdClient::post(const std::string& path, const std::string& body) {
   const std::string& endpoint = options_.endpoints[endpoint_];
-  const std::string url = endpoint + path;
+  // The gateway answers a doubled slash with a redirect.
+  const std::string url = endpoint.substr(0, endpoint.find_last_not_of('/') + 1) + path;
   std::string answer;
   std::array<char, CURL_ERROR_SIZE> error{};
   // Once every member has failed, etcd may just be slow, and needs longer.

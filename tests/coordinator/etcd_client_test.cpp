@@ -81,6 +81,13 @@ TEST_F(Etcd, MovesOnFromAMemberThatIsDown) {
   EXPECT_EQ(apply(client, {.new_claim = "mine"}).claim, "mine");
 }
 
+TEST_F(Etcd, TakesAnEndpointThatEndsInASlash) {
+  EtcdOptions slashed = options();
+  slashed.endpoints.front() += "/";
+  EtcdClient client(slashed);
+  EXPECT_EQ(apply(client, {.new_claim = "mine"}).claim, "mine");
+}
+
 TEST(EtcdOptions, ThatCannotWorkAreRefusedAtTheStart) {
   EXPECT_THROW(EtcdClient({}), InvalidArgument);
   EXPECT_THROW(EtcdClient({.endpoints = {"127.0.0.1:1"}}), InvalidArgument);
