@@ -80,6 +80,7 @@ void time_shared(Sheet& sheet, const Text& value) {
   sheet.once(
       "make", [&](std::size_t i) { far[i] = farheap::make_shared<Text>(sheet.heap(), value); },
       [&](std::size_t i) { near[i] = std::make_shared<Text>(value); });
+  sheet.heap().flush();  // Or the rows below would be charged for saving the objects.
   const auto copy_near = [&](std::size_t i) { sheet.expect(std::shared_ptr(near[i]) != nullptr); };
   sheet.repeated(
       "copy", [&](std::size_t i) { sheet.expect(static_cast<bool>(SharedPtr(far[i]))); },
