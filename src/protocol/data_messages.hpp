@@ -21,7 +21,6 @@ namespace farheap::protocol {
 inline constexpr std::uint32_t kDataProtocolVersion = 1;
 /// A page of objects ends once it is this large, so it may exceed this by its last object.
 inline constexpr std::size_t kPageBytes = std::size_t{256} << 10;
-inline constexpr std::size_t kMaxDataFrameBytes = kMaxValueBytes + (std::size_t{1} << 20);
 
 /// Orders the writes to one shard. Each owner numbers them from 1.
 struct Version {

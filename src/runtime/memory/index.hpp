@@ -27,7 +27,6 @@ class Index {
   /// offsets leave room, three bits above them give the entry's rough length.
   using Slot = std::atomic<std::uint64_t>;
   static constexpr std::uint32_t kMinPartitionSlots = 64;
-  static constexpr std::uint32_t kNoFetch = ~std::uint32_t{0};
 
   /// A partition, locked.
   class Locked {
