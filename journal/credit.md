@@ -74,6 +74,28 @@ Only a repeated plea backs off now.
 Recall alone made things worse: the run that had failed at 31% now never ended. That was
 [an older fault](fleet.md#a-full-pool-never-fell-quiet).
 
+## Refusing quickly
+
+Each refusal took the long way: a pause of 20 ms between pleas, a round trip to a server, up to 50 ms for
+writes in flight to settle, and a round trip to the leader. A service that turns each refusal into an
+error reply would crawl. `farheap-bench full-pool --seconds 4`, twice each, alternating, on 16 busy vCPUs:
+
+| | Refusals a second | Longest flush |
+|---|---|---|
+| cd028a6 | 146, 138 | 57, 33 ms |
+| The last answer stands, and one request checks it | 51,000, 55,000 | 8, 12 ms |
+
+Shorter pauses were not tried again: they are what [kept a fleet from falling quiet](fleet.md#a-full-pool-never-fell-quiet).
+An answer that simply expires would make every caller wait each time it did. So the caller whose
+request goes the long way is refused too, and its request stays behind. The answer is repeated only after
+eight refusals in a row, because a program that is refused, destroys another heap and tries again must
+not get the old one.
+
+With a trickle of frees, the writers are granted all that is freed (3,700 growths of 100 B a second,
+before and after), and wait for it instead of being refused.
+
+The flush of 9.7 s in a full pool had [another cause](waiting-writes.md#a-containers-lock).
+
 ## What remains
 
 - A paused owner, or a client of the first release, gives nothing back.

@@ -235,7 +235,9 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
 
 void CreditBook::fail_all(const std::exception_ptr& error) {
   for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) reclaim(shard);
-  for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.done(error);
+  for (const Waiter& waiter : std::exchange(waiters_, {})) {
+    if (waiter.done) waiter.done(error);
+  }
 }
 
 }  // namespace farheap::client

@@ -56,6 +56,9 @@ class CreditBook {
     Instant answered_at;
     /// When the last request was sent, if it was given less than it needed.
     Instant refused_ask = Instant::min();
+    /// Until then, a `PoolFull` for this many bytes stands for later waiters too.
+    Instant full_until;
+    std::uint64_t full_for_bytes = 0;
 
     // Worked out afresh in each `advance()`.
     bool waived = false;
@@ -81,6 +84,7 @@ class CreditBook {
   struct Waiter {
     protocol::ShardIndex shard = 0;
     std::uint64_t bytes = 0;
+    /// Empty once the caller has been refused, and it waits only to learn whether that still holds.
     Done done;
     Instant since;
     Instant deadline;
@@ -105,6 +109,9 @@ class CreditBook {
 
   // In credit_waiters.cpp.
   bool try_cover(const Waiter& waiter);
+  bool refusal_stands(const Waiter& waiter) const;
+  bool refuse_again(Waiter& waiter);
+  void refuse(const Waiter& waiter);
   bool leader_is_late(const Waiter& waiter);
   bool try_finish(Waiter& waiter, bool settled);
   void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
@@ -125,6 +132,8 @@ class CreditBook {
   std::string full_because_;
   Instant full_at_;
   bool still_full_ = false;
+  int refusals_in_a_row_ = 0;
+  Instant last_refusal_;
   std::uint64_t refused_at_bytes_ = 0;  // `pool_bytes()` at the last `PoolFull`.
   std::atomic<std::uint64_t> pool_bytes_{0};
 };

@@ -2,8 +2,12 @@
 //
 // `PoolFull` comes last: after the other shards' unspent credit has been called in, the server has
 // refused a fresh request, writes in flight have had time to return their overcharges, and the
-// coordinator has found no way to make room.
+// coordinator has found no way to make room. A program that keeps asking gets the last answer at
+// once, while one of its requests goes through all of that again.
 #include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
 
 #include "base/units.hpp"
 #include "client/credit_book.hpp"
@@ -21,6 +25,9 @@ constexpr Duration kReportingTime = 600ms;
 constexpr Duration kFullFor = 1s;
 constexpr Duration kFullRememberedFor = 30s;
 constexpr Duration kTimeToRepeat = 100ms;
+constexpr Duration kRefusalStandsFor = 200ms;
+// A program that is refused, makes room and tries again gets a fresh answer.
+constexpr int kRefusalsBeforeRepeating = 8;
 
 }  // namespace
 
@@ -39,7 +46,41 @@ bool CreditBook::try_cover(const Waiter& waiter) {
   return true;
 }
 
-// The caller may hold a key, so a leader that has lately said "full" is not waited for long.
+bool CreditBook::refusal_stands(const Waiter& waiter) const {
+  const bool freed = pool_bytes() + (2 * waiter.bytes) <= refused_at_bytes_;
+  if (refusals_in_a_row_ < kRefusalsBeforeRepeating || !still_full_ || freed) return false;
+  return std::ranges::any_of(budgets_[waiter.shard].accounts, [&](const auto& entry) {
+    const Account& account = *entry.second;
+    return context_.now < account.full_until && waiter.bytes >= account.full_for_bytes &&
+           !account.waived && account.spare() < waiter.bytes;
+  });
+}
+
+// Returns whether the waiter should stay, to keep the answer fresh.
+bool CreditBook::refuse_again(Waiter& waiter) {
+  const auto& accounts = budgets_[waiter.shard].accounts;
+  const bool stays = std::ranges::any_of(accounts, [&](const auto& entry) {
+    return entry.second->awaited == 0 && entry.second->spare() < waiter.bytes;
+  });
+  waiter.refusal = full_because_;
+  std::exchange(waiter.done, nullptr)(explain(waiter));
+  return stays;
+}
+
+void CreditBook::refuse(const Waiter& waiter) {
+  const bool in_a_row = context_.now < std::exchange(last_refusal_, context_.now) + kFullFor;
+  refusals_in_a_row_ = std::min(in_a_row ? refusals_in_a_row_ + 1 : 1, kRefusalsBeforeRepeating);
+  for (const auto& [server, account] : budgets_[waiter.shard].accounts) {
+    if (account->spare() >= waiter.bytes || account->refused_ask < waiter.since) continue;
+    const bool stands = context_.now < account->full_until;
+    account->full_for_bytes = std::min(waiter.bytes, stands ? account->full_for_bytes : UINT64_MAX);
+    account->full_until = context_.now + kRefusalStandsFor;
+  }
+  if (waiter.done) waiter.done(explain(waiter));
+}
+
+// Other writers may want the caller's key, so a leader that has lately said "full" is not waited
+// for long.
 bool CreditBook::leader_is_late(const Waiter& waiter) {
   if (full_because_.empty() || waiter.since > full_at_ + kFullRememberedFor) return false;
   const bool fresh = still_full_ && waiter.since < full_at_ + kFullFor;
@@ -48,13 +89,24 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
 
 bool CreditBook::try_finish(Waiter& waiter, bool settled) {
   if (try_cover(waiter)) {
-    waiter.done(nullptr);
+    if (waiter.done) {
+      waiter.done(nullptr);
+    } else {
+      purse_->add(waiter.shard, waiter.bytes);
+      for (const auto& [server, account] : budgets_[waiter.shard].accounts)
+        account->full_until = {};
+    }
     return true;
   }
-  if (waiter.hopeless || context_.due(waiter.deadline)) {
-    waiter.done(explain(waiter));
+  if (waiter.hopeless) {
+    refuse(waiter);
     return true;
   }
+  if (context_.due(waiter.deadline)) {
+    if (waiter.done) waiter.done(explain(waiter));
+    return true;
+  }
+  if (waiter.done && refusal_stands(waiter) && !refuse_again(waiter)) return true;
   for (const auto& [server, account] : budgets_[waiter.shard].accounts) {
     if (account->waived || account->spare() >= waiter.bytes) continue;
     if (account->awaited == 0) account->first_awaited = waiter.bytes;
@@ -68,7 +120,7 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
       full_at_ = context_.now;
       still_full_ = true;
       waiter.refusal = full_because_;
-      waiter.done(explain(waiter));
+      refuse(waiter);
       return true;
     }
   }

@@ -75,6 +75,37 @@ TEST_F(Credit, AFullPoolRefusesPromptlyEvenWithNoCoordinator) {
   EXPECT_LT(time_to_refuse(1), 1500ms);
 }
 
+TEST_F(Credit, AProgramThatKeepsAskingIsRefusedAtOnceUntilThereIsRoom) {
+  start({.servers = 4, .shards = 64, .page_bytes = 64 * kKiB});
+  set_quota(4 * kMiB);
+  const auto ask_often = [&](int times) {
+    int waits = 0;
+    for (int index = 0; index < times; ++index, world.run_for(1ms)) {
+      const Instant asked = world.now();
+      EXPECT_EQ(fill(), Outcome::kPoolFull);
+      waits += world.now() > asked + 30us ? 1 : 0;  // That is one turn of the session.
+    }
+    return waits;
+  };
+  ask_often(100);
+  EXPECT_EQ(ask_often(1000), 0);
+
+  set_quota(8 * kMiB);
+  const Instant raised = world.now();
+  while (fill(kValueBytes) != Outcome::kOk && world.now() < raised + 1s) world.run_for(1ms);
+  EXPECT_LT(world.now() - raised, 250ms);
+  EXPECT_EQ(fill(kMiB), Outcome::kOk);
+  audit(sim);
+}
+
+TEST_F(Credit, OneRefusalDoesNotOutliveItsCause) {
+  start({.servers = 4, .shards = 64, .page_bytes = 64 * kKiB});
+  set_quota(4 * kMiB);
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  set_quota(8 * kMiB);
+  EXPECT_EQ(fill(kMiB), Outcome::kOk);
+}
+
 class IdleCredit : public Credit {
  protected:
   /// Eight other heaps, which hold up to 512 KiB of credit each and store nothing.
