@@ -269,7 +269,10 @@ void Link::on_reply(std::string_view reply, Instant now) {
     protocol::ReadItem item;
     intact = intact && parser.next(item);
     if (!intact) item = {.status = protocol::ReadStatus::kNotServed};
-    if (item.status != protocol::ReadStatus::kDeferred) {
+    // A copy that a repair has just completed may hear of that after this client does.
+    if (item.status == protocol::ReadStatus::kNotServed && read->retries.fetch_add(1) == 0) {
+      owner_.reroute(*std::exchange(read, nullptr), this);
+    } else if (item.status != protocol::ReadStatus::kDeferred) {
       judge(*read, item, answers);
     } else if (Read& again = *std::exchange(read, nullptr); !enqueue(again)) {
       owner_.reroute(again, this);
