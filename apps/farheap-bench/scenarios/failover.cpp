@@ -52,16 +52,14 @@ class Observer {
   }
 
  private:
-  // There are far more objects than shards.
+  // There are far more objects than shards. All are queued at once, and one task waits for them:
+  // making a task for each would take 20 ms of this thread, and count as a read.
   void save_on_every_shard() {
     constexpr std::uint64_t kObjects = 256;
-    auto objects = loaded_.store.heap().root<HashMap<std::uint64_t, std::uint64_t>>("probes");
-    for (std::uint64_t key = 0; key < kObjects; ++key) objects.put(key, key);
-    TaskGroup evicting;
-    for (std::uint64_t key = 0; key < kObjects; ++key) {
-      evicting.spawn([&objects, key] { objects.ref(key).evict(); });
-    }
-    evicting.wait();
+    const ObjectSpace probes =
+        loaded_.store.heap().root<HashMap<std::string, std::string>>("probes").space();
+    for (std::uint64_t key = 0; key < kObjects; ++key) probes.put_first(std::to_string(key), "x");
+    for (std::uint64_t key = 0; key < kObjects; ++key) probes.evict(std::to_string(key));
     saved_ = Clock::now();
   }
 
