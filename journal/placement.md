@@ -99,6 +99,18 @@ reads. The balancer, seeing those grow, moved more. In the model, with eight ser
 
 The price is that one server takes the whole drain, which can then last longer.
 
+## A repair that used two servers of three
+
+`failover` repaired 30 GB in 24 to 30 s, and the guess was that fresh memory set the pace. Watching each
+server's size showed that one of the three survivors never grew. The dead server had held every preferred
+copy, so no survivor had that role, and since the heap used them all, none counted as a narrow choice. The
+first one picked then did, and took every shard that it could: 33, 31 and none, in the model. Where the
+heap already uses the whole pool, a repair now treats all servers alike.
+
+At `--held-gb 3` with two workers a server, on 16 busy vCPUs, repair took 6.4 and 7.6 s before, and 4.7,
+6.3, 5.9 and 5.7 s after. All six workers are then busy, and the profile is flat: fresh pages are 7% of it,
+and nothing else is over 6.3%.
+
 ## What remains
 
 Placement knows bytes, not requests. Two hot heaps can share a server, and only the reader's steering
