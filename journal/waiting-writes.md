@@ -9,29 +9,35 @@ waited with it. `put` knows its size, so it already let go of the key first. `up
 | Option | Verdict |
 |---|---|
 | Let go, wait, and run the callback again | Callbacks move things and count things. They must run once. |
-| Grow on an overdraft, and pay when the guard ends | A guard's end cannot throw `PoolFull`, so the evictor would be the one refused. |
+| Grow on an overdraft, and pay when the guard ends | A guard's end cannot throw `PoolFull`, so the evictor would be the one refused. It does nothing for local room. |
+| Secure some headroom before taking the key | The new size is unknown, so no amount is enough. And an `update` that would not have grown then waits for the network, which breaks P5 for the usual case to mend it for the rare one. |
 | Give readers a copy of the old value | A read guard would no longer keep the writer out. A reader could follow an owning field that the writer then frees. |
-| Turn the write lock into a read pin that keeps writers out, and upgrade it afterwards | Chosen. |
+| Lend the unchanged object to readers, and take it back afterwards | Built in 4b2b278, and **wrong**. |
+| Stay exclusive once the program's code has run, and let go otherwise | Chosen. |
 
-Only the last was built. The old value is fit to be seen, since the call may yet throw and leave it. That
-is not so once the holder has written in place, so such a guard stays exclusive. The state word had no bit
-to spare, but `kUpgrading` without `kWanted` was unused, and it also stops a second writer from holding the
-readers off. The path that does not wait is as it was.
+## Why lending was wrong
 
-## What it costs
+The argument for it was that the old value is fit to be seen, since the call may yet throw and leave it.
+That looks at the object alone. A program also uses a guard as a lock on state of its own: it notes the new
+size in a table, say, and then resizes. A reader that came in during the loan saw the new note and the old
+object. The unit tests passed, and `farheap-bench churn`, which keeps such a table, printed `WRONG` at full size.
 
-Taking the lock back is a second acquisition, at a point that the program did not choose.
+Taking the lock back was also a second acquisition, at a point that the program did not choose. It needed
+three exceptions (two guards held, a reader that upgrades, a reader that never leaves) and a patch to `Cache`.
 
-- A holder of two write guards does not lend. A reader of the first might wait for the second.
-- A program's own mutex can form the same cycle unseen. The writer gives up at its deadline, with a typed error.
-- A reader that upgrades during the loan is the second upgrader, and gets `UsageError`.
-- `Cache` relied on the old behaviour. A `put` cancelled computations of its key once, under the pin. One
-  that began during the loan would have overwritten it, so it now cancels them again at the end.
+## What is left of it
+
+A waiting guard still lends its unchanged object to the barrier and the evictor, which run no code of the
+program's. `kUpgrading` without `kWanted` marks that.
+
+Calls that know their size let go and wait. The first version tried again once and then waited under the
+lock, since another thread could take the credit or the room in between. `Headroom` instead keeps what it
+has gathered across tries, so it needs no such fallback.
 
 ## A container's lock
 
 A flush once took 9.7 s in a full pool, and the guess was a barrier waiting for a dirty key that a refused
-writer held. That can happen, and the loan cures it (`WaitingWrite.HoldsUpNoFlush`). But a chaos run then
+writer held. That can happen, and the loan to the barrier cures it (`WaitingWrite.HoldsUpNoFlush`). But a chaos run then
 showed a flush of 9.9 s beside a push that waited as long, with the leader out of reach. A flush needs each
 sequence's lock, and the push held it. A push now takes credit for its new chunks first, and drops the lock
 if it must wait. The history of the 9.7 s flush was not kept, so which of the two it was is not known.

@@ -84,11 +84,9 @@ class WriteGuard {
   {
     return std::addressof(**this);
   }
-  /// What a `ReadGuard` gives. Unlike `*guard`, it does not count as a change.
-  decltype(auto) view() const { return Stored<T>::view(pin_.view()); }
 
   /// These invalidate what `*guard` gave. If one throws, the object keeps its old value. They may
-  /// wait for the pool, so call them before `*guard`: readers then need not wait too.
+  /// wait for the pool, with the guard held.
   void assign(typename Stored<T>::In value) {
     std::string scratch;
     pin_.assign(Stored<T>::bytes(value, scratch));

@@ -66,11 +66,8 @@ class HashMap {
   }
   /// Returns false, and changes nothing, if the key is present.
   bool insert(Key key, Value value) {
-    WritePin pin = space_.write(KeyBytes(key));
-    if (pin.exists()) return false;
     std::string scratch;
-    pin.assign(Stored<V>::bytes(value, scratch));
-    return true;
+    return space_.insert(KeyBytes(key), Stored<V>::bytes(value, scratch));
   }
   /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result.
   /// If anything throws, the entry is as it was.

@@ -76,6 +76,11 @@ class ObjectSpace {
   ReadPin read(std::string_view key, Access access = Access::kNormal) const;
   WritePin write(std::string_view key, Access access = Access::kNormal) const;
 
+  /// These set the value only if the object is absent, or only if it exists, and return whether
+  /// they did. Like `put`, they hold no pin while they wait for the pool.
+  bool insert(std::string_view key, std::string_view value) const;
+  bool replace(std::string_view key, std::string_view value) const;
+
   /// These four do not fetch the old value. See `WritePin` for the order that the last two keep.
   void put(std::string_view key, std::string_view value, Access access = Access::kNormal) const;
   void erase(std::string_view key) const;

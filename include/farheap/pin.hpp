@@ -76,9 +76,8 @@ class ReadPin : detail::ReadPinState {
 
 /// Holds a key exclusively, whether or not its object exists. The write ends with the pin.
 /// A change of size invalidates `bytes()`. If it throws, the object keeps its old value. It
-/// throws `UsageError` if the holder also has a read pin on the object. While it waits for the
-/// pool, others may read the old value, unless the holder has called `bytes()` or has other write
-/// pins.
+/// throws `UsageError` if the holder also has a read pin on the object. It may wait for the pool,
+/// and others who want the key then wait too.
 class WritePin : detail::WritePinState {
  public:
   WritePin() = default;

@@ -38,7 +38,8 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
   template <class Value = T>
   void store(const Value& value) const {
     std::string scratch;
-    pin_existing(Access::kNormal).assign(Stored<T>::bytes(value, scratch));
+    const std::string_view bytes = Stored<T>::bytes(value, scratch);
+    if (!self().space().replace(self().key(), bytes)) detail::throw_no_object();
   }
   /// Calls `change(T&)` atomically, and returns its result. The value may change size.
   template <class Change>

@@ -7,6 +7,7 @@
 // that it could observe.
 #include "farheap/detail/cache_core.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <array>
@@ -218,13 +219,13 @@ class SecondChance final : public CacheCore, public SharedState {
       throw;
     }
   }
-  // `proceed` runs under the entry's pin, and may call the store off. It runs again at the end,
-  // because a flight may have read the old entry while the store waited for the pool.
+  // `proceed` runs under the entry's pin, and may call the store off.
   void store(std::string_view key, const Value& value, FunctionRef<bool()> proceed) {
     const std::uint64_t charge = entry_charge(key, sizeof(EntryHeader) + value.bytes.size());
     const Checkpoint::Change change(checkpoint_);
     for (int i = 0; i < 2 && log_.size() > 2 * entries_ + kSpareRecords; ++i)
       sweep(Sweep::kExpired);
+    runtime::Headroom headroom(space().internal(), key, sizeof(EntryHeader) + value.bytes.size());
     while (true) {
       require_fit(charge);
       WritePin entry = space().write(key);
@@ -238,10 +239,16 @@ class SecondChance final : public CacheCore, public SharedState {
       const std::uint64_t old_charge = entry.exists() ? entry_charge(key, entry.view().size()) : 0;
       const std::uint64_t growth = charge - std::min(charge, old_charge);
       if (claim(growth)) {
-        fill(key, entry, value, growth);
-        if (old_charge > charge) used_bytes_ -= old_charge - charge;
-        proceed();
-        return;
+        absl::Cleanup unclaim = [&] { used_bytes_ -= growth; };
+        if (try_fill(key, entry, value, headroom)) {
+          std::move(unclaim).Cancel();
+          if (old_charge > charge) used_bytes_ -= old_charge - charge;
+          return;
+        }
+        std::move(unclaim).Invoke();
+        entry.reset();
+        headroom.wait();
+        continue;
       }
       entry.reset();
       while (used_bytes_ + growth > capacity_bytes_ && growth <= capacity_bytes_) {
@@ -262,33 +269,35 @@ class SecondChance final : public CacheCore, public SharedState {
     } while (bytes != 0 && !used_bytes_.compare_exchange_weak(used, used + bytes));
     return true;
   }
-  void fill(std::string_view key, WritePin& entry, const Value& value,
-            std::uint64_t claimed_bytes) {
+  // False if `headroom` has to wait.
+  bool try_fill(std::string_view key, WritePin& entry, const Value& value,
+                runtime::Headroom& headroom) {
     const bool added = !entry.exists();
-    const std::size_t bytes = sizeof(EntryHeader) + value.bytes.size();
-    try {
-      if (added || entry.view().size() != bytes) resize(entry, bytes, value.accepted);
-    } catch (...) {
-      used_bytes_ -= claimed_bytes;
-      throw;
+    if ((added || entry.view().size() != headroom.value_bytes()) &&
+        !try_resize(entry, headroom, value.accepted)) {
+      return false;
     }
     std::ranges::copy(value.bytes, entry.bytes().begin() + sizeof(EntryHeader));
     EntryHeader& header = EntryHeader::in(entry);
     header.used = !added && !header.expired() ? 1 : 0;
     header.expires_ms = value.expires_ms;
-    if (!added) return;
+    if (!added) return true;
     header.ticket = ++last_ticket_;
     ++entries_;
     log_.push(header.ticket, key);
+    return true;
   }
-  void resize(WritePin& entry, std::size_t bytes, bool accepted) {
+  bool try_resize(WritePin& entry, runtime::Headroom& headroom, bool accepted) {
+    const std::size_t bytes = headroom.value_bytes();
+    const std::string_view kept = entry.view().substr(0, bytes);
+    if (!accepted) return space().internal().try_resize(entry, headroom, kept);
     try {
       entry.resize(bytes);
     } catch (const PoolFull&) {
       // Another thread has just taken the credit that this put gave back.
-      if (!accepted) throw;
-      space().internal().resize(entry, bytes, entry.view().substr(0, bytes), /*unpaid=*/true);
+      space().internal().resize(entry, bytes, kept, /*unpaid=*/true);
     }
+    return true;
   }
   void drop(std::string_view key, WritePin& entry) {
     const std::uint64_t charge = entry_charge(key, entry.view().size());

@@ -6,6 +6,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/strays.hpp"
 #include "farheap/codec.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -84,7 +85,10 @@ void ChunkLedger::save_first(ItemRange positions) const {
   if (positions.empty()) return;
   const ItemRange chunks = chunks_of(positions);
   for (std::uint64_t chunk = chunks.begin; chunk < chunks.end; ++chunk) {
-    if (space_.is_local(bytes_of(chunk))) space_.write(bytes_of(chunk), Access::kOnce).save_first();
+    if (!space_.is_local(bytes_of(chunk))) continue;
+    space_.internal().wait_for_outbox();  // Before the pin, so that readers do not wait too.
+    WritePin pin = space_.write(bytes_of(chunk), Access::kOnce);
+    space_.internal().save_first(pin);
   }
 }
 

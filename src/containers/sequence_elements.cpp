@@ -140,7 +140,8 @@ void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
     return store_one(chunk, position, element);
   }
   if (space().is_local(bytes_of(position))) {
-    return write_chunk(position, Access::kNormal).assign(element);
+    if (!space().replace(bytes_of(position), element)) throw_removed();
+    return;
   }
   // Without the lock, a blind put could bring back an element that another thread has just removed.
   const auto lock = lock_after_flush();

@@ -41,9 +41,6 @@ class WaitingWrite : public FaultTest {
   auto read_in_background(std::uint32_t key) {
     return in_background([this, key] { return table().read(key); });
   }
-  auto grow_in_background() {
-    return in_background([this] { map().update(0, [](std::string& value) { value = kLarge; }); });
-  }
 };
 
 struct Growth {
@@ -77,19 +74,7 @@ INSTANTIATE_TEST_SUITE_P(
     ::testing::Values(
         Growth{"Put", 0, [](Map& map, std::uint32_t key) { map.put(key, kLarge); }},
         Growth{"Insert", kAbsentKey, [](Map& map, std::uint32_t key) { map.insert(key, kLarge); }},
-        Growth{"Store", 0, [](Map& map, std::uint32_t key) { map.ref(key).store(kLarge); }},
-        Growth{"Update", 0,
-               [](Map& map, std::uint32_t key) {
-                 map.update(key, [](std::string& value) { value = kLarge; });
-               }},
-        Growth{"Assign", 0,
-               [](Map& map, std::uint32_t key) { map.find_for_write(key).assign(kLarge); }},
-        Growth{"Resize", 0,
-               [](Map& map, std::uint32_t key) {
-                 WriteGuard<std::string> guard = map.find_for_write(key);
-                 guard.resize(std::max(guard.view().size(), kLarge.size()));
-                 std::ranges::copy(kLarge, (*guard).begin());
-               }}),
+        Growth{"Store", 0, [](Map& map, std::uint32_t key) { map.ref(key).store(kLarge); }}),
     ::testing::PrintToStringParamName());
 
 TEST_F(WaitingWrite, ForLocalRoomLetsReadersSeeTheOldValue) {
@@ -99,7 +84,7 @@ TEST_F(WaitingWrite, ForLocalRoomLetsReadersSeeTheOldValue) {
   // With the pool down, nothing gives this room back.
   std::shared_ptr<void> room = map().space().reserve_local(5 * kMiB);
   ASSERT_EQ(table().read(0), 1);
-  auto write = grow_in_background();
+  auto write = in_background([&] { map().put(0, kLarge); });
   ASSERT_TRUE(is_waiting(write));
 
   auto read = read_in_background(0);
@@ -111,52 +96,38 @@ TEST_F(WaitingWrite, ForLocalRoomLetsReadersSeeTheOldValue) {
   EXPECT_TRUE(map().get(0) == kLarge);
 }
 
-TEST_F(WaitingWrite, KeepsOtherWritersOutAndTheyKeepNoReaderOut) {
+TEST_F(WaitingWrite, UnderTheProgramsOwnGuardStaysExclusive) {
   start_paused();
-  auto first = grow_in_background();
-  ASSERT_TRUE(is_waiting(first));
-  auto second = in_background([&] { map().update(0, [](std::string& value) { value[0] = 'y'; }); });
-  ASSERT_TRUE(is_waiting(second));
+  ASSERT_EQ(table().count_local({0, 1}), 1);
+  // The program keeps this in step with the object, and counts on the guard to hide the change.
+  std::atomic<std::size_t> bytes_on_record = table().value(0, 1).size();
+  const auto expect_exclusive = [&](auto grow) {
+    auto write = in_background(grow);
+    ASSERT_TRUE(is_waiting(write));
+    auto read = in_background([&] {
+      const ReadGuard<std::string> guard = map().find(0);
+      EXPECT_EQ(guard->size(), bytes_on_record);
+    });
+    EXPECT_TRUE(is_waiting(read));
+    stage().heal();
+  };
+  expect_exclusive([&] {
+    WriteGuard<std::string> guard = map().find_for_write(0);
+    bytes_on_record = kLarge.size();
+    guard.resize(kLarge.size());
+  });
 
-  auto read = read_in_background(0);
-  EXPECT_TRUE(ends(read));
-  stage().heal();
-  EXPECT_EQ(read.get(), 1);
-  first.get();
-  second.get();
-  EXPECT_TRUE(map().get(0) == 'y' + kLarge.substr(1));
-}
-
-TEST_F(WaitingWrite, ChangesNothingUnderAReaderThatCameMeanwhile) {
-  start_paused();
-  auto write = grow_in_background();
-  ASSERT_TRUE(is_waiting(write));
-  // Many reads make an object's pins biased, and those are counted elsewhere.
-  for (int i = 0; i < 100; ++i) ASSERT_EQ(table().read(0), 1);
-  ReadGuard<std::string> reader = map().find(0);
-  EXPECT_THROW(map().find_for_write(0), UsageError);
-  stage().heal();
-  map().put(1, kLarge);
-
-  EXPECT_TRUE(is_waiting(write));
-  EXPECT_EQ(*reader, table().value(0, 1));
-  reader.reset();
-  write.get();
-  EXPECT_TRUE(map().get(0) == kLarge);
-}
-
-TEST_F(WaitingWrite, GivesUpOnAReaderThatWaitsForIt) {
-  start_paused({.timeout = kShortDeadline});
-  auto write = grow_in_background();
-  ASSERT_TRUE(is_waiting(write));
-  ReadGuard<std::string> reader = map().find(0);
-  stage().heal();
-  EXPECT_THROW(write.get(), Unavailable);
-
-  reader.reset();
-  EXPECT_EQ(table().read(0), 1);
-  insist([&] { grow_in_background().get(); });
-  EXPECT_TRUE(map().get(0) == kLarge);
+  map().put(0, "small");
+  bytes_on_record = 5;
+  open();
+  ASSERT_EQ(map().get(0), "small");
+  pause_the_pool();
+  expect_exclusive([&] {
+    map().update(0, [&](std::string& value) {
+      bytes_on_record = kLarge.size();
+      value = kLarge;
+    });
+  });
 }
 
 TEST_F(WaitingWrite, ThatFailsStillHoldsItsGuard) {
@@ -168,20 +139,6 @@ TEST_F(WaitingWrite, ThatFailsStillHoldsItsGuard) {
   std::ranges::copy(table().value(0, 2), (*guard).begin());
   guard.reset();
   EXPECT_EQ(read.get(), 2);
-}
-
-TEST_F(WaitingWrite, ShowsNoReaderWhatItHasHalfWritten) {
-  start_paused();
-  auto write = in_background([&] {
-    WriteGuard<std::string> guard = map().find_for_write(0);
-    (*guard)[0] = 'x';
-    guard.assign(kLarge);
-  });
-  ASSERT_TRUE(is_waiting(write));
-  auto read = in_background([&] { return map().get(0); });
-  EXPECT_TRUE(is_waiting(read));
-  stage().heal();
-  EXPECT_TRUE(read.get() == kLarge);
 }
 
 TEST_F(WaitingWrite, ToACacheIsNotUndoneByAValueComputedMeanwhile) {

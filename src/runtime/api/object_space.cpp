@@ -16,7 +16,10 @@ void WritePin::resize(std::size_t size_bytes) {
 
 void WritePin::erase() { space_->erase(*this); }
 
-void WritePin::save_first() { space_->save_first_in_turn(*this); }
+void WritePin::save_first() {
+  space_->wait_for_outbox();
+  space_->save_first(*this);
+}
 
 void WritePin::erase_last() { space_->erase_last(*this); }
 
@@ -24,6 +27,14 @@ void WritePin::release() noexcept { space_->end_write(*this); }
 
 void ObjectSpace::put(std::string_view key, std::string_view value, Access access) const {
   space_->overwrite(key, value, access);
+}
+
+bool ObjectSpace::insert(std::string_view key, std::string_view value) const {
+  return space_->assign_if(/*exists=*/false, key, value);
+}
+
+bool ObjectSpace::replace(std::string_view key, std::string_view value) const {
+  return space_->assign_if(/*exists=*/true, key, value);
 }
 
 void ObjectSpace::erase(std::string_view key) const {

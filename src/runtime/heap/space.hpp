@@ -16,6 +16,7 @@
 #include "farheap/stats.hpp"
 #include "farheap/task.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/heap/headroom.hpp"
 #include "runtime/heap/outbox.hpp"
 #include "runtime/memory/pin_table.hpp"
 
@@ -62,15 +63,20 @@ class Space final : public EntryOwner {
   WritePin overwrite(std::string_view key, std::optional<std::string_view> value, Access access);
   /// The same for a key that has never been used.
   WritePin create(std::string_view key, std::string_view value);
-  /// Sets the size, and the first bytes to `prefix`, which may be the old value.
-  /// `unpaid` spends no credit. It is for the few small records that a full pool must still take.
-  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid = false,
-              Queue queue = Queue::kProbation);
+  /// Sets the value only if whether the object exists is as `exists` says, and returns whether it
+  /// did.
+  bool assign_if(bool exists, std::string_view key, std::string_view value);
+  /// Sets the size, and the first bytes to `prefix`, which may be the old value. It keeps the pin
+  /// while it waits. `unpaid` spends no credit, for the few small records that a full pool must
+  /// take.
+  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid = false);
+  /// The same, for the size of `headroom`. False, with nothing changed, if that has to wait.
+  bool try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix, bool unpaid = false);
+  /// Waits for room.
+  Entry* allocate(const Allocation& wanted);
   void erase(WritePin& pin);
   void erase_last(WritePin& pin);
   void save_first(WritePin& pin);
-  /// The same, once the outbox has room.
-  void save_first_in_turn(WritePin& pin);
   void end_write(WritePin& pin) noexcept;
   /// Paces those who copy objects out themselves.
   void wait_for_outbox();
@@ -152,12 +158,10 @@ class Space final : public EntryOwner {
 
   void pace_if_new(PinTable& pins, const Lookup& lookup, Access access);
   void pace(std::size_t new_bytes);
-  bool find_credit(WritePin& pin, std::uint64_t hash, std::size_t value_bytes);
-  void wait_beside_readers(WritePin& pin, FunctionRef<void()> wait_for_pool);
+  static void wait_under_pin(WritePin& pin, Headroom& headroom);
   bool leave_reserve(WritePin& pin);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Access access);
-  Entry* allocate(const Allocation& wanted);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
   void erase_unsaved();
   void cancel_hold(Entry& entry);

@@ -38,47 +38,37 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
   counters(pins).count_access();
   const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
   const Queue queue = access == Access::kOnce ? Queue::kOnce : Queue::kProbation;
-  for (bool waited = false;;) {
+  for (Headroom headroom(*this, key, value ? value->size() : 0, queue);;) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     WritePin pin;
     if (pinned.pin != kMissing) {
       pin = make_write_pin(pins, pinned);
       if (!value) return pin;
       if (pinned.entry->has(State::kBorrowed) && !leave_reserve(pin)) continue;
-    } else if (const std::uint64_t cost =
-                   value ? protocol::footprint(key.size(), value->size()) : 0;
-               !value || heap_.try_charge(lookup.hash, cost)) {
-      absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
-      pin = insert_blind(pins, lookup, value, access);
-      if (pin.table_ == nullptr) continue;
-      std::move(refund).Cancel();
-      return pin;
     } else {
+      headroom.release();
+      const std::uint64_t cost = value ? protocol::footprint(key.size(), value->size()) : 0;
+      if (!value || heap_.try_charge(lookup.hash, cost)) {
+        absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
+        pin = insert_blind(pins, lookup, value, access);
+        if (pin.table_ == nullptr) continue;
+        std::move(refund).Cancel();
+        return pin;
+      }
       pin = write(key, access);  // With the old size known, an overwrite may need no credit at all.
     }
-    if (!waited && !find_credit(pin, lookup.hash, value->size())) {
-      waited = true;
-      continue;
-    }
-    resize(pin, value->size(), *value, false, queue);
-    return pin;
+    if (try_resize(pin, headroom, *value)) return pin;
+    pin.reset();
+    headroom.wait();
   }
 }
 
-// If the credit for this size is not at hand, it releases the pin, waits until it is, and returns
-// false. So readers of the object do not wait for the pool.
-bool Space::find_credit(WritePin& pin, std::uint64_t hash, std::size_t value_bytes) {
-  const Entry& entry = pin.table_->entry(pin.slot_);
-  const std::uint64_t paid = charged_bytes(entry);
-  const std::uint64_t cost = cost_to_resize(entry, value_bytes);
-  if (cost <= paid) return true;
-  const bool at_hand = heap_.try_charge(hash, cost - paid);
-  if (!at_hand) {
-    pin.reset();
-    heap_.charge(*this, hash, cost - paid);
+bool Space::assign_if(bool exists, std::string_view key, std::string_view value) {
+  for (Headroom headroom(*this, key, value.size());; headroom.wait()) {
+    WritePin pin = write(key, Access::kNormal);
+    if (pin.exists_ != exists) return false;
+    if (try_resize(pin, headroom, value)) return true;
   }
-  heap_.refund(hash, cost - paid);
-  return at_hand;
 }
 
 WritePin Space::create(std::string_view key, std::string_view value) {
@@ -156,9 +146,30 @@ void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
 }
 
-void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid,
-                   Queue queue) {
+void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid) {
   if (pin.table_ == nullptr) throw UsageError("an empty write guard cannot change an object");
+  Headroom headroom(*this, pin.table_->entry(pin.slot_).key(), value_bytes);
+  while (!try_resize(pin, headroom, prefix, unpaid)) wait_under_pin(pin, headroom);
+}
+
+// The pin goes on excluding the program's other pins. But unless the value is half written, a
+// barrier or eviction may save it meanwhile, which uses up the credit that it had.
+void Space::wait_under_pin(WritePin& pin, Headroom& headroom) {
+  if (pin.changed_) return headroom.wait();
+  Entry& entry = pin.table_->entry(pin.slot_);
+  lend_to_savers(entry);
+  std::exception_ptr error;  // A task must not yield while an exception is in flight.
+  try {
+    headroom.wait();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  wait_until([&] { return try_take_back(entry); });
+  if (error) std::rethrow_exception(error);
+}
+
+bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix, bool unpaid) {
+  const std::size_t value_bytes = headroom.value_bytes();
   Entry* entry = &pin.table_->entry(pin.slot_);
   const auto fill = [&](Entry& target) {
     if (!prefix.empty()) std::memmove(target.value_data(), prefix.data(), prefix.size());
@@ -167,7 +178,7 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
   if (pin.exists_ && value_bytes == entry->value_bytes()) {
     fill(*entry);
     pin.changed_ = true;
-    return;
+    return true;
   }
   const std::string_view key = entry->key();
   check_sizes(key, value_bytes);
@@ -175,35 +186,11 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
 
   const std::uint64_t hash = this->hash(key);
   const bool fits = Entry::bytes_for(key.size(), value_bytes) <= entry->bytes();
-  const Allocation wanted{queue, Urgency::kNormal, index_, key, value_bytes};
-  Entry* fresh = nullptr;
-  std::uint64_t bought = 0;
-  absl::Cleanup undo = [&] {
-    heap_.refund(hash, bought);
-    if (fresh != nullptr) Store::discard(*fresh);
-  };
   if (!fits && entry->has(State::kDirty) && is_awaited(*entry)) heap_.barrier().pace_moves(*this);
-  // While it waits, the old value may be saved, and so use up the credit that it had.
-  const auto cost = [&] { return unpaid ? 0 : cost_to_resize(*entry, value_bytes); };
-  const auto in_hand = [&] { return charged_bytes(*entry) + bought; };
-  while (cost() > in_hand() || (!fits && fresh == nullptr)) {
-    if (cost() > in_hand()) {
-      const std::uint64_t lack = cost() - in_hand();
-      if (heap_.try_charge(hash, lack)) {
-        bought += lack;
-      } else {
-        wait_beside_readers(pin, [&] {
-          heap_.charge(*this, hash, lack);
-          bought += lack;
-        });
-      }
-    } else if ((fresh = engine_.try_allocate(wanted)) == nullptr) {
-      wait_beside_readers(pin, [&] { fresh = allocate(wanted); });
-    }
-  }
-  std::move(undo).Cancel();
-  const bool charged = cost() != 0;
-  heap_.refund(hash, in_hand() - cost());
+  const std::uint64_t paid = charged_bytes(*entry);
+  const std::uint64_t cost = unpaid ? 0 : cost_to_resize(*entry, value_bytes);
+  if (!headroom.try_gather(cost - std::min(cost, paid), !fits)) return false;
+  heap_.refund(hash, paid + headroom.take_credit() - cost);
 
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
   if (fits) {
@@ -211,51 +198,19 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
     store_.log.note_waste(*entry, entry->bytes() - Entry::bytes_for(key.size(), value_bytes));
     entry->shrink(value_bytes);
   } else {
-    fill(*fresh);
-    move_to(pin, *fresh, hash);
-    entry = fresh;
+    entry = &headroom.take_entry();
+    fill(*entry);
+    move_to(pin, *entry, hash);
   }
   if (pin.exists_) heap_.expect_credit_back();
   if (entry->has(State::kDirty)) {
     count_dirty(*pin.table_, static_cast<std::int64_t>(value_bytes) - old_bytes);
   }
   cancel_hold(*entry);
-  entry->change_locked(charged ? State::kCharged : 0, State::kAbsent);
+  entry->change_locked(cost != 0 ? State::kCharged : 0, State::kAbsent);
   pin.bytes_ = {entry->value_data(), value_bytes};
   pin.exists_ = pin.changed_ = true;
-}
-
-// Readers, and barriers, may share the old value meanwhile. Not so if it is half written, or if the
-// caller has other write pins, which a reader that came in might then wait for.
-void Space::wait_beside_readers(WritePin& pin, FunctionRef<void()> wait_for_pool) {
-  PinTable& pins = *pin.table_;
-  if (pin.changed_ || pins.write_pins() != 1 || pins.is_reading(pins.entry(pin.slot_))) {
-    return wait_for_pool();
-  }
-  pins.lend(pin.slot_);
-  std::exception_ptr error;
-  try {
-    wait_for_pool();
-  } catch (...) {
-    error = std::current_exception();
-  }
-  const auto taken_back = [&] { return pins.try_take_back(pin.slot_); };
-  if (!taken_back() && !wait({.ready = taken_back, .deadline = Clock::now() + heap_.timeout()})) {
-    pin.bytes_ = {};
-    pin.exists_ = false;
-    std::exchange(pin.table_, nullptr)->abandon_lent(pin.slot_);
-    throw Unavailable(
-        "a write waited for the pool, and a read guard taken meanwhile was never released; the "
-        "object is unchanged and the write guard is now empty, so take a new one and try again");
-  }
-  if (error) std::rethrow_exception(error);
-}
-
-void Space::save_first_in_turn(WritePin& pin) {
-  if (!heap_.outbox().has_room(Saver::kCaller)) {
-    wait_beside_readers(pin, [this] { wait_for_outbox(); });
-  }
-  save_first(pin);
+  return true;
 }
 
 void Space::cancel_hold(Entry& entry) {

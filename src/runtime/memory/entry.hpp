@@ -29,7 +29,7 @@ struct State {
   static constexpr std::uint32_t kWriter = 1U << 14;
   /// A writer is waiting, so those who hold no other pin keep off.
   static constexpr std::uint32_t kWanted = 1U << 15;
-  /// That writer also holds a read pin. Without `kWanted`, a writer has lent the entry to readers.
+  /// That writer also holds a read pin. Without `kWanted`, the holder lets the entry be saved.
   static constexpr std::uint32_t kUpgrading = 1U << 16;
   /// Readers pin through their thread's hazard slots, and write nothing here.
   static constexpr std::uint32_t kBiased = 1U << 17;

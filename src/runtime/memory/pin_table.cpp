@@ -57,8 +57,6 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
       if ((state & State::kUpgrading) != 0 && upgrading_ != &entry) return kDeadlock;
       marks |= State::kUpgrading;
     }
-    const bool lent = (state & (State::kWanted | State::kUpgrading)) == State::kUpgrading;
-    if (lent && upgrading_ != &entry) return kBusy;
     if (!entry.state.compare_exchange_weak(state, state | marks)) continue;
     if ((marks & State::kUpgrading) != 0) upgrading_ = &entry;
     return kBusy;
@@ -69,30 +67,6 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
   if ((state & State::kBiased) != 0 && !is_reading(entry)) state &= ~State::kBiased;
   entry.state.store(counts_as_use ? State::after_use(state) : state, std::memory_order_relaxed);
   return adopt_write(entry);
-}
-
-void PinTable::lend(Pin pin) {
-  Entry& lent = entry(pin);
-  held_[pin].write = false;
-  lent.change_locked(State::kUpgrading | 1, State::kWriter);
-}
-
-bool PinTable::try_take_back(Pin pin) {
-  Entry& lent = entry(pin);
-  upgrading_ = &lent;
-  const Pin again = try_write(lent, false, true);
-  if (!is_pin(again)) return false;
-  end_write(again);
-  held_[pin].write = true;
-  unshare(lent);
-  return true;
-}
-
-void PinTable::abandon_lent(Pin pin) {
-  upgrading_ = nullptr;
-  entry(pin).state.fetch_and(~(State::kWanted | State::kUpgrading));
-  unshare(entry(pin));
-  end_write(pin);
 }
 
 bool PinTable::others_hold_biased(const Entry& entry) const {
@@ -148,10 +122,17 @@ bool try_lock_unused(Entry& entry) {
 bool try_share(Entry& entry) {
   std::uint32_t state = entry.state.load();
   do {
-    if ((state & (State::kWriter | State::kDead)) != 0) return false;
+    const bool lent = (state & (State::kWanted | State::kUpgrading)) == State::kUpgrading;
+    if ((state & (State::kWriter | State::kDead)) != 0 && !lent) return false;
     if ((state & State::kReaders) == State::kReaders) return false;
   } while (!entry.state.compare_exchange_weak(state, state + 1));
   return true;
+}
+
+bool try_take_back(Entry& entry) {
+  std::uint32_t state = entry.state.load();
+  return (state & State::kReaders) == 0 &&
+         entry.state.compare_exchange_strong(state, state & ~State::kUpgrading);
 }
 
 }  // namespace farheap::runtime

@@ -62,12 +62,6 @@ class PinTable {
     return remember(entry, true);
   }
   void move_write(Pin pin, Entry& entry) { held_[pin].entry = &entry; }
-  /// Lets readers share an entry that is write-locked and unchanged. Writers still keep out.
-  void lend(Pin pin);
-  /// Locks it again, unless readers remain. From the first try, new ones are held off.
-  bool try_take_back(Pin pin);
-  /// Ends a write whose entry is still lent.
-  void abandon_lent(Pin pin);
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
     forget(pin);
@@ -126,6 +120,10 @@ class PinTable {
 bool try_lock_unused(Entry& entry);
 /// Takes a counted read pin for the runtime's own use, unless the entry is being written.
 bool try_share(Entry& entry);
+/// Lets `try_share` pin an entry that the caller has write-locked, and will not touch meanwhile.
+inline void lend_to_savers(Entry& entry) { entry.change_locked(State::kUpgrading, 0); }
+/// Ends that, unless such a pin is held.
+bool try_take_back(Entry& entry);
 inline void unshare(Entry& entry) { entry.state.fetch_sub(1, std::memory_order_release); }
 
 }  // namespace farheap::runtime

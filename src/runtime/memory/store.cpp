@@ -48,7 +48,7 @@ Entry* Store::protect_surely(std::uint64_t hash, SpaceIndex space, std::string_v
 }
 
 void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
-  constexpr std::uint32_t kLeftBehind = State::kWanted | State::kBorrowed;
+  constexpr std::uint32_t kLeftBehind = State::kWanted | State::kUpgrading | State::kBorrowed;
   const std::uint32_t state = old.state.load(std::memory_order_relaxed);
   fresh.ticket.store(old.ticket.load(std::memory_order_relaxed), std::memory_order_relaxed);
   fresh.state.store(state & ~kLeftBehind, std::memory_order_relaxed);
