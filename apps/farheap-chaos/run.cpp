@@ -6,6 +6,7 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "faults/inspection.hpp"
 #include "faults/scenarios.hpp"
 
 namespace farheap::chaos {
@@ -13,9 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clients = std::vector<std::unique_ptr<Supervisor>>;
-
-/// How long the system may take to work again once every fault has ended.
-constexpr auto kRecoveryLimit = 90s;
 
 Clients start_clients(const RunOptions& options, const std::vector<std::string>& environment,
                       Report& report) {
@@ -74,7 +72,7 @@ void run_with_faults(const RunOptions& options, Report& report) {
   const std::filesystem::path& folder = options.client.folder;
   const bool may_fill = options.capacity_bytes != 0;
   const std::uint64_t capacity_bytes =
-      may_fill ? options.capacity_bytes : options.clients * 512 * kMiB;
+      may_fill ? options.capacity_bytes : options.clients * 192 * kMiB;
   if (may_fill) append_episode(folder, {.may_fill = true});
   Network network(folder / "network-rules");
   cluster::LocalCluster pool(
@@ -94,17 +92,21 @@ void run_with_faults(const RunOptions& options, Report& report) {
   for (std::uint64_t episode = 0; recovered && Clock::now() < end; ++episode) {
     Dice dice = dice_for(options, episode);
     linger(dice, 200, 1500);
-    play_scenario(options.scenario, {stage, clients, chronicle, dice});
+    play_scenario(options.scenario, {stage, clients, chronicle, dice, report});
     recovered = recover(stage, clients, report);
     chronicle.close(folder);
   }
   if (!recovered) return;
   if (options.lose_two) {
     Dice dice = dice_for(options, 0);
-    lose_two_servers({stage, clients, chronicle, dice});
+    lose_two_servers({stage, clients, chronicle, dice, report});
     chronicle.close(folder);
   }
   finish(clients);
+  if (options.lose_two) return;
+  inspect_closed_heaps(pool, report);
+  for (const auto& client : clients) empty_and_destroy(pool, client->heap(), report);
+  expect_only_heaps_take_room(pool, report);
 }
 
 void run_workload(const RunOptions& options, Report& report) {

@@ -70,5 +70,19 @@ TEST_F(CheckOutcomes, ErrorsWithNoCauseAreViolations) {
   EXPECT_THAT(violations(), ElementsAre(Violation::kUnexpectedError));
 }
 
+TEST_F(CheckOutcomes, APoolThatWasFilledMustHaveRoomAgainAfterwards) {
+  episodes = {{.end_us = 3 * kSecond, .filled_us = 2 * kSecond}};
+  for (int second = 0; second < 5; ++second) take(1, Call::kPut, Outcome::kPoolFull);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kUnexpectedError, Violation::kUnexpectedError));
+}
+
+TEST_F(CheckOutcomes, NoFaultExcusesAWaitForALocalObject) {
+  episodes = {{.end_us = 100 * kSecond, .excuses_delay = true}};
+  call(Call::kLocal, 20);
+  EXPECT_THAT(violations(), IsEmpty());
+  call(Call::kLocal, 800);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kLocalWait));
+}
+
 }  // namespace
 }  // namespace farheap::chaos

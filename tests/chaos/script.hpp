@@ -42,6 +42,7 @@ class Script {
   Report check() const {
     Report report;
     check_values("heap", events_, report);
+    check_fronts("heap", events_, report);
     check_outcomes("heap", events_, episodes, report);
     return report;
   }

@@ -13,11 +13,14 @@ namespace farheap::chaos {
 /// Whether every value that a call saw was one that it was allowed to see.
 void check_values(std::string_view heap, std::span<const Event> events, Report& report);
 
+/// Whether each chain's first element was where its pops had left it.
+void check_fronts(std::string_view heap, std::span<const Event> events, Report& report);
+
 /// Whether every call ended in time, and every error had its cause.
 void check_outcomes(std::string_view heap, std::span<const Event> events,
                     std::span<const Episode> episodes, Report& report);
 
-/// Both, for every history in the folder. Throws `InvalidArgument` if it has none.
+/// All three, for every history in the folder. Throws `InvalidArgument` if it has none.
 void check_folder(const std::filesystem::path& folder, Report& report);
 
 }  // namespace farheap::chaos

@@ -17,6 +17,7 @@ void check_folder(const std::filesystem::path& folder, Report& report) {
     if (file.path() != History::path_for(folder, heap)) continue;
     const History history(file.path());
     check_values(heap, history.events(), report);
+    check_fronts(heap, history.events(), report);
     check_outcomes(heap, history.events(), episodes, report);
     found = true;
   }

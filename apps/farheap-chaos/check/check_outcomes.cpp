@@ -14,6 +14,8 @@ constexpr WallTime kSecond = 1'000'000;
 constexpr WallTime kFailoverLimit = 5 * kSecond;
 /// Far past the clients' deadline, at which a call has to throw.
 constexpr WallTime kHangLimit = 60 * kSecond;
+/// Far more than a busy machine's scheduling, and less than most faults last.
+constexpr std::uint64_t kLocalWaitLimitMs = 500;
 
 class OutcomeCheck {
  public:
@@ -22,6 +24,7 @@ class OutcomeCheck {
       : heap_(heap), events_(events), report_(report) {
     for (const Episode& episode : episodes) {
       may_fill_ = may_fill_ || episode.may_fill;
+      if (episode.filled_us != 0) fills_.push_back(&episode);
       if (episode.excuses_delay) excuses_.push_back(&episode);
       if (std::ranges::count(episode.lost_heaps, heap) != 0)
         lost_at_ = std::min(lost_at_, episode.begin_us);
@@ -42,6 +45,7 @@ class OutcomeCheck {
         count(event);
         // An owner that is losing its heap is promised nothing but `Fenced` in the end.
         if (position < contested) check_time(position, events_[event.began].time, event.time);
+        if (event.call == Call::kLocal) check_local_wait(position);
         check_error(position, position >= contested || follows_failed_open);
       }
     }
@@ -91,6 +95,19 @@ class OutcomeCheck {
     return std::max(longest, ended - began);
   }
 
+  void check_local_wait(Position position) {
+    const std::uint64_t wait_ms = events_[position].seen;
+    report_.longest_local_wait_ms = std::max(report_.longest_local_wait_ms, wait_ms);
+    if (wait_ms > kLocalWaitLimitMs)
+      flag(Violation::kLocalWait, position, static_cast<WallTime>(wait_ms) * 1000);
+  }
+
+  bool may_be_full(WallTime began, WallTime ended) const {
+    return may_fill_ || std::ranges::any_of(fills_, [&](const Episode* fill) {
+             return fill->filled_us <= ended && began <= fill->end_us;
+           });
+  }
+
   void check_error(Position position, bool contested) {
     const Event& event = events_[position];
     const WallTime time = event.time - events_[event.began].time;
@@ -98,7 +115,7 @@ class OutcomeCheck {
       flag(Violation::kWronglyFenced, position, time);
     if (event.outcome == Outcome::kDataLost && event.time < lost_at_)
       flag(Violation::kDataLost, position, time);
-    if ((event.outcome == Outcome::kPoolFull && !may_fill_) ||
+    if ((event.outcome == Outcome::kPoolFull && !may_be_full(event.time - time, event.time)) ||
         event.outcome == Outcome::kOtherError) {
       flag(Violation::kUnexpectedError, position, time);
     }
@@ -113,6 +130,7 @@ class OutcomeCheck {
   std::span<const Event> events_;
   Report& report_;
   std::vector<const Episode*> excuses_;
+  std::vector<const Episode*> fills_;
   bool may_fill_ = false;
   WallTime lost_at_ = std::numeric_limits<WallTime>::max();
 };

@@ -23,9 +23,10 @@ double to_ms(WallTime time) { return static_cast<double>(time) / 1000; }
 
 std::string_view name_of(Violation violation) {
   static constexpr std::array kNames{
-      "stale_read", "lost_save",          "lost_update",    "torn_value", "dangling_pointer",
-      "reused_id",  "fenced_owner_saved", "wrongly_fenced", "data_lost",  "unexpected_error",
-      "slow_miss",  "unavailable",        "hang",           "crash"};
+      "stale_read",  "lost_save",          "lost_update",    "torn_value", "dangling_pointer",
+      "reused_id",   "fenced_owner_saved", "wrongly_fenced", "data_lost",  "unexpected_error",
+      "slow_miss",   "unavailable",        "hang",           "crash",      "local_wait",
+      "wrong_front", "early_pool_full",    "copies_differ",  "leak",       "stolen_heap"};
   return kNames.at(static_cast<std::size_t>(violation));
 }
 
@@ -47,6 +48,7 @@ std::string Report::json() const {
                                       {"longest_miss_ms", to_ms(longest_miss_us)},
                                       {"longest_flush_ms", to_ms(longest_flush_us)},
                                       {"longest_open_ms", to_ms(longest_open_us)},
+                                      {"longest_local_wait_ms", longest_local_wait_ms},
                                       {"opens", opens},
                                       {"flushes", flushes},
                                       {"evictions", evictions},

@@ -26,6 +26,12 @@ enum class Violation : std::uint8_t {
   kUnavailable,  // A call timed out though at most one thing had failed.
   kHang,
   kCrash,
+  kLocalWait,      // P5: a local object's access waited.
+  kWrongFront,     // A saved pop was undone, or an element went with no pop.
+  kEarlyPoolFull,  // P4
+  kCopiesDiffer,   // P1
+  kLeak,
+  kStolenHeap,  // An open succeeded beside an owner that answers.
 };
 
 std::string_view name_of(Violation violation);
@@ -54,6 +60,8 @@ struct Report {
   WallTime longest_miss_us = 0;
   WallTime longest_flush_us = 0;
   WallTime longest_open_us = 0;
+  /// Whatever the faults.
+  std::uint64_t longest_local_wait_ms = 0;
 };
 
 }  // namespace farheap::chaos

@@ -18,6 +18,11 @@ void Chronicle::note(std::string fault) {
   episode_.faults.push_back(std::move(fault));
 }
 
+void Chronicle::begin_filling() {
+  episode_.filled_us = wall_time();
+  fmt::print(stderr, "{:.3f} (fill the pool)\n", static_cast<double>(episode_.filled_us) / 1e6);
+}
+
 void Chronicle::close(const std::filesystem::path& folder) {
   episode_.end_us = wall_time();
   append_episode(folder, std::exchange(episode_, {}));

@@ -4,6 +4,9 @@
 #include <algorithm>
 #include <array>
 
+#include "faults/ballast.hpp"
+#include "faults/inspection.hpp"
+
 namespace farheap::chaos {
 namespace {
 
@@ -186,6 +189,42 @@ void drain(const Scene& scene) {
   hold(scene);
 }
 
+// Nothing can be saved, so local memory fills with dirty objects while misses still succeed.
+void nothing_saves(const Scene& scene) {
+  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice))
+    pause(scene, node);
+  pause(scene, scene.any(NodeKind::kServer));
+  linger(scene.dice, 3000, 13'000);
+}
+
+// Another heap takes all the room while something fails, and then gives it back.
+void fill_pool(const Scene& scene) {
+  scene.chronicle.begin_filling();
+  Ballast ballast(scene.stage.pool(), scene.report);
+  ballast.fill(scene.clients.size(), scene.dice);
+  linger(scene.dice, 0, 2000);
+  single(scene);
+  scene.stage.heal();
+  ballast.check_and_destroy();
+}
+
+// Nothing but a takeover may part a running owner from its heap, whatever else has failed.
+void rival(const Scene& scene) {
+  scene.dice.one_in(2) ? fault_server(scene) : fault_control_plane(scene);
+  linger(scene.dice, 0, 4000);
+  expect_in_use(scene.stage.pool(), scene.any_client().heap(), scene.report);
+}
+
+// Looks for harm from earlier episodes that no read has met yet.
+void inspect(const Scene& scene) {
+  for (const auto& client : scene.clients) {
+    scene.chronicle.note("kill " + client->name());
+    client->kill();
+  }
+  for (const auto& client : scene.clients) client->finish(kRecoveryLimit);
+  inspect_closed_heaps(scene.stage.pool(), scene.report);
+}
+
 struct Scenario {
   std::string_view name;
   void (*play)(const Scene&);
@@ -204,6 +243,10 @@ constexpr std::array kScenarios{
     Scenario{"etcd-forgets", etcd_forgets, 1},
     Scenario{"etcd-goes-back", etcd_goes_back, 1},
     Scenario{"drain", drain, 1},
+    Scenario{"nothing-saves", nothing_saves, 1},
+    Scenario{"fill-pool", fill_pool, 2},
+    Scenario{"rival", rival, 1},
+    Scenario{"inspect", inspect, 2},
 };
 
 }  // namespace

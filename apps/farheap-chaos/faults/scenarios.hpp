@@ -17,10 +17,14 @@ struct Scene {
   std::vector<std::unique_ptr<Supervisor>>& clients;
   Chronicle& chronicle;
   Dice& dice;
+  Report& report;
 
   Supervisor& any_client() const { return *clients[dice.below(clients.size())]; }
   Node any(cluster::NodeKind kind) const { return stage.shuffled(kind, dice).front(); }
 };
+
+/// How long the system may take to work again once every fault has ended.
+inline constexpr std::chrono::seconds kRecoveryLimit{90};
 
 void linger(Dice& dice, std::uint32_t least_ms, std::uint32_t most_ms);
 

@@ -42,6 +42,7 @@ enum class Container : std::uint8_t {
   kOrders,
   kSizes,
   kSwings,
+  kLocals,
 };
 
 struct Key {
@@ -70,6 +71,9 @@ enum class Call : std::uint8_t {
   kScanned,    // A read, at some time during the scan.
   kRearrange,  // A write that is saved when it returns, and may take effect though it throws.
   kSort,       // The same, but if it throws or never ends, the key may also be left absent.
+  kLocal,      // Uses a local object. Sees how many milliseconds it waited while that stayed local.
+  kPop,        // Removes a chain's first element, and sees its token.
+  kFront,      // Sees the token of the element that came before a chain's first.
 };
 
 enum class Outcome : std::uint8_t {

@@ -23,6 +23,8 @@ struct Episode {
   std::vector<std::string> lost_heaps;
   /// The pool may be too small for the clients, for the whole run.
   bool may_fill = false;
+  /// If not zero, the pool was filled on purpose from then until the episode's end.
+  WallTime filled_us = 0;
 };
 
 void append_episode(const std::filesystem::path& folder, const Episode& episode);

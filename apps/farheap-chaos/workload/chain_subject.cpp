@@ -1,6 +1,7 @@
 // Queues and lists, each holding a chain in which every element names the one before it. A write
 // pops the front of a full chain and pushes a new back, and the value is that back. So a sequence
 // that has lost, repeated or reordered an element is torn, and one that has gone back is stale.
+// Pops are recorded too, for `check_fronts`.
 #include <algorithm>
 #include <mutex>
 #include <ranges>
@@ -48,15 +49,30 @@ class ChainSubject final : public Subject {
   }
 
   // The push comes last, so that a call that throws has not changed the back.
-  Token extend(Sequence& chain, Key key, Token token) const {
+  Token extend(Sequence& chain, Key key, Token token) {
     const Token back = chain.empty() ? kAbsent : std::as_const(chain).back().cell.token(key);
-    while (chain.size() >= length_) chain.pop_front();
+    while (chain.size() >= length_ && pop(chain, key)) {
+    }
     chain.push_back(Link{Cell::make(key, token), back});
     return back;
   }
 
+  bool pop(Sequence& chain, Key key) {
+    note_front(chain, key);
+    return recorder().call(Call::kPop, key, [&](Token) {
+      const std::optional<Link> link = chain.pop_front();
+      return Seen(link ? link->cell.token(key) : kTorn);
+    }) == Outcome::kOk;
+  }
+
+  void note_front(const Sequence& chain, Key key) {
+    recorder().call(Call::kFront, key,
+                    [&](Token) { return chain.empty() ? Seen() : Seen(chain.front().previous); });
+  }
+
   Seen look_up(Key key) override {
     const Sequence& chain = chains_[key.index];
+    note_front(chain, key);
     std::vector<Token> tokens;
     for (const Link& link : chain) {
       if (!tokens.empty() && link.previous != tokens.back()) return kTorn;

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/clock.hpp"
-#include "base/units.hpp"
 #include "farheap/task.hpp"
 #include "workload/subject.hpp"
 
@@ -16,7 +15,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kBudgetBytes = 8 * kMiB;
 /// Past the five seconds of a failover, but short enough for overlapping faults to reach it.
 constexpr auto kDeadline = 10s;
 /// For each container, so that on a slow machine an owner still gets to write before it is killed.
@@ -46,7 +44,8 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kPiles, open_piles, 4},
                                    SubjectKind{Container::kOrders, open_orders, 2, true},
                                    SubjectKind{Container::kSizes, open_sizes, 4, true},
-                                   SubjectKind{Container::kSwings, open_swings, 2, true}};
+                                   SubjectKind{Container::kSwings, open_swings, 2, true},
+                                   SubjectKind{Container::kLocals, open_locals, 2}};
 
 class Client {
  public:
@@ -75,7 +74,7 @@ class Client {
     return Heap::open(options_.heap, {.create = options_.create,
                                       .take_over = options_.take_over,
                                       .timeout = kDeadline,
-                                      .runtime = Runtime({.budget_bytes = kBudgetBytes})});
+                                      .runtime = Runtime({.budget_bytes = kClientBudgetBytes})});
   }
 
   // Containers that order their writes hold back everything else while a copy lags, which hides
@@ -107,10 +106,15 @@ class Client {
 
   void work(Heap& heap) {
     std::vector<std::jthread> threads;
-    threads.reserve(kThreads);
+    threads.reserve(kThreads + subjects_.size());
     for (unsigned i = 0; i < kThreads; ++i) {
       threads.emplace_back(
           [this, i, seed = dice_.below(UINT32_MAX)] { run_thread(seed, i % 2 == 0); });
+    }
+    for (const auto& subject : subjects_) {
+      threads.emplace_back([this, &subject] {
+        subject->watch(Dice(options_.seed, options_.owner), [this] { return running(); });
+      });
     }
     // Some owners leave all saving to eviction.
     const std::uint32_t longest_gap_ms = std::array{0U, 100U, 1000U, 4000U}.at(dice_.below(4));

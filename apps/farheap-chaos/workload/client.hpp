@@ -7,9 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "base/units.hpp"
 #include "history/event.hpp"
 
 namespace farheap::chaos {
+
+inline constexpr std::size_t kClientBudgetBytes = 8 * kMiB;
 
 struct ClientOptions {
   std::filesystem::path folder;

@@ -23,6 +23,8 @@ class Subject {
   void step(Dice& dice) { step(key_at(dice.key(keys_)), dice); }
   /// Reads every key that it has time for, while nothing else runs.
   virtual void audit(Instant until);
+  /// Runs beside the steps on a thread of its own, which no other subject's miss can hold up.
+  virtual void watch(Dice /*dice*/, FunctionRef<bool()> /*running*/) {}
 
  protected:
   virtual void step(Key key, Dice& dice) = 0;
@@ -73,5 +75,6 @@ std::unique_ptr<Subject> open_piles(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_orders(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_sizes(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_swings(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_locals(Heap& heap, Recorder& recorder);
 
 }  // namespace farheap::chaos

@@ -1,0 +1,128 @@
+#include "faults/inspection.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/units.hpp"
+#include "cluster/child_process.hpp"
+#include "cluster/scratch.hpp"
+#include "farheap/errors.hpp"
+#include "faults/scenarios.hpp"
+#include "workload/value.hpp"
+
+namespace farheap::chaos {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr std::uint64_t kSettingsBytes = 1 * kKiB;
+/// Both copies of the mark that a crash can leave on an object. No call removes it.
+constexpr std::uint64_t kMarkBytes = 144;
+
+json ask(cluster::LocalCluster& pool, const std::string& call,
+         const json& arguments = json::object()) {
+  return json::parse(pool.call(call, arguments.dump()));
+}
+
+/// `complaint` is empty once all is well. Reports its last one otherwise.
+void expect_soon(Violation violation, Report& report, FunctionRef<std::string()> complaint) {
+  const Instant deadline = Clock::now() + 30s;
+  for (std::string text; !(text = complaint()).empty(); std::this_thread::sleep_for(100ms)) {
+    if (Clock::now() > deadline) return report.add(violation, text);
+  }
+}
+
+void expect_equal_copies(cluster::LocalCluster& pool, const std::string& heap, Report& report) {
+  constexpr int kCopiesDiffer = 2;
+  // A shard that is being moved cannot be compared yet.
+  expect_soon(Violation::kHang, report, [&]() -> std::string {
+    const cluster::ScratchFolder folder;
+    const std::filesystem::path output = folder.path() / "output";
+    const int status =
+        cluster::ChildProcess({{cluster::sibling_program("farheap"), "verify", heap, "--json",
+                                "--pool=" + pool.pool(), "--secret-file=" + pool.secret_file()},
+                               {},
+                               output})
+            .wait();
+    std::string answer;
+    std::getline(std::ifstream(output), answer);
+    const std::string text = fmt::format("verify {}: {:.600}", heap, answer);
+    if (status == kCopiesDiffer) report.add(Violation::kCopiesDiffer, text);
+    return status == 0 || status == kCopiesDiffer ? "" : text;
+  });
+}
+
+}  // namespace
+
+Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions options) {
+  options.pool = pool.pool();
+  options.key_file = pool.key_file();
+  options.runtime = Runtime({.budget_bytes = 32 * kMiB});
+  return Heap::open(name, options);
+}
+
+void repeat_while_unavailable(FunctionRef<void()> call) {
+  for (const Instant deadline = Clock::now() + kRecoveryLimit;;) {
+    try {
+      return call();
+    } catch (const Unavailable&) {
+      if (Clock::now() > deadline) throw;
+    }
+  }
+}
+
+void expect_in_use(cluster::LocalCluster& pool, const std::string& heap, Report& report) try {
+  open_here(pool, heap, {.create = false, .timeout = 6s});
+  report.add(Violation::kStolenHeap, heap + " was opened while its owner was running");
+} catch (const Error& error) {
+  const bool expected = dynamic_cast<const HeapInUse*>(&error) != nullptr ||
+                        dynamic_cast<const Unavailable*>(&error) != nullptr;
+  if (!expected) report.add(Violation::kUnexpectedError, heap + "'s rival: " + error.what());
+}
+
+void expect_only_heaps_take_room(cluster::LocalCluster& pool, Report& report) {
+  expect_soon(Violation::kLeak, report, [&]() -> std::string {
+    std::uint64_t in_heaps = 0;
+    for (const json& heap : ask(pool, "heap.list"))
+      in_heaps += heap.at("used_bytes").get<std::uint64_t>();
+    const json status = ask(pool, "status");
+    const std::uint64_t stored = status.at("used_bytes");
+    const std::uint64_t prepaid = status.at("credit_bytes");
+    if (stored == in_heaps && prepaid == 0) return "";
+    return fmt::format("closed heaps take {} B, but the pool stores {} B and has {} B prepaid",
+                       in_heaps, stored, prepaid);
+  });
+}
+
+void inspect_closed_heaps(cluster::LocalCluster& pool, Report& report) {
+  for (const json& heap : ask(pool, "heap.list"))
+    expect_equal_copies(pool, heap.at("name").get<std::string>(), report);
+  expect_only_heaps_take_room(pool, report);
+}
+
+void empty_and_destroy(cluster::LocalCluster& pool, const std::string& heap, Report& report) {
+  Heap opened = open_here(pool, heap, {.create = false});
+  for (const std::string& root : opened.root_names()) opened.remove_root(root);
+  std::uint64_t allowed = kSettingsBytes;
+  opened.for_each_object([&](ObjectId id, std::string_view bytes) {
+    if (!is_value_in(Container::kPointers, bytes)) allowed += kMarkBytes;
+    Ptr<char>(id).free();
+  });
+  // Freeing a shared object by its ID leaves its count.
+  const ObjectSpace objects = opened.objects();
+  for (ObjectScan scan = objects.scan(/*keys_only=*/true); scan.next();) {
+    if (scan.key().size() > sizeof(ObjectId::number)) objects.erase(scan.key());
+  }
+  opened.flush();
+  expect_soon(Violation::kLeak, report, [&] {
+    const std::uint64_t left = ask(pool, "heap.show", {{"heap", heap}}).at("used_bytes");
+    return left <= allowed ? "" : fmt::format("{} is empty, but takes {} B", heap, left);
+  });
+  opened.destroy();
+}
+
+}  // namespace farheap::chaos
