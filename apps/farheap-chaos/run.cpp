@@ -61,6 +61,22 @@ void finish(const Clients& clients) {
   for (const auto& client : clients) client->finish(kRecoveryLimit);
 }
 
+// What this process asks of the pool can fail too, and the histories must still be judged.
+void report_errors(Report& report, FunctionRef<void()> body) {
+  try {
+    body();
+  } catch (const Error& error) {
+    report.add(Violation::kUnexpectedError, error.what());
+  }
+}
+
+void check_space_returns(cluster::LocalCluster& pool, const Clients& clients, Report& report) {
+  inspect_closed_heaps(pool, report);
+  if (report.violations() != 0) return;  // The rest would only wait to repeat them.
+  for (const auto& client : clients) empty_and_destroy(pool, client->heap(), report);
+  expect_only_heaps_take_room(pool, report);
+}
+
 // Each episode has dice of its own, so that what one draws does not depend on how another went.
 Dice dice_for(const RunOptions& options, std::uint64_t episode) {
   return {options.client.seed, ~episode};
@@ -92,7 +108,9 @@ void run_with_faults(const RunOptions& options, Report& report) {
   for (std::uint64_t episode = 0; recovered && Clock::now() < end; ++episode) {
     Dice dice = dice_for(options, episode);
     linger(dice, 200, 1500);
-    play_scenario(options.scenario, {stage, clients, chronicle, dice, report});
+    report_errors(report, [&] {
+      play_scenario(options.scenario, {stage, clients, chronicle, dice, report});
+    });
     recovered = recover(stage, clients, report);
     chronicle.close(folder);
   }
@@ -103,10 +121,7 @@ void run_with_faults(const RunOptions& options, Report& report) {
     chronicle.close(folder);
   }
   finish(clients);
-  if (options.lose_two) return;
-  inspect_closed_heaps(pool, report);
-  for (const auto& client : clients) empty_and_destroy(pool, client->heap(), report);
-  expect_only_heaps_take_room(pool, report);
+  if (!options.lose_two) report_errors(report, [&] { check_space_returns(pool, clients, report); });
 }
 
 void run_workload(const RunOptions& options, Report& report) {

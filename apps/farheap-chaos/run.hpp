@@ -23,7 +23,7 @@ struct RunOptions {
   bool lose_two = false;
 };
 
-/// Starts a pool and clients, and plays episodes of faults on them. Reports only crashes and hangs:
+/// Starts a pool and clients, and plays episodes of faults on them. Reports what it sees itself:
 /// the rest is in the histories.
 void run_with_faults(const RunOptions& options, Report& report);
 
