@@ -41,9 +41,7 @@ class Script {
 
   Report check() const {
     Report report;
-    check_values("heap", events_, report);
-    check_fronts("heap", events_, report);
-    check_outcomes("heap", events_, episodes, report);
+    check_history("heap", events_, episodes, report);
     return report;
   }
   std::vector<Violation> violations() const {

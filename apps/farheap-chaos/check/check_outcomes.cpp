@@ -55,6 +55,7 @@ class OutcomeCheck {
 
  private:
   void count(const Event& event) {
+    if (lies_within_call(event.call)) return;
     ++report_.operations;
     if (in_container(event.call)) {
       ++report_.container_operations[event.key.container];

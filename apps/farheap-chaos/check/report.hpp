@@ -32,6 +32,8 @@ enum class Violation : std::uint8_t {
   kCopiesDiffer,   // P1
   kLeak,
   kStolenHeap,  // An open succeeded beside an owner that answers.
+  kSharedWriteGuard,
+  kExpiredValue,
 };
 
 std::string_view name_of(Violation violation);

@@ -28,6 +28,9 @@ using Owner = std::uint16_t;
 /// Microseconds of the wall clock, which machines share well enough to judge a bound of seconds.
 using WallTime = std::int64_t;
 
+/// Of the entries in `Container::kExpiries`.
+inline constexpr WallTime kEntryLifetimeUs = 700'000;
+
 enum class Container : std::uint8_t {
   kMap,
   kPointers,
@@ -43,6 +46,8 @@ enum class Container : std::uint8_t {
   kSizes,
   kSwings,
   kLocals,
+  kGuards,
+  kExpiries,
 };
 
 struct Key {
@@ -74,6 +79,9 @@ enum class Call : std::uint8_t {
   kLocal,      // Uses a local object. Sees how many milliseconds it waited while that stayed local.
   kPop,        // Removes a chain's first element, and sees its token.
   kFront,      // Sees the token of the element that came before a chain's first.
+  kShare,      // Lies wholly within the life of a read guard, and sees its value.
+  kExclude,    // Lies wholly within the life of a write guard, or another exclusive section.
+  kClaim,      // From inside an update's change until the update returns. Sees the old value.
 };
 
 enum class Outcome : std::uint8_t {
@@ -105,6 +113,10 @@ constexpr bool reorders(Call call) { return call == Call::kRearrange || call == 
 
 constexpr bool writes(Call call) {
   return call == Call::kPut || call == Call::kUpdate || call == Call::kErase || reorders(call);
+}
+
+constexpr bool lies_within_call(Call call) {
+  return call == Call::kShare || call == Call::kExclude || call == Call::kClaim;
 }
 
 constexpr bool in_container(Call call) {

@@ -45,7 +45,9 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kOrders, open_orders, 2, true},
                                    SubjectKind{Container::kSizes, open_sizes, 4, true},
                                    SubjectKind{Container::kSwings, open_swings, 2, true},
-                                   SubjectKind{Container::kLocals, open_locals, 2}};
+                                   SubjectKind{Container::kLocals, open_locals, 2},
+                                   SubjectKind{Container::kGuards, open_guards, 1},
+                                   SubjectKind{Container::kExpiries, open_expiries, 2}};
 
 class Client {
  public:

@@ -93,7 +93,7 @@ class LocalSubject final : public Subject {
   Seen rewrite(Key key, Token token) {
     WriteGuard<std::string> cell = cells_.find_for_write(key.index);
     if (!cell) return std::nullopt;
-    const Token seen = token_of(key, cell.view(), kCellBytes);
+    const Token seen = token_of(key, {(*cell).data(), (*cell).size()}, kCellBytes);
     std::ranges::copy(make_value(key, token, kCellBytes), (*cell).begin());
     return seen;
   }

@@ -53,6 +53,17 @@ Outcome Recorder::act(Call call, Key key, FunctionRef<void(Token)> body) {
   });
 }
 
+void Recorder::within(Call call, Key key, FunctionRef<Token()> body) {
+  Event event = begin(call, key);
+  try {
+    event.seen = body();
+  } catch (...) {
+    end(event, Outcome::kDeclined);
+    throw;
+  }
+  end(event, Outcome::kOk);
+}
+
 void Recorder::scanned(Token scan, Key key, Token seen) {
   history_.append({scan, seen, wall_time(), key, owner_, Call::kScanned, Outcome::kOk});
 }

@@ -20,6 +20,8 @@ class Recorder {
   Outcome call(Call call, Key key, FunctionRef<Seen(Token)> body);
   /// The same, for a call that sees nothing.
   Outcome act(Call call, Key key, FunctionRef<void(Token)> body);
+  /// Records `body` as a span within a call, which gets its exceptions.
+  void within(Call call, Key key, FunctionRef<Token()> body);
   /// For the parts of a batch call, which overlap.
   Event begin(Call call, Key key);
   void end(Event event, Outcome outcome);
