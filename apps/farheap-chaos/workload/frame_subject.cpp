@@ -18,6 +18,29 @@ constexpr std::uint32_t kFrames = 4;
 
 Schema schema() { return {{"token", ColumnType::kInt64}, {"step", ColumnType::kInt64}}; }
 
+std::vector<NamedAggregate> totals_of_rows() {
+  return {{"token", col("token").max()}, {"step", col("step").sum()}};
+}
+
+Token last_token(const FrameView& rows) {
+  const Batch totals = rows.aggregate(totals_of_rows());
+  if (totals["token"].is_null(0)) return kAbsent;
+  return totals["token"].ints == totals["step"].ints ? static_cast<Token>(totals["token"].ints[0])
+                                                     : kTorn;
+}
+
+// A temporary frame with the same totals, from one pass over `rows`.
+DataFrame rearranged(const FrameView& rows, Dice& dice) {
+  const std::int64_t parts = dice.between(1, 3000);
+  DataFrame groups =
+      rows.with_column("part", col("token") % parts).group_by({"part"}, totals_of_rows());
+  const std::uint32_t roll = dice.below(4);
+  if (roll == 0) return groups.sort({"step"});
+  if (roll == 1) return groups.top_k(groups.size(), {descending("token")});
+  if (roll == 2) return groups.join(groups.select({"part"}).distinct(), {"part"});
+  return groups;
+}
+
 class FrameSubject final : public Subject {
  public:
   FrameSubject(Heap& heap, Recorder& recorder) : Subject(recorder, Container::kFrames, kFrames) {
@@ -31,6 +54,10 @@ class FrameSubject final : public Subject {
     const std::uint32_t roll = dice.below(100);
     if (roll < 5) {
       read(key);
+    } else if (roll < 6) {
+      recorder().act(Call::kScan, key, [&](Token token) {
+        recorder().scanned(token, key, last_token(rearranged(placed(key), dice)));
+      });
     } else if (roll < 25) {
       const std::scoped_lock lock(appending_.at(key.index));
       recorder().call(Call::kUpdate, key, [&](Token token) {
@@ -52,15 +79,11 @@ class FrameSubject final : public Subject {
     return static_cast<Token>(previous);
   }
 
-  Seen look_up(Key key) override {
-    const Placement placement = key.index % 2 == 0 ? Placement::kServers : Placement::kAuto;
-    const Batch totals = frames_[key.index]
-                             .with_options({placement})
-                             .aggregate(std::vector<NamedAggregate>{{"last", col("token").max()},
-                                                                    {"steps", col("step").sum()}});
-    if (totals["last"].is_null(0)) return kAbsent;
-    return totals["last"].ints == totals["steps"].ints ? static_cast<Token>(totals["last"].ints[0])
-                                                       : kTorn;
+  Seen look_up(Key key) override { return last_token(placed(key)); }
+
+  FrameView placed(Key key) const {
+    return frames_[key.index].with_options(
+        {key.index % 2 == 0 ? Placement::kServers : Placement::kAuto});
   }
 
   std::vector<DataFrame> frames_;

@@ -58,16 +58,31 @@ class GuardSubject final : public Subject {
   }
 
   void write(Key key, Dice& dice) {
-    const std::uint32_t roll = dice.below(4);
+    const std::uint32_t roll = dice.below(7);
     if (roll == 0) {
       recorder().act(Call::kPut, key,
                      [&](Token token) { map_.put(key.index, value_of(key, token)); });
     } else if (roll == 1) {
       update(key);
+    } else if (roll == 2) {
+      recorder().call(Call::kPut, key, [&](Token token) { return store(key, token); });
+    } else if (roll == 3) {
+      recorder().call(Call::kUpdate, key, [&](Token token) {
+        return map_.insert(key.index, value_of(key, token)) ? Seen(kAbsent) : std::nullopt;
+      });
+    } else if (roll == 4) {
+      recorder().act(Call::kErase, key, [&](Token) { map_.erase(key.index); });
     } else {
       recorder().act(Call::kPut, key,
-                     [&](Token token) { write_under_guard(key, token, roll == 2); });
+                     [&](Token token) { write_under_guard(key, token, roll == 5); });
     }
+  }
+
+  Seen store(Key key, Token token) try {
+    map_.ref(key.index).store(value_of(key, token));
+    return kAbsent;
+  } catch (const NotFound&) {
+    return std::nullopt;
   }
 
   void write_under_guard(Key key, Token token, bool assigns) {
