@@ -70,6 +70,18 @@ been tried against a planted bug. `etcd-goes-back` was run for 150 s on the pool
 did not find that version's known wrong answer, which needs a narrower coincidence. The simulator's
 rollback tests are the evidence that it is closed.
 
+**A register cannot see a broken lock.** 4b2b278 let readers past a write guard that was waiting for the
+pool. They got the old value while the write was still open, which a register allows, so no run
+noticed. Guards now record spans that lie inside their own lives, and spans that overlap prove that the
+guards did. An update's guard outlives the caller's code, so there the proof is a reader that came after the change
+and saw the value that it replaced. A thread that only reads is needed too, because the others are soon
+all waiting for the same pool.
+
+| Run | 30fb6c1, with the bug | 0659b30, without |
+|---|---|---|
+| `--seed 14001 --seconds 60 --rate 3000` | 396 violations | 0 |
+| `--seed 14002 --seconds 40 --rate 3000 --only guards --scenario fill-pool` | 10,034 | 0 |
+
 One test was wrong in a way that made it pass. The corruption test skipped large mappings, so it
 damaged receive buffers and never the store. Its twin, which corrupts both copies and expects
 `DataLost`, failed and exposed that. A test that expects nothing to happen needs such a twin.
@@ -114,7 +126,6 @@ of runs had not hit (commits 8af56b0 and eceb3ee). Most need a crash inside one 
 has a crash every few seconds, not thousands a second. It also misses these outright:
 
 - A save that no call reveals. Background eviction counts only where a later `is_local()` asks.
-- A pop that a crash undoes although it was flushed: a chain is judged by its back and its links.
 - Time bounds during overlapping faults, which are not promised.
 - Corruption. The fault tests force it, but chaos does not.
-- A `PoolFull` that comes too soon in a pool that is meant to be full, and any leak.
+- A `PoolFull` that comes too soon in a pool that stays full for the whole run.
