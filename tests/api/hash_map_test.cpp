@@ -241,6 +241,46 @@ TEST_F(HashMapTest, IteratingAResidentMapFetchesFewValuesAndSeesThoseEvictedMean
   EXPECT_EQ(count_right(kKeys / 2), kKeys);
 }
 
+TEST_F(HashMapTest, NewKeysOfANewMapNeedFewRoundTripsThoughItOutgrowsTheBudget) {
+  constexpr std::uint64_t kKeys = 30'000;
+  constexpr std::size_t kValueBytes = 1000;
+  auto map = heap().root<Blobs>("map");
+  for (std::uint64_t key = 0; key < kKeys; ++key) {
+    ASSERT_TRUE(map.insert(key, pattern(key, kValueBytes)));
+    if (key == 1000) {
+      EXPECT_LT(heap().stats().total.misses, 10U);
+    }
+  }
+  EXPECT_LT(heap().stats().total.misses, kKeys / 20);
+  for (std::uint64_t key = 0; key < kKeys; ++key)
+    ASSERT_EQ(map.get(key), pattern(key, kValueBytes));
+}
+
+TEST_F(HashMapTest, AReopenedMapHasItsKeysWhereANewOneHadItsPlaceInTheRuntime) {
+  const HeapOptions options{.runtime = Runtime({.budget_bytes = kSmallBudgetBytes})};
+  for (std::uint64_t round = 0; round < 6; ++round) {
+    Heap reopened = Heap::open("reopened", options);
+    for (std::uint64_t name = 0; name <= round; ++name) {
+      auto map = reopened.root<Blobs>(std::to_string(name));
+      EXPECT_EQ(map.insert(1, "value"), name == round);
+    }
+  }
+}
+
+TEST_F(HashMapTest, EachKeyIsInsertedOnceThoughOtherThreadsEvictIt) {
+  constexpr std::uint64_t kKeys = 2000;
+  auto map = heap().temporary<Blobs>();
+  std::atomic<std::uint64_t> inserted{0};
+  on_threads(4, [&](unsigned /*thread*/) {
+    for (std::uint64_t key = 0; key < kKeys; ++key) {
+      if (!map.insert(key, "value")) continue;
+      ++inserted;
+      if (key > 100) map.ref(key).evict();
+    }
+  });
+  EXPECT_EQ(inserted, kKeys);
+}
+
 TEST_F(HashMapTest, CountersFromManyThreadsLoseNoUpdateAndAreNeverTorn) {
   using Counter = std::array<std::uint64_t, 256>;
   constexpr unsigned kThreads = 6;

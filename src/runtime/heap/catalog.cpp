@@ -129,7 +129,9 @@ Space& Catalog::root_space(std::string_view name, std::string_view tag) {
   if (const auto root = find_root(name, tag, false)) return heap_.space(root->id, name);
   const std::uint64_t id = new_id();
   roots_.put_first(name, encode_root(id, false, tag));
-  return heap_.space(id, name);
+  Space& space = heap_.space(id, name);
+  space.note_empty();
+  return space;
 }
 
 ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
@@ -188,6 +190,7 @@ ObjectSpace Catalog::make_temporary() {
     garbage_.put_first(bytes_of(id), "");
     space = &heap_.space(id, "(temporary)", true);
   }
+  space->note_empty();
   return ObjectSpace({space, [heap = heap_.shared_from_this()](Space* released) {
                         heap->catalog().recycle(*released);
                       }});

@@ -119,6 +119,11 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
     const std::uint32_t number = engine_.fetches().number_of(*fetch);
     if (partition.insert(Index::content_of_fetch(number, object.hash))) break;
   }
+  if (store_.evicted.rules_out(store_.record_of(space.index()), object.hash) &&
+      !heap_.outbox().has_failed()) {
+    answered(std::array{client::Answer{fetch, false, {}}}, now);
+    return Start::kStarted;
+  }
   pins.lookahead().add(engine_.fetches().id(), {object.hash, &fetch->end, generation});
   space.counters(pins).misses.fetch_add(1, std::memory_order_relaxed);
   fetch->references.store(2, std::memory_order_relaxed);  // The index's, and the reader's.

@@ -157,6 +157,11 @@ void Space::detach() {
   last.swap(attachment_);
 }
 
+void Space::close() {
+  closed_ = true;
+  store_.evicted.stop(store_.record_of(index_));
+}
+
 ContainerStats Space::stats() const {
   ContainerStats stats{.name = name_, .write_backs = source_.copies};
   std::int64_t dirty_bytes = -source_.cleaned_bytes;

@@ -90,6 +90,8 @@ class Space final : public EntryOwner {
   }
   std::uint64_t count();
   void clear();
+  /// The container has no object, here or in the pool, and no caller.
+  void note_empty() { store_.evicted.start(store_.record_of(index_)); }
 
   /// Copies a pinned entry to the outbox.
   void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty);
@@ -110,7 +112,7 @@ class Space final : public EntryOwner {
   std::shared_ptr<SpaceAttachment> attachment();
   void detach();
   /// Makes every later call throw.
-  void close() { closed_ = true; }
+  void close();
   void check_open() const {
     if (closed_.load(std::memory_order_relaxed)) [[unlikely]]
       throw_closed();

@@ -29,6 +29,7 @@ SpaceIndex Store::add_space(EntryOwner& owner, const void* group, std::uint64_t 
   }
   const SpaceIndex space = free_spaces_.back();
   free_spaces_.pop_back();
+  evicted.stop(record_of(space));
   spaces()[space].seed = seed;
   spaces()[space].owner = &owner;
   spaces()[space].group = group;
@@ -64,6 +65,7 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
 
 void Store::drop(Entry& entry, std::uint64_t hash) {
   if (entry.has(State::kDirty)) dirty.clear(entry);
+  if (!entry.has(State::kAbsent)) evicted.note_leaving(record_of(entry.space()), hash);
   index.erase(hash, entry);
   discard(entry);
 }

@@ -12,6 +12,7 @@
 #include "protocol/object.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/dirty_map.hpp"
+#include "runtime/memory/evicted_keys.hpp"
 #include "runtime/memory/ghosts.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/memory/log.hpp"
@@ -51,6 +52,7 @@ class Store {
   std::uint64_t hash_of(const Entry& entry) const {
     return protocol::key_hash(spaces()[entry.space()].seed.load(), entry.key());
   }
+  EvictedKeys::Record& record_of(SpaceIndex space) const { return spaces()[space].evictions; }
 
   /// Like `Index::protect`, but a null result is certain.
   Entry* protect_surely(std::uint64_t hash, SpaceIndex space, std::string_view key,
@@ -68,12 +70,14 @@ class Store {
   Index index;
   Ghosts ghosts;
   DirtyMap dirty;
+  EvictedKeys evicted{arena};
 
  private:
   struct SpaceRow {
     std::atomic<std::uint64_t> seed;
     std::atomic<EntryOwner*> owner;
     std::atomic<const void*> group;
+    EvictedKeys::Record evictions;
   };
 
   SpaceRow* spaces() const { return reinterpret_cast<SpaceRow*>(space_rows_.data()); }
