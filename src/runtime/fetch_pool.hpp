@@ -23,6 +23,8 @@ class Space;
 
 struct alignas(kCacheLineBytes) Fetch : client::Read {
   Space* space = nullptr;
+  /// A larger value is not worth a stream.
+  std::size_t most_bytes = 0;
   FetchEnd end;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "farheap/task.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -16,6 +17,67 @@ struct Link {
   std::uint64_t number = 0;
   std::array<char, 1000> padding{};
 };
+
+class PtrStreamTest : public SmallHeapTest {
+ protected:
+  static constexpr std::size_t kObjects = 6000;
+
+  std::vector<Ptr<std::uint64_t>> make_numbers() {
+    std::vector<Ptr<std::uint64_t>> numbers;
+    numbers.reserve(kObjects);
+    for (std::uint64_t i = 0; i < kObjects; ++i) numbers.push_back(heap().make<std::uint64_t>(i));
+    return numbers;
+  }
+  static bool arrives(Ptr<std::uint64_t> number) {
+    for (int ms = 0; ms < 5000 && !number.is_local(); ++ms) sleep_for(std::chrono::milliseconds(1));
+    return number.is_local();
+  }
+  void reopen() {
+    close_heap();
+    heap();
+  }
+};
+
+TEST_F(PtrStreamTest, ObjectsUsedInTheOrderOfTheirMakingAreFetchedAhead) {
+  const auto numbers = make_numbers();
+  reopen();
+  for (std::size_t i = 0; i < kObjects / 2; ++i) ASSERT_EQ((*numbers[i].write())++, i);
+  EXPECT_TRUE(arrives(numbers[kObjects / 2]));
+  reopen();
+  for (std::size_t i = kObjects / 2; i > 300; i -= 3) ASSERT_EQ(numbers[i - 1].load(), i);
+  EXPECT_TRUE(arrives(numbers[299]));
+  EXPECT_FALSE(numbers[298].is_local());
+  EXPECT_LT(heap().stats().total.misses, kObjects / 4);
+}
+
+TEST_F(PtrStreamTest, RandomAccessesFetchLittleElse) {
+  auto numbers = make_numbers();
+  reopen();
+  Dice dice(1);
+  for (int i = 0; i < 1000; ++i) numbers[dice.below(kObjects)].load();
+  EXPECT_LT(heap().stats().total.misses, 1050U);
+}
+
+TEST_F(PtrStreamTest, ACallerWhoAsksWhereObjectsAreIsLeftAlone) {
+  const auto numbers = make_numbers();
+  reopen();
+  for (const auto& number : std::span(numbers).first(200)) {
+    ASSERT_FALSE(number.is_local());
+    number.load();
+  }
+}
+
+TEST_F(PtrStreamTest, LargeObjectsBeyondAStreamOfSmallOnesAreNotFetched) {
+  constexpr std::size_t kLargeBytes = 500'000;
+  const auto numbers = make_numbers();
+  std::array<Ptr<std::string>, 20> large;
+  for (auto& each : large) each = heap().make<std::string>(pattern(1, kLargeBytes));
+  reopen();
+  for (const auto& number : numbers) number.load();
+  EXPECT_EQ(large[0].load(), pattern(1, kLargeBytes));
+  EXPECT_LT(heap().stats().bytes_received, 8 * kLargeBytes);
+  for (const auto& each : large) EXPECT_EQ(each.load(), pattern(1, kLargeBytes));
+}
 
 TEST_F(PtrTest, FollowsAModel) {
   Dice dice(1);

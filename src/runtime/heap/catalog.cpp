@@ -44,7 +44,9 @@ Catalog::Catalog(OpenHeap& heap)
       objects_(heap.space(kObjects, "(objects)")),
       settings_(borrowed(heap.space(kSettings, ""))),
       roots_(borrowed(heap.space(kRoots, ""))),
-      garbage_(borrowed(heap.space(kGarbage, ""))) {}
+      garbage_(borrowed(heap.space(kGarbage, ""))) {
+  objects_.watch();
+}
 
 void Catalog::start() {
   try {

@@ -33,6 +33,11 @@ class Catalog {
 
   Space& objects() const { return objects_; }
   std::uint64_t new_id();
+  /// No ID from this one on has been issued.
+  std::uint64_t first_unused_id() const {
+    const std::uint64_t next = next_id_;
+    return next != 0 ? next : UINT64_MAX;
+  }
   ObjectId make_object(std::string_view bytes);
 
   Space& root_space(std::string_view name, std::string_view tag);

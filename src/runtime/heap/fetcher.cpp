@@ -109,6 +109,7 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
   fetch->started = now;
   fetch->key.assign(object.key);
   fetch->space = &space;
+  fetch->most_bytes = object.most_bytes;
   const std::uint32_t generation = fetch->end.generation();
   for (;; engine_.grow_index()) {
     Index::Locked partition(store_.index, object.hash);
@@ -218,6 +219,10 @@ void Fetcher::fail(Fetch& fetch, std::exception_ptr error) {
     if (recent_failures_.size() == kRememberedFailures) recent_failures_.pop_front();
     recent_failures_.push_back({++failure_serial_, fetch.hash, std::move(error)});
   }
+  withdraw(fetch);
+}
+
+void Fetcher::withdraw(Fetch& fetch) {
   {
     Index::Locked partition(store_.index, fetch.hash);
     const std::uint32_t number = engine_.fetches().number_of(fetch);

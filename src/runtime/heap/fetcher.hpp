@@ -26,6 +26,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   struct Wanted {
     std::string_view key;
     std::uint64_t hash;
+    std::size_t most_bytes = kMaxObjectBytes;
   };
   /// Carries one access's deadline across its calls to `await`.
   struct Patience {
@@ -96,6 +97,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
   Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value);
   void announce(std::span<const Arrival> arrivals, Instant now);
+  /// Whoever waits for it starts another.
+  void withdraw(Fetch& fetch);
   void fail(Fetch& fetch, std::exception_ptr error);
   void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
 

@@ -15,6 +15,7 @@ constexpr std::size_t kSmallestWorthReserving = kMiB;
 }  // namespace
 
 void Fetcher::needs_stream(client::Read& read, std::size_t value_bytes) {
+  if (value_bytes > as_fetch(read).most_bytes) return withdraw(as_fetch(read));
   ++stream_reads_;
   const StreamRead wanted{.fetch = &as_fetch(read), .value_bytes = value_bytes};
   if (value_bytes == 0) return read_stream(wanted);

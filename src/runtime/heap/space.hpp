@@ -45,6 +45,11 @@ struct alignas(kCacheLineBytes) Counters {
   std::atomic<std::int64_t> dirty_bytes{0};
 };
 
+/// How many more of this thread's accesses to a watched space are to be searched for streams. A
+/// miss there sets it. Asking where an object is clears it: that caller does its own placing.
+extern constinit thread_local std::uint32_t watched_accesses;
+inline constexpr std::uint32_t kAccessesToWatch = 1024;
+
 class Space final : public EntryOwner {
  public:
   Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
@@ -57,7 +62,11 @@ class Space final : public EntryOwner {
   WritePin write(std::string_view key, Access access);
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
   std::optional<ReadPin> read_if_resident(std::string_view key);
-  std::uint64_t prefetch(std::span<const std::string_view> keys, Access access);
+  /// It gives up on a value that needs a stream and is larger than `most_bytes`.
+  std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
+                         std::size_t most_bytes = kMaxObjectBytes);
+  /// Makes misses set `watched_accesses`. Call it before any access.
+  void watch() { watched_ = true; }
 
   /// Pins the key without fetching it, and sets its value. An empty `value` leaves it absent.
   WritePin overwrite(std::string_view key, std::optional<std::string_view> value, Access access);
@@ -145,7 +154,8 @@ class Space final : public EntryOwner {
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
-  std::uint64_t prefetch_batch(std::span<const std::string_view> keys, Access access);
+  std::uint64_t prefetch_batch(std::span<const std::string_view> keys, Access access,
+                               std::size_t most_bytes);
   ReadPin read_named(std::string_view key, Access access);
   /// A `Key` is a number or a string view.
   template <class Key>
@@ -179,6 +189,7 @@ class Space final : public EntryOwner {
   std::atomic<bool> closed_{false};
   std::atomic<bool> unsaved_{false};
   const bool temporary_;
+  bool watched_ = false;
   OpenHeap& heap_;
   const protocol::ContainerId id_;
 

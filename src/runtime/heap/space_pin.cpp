@@ -21,6 +21,8 @@ std::string_view key_bytes(const std::uint64_t& number) {
 
 }  // namespace
 
+constinit thread_local std::uint32_t watched_accesses = 0;
+
 [[gnu::always_inline]] inline Space::Pinned Space::try_pin(PinTable& pins, const Lookup& lookup,
                                                            bool insist) {
   const HazardScope hazard(pins.lookup_slot());
@@ -179,22 +181,26 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
   while (true) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     if (pinned.pin != kMissing) return pinned;
+    if (watched_) watched_accesses = kAccessesToWatch;
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
   }
 }
 
-std::uint64_t Space::prefetch(std::span<const std::string_view> keys, Access access) {
+std::uint64_t Space::prefetch(std::span<const std::string_view> keys, Access access,
+                              std::size_t most_bytes) {
   check_open();
   const std::uint64_t remote =
-      prefetch_batch(keys.first(std::min(keys.size(), kPrefetchBatch)), access);
+      prefetch_batch(keys.first(std::min(keys.size(), kPrefetchBatch)), access, most_bytes);
   for (std::size_t at = kPrefetchBatch; at < keys.size(); at += kPrefetchBatch) {
-    prefetch_batch(keys.subspan(at, std::min(keys.size() - at, kPrefetchBatch)), access);
+    prefetch_batch(keys.subspan(at, std::min(keys.size() - at, kPrefetchBatch)), access,
+                   most_bytes);
   }
   return remote;
 }
 
 // Each pass starts the cache misses that a later one needs.
-std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Access access) {
+std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Access access,
+                                    std::size_t most_bytes) {
   // NOLINTBEGIN(*-member-init)
   std::array<std::uint64_t, kPrefetchBatch> hashes;
   std::array<std::uint64_t, kPrefetchBatch> resident;
@@ -216,7 +222,7 @@ std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Acce
     remote |= std::uint64_t{1} << i;
     if (content != 0 || keys[i].size() > kMaxKeyBytes) continue;
     heap_.fetcher().expect_start(hashes[i]);
-    missing[misses++] = {keys[i], hashes[i]};
+    missing[misses++] = {keys[i], hashes[i], most_bytes};
   }
   const bool for_write = counters(Scheduler::pins()).writes_often();
   for (const std::uint64_t content : std::span(resident).first(hits)) {
@@ -228,6 +234,7 @@ std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Acce
 
 bool Space::is_local(std::string_view key) {
   check_open();
+  if (watched_) watched_accesses = 0;
   const HazardScope hazard(Scheduler::pins().lookup_slot());
   const Entry* entry = store_.protect_surely(hash(key), index_, key, hazard.slot());
   // One in the reserve for read misses is saved, and cannot be written until there is room.

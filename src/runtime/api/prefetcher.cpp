@@ -8,8 +8,6 @@
 #include <span>
 #include <string_view>
 
-#include "containers/bytes_of.hpp"
-
 namespace farheap {
 namespace {
 
@@ -187,18 +185,23 @@ PrefetchPlan Prefetcher::top_up(Stream& stream, ItemRange items) const {
   return plan;
 }
 
-void prefetch_chunks(const ObjectSpace& space, const PrefetchPlan& plan, Access access) {
+void PrefetchPlan::for_each_batch(FunctionRef<void(std::span<const std::string_view>)> take) const {
   constexpr std::uint32_t kBatch = 64;
-  for (std::uint32_t done = 0; done < plan.count; done += kBatch) {
+  for (std::uint32_t done = 0; done < count; done += kBatch) {
     std::array<std::uint64_t, kBatch> chunks{};
     std::array<std::string_view, kBatch> keys;
-    const std::uint32_t count = std::min(kBatch, plan.count - done);
-    for (std::uint32_t i = 0; i < count; ++i) {
-      chunks[i] = plan.chunk(done + i);
-      keys[i] = containers::bytes_of(chunks[i]);
+    const std::uint32_t size = std::min(kBatch, count - done);
+    for (std::uint32_t i = 0; i < size; ++i) {
+      chunks[i] = chunk(done + i);
+      keys[i] = {reinterpret_cast<const char*>(&chunks[i]), sizeof chunks[i]};
     }
-    space.prefetch({keys.data(), count}, access);
+    take({keys.data(), size});
   }
+}
+
+void prefetch_chunks(const ObjectSpace& space, const PrefetchPlan& plan, Access access) {
+  if (plan.count == 0) return;
+  plan.for_each_batch([&](auto keys) { space.prefetch(keys, access); });
 }
 
 }  // namespace farheap
