@@ -15,6 +15,8 @@ constexpr std::uint64_t kMinWindow = 2;
 constexpr std::uint64_t kMaxWindow = 512;
 // The windows of one prefetcher together take at most this fraction of the local budget.
 constexpr std::size_t kBudgetShare = 16;
+// Counting a chunk as this much keeps the windows within half of a runtime's fetches.
+constexpr std::size_t kLeastBytesPerFetch = 8192;
 // A window covers this many fetch times, because it is topped up in batches and replies bunch.
 constexpr std::uint64_t kFetchTimesCovered = 4;
 // The round trip is measured on small objects. Large ones also take time to send and unseal.
@@ -164,7 +166,7 @@ void Prefetcher::size_window(Stream& stream, const Conditions& conditions) const
   const std::uint64_t smoothed = std::max<std::uint64_t>(needed, stream.window * 7 / 8);
   const std::uint64_t earned = 2 * (stream.run - patience_);
   const std::uint64_t affordable =
-      conditions.budget_bytes / kBudgetShare / live_ / std::max<std::size_t>(chunk_bytes_, 1);
+      conditions.budget_bytes / kBudgetShare / live_ / std::max(chunk_bytes_, kLeastBytesPerFetch);
   stream.window = static_cast<std::uint32_t>(std::min({smoothed, earned, affordable, kMaxWindow}));
   stream.topped_up = conditions.now;
   stream.run_at_top_up = stream.run;
