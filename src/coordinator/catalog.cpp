@@ -175,6 +175,8 @@ void Catalog::bury(HeapId heap) {
 }
 
 void Catalog::count_copies(HeapId heap, const Shard& shard, int step) {
+  if (shard.members.empty()) return;
+  roster_.at(shard.members.front().server).assigned.preferred += static_cast<std::uint64_t>(step);
   for_each_holder(shard, [&](ServerId id) {
     Assignment& assigned = roster_.at(id).assigned;
     assigned.copies += static_cast<std::uint64_t>(step);

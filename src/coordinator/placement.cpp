@@ -38,6 +38,11 @@ double load_of(const Server& server, double nominal_bytes) {
   return (server.settled_bytes() + copies * nominal_bytes) / server.capacity();
 }
 
+/// How many more of its copies are preferred than not.
+std::int64_t surplus_of_preferred(const Server* server) {
+  return static_cast<std::int64_t>((2 * server->assigned.preferred) - server->assigned.copies);
+}
+
 /// Unlike std::shuffle, gives the same order from a seed under every standard library.
 template <class Swap>
 void shuffle(std::size_t count, std::mt19937_64& random, Swap swap) {
@@ -55,6 +60,11 @@ class Dealer {
             [&](std::size_t i, std::size_t j) { std::swap(ranked_[i], ranked_[j]); });
     std::ranges::stable_sort(ranked_, {}, [&](const Server* server) { return load(*server); });
     const std::size_t width = std::min<std::size_t>(pool.policy.read_width, ranked_.size());
+    // Either role takes as many bytes. Left to chance, some servers would get half as many reads
+    // again as the mean, and a query waits for its slowest server.
+    if (const std::size_t both = width + pool.policy.scatter_width; ranked_.size() >= both) {
+      std::ranges::stable_sort(std::span(ranked_).first(both), {}, surplus_of_preferred);
+    }
     preferred_ = std::span(ranked_).first(width);
     choose_seconds(width);
   }

@@ -30,6 +30,7 @@ enum class Liveness : std::uint8_t {
 struct Assignment {
   std::map<HeapId, std::uint32_t> copies_by_heap;
   std::uint64_t copies = 0;
+  std::uint64_t preferred = 0;       // Those of them that reads go to first.
   std::uint64_t incoming_bytes = 0;  // Still to arrive by repairs and moves.
   std::uint64_t outgoing_bytes = 0;  // To be dropped when moves end.
   std::uint32_t transfers = 0;       // Fills that it is the target or the source of.

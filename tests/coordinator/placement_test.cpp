@@ -17,6 +17,16 @@ TEST_F(Placement, AHeapReadsFromFourServersAndKeepsItsSecondCopiesOnFourOthers) 
   EXPECT_EQ(members(heap).size(), 8U);
 }
 
+TEST_F(Placement, AFleetsServersAreEachReadByAboutAsManyHeaps) {
+  start(80);
+  std::map<ServerId, int> readers;
+  for (int i = 0; i < 300; ++i) {
+    for (const ServerId id : members(open("h" + std::to_string(i)), 0)) ++readers[id];
+  }
+  EXPECT_EQ(readers.size(), 80U);
+  for (const auto& [id, heaps] : readers) EXPECT_NEAR(heaps, 15, 1);
+}
+
 TEST_F(Placement, WidthsAndShardCountAreSettings) {
   policy = {.read_width = 2, .scatter_width = 10, .shard_count = 20};
   start(16);
