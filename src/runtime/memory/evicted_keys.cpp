@@ -10,7 +10,7 @@ namespace {
 
 // Half of the room that eviction keeps free, so taking it stalls no one.
 constexpr std::size_t kBudgetShare = 128;
-constexpr std::size_t kPageBytes = 4 * kKiB;
+constexpr std::size_t kFilterStepBytes = 4 * kKiB;
 // Most containers look for a record or two of their own when they open.
 constexpr std::uint32_t kAnswersWorthAFilter = 64;
 // Bits are counted in one word of this many.
@@ -24,9 +24,9 @@ std::uint64_t bits_of(std::uint64_t hash) {
 
 EvictedKeys::EvictedKeys(Arena& arena)
     : arena_(arena),
-      filter_(
-          std::max<std::size_t>(arena.limit_bytes() / kBudgetShare / kPageBytes, 1) * kPageBytes,
-          Mapping::Pages::kSmall) {}
+      filter_(std::max<std::size_t>(arena.limit_bytes() / kBudgetShare / kFilterStepBytes, 1) *
+                  kFilterStepBytes,
+              Mapping::Pages::kSmall) {}
 
 std::size_t EvictedKeys::word_of(std::uint64_t hash) const {
   return (hash >> 32) * (filter_.size() / sizeof(std::uint64_t)) >> 32;
