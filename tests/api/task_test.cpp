@@ -162,7 +162,9 @@ void exit_from_a_task() {
 
 [[gnu::noinline]] void write_far_down_the_stack() {
   std::array<volatile char, TaskGroup::kDefaultStackBytes * 5 / 4> large;  // NOLINT(*-member-init)
-  large.front() = 1;
+  // Through a pointer that it cannot follow, or the compiler may leave the rest of the array out.
+  volatile char* volatile lowest = large.data();
+  *lowest = 1;
 }
 
 void overflow_beside_other_stacks() {
