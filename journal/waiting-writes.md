@@ -56,6 +56,6 @@ slow read of `failover --held-gb 3` beside the servers' stalls showed three othe
 
 | Seen | Cause | Now |
 |---|---|---|
-| 19 ms, just after the kill, with 316 page faults | The benchmark. The thread that times reads also made 256 tasks for its probe of saves. | One task queues the same 256 objects, and waits for them. |
+| 19 ms, just after the kill, with 316 page faults | The benchmark. The thread that times reads also made 256 tasks for its probe of saves. | It runs the probe once before any timing, and reuses the stacks. A first fix (23c76c6) queued the objects with `put_first`, which no longer timed an ordinary write. |
 | 23 ms, ending as saves resumed. An untraced 233 ms was probably the same. | An answer found no room, and was fetched again over a stream, which is slow or dead just then. | The answer is kept, and whoever polls tries again, for up to 50 ms. |
 | 6 ms, as a shard's repair ended | The client heard before the new copy did. Its "not served" sent the read over a stream, to the worker that takes huge faults. | The read first tries the other copy. |

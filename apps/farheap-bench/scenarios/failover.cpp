@@ -30,6 +30,10 @@ class Observer {
 
   void run(const std::stop_token& stop) {
     TaskGroup saving;
+    // This leaves the thread with stacks to reuse. Making them takes 20 ms, and would count as a
+    // read.
+    saving.spawn([this] { save_on_every_shard(); });
+    saving.wait();
     Random random(0);
     for (bool started = false; !stop.stop_requested() || !started || saving.running() != 0;) {
       if (killed_ && !std::exchange(started, true)) saving.spawn([this] { save_on_every_shard(); });
@@ -52,14 +56,16 @@ class Observer {
   }
 
  private:
-  // There are far more objects than shards. All are queued at once, and one task waits for them:
-  // making a task for each would take 20 ms of this thread, and count as a read.
+  // There are far more objects than shards.
   void save_on_every_shard() {
     constexpr std::uint64_t kObjects = 256;
-    const ObjectSpace probes =
-        loaded_.store.heap().root<HashMap<std::string, std::string>>("probes").space();
-    for (std::uint64_t key = 0; key < kObjects; ++key) probes.put_first(std::to_string(key), "x");
-    for (std::uint64_t key = 0; key < kObjects; ++key) probes.evict(std::to_string(key));
+    auto objects = loaded_.store.heap().root<HashMap<std::uint64_t, std::uint64_t>>("probes");
+    for (std::uint64_t key = 0; key < kObjects; ++key) objects.put(key, key);
+    TaskGroup evicting;
+    for (std::uint64_t key = 0; key < kObjects; ++key) {
+      evicting.spawn([&objects, key] { objects.ref(key).evict(); });
+    }
+    evicting.wait();
     saved_ = Clock::now();
   }
 
