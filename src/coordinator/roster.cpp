@@ -18,6 +18,8 @@ constexpr Duration kLongestTick = 100ms;
 constexpr Duration kRememberedFor = 10min;
 constexpr Duration kSuspectedFor = 2s;
 constexpr Duration kSummonedFor = 1s;
+/// A dead server's last heartbeats may come late, but not one after another for this long.
+constexpr Duration kSteadyFor = 4 * kHeartbeatInterval;
 /// More servers than one cut-off owner has, and more than a rack.
 constexpr std::size_t kLeastSwampedServers = 24;
 
@@ -90,6 +92,7 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
     }
   }
   server.latest = std::move(heartbeat);
+  if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;
   server.forgotten = false;
   server.heard_at = now;
@@ -175,8 +178,19 @@ void Roster::count_suspects(Instant now) {
   swamped_until_ = now + kSuspectedFor;
 }
 
+// Joins do not always show it: the successor may have been silent when this one was first
+// mentioned, or this one's join may have arrived last.
+bool Roster::is_steadily_displaced(const Server& server) const {
+  return std::ranges::any_of(servers_, [&](const auto& entry) {
+    const Server& other = entry.second;
+    return other.audible && other.about.address == server.about.address &&
+           other.heard_at >= std::max(other.audible_since, server.heard_at) + kSteadyFor;
+  });
+}
+
 void Roster::judge(Server& server, Instant now) {
   if (server.audible || server.liveness == Liveness::kGone) return;
+  if (!server.up() && !server.superseded) server.superseded = is_steadily_displaced(server);
   if (server.superseded) {
     // A dead predecessor's join can arrive late, so being gone takes a later sign of life.
     const auto outlives = [&](const auto& entry) {

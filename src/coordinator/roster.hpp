@@ -62,6 +62,7 @@ struct Server {
   bool forgotten = false;   // An operator has given up what it holds.
   Instant joined_at;
   Instant heard_at;
+  Instant audible_since;
   Instant probe_at;
   Instant suspected_until;  // A client has lately failed to reach it.
   Instant summoned_until;   // The leader is waiting for it, whether or not it holds copies.
@@ -117,6 +118,7 @@ class Roster {
   void set_liveness(Server& server, Liveness liveness, const std::string& reason);
   void count_silence(Duration elapsed, Instant now);
   void count_suspects(Instant now);
+  bool is_steadily_displaced(const Server& server) const;
   void judge(Server& server, Instant now);
 
   const Policy& policy_;

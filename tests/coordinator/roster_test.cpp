@@ -1,0 +1,66 @@
+// Telling which of two servers at one address is the living one.
+#include "coordinator/roster.hpp"
+
+#include <gtest/gtest.h>
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ServerId kDead = 1;
+constexpr ServerId kSuccessor = 2;
+constexpr ServerId kBystander = 3;
+
+class SharedAddress : public ::testing::Test {
+ protected:
+  SharedAddress() { roster_.join(kBystander, {.server = kBystander, .address = "other:1"}, now_); }
+
+  void join(ServerId id) { roster_.join(id, {.server = id, .address = "host:1"}, now_); }
+  void mention(ServerId id) { roster_.mention({id, "host:1"}, now_); }
+  void beat(ServerId id) { roster_.heartbeat(roster_.at(id), {}, now_); }
+  void run_for(Duration duration, std::initializer_list<ServerId> heard) {
+    for (const Instant end = now_ + duration; now_ < end;) {
+      roster_.tick(now_ += 50ms);
+      beat(kBystander);
+      for (const ServerId id : heard) beat(id);
+    }
+  }
+  Liveness liveness(ServerId id) { return roster_.at(id).liveness; }
+
+ private:
+  Policy policy_;
+  Actions actions_;
+  Instant now_ = Instant{} + 1h;
+  Roster roster_{policy_, actions_, now_};
+};
+
+TEST_F(SharedAddress, OneMentionedWhileItsSuccessorWasSilentIsGoneOnceThatIsHeard) {
+  join(kSuccessor);
+  run_for(1s, {});
+  mention(kDead);
+  run_for(20s, {});
+  ASSERT_EQ(liveness(kDead), Liveness::kDown);
+  run_for(2s, {kSuccessor});
+  EXPECT_EQ(liveness(kDead), Liveness::kGone);
+}
+
+TEST_F(SharedAddress, OneWhoseJoinArrivesAfterItsSuccessorsIsGoneAllTheSame) {
+  join(kSuccessor);
+  join(kDead);
+  run_for(5s, {kSuccessor});
+  EXPECT_EQ(liveness(kDead), Liveness::kGone);
+  EXPECT_EQ(liveness(kSuccessor), Liveness::kUp);
+}
+
+TEST_F(SharedAddress, ADeadServersLateHeartbeatsDoNotCondemnASilentSuccessor) {
+  join(kDead);
+  join(kSuccessor);
+  run_for(20s, {});
+  run_for(100ms, {kDead});
+  run_for(5s, {});
+  EXPECT_EQ(liveness(kSuccessor), Liveness::kDown);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator
