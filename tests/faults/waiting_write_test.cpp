@@ -37,6 +37,19 @@ class WaitingWrite : public FaultTest {
     stage().pause(kCoordinator);
     for (const std::size_t index : {0, 1}) stage().pause(server(index));
   }
+  /// Servers still save, but give no credit. Key 0 is at version 3, and dirty.
+  Keys start_full_and_leaderless() {
+    start(2, 32 * kMiB);
+    open_with(kKeys);
+    const Keys filled = table().fill_pool(1, kKeys.end);
+    table().write({0, 1}, 2);
+    // Only a coordinator may say that the pool is full, and it has said nothing to this owner.
+    open();
+    EXPECT_EQ(table().read(0), 2);
+    table().write({0, 1}, 3);
+    stage().pause(kCoordinator);
+    return filled;
+  }
   Map& map() { return table().map(); }
   auto read_in_background(std::uint32_t key) {
     return in_background([this, key] { return table().read(key); });
@@ -130,6 +143,55 @@ TEST_F(WaitingWrite, UnderTheProgramsOwnGuardStaysExclusive) {
   });
 }
 
+TEST_F(WaitingWrite, KeepsOtherWritersOutAndTheySeeItsResult) {
+  start_paused();
+  auto first = in_background([&] { map().update(0, [](std::string& value) { value = kLarge; }); });
+  ASSERT_TRUE(is_waiting(first));
+  auto second = in_background([&] { map().update(0, [](std::string& value) { value[0] = 'y'; }); });
+  EXPECT_TRUE(is_waiting(second));
+  stage().heal();
+  first.get();
+  second.get();
+  EXPECT_TRUE(map().get(0) == 'y' + kLarge.substr(1));
+}
+
+TEST_F(WaitingWrite, ShowsNoReaderWhatItHasHalfWritten) {
+  start_paused();
+  auto write = in_background([&] {
+    WriteGuard<std::string> guard = map().find_for_write(0);
+    (*guard)[0] = 'x';
+    guard.assign(kLarge);
+  });
+  ASSERT_TRUE(is_waiting(write));
+  auto read = in_background([&] { return map().get(0); });
+  EXPECT_TRUE(is_waiting(read));
+  stage().heal();
+  EXPECT_TRUE(read.get() == kLarge);
+}
+
+TEST_F(WaitingWrite, ThatLetGoLooksAgainWhetherTheObjectExists) {
+  start_paused();
+  const std::string other = kLarge.substr(kMiB / 2);
+  auto first = in_background([&] { return map().insert(kAbsentKey, kLarge); });
+  auto second = in_background([&] { return map().insert(kAbsentKey, other); });
+  ASSERT_TRUE(is_waiting(first));
+  ASSERT_TRUE(is_waiting(second));
+  stage().heal();
+  const bool first_won = first.get();
+  EXPECT_NE(second.get(), first_won);
+  EXPECT_TRUE(map().get(kAbsentKey) == (first_won ? kLarge : other));
+
+  open();
+  ASSERT_EQ(table().read(0), 1);
+  pause_the_pool();
+  auto store = in_background([&] { map().ref(0).store(kLarge); });
+  ASSERT_TRUE(is_waiting(store));
+  map().discard(0);
+  stage().heal();
+  EXPECT_THROW(store.get(), NotFound);
+  EXPECT_EQ(table().read(0), kAbsent);
+}
+
 TEST_F(WaitingWrite, ThatFailsStillHoldsItsGuard) {
   start_paused({.timeout = kShortDeadline});
   WriteGuard<std::string> guard = map().find_for_write(0);
@@ -202,15 +264,7 @@ TEST_F(WaitingWrite, ToAContainerHoldsUpNeitherItsReadersNorAFlush) {
 }
 
 TEST_F(WaitingWrite, HoldsUpNoFlush) {
-  start(2, 32 * kMiB);
-  open_with(kKeys);
-  const Keys filled = table().fill_pool(1, kKeys.end);
-  table().write({0, 1}, 2);
-  // Only a coordinator may say that the pool is full, and it has said nothing to this owner.
-  open();
-  ASSERT_EQ(table().read(0), 2);
-  table().write({0, 1}, 3);
-  stage().pause(kCoordinator);
+  const Keys filled = start_full_and_leaderless();
   auto write = in_background([&] { map().find_for_write(0).resize(4 * kMiB); });
   ASSERT_TRUE(is_waiting(write));
 
@@ -222,6 +276,27 @@ TEST_F(WaitingWrite, HoldsUpNoFlush) {
   table().push_out({0, 1});
   EXPECT_EQ(table().read(0), 3);
   EXPECT_EQ(map().size(), filled.end);
+}
+
+TEST_F(WaitingWrite, LetsNoFlushSaveWhatItHasHalfWritten) {
+  start_full_and_leaderless();
+  const std::uint64_t write_backs = heap().stats().total.write_backs;
+  auto write = in_background([&] {
+    WriteGuard<std::string> guard = map().find_for_write(0);
+    (*guard)[0] ^= 1;
+    EXPECT_THROW(guard.resize(4 * kMiB), PoolFull);
+    (*guard)[0] ^= 1;
+  });
+  ASSERT_TRUE(is_waiting(write));
+
+  auto flush = in_background([&] { heap().flush(); });
+  EXPECT_TRUE(is_waiting(flush));
+  EXPECT_EQ(heap().stats().total.write_backs, write_backs);
+  stage().heal();
+  write.get();
+  flush.get();
+  table().push_out({0, 1});
+  EXPECT_EQ(table().read(0), 3);
 }
 
 }  // namespace
