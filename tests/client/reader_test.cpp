@@ -120,5 +120,29 @@ TEST_F(ReaderTest, ASaturatedServerGetsLongerBeforeAHedge) {
   EXPECT_TRUE(is_hedged_after(2ms));
 }
 
+TEST_F(ReaderTest, ReadsOfALoneCopyGoToAnotherWorkerWhileItsFirstIsSilent) {
+  LoadedServer stalled(3);
+  ReadServer lone = stalled.route();
+  lone.channels.push_back(second.route().channels.front());
+  reader.set_routes({.servers = {lone}, .shards = {{1, {0}}}});
+  const Read& late = start_read();
+  ASSERT_TRUE(is_hedged_after(3ms));
+  reader.send_ready(now + 3ms);
+  EXPECT_EQ(share_of_second(100), 1.01);
+  EXPECT_TRUE(late.is_claimed());
+
+  for (const Instant deadline = Clock::now() + 60s; reader.has_work() && Clock::now() < deadline;) {
+    stalled.serve();
+    reader.poll(now += 1ms);
+  }
+  stalled.reads = 0;
+  start_read();
+  for (const Instant deadline = Clock::now() + 60s;
+       stalled.reads == 0 && Clock::now() < deadline;) {
+    stalled.serve();
+  }
+  EXPECT_EQ(stalled.reads, 1U);
+}
+
 }  // namespace
 }  // namespace farheap::client

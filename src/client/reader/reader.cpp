@@ -101,7 +101,22 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
       if (backed_up == nullptr || (read.hash >> channel & 1U) != 0) backed_up = link;
     }
   }
-  return backed_up != nullptr ? backed_up : doubtful;
+  if (backed_up != nullptr) return backed_up;
+  Copy* first = shards_[shard].front().load(std::memory_order_acquire);
+  const bool alone = first != nullptr && shards_[shard].back().load() == nullptr;
+  Link* other = alone && doubtful != nullptr ? other_worker(*first, avoid) : nullptr;
+  return other != nullptr ? other : doubtful;
+}
+
+// A repair leaves one copy to read from, just when its workers stall on fresh memory. Any of them
+// can answer.
+Link* Reader::other_worker(Copy& copy, const Link* avoid) {
+  for (std::size_t channel = 0; channel < copy.links.size(); ++channel) {
+    Link* link = copy.links[channel].load(std::memory_order_acquire);
+    if (link == nullptr) link = open_link(copy, channel);
+    if (link == nullptr || (link != avoid && !link->is_suspect())) return link;
+  }
+  return nullptr;
 }
 
 Link* Reader::open_link(Copy& copy, std::size_t channel) {

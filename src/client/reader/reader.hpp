@@ -48,6 +48,7 @@ class Reader final : private LinkOwner {
 
   void reroute(Read& read, const Link* avoid) override;
   Link* choose(const Read& read, const Link* avoid);
+  Link* other_worker(Copy& copy, const Link* avoid);
   Link* open_link(Copy& copy, std::size_t channel);
   void unlist(const Link& link);
 
