@@ -12,6 +12,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 
 #include "containers/bytes_of.hpp"
 #include "containers/cache_entry.hpp"
@@ -57,7 +58,7 @@ class SecondChance final : public CacheCore, public SharedState {
       : SharedState(space),
         checkpoint_(space.borrow(), sizeof(Summary)),
         log_(space.borrow()),
-        pending_(space.borrow(), [this](const PendingPuts::Put& put) { apply(put); }) {}
+        pending_(space.borrow(), std::bind_front(&SecondChance::apply, this)) {}
 
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
   void close() override {
@@ -205,13 +206,13 @@ class SecondChance final : public CacheCore, public SharedState {
     recovered();
   }
   // If the value cannot be kept after all, the one that it replaces must not show again.
-  void apply(const PendingPuts::Put& put) {
+  void apply(const PendingPuts::Put& put, runtime::Headroom& headroom) {
     const Checkpoint::Change change(checkpoint_);
     const auto drop_old = [&] {
       if (WritePin entry = space().write(put.key); entry.exists()) drop(put.key, entry);
     };
     try {
-      store(put.key, {put.value, put.expires_ms, /*accepted=*/true}, [] { return true; });
+      store(put.key, {put.value, put.expires_ms, /*accepted=*/true}, headroom, [] { return true; });
     } catch (const InvalidArgument&) {
       drop_old();  // The capacity has been lowered since.
     } catch (const DataLost&) {
@@ -221,11 +222,15 @@ class SecondChance final : public CacheCore, public SharedState {
   }
   // `proceed` runs under the entry's pin, and may call the store off.
   void store(std::string_view key, const Value& value, FunctionRef<bool()> proceed) {
+    runtime::Headroom headroom(space().internal(), key, sizeof(EntryHeader) + value.bytes.size());
+    store(key, value, headroom, proceed);
+  }
+  void store(std::string_view key, const Value& value, runtime::Headroom& headroom,
+             FunctionRef<bool()> proceed) {
     const std::uint64_t charge = entry_charge(key, sizeof(EntryHeader) + value.bytes.size());
     const Checkpoint::Change change(checkpoint_);
     for (int i = 0; i < 2 && log_.size() > 2 * entries_ + kSpareRecords; ++i)
       sweep(Sweep::kExpired);
-    runtime::Headroom headroom(space().internal(), key, sizeof(EntryHeader) + value.bytes.size());
     while (true) {
       require_fit(charge);
       WritePin entry = space().write(key);
@@ -273,8 +278,9 @@ class SecondChance final : public CacheCore, public SharedState {
   bool try_fill(std::string_view key, WritePin& entry, const Value& value,
                 runtime::Headroom& headroom) {
     const bool added = !entry.exists();
-    if ((added || entry.view().size() != headroom.value_bytes()) &&
-        !try_resize(entry, headroom, value.accepted)) {
+    const std::size_t bytes = headroom.value_bytes();
+    if ((added || entry.view().size() != bytes) &&
+        !space().internal().try_resize(entry, headroom, entry.view().substr(0, bytes))) {
       return false;
     }
     std::ranges::copy(value.bytes, entry.bytes().begin() + sizeof(EntryHeader));
@@ -285,18 +291,6 @@ class SecondChance final : public CacheCore, public SharedState {
     header.ticket = ++last_ticket_;
     ++entries_;
     log_.push(header.ticket, key);
-    return true;
-  }
-  bool try_resize(WritePin& entry, runtime::Headroom& headroom, bool accepted) {
-    const std::size_t bytes = headroom.value_bytes();
-    const std::string_view kept = entry.view().substr(0, bytes);
-    if (!accepted) return space().internal().try_resize(entry, headroom, kept);
-    try {
-      entry.resize(bytes);
-    } catch (const PoolFull&) {
-      // Another thread has just taken the credit that this put gave back.
-      space().internal().resize(entry, bytes, kept, /*unpaid=*/true);
-    }
     return true;
   }
   void drop(std::string_view key, WritePin& entry) {

@@ -1,5 +1,7 @@
 #include "containers/pending_puts.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <exception>
 #include <mutex>
@@ -98,12 +100,16 @@ void PendingPuts::apply_first() {
   if (looked_up_ == applied_ || added_ - looked_up_ >= kLookupBatch) start_lookups();
   Slot& first = slot(applied_);
   std::exception_ptr lost;
-  refund(first);
   try {
-    apply_(first.put);
+    runtime::Headroom headroom(space_.internal(), first.put.key,
+                               sizeof(EntryHeader) + first.put.value.size());
+    headroom.add_credit(first.credit_bytes);
+    const absl::Cleanup keep_the_rest = [&] { first.credit_bytes = headroom.take_credit(); };
+    apply_(first.put, headroom);
   } catch (const DataLost&) {
     lost = std::current_exception();
   }
+  refund(first);
   bytes_ -= first.put.key.size() + first.put.value.size();
   if (first.put.value.capacity() > kMostKeptBytes) std::string().swap(first.put.value);
   --listed(first.hash);

@@ -15,6 +15,7 @@
 
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
+#include "runtime/heap/headroom.hpp"
 
 namespace farheap::containers {
 
@@ -26,7 +27,8 @@ class PendingPuts {
     std::int64_t expires_ms = 0;
   };
   /// If it throws `DataLost` the put is dropped, and after any other error it stays first in line.
-  using Apply = std::function<void(const Put&)>;
+  /// The headroom has all the credit that the put can need.
+  using Apply = std::function<void(const Put&, runtime::Headroom&)>;
 
   PendingPuts(ObjectSpace space, Apply apply);
 
@@ -49,7 +51,7 @@ class PendingPuts {
   struct Slot {
     Put put;
     std::uint64_t hash = 0;
-    /// Zero once it has been given back.
+    /// Zero once it has been spent or given back.
     std::uint64_t credit_bytes = 0;
   };
 

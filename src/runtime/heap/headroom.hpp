@@ -36,6 +36,8 @@ class Headroom {
   /// Gets what the last try lacked. Throws `PoolFull`, `BudgetExceeded` or `Unavailable`.
   void wait();
 
+  /// For credit that the caller has already charged for this key.
+  void add_credit(std::uint64_t bytes) { credit_bytes_ += bytes; }
   std::uint64_t take_credit() { return std::exchange(credit_bytes_, 0); }
   /// It is write-locked, and not yet in the index.
   Entry& take_entry() { return *std::exchange(entry_, nullptr); }
