@@ -24,7 +24,7 @@ void follow_object_streams(Space& objects, std::uint64_t number, std::size_t val
   PrefetchPlan plan =
       prefetcher.visit(number, {1, INT64_MAX}, ObjectSpace({std::shared_ptr<void>(), &objects}));
   if (plan.count == 0) return;
-  const std::uint64_t unmade = objects.heap().catalog().first_unused_id();
+  const std::uint64_t unmade = objects.heap().catalog().object_ids().first_unused_near(number);
   while (plan.count != 0 && plan.chunk(plan.count - 1) >= unmade) --plan.count;
   plan.for_each_batch([&](std::span<const std::string_view> keys) {
     if (objects.prefetch(keys, access, kMostTimesUsualSize * prefetcher.chunk_bytes()) != 0) {

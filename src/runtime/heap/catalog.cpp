@@ -8,6 +8,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -66,14 +67,16 @@ void Catalog::start() {
   spawn_chore([this] { free_leftovers(); });
 }
 
-std::uint64_t Catalog::new_id() {
+std::uint64_t Catalog::new_ids(std::uint64_t count) {
   constexpr std::uint64_t kInBlock = (std::uint64_t{1} << kIdBlockBits) - 1;
   for (std::uint64_t id = next_id_;;) {
+    const std::uint64_t first = (id + count - 1) & ~(count - 1);
+    const bool fits = (first & kInBlock) != 0;
     if ((id & kInBlock) == 0) {
       reserve_ids();
       id = next_id_;
-    } else if (next_id_.compare_exchange_weak(id, id + 1)) {
-      return id;
+    } else if (next_id_.compare_exchange_weak(id, fits ? first + count : first) && fits) {
+      return first;
     }
   }
 }
@@ -99,10 +102,12 @@ void Catalog::reserve_ids() {
 
 ObjectId Catalog::make_object(std::string_view bytes) {
   objects_.check_open();
-  const ObjectId id{heap_.id(), new_id()};
+  const ObjectId id{heap_.id(), object_ids_.next(Scheduler::pins().thread().thread_number(),
+                                                 [this] { return new_ids(IdRuns::kRunIds); })};
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
+  objects_.expect_create(ObjectId{id.heap, id.number + 1}.key());
   return id;
 }
 

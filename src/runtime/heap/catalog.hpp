@@ -14,6 +14,7 @@
 #include "farheap/ptr.hpp"
 #include "farheap/task.hpp"
 #include "protocol/object.hpp"
+#include "runtime/heap/id_runs.hpp"
 
 namespace farheap::runtime {
 
@@ -32,12 +33,8 @@ class Catalog {
   bool is_idle() const { return chores_ == 0; }
 
   Space& objects() const { return objects_; }
-  std::uint64_t new_id();
-  /// No ID from this one on has been issued.
-  std::uint64_t first_unused_id() const {
-    const std::uint64_t next = next_id_;
-    return next != 0 ? next : UINT64_MAX;
-  }
+  std::uint64_t new_id() { return new_ids(1); }
+  const IdRuns& object_ids() const { return object_ids_; }
   ObjectId make_object(std::string_view bytes);
 
   Space& root_space(std::string_view name, std::string_view tag);
@@ -55,6 +52,8 @@ class Catalog {
 
   std::optional<Root> find_root(std::string_view name);
   std::optional<Root> find_root(std::string_view name, std::string_view tag, bool is_object);
+  /// `count` is a power of two, and the first ID is a multiple of it.
+  std::uint64_t new_ids(std::uint64_t count);
   void reserve_ids();
   void free_leftovers();
   void recycle(Space& temporary);
@@ -71,6 +70,7 @@ class Catalog {
   std::atomic<std::uint64_t> next_id_{0};
   /// Any ID below this one is an earlier owner's.
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
+  IdRuns object_ids_;
 
   std::mutex mutex_;
   std::vector<Space*> empty_temporaries_;

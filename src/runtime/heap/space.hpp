@@ -72,6 +72,8 @@ class Space final : public EntryOwner {
   WritePin overwrite(std::string_view key, std::optional<std::string_view> value, Access access);
   /// The same for a key that has never been used.
   WritePin create(std::string_view key, std::string_view value);
+  /// A hint that `create` is about to be given this key.
+  void expect_create(std::string_view key) const { store_.index.prefetch_change(hash(key)); }
   /// Sets the value only if whether the object exists is as `exists` says, and returns whether it
   /// did.
   bool assign_if(bool exists, std::string_view key, std::string_view value);
@@ -173,7 +175,7 @@ class Space final : public EntryOwner {
   static void wait_under_pin(WritePin& pin, Headroom& headroom);
   bool leave_reserve(WritePin& pin);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
-                        Access access);
+                        Queue queue);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
   void erase_unsaved();
   void cancel_hold(Entry& entry);

@@ -50,7 +50,8 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
       const std::uint64_t cost = value ? protocol::footprint(key.size(), value->size()) : 0;
       if (!value || heap_.try_charge(lookup.hash, cost)) {
         absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
-        pin = insert_blind(pins, lookup, value, access);
+        pin = insert_blind(pins, lookup, value,
+                           value ? heap_.fetcher().queue_for(lookup.hash, access) : Queue::kOnce);
         if (pin.table_ == nullptr) continue;
         std::move(refund).Cancel();
         return pin;
@@ -74,11 +75,10 @@ bool Space::assign_if(bool exists, std::string_view key, std::string_view value)
 WritePin Space::create(std::string_view key, std::string_view value) {
   check_sizes(key, value.size());
   const Lookup lookup{key, hash(key), false, true};
-  store_.index.prefetch(lookup.hash);
   const std::uint64_t cost = protocol::footprint(key.size(), value.size());
   heap_.charge(*this, lookup.hash, cost);
   absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
-  WritePin pin = insert_blind(Scheduler::pins(), lookup, value, Access::kNormal);
+  WritePin pin = insert_blind(Scheduler::pins(), lookup, value, Queue::kProbation);
   if (pin.table_ == nullptr) return overwrite(key, value, Access::kNormal);
   std::move(refund).Cancel();
   return pin;
@@ -86,10 +86,9 @@ WritePin Space::create(std::string_view key, std::string_view value) {
 
 // Returns an empty pin if another thread made the object resident first.
 WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
-                             std::optional<std::string_view> value, Access access) {
+                             std::optional<std::string_view> value, Queue queue) {
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
   store_.index.prefetch_lock(lookup.hash);
-  const Queue queue = value ? heap_.fetcher().queue_for(lookup.hash, access) : Queue::kOnce;
   Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index_, lookup.key,
                             value ? value->size() : 0});
   if (value) value->copy(entry.value_data(), value->size());
