@@ -110,6 +110,19 @@ namespace detail {
 /// its owning fields owned.
 void note_undone_write() noexcept;
 
+/// A string or a vector that can take a short append without being copied again.
+template <Sequence T>
+  requires std::is_copy_assignable_v<typename T::value_type>
+T copy_with_room(std::string_view pinned) {
+  constexpr std::size_t kRoomDivisor = 16;
+  Stored<T>::check(pinned);
+  const auto elements = Stored<T>::view(pinned);
+  T value;
+  value.reserve(elements.size() + (elements.size() / kRoomDivisor));
+  value.assign(elements.data(), elements.data() + elements.size());
+  return value;
+}
+
 /// Calls `change` on a copy of the pinned value, or on a new one, and stores the result. If
 /// `change` throws, the object keeps its old value.
 template <class T, class Change>
@@ -118,7 +131,11 @@ auto update_pinned(WritePin& pin, Change&& change) try {
     if constexpr (std::is_default_constructible_v<T>) {
       if (!pin.exists()) return T{};
     }
-    return Stored<T>::load(pin.view());
+    if constexpr (requires { copy_with_room<T>(pin.view()); }) {
+      return copy_with_room<T>(pin.view());
+    } else {
+      return Stored<T>::load(pin.view());
+    }
   }();
   std::string scratch;
   if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {

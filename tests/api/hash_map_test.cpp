@@ -281,6 +281,42 @@ TEST_F(HashMapTest, EachKeyIsInsertedOnceThoughOtherThreadsEvictIt) {
   EXPECT_EQ(inserted, kKeys);
 }
 
+TEST_F(HashMapTest, AppendsToOneValuePushNoOthersOut) {
+  constexpr std::uint64_t kOthers = 500;
+  auto map = heap().root<Blobs>("map");
+  for (std::uint64_t key = 1; key <= kOthers; ++key) map.put(key, pattern(key, 1000));
+  const std::string whole = pattern(0, 60'000);
+  for (const char next : whole) map.update(0, [&](std::string& text) { text += next; });
+  EXPECT_EQ(map.get(0), whole);
+  for (std::uint64_t key = 1; key <= kOthers; ++key) ASSERT_TRUE(map.ref(key).is_local());
+}
+
+TEST_F(HashMapTest, ValuesThatGrowAndShrinkInSmallStepsSurviveEviction) {
+  constexpr std::uint64_t kKeysPerThread = 300;
+  constexpr unsigned kThreads = 3;
+  auto map = heap().root<Blobs>("map");
+  std::vector<std::string> model(kThreads * kKeysPerThread);
+  on_threads(kThreads, [&](unsigned thread) {
+    Dice dice(thread);
+    for (int step = 0; step < 8000; ++step) {
+      const std::uint64_t key = thread * kKeysPerThread + dice.scaled(12) % kKeysPerThread;
+      std::string& expected = model[key];
+      auto guard = map.find_for_write(key);
+      ASSERT_TRUE(!guard || std::ranges::equal(*guard, expected));
+      if (!guard) expected = pattern(step, dice.one_in(2) ? dice.below(80'000) : dice.scaled(12));
+      const std::size_t change = dice.below(expected.size() / 32 + 2);
+      dice.one_in(3) ? expected.resize(expected.size() - std::min(change, expected.size()))
+                     : void(expected += pattern(step, change));
+      if (expected.size() > 100'000) expected.resize(10);
+      guard.assign(expected);
+    }
+  });
+  close_heap();
+  map = heap().root<Blobs>("map");
+  for (std::uint64_t key = 0; key < model.size(); ++key)
+    ASSERT_EQ(map.get(key).value_or(""), model[key]);
+}
+
 TEST_F(HashMapTest, CountersFromManyThreadsLoseNoUpdateAndAreNeverTorn) {
   using Counter = std::array<std::uint64_t, 256>;
   constexpr unsigned kThreads = 6;

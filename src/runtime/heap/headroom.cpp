@@ -26,7 +26,10 @@ void Headroom::wait() {
 }
 
 Allocation Headroom::allocation() const {
-  return {queue_, Urgency::kNormal, space_.index(), key_, value_bytes_};
+  const std::size_t bytes =
+      roomy_ ? Entry::roomy_bytes_for(key_.size(), value_bytes_) - Entry::value_offset(key_.size())
+             : value_bytes_;
+  return {queue_, Urgency::kNormal, space_.index(), key_, bytes};
 }
 
 void Headroom::give_back() {

@@ -31,6 +31,8 @@ class Headroom {
 
   std::size_t value_bytes() const { return value_bytes_; }
 
+  /// Has the new entry made a little larger, unless it is made already.
+  void leave_room_to_grow() { roomy_ = roomy_ || entry_ == nullptr; }
   /// Gathers this much credit in all, and a new entry if one is needed. False if it must wait.
   bool try_gather(std::uint64_t credit_bytes, bool needs_entry);
   /// Gets what the last try lacked. Throws `PoolFull`, `BudgetExceeded` or `Unavailable`.
@@ -40,7 +42,10 @@ class Headroom {
   void add_credit(std::uint64_t bytes) { credit_bytes_ += bytes; }
   std::uint64_t take_credit() { return std::exchange(credit_bytes_, 0); }
   /// It is write-locked, and not yet in the index.
-  Entry& take_entry() { return *std::exchange(entry_, nullptr); }
+  Entry& take_entry() {
+    if (roomy_) entry_->make_roomy(value_bytes_);
+    return *std::exchange(entry_, nullptr);
+  }
   void release() {
     if (credit_bytes_ != 0 || entry_ != nullptr) give_back();
   }
@@ -54,6 +59,7 @@ class Headroom {
   const std::size_t value_bytes_;
   const Queue queue_;
   bool needs_entry_ = false;
+  bool roomy_ = false;
   std::uint64_t needed_credit_bytes_ = 0;
   std::uint64_t credit_bytes_ = 0;
   Entry* entry_ = nullptr;

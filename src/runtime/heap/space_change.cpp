@@ -20,6 +20,13 @@ std::uint64_t cost_to_resize(const Entry& entry, std::size_t value_bytes) {
   return free ? 0 : protocol::footprint(entry.key().size(), value_bytes);
 }
 
+// Were each append to move its value, the dead copies would push live objects out of memory.
+bool looks_like_append(const Entry& entry, std::size_t value_bytes, const Arena& arena) {
+  constexpr std::size_t kLargestBudgetShare = 32;
+  return value_bytes <= entry.value_bytes() + (entry.value_bytes() / Entry::kGrowthSteps / 2) &&
+         value_bytes <= std::min(arena.limit_bytes() / kLargestBudgetShare, kMaxObjectBytes / 2);
+}
+
 void check_no_reader(const PinTable& pins, const Entry& entry) {
   if (pins.is_reading(entry)) {
     throw UsageError(
@@ -184,18 +191,19 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
   check_no_reader(*pin.table_, *entry);
 
   const std::uint64_t hash = this->hash(key);
-  const bool fits = Entry::bytes_for(key.size(), value_bytes) <= entry->bytes();
+  const bool fits = entry->bytes_with(value_bytes) <= entry->bytes();
   if (!fits && entry->has(State::kDirty) && is_awaited(*entry)) heap_.barrier().pace_moves(*this);
   const std::uint64_t paid = charged_bytes(*entry);
   const std::uint64_t cost = unpaid ? 0 : cost_to_resize(*entry, value_bytes);
+  if (!fits && looks_like_append(*entry, value_bytes, store_.arena)) headroom.leave_room_to_grow();
   if (!headroom.try_gather(cost - std::min(cost, paid), !fits)) return false;
   heap_.refund(hash, paid + headroom.take_credit() - cost);
 
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
   if (fits) {
     fill(*entry);
-    store_.log.note_waste(*entry, entry->bytes() - Entry::bytes_for(key.size(), value_bytes));
-    entry->shrink(value_bytes);
+    store_.log.note_waste(*entry, entry->bytes() - entry->bytes_with(value_bytes));
+    entry->resize_in_place(value_bytes);
   } else {
     entry = &headroom.take_entry();
     fill(*entry);
@@ -228,7 +236,7 @@ void Space::erase(WritePin& pin) {
     count_dirty(*pin.table_, -static_cast<std::int64_t>(entry.value_bytes()));
   }
   store_.log.note_waste(entry, entry.bytes());
-  entry.shrink(0);
+  entry.resize_in_place(0);
   heap_.expect_credit_back();
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
   pin.bytes_ = {};

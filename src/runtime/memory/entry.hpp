@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -82,12 +83,19 @@ class Entry {
   static constexpr std::size_t kHeaderBytes = 16;
   static constexpr std::size_t kAlignment = 16;
   static constexpr std::size_t kStartOffset = 8;
+  static constexpr std::size_t kGrowthSteps = 8;
 
   static constexpr std::size_t value_offset(std::size_t key_bytes) {
     return kHeaderBytes + ((key_bytes + 7) & ~(kAlignment - 1)) + kStartOffset;
   }
   static constexpr std::size_t bytes_for(std::size_t key_bytes, std::size_t value_bytes) {
     return (value_offset(key_bytes) + value_bytes + kAlignment - 1) & ~(kAlignment - 1);
+  }
+  /// The same for an entry with room to grow: it goes up in steps of an eighth or less.
+  static constexpr std::size_t roomy_bytes_for(std::size_t key_bytes, std::size_t value_bytes) {
+    const std::size_t exact = bytes_for(key_bytes, value_bytes);
+    const std::size_t step = std::bit_floor(exact) / kGrowthSteps;
+    return (exact + step - 1) & ~(step - 1);
   }
 
   /// The entry starts write-locked.
@@ -100,10 +108,10 @@ class Entry {
     if (bytes != 0) new (at) Entry(pack(0, 0, bytes), State::kDead);
   }
 
-  SpaceIndex space() const { return static_cast<SpaceIndex>(shape() >> kSpaceShift); }
+  SpaceIndex space() const { return static_cast<SpaceIndex>((shape() & ~kRoomy) >> kSpaceShift); }
   std::string_view key() const { return {start() + kHeaderBytes, key_bytes(shape())}; }
   bool is(SpaceIndex space, std::string_view key) const {
-    if (shape() >> kKeyShift != pack(space, key.size(), 0) >> kKeyShift) return false;
+    if ((shape() & ~kRoomy) >> kKeyShift != pack(space, key.size(), 0) >> kKeyShift) return false;
     const char* own = start() + kHeaderBytes;
     if (key.size() == sizeof(std::uint64_t)) {
       return std::memcmp(own, key.data(), sizeof(std::uint64_t)) == 0;
@@ -122,12 +130,19 @@ class Entry {
   std::size_t bytes() const {
     const std::uint64_t shape = shape_.load(std::memory_order_acquire);
     const std::size_t length = shape & kValueMask;
-    return shape >> kSpaceShift == 0 ? length : bytes_for(key_bytes(shape), length);
+    return shape >> kSpaceShift == 0 ? length : extent(shape, length);
+  }
+  /// What `bytes()` would be with a value of this size.
+  std::size_t bytes_with(std::size_t value_bytes) const { return extent(shape(), value_bytes); }
+  /// For a new entry of `roomy_bytes_for` this size: sets the size, and keeps the rest to grow
+  /// into.
+  void make_roomy(std::size_t value_bytes) {
+    shape_.store((shape() & ~kValueMask) | kRoomy | value_bytes, std::memory_order_release);
   }
   /// Changes the value's size to one that fits in place. Bytes that this frees become a gap.
-  void shrink(std::size_t value_bytes) {
+  void resize_in_place(std::size_t value_bytes) {
     const std::size_t now = bytes();
-    const std::size_t wanted = bytes_for(key().size(), value_bytes);
+    const std::size_t wanted = bytes_with(value_bytes);
     fill_gap(start() + wanted, now - wanted);
     shape_.store((shape() & ~kValueMask) | value_bytes, std::memory_order_release);
   }
@@ -149,6 +164,7 @@ class Entry {
  private:
   static constexpr int kKeyShift = 27;
   static constexpr int kSpaceShift = 38;
+  static constexpr std::uint64_t kRoomy = std::uint64_t{1} << 63;
   static constexpr std::uint64_t kValueMask = (std::uint64_t{1} << kKeyShift) - 1;
   static constexpr std::uint64_t kKeyMask = (std::uint64_t{1} << (kSpaceShift - kKeyShift)) - 1;
 
@@ -158,6 +174,10 @@ class Entry {
   }
   static constexpr std::size_t key_bytes(std::uint64_t shape) {
     return shape >> kKeyShift & kKeyMask;
+  }
+  static constexpr std::size_t extent(std::uint64_t shape, std::size_t value_bytes) {
+    return (shape & kRoomy) != 0 ? roomy_bytes_for(key_bytes(shape), value_bytes)
+                                 : bytes_for(key_bytes(shape), value_bytes);
   }
   std::uint64_t shape() const { return shape_.load(std::memory_order_relaxed); }
 
