@@ -23,9 +23,9 @@ WallTime wall_time() {
 }
 
 std::string_view name_of(Container container) {
-  static constexpr std::array kNames{"map",    "pointers", "owners", "vector",  "cache",  "queues",
-                                     "lists",  "frames",   "fields", "piles",   "orders", "sizes",
-                                     "swings", "locals",   "guards", "expiries"};
+  static constexpr std::array kNames{"map",    "pointers", "owners", "vector",   "cache",  "queues",
+                                     "lists",  "frames",   "fields", "piles",    "orders", "sizes",
+                                     "swings", "locals",   "guards", "expiries", "young"};
   return kNames.at(static_cast<std::size_t>(container));
 }
 

@@ -48,6 +48,7 @@ enum class Container : std::uint8_t {
   kLocals,
   kGuards,
   kExpiries,
+  kYoung,
 };
 
 struct Key {

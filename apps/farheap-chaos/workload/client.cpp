@@ -47,7 +47,8 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kSwings, open_swings, 2, true},
                                    SubjectKind{Container::kLocals, open_locals, 2},
                                    SubjectKind{Container::kGuards, open_guards, 1},
-                                   SubjectKind{Container::kExpiries, open_expiries, 2}};
+                                   SubjectKind{Container::kExpiries, open_expiries, 2},
+                                   SubjectKind{Container::kYoung, open_young, 6}};
 
 class Client {
  public:

@@ -14,11 +14,12 @@ namespace farheap::chaos {
 namespace {
 
 constexpr std::uint32_t kMapKeys = 40'000;
+constexpr std::uint32_t kYoungKeys = 4000;
 
 class MapSubject final : public Subject {
  public:
-  MapSubject(Heap& heap, Recorder& recorder)
-      : Subject(recorder, Container::kMap, kMapKeys), map_(heap.root<Map>("map")) {}
+  MapSubject(Heap& heap, Recorder& recorder, Container container, std::uint32_t keys)
+      : Subject(recorder, container, keys), map_(heap.root<Map>(name_of(container))) {}
 
  private:
   using Map = HashMap<std::uint32_t, std::string>;
@@ -173,10 +174,33 @@ class MapSubject final : public Subject {
   Map map_;
 };
 
+// To the history, this erases every key.
+void remove_young(Heap& heap, Recorder& recorder) {
+  std::vector<Event> erasures;
+  erasures.reserve(kYoungKeys);
+  for (std::uint32_t index = 0; index < kYoungKeys; ++index)
+    erasures.push_back(recorder.begin(Call::kErase, {Container::kYoung, index & Key::kMaxIndex}));
+  const Outcome outcome = recorder.act(Call::kOther, erasures.front().key, [&](Token) {
+    heap.remove_root(name_of(Container::kYoung));
+    heap.flush();
+  });
+  for (const Event& erasure : erasures)
+    recorder.end(erasure, outcome == Outcome::kOk ? outcome : Outcome::kUnknown);
+}
+
 }  // namespace
 
 std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder) {
-  return std::make_unique<MapSubject>(heap, recorder);
+  return std::make_unique<MapSubject>(heap, recorder, Container::kMap, kMapKeys);
+}
+
+// An owner knows more about a container that it made than about one that it found. So every second
+// owner makes this one anew, and the next reads what that one left.
+std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder) {
+  const std::vector<std::string> roots = heap.root_names();
+  if (recorder.owner() % 2 == 0 && std::ranges::count(roots, name_of(Container::kYoung)) != 0)
+    remove_young(heap, recorder);
+  return std::make_unique<MapSubject>(heap, recorder, Container::kYoung, kYoungKeys);
 }
 
 }  // namespace farheap::chaos

@@ -28,6 +28,7 @@ class Recorder {
   /// From inside a `kScan` call, whose token is `scan`.
   void scanned(Token scan, Key key, Token seen);
 
+  Owner owner() const { return owner_; }
   bool fenced() const { return fenced_; }
 
  private:

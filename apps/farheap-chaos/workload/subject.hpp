@@ -78,5 +78,6 @@ std::unique_ptr<Subject> open_swings(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_locals(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_guards(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_expiries(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder);
 
 }  // namespace farheap::chaos
