@@ -114,5 +114,36 @@ TEST_F(ServerLoss, WithEtcdDownAndEverythingDirtyMissesStillSucceed) {
   EXPECT_EQ(table().read(fresh.begin), 2);
 }
 
+TEST_F(ServerLoss, WithEtcdDownAndEverythingDirtyEveryContainerCanStillBeRead) {
+  start(2);
+  open_with(kKeys, {.timeout = kShortDeadline});
+  auto cache = heap().root<Cache<std::uint32_t, std::string>>("cache", 64 * kMiB);
+  auto vector = heap().root<Vector<std::string>>("vector");
+  auto numbers = heap().root<Vector<std::uint32_t>>("numbers");
+  auto list = heap().root<List<std::string>>("list");
+  for (std::uint32_t key = 0; key < kKeys.end; ++key) {
+    cache.put(key, table().value(key, 1));
+    vector.push_back(table().value(key, 1));
+    list.push_back(table().value(key, 1));
+    numbers.append(std::vector(100, key));
+  }
+  heap().flush();
+  table().write(kManyKeys, 2);
+  heap().flush();
+  stage().kill(kEtcd);
+  stage().kill(server(0));
+  EXPECT_THROW(table().write({kManyKeys.end, 3 * kManyKeys.end}, 2), Unavailable);
+
+  auto node = std::as_const(list).begin();
+  for (std::uint32_t key = 0; key < kKeys.end; ++key, ++node) {
+    const std::string expected = table().value(key, 1);
+    ASSERT_EQ(cache.get(key), expected);
+    ASSERT_EQ(std::as_const(vector)[key], expected);
+    ASSERT_EQ(std::as_const(numbers)[(100 * key) + 99], key);
+    ASSERT_EQ(*node, expected);
+  }
+  stage().heal();
+}
+
 }  // namespace
 }  // namespace farheap::faults

@@ -63,6 +63,8 @@ class Space final : public EntryOwner {
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
   std::optional<ReadPin> read_if_resident(std::string_view key);
   /// It gives up on a value that needs a stream and is larger than `most_bytes`.
+  /// Gives an empty pin where `write` would wait for the pool or for room. Not a use.
+  WritePin write_if_local(std::string_view key);
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = kMaxObjectBytes);
   /// Makes misses set `watched_accesses`. Call it before any access.
