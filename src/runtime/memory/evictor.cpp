@@ -97,7 +97,7 @@ bool Evictor::step(Instant now, std::uint32_t thread_number) {
 }
 
 bool Evictor::recycle_borrowed(Instant now, std::uint32_t thread_number) {
-  const std::optional<QueuedBlock> victim = store_.log.pop_victim(now, true);
+  const std::optional<QueuedBlock> victim = store_.log.pop_borrowed();
   if (!victim) return false;
   for (SweepPtr sweep = start(*victim, now); sweep;) {
     sweep = advance(std::move(sweep), now, thread_number);
@@ -128,7 +128,7 @@ Evictor::SweepPtr Evictor::take_sweep(Instant now) {
   const bool admitted = write_back_.admits(Saver::kEviction);
   if (admitted) held_back_since_.store(Instant::max(), std::memory_order_relaxed);
   if (!admitted && is_held_back(now)) return nullptr;
-  if (const auto victim = store_.log.pop_victim(now, false)) {
+  if (const auto victim = store_.log.pop_victim(now)) {
     SweepPtr sweep = start(*victim, now);
     sweep->admitted = admitted;
     return sweep;
@@ -193,6 +193,7 @@ void Evictor::walk_slice(Sweep& sweep) {
     const std::uint64_t hash = store_.hash_of(entry);
     const float burden = Rents::burden_of(bytes);
     Rent rent = rents_.draw(burden, static_cast<std::uint16_t>((hash >> 16) + salt));
+    if (sweep.victim.early) rent.uses = 0;
     if (queue != Queue::kMain || entry.has(State::kAbsent)) rent.uses = 1;
     total_burden += burden;
     sweep.left.push_back({{&entry, hash}, rent});

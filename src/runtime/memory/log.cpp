@@ -202,19 +202,22 @@ void Log::note_waste(const Entry& entry, std::size_t bytes) {
 // The main queue moves only when objects are promoted, so without this its waste could stay for
 // good.
 std::optional<QueuedBlock> Log::pop_wasteful() {
+  // Over an eighth, or the evictor would keep the block as it is.
+  constexpr std::size_t kWasteDivisor = 5;
   constexpr int kBlocksToCheck = 4;
   Fifo& main = fifo(Queue::kMain);
   for (int i = 0; i < kBlocksToCheck && !main.blocks.empty(); ++i) {
     waste_cursor_ = (waste_cursor_ + 1) % main.blocks.size();
-    const QueuedBlock found = main.blocks[waste_cursor_];
+    QueuedBlock found = main.blocks[waste_cursor_];
     const auto& first = *reinterpret_cast<const Entry*>(found.first());
     const std::size_t waste = arena_.is_segment(found.block) ? waste_of(found.block.begin).load()
                               : first.has(State::kDead | State::kAbsent) ? found.block.bytes
                                                                          : 0;
-    if (waste < found.block.bytes / 3) continue;
+    if (waste < found.block.bytes / kWasteDivisor) continue;
     if (arena_.is_segment(found.block)) waste_of(found.block.begin) = 0;
     main.blocks.erase(main.blocks.begin() + static_cast<std::ptrdiff_t>(waste_cursor_));
     main.bytes -= found.block.bytes;
+    found.early = true;
     return found;
   }
   return std::nullopt;
@@ -242,6 +245,7 @@ void Log::gather_closing(Block page) {
     std::erase_if(each.blocks, [&](const QueuedBlock& queued) {
       if (!page.contains(queued.block.begin)) return false;
       closing_.push_back(queued);
+      closing_.back().early = queued.queue == Queue::kMain;
       each.bytes -= queued.block.bytes;
       return true;
     });
@@ -249,7 +253,7 @@ void Log::gather_closing(Block page) {
   has_closing_ = !closing_.empty();
 }
 
-std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
+std::optional<QueuedBlock> Log::pop_victim(Instant now) {
   const std::lock_guard lock(lock_);
   const auto exceeds = [&](Queue queue, std::size_t percent) {
     std::size_t total = 0;
@@ -264,7 +268,7 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
   const bool spent = fifo(Queue::kOnce).blocks.size() > kOnceBlocksInUse &&
                      is_spent(fifo(Queue::kOnce).blocks.front());
   Queue queue = Queue::kMain;
-  if (only_borrowed || outlived(Queue::kBorrowed, kBorrowedLifetime)) {
+  if (outlived(Queue::kBorrowed, kBorrowedLifetime)) {
     queue = Queue::kBorrowed;
   } else if (!fifo(Queue::kErased).blocks.empty()) {
     queue = Queue::kErased;
@@ -276,6 +280,15 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now, bool only_borrowed) {
   } else if (exceeds(Queue::kProbation, kProbationPercent) || fifo(Queue::kMain).blocks.empty()) {
     queue = Queue::kProbation;
   }
+  return pop_oldest(queue);
+}
+
+std::optional<QueuedBlock> Log::pop_borrowed() {
+  const std::lock_guard lock(lock_);
+  return pop_oldest(Queue::kBorrowed);
+}
+
+std::optional<QueuedBlock> Log::pop_oldest(Queue queue) {
   Fifo& from = fifo(queue);
   if (from.blocks.empty()) return std::nullopt;
   const QueuedBlock victim = from.blocks.front();

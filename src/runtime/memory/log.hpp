@@ -36,6 +36,8 @@ struct QueuedBlock {
   Block block;
   Queue queue = Queue::kProbation;
   Instant queued;
+  /// It is swept out of turn, only to be packed or emptied, so its entries owe no rent.
+  bool early = false;
 };
 
 class Log {
@@ -51,8 +53,10 @@ class Log {
   /// The room that allocations of this urgency leave alone.
   std::int64_t reserve_bytes(Urgency urgency) const;
 
-  /// The next block to evict from. With `only_borrowed`, no cached object is put at risk.
-  std::optional<QueuedBlock> pop_victim(Instant now, bool only_borrowed);
+  /// The next block to evict from, or to pack.
+  std::optional<QueuedBlock> pop_victim(Instant now);
+  /// A block of the reserve for read misses, so that no cached object is put at risk.
+  std::optional<QueuedBlock> pop_borrowed();
   /// A queued block in the arena's closing page, out of its turn.
   std::optional<QueuedBlock> pop_closing();
   /// Past this, read misses must reuse their own blocks. Or they would take all the room that
@@ -98,6 +102,7 @@ class Log {
   void seal(Lane& lane, Queue queue);
   void seal_if(FunctionRef<bool(const Block&)> matches);
   std::optional<QueuedBlock> pop_wasteful();
+  std::optional<QueuedBlock> pop_oldest(Queue queue);
   void gather_closing(Block page);
   std::atomic<std::uint32_t>& waste_of(const char* address) {
     return waste_[static_cast<std::size_t>(address - arena_.whole().begin) /
