@@ -50,6 +50,7 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   /// Gives the core the time, and arranges one `advance` after this turn's events.
   SessionCore& wake();
   void advance();
+  void flush_laden_links();
 
   transport::EventLoop& loop_;
   transport::Credentials credentials_;
@@ -58,6 +59,8 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   std::shared_ptr<SessionDriver> self_;
   std::unique_ptr<SessionCore> core_;
   std::map<LinkId, Link> links_;
+  /// Those that have been given a large frame since the last flush.
+  std::vector<LinkId> laden_links_;
   std::unique_ptr<transport::Timer> timer_;
   bool advance_posted_ = false;
 

@@ -29,6 +29,14 @@ void Connection::send(std::span<const SharedBytes> parts) { stream_->send(parts)
 
 void Connection::flush() { stream_->flush(); }
 
+void Connection::flush_together(std::span<Connection* const> connections) {
+  if (connections.empty()) return;
+  connections.front()->stream_->loop().work_share().run(
+      connections.size(), [connections](std::size_t index, std::size_t seat) {
+        connections[index]->stream_->write_slice(seat);
+      });
+}
+
 std::uint64_t Connection::received_bytes() const { return stream_->received_bytes(); }
 
 std::size_t Connection::queued_bytes() const { return stream_->queued_bytes(); }

@@ -87,6 +87,9 @@ class Connection {
   void send(std::span<const SharedBytes> parts);
   /// Writes one slice now, instead of in the loop's next turn.
   void flush();
+  /// The same for outgoing connections of one loop, just after a `send` on each. Threads that help
+  /// with the loop's `work_share()` take some of them.
+  static void flush_together(std::span<Connection* const> connections);
   std::size_t queued_bytes() const;
   /// Rises while a long frame is still arriving.
   std::uint64_t received_bytes() const;

@@ -5,6 +5,7 @@
 // the loop's thread, may be destroyed from any callback (their own too), and must not outlive it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -16,6 +17,7 @@
 
 #include "base/clock.hpp"
 #include "base/file_descriptor.hpp"
+#include "base/work_share.hpp"
 
 namespace farheap::transport {
 
@@ -43,9 +45,11 @@ class EventLoop {
   /// Makes the current or the next run_once() return without sleeping.
   void wake();
 
-  /// For a step on the loop's thread that builds bytes and is done with them before it returns.
-  /// One buffer for all of them stays in the cache.
-  std::string& scratch() { return scratch_; }
+  /// The loop's thread is its owner.
+  WorkShare& work_share() { return work_share_; }
+  /// For a step that builds bytes and is done with them before it returns. One buffer for all of a
+  /// seat's steps stays in the cache.
+  std::string& scratch(std::size_t seat) { return scratch_[seat]; }
 
  private:
   friend class Timer;
@@ -58,10 +62,11 @@ class EventLoop {
   bool run_watchers(Duration timeout);
   bool run_posted();
 
+  WorkShare work_share_;
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
   TimerQueue timers_;
-  std::string scratch_;
+  std::array<std::string, WorkShare::kSeats> scratch_;
   /// Watches that ended in this turn. Events already fetched may still name them.
   std::vector<std::unique_ptr<Watch>> ended_watches_;
 

@@ -89,7 +89,7 @@ void Stream::pause_reading(bool paused) {
 }
 
 void Stream::close() {
-  if (wire_) write_slice();
+  write_slice();
   release();
 }
 
@@ -117,7 +117,7 @@ void Stream::turn(bool readable) {
     read_slice();
   }
   give_way();
-  if (wire_) write_slice();
+  write_slice();
   give_way();
   if (closed()) return;
   if (auto failure = find_failure()) {
@@ -186,9 +186,10 @@ std::string_view Stream::deliver(std::string_view plain) {
   return plain;
 }
 
-void Stream::write_slice() {
+void Stream::write_slice(std::size_t seat) {
+  if (!wire_) return;
   wire_->push();
-  std::string& sealed = loop_.scratch();
+  std::string& sealed = loop_.scratch(seat);
   sealed.clear();
   sealed += std::exchange(tls_.output(), {});
   std::array<char, TlsSession::kRecordBytes> scratch;

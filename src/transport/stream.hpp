@@ -27,6 +27,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void set_handlers(Connection::Handlers handlers);
   void send(std::span<const SharedBytes> parts);
   void flush();
+  /// Touches neither the loop nor another stream, so it may be shared work. The turn that `send`
+  /// scheduled does the rest.
+  void write_slice(std::size_t seat = 0);
   void pause_reading(bool paused);
   /// Sends a last slice and closes, with no call to any handler.
   void close();
@@ -34,6 +37,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   bool is_open() const { return opened_ && !closed(); }
   std::uint64_t received_bytes() const { return wire_ ? wire_->bytes_received() : 0; }
   std::size_t queued_bytes() const { return queue_.bytes() + (wire_ ? wire_->unsent_bytes() : 0); }
+  EventLoop& loop() const { return loop_; }
   const TlsSession& tls() const { return tls_; }
   const Endpoint& peer() const { return peer_; }
 
@@ -50,7 +54,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void read_slice();
   void follow_handshake();
   std::string_view deliver(std::string_view plain);
-  void write_slice();
   void give_way() const;
   void schedule_turn();
   void check_deadlines();

@@ -1,4 +1,6 @@
 // Connections between well-behaved peers: order, size, flow control and lifetime.
+#include <thread>
+
 #include "link_fixture.hpp"
 #include "transport/channel.hpp"
 
@@ -65,6 +67,25 @@ TEST_F(ConnectionTest, OneBufferGoesToTwoPeersAndIsThenReleased) {
   EXPECT_EQ(first_server.frames[0], "1" + std::string(record.bytes));
   EXPECT_EQ(second_server.frames[0], std::string(record.bytes.substr(0, 10)) + "2");
   EXPECT_EQ(record.owner.use_count(), 1);
+}
+
+TEST_F(ConnectionTest, FramesFlushedByOtherThreadsArriveWholeAndInOrder) {
+  std::vector<Connection*> senders(4);
+  for (Connection*& sender : senders) sender = open_link().first.connection.get();
+  const std::jthread helper([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) loop.work_share().help();
+  });
+  std::vector<std::string> frames;
+  for (std::uint32_t round = 1; round <= 50; ++round) {
+    frames.push_back(random_bytes(std::size_t{round} * 5'000, round));
+    for (Connection* sender : senders) sender->send(frames.back());
+    Connection::flush_together(senders);
+    if (round % 10 == 0) loop.run_once(Duration::zero());
+  }
+  for (const End& server : accepted) {
+    run_until([&] { return server.frames.size() == frames.size(); });
+    EXPECT_TRUE(server.frames == frames);
+  }
 }
 
 TEST_F(ConnectionTest, ASenderPacedByDrainsFinishesEvenIfItFlushes) {
