@@ -19,6 +19,9 @@ using namespace std::chrono_literals;
 // How long an allocation may find no room, with the pool not to blame, before guards are.
 constexpr Duration kPinnedTime = 3s;
 constexpr Duration kLongestPace = 20ms;
+// The outbox fills and empties within milliseconds, and writes would use each lull to take all the
+// room.
+constexpr Duration kPacingMemory = 100ms;
 constexpr int kEvictionStepsToHelp = 256;
 constexpr std::size_t kCoresPerHelper = 6;
 constexpr int kEvictionStepsPerTurn = 8;
@@ -47,40 +50,42 @@ Engine::~Engine() { background_.stop(); }
 Job::Progress Engine::step(Instant now) {
   index_fitter_.step(now);
   store_.arena.limit_closing_time(now);
-  pacer_.turn(evictor_.has_lost_eighths(3) && write_back_.is_nearly_full(Saver::kEviction));
+  if (write_back_.is_nearly_full(Saver::kEviction)) pool_behind_at_ = now;
+  pacer_.turn(evictor_.has_lost_eighths(3) && now < pool_behind_at_ + kPacingMemory);
   int steps = 0;
-  // Only this thread can send, so while there is much to send it leaves eviction to others.
-  const bool sending = write_back_.is_nearly_full(Saver::kBarrier) && !evictor_.has_lost_eighths(4);
+  // Only this thread makes frames, so while there is much to send it leaves eviction to others.
+  const bool sending = pool_behind_at_ == now || (write_back_.is_nearly_full(Saver::kBarrier) &&
+                                                  !evictor_.has_lost_eighths(4));
   while (steps < (sending ? 1 : kEvictionStepsPerTurn) && evictor_.step(now, thread_number()))
     ++steps;
   if (steps != 0 || store_.arena.prepare_segments()) return Progress::kWorked;
   return evictor_.has_work() || index_fitter_.has_work() ? Progress::kWaiting : Progress::kIdle;
 }
 
-void Engine::pace_write(std::size_t bytes) {
+void Engine::wait_for_pacer() {
   const auto passed = [&] {
-    return pacer_.try_pass(bytes, store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal));
+    return pacer_.try_settle(store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal));
   };
-  if (!passed()) wait({.ready = passed, .deadline = Clock::now() + kLongestPace});
+  wait({.ready = passed, .deadline = Clock::now() + kLongestPace, .backlog = this});
 }
 
 void Engine::help_if_behind(Instant now) {
   if (evictor_.has_lost_eighths(4)) help(now, evictor_.has_lost_eighths(6) ? most_helpers_ : 1);
 }
 
-bool Engine::help_in_spare_time(Instant now) {
-  return evictor_.has_lost_eighths(2) && helpers_.load(std::memory_order_relaxed) < most_helpers_ &&
-         help(now, most_helpers_);
+bool Engine::use_spare_time(Instant now) {
+  const bool sender_is_behind =
+      write_back_.is_nearly_full(Saver::kEviction) || write_back_.is_nearly_full(Saver::kCaller);
+  if (sender_is_behind && background_.loop().work_share().help()) return true;
+  return evictor_.has_lost_eighths(2) && help(now, most_helpers_) == Help::kGiven;
 }
 
-// Evictors that save share the outbox's lock, so a crowd would mostly wait. True if it helped, or
-// if others are helping.
-bool Engine::help(Instant now, int most_helpers) {
-  if (helpers_.load(std::memory_order_relaxed) >= most_helpers) return true;
-  const bool admitted = helpers_++ < most_helpers;
-  const bool helped = !admitted || evictor_.step(now, thread_number());
-  --helpers_;
-  return helped;
+// Evictors that save share the outbox's lock, so a crowd would mostly wait.
+Engine::Help Engine::help(Instant now, int most_helpers) {
+  if (helpers_.load(std::memory_order_relaxed) >= most_helpers) return Help::kLeftToOthers;
+  const absl::Cleanup leave = [this] { --helpers_; };
+  if (helpers_++ >= most_helpers) return Help::kLeftToOthers;
+  return evictor_.step(now, thread_number()) ? Help::kGiven : Help::kNotNeeded;
 }
 
 void Engine::grow_index() {
@@ -112,7 +117,8 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   }
   for (int steps = 0;; ++steps) {
     if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
-    if (steps == kEvictionStepsToHelp || !help(Clock::now(), most_helpers_)) break;
+    if (steps == kEvictionStepsToHelp || help(Clock::now(), most_helpers_) == Help::kNotNeeded)
+      break;
   }
   background_.keep_awake(*this);
   // While the pool is behind, erasures would pile up in the room that read misses need.
@@ -155,7 +161,7 @@ Entry* Engine::allocate(const Allocation& wanted, Duration timeout, FunctionRef<
   for (Instant pool_idle_since = start;;) {
     Entry* entry = nullptr;
     const auto ready = [&] { return (entry = try_allocate(wanted)) != nullptr || give_up(); };
-    if (wait({.ready = ready, .deadline = Clock::now() + 20ms})) return entry;
+    if (wait({.ready = ready, .deadline = Clock::now() + 20ms, .backlog = this})) return entry;
     const Instant now = Clock::now();
     if (!write_back_.is_empty()) pool_idle_since = now;
     if (now - pool_idle_since >= std::min(kPinnedTime, timeout)) {

@@ -15,6 +15,7 @@
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
 #include "runtime/memory/write_pacer.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 
@@ -26,7 +27,7 @@ struct Allocation {
   std::size_t value_bytes;
 };
 
-class Engine final : private Job {
+class Engine final : public Backlog, private Job {
  public:
   explicit Engine(const RuntimeOptions& options);
   ~Engine() override;
@@ -44,11 +45,11 @@ class Engine final : private Job {
                                        Duration timeout);
   /// For a thread that is about to wait: it takes a turn at eviction if that has fallen behind.
   void help_if_behind(Instant now);
-  /// The same for a thread with nothing else to do, which joins in sooner. True if it did.
-  bool help_in_spare_time(Instant now);
+  /// Sends or evicts, whichever is behind.
+  bool use_spare_time(Instant now) override;
   bool paces_writes() const { return pacer_.is_on(); }
-  /// Waits a little, while the pool is behind, before a write that fills this much new room.
-  void pace_write(std::size_t bytes);
+  /// Waits a little, while the pool is behind, for the new room that this thread has dirtied.
+  void wait_for_pacer();
   /// For an insert that found its partition full.
   void grow_index();
 
@@ -59,7 +60,9 @@ class Engine final : private Job {
 
  private:
   Progress step(Instant now) override;
-  bool help(Instant now, int most_helpers);
+  enum class Help : std::uint8_t { kGiven, kNotNeeded, kLeftToOthers };
+
+  Help help(Instant now, int most_helpers);
   void follow_memory_limit();
   std::size_t evictable_bytes() const;
 
@@ -73,6 +76,7 @@ class Engine final : private Job {
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
 
   alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
+  Instant pool_behind_at_;
   Background background_;
   std::optional<transport::Timer> limit_timer_;
 };

@@ -40,8 +40,10 @@ std::vector<ListedObject> DirtyPass::finish() {
   return std::exchange(busy_, {});
 }
 
-void DirtyPass::help(Instant now) {
-  if (wants_help(now) && heap_.outbox().has_room(Saver::kBarrier)) advance(kEntriesAhead);
+bool DirtyPass::help(Instant now) {
+  if (!wants_help(now) || !heap_.outbox().has_room(Saver::kBarrier)) return false;
+  advance(kEntriesAhead);
+  return true;
 }
 
 void DirtyPass::advance(std::size_t entries) {

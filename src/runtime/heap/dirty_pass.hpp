@@ -35,7 +35,7 @@ class DirtyPass {
   }
   bool wants_help(Instant now) const { return now >= help_from_.load(std::memory_order_relaxed); }
   /// Takes one step, if the pass wants help.
-  void help(Instant now);
+  bool help(Instant now);
 
  private:
   static constexpr std::uintptr_t kNoPass = UINTPTR_MAX;

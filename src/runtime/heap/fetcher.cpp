@@ -47,7 +47,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
       const auto retry = [&] {
         return start(space, {key, hash}, access, Clock::now()) != Start::kNoFetchFree;
       };
-      wait({retry, this, patience.deadline});
+      wait({retry, this, patience.deadline, &heap_});
     }
     const Index::Locked partition(store_.index, hash);
     const Index::Slot* slot = find(partition, space.index(), key);
@@ -69,10 +69,10 @@ void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant 
     const auto all_ended = [&] {
       return ended() && std::ranges::all_of(upcoming, &Lookahead::Fetching::has_ended);
     };
-    wait({all_ended, this, std::min(deadline, now + kWaitForWholeBatch)});
+    wait({all_ended, this, std::min(deadline, now + kWaitForWholeBatch), &heap_});
   }
   // A waiter polls for itself, so the background thread is needed only once it gives up.
-  if (!wait({ended, this, deadline})) engine_.background().keep_awake(heap_);
+  if (!wait({ended, this, deadline, &heap_})) engine_.background().keep_awake(heap_);
   warm(upcoming);
 }
 
@@ -155,10 +155,6 @@ Queue Fetcher::queue_for(std::uint64_t hash, Access access) {
 Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) {
   return {queue_for(fetch.hash, fetch.bulk ? Access::kOnce : Access::kNormal), Urgency::kReadMiss,
           fetch.space->index(), fetch.key, value_bytes};
-}
-
-void Fetcher::use_spare_time(Instant now) {
-  if (!engine_.help_in_spare_time(now)) heap_.barrier().pass().help(now);
 }
 
 void Fetcher::expect(const client::Read& read) {

@@ -111,8 +111,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void on_stream_reply(const StreamRead& read, std::optional<std::string_view> value);
   void end_stream_read(const StreamRead& read);
 
-  void use_spare_time(Instant now) override;
-
   void expect(const client::Read& read) override;
   void answered(std::span<const client::Answer> answers, Instant now) override;
   void needs_stream(client::Read& read, std::size_t value_bytes) override;

@@ -147,12 +147,17 @@ void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
   }
 }
 
-void OpenHeap::wait_for_pool(FunctionRef<bool()> ready) {
+bool OpenHeap::use_spare_time(Instant now) {
+  return engine_->use_spare_time(now) || barrier_.pass().help(now);
+}
+
+void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
   for (Instant progressed = Clock::now();;) {
     const Ticket saved = outbox_.saved_ticket();
     bool done = false;
     wait({.ready = [&] { return (done = ready()) || outbox_.has_failed(); },
-          .deadline = Clock::now() + timeout_ / 16});
+          .deadline = Clock::now() + timeout_ / 16,
+          .backlog = backlog});
     if (done) return;
     if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
     const Instant now = Clock::now();

@@ -24,7 +24,7 @@
 
 namespace farheap::runtime {
 
-class OpenHeap final : public Job, public std::enable_shared_from_this<OpenHeap> {
+class OpenHeap final : public Job, public Backlog, public std::enable_shared_from_this<OpenHeap> {
  public:
   enum class Ending : std::uint8_t { kKeep, kDestroy };
 
@@ -53,7 +53,7 @@ class OpenHeap final : public Job, public std::enable_shared_from_this<OpenHeap>
   }
 
   /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
-  void wait_for_pool(FunctionRef<bool()> ready);
+  void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog = nullptr);
   /// Waits until everything in the outbox is saved.
   void save_queued();
   [[noreturn]] void throw_unavailable() const;
@@ -77,6 +77,7 @@ class OpenHeap final : public Job, public std::enable_shared_from_this<OpenHeap>
 
  private:
   Progress step(Instant now) override;
+  bool use_spare_time(Instant now) override;
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   void drop_resident();
 

@@ -66,7 +66,7 @@ void Space::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key
 void Space::wait_for_outbox() {
   if (heap_.outbox().has_room(Saver::kCaller)) return;
   const PacedTime paced(*this);
-  heap_.wait_for_pool([this] { return heap_.outbox().has_room(Saver::kCaller); });
+  heap_.wait_for_pool([this] { return heap_.outbox().has_room(Saver::kCaller); }, &engine_);
 }
 
 void Space::evict(std::string_view key) {

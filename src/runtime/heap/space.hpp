@@ -172,7 +172,7 @@ class Space final : public EntryOwner {
   static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
   WritePin make_write_pin(PinTable& pins, Pinned pinned);
 
-  void pace_if_new(PinTable& pins, const Lookup& lookup, Access access);
+  /// Waits for the pacer to allow these bytes, and those that the thread has already dirtied.
   void pace(std::size_t new_bytes);
   static void wait_under_pin(WritePin& pin, Headroom& headroom);
   bool leave_reserve(WritePin& pin);

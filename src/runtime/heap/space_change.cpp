@@ -111,8 +111,10 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
 }
 
 void Space::pace(std::size_t new_bytes) {
+  WritePacer::spend(new_bytes);
+  if (!WritePacer::is_in_debt()) return;
   const PacedTime paced(*this);
-  engine_.pace_write(new_bytes);
+  engine_.wait_for_pacer();
 }
 
 Entry* Space::allocate(const Allocation& wanted) {

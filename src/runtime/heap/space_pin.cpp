@@ -124,24 +124,19 @@ template <class Key>
   counters(pins).count_access();
   const Lookup lookup{key, hash(key), access == Access::kNormal, true};
   counters(pins).count_write();
-  if (engine_.paces_writes()) [[unlikely]]
-    pace_if_new(pins, lookup, access);
   Pinned pinned = try_pin(pins, lookup, false);
   if (pinned.pin >= kMissing) [[unlikely]]
     pinned = pin_fetched(pins, lookup, access);
-  if (!pinned.entry->has(State::kDirty)) store_.dirty.prefetch(*pinned.entry);
+  if (!pinned.entry->has(State::kDirty)) {
+    store_.dirty.prefetch(*pinned.entry);
+    // It was fetched for this write. The thread's next miss pays, so that no local access waits.
+    if (!pinned.entry->has(State::kUses) && engine_.paces_writes()) [[unlikely]]
+      WritePacer::spend(pinned.entry->bytes());
+  }
   WritePin pin = make_write_pin(pins, pinned);
   while (pins.entry(pin.slot_).has(State::kBorrowed) && !leave_reserve(pin)) [[unlikely]]
     pin = make_write_pin(pins, pin_fetched(pins, lookup, access));
   return pin;
-}
-
-// A write is paced if the object is fetched for it. It holds nothing meanwhile.
-[[gnu::noinline]] void Space::pace_if_new(PinTable& pins, const Lookup& lookup, Access access) {
-  const Pinned pinned = pin_fetched(pins, {lookup.key, lookup.hash, false, false}, access);
-  const std::size_t bytes = pinned.entry->has(State::kFresh) ? pinned.entry->bytes() : 0;
-  pins.end_read(pinned.pin);
-  if (bytes != 0) pace(bytes);
 }
 
 std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
@@ -193,6 +188,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
     if (pinned.pin != kMissing) return pinned;
     if (watched_) watched_accesses = kAccessesToWatch;
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
+    if (engine_.paces_writes()) pace(0);
   }
 }
 

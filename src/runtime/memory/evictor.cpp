@@ -75,6 +75,13 @@ bool Evictor::is_short_of(std::int64_t slack_bytes) const {
          store_.log.reserve_bytes(Urgency::kNormal) + demand + slack_bytes;
 }
 
+// From 0, while half of the slack is free, to 1 when none is.
+double Evictor::shortage() const {
+  const std::int64_t free_bytes = store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal);
+  return std::clamp(1 - (2 * static_cast<double>(free_bytes) / static_cast<double>(slack_bytes())),
+                    0.0, 1.0);
+}
+
 void Evictor::expect_large_object(std::size_t bytes) {
   if (bytes > largest_object_bytes_.load(std::memory_order_relaxed)) largest_object_bytes_ = bytes;
 }
@@ -84,7 +91,7 @@ bool Evictor::step(Instant now, std::uint32_t thread_number) {
   if (!sweep) return false;
   if (still_waits_for_pool(*sweep, now)) {
     const Instant until = now + std::max(kSaveTime, (now - sweep->started) / 8);
-    set_aside(std::move(sweep), until);
+    set_aside(set_aside_, std::move(sweep), until);
     return true;
   }
   sweep = advance(std::move(sweep), now, thread_number);
@@ -105,30 +112,41 @@ bool Evictor::recycle_borrowed(Instant now, std::uint32_t thread_number) {
   return true;
 }
 
-Evictor::SweepPtr Evictor::take_sweep(Instant now) {
-  if (under_way_count_.load(std::memory_order_relaxed) != 0 || set_aside_bytes_ != 0) {
-    const std::lock_guard lock(lock_);
-    SweepPtr sweep;
-    if (!under_way_.empty()) {
-      sweep = std::move(under_way_.back());
-      under_way_.pop_back();
-      under_way_count_.store(under_way_.size(), std::memory_order_relaxed);
-    } else if (!set_aside_.empty() && now >= set_aside_.front()->retry_at) {
-      sweep = std::move(set_aside_.front());
-      set_aside_.pop_front();
-      set_aside_bytes_ -= sweep->victim.block.bytes;
-    }
-    if (sweep) return sweep;
+Evictor::SweepPtr Evictor::resume_sweep(Instant now, bool admitted) {
+  if (under_way_count_.load(std::memory_order_relaxed) == 0 && set_aside_bytes_ == 0)
+    return nullptr;
+  const std::lock_guard lock(lock_);
+  SweepPtr sweep;
+  if (!under_way_.empty()) {
+    sweep = std::move(under_way_.back());
+    under_way_.pop_back();
+    under_way_count_.store(under_way_.size(), std::memory_order_relaxed);
+    return sweep;
   }
+  const auto is_due = [now](const std::deque<SweepPtr>& list) {
+    return !list.empty() && now >= list.front()->retry_at;
+  };
+  const bool refused = (admitted && !refused_.empty()) || is_due(refused_);
+  if (!refused && !is_due(set_aside_)) return nullptr;
+  std::deque<SweepPtr>& list = refused ? refused_ : set_aside_;
+  sweep = std::move(list.front());
+  list.pop_front();
+  set_aside_bytes_ -= sweep->victim.block.bytes;
+  sweep->admitted = admitted;
+  return sweep;
+}
+
+Evictor::SweepPtr Evictor::take_sweep(Instant now) {
+  const bool admitted = write_back_.admits(Saver::kEviction);
+  if (SweepPtr sweep = resume_sweep(now, admitted)) return sweep;
   if (const auto victim = store_.log.pop_closing()) return start(*victim, now);
   if (!is_short_of(slack_bytes()) ||
       set_aside_bytes_ >= store_.arena.limit_bytes() / kSetAsideDivisor) {
     return nullptr;
   }
-  const bool admitted = write_back_.admits(Saver::kEviction);
   if (admitted) held_back_since_.store(Instant::max(), std::memory_order_relaxed);
   if (!admitted && is_held_back(now)) return nullptr;
-  if (const auto victim = store_.log.pop_victim(now)) {
+  if (const auto victim = store_.log.pop_victim(now, shortage())) {
     SweepPtr sweep = start(*victim, now);
     sweep->admitted = admitted;
     return sweep;
@@ -157,13 +175,13 @@ bool Evictor::still_waits_for_pool(Sweep& sweep, Instant now) {
   return waits;
 }
 
-void Evictor::set_aside(SweepPtr sweep, Instant until) {
+void Evictor::set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant until) {
   sweep->retry_at = until;
   const std::lock_guard lock(lock_);
   set_aside_bytes_ += sweep->victim.block.bytes;
   const auto place = std::ranges::upper_bound(
-      set_aside_, until, {}, [](const SweepPtr& other) { return other->retry_at; });
-  set_aside_.insert(place, std::move(sweep));
+      list, until, {}, [](const SweepPtr& other) { return other->retry_at; });
+  list.insert(place, std::move(sweep));
 }
 
 Evictor::SweepPtr Evictor::start(const QueuedBlock& victim, Instant now) {
@@ -260,7 +278,6 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   const unsigned fates = std::exchange(sweep->fates, 0);
   const Block block = sweep->victim.block;
   sweep->next = sweep->kept = 0;
-  sweep->admitted = false;
   // Hot entries move last, so that the room they take is given back at once.
   sweep->promoting = fates == bit(Fate::kHot);
   if (sweep->promoting) {
@@ -279,13 +296,15 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
     return nullptr;
   }
   const Duration waited = now - sweep->started;
-  if (!sweep->left.empty() &&
-      waited > ((fates & bit(Fate::kUnsaved)) != 0 ? kUnsavedPatience : kPinnedPatience)) {
+  const bool refused = (fates & bit(Fate::kRefused)) != 0;
+  const bool unsaved = refused || (fates & bit(Fate::kUnsaved)) != 0;
+  if (!sweep->left.empty() && waited > (unsaved ? kUnsavedPatience : kPinnedPatience)) {
     if (!offer_gaps(*sweep)) keep_in_place(*sweep);
     return nullptr;
   }
-  set_aside(std::move(sweep),
-            now + std::max((fates & bit(Fate::kUnsaved)) != 0 ? kSaveTime : kPinTime, waited / 4));
+  // A refusal in spite of admission may last, as when the heap is fenced.
+  std::deque<SweepPtr>& list = refused && !sweep->admitted ? refused_ : set_aside_;
+  set_aside(list, std::move(sweep), now + std::max(unsaved ? kSaveTime : kPinTime, waited / 4));
   return nullptr;
 }
 
@@ -303,9 +322,11 @@ Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
   EntryOwner& owner = store_.owner_of(entry);
   if (entry.has(State::kDirty)) try_save(owner, resident);
   const bool held = entry.has(State::kHeld);
-  if (held || entry.has(State::kDirty) || !owner.is_saved(entry.ticket)) {
+  const bool dirty = entry.has(State::kDirty);
+  if (held || dirty || !owner.is_saved(entry.ticket)) {
     entry.change_locked(0, State::kWriter);
-    return held ? Fate::kPinned : Fate::kUnsaved;
+    if (held) return Fate::kPinned;
+    return dirty ? Fate::kRefused : Fate::kUnsaved;
   }
   const bool was_new = queue == Queue::kProbation || queue == Queue::kBorrowed;
   if (was_new && resident.rent.remembered) store_.ghosts.add(resident.hash);
@@ -320,7 +341,7 @@ Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_
   EntryOwner& owner = store_.owner_of(entry);
   if (entry.has(State::kDirty) && owner.is_awaited(entry) && !try_save(owner, resident)) {
     entry.change_locked(0, State::kWriter);
-    return Fate::kUnsaved;
+    return Fate::kRefused;
   }
   // A held erasure cannot be dropped instead, so it must find room.
   const Urgency urgency = entry.has(State::kHeld) ? Urgency::kReadMiss : Urgency::kEviction;

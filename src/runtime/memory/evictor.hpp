@@ -52,7 +52,7 @@ class Evictor {
     std::size_t kept = 0;
     unsigned fates = 0;
     bool promoting = false;
-    /// There was room to save its entries when it began, so they need not ask again.
+    /// There was room to save its entries when it began or resumed, so they need not ask again.
     bool admitted = false;
     /// The last entry that the last pass left for the pool.
     Entry* unsaved = nullptr;
@@ -60,14 +60,17 @@ class Evictor {
     Instant retry_at;
   };
   using SweepPtr = std::unique_ptr<Sweep>;
-  enum class Fate : std::uint8_t { kGone, kHot, kPinned, kUnsaved };
+  /// An unsaved entry is on its way to the pool. A refused one found no room in the outbox.
+  enum class Fate : std::uint8_t { kGone, kHot, kPinned, kUnsaved, kRefused };
 
   std::int64_t slack_bytes() const;
   bool is_short_of(std::int64_t slack_bytes) const;
+  double shortage() const;
   SweepPtr take_sweep(Instant now);
   bool is_held_back(Instant now);
   bool still_waits_for_pool(Sweep& sweep, Instant now);
-  void set_aside(SweepPtr sweep, Instant until);
+  void set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant until);
+  SweepPtr resume_sweep(Instant now, bool admitted);
   static SweepPtr start(const QueuedBlock& victim, Instant now);
   /// Returns the sweep if its pass has more to do.
   SweepPtr advance(SweepPtr sweep, Instant now, std::uint32_t thread_number);
@@ -90,6 +93,8 @@ class Evictor {
   Rents rents_;
   SpinLock lock_;
   std::deque<SweepPtr> set_aside_;
+  /// Those that the outbox had no room for. They get it before any new block, oldest first.
+  std::deque<SweepPtr> refused_;
   std::vector<SweepPtr> under_way_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <chrono>
+#include <cmath>
 #include <mutex>
 #include <utility>
 
@@ -15,8 +16,10 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
 constexpr std::size_t kWarmBytes = 8 * kKiB;
-constexpr std::size_t kProbationPercent = 5;
-constexpr std::size_t kOncePercent = 10;
+constexpr double kProbationPercent = 5;
+// Long runs of the main queue are all hot, and free nothing. Probation gives way meanwhile.
+constexpr double kLeastProbationPercent = 1;
+constexpr double kOncePercent = 10;
 constexpr std::size_t kOnceBlocksInUse = 2;
 // Long enough for whoever fetched an object to use it.
 constexpr Duration kBorrowedLifetime = 50ms;
@@ -253,12 +256,12 @@ void Log::gather_closing(Block page) {
   has_closing_ = !closing_.empty();
 }
 
-std::optional<QueuedBlock> Log::pop_victim(Instant now) {
+std::optional<QueuedBlock> Log::pop_victim(Instant now, double shortage) {
   const std::lock_guard lock(lock_);
-  const auto exceeds = [&](Queue queue, std::size_t percent) {
+  const auto exceeds = [&](Queue queue, double percent) {
     std::size_t total = 0;
     for (const Fifo& each : fifos_) total += each.bytes;
-    return fifo(queue).bytes * 100 > total * percent;
+    return static_cast<double>(fifo(queue).bytes) * 100 > static_cast<double>(total) * percent;
   };
   const auto outlived = [&](Queue queue, Duration lifetime) {
     return !fifo(queue).blocks.empty() && now >= fifo(queue).blocks.front().queued + lifetime;
@@ -277,7 +280,9 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now) {
   } else if (spent || exceeds(Queue::kOnce, kOncePercent) ||
              outlived(Queue::kOnce, kOnceLifetime)) {
     queue = Queue::kOnce;
-  } else if (exceeds(Queue::kProbation, kProbationPercent) || fifo(Queue::kMain).blocks.empty()) {
+  } else if (exceeds(Queue::kProbation,
+                     std::lerp(kProbationPercent, kLeastProbationPercent, shortage)) ||
+             fifo(Queue::kMain).blocks.empty()) {
     queue = Queue::kProbation;
   }
   return pop_oldest(queue);

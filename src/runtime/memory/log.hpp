@@ -53,8 +53,8 @@ class Log {
   /// The room that allocations of this urgency leave alone.
   std::int64_t reserve_bytes(Urgency urgency) const;
 
-  /// The next block to evict from, or to pack.
-  std::optional<QueuedBlock> pop_victim(Instant now);
+  /// The next block to evict from, or to pack. `shortage` is from 0 to 1, when no room is left.
+  std::optional<QueuedBlock> pop_victim(Instant now, double shortage);
   /// A block of the reserve for read misses, so that no cached object is put at risk.
   std::optional<QueuedBlock> pop_borrowed();
   /// A queued block in the arena's closing page, out of its turn.

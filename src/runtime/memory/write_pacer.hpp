@@ -22,16 +22,17 @@ class WritePacer {
     if (on != is_on()) on_.store(on, std::memory_order_relaxed);
   }
 
-  /// Whether the caller may dirty this many new bytes now.
-  bool try_pass(std::size_t bytes, std::int64_t free_bytes) {
-    thread_local std::int64_t credit_bytes = 0;
-    if (credit_bytes <= 0) {
-      const std::int64_t lot_bytes = std::max(kLotBytes, static_cast<std::int64_t>(bytes));
-      if (!is_on()) return true;
-      if (!try_take_turn(kHorizon * lot_bytes / std::max(free_bytes, 4 * lot_bytes))) return false;
-      credit_bytes = lot_bytes;
+  /// Notes that this thread dirties so many new bytes.
+  static void spend(std::size_t bytes) { credit_bytes_ -= static_cast<std::int64_t>(bytes); }
+  static bool is_in_debt() { return credit_bytes_ < 0; }
+  /// Whether this thread has now paid for all that it has spent.
+  bool try_settle(std::int64_t free_bytes) {
+    if (!is_in_debt()) return true;
+    const std::int64_t lot_bytes = std::max(kLotBytes, -credit_bytes_);
+    if (is_on() && !try_take_turn(kHorizon * lot_bytes / std::max(free_bytes, 4 * lot_bytes))) {
+      return false;
     }
-    credit_bytes -= static_cast<std::int64_t>(bytes);
+    credit_bytes_ += lot_bytes;
     return true;
   }
 
@@ -46,6 +47,8 @@ class WritePacer {
     return now >= last + length &&
            last_turn_.compare_exchange_strong(last, std::max(last + length, now - (2 * length)));
   }
+
+  static constinit inline thread_local std::int64_t credit_bytes_ = 0;
 
   alignas(kCacheLineBytes) std::atomic<bool> on_{false};
   alignas(kCacheLineBytes) std::atomic<Instant> last_turn_{};

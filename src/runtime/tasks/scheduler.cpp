@@ -122,29 +122,30 @@ bool Scheduler::poll() {
   if (waiting_.empty()) return false;
   const Instant now = Clock::now();
   const Round round = run_round(now, nullptr);
-  if (!round.ran && !round.replied && round.awaited != nullptr) round.awaited->use_spare_time(now);
+  round.help_if_idle(now);
   return round.ran;
 }
 
 bool Scheduler::wait_on_thread(const Wait& wait) {
   Instant now = Clock::now();
   for (Instant idle_since = now;; now = Clock::now()) {
-    const Round round = run_round(now, wait.replies);
+    const Round round = run_round(now, &wait);
     if (round.ran) idle_since = now;
     if (wait.ready()) return true;
     if (now >= wait.deadline) return false;
-    if (!round.ran && !round.replied && round.awaited != nullptr)
-      round.awaited->use_spare_time(now);
+    if (round.help_if_idle(now)) idle_since = now;
     Instant deadline = wait.deadline;
     for (const auto& task : waiting_) deadline = std::min(deadline, task->wait->deadline);
-    back_off(now - idle_since, round.awaited != nullptr, deadline - now);
+    back_off(now - idle_since, round.replies_due, deadline - now);
   }
 }
 
-Scheduler::Round Scheduler::run_round(Instant now, ReplySource* also) {
+Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
+  Round round{.backlog = own != nullptr ? own->backlog : nullptr};
   absl::InlinedVector<ReplySource*, 4> sources;
-  if (also != nullptr) sources.push_back(also);
+  if (own != nullptr && own->replies != nullptr) sources.push_back(own->replies);
   for (const auto& task : waiting_) {
+    if (round.backlog == nullptr) round.backlog = task->wait->backlog;
     ReplySource* source = task->wait->replies;
     if (source == nullptr) continue;
     task->pins.lookahead().prefetch_ends();
@@ -153,7 +154,7 @@ Scheduler::Round Scheduler::run_round(Instant now, ReplySource* also) {
   next_round_in_burst_ = now + kBurstTimePerSource * (std::ssize(sources) - 1);
   load_.start_round(now);
   const Duration gather_time = this->gather_time();
-  Round round{.awaited = sources.empty() ? nullptr : sources.front()};
+  round.replies_due = !sources.empty();
   for (ReplySource* source : sources)
     round.replied = source->poll(now, gather_time) || round.replied;
 

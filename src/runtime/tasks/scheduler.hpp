@@ -22,14 +22,21 @@ class ReplySource {
   virtual ~ReplySource() = default;
   /// Sends reads, no more often than `gather_time`, and takes in replies. True if any came.
   virtual bool poll(Instant now, Duration gather_time) = 0;
-  /// The thread has nothing to run, and can spare a few microseconds.
-  virtual void use_spare_time(Instant now) = 0;
+};
+
+/// Background work that a waiting thread may share in.
+class Backlog {
+ public:
+  virtual ~Backlog() = default;
+  /// The thread has nothing to run, and can spare a few microseconds. True if it used them.
+  virtual bool use_spare_time(Instant now) = 0;
 };
 
 struct Wait {
   FunctionRef<bool()> ready;
   ReplySource* replies = nullptr;
   Instant deadline = Instant::max();
+  Backlog* backlog = nullptr;
 };
 
 /// The pins of the running task, or of the thread outside any task.
@@ -72,15 +79,21 @@ class Scheduler {
   };
 
   struct Round {
+    /// True if the round had nothing to do, and its backlog had.
+    bool help_if_idle(Instant now) const {
+      return !ran && !replied && backlog != nullptr && backlog->use_spare_time(now);
+    }
+
     bool ran = false;
     bool replied = false;
-    /// One of those that were polled, if any was.
-    ReplySource* awaited = nullptr;
+    bool replies_due = false;
+    /// That of one of the waits, if any has one.
+    Backlog* backlog = nullptr;
   };
 
   static void task_main(void* argument) noexcept;
   void run(Task& task);
-  Round run_round(Instant now, ReplySource* also);
+  Round run_round(Instant now, const Wait* own);
   bool wait_on_thread(const Wait& wait);
 
   PinTable own_pins_;
