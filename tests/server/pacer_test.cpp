@@ -54,6 +54,17 @@ TEST_F(PacerTest, EndlessReadsLeaveOtherWorkAQuarterInShortTurns) {
   EXPECT_LE(work(), 16us);
 }
 
+TEST_F(PacerTest, AJobRunsOnOnlyWhileReadsAndWritesHaveStopped) {
+  read_for(10us);
+  pacer.looked_for_reads(now += 1ms, false);
+  EXPECT_FALSE(pacer.has_spare_time(now));
+  pacer.looked_for_reads(now += 10ms, false);
+  EXPECT_TRUE(pacer.has_spare_time(now + 50us));
+  EXPECT_FALSE(pacer.has_spare_time(now + 70us));
+  pacer.take_job_slice(/*streams_idle=*/false);
+  EXPECT_FALSE(pacer.has_spare_time(now));
+}
+
 TEST_F(PacerTest, OnlySteadyReadsCountAsReaders) {
   for (int i = 0; i < 200; ++i) read_for(5ms);
   EXPECT_FALSE(pacer.has_readers(now));

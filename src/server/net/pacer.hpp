@@ -39,10 +39,17 @@ class Pacer {
   /// Whether a scan or an agent may take a slice now. While reads or writes keep coming, they get
   /// only an occasional one, so that few reads wait behind them and they still make progress.
   bool take_job_slice(bool streams_idle) {
+    if (!streams_idle) last_stream_work_ = now_;
     const bool quiet = streams_idle && now_ - last_read_ > kJobGap;
     if (!quiet && now_ - last_job_ < kJobGap) return false;
     last_job_ = now_;
     return true;
+  }
+  /// Looking for reads and frames costs a job a tenth of its time. When both have stopped, it goes
+  /// on for about as long as a sleeping worker would take to wake.
+  bool has_spare_time(Instant now) const {
+    return now - last_read_ > kQuietAfter && now - last_stream_work_ > kSpareTime &&
+           now - last_look_ < kSpareTime;
   }
   /// A poller that has found nothing for a while offers its core to any thread that waits for it.
   bool should_yield() const { return now_ >= yield_from_; }
@@ -52,6 +59,7 @@ class Pacer {
  private:
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
+  static constexpr Duration kSpareTime = std::chrono::microseconds(60);
   // The longest that reads may keep other work waiting, and then the reverse.
   static constexpr Duration kMostReads = std::chrono::milliseconds(1);
   static constexpr Duration kMostWork = std::chrono::microseconds(15);
@@ -68,6 +76,7 @@ class Pacer {
   Instant last_look_;
   Instant last_read_;
   Instant last_job_;
+  Instant last_stream_work_;
   Duration read_credit_{};
   std::uint64_t looks_with_reads_ = 0;
   Instant counted_from_;

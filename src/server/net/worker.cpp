@@ -155,6 +155,11 @@ void Worker::give_way() {
   }
 }
 
+bool Worker::has_spare_time() {
+  port_.socket().withdraw_help();
+  return pacer_.has_spare_time(Clock::now());
+}
+
 bool Worker::look_for_reads() {
   if (has_port_changes_.load(std::memory_order_relaxed)) apply_port_changes();
   const bool found = port_.serve(pacer_.now());

@@ -85,6 +85,7 @@ class Worker final : private Outputs {
                                                     const Owner& owner) override;
   bool congested(ConnectionId connection) override;
   void serve_reads() override;
+  bool has_spare_time() override;
   void wake_workers() override;
 
   Crew& crew_;

@@ -31,15 +31,21 @@ class JobQueue {
   bool empty() const { return lines_.empty(); }
   void drop(ConnectionId connection) { lines_.erase(connection); }
 
-  /// Runs one slice, if any connection can take a reply. Returns whether it did.
-  bool step(Outputs& outputs, std::optional<Finished>& finished) {
+  /// Runs one slice, if any connection can take a reply. Returns whether it did. If the worker has
+  /// no `other_work`, a lone connection gets as many as there is spare time for.
+  bool step(Outputs& outputs, bool other_work, std::optional<Finished>& finished) {
     for (std::size_t tried = 0; tried < lines_.size(); ++tried) {
       auto next = lines_.upper_bound(last_);
       if (next == lines_.end()) next = lines_.begin();
       auto& [connection, line] = *next;
       last_ = connection;
       if (outputs.congested(connection)) continue;
-      if (std::optional<std::string> frame = line.jobs.front().job->step()) {
+      const bool alone = !other_work && lines_.size() == 1;
+      std::optional<std::string> frame;
+      do {
+        frame = line.jobs.front().job->step();
+      } while (!frame && alone && outputs.has_spare_time());
+      if (frame) {
         finished = Finished{connection, std::move(*frame)};
         line.bytes -= line.jobs.front().bytes;
         line.jobs.pop_front();

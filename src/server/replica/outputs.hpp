@@ -50,6 +50,8 @@ class Outputs {
   virtual bool congested(ConnectionId /*connection*/) { return false; }
   /// Called every few microseconds during longer work, with no lock held.
   virtual void serve_reads() {}
+  /// Whether nobody has wanted anything for so long that a job may take another slice at once.
+  virtual bool has_spare_time() { return false; }
   /// There are new fills, which any worker may take.
   virtual void wake_workers() {}
 };

@@ -66,12 +66,13 @@ bool Replica::work(bool streams_idle, bool with_jobs) {
     if (did) outputs_.serve_reads();
     worked = worked || did;
   };
-  if (with_jobs) note(run_job(jobs_));
-  if (streams_idle || ++turns_without_pulls_ % kTurnsPerPullWhenBusy == 0) note(run_job(pulls_));
+  if (streams_idle || ++turns_without_pulls_ % kTurnsPerPullWhenBusy == 0)
+    note(run_job(pulls_, true));
   if (streams_idle) note(filler_.use_idle_time());
   note(forget_tombstones());
   lane_.quiesce();
   note(lane_.tidy([this] { outputs_.serve_reads(); }));
+  if (with_jobs) note(run_job(jobs_, worked));
   return worked;
 }
 
@@ -140,9 +141,9 @@ bool Replica::forget_tombstones() {
   return true;
 }
 
-bool Replica::run_job(JobQueue& jobs) {
+bool Replica::run_job(JobQueue& jobs, bool other_work) {
   std::optional<JobQueue::Finished> finished;
-  const bool worked = jobs.step(outputs_, finished);
+  const bool worked = jobs.step(outputs_, other_work, finished);
   if (!finished) return worked;
   if (finished->connection != kCoordinators) {
     outputs_.send(finished->connection, std::move(finished->frame));

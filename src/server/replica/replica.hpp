@@ -83,7 +83,7 @@ class Replica {
   void start_digest(const protocol::WantDigest& request);
   void claim_forgetting(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard);
   bool forget_tombstones();
-  bool run_job(JobQueue& jobs);
+  bool run_job(JobQueue& jobs, bool other_work);
 
   Holdings& holdings_;
   Lane& lane_;
