@@ -13,6 +13,8 @@ void for_each_value(const Column& values, Indices groups, Visit visit) {
   const std::size_t rows = values.size();
   const std::uint8_t* valid = values.valid.empty() ? nullptr : values.valid.data();
   const std::uint32_t* group = groups.empty() ? nullptr : groups.data();
+  // So short a loop runs at half its speed if it happens to cross a cache line.
+#pragma GCC unroll 4
   for (std::size_t row = 0; row < rows; ++row) {
     if (valid == nullptr || valid[row] != 0) visit(group == nullptr ? 0 : group[row], row);
   }

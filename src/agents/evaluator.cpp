@@ -55,6 +55,12 @@ Evaluator::Evaluator(const Plan& plan)
   for (const Register output : plan.outputs) outputs_.push_back(&registers_[output]);
 }
 
+void Evaluator::prefetch(StoredValue& value) {
+  ahead_.restart();
+  reader_->prefetch(value, ahead_);
+  ahead_.step();
+}
+
 bool Evaluator::filter() {
   selection_ = {reader_->rows()};
   ++stamp_;
@@ -107,6 +113,7 @@ void Evaluator::compute(std::span<const Register> steps) {
   for (const Register reg : steps) {
     if (std::exchange(stamps_[reg], stamp_) == stamp_) continue;
     execute(plan_.program[reg], registers_[reg]);
+    if (plan_.program[reg].op != Op::kConstant) ahead_.step();
     text_bytes_ += registers_[reg].chars.size();
     if (text_bytes_ > kMaxTextBytes) {
       throw InvalidArgument("the query computes too much text for one object; split it in two");

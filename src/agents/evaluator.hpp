@@ -25,6 +25,8 @@ class Evaluator {
   /// An upper bound on the cells that one row costs.
   std::size_t cells_a_row() const { return cells_a_row_; }
 
+  /// Loads what it will probably read of this object, while it works on the one that is fed next.
+  void prefetch(StoredValue& value);
   /// Starts on the reader's block and applies the filters. Returns whether any row remains.
   bool filter();
   /// Keeps the selected rows at these ascending positions. Returns whether any remains.
@@ -45,6 +47,7 @@ class Evaluator {
   std::vector<Register> output_steps_;
   std::size_t cells_a_row_ = 0;
 
+  PrefetchQueue ahead_;
   Columns registers_;
   std::vector<const Column*> outputs_;
   /// A register is current if its stamp is that of the selection.

@@ -51,9 +51,11 @@ class QueryAgent final : public SelectiveAgent {
   void feed_stored(std::string_view key, StoredValue& value) override {
     take_in(key, value, [&] { return evaluator_.reader().feed_stored(key, value); });
   }
-  void prefetch(StoredValue& value) const override {
-    projection_.empty() ? evaluator_.reader().prefetch(value)
-                        : prefetch_columns(value, projection_);
+  void prefetch(StoredValue& value) override {
+    if (projection_.empty()) return evaluator_.prefetch(value);
+    ahead_.restart();
+    prefetch_columns(value, projection_, ahead_);
+    ahead_.step();
   }
 
   std::size_t result_bytes() const override {
@@ -115,6 +117,7 @@ class QueryAgent final : public SelectiveAgent {
   Plan plan_;
   bool may_decline_;
   std::vector<std::uint32_t> projection_;
+  PrefetchQueue ahead_;
   Evaluator evaluator_;
   std::unique_ptr<Reducer> reducer_;
   /// Rows that wait to share a piece. It has no columns unless the plan allows that.

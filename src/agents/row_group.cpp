@@ -179,16 +179,16 @@ std::string RowGroup::spread(Indices places, std::size_t width) const {
   return group;
 }
 
-void prefetch_columns(StoredValue& group, Indices columns) {
+void prefetch_columns(StoredValue& group, Indices columns, PrefetchQueue& queue) {
   const std::string_view head = unverified_head(group);
   if (head.empty()) return;
   const std::string_view ends = head.substr(kFixedBytes);
   for (const std::size_t column : columns) {
     if (column >= ends.size() / kEndBytes) continue;
     const std::uint32_t begin = start_of(ends, column);
-    group.prefetch({head.size() + begin, entry_at(ends, column) - begin});
+    group.prefetch({head.size() + begin, entry_at(ends, column) - begin}, queue);
   }
-  group.prefetch({group.size() - ends.size() - kEndBytes, ends.size() + kEndBytes});
+  group.prefetch({group.size() - ends.size() - kEndBytes, ends.size() + kEndBytes}, queue);
 }
 
 void set_first_row(std::string& group, std::uint64_t first_row) {

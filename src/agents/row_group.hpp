@@ -59,8 +59,8 @@ class RowGroup {
   std::string_view checksums_;
 };
 
-/// Starts loading these columns into the processor's cache. The value may be any bytes at all.
-void prefetch_columns(StoredValue& group, Indices columns);
+/// Queues these columns. The value may be any bytes at all.
+void prefetch_columns(StoredValue& group, Indices columns, PrefetchQueue& queue);
 
 void set_first_row(std::string& group, std::uint64_t first_row);
 

@@ -83,7 +83,9 @@ class GroupReader final : public RowReader {
   bool feed_stored(std::string_view /*key*/, StoredValue& value) override {
     return start(RowGroup(value), true);
   }
-  void prefetch(StoredValue& value) const override { prefetch_columns(value, read_); }
+  void prefetch(StoredValue& value, PrefetchQueue& queue) const override {
+    prefetch_columns(value, read_, queue);
+  }
   std::size_t rows() const override { return group_.rows(); }
   std::uint64_t first_row() const override { return group_.first_row(); }
   void load(std::size_t column, Selection selection, Column& out) const override {

@@ -29,8 +29,10 @@ class RowReader {
   virtual bool feed_stored(std::string_view key, StoredValue& value) {
     return feed(key, value.whole());
   }
-  /// Starts loading what it will probably read of an object that it is soon to be fed.
-  virtual void prefetch(StoredValue& value) const { value.prefetch({0, kMaxChunkBytes}); }
+  /// Queues what it will probably read of an object that it is soon to be fed.
+  virtual void prefetch(StoredValue& value, PrefetchQueue& queue) const {
+    value.prefetch({0, kMaxChunkBytes}, queue);
+  }
   /// Makes a block of whatever has been saved up, and returns whether there was any.
   virtual bool drain() { return false; }
 

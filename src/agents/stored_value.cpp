@@ -4,7 +4,6 @@
 #include <span>
 
 #include "base/crc32c.hpp"
-#include "base/spin_lock.hpp"
 #include "protocol/checksum.hpp"
 
 namespace farheap::agents {
@@ -67,13 +66,9 @@ bool StoredValue::matches(std::string_view head, std::uint32_t middle_checksum,
   return crc32c(tail, before_tail) == checksum_;
 }
 
-void StoredValue::prefetch(ByteRange range) const {
-  for_each_overlap(stretches_, range, [](std::string_view stretch, ByteRange part) {
-    const char* const start = stretch.data() + part.offset;
-    for (std::size_t at = 0; at < part.bytes; at += kCacheLineBytes)
-      __builtin_prefetch(start + at, 0, 2);
-    __builtin_prefetch(start + part.bytes - 1);
-    __asm__ volatile("");  // GCC drops calls to a function that does nothing but prefetch.
+void StoredValue::prefetch(ByteRange range, PrefetchQueue& queue) const {
+  for_each_overlap(stretches_, range, [&](std::string_view stretch, ByteRange part) {
+    queue.add(stretch.substr(part.offset, part.bytes));
   });
 }
 

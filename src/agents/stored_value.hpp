@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "agents/prefetch_queue.hpp"
 #include "farheap/agent.hpp"
 
 namespace farheap::agents {
@@ -38,8 +39,8 @@ class StoredValue {
   /// Whether the object's checksum is right, given the value's first and last bytes and the
   /// checksum of all that lies between them.
   bool matches(std::string_view head, std::uint32_t middle_checksum, std::string_view tail) const;
-  /// Starts loading whatever part of the range exists into the processor's cache.
-  void prefetch(ByteRange range) const;
+  /// Queues whatever part of the range exists.
+  void prefetch(ByteRange range, PrefetchQueue& queue) const;
 
  private:
   std::uint64_t hash_ = 0;
@@ -56,7 +57,7 @@ class SelectiveAgent : public Agent {
   /// In place of `feed`. Throws `CorruptValue`.
   virtual void feed_stored(std::string_view key, StoredValue& value) = 0;
   /// Starts loading what it will probably read of an object that it is soon to be fed.
-  virtual void prefetch(StoredValue& value) const = 0;
+  virtual void prefetch(StoredValue& value) = 0;
 };
 
 }  // namespace farheap::agents

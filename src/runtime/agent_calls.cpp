@@ -13,7 +13,12 @@ namespace {
 
 /// A request costs a server about as much as ten objects do.
 constexpr std::size_t kKeysPerCall = 512;
-constexpr std::size_t kFirstKeysPerCall = 32;
+
+using KeyList = std::vector<const std::string*>;
+
+protocol::ShardIndex shard_of(Space& space, std::string_view key) {
+  return space.heap().shard_of(space.hash(key));
+}
 
 class AgentCalls {
  public:
@@ -73,39 +78,41 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
                FunctionRef<void(std::string_view)> on_partial, std::size_t in_flight) {
   Space& space = handle.internal();
   AgentCalls calls(space, agent, arguments, on_partial, in_flight);
-  std::vector<std::vector<std::string>> remote(space.heap().shard_count());
-  const bool is_large = keys.size() > 4 * kFirstKeysPerCall * remote.size();
-  std::size_t started = 0;
-  const auto add_remote = [&](const std::string& key) {
-    const protocol::ShardIndex shard = space.heap().shard_of(space.hash(key));
-    remote[shard].push_back(key);
-    // The first requests are small, so that the servers need not wait for all the look-ups.
-    const std::size_t enough =
-        started < in_flight / 2 && is_large ? kFirstKeysPerCall : kKeysPerCall;
-    if (remote[shard].size() < enough) return;
-    calls.start(shard, std::exchange(remote[shard], {}));
-    ++started;
-  };
-  const std::size_t first_shard = keys.empty() ? 0 : space.heap().shard_of(space.hash(keys[0]));
-  const auto start_the_rest = [&] {
+  // Asking whether a key is resident is slow, so each shard's request goes as soon as it can.
+  const auto send = [&](const KeyList& all, FunctionRef<bool(const std::string&)> stays) {
+    std::vector<KeyList> shards(space.heap().shard_count());
+    for (const std::string* key : all) shards[shard_of(space, *key)].push_back(key);
     // Threads that all began with one shard would queue at the same two servers.
-    for (std::size_t i = 0; i < remote.size(); ++i) {
-      const auto shard = static_cast<protocol::ShardIndex>((first_shard + i) % remote.size());
-      if (!remote[shard].empty()) calls.start(shard, std::exchange(remote[shard], {}));
+    const std::size_t first_shard = all.empty() ? 0 : shard_of(space, *all.front());
+    for (std::size_t i = 0; i < shards.size(); ++i) {
+      const auto shard = static_cast<protocol::ShardIndex>((first_shard + i) % shards.size());
+      std::vector<std::string> remote;
+      for (const std::string* key : shards[shard]) {
+        if (!stays(*key)) remote.push_back(*key);
+        if (remote.size() == kKeysPerCall) calls.start(shard, std::exchange(remote, {}));
+      }
+      if (!remote.empty()) calls.start(shard, std::move(remote));
     }
   };
 
   // The servers start first, and work while the resident objects are done here.
-  std::vector<const std::string*> resident;
-  for (const std::string& key : keys)
-    space.is_local(key) ? resident.push_back(&key) : add_remote(key);
-  start_the_rest();
+  KeyList all;
+  all.reserve(keys.size());
+  for (const std::string& key : keys) all.push_back(&key);
+  KeyList resident;
+  send(all, [&](const std::string& key) {
+    const bool local = space.is_local(key);
+    if (local) resident.push_back(&key);
+    return local;
+  });
+  std::ranges::sort(resident);
+  KeyList evicted;
   for (const std::string* key : resident) {
     const std::optional<ReadPin> pin = space.read_if_resident(*key);
-    if (!pin) add_remote(*key);
+    if (!pin) evicted.push_back(key);
     if (pin && *pin) on_resident(*key, pin->bytes());
   }
-  start_the_rest();
+  send(evicted, [](const std::string& /*key*/) { return false; });
   calls.finish();
 }
 

@@ -37,7 +37,7 @@ std::vector<std::uint32_t> columns_worth_copying(const Job& job) {
   return columns;
 }
 
-bool is_mostly_remote(const Job& job) {
+bool seems_remote(const Job& job) {
   constexpr std::uint64_t kSamples = 16;
   if (job.parts() < kLeastClaimedCallParts) return false;
   std::uint64_t residents = 0;
@@ -65,7 +65,7 @@ Pushdown::Pushdown(const Job& job, Replies replies, std::size_t reply_bytes)
       reply_bytes_(reply_bytes),
       columns_(replies == Replies::kStreamed ? columns_worth_copying(job)
                                              : std::vector<std::uint32_t>()),
-      mostly_remote_(is_mostly_remote(job)),
+      mostly_remote_(seems_remote(job)),
       mode_(first_mode()),
       // A top-k needs a threshold to send. But a group-by that reduces too little is soon declined,
       // at the same cost however large the call.
@@ -195,7 +195,9 @@ void Pushdown::learn(Mode mode, const Outcome& outcome) {
       replies_ == Replies::kHeld ? reply_bytes_ : kRequestsACall * agents::kPageResultBytes;
   const std::uint64_t affordable =
       outcome.objects_read * call_bytes / (2 * outcome.reply_bytes + 1);
-  call_parts_ = std::clamp(std::min(affordable, call_parts() * 4), kLeastParts,
+  // Held replies are wasted if their reader stops early.
+  const std::uint64_t growth = replies_ == Replies::kHeld ? 4 : 64;
+  call_parts_ = std::clamp(std::min(affordable, call_parts() * growth), kLeastParts,
                            most_call_parts(reply_bytes_));
   if (job_.resources.placement != Placement::kAuto) return;
 

@@ -34,6 +34,8 @@ class Pushdown {
   Pushdown(const Job& job, Replies replies, std::size_t reply_bytes);
 
   bool is_worthwhile() const { return mode_.load(std::memory_order_relaxed) != Mode::kFetch; }
+  /// Whether the servers will do most of a large job.
+  bool is_mostly_remote() const { return mostly_remote_ && is_worthwhile(); }
   /// How many parts the next call should have.
   std::uint64_t call_parts() const { return call_parts_.load(std::memory_order_relaxed); }
 

@@ -43,11 +43,8 @@ class ThreadReducer {
     reducer_->merge(agents::borrow(state));
     spill_if_full();
   }
-  agents::Plan tightened(agents::Plan plan) const {
-    reducer_->tighten(plan);
-    return plan;
-  }
-  const agents::RowReader& reader() const { return evaluator_.reader(); }
+  void tighten(agents::Plan& plan) const { reducer_->tighten(plan); }
+  agents::Evaluator& evaluator() { return evaluator_; }
   Columns take() { return reducer_->take(); }
 
  private:
@@ -65,17 +62,14 @@ class ThreadReducer {
   Spill spill_;
 };
 
-void take_share(const Job& job, Pushdown& pushdown, ThreadReducer& reducer,
-                FunctionRef<agents::Plan()> next_plan) {
-  const absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
+void take_parts(const Job& job, const agents::Plan& plan, std::vector<std::uint64_t> parts,
+                Pushdown& pushdown, ThreadReducer& reducer) {
   const auto add_object = [&](auto key, auto value) { reducer.add_object(key, value); };
   const auto add_piece = [&](const agents::Piece& piece) { reducer.add_piece(piece); };
-  for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
-    if (pushdown.is_worthwhile()) {
-      parts = pushdown.run(next_plan(), std::move(parts), {add_object, add_piece, add_object});
-    }
-    job.source.read(parts, add_object, &reducer.reader());
+  if (pushdown.is_worthwhile()) {
+    parts = pushdown.run(plan, std::move(parts), {add_object, add_piece, add_object});
   }
+  job.source.read(parts, add_object, &reducer.evaluator());
 }
 
 }  // namespace
@@ -91,16 +85,26 @@ Columns reduce(const Job& job, std::size_t limit_bytes, Spill spill) {
     pushdown.run_on_map([&](const agents::Piece& piece) { total.add_piece(piece); });
     return total.take();
   }
+  const bool ranks = std::holds_alternative<agents::TopK>(job.plan.reduction);
+  // One small call finds a threshold, where one from each thread would be as many times the
+  // requests.
+  if (ranks && pushdown.is_mostly_remote()) {
+    take_parts(job, job.plan, pushdown.claim_parts(), pushdown, total);
+  }
   Mutex merging;
   const auto share = [&](unsigned /*thread*/, std::uint64_t /*share*/) -> Delivery {
+    const absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
     ThreadReducer mine(job, limit_bytes, spill);
-    take_share(job, pushdown, mine, [&] {
-      if (!std::holds_alternative<agents::TopK>(job.plan.reduction)) return job.plan;
-      // The best rows of all the threads give the servers a far better threshold than one's.
-      const std::scoped_lock lock(merging);
-      total.merge(mine.take());
-      return total.tightened(job.plan);
-    });
+    agents::Plan plan = job.plan;
+    for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
+      if (ranks && pushdown.is_worthwhile()) {
+        // The best rows of all the threads give the servers a far better threshold than one's.
+        const std::scoped_lock lock(merging);
+        total.merge(mine.take());
+        total.tighten(plan);
+      }
+      take_parts(job, plan, std::move(parts), pushdown, mine);
+    }
     return [&, state = mine.take()] {
       const std::scoped_lock lock(merging);
       total.merge(state);

@@ -56,7 +56,7 @@ class BatchMaker {
   }
   void add_parts(std::span<const std::uint64_t> parts) {
     job_.source.read(parts, std::bind_front(&BatchMaker::add_object, this),
-                     plain_ ? nullptr : &evaluator_.reader());
+                     plain_ ? nullptr : &evaluator_);
   }
   Columns& rows() { return rows_; }
 
@@ -72,8 +72,10 @@ void expect_batches(const Job& job) {
   job.resources.memory->expect(std::min(job.parts(), most_parts) * part_bytes(job));
 }
 
-void scan_share(const Job& job, Pushdown& pushdown, FunctionRef<void(Columns&)> process) {
-  const absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
+/// Takes parts until there are none left, or it has made `most_claims`.
+void scan_share(const Job& job, Pushdown& pushdown, std::uint64_t most_claims,
+                FunctionRef<void(Columns&)> process) {
+  absl::Cleanup stop_others_on_error = [&] { pushdown.stop_claims(); };
   agents::Plan plan = job.plan;
   if (plan.layout.shape == agents::Shape::kRowGroups)
     plan.layout.chunk_records = agents::kMaxGroupRows;
@@ -86,7 +88,8 @@ void scan_share(const Job& job, Pushdown& pushdown, FunctionRef<void(Columns&)> 
     process(batch.rows());
     batch.clear();
   };
-  for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
+  for (std::vector<std::uint64_t> parts;
+       most_claims-- > 0 && !(parts = pushdown.claim_parts()).empty();) {
     if (pushdown.is_worthwhile()) {
       // Resident objects wait until after the call, so that `process` runs with none pinned.
       std::vector<std::uint64_t> resident;
@@ -110,6 +113,7 @@ void scan_share(const Job& job, Pushdown& pushdown, FunctionRef<void(Columns&)> 
     }
   }
   process_from(1);
+  std::move(stop_others_on_error).Cancel();
 }
 
 class RowScan {
@@ -244,8 +248,12 @@ void scan_unordered(const Job& job, FunctionRef<void(unsigned, Columns&)> proces
   }
   expect_batches(job);
   Pushdown pushdown(job, Pushdown::Replies::kStreamed, job.resources.thread_bytes() / 4);
+  // One small call shows how large the others may be.
+  if (pushdown.is_mostly_remote()) {
+    scan_share(job, pushdown, 1, [&](Columns& rows) { process(0, rows); });
+  }
   run_ordered(pushdown.claimants(), job.resources.threads, [&](unsigned thread, std::uint64_t) {
-    scan_share(job, pushdown, [&](Columns& rows) { process(thread, rows); });
+    scan_share(job, pushdown, UINT64_MAX, [&](Columns& rows) { process(thread, rows); });
     return nullptr;
   });
 }

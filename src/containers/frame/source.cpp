@@ -20,19 +20,19 @@ void prefetch(const Source& source, std::span<const std::uint64_t> parts) {
   source.space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
 }
 
-void warm(const ObjectSpace& space, std::string_view key, const agents::RowReader& reader,
+void warm(const ObjectSpace& space, std::string_view key, agents::Evaluator& evaluator,
           agents::StoredValue& scratch) {
   const std::optional<ReadPin> pin = space.internal().read_if_resident(key);
   if (!pin || !*pin) return;
   scratch.reset(0, 0);
   scratch.extend(pin->bytes());
-  reader.prefetch(scratch);
+  evaluator.prefetch(scratch);
 }
 
 }  // namespace
 
 void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
-                  const agents::RowReader* reader) const {
+                  agents::Evaluator* evaluator) const {
   const std::size_t ahead = std::clamp<std::size_t>(
       space.local_budget_bytes() / kBudgetShare / kMaxChunkBytes, 2, kMaxAhead);
   agents::StoredValue next;
@@ -48,8 +48,8 @@ void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
       visit(key, tail.at(parts[i] - extent.objects));
       continue;
     }
-    if (reader != nullptr && i + 1 < parts.size()) {
-      warm(space, extent.key(parts[i + 1]), *reader, next);
+    if (evaluator != nullptr && i + 1 < parts.size()) {
+      warm(space, extent.key(parts[i + 1]), *evaluator, next);
     }
     const ReadPin pin = space.read(key, Access::kOnce);
     if (pin) {

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "agents/evaluator.hpp"
 #include "agents/plan.hpp"
-#include "agents/row_reader.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
@@ -44,9 +44,9 @@ struct Source {
   bool is_map() const { return layout.shape == agents::Shape::kEntries; }
   std::uint64_t parts() const { return extent.objects + tail.size(); }
   /// Visits these objects or tail groups in order, non-temporally, fetching ahead. If the
-  /// visits feed a `reader`, that gets to prefetch from each object during the visit before.
+  /// visits feed an `evaluator`, that gets to prefetch from each object during the visit before.
   void read(std::span<const std::uint64_t> parts, VisitObject visit,
-            const agents::RowReader* reader = nullptr) const;
+            agents::Evaluator* evaluator = nullptr) const;
 };
 
 [[noreturn]] void throw_missing_object();

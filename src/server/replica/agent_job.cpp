@@ -151,7 +151,8 @@ class AgentJob final : public Job {
     const Object* object = table.find(hashes_[key], keys_[key]);
     if (object == nullptr || object->value_bytes() > kMaxChunkBytes) return;
     describe(hashes_[key], *object, value_);
-    selective_ != nullptr ? selective_->prefetch(value_) : value_.prefetch({0, value_.size()});
+    if (selective_ != nullptr) return selective_->prefetch(value_);
+    object->visit_value([](std::string_view part) { prefetch_bytes(part.data(), part.size()); });
   }
 
   bool feed(std::uint64_t hash, const Object& object) {
