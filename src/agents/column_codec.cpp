@@ -21,6 +21,8 @@ using Ints = std::vector<std::int64_t>;
 constexpr std::array<double, 7> kPowersOfTen = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
 /// In place of a count of decimal places: the integers are the doubles' own bits.
 constexpr std::uint8_t kRawBits = 0xFF;
+/// Finding one text costs about as much as unpacking and checking the ends of this many.
+constexpr std::size_t kTextsForEachOfFew = 16;
 
 /// Each holds at most a group's rows. No call here waits, so the tasks of a thread can share them.
 struct CodecScratch {
@@ -197,10 +199,32 @@ struct TextList {
   std::string_view chars;
 };
 
+/// Appends the selected rows to `out`, touching only their own parts of the list.
+bool decode_few_strings(WireReader& input, std::size_t rows, const TextList& list,
+                        Selection selection, Column& out) {
+  PackedInts codes;
+  if (list.coded && !codes.parse(input, rows)) return false;
+  const std::size_t most_chars = out.chars.size() + std::max(kMaxDecodedBytes, list.chars.size());
+  for (std::size_t i = 0; i < selection.count; ++i) {
+    const std::uint64_t text = list.coded ? codes[selection[i]] : selection[i];
+    if (text >= list.count) return false;
+    const std::uint64_t begin = text == 0 ? 0 : list.ends[text - 1];
+    const std::uint64_t end = list.ends[text];
+    if (begin > end || end > list.chars.size()) return false;
+    out.chars += list.chars.substr(begin, end - begin);
+    out.ints.push_back(std::ssize(out.chars));
+    if (out.chars.size() > most_chars) return false;
+  }
+  return true;
+}
+
 /// Appends to `out`.
 bool decode_strings(WireReader& input, std::size_t rows, Selection selection, Column& out) {
   TextList list;
   if (!list.parse(input, rows)) return false;
+  if (selection.count * kTextsForEachOfFew < list.count) {
+    return decode_few_strings(input, rows, list, selection, out);
+  }
   const bool coded = list.coded;
   const std::uint32_t count = list.count;
   PackedInts packed = list.ends;
@@ -280,13 +304,11 @@ bool cut_column(std::string_view bytes, std::size_t rows, std::size_t kept, std:
   } else if (TextList list; head.type == ColumnType::kString) {
     // A list of distinct texts stays whole.
     if (!list.parse(input, rows) || (list.coded && list.count > kept)) return false;
-    const auto last = static_cast<std::uint32_t>((list.coded ? list.count : kept) - 1);
-    std::int64_t end = 0;
-    list.ends.unpack({1, &last}, &end);
+    const auto count = static_cast<std::uint32_t>(list.coded ? list.count : kept);
     writer.put(list.coded);
-    writer.put(last + 1);
-    list.ends.append_first(last + 1, out);
-    writer.put(list.chars.substr(0, static_cast<std::size_t>(end)));
+    writer.put(count);
+    list.ends.append_first(count, out);
+    writer.put(list.chars.substr(0, list.ends[count - 1]));
     if (!list.coded) return true;
   }
   PackedInts packed;

@@ -118,6 +118,12 @@ void append_picked(Columns& to, Rows from, Indices picked) {
   for (std::size_t i = 0; i < to.size(); ++i) append_picked(to[i], *from[i], picked);
 }
 
+void reserve_rows(Columns& columns, std::size_t rows) {
+  for (Column& column : columns) {
+    column.type == ColumnType::kFloat64 ? column.floats.reserve(rows) : column.ints.reserve(rows);
+  }
+}
+
 void clear_rows(Columns& columns) {
   for (Column& column : columns) column.clear();
 }

@@ -74,6 +74,8 @@ void append_picked(Column& to, const Column& from, Indices picked);
 void append_range(Columns& to, Rows from, std::size_t begin, std::size_t end);
 void append_picked(Columns& to, Rows from, Indices picked);
 inline void append_all(Columns& to, Rows from) { append_range(to, from, 0, row_count(from)); }
+/// Makes room for this many rows in all, but not for their text.
+void reserve_rows(Columns& columns, std::size_t rows);
 void clear_rows(Columns& columns);
 
 /// Makes each NaN null.

@@ -116,6 +116,15 @@ bool PackedInts::parse(protocol::WireReader& input, std::size_t count) {
          input.get_bytes(count * code_bytes_, codes_);
 }
 
+std::uint64_t PackedInts::operator[](std::size_t index) const {
+  if (code_bytes_ == 0) return base_;
+  std::uint64_t code = 0;
+  with_code_type(code_bytes_, [&]<class Code>(Code) {
+    code = protocol::load<Code>(codes_.data() + index * sizeof(Code));
+  });
+  return base_ + step_ * code;
+}
+
 void PackedInts::append_first(std::size_t count, std::string& out) const {
   put_head(code_bytes_, base_, step_, out);
   out += codes_.substr(0, count * code_bytes_);

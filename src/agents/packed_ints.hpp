@@ -31,6 +31,7 @@ class PackedInts {
   /// False if the input does not hold `count` integers.
   [[nodiscard]] bool parse(protocol::WireReader& input, std::size_t count);
 
+  std::uint64_t operator[](std::size_t index) const;
   /// `out` has room for the rows.
   void unpack(Selection rows, std::int64_t* out) const;
   /// Divides each by `divisor`. Exact for integers of up to 51 bits.

@@ -30,9 +30,9 @@ FrameView derive(const View& from, FunctionRef<void(Schema&, agents::Plan&)> cha
 /// Growing by doubling would touch twice the memory, and the first touch is most of the cost.
 void reserve_like(Columns& columns, const Columns& sample, std::uint64_t rows,
                   std::uint64_t most_bytes) {
+  agents::reserve_rows(columns, rows);
   for (std::size_t i = 0; Column & column : columns) {
     const Column& like = sample[i++];
-    column.type == ColumnType::kFloat64 ? column.floats.reserve(rows) : column.ints.reserve(rows);
     if (like.chars.empty() || most_bytes == Job::kUnknownBytes) continue;
     column.chars.reserve(std::min(most_bytes, (like.chars.size() / like.size() + 1) * rows));
   }

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
+#include "agents/word_sort.hpp"
 #include "containers/frame/operators.hpp"
 #include "containers/frame/row_scan.hpp"
 #include "containers/frame/table.hpp"
@@ -11,8 +13,60 @@
 namespace farheap::frame {
 namespace {
 
+using agents::Columns;
+
 /// Every request of a call carries all of the call's row numbers.
 constexpr std::size_t kRowsACall = 2048;
+/// A thread is not worth starting for fewer.
+constexpr std::size_t kLeastThreadCells = 16384;
+
+struct Wanted {
+  explicit Wanted(std::span<const std::uint64_t> asked) : places(asked.size()) {
+    std::vector<agents::RowWord> entries(asked.size());
+    for (std::uint32_t i = 0; i < entries.size(); ++i) entries[i] = {asked[i], i};
+    std::vector<agents::RowWord> scratch;
+    agents::sort_by_word(entries, scratch);
+    for (const agents::RowWord& entry : entries) {
+      if (rows.empty() || rows.back() != entry.word) rows.push_back(entry.word);
+      places[entry.row] = static_cast<std::uint32_t>(rows.size() - 1);
+    }
+  }
+
+  /// Ascending, and each once.
+  std::vector<std::uint64_t> rows;
+  /// Where among those each row that was asked for is.
+  std::vector<std::uint32_t> places;
+};
+
+/// These ascending rows, in several runs.
+std::vector<Columns> read_rows(const Job& job, std::span<const std::uint64_t> rows,
+                               std::size_t limit_bytes) {
+  const std::size_t call_rows = std::min(
+      kRowsACall,
+      std::max(kLeastThreadCells / job.schema.size(), rows.size() / job.resources.threads + 1));
+  std::vector<Columns> runs((rows.size() + call_rows - 1) / call_rows);
+  std::atomic<std::size_t> bytes = 0;
+  run_ordered(runs.size(), job.resources.threads, [&](unsigned /*thread*/, std::uint64_t call) {
+    const auto rest = rows.subspan(call * call_rows);
+    const auto some = rest.first(std::min(call_rows, rest.size()));
+    Job part = job;
+    if (runs.size() > 1) part.resources = job.resources.one_thread();
+    part.plan.rows.emplace(some.begin(), some.end());
+    part.only = parts_holding(job.source, some);
+    Columns& run = runs[call] = agents::empty_columns(job.plan.output_types());
+    agents::reserve_rows(run, some.size());
+    const bool fits = visit_rows(part, [&](const Columns& batch) {
+      if ((bytes += agents::decoded_bytes(batch)) > limit_bytes) throw StopScan();
+      agents::append_all(run, agents::borrow(batch));
+    });
+    if (!fits) throw StopScan();
+    if (agents::row_count(run) != some.size()) {
+      throw UsageError("the vector shrank during gather()");
+    }
+    return nullptr;
+  });
+  return runs;
+}
 
 }  // namespace
 
@@ -21,43 +75,29 @@ Batch gather(const Job& job, std::span<const std::uint64_t> rows, std::size_t li
     throw UsageError(
         "the rows of a map or a filtered view have no positions; collect() them first");
   }
-  std::vector<std::uint64_t> wanted(rows.begin(), rows.end());
-  std::ranges::sort(wanted);
-  wanted.erase(std::ranges::unique(wanted).begin(), wanted.end());
-  if (!wanted.empty() && wanted.back() >= job.source.extent.rows) {
-    throw InvalidArgument(
-        fmt::format("there is no row {} among {} rows", wanted.back(), job.source.extent.rows));
-  }
-
-  Batch found(job.schema);
-  std::atomic<std::size_t> found_bytes = 0;
-  const std::size_t calls = (wanted.size() + kRowsACall - 1) / kRowsACall;
-  run_ordered(calls, job.resources.threads,
-              [&](unsigned /*thread*/, std::uint64_t call) -> Delivery {
-                const auto rest = std::span(wanted).subspan(call * kRowsACall);
-                const auto some = rest.first(std::min(kRowsACall, rest.size()));
-                Job part = job;
-                if (calls > 1) part.resources = job.resources.one_thread();
-                part.plan.rows.emplace(some.begin(), some.end());
-                part.only = parts_holding(job.source, some);
-                agents::Columns got = agents::empty_columns(job.plan.output_types());
-                const bool fits = visit_rows(part, [&](const agents::Columns& batch) {
-                  if ((found_bytes += agents::decoded_bytes(batch)) > limit_bytes) throw StopScan();
-                  agents::append_all(got, agents::borrow(batch));
-                });
-                if (!fits) throw StopScan();
-                return [&found, got = std::move(got)] {
-                  agents::append_all(found.columns, agents::borrow(got));
-                };
-              });
-  if (found.size() != wanted.size()) throw UsageError("the vector shrank during gather()");
-
-  std::vector<std::uint32_t> order(rows.size());
-  std::ranges::transform(rows, order.begin(), [&](std::uint64_t row) {
-    return static_cast<std::uint32_t>(std::ranges::lower_bound(wanted, row) - wanted.begin());
-  });
   Batch result(job.schema);
-  agents::append_picked(result.columns, agents::borrow(found.columns), order);
+  if (rows.empty()) return result;
+  const Wanted wanted(rows);
+  if (wanted.rows.back() >= job.source.extent.rows) {
+    throw InvalidArgument(fmt::format("there is no row {} among {} rows", wanted.rows.back(),
+                                      job.source.extent.rows));
+  }
+  std::vector<Columns> runs = read_rows(job, wanted.rows, limit_bytes);
+
+  // A column at a time, which stays in the processor's cache and is the only one held twice.
+  const auto threads = static_cast<unsigned>(std::min<std::size_t>(
+      job.resources.threads, rows.size() * job.schema.size() / kLeastThreadCells + 1));
+  Columns whole(threads);
+  run_ordered(job.schema.size(), threads, [&](unsigned thread, std::uint64_t column) {
+    whole[thread].clear();
+    whole[thread].type = job.schema[column].type;
+    for (Columns& run : runs) {
+      const Column part = std::move(run[column]);
+      agents::append_range(whole[thread], part, 0, part.size());
+    }
+    agents::append_picked(result.columns[column], whole[thread], wanted.places);
+    return nullptr;
+  });
   return result;
 }
 

@@ -24,6 +24,11 @@ using agents::RowOrder;
 
 constexpr std::size_t kSamplePartsARange = 2;
 constexpr std::size_t kSampleRowsAPart = 32;
+constexpr std::size_t kLeastWideColumns = 48;
+constexpr std::size_t kMostWindows = 12;
+constexpr std::size_t kEncodedAtOnceBytes = std::size_t{2} << 20;
+
+std::size_t window_bytes(const Resources& resources) { return resources.memory_bytes / 2; }
 
 /// Adds the row number as the job's last column, and returns the order with it as the last key.
 std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys) {
@@ -141,19 +146,77 @@ bool should_rank_keys_alone(const Job& job, std::uint64_t k, const std::vector<S
          k < job.parts();
 }
 
-Columns rank_and_gather(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
+Job keys_alone(const Job& job, const std::vector<SortKey>& keys) {
   Job narrow = job;
   narrow.schema.clear();
   narrow.plan.outputs.clear();
   for (const SortKey& key : keys) {
+    if (std::ranges::count(narrow.schema, key.column, &Field::name) > 0) continue;
     const std::size_t column = agents::find_field(job.schema, key.column);
     narrow.schema.push_back(job.schema[column]);
     narrow.plan.outputs.push_back(job.plan.outputs[column]);
   }
-  const Column numbers = rank(std::move(narrow), k, keys).back();
+  return narrow;
+}
+
+Columns rank_and_gather(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
+  const Column numbers = rank(keys_alone(job, keys), k, keys).back();
   job.plan.filters.clear();
   const std::vector<std::uint64_t> rows(numbers.ints.begin(), numbers.ints.end());
   return gather(job, rows, job.resources.memory_bytes / 4).columns;
+}
+
+/// Dealing out a batch of wide rows gives each partition only a few, and that costs more than
+/// reading the input once for each memory's worth of the result.
+bool should_sort_keys_alone(const Job& job, const std::vector<SortKey>& keys) {
+  return job.schema.size() >= kLeastWideColumns && keys.size() <= job.schema.size() / 4 &&
+         job.most_bytes() > leaf_bytes(job.resources) &&
+         job.most_bytes() <= kMostWindows * window_bytes(job.resources);
+}
+
+/// The numbers of the job's rows, in the order of the keys.
+std::vector<std::uint64_t> sorted_numbers(const Job& job, const std::vector<SortKey>& keys) {
+  Job narrow = keys_alone(job, keys);
+  std::string name;
+  for (const Field& field : narrow.schema) name += field.name + "#";
+  narrow.plan.outputs.push_back(Binder(narrow.schema, narrow.plan).bind(row_number()));
+  narrow.schema.push_back({name, ColumnType::kInt64});
+  std::vector<std::uint64_t> numbers;
+  visit_rows(plain_job(snapshot_table(sort(narrow, keys)), job.resources), [&](Columns& rows) {
+    numbers.insert(numbers.end(), rows.back().ints.begin(), rows.back().ints.end());
+  });
+  return numbers;
+}
+
+void add_in_parallel(const Columns& rows, unsigned threads, Appender& out) {
+  const std::vector<const Column*> columns = borrow(rows);
+  const std::size_t count = row_count(rows);
+  const std::size_t step = count * kEncodedAtOnceBytes / agents::decoded_bytes(rows) + 1;
+  std::vector<agents::GroupEncoder> encoders(threads);
+  run_ordered(
+      (count + step - 1) / step, threads, [&](unsigned thread, std::uint64_t i) -> Delivery {
+        PackedRows packed{
+            encoders[thread].encode_range(columns, i * step, std::min(count, (i + 1) * step))};
+        return [&out, packed = std::move(packed)]() mutable { out.add(std::move(packed)); };
+      });
+}
+
+void gather_in_windows(const Job& job, std::span<const std::uint64_t> rows, Appender& out) {
+  const std::size_t aimed_bytes = window_bytes(job.resources);
+  const std::size_t usual_rows = rows.size() / (job.most_bytes() / aimed_bytes + 1) + 1;
+  for (std::size_t count = usual_rows; !rows.empty();) {
+    count = std::min(count, rows.size());
+    try {
+      const Batch window =
+          gather(job, rows.first(count), count > 1 ? aimed_bytes / 4 * 5 : SIZE_MAX);
+      add_in_parallel(window.columns, job.resources.threads, out);
+      rows = rows.subspan(count);
+      if (agents::decoded_bytes(window.columns) < aimed_bytes / 2) count *= 2;
+      count = std::min(count, usual_rows);
+    } catch (const StopScan&) {
+      count /= 2;  // These rows are larger than most.
+    }
+  }
 }
 
 }  // namespace
@@ -167,6 +230,10 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
     job = plain_job(snapshot_table(collect(job)), job.resources);
   }
   job.resources.memory->expect(job.most_bytes() * 3);
+  if (should_sort_keys_alone(job, keys)) {
+    const std::vector<std::uint64_t> rows = sorted_numbers(job, keys);
+    return make_result(job, schema, [&](Appender& out) { gather_in_windows(job, rows, out); });
+  }
   const std::vector<agents::OrderKey> order = number_rows(job, keys);
   return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}, 0); });
 }

@@ -30,24 +30,54 @@ class RowLocator {
     const std::uint64_t groups = source_.extent.objects;
     if (!tail_starts_.empty() && row >= tail_starts_[0])
       return groups + last_start(tail_starts_, row);
-    if (starts_.empty() || row >= page_end_row_) {
-      const std::uint64_t pages = (groups + kPageGroups - 1) / kPageGroups;
-      const auto later = std::views::iota(page_ + 1, pages);
-      page_ += static_cast<std::uint64_t>(
-          std::ranges::partition_point(later, [&](auto page) { return read(page)[0] <= row; }) -
-          later.begin());
-      starts_ = read(page_);
-      page_end_row_ = page_ + 1 < pages ? read(page_ + 1)[0] : UINT64_MAX;
-    }
+    if (starts_.empty() || row >= page_end_row_) turn_to(row);
     return page_ * kPageGroups + last_start(starts_, row);
   }
 
+  /// Starts fetching the pages that these rows are likely to be in.
+  void prefetch(std::span<const std::uint64_t> rows) const {
+    if (source_.layout.shape == agents::Shape::kChunks || pages() < 2) return;
+    std::vector<std::string> keys;
+    std::uint64_t next = 0;
+    for (const std::uint64_t row : rows) {
+      const std::uint64_t likely = likely_page(row);
+      for (next = std::max(next, likely); next < std::min(likely + 2, pages()); ++next) {
+        if (keys.size() < kMostPrefetchedPages) keys.push_back(index_page_key(next));
+      }
+    }
+    source_.space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()));
+  }
+
  private:
+  static constexpr std::size_t kMostPrefetchedPages = 256;
+
   static std::uint64_t last_start(const std::vector<std::uint64_t>& starts, std::uint64_t row) {
     return static_cast<std::uint64_t>(std::ranges::upper_bound(starts, row) - starts.begin()) - 1;
   }
-  std::vector<std::uint64_t> read(std::uint64_t page) const {
-    return read_index_page(source_.space, page, source_.extent.objects);
+  std::uint64_t pages() const { return (source_.extent.objects + kPageGroups - 1) / kPageGroups; }
+  /// It is right if groups have about equal numbers of rows.
+  std::uint64_t likely_page(std::uint64_t row) const {
+    const double share = static_cast<double>(row) / static_cast<double>(source_.extent.rows);
+    const double group = share * static_cast<double>(source_.extent.objects);
+    return std::min(static_cast<std::uint64_t>(group) / kPageGroups, pages() - 1);
+  }
+  std::uint64_t first_row_of(std::uint64_t page) const {
+    if (page == pages()) return UINT64_MAX;
+    return read_index_page(source_.space, page, page * kPageGroups + 1).front();
+  }
+
+  void turn_to(std::uint64_t row) {
+    const auto is_reached = [&](std::uint64_t page) { return first_row_of(page) <= row; };
+    const std::uint64_t likely = likely_page(row);
+    if (is_reached(likely) && !is_reached(likely + 1)) {
+      page_ = likely;
+    } else {
+      const auto later = std::views::iota(page_ + 1, pages());
+      page_ += static_cast<std::uint64_t>(std::ranges::partition_point(later, is_reached) -
+                                          later.begin());
+    }
+    starts_ = read_index_page(source_.space, page_, source_.extent.objects);
+    page_end_row_ = first_row_of(page_ + 1);
   }
 
   const Source& source_;
@@ -109,6 +139,7 @@ std::vector<std::uint64_t> read_index_page(const ObjectSpace& space, std::uint64
 std::vector<std::uint64_t> parts_holding(const Source& source,
                                          std::span<const std::uint64_t> rows) {
   RowLocator locator(source);
+  locator.prefetch(rows);
   std::vector<std::uint64_t> parts;
   for (const std::uint64_t row : rows) {
     const std::uint64_t part = locator.part_of(row);
