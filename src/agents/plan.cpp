@@ -75,11 +75,30 @@ Types Plan::output_types() const {
   return types;
 }
 
-std::vector<std::uint32_t> Plan::loaded_columns() const {
+std::vector<Register> Plan::used_registers() const {
   std::vector<Register> wanted = outputs;
   wanted.insert(wanted.end(), filters.begin(), filters.end());
+  return dependencies(program, wanted);
+}
+
+void Plan::prune() {
+  Program used;
+  std::vector<Register> places(program.size());
+  for (const Register reg : used_registers()) {
+    places[reg] = static_cast<Register>(used.size());
+    Instruction& moved = used.emplace_back(std::move(program[reg]));
+    for (Register& input : std::span(moved.operands).first(moved.inputs().size())) {
+      input = places[input];
+    }
+  }
+  program = std::move(used);
+  for (Register& reg : filters) reg = places[reg];
+  for (Register& reg : outputs) reg = places[reg];
+}
+
+std::vector<std::uint32_t> Plan::loaded_columns() const {
   std::vector<std::uint32_t> columns;
-  for (const Register reg : dependencies(program, wanted)) {
+  for (const Register reg : used_registers()) {
     if (program[reg].op != Op::kLoad) continue;
     columns.push_back(static_cast<std::uint32_t>(program[reg].number));
   }

@@ -89,6 +89,9 @@ struct Plan {
   FARHEAP_FIELDS(layout, rows, program, filters, outputs, reduction, max_result_bytes)
 
   Types output_types() const;
+  std::vector<Register> used_registers() const;
+  /// Drops the other instructions, such as the loads of a wide frame's unused columns.
+  void prune();
   /// The input columns that its filters and outputs need, in order.
   std::vector<std::uint32_t> loaded_columns() const;
 };

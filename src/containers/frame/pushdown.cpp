@@ -37,16 +37,24 @@ std::vector<std::uint32_t> columns_worth_copying(const Job& job) {
   return columns;
 }
 
-bool seems_remote(const Job& job) {
+/// About how many of the job's parts are resident, from 0 to 1.
+double resident_share(const Job& job) {
   constexpr std::uint64_t kSamples = 16;
-  if (job.parts() < kLeastClaimedCallParts) return false;
-  std::uint64_t residents = 0;
+  if (job.parts() < kSamples) return 1;
+  double residents = 0;
   for (std::uint64_t i = 0; i < kSamples; ++i) {
     const std::uint64_t at = i * job.parts() / kSamples;
     const std::string key = job.source.extent.key(job.list_parts(at, at + 1).front());
     residents += job.source.space.is_local(key) ? 1 : 0;
   }
-  return residents <= kSamples / 4;
+  return residents / kSamples;
+}
+
+/// Whether the replies are sure to leave the caller little to do.
+bool gives_few_rows(const agents::Plan& plan) {
+  const auto* group_by = std::get_if<agents::GroupBy>(&plan.reduction);
+  return group_by != nullptr ? group_by->folds.size() == plan.outputs.size()
+                             : std::holds_alternative<agents::TopK>(plan.reduction);
 }
 
 agents::Partial decode_partial(std::string_view bytes) {
@@ -65,7 +73,7 @@ Pushdown::Pushdown(const Job& job, Replies replies, std::size_t reply_bytes)
       reply_bytes_(reply_bytes),
       columns_(replies == Replies::kStreamed ? columns_worth_copying(job)
                                              : std::vector<std::uint32_t>()),
-      mostly_remote_(seems_remote(job)),
+      resident_share_(resident_share(job)),
       mode_(first_mode()),
       // A top-k needs a threshold to send. But a group-by that reduces too little is soon declined,
       // at the same cost however large the call.
@@ -91,14 +99,27 @@ Pushdown::Mode Pushdown::first_mode() const {
   return narrows ? Mode::kRunPlan : Mode::kFetch;
 }
 
-std::vector<std::uint64_t> Pushdown::claim_parts() {
+bool Pushdown::is_mostly_remote() const {
+  return resident_share_ <= 0.25 && job_.parts() >= kLeastClaimedCallParts && is_worthwhile();
+}
+
+std::uint64_t Pushdown::claim_size() const {
   const std::uint64_t total = job_.parts();
   const std::uint64_t fair = (total - std::min(total, claimed_.load())) / job_.resources.threads;
+  if (!is_worthwhile()) return std::clamp(fair, kLeastThreadParts, kFetchParts);
+  if (is_mostly_resident()) return std::clamp(fair, kLeastThreadParts, kLeastClaimedCallParts);
   // What the servers do, they share out among themselves, and they like few and large requests.
-  const std::uint64_t share = mostly_remote_ ? total / job_.resources.threads + 1 : fair;
-  const std::uint64_t count = is_worthwhile()
-                                  ? std::min(call_parts(), std::max(share, kLeastClaimedCallParts))
-                                  : std::clamp(fair, kLeastThreadParts, kFetchParts);
+  const std::uint64_t even = total / job_.resources.threads + 1;
+  const std::uint64_t share =
+      resident_share_ <= 0.25 ? even : std::max(fair, std::min(even, kLeastClaimedCallParts));
+  const bool is_light = resident_share_ <= 0.25 && gives_few_rows(job_.plan);
+  return std::min(call_parts(),
+                  std::max(share, is_light ? kLeastClaimedCallParts : kRequestsACall));
+}
+
+std::vector<std::uint64_t> Pushdown::claim_parts() {
+  const std::uint64_t total = job_.parts();
+  const std::uint64_t count = claim_size();
   const std::uint64_t begin = std::min(total, claimed_.fetch_add(count));
   return job_.list_parts(begin, std::min(total, begin + count));
 }
@@ -172,6 +193,7 @@ Pushdown::Outcome Pushdown::call(agents::Plan plan, std::span<const std::uint64_
     for (const std::string& key : partial.declined) outcome.rest.push_back(extent.object_of(key));
     for (agents::Piece& piece : partial.pieces) on_piece(piece);
   };
+  plan.prune();
   const bool held = replies_ == Replies::kHeld;
   plan.max_result_bytes =
       held ? std::max(reply_bytes_ / kRequestsACall, kMaxChunkBytes) : agents::kPageResultBytes;

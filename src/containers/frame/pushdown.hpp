@@ -34,8 +34,9 @@ class Pushdown {
   Pushdown(const Job& job, Replies replies, std::size_t reply_bytes);
 
   bool is_worthwhile() const { return mode_.load(std::memory_order_relaxed) != Mode::kFetch; }
+  bool is_mostly_resident() const { return resident_share_ >= 0.75; }
   /// Whether the servers will do most of a large job.
-  bool is_mostly_remote() const { return mostly_remote_ && is_worthwhile(); }
+  bool is_mostly_remote() const;
   /// How many parts the next call should have.
   std::uint64_t call_parts() const { return call_parts_.load(std::memory_order_relaxed); }
 
@@ -68,6 +69,7 @@ class Pushdown {
   };
 
   Mode first_mode() const;
+  std::uint64_t claim_size() const;
   Outcome call(agents::Plan plan, std::span<const std::uint64_t> parts, VisitObject on_resident,
                VisitPiece on_piece);
   std::vector<std::uint64_t> copy_columns(std::span<const std::uint64_t> parts,
@@ -82,7 +84,7 @@ class Pushdown {
   const std::size_t reply_bytes_;
   /// The source's columns that the plan reads, or none if copying those is no gain.
   const std::vector<std::uint32_t> columns_;
-  const bool mostly_remote_;
+  const double resident_share_;
 
   std::atomic<Mode> mode_;
   std::atomic<std::uint64_t> call_parts_;

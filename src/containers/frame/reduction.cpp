@@ -97,7 +97,9 @@ Columns reduce(const Job& job, std::size_t limit_bytes, Spill spill) {
     ThreadReducer mine(job, limit_bytes, spill);
     agents::Plan plan = job.plan;
     for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
-      if (ranks && pushdown.is_worthwhile()) {
+      if (ranks && pushdown.is_mostly_resident()) {
+        mine.tighten(plan);
+      } else if (ranks && pushdown.is_worthwhile()) {
         // The best rows of all the threads give the servers a far better threshold than one's.
         const std::scoped_lock lock(merging);
         total.merge(mine.take());
