@@ -4,6 +4,7 @@
 
 #include "agents/column_checksum.hpp"
 #include "base/crc32c.hpp"
+#include "base/spin_lock.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/object_space.hpp"
 #include "protocol/object.hpp"
@@ -69,6 +70,16 @@ std::string_view unverified_head(StoredValue& value) {
       protocol::load<std::uint32_t>(value.unverified({kFixedBytes - kEndBytes, kEndBytes}).data());
   const std::size_t bytes = kFixedBytes + columns * kEndBytes;
   return bytes <= value.size() ? value.unverified({0, bytes}) : std::string_view();
+}
+
+/// In a wide group, a column ends before the processor has seen that it is being read in order.
+void prefetch_start(const Column& column, std::size_t begin, std::size_t rows) {
+  constexpr std::size_t kMostRows = 128;
+  const void* start = column.type == ColumnType::kFloat64
+                          ? static_cast<const void*>(column.floats.data() + begin)
+                          : column.ints.data() + begin;
+  prefetch_bytes(static_cast<const char*>(start), std::min(rows, kMostRows) * sizeof(double),
+                 false);
 }
 
 /// Lays out a group, calling `append_column(index, out)` for each column.
@@ -208,6 +219,7 @@ EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t
         (limit + limit / 8) * count / rows_a_group_ + rows.size() * kBytesOfAnyColumn;
     std::string bytes =
         assemble(count, rows.size(), likely_bytes, [&](std::size_t i, std::string& out) {
+          if (i + 1 < rows.size()) prefetch_start(*rows[i + 1], begin, count);
           encode_column(*rows[i], begin, begin + count, out);
         });
     const bool cuts = cuts_work_ && limit == kOnePieceBytes && count >= kLeastRowsToCut;

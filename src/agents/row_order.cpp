@@ -129,8 +129,8 @@ void RowOrder::sort(Rows rows, std::span<RowWord> entries, std::size_t key, std:
   }
 }
 
-Columns RowOrder::sorted(Rows rows, std::size_t limit) const {
-  std::vector<RowWord> entries(row_count(rows));
+std::vector<std::uint32_t> RowOrder::positions(Rows rows, std::size_t limit) const {
+  std::vector<RowWord> entries(rows[first_column()]->size());
   for (std::uint32_t row = 0; row < entries.size(); ++row) entries[row].row = row;
   std::vector<RowWord> scratch;
   sort(rows, entries, 0, 0, 0, scratch);
@@ -138,6 +138,11 @@ Columns RowOrder::sorted(Rows rows, std::size_t limit) const {
 
   std::vector<std::uint32_t> order(entries.size());
   std::ranges::transform(entries, order.begin(), &RowWord::row);
+  return order;
+}
+
+Columns RowOrder::sorted(Rows rows, std::size_t limit) const {
+  const std::vector<std::uint32_t> order = positions(rows, limit);
   Columns result;
   for (const Column* column : rows) {
     append_picked(result.emplace_back(Column{.type = column->type}), *column, order);

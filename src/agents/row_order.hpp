@@ -22,13 +22,16 @@ class RowOrder {
  public:
   explicit RowOrder(std::vector<OrderKey> keys) : keys_(std::move(keys)) {}
 
+  const std::vector<OrderKey>& keys() const { return keys_; }
   std::size_t first_column() const { return keys_.front().column; }
   /// `column` holds the first key. Strings spend no bits on a start that most of them have, and
   /// prefixes compare only with others of the same start.
   void prefixes(const Column& column, std::vector<std::uint64_t>& out,
                 std::string_view usual_start = {}) const;
   bool less(Rows a, std::size_t i, Rows b, std::size_t j) const;
-  /// The first `limit` rows, in order.
+  /// Where the first `limit` rows are, in order. Only the keys' columns need have any rows.
+  std::vector<std::uint32_t> positions(Rows rows, std::size_t limit = SIZE_MAX) const;
+  /// Those rows themselves.
   Columns sorted(Rows rows, std::size_t limit = SIZE_MAX) const;
 
  private:

@@ -86,6 +86,30 @@ TEST_P(QueryTest, SortsStablyAndRanks) {
   EXPECT_EQ(frame.filter(col("id") < 5).top_k(UINT64_MAX, {"time"}).size(), 5);
 }
 
+TEST_P(QueryTest, SortsAndGathersHundredsOfColumns) {
+  constexpr std::size_t kCopies = 30;
+  Schema schema;
+  Table wide(3000);
+  for (std::size_t copy = 0; copy < kCopies; ++copy) {
+    for (const Field& field : sample_schema()) {
+      schema.push_back({field.name + std::to_string(copy), field.type});
+    }
+    for (std::size_t i = 0; i < wide.size(); ++i) {
+      const Row& part = rows[copy * 2000 + i];
+      wide[i].insert(wide[i].end(), part.begin(), part.end());
+    }
+  }
+  const FrameView frame = load("wide", schema, wide);
+  const std::size_t last = schema.size() - sample_schema().size();
+  const Table expected = sorted(wide, {{last + kKind, true}, {kNote}});
+  const std::vector<SortKey> keys = {descending("kind29"), "note0"};
+  EXPECT_TRUE(same_rows(table_of(frame.sort(keys)), expected));
+  EXPECT_TRUE(same_rows(table_of(frame.top_k(5, keys)), {expected.begin(), expected.begin() + 5}));
+  EXPECT_TRUE(same_rows(table_of(frame.sort({"paid0"})), sorted(wide, {{kPaid}})));
+  EXPECT_TRUE(same_rows(table_of(frame.gather(std::vector<std::uint64_t>{2999, 7, 2999})),
+                        {wide[2999], wide[7], wide[2999]}));
+}
+
 TEST_P(QueryTest, JoinsSmallLargeAndSkewedSides) {
   const FrameView frame = load_sample().select({"id", "kind", "user"});
   const Table left = projected(rows, {kId, kKind, kUser});

@@ -5,24 +5,11 @@
 #include <utility>
 
 #include "containers/frame/appender.hpp"
+#include "containers/frame/bulk_rows.hpp"
 #include "containers/frame/check_batch.hpp"
-#include "containers/frame/parallel.hpp"
 
 namespace farheap {
 namespace {
-
-constexpr std::size_t kSliceRows = 16'384;
-
-std::vector<frame::PackedRows> pack_slices(const Batch& batch, unsigned threads) {
-  const std::vector<const Column*> rows = agents::borrow(batch.columns);
-  std::vector<frame::PackedRows> slices(batch.size() / kSliceRows);
-  frame::run_ordered(slices.size(), threads, [&](unsigned /*thread*/, std::uint64_t slice) {
-    const std::size_t end = slice + 1 == slices.size() ? batch.size() : (slice + 1) * kSliceRows;
-    slices[slice].groups = agents::GroupEncoder().encode_range(rows, slice * kSliceRows, end);
-    return nullptr;
-  });
-  return slices;
-}
 
 std::shared_ptr<const frame::View> view_of_table(const ObjectSpace& space,
                                                  const QueryOptions& options) {
@@ -57,7 +44,10 @@ void DataFrame::append(const Batch& rows) {
   if (frame::try_append_to_tail(space_, rows)) return;
   // A large batch is encoded before its turn, so that appending threads overlap.
   std::vector<frame::PackedRows> slices;
-  if (rows.size() >= kSliceRows) slices = pack_slices(rows, internal().start().resources.threads);
+  if (rows.size() >= frame::slice_rows(rows.columns)) {
+    frame::pack_slices(rows.columns, internal().start().resources.threads,
+                       [&](frame::PackedRows slice) { slices.push_back(std::move(slice)); });
+  }
   frame::Appender appender(space_, rows.schema);
   if (slices.empty()) appender.add(rows.columns);
   for (frame::PackedRows& slice : slices) appender.add(std::move(slice));

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "agents/word_sort.hpp"
+#include "containers/frame/bulk_rows.hpp"
 #include "containers/frame/operators.hpp"
 #include "containers/frame/row_scan.hpp"
 #include "containers/frame/table.hpp"
@@ -17,8 +18,6 @@ using agents::Columns;
 
 /// Every request of a call carries all of the call's row numbers.
 constexpr std::size_t kRowsACall = 2048;
-/// A thread is not worth starting for fewer.
-constexpr std::size_t kLeastThreadCells = 16384;
 
 struct Wanted {
   explicit Wanted(std::span<const std::uint64_t> asked) : places(asked.size()) {
@@ -82,22 +81,8 @@ Batch gather(const Job& job, std::span<const std::uint64_t> rows, std::size_t li
     throw InvalidArgument(fmt::format("there is no row {} among {} rows", wanted.rows.back(),
                                       job.source.extent.rows));
   }
-  std::vector<Columns> runs = read_rows(job, wanted.rows, limit_bytes);
-
-  // A column at a time, which stays in the processor's cache and is the only one held twice.
-  const auto threads = static_cast<unsigned>(std::min<std::size_t>(
-      job.resources.threads, rows.size() * job.schema.size() / kLeastThreadCells + 1));
-  Columns whole(threads);
-  run_ordered(job.schema.size(), threads, [&](unsigned thread, std::uint64_t column) {
-    whole[thread].clear();
-    whole[thread].type = job.schema[column].type;
-    for (Columns& run : runs) {
-      const Column part = std::move(run[column]);
-      agents::append_range(whole[thread], part, 0, part.size());
-    }
-    agents::append_picked(result.columns[column], whole[thread], wanted.places);
-    return nullptr;
-  });
+  result.columns = pick_from_runs(read_rows(job, wanted.rows, limit_bytes), wanted.places,
+                                  job.resources.threads);
   return result;
 }
 

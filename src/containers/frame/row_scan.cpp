@@ -31,6 +31,10 @@ std::uint64_t part_bytes(const Job& job) {
          std::max(job.source.extent.decoded_bytes / (job.source.parts() + 1), kLeastPartBytes);
 }
 
+std::uint64_t part_rows(const Job& job) {
+  return job.source.extent.rows / (job.source.parts() + 1) + 1;
+}
+
 /// A thread holds a batch, what it makes of that, and two results that wait for delivery.
 std::uint64_t batch_parts(const Job& job) {
   return std::clamp<std::uint64_t>(job.resources.thread_bytes() / 8 / part_bytes(job), 1,
@@ -189,7 +193,7 @@ class RowScan {
 
   /// Cuts the window into batches of about equal size. A reduced part counts for its rows' share.
   void process(const Window& window) {
-    const std::uint64_t whole = job_.source.extent.rows / (job_.source.parts() + 1) + 1;
+    const std::uint64_t whole = part_rows(job_);
     std::vector<std::span<const std::uint64_t>> batches;
     const std::uint64_t batch_rows = batch_parts(job_) * whole;
     std::uint64_t room = 0;
@@ -211,6 +215,9 @@ class RowScan {
     if (!threads_[thread]) threads_[thread] = std::make_unique<BatchMaker>(job_);
     BatchMaker& batch = *threads_[thread];
     batch.clear();
+    if (job_.plan.filters.empty() && !job_.plan.rows) {
+      agents::reserve_rows(batch.rows(), parts.size() * part_rows(job_) * 9 / 8);
+    }
     while (!parts.empty()) {
       const auto next_reduced = std::ranges::find_if(
           parts, [&](std::uint64_t part) { return window.reduced.contains(part); });

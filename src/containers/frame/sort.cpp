@@ -8,6 +8,7 @@
 #include "agents/row_order.hpp"
 #include "containers/frame/appender.hpp"
 #include "containers/frame/binder.hpp"
+#include "containers/frame/bulk_rows.hpp"
 #include "containers/frame/operators.hpp"
 #include "containers/frame/partitions.hpp"
 #include "containers/frame/reduction.hpp"
@@ -24,11 +25,12 @@ using agents::RowOrder;
 
 constexpr std::size_t kSamplePartsARange = 2;
 constexpr std::size_t kSampleRowsAPart = 32;
-constexpr std::size_t kLeastWideColumns = 48;
-constexpr std::size_t kMostWindows = 12;
-constexpr std::size_t kEncodedAtOnceBytes = std::size_t{2} << 20;
+constexpr std::size_t kMostNarrowColumns = 48;
 
-std::size_t window_bytes(const Resources& resources) { return resources.memory_bytes / 2; }
+/// Dealing wide rows among many ranges would give each only a few cells of a column at a time. So
+/// their ranges are few and large, and all the threads share one, a column each.
+bool is_wide(const Job& range) { return range.schema.size() > kMostNarrowColumns; }
+std::size_t shared_leaf_bytes(const Resources& resources) { return resources.memory_bytes / 3; }
 
 /// Adds the row number as the job's last column, and returns the order with it as the last key.
 std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys) {
@@ -69,9 +71,14 @@ class Sorter {
       return delivery;
     };
     const auto split_range = [&](std::size_t i) {
-      std::vector<Job> smaller = split(ranges[i]);
+      std::vector<Job> smaller;
+      if (is_wide(ranges[i]) && ranges[i].most_bytes() <= shared_leaf_bytes(resources)) {
+        finish_together(ranges[i]);
+      } else {
+        smaller = split(ranges[i]);
+      }
       if (level > 0) discard(ranges[i]);
-      run(std::move(smaller), level + 1);
+      if (!smaller.empty()) run(std::move(smaller), level + 1);
     };
     for_each_partition(ranges.size(), resources.threads, fits, finish_range, split_range);
   }
@@ -90,6 +97,21 @@ class Sorter {
     return [this, packed = pack_without_numbers(order_.sorted(borrow(rows)))]() mutable {
       out_.add(std::move(packed));
     };
+  }
+
+  void finish_together(const Job& range) const {
+    std::vector<Columns> runs;
+    Columns keys = agents::empty_columns(range.plan.output_types());
+    visit_rows(range, [&](Columns& run) {
+      for (const agents::OrderKey& key : order_.keys()) {
+        agents::append_range(keys[key.column], run[key.column], 0, row_count(run));
+      }
+      run.pop_back();
+      runs.push_back(std::move(run));
+    });
+    const unsigned threads = range.resources.threads;
+    pack_slices(pick_from_runs(std::move(runs), order_.positions(borrow(keys)), threads), threads,
+                [&](PackedRows slice) { out_.add(std::move(slice)); });
   }
 
   /// Rows spread through the range, in order. There are at least two.
@@ -117,7 +139,12 @@ class Sorter {
   }
 
   std::vector<Job> split(const Job& range) const {
-    const std::size_t wanted = fan_out(range.resources, range.most_bytes());
+    std::size_t wanted = fan_out(range.resources, range.most_bytes());
+    if (is_wide(range)) {
+      // The sample is small, so ranges aim at two thirds of what fits.
+      wanted =
+          std::min(wanted, range.most_bytes() * 3 / 2 / shared_leaf_bytes(range.resources) + 1);
+    }
     const Splitters splitters(order_, sample(range, wanted), wanted);
     Partitions partitions(range, range.schema, splitters.ranges());
     scan_unordered(range, [&](unsigned /*thread*/, const Columns& batch) {
@@ -166,59 +193,6 @@ Columns rank_and_gather(Job job, std::uint64_t k, const std::vector<SortKey>& ke
   return gather(job, rows, job.resources.memory_bytes / 4).columns;
 }
 
-/// Dealing out a batch of wide rows gives each partition only a few, and that costs more than
-/// reading the input once for each memory's worth of the result.
-bool should_sort_keys_alone(const Job& job, const std::vector<SortKey>& keys) {
-  return job.schema.size() >= kLeastWideColumns && keys.size() <= job.schema.size() / 4 &&
-         job.most_bytes() > leaf_bytes(job.resources) &&
-         job.most_bytes() <= kMostWindows * window_bytes(job.resources);
-}
-
-/// The numbers of the job's rows, in the order of the keys.
-std::vector<std::uint64_t> sorted_numbers(const Job& job, const std::vector<SortKey>& keys) {
-  Job narrow = keys_alone(job, keys);
-  std::string name;
-  for (const Field& field : narrow.schema) name += field.name + "#";
-  narrow.plan.outputs.push_back(Binder(narrow.schema, narrow.plan).bind(row_number()));
-  narrow.schema.push_back({name, ColumnType::kInt64});
-  std::vector<std::uint64_t> numbers;
-  visit_rows(plain_job(snapshot_table(sort(narrow, keys)), job.resources), [&](Columns& rows) {
-    numbers.insert(numbers.end(), rows.back().ints.begin(), rows.back().ints.end());
-  });
-  return numbers;
-}
-
-void add_in_parallel(const Columns& rows, unsigned threads, Appender& out) {
-  const std::vector<const Column*> columns = borrow(rows);
-  const std::size_t count = row_count(rows);
-  const std::size_t step = count * kEncodedAtOnceBytes / agents::decoded_bytes(rows) + 1;
-  std::vector<agents::GroupEncoder> encoders(threads);
-  run_ordered(
-      (count + step - 1) / step, threads, [&](unsigned thread, std::uint64_t i) -> Delivery {
-        PackedRows packed{
-            encoders[thread].encode_range(columns, i * step, std::min(count, (i + 1) * step))};
-        return [&out, packed = std::move(packed)]() mutable { out.add(std::move(packed)); };
-      });
-}
-
-void gather_in_windows(const Job& job, std::span<const std::uint64_t> rows, Appender& out) {
-  const std::size_t aimed_bytes = window_bytes(job.resources);
-  const std::size_t usual_rows = rows.size() / (job.most_bytes() / aimed_bytes + 1) + 1;
-  for (std::size_t count = usual_rows; !rows.empty();) {
-    count = std::min(count, rows.size());
-    try {
-      const Batch window =
-          gather(job, rows.first(count), count > 1 ? aimed_bytes / 4 * 5 : SIZE_MAX);
-      add_in_parallel(window.columns, job.resources.threads, out);
-      rows = rows.subspan(count);
-      if (agents::decoded_bytes(window.columns) < aimed_bytes / 2) count *= 2;
-      count = std::min(count, usual_rows);
-    } catch (const StopScan&) {
-      count /= 2;  // These rows are larger than most.
-    }
-  }
-}
-
 }  // namespace
 
 ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
@@ -230,10 +204,6 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
     job = plain_job(snapshot_table(collect(job)), job.resources);
   }
   job.resources.memory->expect(job.most_bytes() * 3);
-  if (should_sort_keys_alone(job, keys)) {
-    const std::vector<std::uint64_t> rows = sorted_numbers(job, keys);
-    return make_result(job, schema, [&](Appender& out) { gather_in_windows(job, rows, out); });
-  }
   const std::vector<agents::OrderKey> order = number_rows(job, keys);
   return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}, 0); });
 }
