@@ -197,8 +197,7 @@ class SecondChance final : public CacheCore, public SharedState {
     take(entry.bytes().substr(sizeof header));
     entry.reset();
     if (header.used != 0) return true;
-    // The mark is only a hint, and a read must not wait for room to write it.
-    WritePin pin = space().internal().write_if_local(key);
+    WritePin pin = space().internal().write_unless_stalled(key);
     if (pin.exists()) EntryHeader::in(pin).used = 1;
     return true;
   }

@@ -63,8 +63,9 @@ class Space final : public EntryOwner {
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
   std::optional<ReadPin> read_if_resident(std::string_view key);
   /// It gives up on a value that needs a stream and is larger than `most_bytes`.
-  /// Gives an empty pin where `write` would wait for the pool or for room. Not a use.
-  WritePin write_if_local(std::string_view key);
+  /// The same for a write that a read can do without. If no room for it comes within a second, it
+  /// gives an empty pin, and then does so at once until the pool saves something.
+  WritePin write_unless_stalled(std::string_view key);
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = kMaxObjectBytes);
   /// Makes misses set `watched_accesses`. Call it before any access.
@@ -175,6 +176,10 @@ class Space final : public EntryOwner {
   /// Waits for the pacer to allow these bytes, and those that the thread has already dirtied.
   void pace(std::size_t new_bytes);
   static void wait_under_pin(WritePin& pin, Headroom& headroom);
+  Allocation room_for(std::string_view key, std::size_t value_bytes) const {
+    return {Queue::kProbation, Urgency::kNormal, index_, key, value_bytes};
+  }
+  bool try_leave_reserve(WritePin& pin);
   bool leave_reserve(WritePin& pin);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Queue queue);
@@ -199,6 +204,8 @@ class Space final : public EntryOwner {
 
   alignas(kCacheLineBytes) Outbox::Source source_;
   std::atomic<bool> saving_all_{false};
+  /// The outbox's saved ticket, when `write_unless_stalled` last gave up.
+  std::atomic<std::int64_t> stalled_at_{-1};
   Mutex save_all_mutex_;
   Mutex making_attachment_mutex_;
   SpinLock attachment_lock_;

@@ -1,6 +1,8 @@
 // How a space changes its objects.
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+#include <chrono>
 #include <cstring>
 #include <utility>
 
@@ -126,24 +128,52 @@ Entry* Space::allocate(const Allocation& wanted) {
   return entry;
 }
 
-// Moves an entry out of the reserve for read misses. If there is no room, it releases the pin,
-// waits until there is, and returns false. So a paced writer keeps no reader waiting.
-bool Space::leave_reserve(WritePin& pin) {
+// Moves an entry out of the reserve for read misses, if there is room.
+bool Space::try_leave_reserve(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
   if (pin.table_->is_reading(entry)) {
     entry.change_locked(0, State::kBorrowed);
     return true;
   }
-  const std::string key(entry.key());
-  const Allocation wanted{Queue::kProbation, Urgency::kNormal, index_, key, entry.value_bytes()};
-  if (Entry* fresh = engine_.try_allocate(wanted)) {
-    entry.value().copy(fresh->value_data(), entry.value_bytes());
-    move_to(pin, *fresh, hash(key));
-    return true;
-  }
+  Entry* fresh = engine_.try_allocate(room_for(entry.key(), entry.value_bytes()));
+  if (fresh == nullptr) return false;
+  entry.value().copy(fresh->value_data(), entry.value_bytes());
+  move_to(pin, *fresh, hash(entry.key()));
+  return true;
+}
+
+// If there is no room, it releases the pin, waits until there is, and returns false. So a paced
+// writer keeps no reader waiting.
+bool Space::leave_reserve(WritePin& pin) {
+  if (try_leave_reserve(pin)) return true;
+  const std::string key(pin.table_->entry(pin.slot_).key());
+  const Allocation wanted = room_for(key, pin.bytes_.size());
   pin.reset();
   Store::discard(*allocate(wanted));
   return false;
+}
+
+WritePin Space::write_unless_stalled(std::string_view key) {
+  constexpr Duration kPatience = std::chrono::seconds(1);
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Lookup lookup{key, hash(key), true, true};
+  while (true) {
+    const Pinned pinned = pin_fetched(pins, lookup, Access::kNormal);
+    WritePin pin = make_write_pin(pins, pinned);
+    if (!pinned.entry->has(State::kBorrowed) || try_leave_reserve(pin)) return pin;
+    const Allocation wanted = room_for(key, pin.bytes_.size());
+    pin.reset();
+    const Instant deadline = Clock::now() + std::min(kPatience, heap_.timeout() / 2);
+    const auto is_stalled = [&] {
+      const Ticket saved = heap_.outbox().saved_ticket();
+      if (Clock::now() >= deadline) stalled_at_ = saved;
+      return stalled_at_ == saved;
+    };
+    Entry* room = engine_.allocate(wanted, heap_.timeout(), is_stalled);
+    if (room == nullptr) return {};
+    Store::discard(*room);
+  }
 }
 
 void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {

@@ -147,16 +147,6 @@ std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
   return make_read_pin(pins, pinned);
 }
 
-WritePin Space::write_if_local(std::string_view key) {
-  check_open();
-  PinTable& pins = Scheduler::pins();
-  const Pinned pinned = pin_resident(pins, {key, hash(key), false, true}, false);
-  if (pinned.pin == kMissing) return {};
-  WritePin pin = make_write_pin(pins, pinned);
-  if (pinned.entry->has(State::kBorrowed)) pin.reset();
-  return pin;
-}
-
 Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {
   while (true) {
     Pinned pinned = try_pin(pins, lookup, false);
