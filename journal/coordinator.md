@@ -67,6 +67,11 @@ instead, the model tests show the damage. A coordinator that woke from a stall r
 record 7 times, and a pool of servers that woke one by one had it rewritten 10 times. No data was at
 risk, but it is a storm of repairs just when the machine is weakest.
 
+A second server at a dead one's address was noticed only at a join, or when the dead one was first read of
+in a record. One simulator seed in 60,000 had the successor paused at that moment. Its port never refused,
+so the dead server stayed "silent" and a lost shard waited for ever. Any successor that is heard for a
+second on end now counts. One heartbeat would not do: a dead server's own can arrive late.
+
 ## Spans instead of cases
 
 "An ousted copy finishes the repair if the survivor dies" began as a special case, and bred others: the

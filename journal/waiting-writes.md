@@ -42,6 +42,17 @@ showed a flush of 9.9 s beside a push that waited as long, with the leader out o
 sequence's lock, and the push held it. A push now takes credit for its new chunks first, and drops the lock
 if it must wait. The history of the 9.7 s flush was not kept, so which of the two it was is not known.
 
+A third way was open too. A cache's deferred `put` gave its credit back just before it was applied, and
+another thread could take it. The put then waited for the leader with the flush behind it, and ended by
+overdrawing. The credit now goes straight into its `Headroom`.
+
+## A read that writes
+
+A cache's first hit marks the entry. With saving stalled, that write waited for room, so `get` failed where
+a map's read worked. Skipping the mark for any entry that is not local (73309d8) was wrong: a busy runtime
+uses the read reserve too, and the test of the exact policy failed. The mark is now given up only after a
+second with no room.
+
 ## Two heaps in one runtime
 
 A heap whose pool was down could hold every fetch, and a miss of a healthy heap then timed out. A count
@@ -59,3 +70,14 @@ slow read of `failover --held-gb 3` beside the servers' stalls showed three othe
 | 19 ms, just after the kill, with 316 page faults | The benchmark. The thread that times reads also made 256 tasks for its probe of saves. | It runs the probe once before any timing, and reuses the stacks. A first fix (23c76c6) queued the objects with `put_first`, which no longer timed an ordinary write. |
 | 23 ms, ending as saves resumed. An untraced 233 ms was probably the same. | An answer found no room, and was fetched again over a stream, which is slow or dead just then. | The answer is kept, and whoever polls tries again, for up to 50 ms. |
 | 6 ms, as a shard's repair ended | The client heard before the new copy did. Its "not served" sent the read over a stream, to the worker that takes huge faults. | The read first tries the other copy. |
+
+A fourth came from reading the code. Until a shard is repaired it has one readable copy, and each repeat of a
+late read went to the same worker of that server, so it waited out that worker's whole stall. It now goes to
+another (7de382c). This is for lone copies only: while a paused server is still a member, trying its other
+workers would cost 2 ms each. Alternating runs of `failover --held-gb 4 --cores 4 --workers 3 --rate 5e5`, on
+cores that compilers were also using, which makes such stalls common:
+
+| | Longest read, ms | Queries' p99, ms |
+|---|---|---|
+| The same worker | 30, 21 | 69, 51 |
+| Another worker | 22, 8 | 5.1, 1.3 |
