@@ -20,11 +20,15 @@ class EvictedKeysTest : public testing::Test {
     return protocol::key_hash(1, {reinterpret_cast<const char*>(&key), sizeof key});
   }
   /// How many of 1,000 keys that never left are ruled out.
-  int answers(EvictedKeys::Record& record) const {
+  int answers(EvictedKeys::Record& record) {
     int count = 0;
     for (std::uint64_t i = 0; i < 1000; ++i)
       count += keys_.rules_out(record, hash(kNeverAdded + i));
     return count;
+  }
+  void ask_and_add(EvictedKeys::Record& record, std::uint64_t key) {
+    keys_.rules_out(record, hash(key));
+    keys_.note_leaving(record, hash(key));
   }
   void start_and_ask(EvictedKeys::Record& record) {
     keys_.start(record);
@@ -50,7 +54,7 @@ TEST_F(EvictedKeysTest, SpendsNothingOnAContainerThatDoesNotAsk) {
 
 TEST_F(EvictedKeysTest, RulesOutMostNewKeysAndNoneThatLeft) {
   start_and_ask(record_);
-  for (std::uint64_t i = 0; i < kFilterBits / 16; ++i) keys_.note_leaving(record_, hash(i));
+  for (std::uint64_t i = 0; i < kFilterBits / 16; ++i) ask_and_add(record_, i);
   for (std::uint64_t i = 0; i < kFilterBits / 16; ++i)
     ASSERT_FALSE(keys_.rules_out(record_, hash(i)));
   EXPECT_GT(answers(record_), 950);
@@ -59,12 +63,21 @@ TEST_F(EvictedKeysTest, RulesOutMostNewKeysAndNoneThatLeft) {
   EXPECT_EQ(arena_.committed_bytes(), 0U);
 }
 
+TEST_F(EvictedKeysTest, AContainerThatStopsAskingForAbsentKeysGivesTheFilterBack) {
+  start_and_ask(record_);
+  for (std::uint64_t i = 0; i < 10'000; ++i) ask_and_add(record_, i);
+  EXPECT_NE(arena_.committed_bytes(), 0U);
+  for (std::uint64_t i = 0; i < 50'000; ++i) ask_and_add(record_, i % 10'000);
+  EXPECT_EQ(arena_.committed_bytes(), 0U);
+  EXPECT_EQ(answers(record_), 0);
+}
+
 TEST_F(EvictedKeysTest, AFullFilterIsGivenUpAndTheNextServesOnlyNewContainers) {
   EvictedKeys::Record small{};
   start_and_ask(small);
   keys_.note_leaving(small, hash(0));
   start_and_ask(record_);
-  for (std::uint64_t i = 1; i < 2 * kFilterBits; ++i) keys_.note_leaving(record_, hash(i));
+  for (std::uint64_t i = 1; i < 2 * kFilterBits; ++i) ask_and_add(record_, i);
   EXPECT_EQ(arena_.committed_bytes(), 0U);
 
   EvictedKeys::Record later{};
@@ -83,7 +96,7 @@ TEST_F(EvictedKeysTest, NoKeyIsForgottenWhileAnotherContainerKeepsFillingTheFilt
     EvictedKeys::Record other{};
     for (int round = 0; round < 5; ++round) {
       start_and_ask(other);
-      for (std::uint64_t i = 0; i < 2 * kFilterBits; ++i) keys_.note_leaving(other, hash(i));
+      for (std::uint64_t i = 0; i < 2 * kFilterBits; ++i) ask_and_add(other, i);
     }
     done = true;
   });

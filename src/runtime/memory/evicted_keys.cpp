@@ -12,8 +12,11 @@ namespace {
 constexpr std::size_t kBudgetShare = 128;
 constexpr std::size_t kFilterStepBytes = 4 * kKiB;
 // Most containers look for a record or two of their own when they open.
-constexpr std::uint32_t kAnswersWorthAFilter = 64;
-// Bits are counted in one word of this many.
+constexpr std::int32_t kAnswersWorthAFilter = 64;
+// Each use of the filter is a cache miss, and an answer pays for this many.
+constexpr std::int32_t kUsesPerAnswer = 16;
+constexpr std::int32_t kMostMerit = 1024;
+// Bits and uses are counted for one word of this many.
 constexpr std::size_t kSampling = 64;
 
 std::uint64_t bits_of(std::uint64_t hash) {
@@ -38,7 +41,7 @@ std::atomic<std::uint64_t>& EvictedKeys::word(std::size_t index) const {
 
 void EvictedKeys::start(Record& record) {
   stop(record);
-  record.answers_ = 0;
+  record.merit_ = 0;
   record.state_ = kNoneLeft;
 }
 
@@ -49,6 +52,7 @@ void EvictedKeys::stop(Record& record) {
 
 void EvictedKeys::add(Record& record, std::uint64_t hash) {
   if (record.state_ == kNoneLeft) join(record);
+  count_use(record, hash, false);
   const std::uint32_t generation = record.state_;
   if (generation != generation_) return stop(record);
   const std::size_t index = word_of(hash);
@@ -61,22 +65,34 @@ void EvictedKeys::add(Record& record, std::uint64_t hash) {
   if (generation == generation_) end_generation();
 }
 
-bool EvictedKeys::lacks(Record& record, std::uint64_t hash) const {
+bool EvictedKeys::lacks(Record& record, std::uint64_t hash) {
   const std::uint32_t state = record.state_;
   if (state == kNoneLeft) {
-    if (record.answers_.load(std::memory_order_relaxed) < kAnswersWorthAFilter) ++record.answers_;
+    if (record.merit_.load(std::memory_order_relaxed) < kAnswersWorthAFilter) ++record.merit_;
     return true;
   }
   // The second look catches a filter that was wiped meanwhile.
-  return state == generation_ && (word(word_of(hash)) & bits_of(hash)) != bits_of(hash) &&
-         state == generation_;
+  const bool lacking = state == generation_ &&
+                       (word(word_of(hash)) & bits_of(hash)) != bits_of(hash) &&
+                       state == generation_;
+  count_use(record, hash, lacking);
+  return lacking;
+}
+
+// Threads that race may count once, which is as good.
+void EvictedKeys::count_use(Record& record, std::uint64_t hash, bool answered) {
+  if (word_of(hash) % kSampling != 0) return;
+  const std::int32_t merit = record.merit_ + (answered ? kUsesPerAnswer : -1);
+  record.merit_ = std::min(merit, kMostMerit);
+  if (merit <= 0) stop(record);
 }
 
 void EvictedKeys::join(Record& record) {
   const std::lock_guard lock(mutex_);
   if (record.state_ != kNoneLeft) return;
-  const bool worthwhile = record.answers_ >= kAnswersWorthAFilter;
+  const bool worthwhile = record.merit_ >= kAnswersWorthAFilter;
   if (worthwhile && members_++ == 0) arena_.charge(static_cast<std::int64_t>(filter_.size()));
+  record.merit_ = kMostMerit;
   record.state_ = worthwhile ? generation_.load() : kUnknown;
 }
 

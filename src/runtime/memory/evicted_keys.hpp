@@ -3,7 +3,8 @@
 // That takes a container which this process saw empty, since all its objects were then resident
 // once. While none has left, nothing more is needed. After that, the hashes of those that leave go
 // into a Bloom filter, which all containers share. A container falls back on the pool for good if
-// it seldom asks for absent keys, or when the filter is too full to be worth its memory.
+// it seldom asks for absent keys, or no longer does, or when the filter is too full to be worth its
+// memory.
 //
 // `note_leaving` comes before the object's slot is erased, and `rules_out` after a fetch has taken
 // the slot. So the index's lock orders the two. Every call is thread-safe.
@@ -25,7 +26,8 @@ class EvictedKeys {
     friend class EvictedKeys;
     /// `kUnknown`, `kNoneLeft`, or the generation of the filter that has its keys.
     std::atomic<std::uint32_t> state_;
-    std::atomic<std::uint32_t> answers_;
+    /// Its answers so far. With a filter, what they have earned less what the filter has cost.
+    std::atomic<std::int32_t> merit_;
   };
 
   /// While it is in use, the filter is charged to the arena's budget.
@@ -39,7 +41,7 @@ class EvictedKeys {
     if (record.state_.load(std::memory_order_relaxed) != kUnknown) add(record, hash);
   }
   /// True only if no object with this hash has left since `start`.
-  bool rules_out(Record& record, std::uint64_t hash) const {
+  bool rules_out(Record& record, std::uint64_t hash) {
     return record.state_.load(std::memory_order_relaxed) != kUnknown && lacks(record, hash);
   }
 
@@ -48,7 +50,8 @@ class EvictedKeys {
   static constexpr std::uint32_t kNoneLeft = 1;
 
   void add(Record& record, std::uint64_t hash);
-  bool lacks(Record& record, std::uint64_t hash) const;
+  bool lacks(Record& record, std::uint64_t hash);
+  void count_use(Record& record, std::uint64_t hash, bool answered);
   void join(Record& record);
   void end_generation();
   std::size_t word_of(std::uint64_t hash) const;
