@@ -50,12 +50,13 @@ Engine::~Engine() { background_.stop(); }
 Job::Progress Engine::step(Instant now) {
   index_fitter_.step(now);
   store_.arena.limit_closing_time(now);
-  if (write_back_.is_nearly_full(Saver::kEviction)) pool_behind_at_ = now;
+  const bool pool_is_behind = write_back_.is_nearly_full(Saver::kEviction);
+  if (pool_is_behind) pool_behind_at_ = now;
   pacer_.turn(evictor_.has_lost_eighths(3) && now < pool_behind_at_ + kPacingMemory);
   int steps = 0;
   // Only this thread makes frames, so while there is much to send it leaves eviction to others.
-  const bool sending = pool_behind_at_ == now || (write_back_.is_nearly_full(Saver::kBarrier) &&
-                                                  !evictor_.has_lost_eighths(4));
+  const bool sending = pool_is_behind || (write_back_.is_nearly_full(Saver::kBarrier) &&
+                                          !evictor_.has_lost_eighths(4));
   while (steps < (sending ? 1 : kEvictionStepsPerTurn) && evictor_.step(now, thread_number()))
     ++steps;
   if (steps != 0 || store_.arena.prepare_segments()) return Progress::kWorked;

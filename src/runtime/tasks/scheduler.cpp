@@ -19,6 +19,8 @@ constexpr std::size_t kMaxIdleTasks = 256;
 // Each source costs a system call. Were all polled at each spawn, late replies would slow a thread
 // that serves many heaps until it never caught up.
 constexpr Duration kBurstTimePerSource = 4us;
+// A round takes cache lines from other cores, so a busy thread makes no more than this many.
+constexpr int kRoundsPerGathering = 3;
 
 // Spins at first, then lets other threads have the core, and at last sleeps, for a time that is
 // small beside how long the wait has already been.
@@ -151,9 +153,10 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
     task->pins.lookahead().prefetch_ends();
     if (std::ranges::find(sources, source) == sources.end()) sources.push_back(source);
   }
-  next_round_in_burst_ = now + kBurstTimePerSource * (std::ssize(sources) - 1);
   load_.start_round(now);
   const Duration gather_time = this->gather_time();
+  next_round_in_burst_ =
+      now + gather_time / kRoundsPerGathering + kBurstTimePerSource * (std::ssize(sources) - 1);
   round.replies_due = !sources.empty();
   for (ReplySource* source : sources)
     round.replied = source->poll(now, gather_time) || round.replied;
