@@ -317,6 +317,29 @@ TEST_F(HashMapTest, ValuesThatGrowAndShrinkInSmallStepsSurviveEviction) {
     ASSERT_EQ(map.get(key).value_or(""), model[key]);
 }
 
+TEST_F(HashMapTest, ClearErasesAKeyOnlyOnceBesideItsWriter) {
+  auto counters = heap().root<HashMap<std::uint64_t, std::uint64_t>>("counters");
+  constexpr std::uint64_t kCounters = 16;
+  for (int round = 0; round < 5; ++round) {
+    for (std::uint64_t key = 0; key < 20'000; ++key) counters.put(key, 1);
+    std::array<int, kCounters> restarts{};
+    {
+      const std::jthread writer([&](const std::stop_token& stop) {
+        for (bool last = false; !last;) {
+          last = stop.stop_requested();
+          for (std::uint64_t key = 0; key < kCounters; ++key) {
+            counters.update(key,
+                            [&](std::uint64_t& count) { restarts[key] += count++ == 0 ? 1 : 0; });
+          }
+        }
+      });
+      counters.clear();
+    }
+    for (const int count : restarts) EXPECT_EQ(count, 1);
+    EXPECT_EQ(counters.size(), kCounters);
+  }
+}
+
 TEST_F(HashMapTest, CountersFromManyThreadsLoseNoUpdateAndAreNeverTorn) {
   using Counter = std::array<std::uint64_t, 256>;
   constexpr unsigned kThreads = 6;

@@ -177,7 +177,7 @@ void Catalog::remove_root(std::string_view name) {
   roots_.erase(name);
   heap_.barrier().flush();
   space.detach();
-  space.clear();
+  space.clear_abandoned();
   space.close();
   if (marked) garbage_.erase_last(bytes_of(root->id));
 }
@@ -206,7 +206,7 @@ ObjectSpace Catalog::make_temporary() {
 void Catalog::recycle(Space& temporary) {
   spawn_chore([this, &temporary] {
     temporary.detach();
-    temporary.clear();
+    temporary.clear_abandoned();
     temporary.save_all();
     const std::lock_guard lock(mutex_);
     empty_temporaries_.push_back(&temporary);

@@ -113,7 +113,6 @@ std::uint64_t Space::count() {
   return count.take();
 }
 
-// A scan starts by saving what is dirty, which is wasted on objects that are about to go.
 void Space::erase_unsaved() {
   constexpr std::size_t kDirtyBytesPerSlotWorthSearching = 2;
   if (stats().dirty_bytes < store_.index.slots() * kDirtyBytesPerSlotWorthSearching) return;
@@ -130,11 +129,17 @@ void Space::erase_unsaved() {
 
 void Space::clear() {
   check_open();
-  erase_unsaved();
   for (Scan scan(*this, true); scan.next();) {
     WritePin pin = overwrite(scan.key(), std::nullopt, Access::kOnce);
     pin.erase();
   }
+}
+
+// A scan starts by saving what is dirty, which is wasted on objects that are about to go.
+void Space::clear_abandoned() {
+  check_open();
+  erase_unsaved();
+  clear();
 }
 
 std::shared_ptr<SpaceAttachment> Space::attachment(

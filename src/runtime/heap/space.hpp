@@ -103,7 +103,10 @@ class Space final : public EntryOwner {
     if (!unsaved_.load()) unsaved_.store(true);
   }
   std::uint64_t count();
+  /// Erases each key at most once.
   void clear();
+  /// Faster, but it may erase a key twice, so the container must have no other caller.
+  void clear_abandoned();
   /// The container has no object, here or in the pool, and no caller.
   void note_empty() { store_.evicted.start(store_.record_of(index_)); }
 
