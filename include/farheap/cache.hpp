@@ -93,7 +93,7 @@ class Cache {
     std::string scratch;
     return core_->erase(Stored<K>::bytes(key, scratch));
   }
-  /// These two visit every entry.
+  /// These two visit every entry. `clear` may also drop entries that are stored while it runs.
   void erase_expired() { core_->erase_expired(); }
   void clear() { core_->clear(); }
 
