@@ -29,7 +29,6 @@ namespace detail {
 /// A borrowed handle to the heap's objects. Throws `UsageError` if it is zero or not open.
 ObjectSpace objects_of(std::uint64_t heap);
 ReadPin read_object(ObjectId id, Access access);
-WritePin write_object(ObjectId id, Access access);
 void prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access);
 }  // namespace detail
 
@@ -54,7 +53,6 @@ class Ptr : public Reference<Ptr<T>, T> {
   ObjectSpace space() const { return detail::objects_of(id_.heap); }
   std::string_view key() const { return id_.key(); }
   ReadPin pin(Access access) const { return detail::read_object(id_, access); }
-  WritePin pin_for_write(Access access) const { return detail::write_object(id_, access); }
 
  private:
   ObjectId id_;

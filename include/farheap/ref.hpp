@@ -15,7 +15,7 @@ namespace detail {
 }
 
 /// Calls that need the object throw `NotFound` if it has been freed or erased. All are thread-safe.
-/// `Self` supplies `space()`, `key()` and `pin()`, and may have a `pin_for_write()` of its own.
+/// `Self` supplies `space()`, `key()` and `pin()`.
 template <class Self, class T>
 class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
  public:
@@ -58,13 +58,10 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
     self().space().prefetch({&key, 1}, access);
   }
 
- protected:
-  WritePin pin_for_write(Access access) const { return self().space().write(self().key(), access); }
-
  private:
   const Self& self() const { return static_cast<const Self&>(*this); }
   WritePin pin_existing(Access access) const {
-    WritePin pin = self().pin_for_write(access);
+    WritePin pin = self().space().write(self().key(), access);
     if (!pin.exists()) detail::throw_no_object();
     return pin;
   }

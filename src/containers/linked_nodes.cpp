@@ -23,6 +23,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/guards.hpp"
+#include "runtime/prefetch/thread_prefetcher.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -180,7 +181,7 @@ class Ring final : public LinkedNodes, public SharedState {
 
   void look_ahead(Id id, std::size_t node_bytes, Access access) const {
     if (id == kEnd) return;
-    Prefetcher& prefetcher = containers::thread_prefetcher(owner_, 1, node_bytes);
+    Prefetcher& prefetcher = runtime::thread_prefetcher(owner_, 1, node_bytes);
     prefetcher.saw_chunk_bytes(node_bytes);
     prefetch_chunks(space(), prefetcher.visit(id, {kEnd + 1, INT64_MAX}, space()), access);
   }

@@ -9,10 +9,10 @@
 
 #include "base/spin_lock.hpp"
 #include "containers/bytes_of.hpp"
-#include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
+#include "runtime/prefetch/thread_prefetcher.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -59,7 +59,7 @@ void ChunkedSequence::settle_or_throw(ItemRange positions) {
 }
 
 Prefetcher& ChunkedSequence::own_prefetcher() const {
-  return containers::thread_prefetcher(id_, packing_.chunk_elements(), packing_.chunk_bytes());
+  return runtime::thread_prefetcher(id_, packing_.chunk_elements(), packing_.chunk_bytes());
 }
 
 // A stream through a sequence that cannot stay resident anyway is made non-temporal.

@@ -50,6 +50,14 @@ TEST_F(PtrStreamTest, ObjectsUsedInTheOrderOfTheirMakingAreFetchedAhead) {
   EXPECT_LT(heap().stats().total.misses, kObjects / 4);
 }
 
+TEST_F(PtrStreamTest, AFewMissesAmongObjectsMadeTogetherFetchTheRest) {
+  const auto numbers = make_numbers();
+  reopen();
+  for (const std::size_t i : {645, 671, 650, 699}) ASSERT_EQ(numbers[i].load(), i);
+  EXPECT_TRUE(arrives(numbers[660]));
+  EXPECT_LE(heap().stats().total.misses, 70U);
+}
+
 TEST_F(PtrStreamTest, RandomAccessesFetchLittleElse) {
   auto numbers = make_numbers();
   reopen();

@@ -75,7 +75,6 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
 
   ObjectSpace space() const { return pointer_.space(); }
   ReadPin pin(Access access) const { return get().pin(access); }
-  WritePin pin_for_write(Access access) const { return get().pin_for_write(access); }
   std::string_view key() const { return pointer_.key(); }
 
  protected:

@@ -8,7 +8,6 @@
 #include <mutex>
 
 #include "farheap/errors.hpp"
-#include "runtime/api/object_streams.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -53,19 +52,9 @@ runtime::Space* recall(std::uint64_t heap) {
   return *found->second;
 }
 
-runtime::Space& space_of(std::uint64_t heap) {
-  runtime::Space* space = recall(heap);
-  return space != nullptr ? *space : look_up(heap);
-}
-
 // Apart, so that the usual case saves no registers.
-[[gnu::noinline]] ReadPin read_watched(ObjectId id, Access access) {
-  runtime::Space& space = space_of(id.heap);
-  ReadPin pin = space.read_numbered(id.number, access);
-  if (runtime::watched_accesses != 0) {
-    follow_object_streams(space, id.number, pin.bytes().size(), access);
-  }
-  return pin;
+[[gnu::noinline]] ReadPin look_up_and_read(ObjectId id, Access access) {
+  return look_up(id.heap).read_numbered(id.number, access);
 }
 
 }  // namespace
@@ -84,22 +73,13 @@ void runtime::unregister_objects(std::uint64_t heap, const Space& objects) {
 }
 
 ObjectSpace detail::objects_of(std::uint64_t heap) {
-  return ObjectSpace({std::shared_ptr<void>(), &space_of(heap)});
+  runtime::Space* space = recall(heap);
+  return ObjectSpace({std::shared_ptr<void>(), space != nullptr ? space : &look_up(heap)});
 }
 
 ReadPin detail::read_object(ObjectId id, Access access) {
   runtime::Space* space = recall(id.heap);
-  if (space == nullptr || runtime::watched_accesses != 0) return read_watched(id, access);
-  return space->read_numbered(id.number, access);
-}
-
-WritePin detail::write_object(ObjectId id, Access access) {
-  runtime::Space& space = space_of(id.heap);
-  WritePin pin = space.write(id.key(), access);
-  if (runtime::watched_accesses != 0) {
-    follow_object_streams(space, id.number, pin.view().size(), access);
-  }
-  return pin;
+  return space != nullptr ? space->read_numbered(id.number, access) : look_up_and_read(id, access);
 }
 
 void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {

@@ -71,7 +71,7 @@ void Space::wait_for_outbox() {
 
 void Space::evict(std::string_view key) {
   check_open();
-  if (watched_) watched_accesses = 0;
+  watch_.stop();
   PinTable& pins = Scheduler::pins();
   const Lookup lookup{key, hash(key), false, true};
   // Once what it found is saved, an object that is dirty again was written after the call began.

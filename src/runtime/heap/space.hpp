@@ -17,6 +17,7 @@
 #include "farheap/task.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/heap/headroom.hpp"
+#include "runtime/heap/key_watch.hpp"
 #include "runtime/heap/outbox.hpp"
 #include "runtime/memory/pin_table.hpp"
 
@@ -45,11 +46,6 @@ struct alignas(kCacheLineBytes) Counters {
   std::atomic<std::int64_t> dirty_bytes{0};
 };
 
-/// How many more of this thread's accesses to a watched space are to be searched for streams. A
-/// miss there sets it. Asking where an object is clears it: that caller does its own placing.
-extern constinit thread_local std::uint32_t watched_accesses;
-inline constexpr std::uint32_t kAccessesToWatch = 1024;
-
 class Space final : public EntryOwner {
  public:
   Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
@@ -68,8 +64,7 @@ class Space final : public EntryOwner {
   WritePin write_unless_stalled(std::string_view key);
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = kMaxObjectBytes);
-  /// Makes misses set `watched_accesses`. Call it before any access.
-  void watch() { watched_ = true; }
+  KeyWatch& watch() { return watch_; }
 
   /// Pins the key without fetching it, and sets its value. An empty `value` leaves it absent.
   WritePin overwrite(std::string_view key, std::optional<std::string_view> value, Access access);
@@ -137,6 +132,7 @@ class Space final : public EntryOwner {
 
   OpenHeap& heap() const { return heap_; }
   protocol::ContainerId id() const { return id_; }
+  std::uint64_t seed() const { return seed_; }
   SpaceIndex index() const { return index_; }
   std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
   Counters& counters(const PinTable& pins) {
@@ -201,7 +197,7 @@ class Space final : public EntryOwner {
   std::atomic<bool> closed_{false};
   std::atomic<bool> unsaved_{false};
   const bool temporary_;
-  bool watched_ = false;
+  KeyWatch watch_;
   OpenHeap& heap_;
   const protocol::ContainerId id_;
 

@@ -21,8 +21,6 @@ std::string_view key_bytes(const std::uint64_t& number) {
 
 }  // namespace
 
-constinit thread_local std::uint32_t watched_accesses = 0;
-
 [[gnu::always_inline]] inline Space::Pinned Space::try_pin(PinTable& pins, const Lookup& lookup,
                                                            bool insist) {
   const HazardScope hazard(pins.lookup_slot());
@@ -70,7 +68,7 @@ WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
 template <class Key>
 [[gnu::always_inline]] inline ReadPin Space::read_any(Key key, Access access) {
   PinTable* pins = running_pins;
-  if (pins == nullptr || closed_.load(std::memory_order_relaxed)) [[unlikely]]
+  if (pins == nullptr || closed_.load(std::memory_order_relaxed) || watch_.is_on()) [[unlikely]]
     return read_surely(key, access);
   HazardSlot* hazard = pins->free_slot();
   if (hazard == nullptr) [[unlikely]]
@@ -106,7 +104,9 @@ template <class Key>
   PinTable& pins = Scheduler::pins();
   counters(pins).count_access();
   const Lookup lookup{key_bytes(key), hash(key_bytes(key)), access == Access::kNormal, false};
-  return make_read_pin(pins, pin_fetched(pins, lookup, access));
+  ReadPin pin = make_read_pin(pins, pin_fetched(pins, lookup, access));
+  if (watch_.is_on()) watch_.follow(*this, lookup.key, pin.bytes().size(), access);
+  return pin;
 }
 
 [[gnu::noinline]] ReadPin Space::read_named(std::string_view key, Access access) {
@@ -136,6 +136,8 @@ template <class Key>
   WritePin pin = make_write_pin(pins, pinned);
   while (pins.entry(pin.slot_).has(State::kBorrowed) && !leave_reserve(pin)) [[unlikely]]
     pin = make_write_pin(pins, pin_fetched(pins, lookup, access));
+  if (watch_.is_on()) [[unlikely]]
+    watch_.follow(*this, key, pin.view().size(), access);
   return pin;
 }
 
@@ -176,7 +178,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
   while (true) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     if (pinned.pin != kMissing) return pinned;
-    if (watched_) watched_accesses = kAccessesToWatch;
+    watch_.note_miss(*this, lookup.key);
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
     if (engine_.paces_writes()) pace(0);
   }
@@ -230,7 +232,7 @@ std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Acce
 
 bool Space::is_local(std::string_view key) {
   check_open();
-  if (watched_) watched_accesses = 0;
+  watch_.stop();
   const HazardScope hazard(Scheduler::pins().lookup_slot());
   const Entry* entry = store_.protect_surely(hash(key), index_, key, hazard.slot());
   // One in the reserve for read misses is saved, and cannot be written until there is room.
