@@ -15,7 +15,6 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -39,7 +38,6 @@ class HashMap {
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
     static_assert(StorableKey<K>, "a key needs a Codec unless equal keys have equal bytes");
-    if constexpr (std::is_integral_v<K> && !Encoded<K>) space_.expect_integer_keys();
   }
   static std::string type_tag() {
     return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";

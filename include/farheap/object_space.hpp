@@ -92,9 +92,6 @@ class ObjectSpace {
   /// Returns a hint: a bit for each of the first 64 keys, set if it is not yet local.
   std::uint64_t prefetch(std::span<const std::string_view> keys,
                          Access access = Access::kNormal) const;
-  /// Says that the keys are integers, so that a thread which goes through them in order is fetched
-  /// for.
-  void expect_integer_keys() const;
 
   /// An object that is not local is saved.
   bool is_local(std::string_view key) const;

@@ -40,9 +40,8 @@ struct PrefetchPlan {
   std::uint64_t chunk(std::uint32_t i) const {
     return (first_item + static_cast<std::uint64_t>(stride) * i) / chunk_items;
   }
-  /// Lends the chunks' numbers, each as a key of up to eight native bytes.
-  void for_each_batch(std::size_t key_bytes,
-                      FunctionRef<void(std::span<const std::string_view>)> take) const;
+  /// Lends the chunks' numbers, each as a key of eight native bytes.
+  void for_each_batch(FunctionRef<void(std::span<const std::string_view>)> take) const;
 };
 
 class Prefetcher {

@@ -4,7 +4,6 @@
 #include <map>
 #include <numeric>
 
-#include "farheap/task.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -280,27 +279,6 @@ TEST_F(HashMapTest, EachKeyIsInsertedOnceThoughOtherThreadsEvictIt) {
     }
   });
   EXPECT_EQ(inserted, kKeys);
-}
-
-template <class K>
-void expect_fetching_ahead(Heap& heap, K first, int step) {
-  constexpr int kUsed = 100;
-  auto map = heap.temporary<HashMap<K, int>>();
-  const auto key = [&](int i) { return static_cast<K>(first + static_cast<K>(i * step)); };
-  for (int i = 0; i <= kUsed; ++i) map.put(key(i), i);
-  for (int i = 0; i <= kUsed; ++i) map.ref(key(i)).evict();
-  for (int i = 0; i < kUsed; ++i)
-    ASSERT_EQ(i % 2 == 0 ? map.get(key(i)) : *map.find_for_write(key(i)), i);
-  const Ref<int> next = map.ref(key(kUsed));
-  for (int ms = 0; ms < 5000 && !next.is_local(); ++ms) sleep_for(std::chrono::milliseconds(1));
-  EXPECT_TRUE(next.is_local());
-}
-
-TEST_F(HashMapTest, IntegerKeysThatAreUsedInOrderAreFetchedAhead) {
-  expect_fetching_ahead<std::uint64_t>(heap(), 0, 1);
-  expect_fetching_ahead<std::int64_t>(heap(), 1'700'000'000'000, -60'000);
-  expect_fetching_ahead<int>(heap(), -50, 1);
-  expect_fetching_ahead<std::uint8_t>(heap(), 155, 1);
 }
 
 TEST_F(HashMapTest, AppendsToOneValuePushNoOthersOut) {

@@ -57,10 +57,6 @@ std::uint64_t ObjectSpace::prefetch(std::span<const std::string_view> keys, Acce
   return space_->prefetch(keys, access);
 }
 
-void ObjectSpace::expect_integer_keys() const {
-  if (space_) space_->watch().expect(runtime::KeyWatch::Keys::kIntegers);
-}
-
 bool ObjectSpace::is_local(std::string_view key) const { return space_->is_local(key); }
 
 void ObjectSpace::evict(std::string_view key) const { space_->evict(key); }

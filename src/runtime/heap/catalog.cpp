@@ -46,7 +46,7 @@ Catalog::Catalog(OpenHeap& heap)
       settings_(borrowed(heap.space(kSettings, ""))),
       roots_(borrowed(heap.space(kRoots, ""))),
       garbage_(borrowed(heap.space(kGarbage, ""))) {
-  objects_.watch().expect(KeyWatch::Keys::kObjectIds);
+  objects_.watch().enable();
 }
 
 void Catalog::start() {

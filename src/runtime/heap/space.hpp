@@ -17,7 +17,7 @@
 #include "farheap/task.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/heap/headroom.hpp"
-#include "runtime/heap/key_watch.hpp"
+#include "runtime/heap/object_watch.hpp"
 #include "runtime/heap/outbox.hpp"
 #include "runtime/memory/pin_table.hpp"
 
@@ -64,7 +64,7 @@ class Space final : public EntryOwner {
   WritePin write_unless_stalled(std::string_view key);
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = kMaxObjectBytes);
-  KeyWatch& watch() { return watch_; }
+  ObjectWatch& watch() { return watch_; }
 
   /// Pins the key without fetching it, and sets its value. An empty `value` leaves it absent.
   WritePin overwrite(std::string_view key, std::optional<std::string_view> value, Access access);
@@ -197,7 +197,7 @@ class Space final : public EntryOwner {
   std::atomic<bool> closed_{false};
   std::atomic<bool> unsaved_{false};
   const bool temporary_;
-  KeyWatch watch_;
+  ObjectWatch watch_;
   OpenHeap& heap_;
   const protocol::ContainerId id_;
 

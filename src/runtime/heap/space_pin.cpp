@@ -105,7 +105,7 @@ template <class Key>
   counters(pins).count_access();
   const Lookup lookup{key_bytes(key), hash(key_bytes(key)), access == Access::kNormal, false};
   ReadPin pin = make_read_pin(pins, pin_fetched(pins, lookup, access));
-  if (watch_.is_on()) watch_.follow(*this, lookup.key, pin.bytes().size(), access);
+  if (watch_.is_on()) ObjectWatch::follow(*this, lookup.key, pin.bytes().size(), access);
   return pin;
 }
 
@@ -137,7 +137,7 @@ template <class Key>
   while (pins.entry(pin.slot_).has(State::kBorrowed) && !leave_reserve(pin)) [[unlikely]]
     pin = make_write_pin(pins, pin_fetched(pins, lookup, access));
   if (watch_.is_on()) [[unlikely]]
-    watch_.follow(*this, key, pin.view().size(), access);
+    ObjectWatch::follow(*this, key, pin.view().size(), access);
   return pin;
 }
 
@@ -178,7 +178,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
   while (true) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     if (pinned.pin != kMissing) return pinned;
-    watch_.note_miss(*this, lookup.key);
+    watch_.note_miss();
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
     if (engine_.paces_writes()) pace(0);
   }

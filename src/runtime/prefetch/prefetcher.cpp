@@ -187,8 +187,7 @@ PrefetchPlan Prefetcher::top_up(Stream& stream, ItemRange items) const {
   return plan;
 }
 
-void PrefetchPlan::for_each_batch(std::size_t key_bytes,
-                                  FunctionRef<void(std::span<const std::string_view>)> take) const {
+void PrefetchPlan::for_each_batch(FunctionRef<void(std::span<const std::string_view>)> take) const {
   constexpr std::uint32_t kBatch = 64;
   for (std::uint32_t done = 0; done < count; done += kBatch) {
     std::array<std::uint64_t, kBatch> chunks{};
@@ -196,14 +195,15 @@ void PrefetchPlan::for_each_batch(std::size_t key_bytes,
     const std::uint32_t size = std::min(kBatch, count - done);
     for (std::uint32_t i = 0; i < size; ++i) {
       chunks[i] = chunk(done + i);
-      keys[i] = {reinterpret_cast<const char*>(&chunks[i]), key_bytes};
+      keys[i] = {reinterpret_cast<const char*>(&chunks[i]), sizeof chunks[i]};
     }
     take({keys.data(), size});
   }
 }
 
 void prefetch_chunks(const ObjectSpace& space, const PrefetchPlan& plan, Access access) {
-  plan.for_each_batch(sizeof(std::uint64_t), [&](auto keys) { space.prefetch(keys, access); });
+  if (plan.count == 0) return;
+  plan.for_each_batch([&](auto keys) { space.prefetch(keys, access); });
 }
 
 }  // namespace farheap

@@ -1,0 +1,36 @@
+// Fetches ahead of a thread that uses objects which were made together, and so have close IDs.
+//
+// A miss starts the thread's watch, which ends once it has long fetched nothing. A thread that
+// stays among resident objects pays a single test for each access.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "farheap/object_space.hpp"
+
+namespace farheap::runtime {
+
+class Space;
+
+class ObjectWatch {
+ public:
+  /// For the space whose keys are object IDs, before any access.
+  void enable() { enabled_ = true; }
+
+  /// The rest are about the calling thread.
+  bool is_on() const { return accesses_left != 0 && enabled_; }
+  void note_miss() const;
+  /// For a caller that asks where objects are, and so does its own placing. Its next miss is not
+  /// watched either.
+  void stop() const;
+  /// Call it after each access while the watch is on.
+  static void follow(Space& objects, std::string_view key, std::size_t value_bytes, Access access);
+
+ private:
+  static constinit thread_local std::uint32_t accesses_left;
+  bool enabled_ = false;
+};
+
+}  // namespace farheap::runtime
