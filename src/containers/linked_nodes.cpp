@@ -147,8 +147,12 @@ class Ring final : public LinkedNodes, public SharedState {
   Id erase(Id id) override {
     require_element(id);
     const Checkpoint::Change change(checkpoint_);
-    const std::lock_guard lock(mutex_);
-    return unlink(id, [](std::string_view) {});
+    std::size_t value_bytes = 0;
+    std::unique_lock lock(mutex_);
+    const Id next = unlink(id, [&](std::string_view value) { value_bytes = value.size(); });
+    lock.unlock();
+    look_ahead(next, sizeof(Links) + value_bytes, Access::kNormal);
+    return next;
   }
   bool pop(Side side, Take take) override {
     if (size() == 0) return false;

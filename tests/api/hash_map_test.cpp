@@ -281,6 +281,20 @@ TEST_F(HashMapTest, EachKeyIsInsertedOnceThoughOtherThreadsEvictIt) {
   EXPECT_EQ(inserted, kKeys);
 }
 
+TEST_F(HashMapTest, ALoopThatChangesEachEntrySharesPacketsAndOneThatOnlyLooksFetchesNothing) {
+  constexpr std::uint64_t kKeys = 20'000;
+  using Numbers = HashMap<std::uint64_t, std::uint64_t>;
+  for (std::uint64_t key = 0; key < kKeys; ++key) heap().root<Numbers>("map").put(key, key);
+  close_heap();
+  auto map = heap().root<Numbers>("map");
+  for (const auto& [key, value] : map) ASSERT_EQ(key, value);
+  EXPECT_LT(heap().stats().total.misses, 10U);
+  for (const auto& [key, value] : map) map.update(key, [](std::uint64_t& number) { ++number; });
+  const HeapStats stats = heap().stats();
+  EXPECT_LT(stats.datagrams_sent, kKeys / 2 + stats.hedged_reads);
+  for (const auto& [key, value] : map) ASSERT_EQ(key + 1, value);
+}
+
 TEST_F(HashMapTest, AppendsToOneValuePushNoOthersOut) {
   constexpr std::uint64_t kOthers = 500;
   auto map = heap().root<Blobs>("map");

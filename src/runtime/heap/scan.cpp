@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -16,6 +17,9 @@ constexpr std::size_t kLookupsAhead = 8;
 // Fetching an object by its key costs about as much as carrying this many in a page.
 constexpr int kValuesPerFetch = 8;
 constexpr int kMostResidency = 64;
+// After this many of the caller's fetches in close succession, it is fetched for, for a while.
+constexpr int kFetchesThatShowAHabit = 3;
+constexpr int kObjectsPerHabit = 512;
 
 }  // namespace
 
@@ -26,6 +30,7 @@ Scan::Scan(Space& space, bool keys_only, std::shared_ptr<void> keep_alive)
 
 bool Scan::next() {
   space_.check_open();
+  if (misses_before_caller_) note_callers_use();
   while (position_ < page_.objects.size() || turn_page()) {
     if (position_ == page_.objects.size()) continue;
     const bool exists = take(page_.objects[position_]);
@@ -73,14 +78,32 @@ bool Scan::take(const client::ScannedObject& object) {
   }
   std::optional<ReadPin> pin = space_.read_if_resident(key_);
   if (position_ >= prefetched_) note_seen(pin.has_value());
+  if (habit_objects_left_ > 0) {
+    --habit_objects_left_;
+    prefetch_rest();
+  }
   if (!pin) {
-    if (page_version_ == space_.version()) return true;
+    if (page_version_ == space_.version()) {
+      if (habit_objects_left_ == 0) misses_before_caller_ = misses();
+      return true;
+    }
     prefetch_rest();
     pin = space_.read(key_, Access::kOnce);
   }
   if (!*pin) return false;
   value_ = newer_value_.assign(pin->bytes());
   return true;
+}
+
+std::uint64_t Scan::misses() const { return space_.counters(Scheduler::pins()).misses; }
+
+void Scan::note_callers_use() {
+  const bool fetched = std::exchange(misses_before_caller_, std::nullopt) != misses() &&
+                       space_.heap().engine().store().index.peek(space_.hash(key_)) != 0;
+  habit_ = std::max(habit_ + (fetched ? kValuesPerFetch : -1), 0);
+  if (habit_ < kFetchesThatShowAHabit * kValuesPerFetch) return;
+  habit_ = (kFetchesThatShowAHabit - 1) * kValuesPerFetch;
+  habit_objects_left_ = kObjectsPerHabit;
 }
 
 void Scan::note_seen(bool resident) {

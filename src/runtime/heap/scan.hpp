@@ -1,6 +1,8 @@
 // Goes through a container's objects in the pool, a page at a time, with a few pages on their way.
 // Pages bypass the resident set. An object that has changed since its page was asked for is read
-// again. While nearly all objects turn out to be resident, pages leave the values out.
+// again. While nearly all objects turn out to be resident, pages leave the values out. If the
+// caller keeps fetching the objects that it is given, as it must to change them, they are fetched
+// ahead.
 #pragma once
 
 #include <deque>
@@ -37,6 +39,8 @@ class Scan {
   bool take(const client::ScannedObject& object);
   void prefetch_rest();
   void note_seen(bool resident);
+  void note_callers_use();
+  std::uint64_t misses() const;
 
   Space& space_;
   const bool keys_only_;
@@ -45,6 +49,11 @@ class Scan {
   std::deque<Asked> asked_;
   /// Rises with each resident object, and falls faster with each remote one.
   int residency_ = 0;
+  /// Rises with each object that the caller fetches, and falls slowly with each that it does not.
+  int habit_ = 0;
+  int habit_objects_left_ = 0;
+  /// Set while the caller has an object that was remote.
+  std::optional<std::uint64_t> misses_before_caller_;
 
   client::ScanPage page_;
   std::size_t position_ = 0;
