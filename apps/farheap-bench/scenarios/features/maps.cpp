@@ -61,6 +61,7 @@ class MapRows {
     sheet_.once(
         "insert", [&](std::size_t i) { sheet_.expect(far.insert(keys_[i], value_)); }, put_near());
     sheet_.whole("clear", [&] { far.clear(); }, [&] { near_.clear(); });
+    time_growth(sheet_.heap().template root<Map>("grown"));
   }
 
   void time_cache() {
@@ -109,6 +110,17 @@ class MapRows {
         "update", [&](std::size_t i) { far.update(keys_[i], [](Text& text) { ++text.back(); }); },
         touch_near);
     sheet_.repeated("put again", put, [&](std::size_t i) { near_.at(keys_[i]) = value_; });
+  }
+
+  void time_growth(Map far) {
+    sheet_.once(
+        "insert new", [&](std::size_t i) { sheet_.expect(far.insert(keys_[i], value_)); },
+        put_near());
+    const auto append = [&](std::size_t i) {
+      auto text = far.find_for_write(keys_[i]);
+      text.resize((*text).size() + 1);
+    };
+    sheet_.repeated("append", append, [&](std::size_t i) { near_.at(keys_[i]).push_back('\0'); });
   }
 
   Map open_map() { return sheet_.heap().template root<Map>("map"); }

@@ -44,6 +44,10 @@ void time_plain(Sheet& sheet, const Text& value) {
   sheet.fetching("read", read);
   sheet.fetching("write and evict", [&](std::size_t i) { write(i), far[i].evict(); });
   sheet.reopen();
+  sheet.streaming("read in order", [&] {
+    for (std::size_t i = 0; i < far.size(); ++i) read(i);
+  });
+  sheet.reopen();
   sheet.streaming("prefetch and read", [&] {
     constexpr std::size_t kAhead = 64;
     for (std::size_t i = 0; i < far.size(); read(i++)) {
