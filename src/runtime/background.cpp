@@ -34,15 +34,19 @@ void Background::stop() {
 void Background::list(Job& job) {
   if (job.awake_.exchange(true)) return;
   loop_.post([this, &job] {
-    job.last_active_ = Clock::now();
-    if (!job.retired_ && std::ranges::find(jobs_, &job) == jobs_.end()) jobs_.push_back(&job);
+    unlist(job);
+    if (!job.retired_) jobs_.push_back({&job, Clock::now()});
   });
 }
 
 void Background::retire(Job& job) {
   job.awake_ = true;
   job.retired_ = true;
-  std::erase(jobs_, &job);
+  unlist(job);
+}
+
+void Background::unlist(const Job& job) {
+  std::erase_if(jobs_, [&](const Listed& listed) { return listed.job == &job; });
 }
 
 void Background::spawn(std::function<void()> chore) {
@@ -91,13 +95,14 @@ void Background::run() {
 // before that is not missed.
 bool Background::step_jobs(Instant now) {
   bool worked = false;
-  std::erase_if(jobs_, [&](Job* job) {
+  std::erase_if(jobs_, [&](Listed& listed) {
+    auto& [job, last_active] = listed;
     const Job::Progress progress = job->step(now);
     worked = worked || progress == Job::Progress::kWorked;
-    if (progress != Job::Progress::kIdle) job->last_active_ = now;
-    if (now - job->last_active_ < kDozeTime) return false;
+    if (progress != Job::Progress::kIdle) last_active = now;
+    if (now - last_active < kDozeTime) return false;
     if (!job->awake_.exchange(false)) return true;
-    job->last_active_ = now - kDozeTime / 2;
+    last_active = now - kDozeTime / 2;
     return false;
   });
   return worked;

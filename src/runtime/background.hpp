@@ -27,7 +27,6 @@ class Job {
   friend class Background;
   std::atomic<bool> awake_{false};
   bool retired_ = false;
-  Instant last_active_;
 };
 
 class Background {
@@ -58,12 +57,19 @@ class Background {
   void stop();
 
  private:
+  /// What changes on every turn is kept here, away from the lines that other threads read.
+  struct Listed {
+    Job* job;
+    Instant last_active;
+  };
+
   void list(Job& job);
+  void unlist(const Job& job);
   void run();
   bool step_jobs(Instant now);
 
   transport::EventLoop loop_;
-  std::vector<Job*> jobs_;
+  std::vector<Listed> jobs_;
   TaskGroup chores_;
   std::atomic<bool> stopping_{false};
   std::thread thread_;

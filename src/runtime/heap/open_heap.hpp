@@ -91,7 +91,7 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   std::atomic<bool> may_regain_credit_{false};
   Outbox outbox_;
   Barrier barrier_{*this};
-  Instant next_read_poll_;
+  alignas(kCacheLineBytes) Instant next_read_poll_;
 
   mutable std::mutex spaces_mutex_;
   std::map<protocol::ContainerId, std::unique_ptr<Space>> spaces_;

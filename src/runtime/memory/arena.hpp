@@ -74,9 +74,9 @@ class Arena {
   Mapping memory_;
 
   alignas(kCacheLineBytes) std::atomic<std::int64_t> room_{0};
+  std::atomic<std::int64_t> limit_;
   std::atomic<char*> closing_page_{nullptr};
   alignas(kCacheLineBytes) mutable SpinLock lock_;
-  std::atomic<std::int64_t> limit_;
   std::atomic<std::int64_t> committed_{0};  // Spare memory included.
   std::int64_t spare_bytes_ = 0;
   std::int64_t grace_bytes_ = kHugePageBytes;

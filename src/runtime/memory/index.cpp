@@ -41,9 +41,6 @@ Index::Index(std::span<char> memory, std::size_t budget_bytes)
   }
 }
 
-Index::Locked::Locked(Index& index, std::uint64_t hash)
-    : index_(index), hash_(hash), lock_(index.locks_[index.partition_of(hash)].lock) {}
-
 Index::Slot& Index::Locked::slot_of(const Entry& entry) const {
   Slot* slot = find([&](std::uint64_t content) {
     return !is_fetch(content) && index_.entry_of(content) == &entry;

@@ -31,7 +31,8 @@ class Index {
   /// A partition, locked.
   class Locked {
    public:
-    Locked(Index& index, std::uint64_t hash);
+    Locked(Index& index, std::uint64_t hash)
+        : index_(index), hash_(hash), lock_(index.locks_[index.partition_of(hash)].lock) {}
 
     /// Returns the first slot of this hash whose content `matches` accepts, or null.
     template <class Matches>

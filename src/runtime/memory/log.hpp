@@ -124,7 +124,7 @@ class Log {
   std::vector<QueuedBlock> closing_;
   std::size_t waste_cursor_ = 0;
   std::vector<Offer> offers_;
-  std::atomic<std::int64_t> offered_bytes_{0};
+  alignas(kCacheLineBytes) std::atomic<std::int64_t> offered_bytes_{0};
   std::atomic<std::int64_t> demand_bytes_{0};
 };
 
