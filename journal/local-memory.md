@@ -21,8 +21,8 @@ are commit `33f8e8b`, and the segments measured here are its parent.
 | Sizes drift | A class with a slab to spare empties one, and gives it back | Nothing to do |
 | A long-held guard | Pins one slot, and keeps its slab in the class | Pins its segment, unless gaps are reused |
 
-**Size classes win clearly when sizes drift. With steady sizes the two miss alike, and segments take less
-CPU.** No run of either gave a wrong answer.
+**Size classes won clearly when sizes drifted, until [packing was made free](#packing). With steady sizes the two
+miss alike, and segments take less CPU.** No run of either gave a wrong answer.
 
 ### Misses
 
@@ -87,7 +87,7 @@ slabs, evictors, hazard scans and index removals, polling included, and leaves o
 
 The main job's sizes are steady. There they miss no more, had the smaller profile share in all three pairs, and
 were faster in all three, for what that is worth. They have also been through the fault tests and sanitizers,
-and the size classes have not. For objects that change size, size classes are the better design.
+and the size classes have not.
 
 The size classes are unfinished. Their records reach only 4 GiB of slabs. Dead entries leave stale records,
 which can double a ring and are not charged to the budget. They passed all of `api_test` in one of two runs. In
@@ -128,6 +128,14 @@ Splitting a huge page also stalls every thread that touches it, for 2 to 4 ms. A
 5 MB of task stacks, so the budget shrank, which stalled, which made a backlog. The budget now grows back only
 after 20 s, so that happens once.
 
+**The index stalled everyone.** A few seconds of each main job were bad, at any rate. Timestamped samples showed
+that most were resizes of the index: one took all the free room at once and stopped the sending thread, and each segment
+that it displaced split a huge page. The table now moves in place, a few partitions a step. Memory goes back only in whole
+huge pages, which eviction empties first. Twelve-second runs at 7 and 9 M/s then had no bad second.
+
+The stalls that remain on a busy machine are not ours. In those examined, a kernel thread took a query thread's core for 7 to
+10 ms, and the others soon waited for a lock that it held.
+
 **Two threads undid each other.** A large allocation released spare segments until it fitted, and the
 background thread faulted each back in as soon as there was room. A 256 KiB push took 28 ms. It looked like
 contention with `khugepaged`. The allocation now counts its block first, and takes 0.3 ms.
@@ -158,16 +166,25 @@ with log-normal sizes, against the chosen row:
 
 Every other knob trades one workload for another. In the real half-size job, misses fell from 20.4% to 19.0%.
 
-## Still weak
+## Packing
 
-Objects that keep changing size leave dead bytes in the main queue. In `farheap-bench churn`, values filled
-40–53% of the cap when segments were swept early at half waste, and 44–49% at a third. On `drifting`, segments
-miss 1.2 to 1.5 times as often as size classes.
+Objects that keep changing size leave dead bytes in the main queue, so a wasteful segment is swept early. On
+`drifting`, segments missed 1.2 to 1.5 times as often as size classes, and sweeping at less waste made it worse.
+The dead bytes were blamed. The real cost was the rent: an early sweep charged each survivor for a whole turn, so hot
+objects left. `miss-ratio --workloads drifting --accesses 6e6`, single runs:
+
+| An early sweep charges | At this waste | Misses | Times S3-FIFO | Values' share of the budget |
+|---|---|---|---|---|
+| A whole turn | A third | 27.2% | 1.05 | 53% |
+| In proportion to the time queued | A third, a sixth, a tenth | 26.5, 29.7, 31.9% | | |
+| That, with probation swept first | | 25.7% | 0.99 | 51% |
+| Nothing | A third | 24.4% | 0.98 | 60% |
+| **Nothing** | **A fifth** | 23.8% | 0.98 | 66% |
+
+The last row misses no more than size classes did. In `churn` it raised values from 55% of the cap to 60%, and
+cost a tenth of the flat-out rate. Packing less eagerly when room is short gained nothing.
 
 Dead bytes are not the main reason for `churn`'s figure, as was assumed: size classes reach only 47–53%, and
 miss as often. Near the end of one instrumented run of theirs, the 256 MiB cap gave a budget of 209 MiB and
 185 MiB of slabs. Those held 124 MiB of values, 21 of keys, 15 of headers and padding, and 19 of unused ends of
 slots. An object that shrinks by less than about a quarter keeps its slot, and a stricter rule was not tried.
-
-Two things remain to do: time both on a quiet machine, and try segments for probation with slabs for the main
-queue. That might keep the cheap allocation of new objects, and reuse dead bytes where they linger.

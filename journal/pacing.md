@@ -43,8 +43,39 @@ The third lets writes spend the free room no faster than over 4 ms. It needs no 
 the room settles where the two rates agree, and in a hiccup it decays instead of ending. Waiters poll for the
 next turn. Booking turns ahead would make a stall of its own, from prices set while room was short.
 
-That is not the end of it. At full size on a slower machine, throughput held at 98% of its peak, but all
-threads still stalled for 12 to 31 ms. Why is not known.
+## The stalls that were left
+
+At full size, throughput held at 98% of its peak, but no query finished for 12 to 31 ms at a time. The guesses
+were a slow server, and TCP's congestion control. Timestamped samples showed neither: every core was at work.
+What settled it was a line each millisecond with the free room, the blocks begun and freed, and the outbox.
+
+**Sweeps starved each other.** During a flush, a hot dirty object is saved before it moves. That part of a sweep
+had no admission of its own. When the outbox refused it, the sweep waited for a timer, and a new block took the
+room. So 80 blocks were each part done, and none came free for 15 ms.
+
+**The pacer had never paced a fetched object.** The same lines showed it on, with 144 kB free, and writes at
+thirty times what that allows. It looked at an object through a read pin, to see whether it was freshly fetched,
+and that pin cleared the mark. The write then also counted as a second use, so under overload every written
+object was promoted. The gain in the table above must have come from the pacer's own delay.
+
+Full size, every access a write, single runs on a busy Zen 5 machine:
+
+| Design | Longest stall | Flat out | Write-backs an access |
+|---|---|---|---|
+| As it was | 10–19 ms | 4.7 M/s | 0.63 |
+| Probation shrinks when room is short | 10–18 ms | 4.9 M/s | 0.63 |
+| Instead, refused sweeps go before new blocks | 8–9 ms | 5.2 M/s | 0.63 |
+| That, and the pacer stays on for 100 ms | 5–12 ms | 4.7 M/s | 0.65 |
+| **That, and fetched objects are really paced** | 0.4–1 ms | 5.6 M/s | 0.57 |
+
+A write to a fetched object now only runs up a debt, which the thread's next miss waits out. Waiting at the write
+would have been simpler, but a prefetched object is local, and P5 says that it does not wait.
+
+The shrinking probation was a cure for the wrong guess, that runs of hot segments in the main queue free nothing
+for too long. It stayed for the main job's sake: switched every 150 ms at the edge, 17 M/s, late queries fell from
+34% to 22%.
+
+Four helpers at eviction, not two, gave `churn` 2 to 7% more, and `dirty-storm` 8 to 13% less.
 
 ## Who evicts
 

@@ -52,6 +52,30 @@ thread, which makes the shortage worse.
 Giving eviction strict priority on the background thread (64 slices a turn against 8) did not help the tail,
 and pushed flushes from about 0.6 s to 1.1–1.7 s.
 
+## Sharing the sender's work
+
+The background thread was the limit twice over: a flush passed its second at 8 M/s, and bulk writes stopped near
+1 GB/s with the writers idle.
+
+**Copying for a flush.** Idle threads now do it once a flush is 200 ms old. That took a flush from 430 to 310 ms
+at 7 M/s, and made no clear difference at 9 M/s, where few threads are idle.
+
+**Sealing and sending.** A second background thread would need a core that the program may not have, and a lock
+around the replicator. Forwarding from one server to the other would halve the bytes, but changes the protocol and
+its failure cases. Neither was built. Instead the background thread still makes a batch's frames, and then offers
+each connection's cipher and system call to threads that are waiting for room. It waits for them before it goes on,
+so no other state is shared. Overwriting 600 MiB under a budget of 128 MiB, on seven servers, in GB/s, as the median
+of three alternating runs:
+
+| Value | 256 B | 4 KiB | 64 KiB |
+|---|---|---|---|
+| One writer, alone and shared | 0.60, 0.60 | 1.05, 1.71 | 1.28, 1.64 |
+| Four writers | 0.76, 0.85 | 1.06, 1.75 | 1.28, 1.79 |
+
+The guess was that `dirty-storm` and `churn` would gain as much. They gained 1 to 6%, because their threads have
+little idle time to give. In the main job a piece would hold up a thread's replies for 20 µs, so help comes only
+when the outbox is nearly full. A caller of `flush()` never helps: it often shares the background thread's core.
+
 ## Making and freeing on many threads
 
 `make` and `free` went through the outbox's and the barrier's locks, so eight threads did fewer a second
