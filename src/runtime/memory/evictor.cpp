@@ -140,6 +140,10 @@ Evictor::SweepPtr Evictor::take_sweep(Instant now) {
   const bool admitted = write_back_.admits(Saver::kEviction);
   if (SweepPtr sweep = resume_sweep(now, admitted)) return sweep;
   if (const auto victim = store_.log.pop_closing()) return start(*victim, now);
+  // Erasures that wait for the pool must leave room to set other blocks aside.
+  if (set_aside_bytes_ < store_.arena.limit_bytes() / kSetAsideDivisor / 2) {
+    if (const auto victim = store_.log.pop_emptied()) return start(*victim, now);
+  }
   if (!is_short_of(slack_bytes()) ||
       set_aside_bytes_ >= store_.arena.limit_bytes() / kSetAsideDivisor) {
     return nullptr;

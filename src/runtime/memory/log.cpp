@@ -20,6 +20,8 @@ constexpr double kProbationPercent = 5;
 // Long runs of the main queue are all hot, and free nothing. Probation gives way meanwhile.
 constexpr double kLeastProbationPercent = 1;
 constexpr double kOncePercent = 10;
+// Small objects seldom empty a whole block, and counting them would contend.
+constexpr std::size_t kLeastFreedBytes = 4 * kKiB;
 constexpr std::size_t kOnceBlocksInUse = 2;
 // Long enough for whoever fetched an object to use it.
 constexpr Duration kBorrowedLifetime = 50ms;
@@ -150,7 +152,9 @@ bool Log::advance(Lane& lane, Queue queue, Urgency urgency) {
 
 void Log::seal(Lane& lane, Queue queue) {
   if (lane.segment.begin == nullptr) return;
-  Entry::fill_gap(lane.cursor, static_cast<std::size_t>(lane.limit - lane.cursor));
+  const auto unused = static_cast<std::uint32_t>(lane.limit - lane.cursor);
+  Entry::fill_gap(lane.cursor, unused);
+  if (queue != Queue::kMain) waste_of(lane.segment.begin) += unused;
   lane.cursor = lane.limit = nullptr;
   lane.more_gaps.clear();
   requeue(std::exchange(lane.segment, {}), queue);
@@ -198,8 +202,47 @@ void Log::offer_gaps(Block segment, std::vector<Block> gaps) {
 }
 
 void Log::note_waste(const Entry& entry, std::size_t bytes) {
+  if (bytes >= kLeastFreedBytes) freed_bytes_.fetch_add(bytes, std::memory_order_relaxed);
   if (!arena_.is_segment({const_cast<char*>(entry.start())})) return;
   waste_of(entry.start()).fetch_add(static_cast<std::uint32_t>(bytes), std::memory_order_relaxed);
+}
+
+std::size_t Log::waste_in(const QueuedBlock& queued) {
+  if (arena_.is_segment(queued.block)) return waste_of(queued.block.begin);
+  const auto& only = *reinterpret_cast<const Entry*>(queued.first());
+  return only.has(State::kDead | State::kAbsent) ? queued.block.bytes : 0;
+}
+
+// Left to their turn, a query's freed temporaries would grow the process to its whole budget, and
+// then push out the older frame that the next query reads.
+std::optional<QueuedBlock> Log::pop_emptied() {
+  const bool search =
+      freed_bytes_.load(std::memory_order_relaxed) >= std::min(arena_.limit_bytes() / 32, 4 * kMiB);
+  if (!search && !has_emptied_.load(std::memory_order_relaxed)) return std::nullopt;
+  const std::lock_guard lock(lock_);
+  if (search && emptied_.empty()) {
+    freed_bytes_ = 0;
+    gather_emptied(fifo(Queue::kOnce));
+    gather_emptied(fifo(Queue::kProbation));
+  }
+  has_emptied_ = emptied_.size() > 1;
+  if (emptied_.empty()) return std::nullopt;
+  const QueuedBlock victim = emptied_.back();
+  emptied_.pop_back();
+  return victim;
+}
+
+// Only the newest blocks are searched, which bounds the time under the lock.
+void Log::gather_emptied(Fifo& from) {
+  constexpr std::ptrdiff_t kMostSearched = 4096;
+  const auto newest = from.blocks.end() - std::min(std::ssize(from.blocks), kMostSearched);
+  const auto take_if_empty = [&](const QueuedBlock& queued) {
+    if (waste_in(queued) + (2 * Entry::kStartOffset) < queued.block.bytes) return false;
+    emptied_.push_back(queued);
+    from.bytes -= queued.block.bytes;
+    return true;
+  };
+  from.blocks.erase(std::remove_if(newest, from.blocks.end(), take_if_empty), from.blocks.end());
 }
 
 // The main queue moves only when objects are promoted, so without this its waste could stay for
@@ -212,11 +255,7 @@ std::optional<QueuedBlock> Log::pop_wasteful() {
   for (int i = 0; i < kBlocksToCheck && !main.blocks.empty(); ++i) {
     waste_cursor_ = (waste_cursor_ + 1) % main.blocks.size();
     QueuedBlock found = main.blocks[waste_cursor_];
-    const auto& first = *reinterpret_cast<const Entry*>(found.first());
-    const std::size_t waste = arena_.is_segment(found.block) ? waste_of(found.block.begin).load()
-                              : first.has(State::kDead | State::kAbsent) ? found.block.bytes
-                                                                         : 0;
-    if (waste < found.block.bytes / kWasteDivisor) continue;
+    if (waste_in(found) < found.block.bytes / kWasteDivisor) continue;
     if (arena_.is_segment(found.block)) waste_of(found.block.begin) = 0;
     main.blocks.erase(main.blocks.begin() + static_cast<std::ptrdiff_t>(waste_cursor_));
     main.bytes -= found.block.bytes;

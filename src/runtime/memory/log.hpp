@@ -59,6 +59,8 @@ class Log {
   std::optional<QueuedBlock> pop_borrowed();
   /// A queued block in the arena's closing page, out of its turn.
   std::optional<QueuedBlock> pop_closing();
+  /// A block whose objects have all been erased or moved, out of its turn.
+  std::optional<QueuedBlock> pop_emptied();
   /// Past this, read misses must reuse their own blocks. Or they would take all the room that
   /// eviction makes, and no ordinary allocation would ever succeed again.
   bool has_lent_enough();
@@ -104,6 +106,8 @@ class Log {
   std::optional<QueuedBlock> pop_wasteful();
   std::optional<QueuedBlock> pop_oldest(Queue queue);
   void gather_closing(Block page);
+  void gather_emptied(Fifo& from);
+  std::size_t waste_in(const QueuedBlock& queued);
   std::atomic<std::uint32_t>& waste_of(const char* address) {
     return waste_[static_cast<std::size_t>(address - arena_.whole().begin) /
                   arena_.segment_bytes()];
@@ -122,6 +126,10 @@ class Log {
   std::atomic<char*> gathered_page_{nullptr};
   std::atomic<bool> has_closing_{false};
   std::vector<QueuedBlock> closing_;
+  /// Since the last search for emptied blocks.
+  std::atomic<std::size_t> freed_bytes_{0};
+  std::atomic<bool> has_emptied_{false};
+  std::vector<QueuedBlock> emptied_;
   std::size_t waste_cursor_ = 0;
   std::vector<Offer> offers_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> offered_bytes_{0};
