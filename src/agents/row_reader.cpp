@@ -97,7 +97,7 @@ class GroupReader final : public RowReader {
   }
 
  private:
-  static constexpr std::size_t kSparseRows = 32;
+  static constexpr std::size_t kSparseRows = 128;
 
   bool start(const RowGroup& group, bool verifies) {
     verifies_ = verifies;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -34,6 +35,13 @@ class AgentCalls {
     while (calls_.size() >= in_flight_) finish_one();
     send(shard, std::move(keys), 0);
   }
+  void start_all(protocol::ShardIndex shard, std::span<const std::string> keys) {
+    for (std::size_t done = 0; done < keys.size(); done += kKeysPerCall) {
+      const auto some = keys.subspan(done, std::min(kKeysPerCall, keys.size() - done));
+      start(shard, {some.begin(), some.end()});
+    }
+  }
+  bool is_full() const { return calls_.size() >= in_flight_; }
   void finish() {
     while (!calls_.empty()) finish_one();
   }
@@ -78,41 +86,34 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
                FunctionRef<void(std::string_view)> on_partial, std::size_t in_flight) {
   Space& space = handle.internal();
   AgentCalls calls(space, agent, arguments, on_partial, in_flight);
-  // Asking whether a key is resident is slow, so each shard's request goes as soon as it can.
-  const auto send = [&](const KeyList& all, FunctionRef<bool(const std::string&)> stays) {
-    std::vector<KeyList> shards(space.heap().shard_count());
-    for (const std::string* key : all) shards[shard_of(space, *key)].push_back(key);
-    // Threads that all began with one shard would queue at the same two servers.
-    const std::size_t first_shard = all.empty() ? 0 : shard_of(space, *all.front());
-    for (std::size_t i = 0; i < shards.size(); ++i) {
-      const auto shard = static_cast<protocol::ShardIndex>((first_shard + i) % shards.size());
-      std::vector<std::string> remote;
-      for (const std::string* key : shards[shard]) {
-        if (!stays(*key)) remote.push_back(*key);
-        if (remote.size() == kKeysPerCall) calls.start(shard, std::exchange(remote, {}));
-      }
-      if (!remote.empty()) calls.start(shard, std::move(remote));
-    }
-  };
+  std::vector<KeyList> shards(space.heap().shard_count());
+  for (const std::string& key : keys) shards[shard_of(space, key)].push_back(&key);
 
-  // The servers start first, and work while the resident objects are done here.
-  KeyList all;
-  all.reserve(keys.size());
-  for (const std::string& key : keys) all.push_back(&key);
   KeyList resident;
-  send(all, [&](const std::string& key) {
-    const bool local = space.is_local(key);
-    if (local) resident.push_back(&key);
-    return local;
-  });
-  std::ranges::sort(resident);
-  KeyList evicted;
-  for (const std::string* key : resident) {
-    const std::optional<ReadPin> pin = space.read_if_resident(*key);
-    if (!pin) evicted.push_back(key);
-    if (pin && *pin) on_resident(*key, pin->bytes());
+  const auto visit_resident = [&] {
+    std::map<protocol::ShardIndex, std::vector<std::string>> evicted;
+    std::ranges::sort(resident);
+    for (const std::string* key : std::exchange(resident, {})) {
+      const std::optional<ReadPin> pin = space.read_if_resident(*key);
+      if (!pin) evicted[shard_of(space, *key)].push_back(*key);
+      if (pin && *pin) on_resident(*key, pin->bytes());
+    }
+    for (const auto& [shard, remote] : evicted) calls.start_all(shard, remote);
+  };
+  // Threads that all began with one shard would queue at the same two servers.
+  const std::size_t first_shard = keys.empty() ? 0 : shard_of(space, keys.front());
+  for (std::size_t i = 0; i < shards.size(); ++i) {
+    // Asking whether a key is resident is slow, so each shard's request goes as soon as it can.
+    const auto shard = static_cast<protocol::ShardIndex>((first_shard + i) % shards.size());
+    std::vector<std::string> remote;
+    for (const std::string* key : shards[shard]) {
+      space.is_local(*key) ? resident.push_back(key) : remote.push_back(*key);
+    }
+    calls.start_all(shard, remote);
+    // The servers start first, and work while the resident objects are done here.
+    if (calls.is_full()) visit_resident();
   }
-  send(evicted, [](const std::string& /*key*/) { return false; });
+  visit_resident();
   calls.finish();
 }
 

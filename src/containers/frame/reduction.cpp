@@ -67,7 +67,14 @@ void take_parts(const Job& job, const agents::Plan& plan, std::vector<std::uint6
   const auto add_object = [&](auto key, auto value) { reducer.add_object(key, value); };
   const auto add_piece = [&](const agents::Piece& piece) { reducer.add_piece(piece); };
   if (pushdown.is_worthwhile()) {
-    parts = pushdown.run(plan, std::move(parts), {add_object, add_piece, add_object});
+    // Reading them afterwards is quicker, but does not overlap with the servers' work.
+    std::vector<std::uint64_t> later;
+    const auto on_resident = [&](std::string_view key, std::string_view value) {
+      pushdown.is_mostly_resident() ? later.push_back(job.source.extent.object_of(key))
+                                    : reducer.add_object(key, value);
+    };
+    parts = pushdown.run(plan, std::move(parts), {on_resident, add_piece, add_object});
+    parts.insert(parts.begin(), later.begin(), later.end());
   }
   job.source.read(parts, add_object, &reducer.evaluator());
 }
