@@ -16,6 +16,17 @@ namespace {
 constexpr std::uint32_t kMapKeys = 40'000;
 constexpr std::uint32_t kYoungKeys = 4000;
 
+// To the history, `body` erases every key.
+void erase_young(Recorder& recorder, FunctionRef<void()> body) {
+  std::vector<Event> erasures;
+  erasures.reserve(kYoungKeys);
+  for (std::uint32_t index = 0; index < kYoungKeys; ++index)
+    erasures.push_back(recorder.begin(Call::kErase, {Container::kYoung, index & Key::kMaxIndex}));
+  const Outcome outcome = recorder.act(Call::kOther, erasures.front().key, [&](Token) { body(); });
+  for (const Event& erasure : erasures)
+    recorder.end(erasure, outcome == Outcome::kOk ? outcome : Outcome::kUnknown);
+}
+
 class MapSubject final : public Subject {
  public:
   MapSubject(Heap& heap, Recorder& recorder, Container container, std::uint32_t keys)
@@ -28,6 +39,8 @@ class MapSubject final : public Subject {
     const std::uint32_t roll = dice.below(100);
     if (dice.one_in(40'000)) {
       iterate();
+    } else if (key.container == Container::kYoung && dice.one_in(20'000)) {
+      erase_young(recorder(), [&] { map_.clear(); });
     } else if (dice.one_in(100)) {
       use_batch(dice);
     } else if (roll < 35) {
@@ -174,20 +187,6 @@ class MapSubject final : public Subject {
   Map map_;
 };
 
-// To the history, this erases every key.
-void remove_young(Heap& heap, Recorder& recorder) {
-  std::vector<Event> erasures;
-  erasures.reserve(kYoungKeys);
-  for (std::uint32_t index = 0; index < kYoungKeys; ++index)
-    erasures.push_back(recorder.begin(Call::kErase, {Container::kYoung, index & Key::kMaxIndex}));
-  const Outcome outcome = recorder.act(Call::kOther, erasures.front().key, [&](Token) {
-    heap.remove_root(name_of(Container::kYoung));
-    heap.flush();
-  });
-  for (const Event& erasure : erasures)
-    recorder.end(erasure, outcome == Outcome::kOk ? outcome : Outcome::kUnknown);
-}
-
 }  // namespace
 
 std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder) {
@@ -198,8 +197,12 @@ std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder) {
 // owner makes this one anew, and the next reads what that one left.
 std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder) {
   const std::vector<std::string> roots = heap.root_names();
-  if (recorder.owner() % 2 == 0 && std::ranges::count(roots, name_of(Container::kYoung)) != 0)
-    remove_young(heap, recorder);
+  if (recorder.owner() % 2 == 0 && std::ranges::count(roots, name_of(Container::kYoung)) != 0) {
+    erase_young(recorder, [&] {
+      heap.remove_root(name_of(Container::kYoung));
+      heap.flush();
+    });
+  }
   return std::make_unique<MapSubject>(heap, recorder, Container::kYoung, kYoungKeys);
 }
 
