@@ -81,3 +81,17 @@ cores that compilers were also using, which makes such stalls common:
 |---|---|---|
 | The same worker | 30, 21 | 69, 51 |
 | Another worker | 22, 8 | 5.1, 1.3 |
+
+All the runs of 5790a5e, one to a row. The first has seconds over the budget before the kill too, and so has the last,
+in which 8 of the 24 cores were shared with other work. That is the likely cause of its miss, but is not shown.
+
+| `failover --held-gb` | Longest read, ms | Saves resume, ms | Repair, s | Seconds over the budget |
+|---|---|---|---|---|
+| `7 --cores 4 --workers 3 --rate 7e5` | 12.3 | 89 | 5.7 | 7 of 8 |
+| The same | 1.7 | 53 | 4.3 | 0 of 7 |
+| `10 --cores 4 --workers 3 --rate 1e6` | 0.8 | 82 | 6.7 | 0 of 9 |
+| The same | 0.5 | 73 | 5.7 | 0 of 8 |
+| `30` | 32 | 198 | 11.8 | 12 of 14 |
+
+On cores of its own, the code before 7de382c did as well at 7 GB (0.8 ms, 3.4 s, one run). That change matters only
+when a worker stalls.
