@@ -1,6 +1,7 @@
 # Agents: how near to the speed of RAM
 
-The target is an analysis of far data at 80% of its speed with everything resident. It stands at 65%.
+The target is an analysis of far data at 80% of its speed with everything resident. [dataframe.md](../docs/dataframe.md#speed)
+has where it stands.
 Figures are from `farheap-bench dataframe`, on 16 of 32 vCPUs of AMD EPYC, a shared virtual machine.
 They are single runs unless stated, and repeats differ by tens of percent.
 
@@ -89,13 +90,49 @@ finding the hour of a time was fast only with AVX-512, and took a sixth of the s
 - **Letting the client's idle cores help**, by sending them columns, was not built. By estimate it
   gains a tenth on two questions, and moves a hundred times the bytes.
 
-## What remains
+## The cost of each group
 
-Each of the six scans takes 0.05 to 0.1 s longer than in RAM, whatever it computes: 2 to 4 µs for a
-group. On a server that is the look-up and the chain, the checksums, copying columns that span two
-pieces, looking for reads, and time when it is idle as calls start and end.
-Groups four times as large would divide most of it by four. But a slice would then keep a read
-waiting for up to 40 µs, and objects over 32 KiB take a slower path in the client. I did not build it.
+Each of the six scans then took 2 to 4 µs a group longer than in RAM, whatever it computed. Groups four
+times as large would divide most of that by four. But a slice would then keep a read waiting for up to
+40 µs, and objects over 32 KiB take a slower path in the client. So the costs were removed one by one.
+
+| Cost | Change |
+|---|---|
+| A group of 28 to 32 KB was a chain of five pieces | Encode too many rows, and cut the rest off each column's bytes, so that it fills one piece (01b65ac) |
+| A request costs a server as much as ten groups | Up to 512 keys in each. It waits in the client until a server has room, so a slow one gets fewer (84bcf7d). |
+| Top-k verified every column of a group with a contender | Rank the keys alone, and then gather the winners (16b93e9) |
+| Looking for reads after every group | Every 60 µs, once reads and writes have stopped (8fb7e25) |
+| Look-ups | A pipeline was tried again (7ce33f4), and lost again: each prefetch that misses the TLB stalls in turn. |
+
+The first three brought a trial run on the AVX2 processor to about 0.75. Their separate figures were
+not kept. What follows is from a processor with AVX-512.
+
+**Prefetching the next group did little.** The checksum ran at 13 GB/s on a server, and at 50 from the
+cache. A core has only a few dozen loads under way, and seems to drop the rest of a burst of 160. They
+now go a few at a time, after each instruction of the plan (77d1184). These are milliseconds of CPU for a
+pass over 1,600 MiB, on busy cores, from the quieter of two rounds:
+
+| Prefetching | Servers | In RAM |
+|---|---|---|
+| None | 1,363 | 1,198 |
+| All at once, one group ahead | 1,078 | 912 |
+| The same, and a line of each page two groups ahead | 1,054 | 893 |
+| **A few after each instruction** | 987 | 871 |
+
+XXH3 with AVX-512 takes 63 ns for 4,600 bytes against 88 with AVX2. That is about 1% of a query, and not
+worth another library to link.
+
+**The servers finished together, and the query 3 to 30 ms later.** I had taken that tail for uneven
+servers. But a thread that had more requests than it may have in flight reached its resident groups
+only after the last. It now does them while it waits (3bb268c).
+
+**A ratio above 1 was false too.** At full size it read 0.93 to 1.12, because the filter, join and sort
+took 260 to 290 ms in RAM and 160 to 180 on far data. A freed temporary's memory was reused only under
+pressure, so with a huge budget every query touched fresh pages. Emptied blocks are now reused at once
+(abe08bd). With prefetching for sparser selections, that step takes 131 ms in RAM, and the ratio fell to 0.85.
+
+What remains is about 0.5 µs a group: the look-up, the checksums, and a millisecond before a query's first
+request.
 
 ## Beside the main job
 

@@ -51,11 +51,46 @@ connections full. So the rest was about moving less.
 The second showed only in a long run of different queries, and never in one query repeated. I first
 blamed puts that wait for credit, which had the same fault but were rare (f62b61d).
 
+## Wide sorts
+
+A batch of 500 columns has a few hundred rows, and dealing it among 150 ranges gave each two or three.
+Prefetching the cold ends of the columns gained nothing. These sort 80,000 rows in a budget of 512 MiB:
+
+| Design | CPU, both sides | Time, on idle cores |
+|---|---|---|
+| Many small ranges, one to a thread | 2.8 s | 330 ms |
+| Sort the keys, then gather a window of rows at a time (1d1158b) | 2.6 s | Not measured; 1,180 ms against 630 on busy cores |
+| **A few large ranges, which the threads share a column at a time** (99825aa) | 2.2 s | 250 ms |
+
+Gathering read the input once for each window, and had the servers encode every row again. The CPU
+includes polling. Copying cells alone fell from 550 ms to 90. The last design waits at three barriers for
+each range, so on busy cores it is no quicker than the first. With a budget of 8 GiB there is one
+range, and it takes 140 ms.
+
+## Shapes that the benchmarks lacked
+
+I timed forty more calls beside pandas: tiny frames, 2,000 columns, 80 KB strings, Zipf keys, and
+many-to-many joins. The worst gaps had little to do with the operators.
+
+| Cause | Call | Before | After |
+|---|---|---|---|
+| Freed temporaries pushed the frame out of a budget three times its size (abe08bd) | Sort of 2 million rows, sent | 243 MiB | 0 |
+| One thread claimed up to 2,048 groups, to keep requests large, even if they were resident (353990c) | Group-by of 5 strings | 18.6 ms | 4.3 ms |
+| Each request had a load for every column of the frame (353990c) | Sum of one column of 2,000 | 3.0 ms | 0.9 ms |
+
+Smaller claims cost a group-by of a remote frame of 3,000 groups about 4 ms, in more requests: 15 ms
+became 19. Aggregates and top-k, which leave the client nothing to do, keep the large ones.
+
+Under pressure, taking mostly dead blocks first by probing the queues also stopped the traffic. But the
+process still grew to its whole budget, so I did not keep it.
+
 ## What remains
 
 - **A sort that outgrows the budget is bound by that one thread.** It sends its partitions and its
   result twice each, at about 1.5 GB/s. Keeping temporaries in one copy would halve that, but a failed
   server would then fail the query.
-- **Wide tables.** A batch of 500 columns has a few hundred rows, and dealing gives each partition two
-  or three. Prefetching the cold ends of the columns gained nothing that I could measure.
+- **Wide tables** pay for each column of each group: 2,000 columns leave a group 32 rows. Joins and
+  `distinct` still deal them out a few rows at a time.
+- **A list of values** is a chain of `||`, each over every row. With 200 it takes 3 times as long as
+  `isin` in pandas. A new operation would need every server to be upgraded first.
 - **Whatever stores a result pays to encode it**, where pandas only copies.
