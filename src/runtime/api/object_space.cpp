@@ -54,6 +54,7 @@ void ObjectSpace::erase_last(std::string_view key) const {
 }
 
 std::uint64_t ObjectSpace::prefetch(std::span<const std::string_view> keys, Access access) const {
+  space_->watch().stop(keys.size());
   return space_->prefetch(keys, access);
 }
 

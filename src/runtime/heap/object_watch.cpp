@@ -22,7 +22,7 @@ constexpr std::size_t kMostTimesUsualSize = 4;
 constexpr std::size_t kLargestNeighbourBytes = 2048;
 
 constinit thread_local bool just_missed = false;
-constinit thread_local bool left_alone = false;
+constinit thread_local std::size_t misses_to_ignore = 0;
 
 PrefetchPlan plan_after(Space& objects, std::uint64_t number, Prefetcher& prefetcher) {
   const PrefetchPlan stream =
@@ -39,15 +39,19 @@ PrefetchPlan plan_after(Space& objects, std::uint64_t number, Prefetcher& prefet
 constinit thread_local std::uint32_t ObjectWatch::accesses_left = 0;
 
 void ObjectWatch::note_miss() const {
-  if (!enabled_ || std::exchange(left_alone, false)) return;
+  if (!enabled_) return;
+  if (misses_to_ignore != 0) {
+    --misses_to_ignore;
+    return;
+  }
   just_missed = true;
   accesses_left = std::max(accesses_left, kAccessesAfterMiss);
 }
 
-void ObjectWatch::stop() const {
+void ObjectWatch::stop(std::size_t objects) const {
   if (!enabled_) return;
   accesses_left = 0;
-  left_alone = true;
+  misses_to_ignore = objects;
 }
 
 void ObjectWatch::follow(Space& objects, std::string_view key, std::size_t value_bytes,

@@ -22,9 +22,8 @@ class ObjectWatch {
   /// The rest are about the calling thread.
   bool is_on() const { return accesses_left != 0 && enabled_; }
   void note_miss() const;
-  /// For a caller that asks where objects are, and so does its own placing. Its next miss is not
-  /// watched either.
-  void stop() const;
+  /// For a caller that does its own placing of this many objects. As many misses start no watch.
+  void stop(std::size_t objects = 1) const;
   /// Call it after each access while the watch is on.
   static void follow(Space& objects, std::string_view key, std::size_t value_bytes, Access access);
 
