@@ -1,4 +1,4 @@
-#include "runtime/agent_calls.hpp"
+#include "runtime/heap/agent_calls.hpp"
 
 #include <algorithm>
 #include <deque>
