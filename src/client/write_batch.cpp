@@ -48,6 +48,10 @@ class BufferPool {
   std::vector<Bytes> spare_;
 };
 
+Bytes new_buffer(std::size_t bytes) {
+  return bytes == kPooledBytes ? BufferPool::instance().take() : Bytes(new char[bytes]);
+}
+
 }  // namespace
 
 struct WriteBatch::Storage {
@@ -67,7 +71,7 @@ struct WriteBatch::Storage {
   void grow(std::size_t needed) {
     std::size_t bytes = std::max(needed + needed / 16, 2 * capacity);
     if (needed <= kPooledBytes) bytes = needed <= kSmallBytes ? kSmallBytes : kPooledBytes;
-    Bytes larger = bytes == kPooledBytes ? BufferPool::instance().take() : Bytes(new char[bytes]);
+    Bytes larger = new_buffer(bytes);
     prepare_to_fill(larger.get(), needed);
     protocol::store_bytes(larger.get(), {data.get(), size});
     replace(std::move(larger), bytes);
@@ -100,8 +104,7 @@ struct WriteBatch::Storage {
     ends.reserve(parts.size());
     std::size_t start = 0;
     for (const Part& part : parts) ends.push_back(std::exchange(start, start + part.encoded_bytes));
-    Bytes sorted =
-        capacity == kPooledBytes ? BufferPool::instance().take() : Bytes(new char[capacity]);
+    Bytes sorted = new_buffer(capacity);
     for (Link& link : links) {
       prefetch_bytes(data.get() + link.offset + kMostPrefetchedBytes / 2, link.bytes, false);
       protocol::store_bytes(sorted.get() + ends[link.shard],
