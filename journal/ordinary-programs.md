@@ -65,6 +65,7 @@ block (8a0ca64). The misses that this takes rise from 2 to 16 while such blocks 
 
 - With that limit at 32, a breadth-first walk raised it in the sparse upper levels and never earned it back.
 - A window of 512 small objects overran the 320 fetches of a small budget. What was skipped later missed.
+- A thread that prefetched by itself was watched too, which took its reads from 0.4 to 0.6 µs (c26d7ab).
 - A stream of small objects can end beside large ones, so a guess gives up on a value that needs a stream and
   is four times the usual size.
 
@@ -72,6 +73,21 @@ block (8a0ca64). The misses that this takes rise from 2 to 16 while such blocks 
 fell from a round trip to 0.74 µs a key. But two fault tests failed, since they count on a key that was not
 asked for staying remote, and programs may too. Whoever knows the next keys has `get_many`. It was removed in
 828197e.
+
+## Single operations
+
+`features --groups pointers,maps --sizes 256,256KiB,16MiB`, twice each in turn, on the same cores.
+
+| Operation | cd028a6 | b444501 | Change |
+|---|---|---|---|
+| Cached `Ptr` read | 16, 16 ns | 11, 13 ns | A biased pin is only its hazard slot, and ends with one inline store (0974c3d). |
+| The same on 8 threads | 22, 21 ns | 15, 16 ns | |
+| Iterating a resident map of 256 KiB values | 87, 85 µs | 24, 22 µs | Pages leave values out while they turn out to be resident (aafb58b). |
+| Remote read of 16 MiB | 25, 23 ms | 21, 26 ms | Its buffers are filled in huge pages (98f0410). **No gain shows.** |
+
+Those reads land in memory that was never touched. In a loop over memory that was, one takes 7.9 ms. A server
+is quiet while it copies such a value, so the client used to ask the other copy too, and took in both answers
+over its budget. It now waits 10 ns for each byte first (7011e13).
 
 ## What is left
 
