@@ -49,5 +49,5 @@ speed. The program loaded a map of 300 or 400 MiB, read and overwrote it at rand
 | `memory.high` then falls to 80 MiB at once | Fell to 57 MiB | 114 MiB | Throttled, and below it after 5 s |
 | The same, and `memory.max` follows 2 s later | | 114 MiB | **Killed** |
 
-The last cannot be helped: writing a `memory.max` below the present use kills at once. A run under a limit of
-48 MiB loaded its data with a budget of 28 MiB, and was stopped for lack of time before its check.
+The last cannot be helped: writing a `memory.max` below the present use kills at once. Under a limit of 48 MiB
+(commit da4289b), a map of 150 MiB had a budget of 26 to 30 MiB, a peak of 35 MiB, and no event.
