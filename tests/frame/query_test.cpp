@@ -136,6 +136,45 @@ TEST_P(QueryTest, JoinsSmallLargeAndSkewedSides) {
   EXPECT_EQ(frame.join(frame, {"id", "kind"}).size(), frame.filter(!col("kind").is_null()).size());
 }
 
+TEST_P(QueryTest, JoinsAFewLeftRowsWithoutStoringTheRightSideAgain) {
+  const FrameView frame = load_sample();
+  const FrameView notes = frame.select({"user", "note"});
+  const Table right = projected(rows, {kUser, kNote});
+  // Among them are null keys, a repeated key and keys with no match.
+  const Table few = {{rows[7][kUser], 1}, {{}, 2}, {-5, 3}, {rows[7][kUser], 4}, {-5, 5}, {{}, 6}};
+  const FrameView small =
+      load("few", {{"user", ColumnType::kInt64}, {"n", ColumnType::kInt64}}, few);
+  const FrameView rare = frame.filter(col("id") % 500 == 0).select({"id", "user"});
+  const Table rare_rows = filtered(projected(rows, {kId, kUser}), [](const Row& row) {
+    return std::get<std::int64_t>(row[0]) % 500 == 0;
+  });
+  heap().flush();
+  const std::uint64_t sent = heap().stats().bytes_sent;
+  for (const JoinKind kind : {JoinKind::kInner, JoinKind::kLeft}) {
+    EXPECT_TRUE(same_rows_in_any_order(table_of(small.join(notes, {"user"}, kind)),
+                                       joined(few, 0, right, kind)));
+    EXPECT_TRUE(same_rows_in_any_order(table_of(rare.join(notes, {"user"}, kind)),
+                                       joined(rare_rows, 1, right, kind)));
+    EXPECT_EQ(frame.filter(col("id") < 0).join(notes, {"user"}, kind).size(), 0);
+  }
+  EXPECT_LT(heap().stats().bytes_sent - sent, std::uint64_t{8} << 20);
+}
+
+TEST_P(QueryTest, JoinsAKeyWhoseRowsFitInMemoryOnNeitherSide) {
+  Table side;
+  for (std::int64_t i = 0; i < 60; ++i) side.push_back({7, pattern(i, 4000)});
+  Table left = side;
+  for (std::int64_t key = 100; key < 140; ++key) left.push_back({key, "alone"});
+  left.push_back({{}, "null"});
+  const Schema schema = {{"key", ColumnType::kInt64}, {"text", ColumnType::kString}};
+  const FrameView lefts = load("left", schema, left);
+  const FrameView rights = load("right", schema, side);
+  for (const JoinKind kind : {JoinKind::kInner, JoinKind::kLeft}) {
+    EXPECT_TRUE(same_rows_in_any_order(table_of(lefts.join(rights, {"key"}, kind)),
+                                       joined(left, 0, side, kind)));
+  }
+}
+
 std::string placement_name(const ::testing::TestParamInfo<QueryOptions>& info) {
   return std::array{"Auto", "Local", "Servers"}[static_cast<std::size_t>(info.param.placement)];
 }

@@ -1,7 +1,6 @@
-// Hash join. A side that fits in memory is probed by all threads as the other streams past. That is
-// the right side, or in an inner join whichever is smaller. Otherwise both sides are dealt out by
-// key, and each pair of partitions is joined on its own. If one key has too many rows for that to
-// help, the right side is taken a block at a time.
+// Hash join. A side that fits in memory is probed by all threads as the other streams past.
+// Otherwise both sides are dealt out by key, and each pair of partitions is joined on its own. If
+// one key has too many rows for that to help, the right side is taken a block at a time.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,6 +17,7 @@ namespace {
 
 using agents::borrow;
 using agents::Columns;
+using Outer = JoinTable::Outer;
 
 /// The index over a side can take twice as much again as its rows.
 constexpr std::size_t kMemoryShare = 6;
@@ -40,6 +40,14 @@ void drop_null_keys(Columns& rows, const std::vector<std::size_t>& key_columns) 
   }
 }
 
+/// A filter may leave far less than the bound.
+bool may_fit(const Job& side, std::size_t limit_bytes) {
+  return side.most_bytes() <= limit_bytes || !side.plan.filters.empty() ||
+         side.most_bytes() == Job::kUnknownBytes;
+}
+
+constexpr auto kKeepAll = [](std::size_t /*row*/, bool /*matched*/) { return true; };
+
 class Joiner {
  public:
   Joiner(const JoinShape& shape, JoinKind kind, Appender& out)
@@ -49,9 +57,8 @@ class Joiner {
     const Resources& resources = left.resources;
     const std::size_t limit_bytes = resources.memory_bytes / kMemoryShare;
     if (smaller(left, right) <= limit_bytes) return join_in_memory(left, right);
-    // A filter may leave far less of the right side than its bound.
-    const bool may_fit = !right.plan.filters.empty() || right.most_bytes() == Job::kUnknownBytes;
-    if (may_fit && try_in_memory(shape_, left, right, limit_bytes)) return;
+    if (may_fit(right, limit_bytes) && hold_right(left, right, limit_bytes)) return;
+    if (may_fit(left, limit_bytes) && hold_left(left, right, limit_bytes)) return;
 
     const std::size_t count = fan_out(resources, smaller(left, right) * 2);
     std::vector<Job> rights = deal(right, shape_.build_keys, false, count, level);
@@ -79,38 +86,51 @@ class Joiner {
   }
 
  private:
-  /// A bound on the side that would be held in memory.
+  /// A bound on the side that is best held in memory.
   std::uint64_t smaller(const Job& left, const Job& right) const {
     return keep_unmatched_ ? right.most_bytes() : std::min(left.most_bytes(), right.most_bytes());
   }
 
   void join_in_memory(const Job& left, const Job& right) const {
     if (smaller(left, right) < right.most_bytes()) {
-      try_in_memory(shape_.swapped(), right, left, SIZE_MAX);
+      hold_left(left, right, SIZE_MAX);
     } else {
-      try_in_memory(shape_, left, right, SIZE_MAX);
+      hold_right(left, right, SIZE_MAX);
     }
   }
 
-  /// Returns false, having joined nothing, if the build side has more than `limit_bytes`.
-  bool try_in_memory(const JoinShape& shape, const Job& probing, const Job& build,
+  /// These return false, having joined nothing, if the side to hold has more than `limit_bytes`.
+  bool hold_right(const Job& left, const Job& right, std::size_t limit_bytes) const {
+    return try_in_memory(shape_, outer(Outer::kProbe), left, right, limit_bytes);
+  }
+  bool hold_left(const Job& left, const Job& right, std::size_t limit_bytes) const {
+    return try_in_memory(shape_.swapped(), outer(Outer::kBuild), right, left, limit_bytes);
+  }
+  Outer outer(Outer left_side) const { return keep_unmatched_ ? left_side : Outer::kNeither; }
+
+  bool try_in_memory(const JoinShape& shape, Outer outer, const Job& probing, const Job& build,
                      std::size_t limit_bytes) const {
     const Resources& resources = probing.resources;
     Columns rows = agents::empty_columns(build.plan.output_types());
     const bool complete = visit_rows(build, [&](Columns& batch) {
-      drop_null_keys(batch, shape.build_keys);
+      if (outer != Outer::kBuild) drop_null_keys(batch, shape.build_keys);
       agents::append_all(rows, borrow(batch));
       resources.memory->expect(agents::decoded_bytes(rows) * kMemoryShare);
       if (agents::decoded_bytes(rows) > limit_bytes) throw StopScan();
     });
     if (!complete) return false;
-    if (agents::row_count(rows) == 0 && !keep_unmatched_) return true;
-    const JoinTable table(shape, std::move(rows), keep_unmatched_);
+    if (agents::row_count(rows) == 0 && outer != Outer::kProbe) return true;
+    const JoinTable table(shape, std::move(rows), outer);
     std::vector<agents::GroupEncoder> encoders(resources.threads);
-    scan_unordered(probing, [&](unsigned thread, const Columns& batch) {
-      probe(table, batch, resources, encoders[thread],
-            [](std::size_t /*row*/, bool /*matched*/) { return true; });
+    scan_unordered(probing, [&](unsigned thread, Columns& batch) {
+      if (outer == Outer::kBuild) drop_null_keys(batch, shape.probe_keys);
+      probe(table, batch, resources, encoders[thread], kKeepAll);
     });
+    if (outer == Outer::kBuild) {
+      const JoinTable nothing(shape_, agents::empty_columns(probing.plan.output_types()),
+                              Outer::kProbe);
+      probe(nothing, table.unmatched(), resources, encoders[0], kKeepAll);
+    }
     return true;
   }
 
@@ -121,7 +141,7 @@ class Joiner {
     const auto join_block = [&](bool is_last) {
       const JoinTable table(shape_,
                             std::exchange(block, agents::empty_columns(right.plan.output_types())),
-                            keep_unmatched_);
+                            outer(Outer::kProbe));
       std::size_t first_row = 0;
       visit_rows(left, [&](const Columns& batch) {
         probe(table, batch, left.resources, encoder, [&](std::size_t row, bool matched) {

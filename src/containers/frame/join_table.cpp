@@ -53,7 +53,7 @@ JoinShape JoinShape::swapped() const {
   return other;
 }
 
-JoinTable::JoinTable(const JoinShape& shape, Columns build, bool outer)
+JoinTable::JoinTable(const JoinShape& shape, Columns build, Outer outer)
     : shape_(shape),
       outer_(outer),
       build_(std::move(build)),
@@ -69,7 +69,8 @@ JoinTable::JoinTable(const JoinShape& shape, Columns build, bool outer)
   for (auto row = static_cast<std::uint32_t>(next_.size()); row-- > 0;) {
     next_[row] = std::exchange(first_[next_[row]], row);
   }
-  if (!outer) return;
+  if (outer == Outer::kBuild) matched_keys_ = std::vector<std::atomic<bool>>(keys_.size());
+  if (outer != Outer::kProbe) return;
   for (Column& column : build_) column.push_null();
 }
 
@@ -95,10 +96,11 @@ void JoinTable::probe(const Columns& rows, std::size_t batch_bytes,
   };
   for (std::uint32_t row = 0; row < ids.size(); ++row) {
     const bool matched = ids[row] != kNone;
-    if (outer_ && keep(row, matched) && !matched) {
+    if (outer_ == Outer::kProbe && keep(row, matched) && !matched) {
       pair(row, static_cast<std::uint32_t>(agents::row_count(build_) - 1));
     }
     if (!matched) continue;
+    if (outer_ == Outer::kBuild && !matched_keys_[ids[row]]) matched_keys_[ids[row]] = true;
     if (first_.empty()) {
       pair(row, ids[row]);
       continue;
@@ -108,6 +110,20 @@ void JoinTable::probe(const Columns& rows, std::size_t batch_bytes,
     }
   }
   if (!probe_rows.empty()) emit_pairs(rows, probe_rows, build_rows, emit);
+}
+
+Columns JoinTable::unmatched() const {
+  std::vector<std::uint32_t> ids;
+  keys_.find(columns_at(build_, shape_.build_keys), ids);
+  std::vector<std::uint32_t> picked;
+  for (std::uint32_t row = 0; row < ids.size(); ++row) {
+    if (!matched_keys_[ids[row]]) picked.push_back(row);
+  }
+  Columns rows;
+  for (const Column& column : build_) {
+    agents::append_picked(rows.emplace_back(Column{.type = column.type}), column, picked);
+  }
+  return rows;
 }
 
 void JoinTable::emit_pairs(const Columns& rows, agents::Indices probe_rows,
