@@ -158,14 +158,20 @@ Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) 
 }
 
 void Fetcher::expect(const client::Read& read) {
-  store_.index.prefetch_change(read.hash);
+  store_.index.prefetch_slots(read.hash);
   store_.ghosts.prefetch(read.hash);
   prefetch_for_read(&static_cast<const Fetch&>(read).end);  // NOLINT(*-downcast)
 }
 
 void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
   absl::InlinedVector<Arrival, 32> arrivals;
+  // Locks are few, so one that was fetched much earlier would have been taken away again.
+  constexpr std::size_t kLocksAhead = 3;
+  std::size_t locks = 0;
   for (const auto& [read, exists, value] : answers) {
+    for (; locks < std::min(answers.size(), arrivals.size() + kLocksAhead); ++locks) {
+      store_.index.prefetch_lock(answers[locks].read->hash);
+    }
     Fetch& fetch = as_fetch(*read);
     pause_point("fetch.answered");
     if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {

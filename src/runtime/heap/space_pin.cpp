@@ -1,6 +1,7 @@
 // How a space finds and pins its objects.
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -17,6 +18,13 @@ constexpr std::size_t kPrefetchBatch = 64;
 std::string_view key_bytes(std::string_view key) { return key; }
 std::string_view key_bytes(const std::uint64_t& number) {
   return {reinterpret_cast<const char*>(&number), sizeof number};
+}
+
+// So hot an object is in this core's cache, or in use on another, which a prefetch would hold up.
+bool was_just_seen(std::uint64_t slot_content) {
+  constinit thread_local std::array<std::uint32_t, 32> seen{};
+  const auto place = static_cast<std::uint32_t>(slot_content);
+  return std::exchange(seen[place % seen.size()], place) == place;
 }
 
 }  // namespace
@@ -224,7 +232,7 @@ std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Acce
   }
   const bool for_write = counters(Scheduler::pins()).writes_often();
   for (const std::uint64_t content : std::span(resident).first(hits)) {
-    store_.index.whereabouts_of(content).prefetch(for_write);
+    if (!was_just_seen(content)) store_.index.whereabouts_of(content).prefetch(for_write);
   }
   if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);
   return remote;

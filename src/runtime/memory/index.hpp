@@ -110,10 +110,13 @@ class Index {
     prefetch_for_read(home + 4);
   }
   void prefetch_lock(std::uint64_t hash) const { prefetch_for_write(&locks_[partition_of(hash)]); }
-  void prefetch_change(std::uint64_t hash) const {
+  void prefetch_slots(std::uint64_t hash) const {
     const Slot* home = home_of(hash);
     prefetch_for_write(home);
     prefetch_for_write(home + 8);
+  }
+  void prefetch_change(std::uint64_t hash) const {
+    prefetch_slots(hash);
     prefetch_lock(hash);
   }
 
