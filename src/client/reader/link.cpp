@@ -29,8 +29,8 @@ constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
 
 // Others leave a link to the thread that has served it lately. The busier the link, the longer.
-constexpr Duration kShortestAttendance = 2us;
-constexpr Duration kLongestAttendance = 12us;
+constexpr Duration kShortestAttendance = 1us;
+constexpr Duration kLongestAttendance = 4us;
 
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kLongestRoundTrip = 200ms;
@@ -121,23 +121,17 @@ bool Link::is_attended_by_other(Instant now) const {
 }
 
 // A link that stays with one thread keeps its socket and cipher in that core's cache.
-bool Link::attend(Instant now, Duration least_gap) {
-  const Instant until = attended_until_.load(std::memory_order_relaxed);
-  if (attendant_.load(std::memory_order_relaxed) != &this_thread_mark) {
-    if (now < until) return false;
-    attendant_.store(&this_thread_mark, std::memory_order_relaxed);
-  }
-  const Duration attendance =
-      std::max(attendance_time_.load(std::memory_order_relaxed), least_gap / 3);
-  if (now + attendance / 2 >= until)
+void Link::attend(Instant now) {
+  store_if_changed<const void*>(attendant_, &this_thread_mark);
+  const Duration attendance = attendance_time_.load(std::memory_order_relaxed);
+  if (now + attendance / 2 >= attended_until_.load(std::memory_order_relaxed))
     attended_until_.store(now + attendance, std::memory_order_relaxed);
-  return true;
 }
 
 bool Link::poll(Instant now, Duration least_gap) {
   if (is_attended_by_other(now)) return false;
   if (!has_work_.load(std::memory_order_relaxed) && !is_due_to_send(now, least_gap)) return false;
-  if (!attend(now, least_gap)) return false;
+  attend(now);
   std::size_t replies = 0;
   if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
     const std::lock_guard lock(receive_lock_, std::adopt_lock);
@@ -153,8 +147,8 @@ bool Link::poll(Instant now, Duration least_gap) {
 }
 
 void Link::send_ready(Instant now, Duration least_gap) {
-  if (is_attended_by_other(now) || !is_due_to_send(now, least_gap) || !attend(now, least_gap))
-    return;
+  if (is_attended_by_other(now) || !is_due_to_send(now, least_gap)) return;
+  attend(now);
   prefetch_for_write(&lock_);
   if (!send_lock_.try_lock()) return;
   const std::lock_guard lock(send_lock_, std::adopt_lock);
@@ -253,7 +247,7 @@ void Link::adapt_gathering(std::size_t reads, Duration since_last) {
       kGatherUsPerMillionReads * (reads_per_us - kMillionReadsNotWorthGathering), kMostGatherUs));
   gather_time_ = std::max(std::chrono::duration_cast<Duration>(by_rate), fastest_trip_ / 16);
   attendance_time_.store(
-      std::clamp<Duration>(gather_time_ / 2, kShortestAttendance, kLongestAttendance),
+      std::clamp<Duration>(gather_time_ / 6, kShortestAttendance, kLongestAttendance),
       std::memory_order_relaxed);
 }
 

@@ -126,7 +126,7 @@ class Link {
   void drain(Inbox& inbox);
   void adapt_gathering(std::size_t reads, Duration since_last);
   bool is_attended_by_other(Instant now) const;
-  bool attend(Instant now, Duration least_gap);
+  void attend(Instant now);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);

@@ -37,6 +37,10 @@ class LoadMeter {
 
   /// The least time between two packets to one server.
   Duration gather_time() const { return gather_time_; }
+  /// A round takes cache lines from other cores, so a thread that is nearly full makes fewer.
+  Duration time_between_rounds() const {
+    return std::max(gather_time_ - kMostGather * 2 / 3, Duration{});
+  }
 
  private:
   static constexpr Duration kLongestStep = std::chrono::microseconds(100);
