@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <thread>
 #include <utility>
 
 #include "base/per_thread.hpp"
+#include "runtime/tasks/core_waiter.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -19,13 +21,11 @@ constexpr std::size_t kMaxIdleTasks = 256;
 // Each source costs a system call. Were all polled at each spawn, late replies would slow a thread
 // that serves many heaps until it never caught up.
 constexpr Duration kBurstTimePerSource = 4us;
-// A round takes cache lines from other cores, so a busy thread makes no more than this many.
-constexpr int kRoundsPerGathering = 3;
 
 // Spins at first, then lets other threads have the core, and at last sleeps, for a time that is
 // small beside how long the wait has already been.
-void back_off(Duration idle, bool replies_due, Duration until_deadline) {
-  if (idle < (replies_due ? 60us : 10us)) {
+void back_off(Duration idle, bool replies_due, bool shares_core, Duration until_deadline) {
+  if (!shares_core && idle < (replies_due ? 60us : 10us)) {
     cpu_relax();
   } else if (idle < (replies_due ? 1ms : 100us) || until_deadline < 100us) {
     sched_yield();
@@ -129,6 +129,7 @@ bool Scheduler::poll() {
 }
 
 bool Scheduler::wait_on_thread(const Wait& wait) {
+  std::optional<CoreWaiter> waiter;
   Instant now = Clock::now();
   for (Instant idle_since = now;; now = Clock::now()) {
     const Round round = run_round(now, &wait);
@@ -138,7 +139,8 @@ bool Scheduler::wait_on_thread(const Wait& wait) {
     if (round.help_if_idle(now)) idle_since = now;
     Instant deadline = wait.deadline;
     for (const auto& task : waiting_) deadline = std::min(deadline, task->wait->deadline);
-    back_off(now - idle_since, round.replies_due, deadline - now);
+    if (round.replies_due && !waiter) waiter.emplace();
+    back_off(now - idle_since, round.replies_due, waiter && waiter->has_company(), deadline - now);
   }
 }
 
@@ -156,7 +158,7 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
   load_.start_round(now);
   const Duration gather_time = this->gather_time();
   next_round_in_burst_ =
-      now + gather_time / kRoundsPerGathering + kBurstTimePerSource * (std::ssize(sources) - 1);
+      now + load_.time_between_rounds() + kBurstTimePerSource * (std::ssize(sources) - 1);
   round.replies_due = !sources.empty();
   for (ReplySource* source : sources)
     round.replied = source->poll(now, gather_time) || round.replied;
