@@ -108,6 +108,37 @@ went from 1 to 7. A request was forgotten after 10 ms, so its late reply never r
 round trip, and every read was repeated six times. A reply to a forgotten request now doubles the estimate.
 In a test with 40 ms of delay, 40 reads had made 280 repeats. The fleet has not been run again.
 
+## How often to look
+
+A round of polling reads each link's state, which another core has just written. Switched inside one run, on Zen 5:
+
+| Change | Flat out | Queries over 120 µs, at 12 M/s and flat out | |
+|---|---|---|---|
+| A saturated thread polls every 14 µs between spawns, not after each | +4% (+2% on Zen 3) | Slightly more | kept, above two thirds of the longest gathering |
+| A link stays with its thread for 4 µs, not 12 to 14 | −1 to −2% | 4.0 to 2.7%; 8.9 to 2.9% | kept |
+| Prefetch an index lock three objects ahead, not a reply ahead | +1% (+1.5%) | | kept |
+| Skip the prefetch of an object that the thread has just seen | +0.5% (+2%) | | kept |
+| The same for the evictor's locks; longer pauses on a busy guard; prefetching values for reading | Under 1% each | | dropped |
+| Gathering for 63 µs (Zen 3) | +3% | Four times as many over 200 µs | dropped |
+
+The first two are one lesson: a link was left to a thread that had gone on to other work.
+
+A better policy has little to give. The best fixed choice of objects for this memory would miss 16.2% of the time,
+against 17.6%.
+
+## More threads than cores
+
+Hiding latency with many threads is what most programs try first, and it gained nothing. A waiter spins for 60 µs
+before it yields, and the reply comes sooner, so each thread used up its time slice alone. Always yielding would hand a
+whole slice to any busy neighbour at each miss, and comparing threads with cores fails for pinned or idle threads. So
+waiters count themselves on their core, and yield when there are two. Uniform reads of 24 B values, five times the
+budget, on 8 cores with no injected delay, in single runs:
+
+| Threads | 6 | 16 | 64 | 256 |
+|---|---|---|---|---|
+| Spinning | 0.48 M/s, p99 29 µs | | 0.53 M/s, 4,345 µs | |
+| Taking turns | 0.49 M/s, 28 µs | 0.90 M/s, 51 µs | 1.96 M/s, 84 µs | 2.58 M/s, 227 µs |
+
 ## What is left
 
 Flat out, a query thread's time is about a third hits, a seventh the benchmark's generator and checker, a
