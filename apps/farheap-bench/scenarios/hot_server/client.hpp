@@ -34,7 +34,7 @@ class HotClient {
 };
 
 /// With a runtime, a heap and sockets of its own. Its background thread takes the caller's CPUs.
-std::unique_ptr<HotClient> open_farheap_client(unsigned number);
+std::unique_ptr<HotClient> open_farheap_client(unsigned number, bool heavy);
 std::unique_ptr<HotClient> open_memcached_client(const transport::Endpoint& server);
 
 }  // namespace farheap::bench

@@ -8,14 +8,17 @@ namespace farheap::bench {
 namespace {
 
 constexpr std::size_t kBudgetBytes = 8 * kMiB;
+// The budget also bounds the misses in flight, and several threads send for a heavy client.
+constexpr std::size_t kHeavyBudgetBytes = 128 * kMiB;
 
 using Map = HashMap<std::uint64_t, std::string>;
 
 class FarheapClient final : public HotClient {
  public:
-  explicit FarheapClient(unsigned number)
-      : heap_(Heap::open("client-" + std::to_string(number),
-                         {.runtime = Runtime({.budget_bytes = kBudgetBytes})})),
+  FarheapClient(unsigned number, std::size_t budget_bytes)
+      : budget_bytes_(budget_bytes),
+        heap_(Heap::open("client-" + std::to_string(number),
+                         {.runtime = Runtime({.budget_bytes = budget_bytes})})),
         map_(heap_.root<Map>("values")) {}
 
   void read(Keys keys, Found found) override {
@@ -38,7 +41,7 @@ class FarheapClient final : public HotClient {
     constexpr std::uint64_t kUnusedKey = 0;
     constexpr std::size_t kBytes = 8 * kKiB;
     map_.put(kUnusedKey, std::string(kBytes, '-'));
-    for (std::size_t fetched = 0; fetched < kBudgetBytes; fetched += kBytes) {
+    for (std::size_t fetched = 0; fetched < budget_bytes_; fetched += kBytes) {
       map_.ref(kUnusedKey).evict();
       map_.contains(kUnusedKey);
     }
@@ -49,14 +52,15 @@ class FarheapClient final : public HotClient {
     return {reinterpret_cast<const char*>(&key), sizeof key};
   }
 
+  std::size_t budget_bytes_;
   Heap heap_;
   Map map_;
 };
 
 }  // namespace
 
-std::unique_ptr<HotClient> open_farheap_client(unsigned number) {
-  return std::make_unique<FarheapClient>(number);
+std::unique_ptr<HotClient> open_farheap_client(unsigned number, bool heavy) {
+  return std::make_unique<FarheapClient>(number, heavy ? kHeavyBudgetBytes : kBudgetBytes);
 }
 
 }  // namespace farheap::bench

@@ -88,7 +88,10 @@ class HotServer : public Scenario {
 
   Report on_farheap() {
     ChildProcess child([&](Parent& parent) {
-      return run_hot_load(load_, open_farheap_client, [&] { return parent.ask("mark"); });
+      const auto open = [&](unsigned number) {
+        return open_farheap_client(number, number < load_.heavy_clients);
+      };
+      return run_hot_load(load_, open, [&] { return parent.ask("mark"); });
     });
     ServerMeter hot;
     ServerMeter second;
