@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <vector>
 
 #include "base/check.hpp"
@@ -12,7 +13,6 @@
 #include "transport/link_faults.hpp"
 #include "transport/packet_queue.hpp"
 #include "transport/sealing.hpp"
-#include "transport/send_tray.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -45,6 +45,18 @@ void queue_impaired(PacketQueue& queue, std::span<const char> packet, const Retu
   for (int copies = faults.draw_copies(way); copies > 0; --copies) {
     std::ranges::copy(packet, queue.stage(packet.size()).begin());
     commit_delayed(queue, path, faults.draw_packet_delay(way));
+  }
+}
+
+/// Each fragment meets its own fate, as on a real network.
+void queue_fragments(PacketQueue& queue, ActiveChannel& active, const ReturnPath& path,
+                     std::string_view message) {
+  std::vector<char> train(train_bytes(message.size()));
+  active.sealer.seal(message, train.data());
+  for (std::size_t offset = 0; offset < train.size(); offset += kPacketBytes) {
+    const auto packet =
+        std::span(train).subspan(offset, std::min(kPacketBytes, train.size() - offset));
+    queue_impaired(queue, packet, path, active.faults, active.faults.outbound());
   }
 }
 
@@ -108,19 +120,14 @@ struct DatagramServer::State {
     }
   }
 
-  /// Each fragment meets its own fate, as on a real network.
-  void queue_fragments(ActiveChannel& active, const ReturnPath& path, std::string_view message) {
-    std::vector<char> train(train_bytes(message.size()));
-    active.sealer.seal(message, train.data());
-    for (std::size_t offset = 0; offset < train.size(); offset += kPacketBytes) {
-      const auto packet =
-          std::span(train).subspan(offset, std::min(kPacketBytes, train.size() - offset));
-      queue_impaired(replies, packet, path, active.faults, active.faults.outbound());
+  void send(std::span<PacketQueue::Entry> due) {
+    for (std::span rest = due; !rest.empty();) {
+      DatagramSocket* from = rest.front().path.socket;
+      const auto end = std::ranges::find_if(
+          rest, [from](const PacketQueue::Entry& entry) { return entry.path.socket != from; });
+      counters.unsent += from->send({rest.begin(), end});
+      rest = {end, rest.end()};
     }
-  }
-
-  void send(DatagramSocket& from, std::span<PacketQueue::Entry> due) {
-    counters.unsent += from.send(due);
     if (!on_sent) return;
     const auto sent = std::chrono::system_clock::now();
     for (const PacketQueue::Entry& entry : due) {
@@ -129,24 +136,12 @@ struct DatagramServer::State {
     }
   }
 
-  /// Each idle helper takes half of what is left. Returns the rest.
-  std::span<PacketQueue::Entry> share(std::span<PacketQueue::Entry> due) {
-    if (due.size() < 2) return due;
-    for (const SendTray* helper : helpers) helper->prefetch();
-    for (SendTray* helper : helpers) {
-      const std::size_t half = due.size() / 2;
-      if (half != 0 && helper->fill(socket, due.last(half))) due = due.first(due.size() - half);
-    }
-    return due;
-  }
-
-  SendTray tray;
-  std::vector<SendTray*> helpers;
   DatagramSocket socket;
   FaultInjector& injector;
   absl::flat_hash_map<ChannelId, Channel> channels;
   std::vector<DatagramRequest> requests;
   PacketQueue delayed_requests;
+  std::atomic<Instant> request_due{Instant::max()};  ///< For the other side.
   PacketQueue replies;
   DatagramCounters counters;
   std::function<void(Duration)> on_sent;
@@ -185,11 +180,14 @@ std::span<const DatagramRequest> DatagramServer::receive() {
   state.prefetch(count);
   for (std::size_t i = 0; i < count; ++i)
     state.admit(state.socket.packet(i), state.socket.path(i), false);
+  state.request_due.store(state.delayed_requests.next_due(), std::memory_order_relaxed);
   return state.requests;
 }
 
-void DatagramServer::reply(const ReturnPath& path, std::string_view message) {
+void DatagramServer::reply(const ReturnPath& path, std::string_view message,
+                           DatagramServer& sender) {
   State& state = *state_;
+  PacketQueue& replies = sender.state_->replies;
   const Channel* channel = state.activate(path.channel);
   if (channel == nullptr) return;
   ++state.counters.replies;
@@ -197,15 +195,14 @@ void DatagramServer::reply(const ReturnPath& path, std::string_view message) {
   const Impairment& way = active.faults.outbound();
   const bool impaired = active.faults.impairs_outbound();
   if (impaired && way != Impairment{.delay = way.delay, .jitter = way.jitter}) {
-    state.queue_fragments(active, path, message);
+    queue_fragments(replies, active, path, message);
     return;
   }
   // The delay starts after sealing, so that it comes on top of the real work and hides none.
-  active.sealer.seal(message, state.replies.stage(train_bytes(message.size())).data());
-  const bool queued =
-      impaired ? commit_delayed(state.replies, path, active.faults.draw_packet_delay(way))
-               : state.replies.commit({}, path);
-  if (!queued) ++state.counters.unsent;
+  active.sealer.seal(message, replies.stage(train_bytes(message.size())).data());
+  const bool queued = impaired ? commit_delayed(replies, path, active.faults.draw_packet_delay(way))
+                               : replies.commit({}, path);
+  if (!queued) ++sender.state_->counters.unsent;
 }
 
 void DatagramServer::flush() {
@@ -213,24 +210,12 @@ void DatagramServer::flush() {
   if (state.replies.empty()) return;
   const Instant now = Clock::now();
   while (state.replies.next_due() <= now) {
-    state.send(state.socket, state.share(state.replies.take_due(now, kBatch)));
+    state.send(state.replies.take_due(now, kBatch));
   }
 }
 
-void DatagramServer::add_helper(DatagramServer& helper) {
-  state_->helpers.push_back(&helper.state_->tray);
-}
-
-void DatagramServer::offer_help() { state_->tray.open(); }
-
-bool DatagramServer::withdraw_help() { return state_->tray.close(); }
-
-bool DatagramServer::help() {
-  return state_->tray.empty_into(std::bind_front(&State::send, state_.get()));
-}
-
 std::optional<Instant> DatagramServer::next_due() const {
-  const Instant due = std::min(state_->replies.next_due(), state_->delayed_requests.next_due());
+  const Instant due = std::min(state_->replies.next_due(), state_->request_due.load());
   return due == Instant::max() ? std::nullopt : std::optional(due);
 }
 

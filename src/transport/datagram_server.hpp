@@ -1,4 +1,7 @@
-// One worker's datagram socket, which serves any number of sealed channels. Not thread-safe.
+// One worker's datagram socket, which serves any number of sealed channels.
+//
+// It has two sides, each for one thread at a time: the channels, with receive() and reply(), and
+// the queue of sealed replies, with flush() and next_due().
 //
 // A worker's turn is receive(), reply() for each request, then flush(). A packet that does not
 // authenticate, or was seen before, is counted and never answered.
@@ -17,8 +20,11 @@
 
 namespace farheap::transport {
 
+class DatagramSocket;
+
 /// Where a reply goes. A plain value, which may be kept to answer later.
 struct ReturnPath {
+  DatagramSocket* socket = nullptr;  ///< The one that was asked.
   ChannelId channel = 0;
   Endpoint client;
   in6_addr local{};  ///< The address that was asked, if the socket is bound to a wildcard.
@@ -63,22 +69,14 @@ class DatagramServer {
   /// Makes one non-blocking system call, and returns the authentic requests.
   std::span<const DatagramRequest> receive();
   /// Seals at most kMaxReplyBytes, and queues them. Does nothing if the channel has gone.
-  void reply(const ReturnPath& path, std::string_view message);
+  void reply(const ReturnPath& path, std::string_view message) { reply(path, message, *this); }
+  /// The same, but the reply joins the queue of `sender`.
+  void reply(const ReturnPath& path, std::string_view message, DatagramServer& sender);
   /// Sends the queued replies whose injected delay, if any, is over. Free when none is queued, so
   /// call it in every turn, and between slices of other work.
   void flush();
   /// When a delayed packet next needs receive() and flush(). Do not sleep past it.
   std::optional<Instant> next_due() const;
-
-  /// Lets flush() leave replies with `helper`, which may be in use by another thread. Stop using
-  /// both before either is destroyed.
-  void add_helper(DatagramServer& helper);
-  /// Takes one lot of another's replies. Keep calling help() until the offer is withdrawn.
-  void offer_help();
-  /// False if it is too late, and help() is still due.
-  bool withdraw_help();
-  /// Sends what was left here, if anything was. That ends the offer.
-  bool help();
 
   /// The bound address, with the real port.
   const Endpoint& endpoint() const;

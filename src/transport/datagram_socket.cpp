@@ -71,9 +71,10 @@ std::span<char> DatagramSocket::packet(std::size_t index) const {
   return {buffers_.data() + (index * kRequestSlotBytes), received_[index].msg_len};
 }
 
-ReturnPath DatagramSocket::path(std::size_t index) const {
+ReturnPath DatagramSocket::path(std::size_t index) {
   msghdr message = received_[index].msg_hdr;
-  ReturnPath path{.client = {static_cast<const sockaddr*>(message.msg_name), message.msg_namelen}};
+  ReturnPath path{.socket = this,
+                  .client = {static_cast<const sockaddr*>(message.msg_name), message.msg_namelen}};
   for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
        control = CMSG_NXTHDR(&message, control)) {
     if (control->cmsg_level == SOL_SOCKET) {

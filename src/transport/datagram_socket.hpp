@@ -29,7 +29,7 @@ class DatagramSocket {
   std::size_t receive(std::size_t most);
   std::span<char> packet(std::size_t index) const;
   /// With no channel yet.
-  ReturnPath path(std::size_t index) const;
+  ReturnPath path(std::size_t index);
 
   /// Sends up to kBatch trains of packets, and returns how many the kernel refused. From any
   /// thread.

@@ -66,33 +66,23 @@ TEST_F(DatagramTest, CarriesRepliesOfEverySize) {
   EXPECT_EQ(server.counters().rejected + server.counters().unsent, 0);
 }
 
-TEST_F(DatagramTest, AnIdleHelperSendsHalfOfTheRepliesFromTheSocketThatWasAsked) {
-  DatagramServer helper(Endpoint::loopback(), faults);
-  server.add_helper(helper);
+TEST_F(DatagramTest, OneQueueSendsEachReplyFromTheSocketThatWasAsked) {
+  DatagramServer other(Endpoint::loopback(), faults);
+  other.add_channel(kKeys, this, "client");
   DatagramClient client(server.endpoint(), kKeys);
-  const auto answer_together = [&](std::size_t first) {
-    for (std::size_t size = first; size < first + 4; ++size) client.send(std::to_string(size));
-    for (const auto until = server.counters().replies + 4; server.counters().replies < until;) {
-      for (const DatagramRequest& request : server.receive()) {
-        server.reply(request.path, answer_to(std::stoul(std::string(request.message))));
-      }
-    }
-    server.flush();
-  };
-
-  helper.offer_help();
-  answer_together(3000);
-  run_until(client, [&] { return sizes.size() >= 2; });
-  EXPECT_EQ(sizes, (std::set<std::size_t>{3000, 3001}));
-  EXPECT_FALSE(helper.withdraw_help());
-  EXPECT_TRUE(helper.help());
-  run_until(client, [&] { return sizes.size() == 4; });
-
-  helper.offer_help();
-  EXPECT_TRUE(helper.withdraw_help());
-  answer_together(10);
-  EXPECT_FALSE(helper.help());
-  run_until(client, [&] { return sizes.size() == 8; });
+  DatagramClient others_client(other.endpoint(), kKeys);
+  for (std::size_t size = 3000; size < 3004; ++size) {
+    DatagramServer& asked = size % 2 == 0 ? server : other;
+    ASSERT_TRUE((size % 2 == 0 ? client : others_client).send("?"));
+    std::span<const DatagramRequest> requests;
+    while (requests.empty()) requests = asked.receive();
+    asked.reply(requests.front().path, answer_to(size), server);
+  }
+  EXPECT_FALSE(other.next_due());
+  // A client's socket is connected, so it hears only from the port that it asked.
+  run_until(client, [&] { return sizes.size() == 2; });
+  EXPECT_EQ(sizes, (std::set<std::size_t>{3000, 3002}));
+  run_until(others_client, [&] { return sizes.size() == 4; });
 }
 
 TEST_F(DatagramTest, TimesAReplyFromItsRequestsArrivalAndLeavesInjectedDelayOut) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 
 namespace farheap::server {
 namespace {
@@ -13,6 +14,9 @@ constexpr std::size_t kTurnRequests = 6;
 constexpr int kMaxReceivesPerTurn = 4;
 /// Beyond this, the oldest request is dropped: its client has asked the other copy by then.
 constexpr std::size_t kMaxWaiting = 512;
+/// About a full turn. A stand-in finds nothing of the port in its cache, so helping sooner costs a
+/// busy server more than it saves.
+constexpr Duration kLongestAbsence = std::chrono::microseconds(35);
 
 }  // namespace
 
@@ -22,10 +26,12 @@ ReadPort::ReadPort(const transport::Endpoint& address, transport::FaultInjector&
 
 void ReadPort::add_channel(const transport::ChannelKeys& keys, Owner owner,
                            const std::string& client_name) {
+  const std::lock_guard hold(lock_);
   socket_.add_channel(keys, &(channels_[keys.id] = {std::move(owner)}), client_name);
 }
 
 void ReadPort::remove_channel(transport::ChannelId id) {
+  const std::lock_guard hold(lock_);
   for (auto* queue : {&light_, &heavy_}) {
     std::erase_if(*queue, [id](const Waiting& waiting) { return waiting.path.channel == id; });
   }
@@ -44,30 +50,57 @@ void ReadPort::time_reads() {
 }
 
 bool ReadPort::serve(Instant now) {
-  const bool helped = socket_.help();
   if (has_reply_due(now)) socket_.flush();
+  // Each write takes the line from the idle workers, which keep reading it.
+  const Instant look_by = look_by_.load(std::memory_order_relaxed);
+  if (look_by < now + kLongestAbsence * 3 / 4 || look_by == Instant::max()) {
+    look_by_.store(now + kLongestAbsence, std::memory_order_relaxed);
+  }
+  if (!lock_.try_lock()) return false;
+  const bool found = take_turn(now, *this);
+  lock_.unlock();
+  socket_.flush();
+  return found;
+}
+
+bool ReadPort::stand_in(ReadPort& other, Instant now) {
+  const auto is_due = [&] { return now >= other.look_by_.load(std::memory_order_relaxed); };
+  if (!is_due() || !other.lock_.try_lock()) return false;
+  bool found = false;
+  if (is_due()) {
+    found = other.take_turn(now, *this);
+    if (!found) other.look_by_.store(now + kLongestAbsence / 2, std::memory_order_relaxed);
+  }
+  other.lock_.unlock();
+  socket_.flush();
+  return found;
+}
+
+bool ReadPort::close() {
+  const std::lock_guard hold(lock_);
+  look_by_.store(Instant::max(), std::memory_order_relaxed);
+  return light_.empty() && heavy_.empty();
+}
+
+bool ReadPort::take_turn(Instant now, ReadPort& by) {
   std::span<const DatagramRequest> requests = socket_.receive();
   const std::size_t waiting = requests.size() + light_.size() + heavy_.size();
-  if (waiting > 0) {
-    socket_.withdraw_help();
-    shares_.observe(now, waiting);
-  }
+  if (waiting > 0) shares_.observe(now, waiting);
   if (waiting > requests.size() || waiting > kTurnRequests) {
     hold(requests);
     for (int i = 1; i < kMaxReceivesPerTurn && requests.size() == transport::DatagramServer::kBatch;
          ++i) {
       hold(requests = socket_.receive());
     }
-    answer_held();
+    answer_held(by);
   } else if (waiting > 0) {
     for (const DatagramRequest& request : requests) {
       shares_.admit(static_cast<Channel*>(request.context)->share);
     }
-    answer(requests);
+    answer(requests, by);
   }
-  socket_.flush();
   counts_.rejected_datagrams.add(socket_.counters().rejected - counts_.rejected_datagrams.get());
-  return waiting > 0 || helped;
+  return waiting > 0;
 }
 
 void ReadPort::hold(std::span<const DatagramRequest> requests) {
@@ -82,7 +115,7 @@ void ReadPort::hold(std::span<const DatagramRequest> requests) {
   }
 }
 
-void ReadPort::answer_held() {
+void ReadPort::answer_held(ReadPort& by) {
   // Heavy clients keep one place in each turn, so they are never starved.
   const std::size_t light = std::min(light_.size(), kTurnRequests - 1);
   const std::size_t heavy = std::min(heavy_.size(), kTurnRequests - light);
@@ -91,28 +124,29 @@ void ReadPort::answer_held() {
     const Waiting& next = i < light ? light_[i] : heavy_[i - light];
     turn[i] = {{next.message.data(), next.message.size()}, next.channel, next.path};
   }
-  answer(std::span(turn).first(light + heavy));
+  answer(std::span(turn).first(light + heavy), by);
   light_.erase(light_.begin(), light_.begin() + static_cast<std::ptrdiff_t>(light));
   heavy_.erase(heavy_.begin(), heavy_.begin() + static_cast<std::ptrdiff_t>(heavy));
 }
 
-void ReadPort::answer(std::span<const DatagramRequest> requests) {
+void ReadPort::answer(std::span<const DatagramRequest> requests, ReadPort& by) {
   std::array<std::optional<std::size_t>, kTurnRequests> numbers;
-  reads_.clear();
+  by.reads_.clear();
   for (const DatagramRequest& request : requests) {
     __builtin_prefetch(static_cast<Channel*>(request.context)->owner.heap.get());
   }
   for (std::size_t i = 0; i < requests.size(); ++i) {
-    numbers[i] = reads_.add(static_cast<Channel*>(requests[i].context)->owner, requests[i].message);
+    numbers[i] =
+        by.reads_.add(static_cast<Channel*>(requests[i].context)->owner, requests[i].message);
   }
 
   const protocol::LoadSignal signal = shares_.signal();
   for (std::size_t i = 0; i < requests.size(); ++i) {
     const std::optional<std::size_t> number = numbers[i];
     if (!number) continue;
-    const std::string_view reply = reads_.answer(*number, signal);
+    const std::string_view reply = by.reads_.answer(*number, signal);
     shares_.charge_reply(static_cast<Channel*>(requests[i].context)->share, reply.size());
-    socket_.reply(requests[i].path, reply);
+    socket_.reply(requests[i].path, reply, by.socket_);
   }
 }
 

@@ -1,4 +1,8 @@
-// One worker's datagram socket and its channels. Only the worker's thread uses it.
+// One worker's datagram socket and its channels. While that worker is held up, an idle one stands
+// in.
+//
+// Whoever serves a port holds its lock until the replies are sealed, and then sends them from its
+// own queue. That second half is the longer.
 //
 // A few requests are answered as they arrive. When more wait, they are moved out of the socket,
 // which costs a fraction of answering them, so that light clients can go first.
@@ -7,10 +11,12 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <deque>
 #include <span>
 #include <string>
 
+#include "base/spin_lock.hpp"
 #include "server/net/fair_shares.hpp"
 #include "server/replica/datagram_reads.hpp"
 #include "transport/datagram_server.hpp"
@@ -28,14 +34,18 @@ class ReadPort {
   /// Counts requests by their time in the server.
   void time_reads();
 
-  /// Answers a few requests, and sends what is due. Returns whether there was any request, or
-  /// another worker's reply to send.
+  /// Answers a few requests, and sends what is due. Returns whether there was any request.
   bool serve(Instant now);
+  /// The same for another worker's port, if nobody has looked at it lately.
+  bool stand_in(ReadPort& other, Instant now);
+  /// Before the worker sleeps. Nobody stands in until the next serve().
+  /// False if requests are still queued.
+  bool close();
 
   /// Whether an injected delay ends by then.
   bool has_reply_due(Instant by) const { return socket_.next_due().value_or(Instant::max()) <= by; }
 
-  transport::DatagramServer& socket() { return socket_; }
+  const transport::DatagramServer& socket() const { return socket_; }
 
  private:
   struct Channel {
@@ -50,12 +60,18 @@ class ReadPort {
   };
 
   void hold(std::span<const transport::DatagramRequest> requests);
-  void answer_held();
-  void answer(std::span<const transport::DatagramRequest> requests);
+  bool take_turn(Instant now, ReadPort& by);
+  void answer_held(ReadPort& by);
+  void answer(std::span<const transport::DatagramRequest> requests, ReadPort& by);
 
   transport::DatagramServer socket_;
   WorkerCounts& counts_;
   DatagramReads reads_;
+  /// When another worker should look, unless somebody has by then.
+  alignas(kCacheLineBytes) std::atomic<Instant> look_by_{Instant::max()};
+
+  // It guards the rest, and the socket's channels.
+  alignas(kCacheLineBytes) SpinLock lock_;
   FairShares shares_;
   absl::node_hash_map<transport::ChannelId, Channel> channels_;
   std::deque<Waiting> light_;

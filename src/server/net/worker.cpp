@@ -24,8 +24,8 @@ constexpr Duration kUsualStep = 1500ns;
 // Receiving this much keeps a read waiting for about 6 us.
 constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 32 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
-// Each costs a cache miss whenever a worker has several replies to send.
-constexpr std::size_t kMostHelpers = 7;
+// An idle worker keeps reading a cache line of each.
+constexpr std::size_t kMostNeighbours = 7;
 
 }  // namespace
 
@@ -50,8 +50,8 @@ Worker::~Worker() { stop(); }
 
 void Worker::start(const Cpus& cpus) {
   const std::size_t count = crew_.workers.size();
-  for (std::size_t step = 1; step < std::min(count, kMostHelpers + 1); ++step) {
-    port_.socket().add_helper(crew_.workers[(index_ + step) % count]->port_.socket());
+  for (std::size_t step = 1; step < std::min(count, kMostNeighbours + 1); ++step) {
+    neighbours_.push_back(crew_.workers[(index_ + step) % count].get());
   }
   thread_ = std::thread([this, cpus] {
     pin_thread(cpus);
@@ -83,11 +83,21 @@ void Worker::run() {
     pacer_.found_no_work();
     if (read) continue;
     if (!pacer_.should_sleep()) {
-      port_.socket().offer_help();
+      help_neighbours();
       if (pacer_.should_yield()) std::this_thread::yield();
-    } else if (port_.socket().withdraw_help()) {
+    } else if (port_.close()) {
       sleep();
     }
+  }
+}
+
+void Worker::help_neighbours() {
+  for (Worker* other : neighbours_) {
+    // A request may be the first on a channel that the port has yet to hear of.
+    if (other->has_port_changes_.load(std::memory_order_relaxed)) continue;
+    if (!port_.stand_in(other->port_, pacer_.now())) continue;
+    pacer_.looked_for_reads(Clock::now(), true);
+    return;
   }
 }
 
@@ -146,7 +156,6 @@ void Worker::serve_reads() {
 }
 
 void Worker::give_way() {
-  port_.socket().withdraw_help();
   pacer_.worked(Clock::now());
   // A step that began just before a held reply fell due would add to the injected delay.
   const auto reply_due = [this] { return port_.has_reply_due(pacer_.now() + kUsualStep); };
@@ -156,7 +165,6 @@ void Worker::give_way() {
 }
 
 bool Worker::has_spare_time() {
-  port_.socket().withdraw_help();
   return pacer_.has_spare_time(Clock::now());
 }
 
@@ -179,9 +187,11 @@ void Worker::change_port(PortChange change) {
 void Worker::apply_port_changes() {
   std::unique_lock hold(port_changes_mutex_);
   const std::vector<PortChange> changes = std::exchange(port_changes_, {});
-  has_port_changes_ = false;
   hold.unlock();
   for (const PortChange& change : changes) change(port_);
+  // Only now, since it keeps stand-ins away.
+  hold.lock();
+  has_port_changes_ = !port_changes_.empty();
 }
 
 transport::ListenerOptions Worker::listener_options() {

@@ -1,6 +1,6 @@
 // One core's share of a server: its own listener, connections and datagram socket, and the thread
-// that runs every request on them to completion. Only the sending of a sealed reply may pass
-// to another worker.
+// that runs every request on them to completion. An idle worker answers the datagrams of a
+// neighbour that is held up.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -67,6 +67,7 @@ class Worker final : private Outputs {
   void sleep();
   void wake_up();
   bool look_for_reads();
+  void help_neighbours();
   void give_way();
   bool take_turn();
   bool trim();
@@ -102,11 +103,12 @@ class Worker final : private Outputs {
   Pacer pacer_;
   Toucher toucher_;
   absl::flat_hash_map<ConnectionId, Link> links_;
+  std::vector<Worker*> neighbours_;
   ConnectionId last_connection_ = 0;
   std::atomic<bool> asleep_{false};
 
   // Apart from the loop's own queue, so that a new channel is known before its first datagram.
-  std::mutex port_changes_mutex_;
+  alignas(kCacheLineBytes) std::mutex port_changes_mutex_;
   std::vector<PortChange> port_changes_;
   std::atomic<bool> has_port_changes_{false};
   std::atomic<std::size_t> first_choices_{0};
