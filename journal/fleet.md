@@ -106,6 +106,27 @@ A destroyed machine first stopped saves for 1.9 s, though its servers were conde
 guess was a slow search for targets, but the same failure costs the leader 0.25 s of CPU. The one vCPU that
 it shared with etcd and the tunnel was saturated. On four, saves stopped for 0.81 s.
 
+That control pointed at the method, so the measurement was made again with a machine for each server, and with
+all ten pools of 8 taking turns as the baseline. Those ten differ from 0.43 to 0.62 M/s, which is more than the
+loss that was being measured. Eighty servers then made 89% of linear. Ten pools of 8 at once made as much as
+in turn (5.56 and 5.36 M/s), so this time the machines did not slow each other.
+
+## Reads were placed by chance
+
+Placement evened out bytes, and a preferred copy weighs as much as a second one. So whether a server got a
+heap's reads was a coin's throw, 30 times over. A new heap's preferred copies now go to those of its eight
+servers that have fewest (da58779).
+
+| 80 servers on separate machines, 300 equal heaps | Before | After |
+|---|---|---|
+| Reads at a fixed rate: the busiest server over the mean | 1.53 | 1.10 |
+| The least busy | 0.27 | 0.95 |
+| Flat out, M accesses a second, in alternating runs | 5.03, 4.49 | 4.91, 4.56 |
+
+The guess was that this caused the poor scaling. It did not: flat out, the tunnels are the limit, and late
+reads are hedged to the other copy anyway. It stays because a pool is sized for its busiest server. Moves and
+repairs do not restore this balance, and it counts shards and not requests.
+
 ## What remains
 
 - The leader is one thread, and opening 4,000 heaps keeps it about 80% busy.
