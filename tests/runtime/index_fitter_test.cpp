@@ -33,7 +33,7 @@ class IndexFitterTest : public testing::Test {
     if (slot != nullptr) partition.erase(*slot);
     return slot != nullptr;
   }
-  void step() { fitter_.step(now_ += 1h); }
+  void step() { fitter_.step(Clock::now() + 1h); }
   void settle() {
     do {
       step();
@@ -42,7 +42,6 @@ class IndexFitterTest : public testing::Test {
 
   Store store_{64 * kMiB, [] {}};
   IndexFitter fitter_{store_};
-  Instant now_ = Clock::now();
 };
 
 TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
