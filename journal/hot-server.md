@@ -1,9 +1,11 @@
 # A thousand clients on one server
 
 The target was 1 M single-object requests a second from 1,000 clients on 8 workers, with a p99 of 100
-µs. It is missed: the server saturates at 0.72 to 0.97 M, and so do the senders.
-[docs/server.md](../docs/server.md) has the figures. This is what was in the way, in the order found.
+µs. [docs/server.md](../docs/server.md) has the figures. This is what was in the way, in the order found.
 All runs are `farheap-bench hot-server` on shared virtual machines with 32 vCPUs of AMD EPYC.
+
+The machine matters more than any change below. On Zen 3, the server saturated at 0.72 to 0.98 M, and so did
+the senders. On an idle Zen 5, that same code (cd028a6) completes 1 M with a p99 of 152 µs.
 
 ## The first bottlenecks were in the client
 
@@ -61,9 +63,62 @@ milliseconds while a request's p99 inside the server was 410 to 470 µs. Three s
 and 0.98 M, the last on the quietest host. So the benchmark needs more than 32 vCPUs of that kind,
 whatever the server does.
 
-Letting an idle worker take requests from a stalled one's socket was considered, and not built. It needs
-a lock in every channel. It would shorten the tail at half load, where the p99 inside the server is
-150 µs, but it adds no capacity, and at 90% busy nobody is idle.
+## Pooling the workers
+
+On Zen 5 the senders keep up, and the tail is the server's: 110 to 130 µs of a p99 of 134 to 152. Each worker
+is a queue of its own, 84% busy, and three quarters of that is the kernel. One queue for eight would in theory
+wait a fraction as long. Two ways to come near that were built.
+
+- **Shared sends** (ad1f453). A worker with two or more sealed replies leaves half with an idle one. That needs
+  no lock, since a send touches no channel.
+- **Standing in** (56f3ca7). Each socket and its channels have one lock, held until the replies are sealed. An idle
+  worker takes a turn at a socket that nobody has looked at lately.
+
+Helping eagerly made things worse. With the whole machine, at 1 M, twice each:
+
+| | p50, µs | p99, µs | Workers busy |
+|---|---|---|---|
+| Neither | 28, 29 | 134, 150 | 84%, 85% |
+| Shared sends | 45, 34 | 572, 165 | 94%, 93% |
+| Standing in after 10 µs | 38, 37 | 163, 163 | 97%, 96% |
+| Shared sends, and standing in after 20 µs | 41, 40 | 191, 213 | 95%, 96% |
+
+The likely reason is that a helper fetches the socket, the channel and the buffers from another core's cache,
+and the owner then fetches them back. That uses up the idle time which kept the queues short. So both were tried
+again for deep queues only. These are five alternating runs each of `--clients 250 --rate 6.6e5 --workers 5 --cores 9`, on
+half of the machine while the other half was busy, with a fixed rate of 132,000 a second for each worker.
+
+| | p99, µs: median | Range | p99 in the server: median |
+|---|---|---|---|
+| Neither | 359 | 202 to 385 | 208 |
+| Shared sends, of six or more | 263 | 150 to 404 | 149 |
+| Standing in after 35 µs | 177 | 151 to 318 | 126 |
+| Both | 188 | 146 to 154,000 | 134 |
+
+Standing in was kept alone. It also covers a worker that an interrupt, a heartbeat or a page fault has stopped,
+unless that happens while it holds the lock. Shared sends did help a few heavy clients: with five, the p99 was 66 to 90 µs
+against 88 to 148.
+
+## The senders hid the scaling
+
+With four heavy clients, eight workers did 4.8 times as much as one, and half of them were half idle. A profile
+found the senders searching for a free fetch. A client with 8 MiB has 320, and its threads had 352 misses
+waiting. The benchmark now gives a heavy client 128 MiB (912b727), so that figure is not comparable with later ones.
+
+A thread that sends for many heaps also polled all of their sockets after every spawn, so late replies slowed it
+until it fell behind for good. It now waits 4 µs for each further heap (a8cdfb7). Four saturated senders made 0.49 and
+0.48 M requests a second with that commit, and 0.44 and 0.47 M without.
+
+## Overload moved to the second copy
+
+A saturated server's clients shed half of their reads to the other copy and hedged the rest, whatever that copy
+could take. Now a loaded second copy is spared most of what is shed, and a server that reports a queue gets up to 1 ms
+longer before a hedge (f4bc75a). Three workers, with one for the second copies, were offered 0.8 M requests a second:
+
+| Two runs each | Completed | p99 | Objects from the hot server |
+|---|---|---|---|
+| Without | 0.72, 0.66 M | Falls behind | 0.49, 0.42 M |
+| With | 0.80, 0.80 M | 1.3, 2.5 ms | 0.70, 0.69 M |
 
 ## A window alone does not steer
 

@@ -68,6 +68,11 @@ shows no clear change, because its 16 shards stay in the cache. What remains is 
 Reading 32 KiB of a stream at a time, not 16, saved about a fifth of the stream's time, and made no
 difference to the p99.
 
+A long frame has left the nearest caches by the time that it is whole, so the writer now fetches 2 KiB ahead in it.
+It also looks for reads every 4 µs, not 2 (7467fd1). Beside 1.6 M reads a second, in requests of 32, one worker then
+stored 1.54 and 1.62 M writes a second, against 1.08 and 1.11 M without. At the main job's load, a request's p99 in
+the server was 15 to 18 µs either way. The two changes were not measured apart.
+
 Listing a leaf of 200 objects for a repair took 15 to 30 µs. With a quarter of a leaf at a time, a
 source's slices of over 15 µs fell from 4,300–5,200 to 130 in two seconds.
 
