@@ -164,9 +164,7 @@ void Worker::give_way() {
   }
 }
 
-bool Worker::has_spare_time() {
-  return pacer_.has_spare_time(Clock::now());
-}
+bool Worker::has_spare_time() { return pacer_.has_spare_time(Clock::now()); }
 
 bool Worker::look_for_reads() {
   if (has_port_changes_.load(std::memory_order_relaxed)) apply_port_changes();
