@@ -145,6 +145,11 @@ Flat out, a query thread's time is about a third hits, a seventh the benchmark's
 quarter the miss path in user space, an eighth the kernel, and a twelfth eviction. A query costs 9 to 11 µs,
 against 4 µs in RAM. Half of RAM's rate needs about 7.
 
+On Zen 5, where lines cross between cores faster and the cipher is quicker, the RAM table gains little, probably because its hot keys'
+locks bound it, and farheap nearly doubles.
+
 *Dependent* queries cannot meet the budget this way. They make seven misses in a row at their 99th
-percentile, and a miss takes 31 µs with 10 µs injected. *Plain threads* spend about 40 µs on a query, so
+percentile, and a miss takes 31 µs with 10 µs injected. On Zen 5 a miss takes 21 µs with no load, and the p99 is already
+190 µs at 0.3 M/s. No gathering, no link kept by a thread, and reading from whichever copy is idle each left it as it was
+at 2 M/s, or made it worse. *Plain threads* spend about 40 µs on a query, so
 seven of them are three quarters busy at 2 M/s, and a slow minute of the host decides the run.
