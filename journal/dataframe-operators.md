@@ -76,6 +76,7 @@ many-to-many joins. The worst gaps had little to do with the operators.
 |---|---|---|---|
 | Freed temporaries pushed the frame out of a budget three times its size (abe08bd) | Sort of 2 million rows, sent | 243 MiB | 0 |
 | One thread claimed up to 2,048 groups, to keep requests large, even if they were resident (353990c) | Group-by of 5 strings | 18.6 ms | 4.3 ms |
+| A left join partitioned both sides unless the right one fitted, and so did any join whose left side was small only after a filter (5404efa) | 1,000 rows to 2 million | 203 ms | 30 ms |
 | Each request had a load for every column of the frame (353990c) | Sum of one column of 2,000 | 3.0 ms | 0.9 ms |
 
 Smaller claims cost a group-by of a remote frame of 3,000 groups about 4 ms, in more requests: 15 ms
