@@ -88,7 +88,8 @@ added to the load that had made it late.
 They were changed together. The next three kills took 1.0 to 1.4 s on half the CPUs, which looked like a cure.
 Thirteen later ones took 1.8 to 3.6 s, and six of the first release between them 1.2 to 2.7 s. Other work shared
 those CPUs, and the runs with no kill varied fourfold. So no gain is shown, and a loss is not ruled out. It needs
-alternating runs on a quiet machine.
+alternating runs on a quiet machine. Three kills of 4cc6cde on a quiet one took 1.06 to 1.08 s, against 0.9 s with
+no kill. The first release was not run beside them.
 
 One of the kills before cd38f78 stopped saves for 28 s, with the leader losing handshakes for 12 s of it. The
 likely cause: it counted complaints only at its next tick, and until then gave each a review and a record. Short
@@ -130,4 +131,5 @@ repairs do not restore this balance, and it counts shards and not requests.
 ## What remains
 
 - The leader is one thread, and opening 4,000 heaps keeps it about 80% busy.
-- When the network itself is saturated, reads are asked again until an access takes up to eight packets.
+- On a saturated network, reads were asked again until an access took up to eight packets. The fix has a test, but
+  no run of 4,000 heaps on separate machines.

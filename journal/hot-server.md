@@ -99,6 +99,11 @@ Standing in was kept alone. It also covers a worker that an interrupt, a heartbe
 unless that happens while it holds the lock. Shared sends did help a few heavy clients: with five, the p99 was 66 to 90 µs
 against 88 to 148.
 
+The final runs at full size had p99s of 242 to 415 µs, far above the table's "neither" of 40 minutes before. The host
+was slower by then: with ten clients the p99 had gone from 71 to 97 µs, and a lone worker, which has nobody to
+stand in, was 95% busy at 2.2 M objects a second, where it had been 81% to 84% at 2.8 M. But standing in after
+35 µs has not been alternated with its absence at full size, so a loss there is not ruled out.
+
 ## The senders hid the scaling
 
 With four heavy clients, eight workers did 4.8 times as much as one, and half of them were half idle. A profile
