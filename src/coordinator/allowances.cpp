@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace farheap::coordinator {
 namespace {
@@ -77,6 +78,16 @@ void Allowances::note_join(const Server& server) {
   accounts_.erase(server.id());
   for (const auto& [heap, report] : server.heaps) note_report(server, heap);
   hurry();
+}
+
+// Those bytes now lie on another server, so the leaver must not sell the room that they leave.
+void Allowances::follow_drops() {
+  for (const auto& [id, bytes] : std::exchange(pool_.dropping, {})) {
+    Server& leaver = pool_.roster.at(id);
+    leaver.assigned.outgoing_bytes = excess(leaver.assigned.outgoing_bytes, bytes);
+    pool_ration_.lower(id, bytes);
+    if (leaver.audible) send_allowance(leaver);
+  }
 }
 
 void Allowances::tick() {

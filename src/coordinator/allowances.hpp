@@ -37,6 +37,8 @@ class Allowances {
   void note_removal() { removal_.extend(pool_.now); }
   /// Something has happened that should not wait for the next round.
   void hurry() { due_at_ = {}; }
+  /// Call it before the records that end moves go out.
+  void follow_drops();
   void tick();
 
   /// Makes room for an allocation that a server has refused, or says why there is none.

@@ -87,8 +87,10 @@ void Balancer::leave_out_unsteady() {
 }
 
 void Balancer::tick() {
-  if (pool_.now < due_at_ || !pool_.policy.rebalance) return;
+  if (pool_.now < due_at_) return;
   due_at_ = pool_.now + kBalanceInterval;
+  if (pool_.stranded.within(2 * kBalanceInterval, pool_.now)) make_room_for_repair();
+  if (!pool_.policy.rebalance) return;
   survey();
   // Moves would take bandwidth from a repair. One that is stuck may need the room that they make.
   const auto repairs = [](const Server* server) {
@@ -119,6 +121,15 @@ void Balancer::tick() {
     if (streak.extend(pool_.now) < kUnevenFor || ++tried > kSourcesInOneRound) continue;
     // After a fruitless search, wait as long again before the next.
     if (!unload(*source, fullness(*source) > kCrowded)) streak = {};
+  }
+}
+
+// The only room left may be on the server that holds a shard's other copy. A difference that is
+// too small to rebalance is then what stops the repair.
+void Balancer::make_room_for_repair() {
+  survey();
+  for (Server* source : std::views::reverse(ranked_)) {
+    if (fullness(*source) > kCrowded && source->assigned.outgoing_bytes == 0) unload(*source, true);
   }
 }
 

@@ -28,6 +28,7 @@ class Balancer {
   bool move_group(Server& source, Heap& heap, const std::vector<ShardIndex>& shards);
   bool move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards, bool urgent);
   std::size_t width_allowed(const Heap& heap, Role role) const;
+  void make_room_for_repair();
   void survey();
   void leave_out_unsteady();
 

@@ -113,6 +113,7 @@ void Leader::settle() {
     if (Server* server = pool_.roster.find(id)) server_changed(*server);
   }
   repairer_.run();
+  allowances_.follow_drops();
 }
 
 void Leader::attach_owner(Heap& heap, LinkId link) {

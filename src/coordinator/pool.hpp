@@ -32,6 +32,10 @@ struct Pool {
   std::string standstill;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
+  /// When a failed member last had to stay, because no server would take its place.
+  Streak stranded;
+  /// The bytes that the leavers of finished moves are about to drop.
+  std::map<ServerId, std::uint64_t> dropping;
 
   /// Whether two copies of a shard should not be on these servers.
   bool too_close(const Server& one, const Server& other) const {

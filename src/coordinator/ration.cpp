@@ -58,6 +58,11 @@ void Ration::want(protocol::ServerId server, std::uint64_t bytes, Instant now) {
   share.wanted_until = now + kUsageReportLag;
 }
 
+void Ration::lower(protocol::ServerId server, std::uint64_t bytes) {
+  const auto found = shares_.find(server);
+  if (found != shares_.end()) found->second.limit = excess(found->second.limit, bytes);
+}
+
 std::uint64_t Ration::limit(protocol::ServerId server) const {
   const auto found = shares_.find(server);
   return found == shares_.end() ? 0 : found->second.limit;

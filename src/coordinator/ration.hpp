@@ -27,6 +27,8 @@ class Ration {
   /// An allocation is waiting for this much on the server, which so goes first for a while.
   void want(protocol::ServerId server, std::uint64_t bytes, Instant now);
 
+  /// For bytes that have moved to another server.
+  void lower(protocol::ServerId server, std::uint64_t bytes);
   std::uint64_t limit(protocol::ServerId server) const;
   /// The budget less what is committed, as of the last division.
   std::uint64_t spare_bytes() const { return spare_bytes_; }

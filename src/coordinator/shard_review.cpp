@@ -72,7 +72,7 @@ class Review {
     for (const Member& member : heap_.record.shards[index].members) {
       if (failed(*shard.find_member(member.server))) replace(shard, index, member.server);
     }
-    drop_needless_copies(shard);
+    drop_needless_copies(shard, index);
     choose_sources(shard);
     const bool lost = !covered(shard, [&](ServerId id) { return !gone(id); });
     if (lost && !shard.lost) {
@@ -106,7 +106,10 @@ class Review {
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
     Server* target = placer().choose(shard, leaver, bytes, need_to_leave(leaver));
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
-    if (target == nullptr) return;
+    if (target == nullptr) {
+      pool_.stranded.extend(pool_.now);
+      return;
+    }
     placer().book(*target, role_of(shard, leaver), bytes);
     oust(shard, leaver, target->id(), heap_.next_epoch());
   }
@@ -130,7 +133,7 @@ class Review {
     return false;
   }
 
-  void drop_needless_copies(Shard& shard) {
+  void drop_needless_copies(Shard& shard, ShardIndex index) {
     if (!std::ranges::all_of(shard.members, &Member::complete)) {
       // Otherwise a lost shard would collect one with each later failure.
       std::erase_if(shard.ousted,
@@ -143,6 +146,7 @@ class Review {
     }
     shard.ousted.clear();
     if (shard.members.size() > 2 && ready_to_drop(shard, shard.members[1].server)) {
+      pool_.dropping[shard.members[1].server] += pool_.shard_bytes(heap_, index);
       shard.members.erase(shard.members.begin() + 1);
     }
   }

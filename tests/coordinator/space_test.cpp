@@ -42,6 +42,39 @@ TEST_F(Spaces, AFullPoolSaysSoAndStillRepairs) {
   EXPECT_GE(status().used_bytes, 126 * 24 * kMiB);
 }
 
+TEST_F(Spaces, AFullPoolRepairsHoweverEarlierRepairsHavePairedItsServers) {
+  start(4);
+  const HeapId heap = open("a", 23 * kMiB);  // All that the pool allows.
+  run_for(1s);
+  for (int round = 0; round < 12; ++round) {
+    const std::set<ServerId> holders = members(heap);
+    const ServerId victim = *std::next(holders.begin(), round % 4);
+    kill(victim);
+    run_for(7s);
+    ASSERT_FALSE(members(heap).contains(victim)) << round;
+    ASSERT_TRUE(settled(heap)) << round;
+    add_server();
+    run_for(10s);
+  }
+}
+
+TEST_F(Spaces, TheEndOfAMoveFreesItsBytesOnlyOnce) {
+  constexpr std::uint64_t kUsableBytes = 3 * kGiB - kGiB / 8;
+  start(3);
+  const HeapId heap = open("a", 14 * kMiB);
+  run_for(1s);
+  const ServerId added = add_server();
+  // Every server grants all that it may, as soon as it may.
+  run_for(20s, [&] {
+    for (ModelServer& model : servers) {
+      const std::uint64_t room = excess(model.allowance.limit_bytes, model.used_bytes(sizes));
+      model.credit_bytes = std::max(model.credit_bytes, room);
+    }
+  });
+  ASSERT_TRUE(members(heap).contains(added));
+  EXPECT_LE(status().used_bytes + status().credit_bytes, kUsableBytes);
+}
+
 TEST_F(Spaces, OneFullServerInAPoolWithRoomShedsShards) {
   policy.rebalance = false;
   start(10);
