@@ -118,6 +118,18 @@ The repair headroom needs no rule for each server. The others can absorb server 
 used(f) ≤ Σ (capacity − used) over the others, which rearranges to: all the data fits without f. So there
 is one budget, set by the largest server. [Credit](credit.md) tells why it then needed an eighth more.
 
+### A full pool that could not repair
+
+A chaos run paused one of four full servers, and no flush ended until it woke. Release 0.1 did the same.
+
+| Cause | Now (d8b62ce) |
+|---|---|
+| A move's bytes reach the newcomer outside any allowance, and the leaver's allowance stayed as it was. It sold the room, and the pool went 1 to 10% into its headroom. | The leaver's allowance falls as it is told to drop the shard. |
+| Two survivors were at 100% and the third, which held the other copies, at 88%. That is too even to rebalance. | A repair with no target starts moves at any difference. |
+
+The first guess for the overshoot was a stale count of outgoing bytes. Mending that alone left the model
+test 448 MiB over, which was all that had moved.
+
 ## Noticing that etcd went back
 
 Rebuilding from the servers fails when both holders of a newer record are silent: an open found a stale

@@ -42,20 +42,25 @@ TEST_F(Spaces, AFullPoolSaysSoAndStillRepairs) {
   EXPECT_GE(status().used_bytes, 126 * 24 * kMiB);
 }
 
-TEST_F(Spaces, AFullPoolRepairsHoweverEarlierRepairsHavePairedItsServers) {
-  start(4);
-  const HeapId heap = open("a", 23 * kMiB);  // All that the pool allows.
-  run_for(1s);
-  for (int round = 0; round < 12; ++round) {
-    const std::set<ServerId> holders = members(heap);
-    const ServerId victim = *std::next(holders.begin(), round % 4);
-    kill(victim);
-    run_for(7s);
-    ASSERT_FALSE(members(heap).contains(victim)) << round;
-    ASSERT_TRUE(settled(heap)) << round;
-    add_server();
-    run_for(10s);
-  }
+TEST_F(Spaces, AFullPoolRepairsThoughItsOnlyRoomIsBesideTheOtherCopy) {
+  constexpr std::uint64_t kShardBytes = 23 * kMiB / 2;  // Two such heaps are all that it allows.
+  policy.rebalance = false;  // It would make the room by chance, or not, as the sizes fall.
+  start(2);
+  const HeapId first = open("a", kShardBytes);
+  run_for(500ms);
+  add_server();
+  add_server();
+  run_for(300ms);
+  const HeapId second = open("b", kShardBytes);
+  run_for(5s);
+  ASSERT_EQ(members(first), (std::set<ServerId>{1, 2}));
+  ASSERT_EQ(members(second), (std::set<ServerId>{3, 4}));
+
+  kill(1);
+  run_for(30s);
+  EXPECT_FALSE(members(first).contains(1));
+  EXPECT_TRUE(settled(first));
+  EXPECT_TRUE(settled(second));
 }
 
 TEST_F(Spaces, TheEndOfAMoveFreesItsBytesOnlyOnce) {
