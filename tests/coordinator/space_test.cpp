@@ -57,10 +57,11 @@ TEST_F(Spaces, AFullPoolRepairsThoughItsOnlyRoomIsBesideTheOtherCopy) {
   ASSERT_EQ(members(second), (std::set<ServerId>{3, 4}));
 
   kill(1);
-  run_for(30s);
+  run_for(10s);
   EXPECT_FALSE(members(first).contains(1));
   EXPECT_TRUE(settled(first));
   EXPECT_TRUE(settled(second));
+  for (const ModelServer& model : servers) EXPECT_LE(model.used_bytes(sizes), kGiB);
 }
 
 TEST_F(Spaces, TheEndOfAMoveFreesItsBytesOnlyOnce) {
