@@ -101,8 +101,15 @@ against 88 to 148.
 
 The final runs at full size had p99s of 242 to 415 µs, far above the table's "neither" of 40 minutes before. The host
 was slower by then: with ten clients the p99 had gone from 71 to 97 µs, and a lone worker, which has nobody to
-stand in, was 95% busy at 2.2 M objects a second, where it had been 81% to 84% at 2.8 M. But standing in after
-35 µs has not been alternated with its absence at full size, so a loss there is not ruled out.
+stand in, was 95% busy at 2.2 M objects a second, where it had been 81% to 84% at 2.8 M. Alternating runs at
+full size, later still, show that the host was the cause. They show no loss from standing in, and too little to claim a gain
+at this size, where nobody is idle.
+
+| | p99, µs | p99 in the server |
+|---|---|---|
+| Standing in after 35 µs | 19,500, 433, 379 | 383, 263, 355 |
+| Neither | 583, 523 | 446, 422 |
+| cd028a6 | 1,931 | 251 |
 
 ## The senders hid the scaling
 
