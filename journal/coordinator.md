@@ -127,6 +127,11 @@ A chaos run paused one of four full servers, and no flush ended until it woke. R
 | A move's bytes reach the newcomer outside any allowance, and the leaver's allowance stayed as it was. It sold the room, and the pool went 1 to 10% into its headroom. | The leaver's allowance falls as it is told to drop the shard. |
 | Two survivors were at 100% and the third, which held the other copies, at 88%. That is too even to rebalance. | A repair with no target starts moves at any difference. |
 
+That left stalls of about 20 s in 7 of 52 pauses. The server with the room had itself been paused shortly
+before, and moves shun a server for 30 s after an owner's complaint. While a repair is stranded that is now
+3 s, after which none of 84 pauses stalled. The pool has still been seen 1 to 2% into its headroom, for a reason
+not found.
+
 The first guess for the overshoot was a stale count of outgoing bytes. Mending that alone left the model
 test 448 MiB over, which was all that had moved.
 

@@ -198,9 +198,11 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
 
 bool Placer::suits(const Server& server, const Shard& shard, ServerId leaver,
                    std::uint64_t bytes) const {
+  // A repair that waits for room cannot also wait for old complaints to be forgotten.
+  const Duration remembered_for =
+      pool_.stranded.active(pool_.now) ? kComplaintsFreshFor : kComplaintsRememberedFor;
   return server.takes_shards() && !shard.holds(server.id()) && has_room(server, bytes, true) &&
-         !drew_complaints(server, kComplaintsRememberedFor) &&
-         !shares_domain(server, shard, leaver);
+         !drew_complaints(server, remembered_for) && !shares_domain(server, shard, leaver);
 }
 
 bool Placer::keeps_width(const Server& server, Role role, std::size_t width) const {
