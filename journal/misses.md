@@ -146,7 +146,7 @@ quarter the miss path in user space, an eighth the kernel, and a twelfth evictio
 against 4 µs in RAM. Half of RAM's rate needs about 7.
 
 On Zen 5, where lines cross between cores faster and the cipher is quicker, the RAM table gains little, probably because its hot keys'
-locks bound it, and farheap nearly doubles.
+locks bound it, and farheap gains a third to four fifths, as the host allows: 12 to 20 M/s flat out, against 26 to 33.
 
 *Dependent* queries cannot meet the budget this way. They make seven misses in a row at their 99th
 percentile, and a miss takes 31 µs with 10 µs injected. On Zen 5 a miss takes 21 µs with no load, and the p99 is already
