@@ -129,7 +129,8 @@ only after the last. It now does them while it waits (3bb268c).
 **A ratio above 1 was false too.** At full size it read 0.93 to 1.12, because the filter, join and sort
 took 260 to 290 ms in RAM and 160 to 180 on far data. A freed temporary's memory was reused only under
 pressure, so with a huge budget every query touched fresh pages. Emptied blocks are now reused at once
-(abe08bd). With prefetching for sparser selections, that step takes 131 ms in RAM, and the ratio fell to 0.85.
+(abe08bd). With prefetching for sparser selections, that step takes 131 ms in RAM, and the ratio fell to 0.85
+in one run. On the AVX2 processor that had made 0.65, three runs made 0.76, 0.795 and 0.83 (4cc6cde).
 
 What remains is about 0.5 µs a group: the look-up, the checksums, and a millisecond before a query's first
 request.
