@@ -30,6 +30,23 @@ Three alternating runs of each on an idle machine. The slow load made us use a q
 | Values' share of the cap | 42% | 57–58% |
 | Load | 28 s | 6–7 s |
 
-Tuning gained little throughput, and much of the tail. At full size, what now ends the search is
+Tuning gained little throughput, and much of the tail. At full size, what then ended the search was
 seconds whose p99 is just over the budget, and from about 6 M/s a flush that takes over a second.
-[docs/performance.md](../docs/performance.md) has those figures.
+[docs/performance.md](../docs/performance.md) has the present figures.
+
+## Against commit 4cc6cde
+
+At full size, `first-working` had not finished loading after 290 s in any of three tries, where 4cc6cde loads in 11 s. So this
+is the quarter size again, with `--rate max,2e6,5e6`, alternating on an idle Zen 3 machine. Again `first-working` was killed
+in two runs of the three.
+
+| | `first-working` (one run) | 4cc6cde |
+|---|---|---|
+| Flat out, M/s | 5.45 | 8.83, 9.66, 9.60 |
+| p99 at 2 M/s, µs | 201 | 112, 114, 109 |
+| p99 at 5 M/s | 17,786 | 197, 177, 6,349 |
+| Misses | 24% | 21% |
+| Load | 28 s | 3 s |
+
+Each of the newer runs at 5 M/s had one bad second in four, which the full size does not. A quarter of the cap has a quarter of
+the free room to ride out a hiccup, which is the likely cause.
