@@ -112,13 +112,37 @@ key was saved. That was true: the second erase changed nothing, and the next own
 The model now dates an erasure from when the key may first have been absent. An erase past the fence
 that does remove a value is still a violation. The same history was judged again, not run again.
 
-Three runs of 30 minutes were started, each with a new seed.
+The first three runs of 30 minutes were started, each with a new seed.
 
 | Seed | Commit | Result |
 |---|---|---|
 | 30 | 2a05c22 | 7 `unavailable` in one episode: the heap that never moved, above. a504ba5 fixed it. |
 | 31 | 0c092df | It failed after 9 minutes with one violation, when another program had taken all of the machine's ephemeral ports and no server could start. Runs have had their own network namespace since. |
 | 32 | 38d0271 | No violation in 714 faults, 245 opens and 40.1 M calls. The longest miss took 0.97 s, and the longest flush 2.3 s. |
+
+## A full pool that cannot repair
+
+Seed 14215 on 5404efa, with four servers of 10 MiB, paused one server for 13 s. No flush or eviction of either heap
+ended until it woke. A shorter test filled such a pool, restarted a server, paused it once the pool
+was whole, and asked 7 s later whether the repair had ended.
+
+| Build | Rounds still degraded, at 10 and 20 MiB | How long |
+|---|---|---|
+| cd028a6 | 6 of 12 | Not timed |
+| 4cc6cde | 13 of 40 | Over 30 s, in all 5 that were timed |
+| a831ccb, which makes room for a stranded shard | 7 of 40 | 18 to 22 s, in the 3 that were timed |
+| 89251a8, which also forgets old complaints | 0 of 48 | |
+
+Two things went wrong. Two survivors filled up, while the third had room that the stranded shards could not use. The
+two fixes are for that. And the pool was over its own limit, into the room that it keeps for repair.
+
+**The wrong guess was that the short test stood for the long run.** It takes the pool only 1 to 3% over. Chaos takes it 6 to
+11% over, and the survivors then cannot hold everything. So seed 15161 fails at the same two faults on all three
+commits: a kill and a pause, each one episode after another fault of a server. The cause of that excess is not known, nor whether it
+grows with the servers' size. Runs with 28 MiB servers have had no violation.
+
+One miss took 4.95 s, in seed 15091 on 4cc6cde. The history of a clean run was not kept, so its cause is not known.
+In 17 more runs of 7 to 15 minutes, on 4cd053a and 5404efa, only seed 14215 had a violation.
 
 ## What it cannot see
 
