@@ -64,9 +64,7 @@ Job::Progress Engine::step(Instant now) {
 }
 
 void Engine::wait_for_pacer() {
-  const auto passed = [&] {
-    return pacer_.try_settle(store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal));
-  };
+  const auto passed = [&] { return pacer_.try_settle(store_.log.free_bytes()); };
   wait({.ready = passed, .deadline = Clock::now() + kLongestPace, .backlog = this});
 }
 

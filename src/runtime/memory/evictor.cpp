@@ -77,9 +77,8 @@ bool Evictor::is_short_of(std::int64_t slack_bytes) const {
 
 // From 0, while half of the slack is free, to 1 when none is.
 double Evictor::shortage() const {
-  const std::int64_t free_bytes = store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal);
-  return std::clamp(1 - (2 * static_cast<double>(free_bytes) / static_cast<double>(slack_bytes())),
-                    0.0, 1.0);
+  const auto free_bytes = static_cast<double>(store_.log.free_bytes());
+  return std::clamp(1 - (2 * free_bytes / static_cast<double>(slack_bytes())), 0.0, 1.0);
 }
 
 void Evictor::expect_large_object(std::size_t bytes) {

@@ -52,6 +52,8 @@ class Log {
   std::size_t block_bytes_for(std::size_t entry_bytes) const;
   /// The room that allocations of this urgency leave alone.
   std::int64_t reserve_bytes(Urgency urgency) const;
+  /// The room that ordinary allocations may still take.
+  std::int64_t free_bytes() const { return arena_.room() - reserve_bytes(Urgency::kNormal); }
 
   /// The next block to evict from, or to pack. `shortage` is from 0 to 1, when no room is left.
   std::optional<QueuedBlock> pop_victim(Instant now, double shortage);
