@@ -82,3 +82,10 @@ Four helpers at eviction, not two, gave `churn` 2 to 7% more, and `dirty-storm` 
 At 10 M/s eviction needs over half a core, and the background thread is busy sending. When only a thread that
 had just sent a miss helped, and only at half the room, the flat-out p99 was 346 µs. With idle threads helping
 from a quarter, it was 161 µs, and the rate 4% higher.
+
+## A slow server
+
+This has slipped, and nothing has been tried for it. With one server stopped half of the time, Zen 3 kept 90% and 99% of its
+peak at 40% and 100% writes (0f6c316), and now keeps 84% and 72% (5db7962). At 100% writes the rate itself fell too, from 2.7 to
+2.3 M/s. On Zen 5 at 40% writes it kept 95% just before fetched objects were really paced, and 82% after. Each is one run. So the
+pacer is the first suspect: its horizon of 4 ms is about as long as that server's pauses.
