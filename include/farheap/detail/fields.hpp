@@ -1,0 +1,146 @@
+// Visits the fields of a plain struct, with no help from its author.
+//
+// Fields are counted by trying initialisers, and reached by a structured binding. A binding of the
+// wrong size is a hard error, so `Reflectable` admits only the types for which the count is sure.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "farheap/detail/field_arity.hpp"
+
+namespace farheap::detail {
+
+inline constexpr std::size_t kUncounted = kMaxFields + 1;
+
+/// Whether `T` is a class with no name, as an anonymous union is.
+template <class T>
+consteval bool is_unnamed_class() {
+  if constexpr (std::is_class_v<T> || std::is_union_v<T>) {
+    // GCC ends with `<unnamed union>]`, and Clang with `(anonymous union at FILE:LINE:COLUMN)]`.
+    const std::string_view text = __PRETTY_FUNCTION__;
+    return text.ends_with("<unnamed union>]") || text.ends_with("<unnamed struct>]") ||
+           text.ends_with("<unnamed class>]") || text.ends_with(")]");
+  } else {
+    return false;
+  }
+}
+
+// Initialisers, for unevaluated use only. A deleted conversion stops the compiler from trying the
+// initialiser on the first field of the field.
+// NOLINTBEGIN(google-explicit-constructor)
+struct AnyField {
+  template <class Field>
+  operator Field() const&&;
+  template <class Field>
+  operator Field&() const&;
+};
+
+template <template <class, class> class Test, class T>
+struct FieldIf {
+  template <class Field>
+    requires Test<Field, T>::value
+  operator Field() const;
+  template <class Field>
+    requires(!Test<Field, T>::value)
+  operator Field() const = delete;
+};
+// NOLINTEND(google-explicit-constructor)
+
+template <class Field, class T>
+struct IsUnnamed : std::bool_constant<is_unnamed_class<Field>()> {};
+template <class Field, class T>
+struct IsBase : std::is_base_of<Field, T> {};
+template <class Field, class T>
+struct IsEmptyBase : std::conjunction<std::is_base_of<Field, T>, std::is_empty<Field>> {};
+
+/// Counts bases and fields with empty braces, of which an array takes one pair.
+template <class T, std::size_t kAt = 0, std::size_t kBases = 0>
+consteval std::size_t count_with_braces() {
+  using Here = Arity<kAt>;
+  if constexpr (Here::template kTakes<T, FieldIf<IsUnnamed, T>>) {
+    return kUncounted;
+  } else if constexpr (kAt == kMaxFields) {
+    return Here::template kTakes<T, AnyField> ? kUncounted : kAt - kBases;
+  } else if constexpr (!Arity<kAt + 1>::template kTakes<T>) {
+    return Here::template kTakes<T, AnyField> ? kUncounted : kAt - kBases;
+  } else if constexpr (kAt != kBases || !Here::template kTakes<T, FieldIf<IsBase, T>>) {
+    return count_with_braces<T, kAt + 1, kBases>();
+  } else if constexpr (Here::template kTakes<T, FieldIf<IsEmptyBase, T>>) {
+    return count_with_braces<T, kAt + 1, kBases + 1>();
+  } else {
+    return kUncounted;
+  }
+}
+
+/// Converts to any field that a structured binding can name.
+template <class T>
+struct BindableField {
+  template <class Field>
+  static constexpr bool kBindable = !std::is_base_of_v<Field, T> && !is_unnamed_class<Field>();
+
+  template <class Field>
+    requires kBindable<Field>
+  operator Field() const&&;  // NOLINT(google-explicit-constructor)
+  template <class Field>
+    requires kBindable<Field>
+  operator Field&() const&;  // NOLINT(google-explicit-constructor)
+};
+
+/// For structs with a field that has no default value. Parentheses, unlike braces, never spread
+/// initialisers over an array's elements, so they fail for a struct that has one.
+template <class T, class... Fields>
+consteval std::size_t count_with_values() {
+  if constexpr (sizeof...(Fields) > kMaxFields) {
+    return kUncounted;
+  } else if constexpr (Arity<0>::kTakes<T, Fields...> &&
+                       !Arity<0>::kTakes<T, Fields..., AnyField>) {
+    return std::is_constructible_v<T, std::conditional_t<true, BindableField<T>, Fields>...>
+               ? sizeof...(Fields)
+               : kUncounted;
+  } else {
+    return count_with_values<T, Fields..., AnyField>();
+  }
+}
+
+template <class T>
+consteval std::size_t count_fields() {
+  if constexpr (!std::is_class_v<T> || !std::is_aggregate_v<T> ||
+                requires { std::tuple_size<T>::value; }) {
+    return kUncounted;
+  } else if constexpr (!Arity<0>::kTakes<T>) {
+    return count_with_values<T, AnyField>();
+  } else if constexpr (count_with_braces<T>() != kUncounted) {
+    return count_with_braces<T>();
+  } else {
+    return count_with_values<T, AnyField>();
+  }
+}
+
+template <class T>
+inline constexpr std::size_t kFieldCount = count_fields<std::remove_cv_t<T>>();
+
+/// An aggregate of at most 64 fields. It has no base class with fields, no anonymous union or
+/// struct, and not both an array and a field with no default value. `std::array` is not one.
+template <class T>
+concept Reflectable = std::is_class_v<T> && kFieldCount<T> != kUncounted;
+
+struct TakeTypes {
+  auto operator()(auto types, auto /*addressable*/, auto*... /*fields*/) const { return types; }
+};
+
+/// A `TypeList` of the fields' declared types. An array is one field.
+template <Reflectable T>
+using FieldTypes = decltype(Arity<kFieldCount<T>>::bind(std::declval<T&>(), TakeTypes{}));
+
+/// Calls `visit(field)` for each field in order. Fields are const if `value` is, or if it has
+/// bit-fields.
+template <Reflectable T, class Visit>
+constexpr void for_each_field(T& value, Visit&& visit) {
+  Arity<kFieldCount<T>>::bind(
+      value, [&](auto /*types*/, auto /*addressable*/, auto*... fields) { (visit(*fields), ...); });
+}
+
+}  // namespace farheap::detail
