@@ -58,10 +58,12 @@ class Space final : public EntryOwner {
   WritePin write(std::string_view key, Access access);
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
   std::optional<ReadPin> read_if_resident(std::string_view key);
-  /// It gives up on a value that needs a stream and is larger than `most_bytes`.
+  /// The same as `write`, but it gives nothing where that would wait for the pool or for room.
+  std::optional<WritePin> write_if_local(std::string_view key, Access access = Access::kNormal);
   /// The same for a write that a read can do without. If no room for it comes within a second, it
   /// gives an empty pin, and then does so at once until the pool saves something.
   WritePin write_unless_stalled(std::string_view key);
+  /// It gives up on a value that needs a stream and is larger than `most_bytes`.
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = kMaxObjectBytes);
   ObjectWatch& watch() { return watch_; }

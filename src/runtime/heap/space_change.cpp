@@ -153,6 +153,18 @@ bool Space::leave_reserve(WritePin& pin) {
   return false;
 }
 
+std::optional<WritePin> Space::write_if_local(std::string_view key, Access access) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Pinned pinned = pin_resident(pins, {key, hash(key), access == Access::kNormal, true}, true);
+  if (pinned.pin == kMissing) return std::nullopt;
+  counters(pins).count_access();
+  counters(pins).count_write();
+  WritePin pin = make_write_pin(pins, pinned);
+  if (pinned.entry->has(State::kBorrowed) && !try_leave_reserve(pin)) return std::nullopt;
+  return pin;
+}
+
 WritePin Space::write_unless_stalled(std::string_view key) {
   constexpr Duration kPatience = std::chrono::seconds(1);
   check_open();

@@ -65,6 +65,11 @@ class PinTable {
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
     forget(pin);
+    end_unpinned_write();
+  }
+  /// Between these two, a write to bytes that are not yet in an object counts as a write pin.
+  void begin_unpinned_write() { ++write_pins_; }
+  void end_unpinned_write() {
     if (--write_pins_ == 0 && !after_writes_.empty()) run_after_writes();
   }
   /// Runs `action` when the last of the present write pins ends.
