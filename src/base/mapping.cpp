@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "base/system_error.hpp"
 #include "base/units.hpp"
@@ -39,11 +41,11 @@ void append_to_large(std::string& text, std::string_view more, std::size_t final
   text.append(more);
 }
 
-Mapping::Mapping(std::size_t bytes, Pages pages) {
+Mapping::Mapping(std::size_t bytes, Pages pages, Use use) {
   if (bytes == 0) return;
   const std::size_t length = round_up(bytes, page_bytes());
   const std::size_t slack = bytes >= kHugePageBytes ? kHugePageBytes : 0;
-  void* start = mmap(nullptr, length + slack, PROT_READ | PROT_WRITE,
+  void* start = mmap(nullptr, length + slack, use == Use::kAll ? PROT_READ | PROT_WRITE : PROT_NONE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) throw_errno("cannot map " + format_bytes(bytes) + " of memory");
   data_ = static_cast<char*>(start);
@@ -73,7 +75,20 @@ void Mapping::release(std::size_t offset, std::size_t bytes) const {
   FARHEAP_CHECK(offset + bytes <= bytes_);
   const std::size_t first = round_up(offset, page_bytes());
   const std::size_t end = round_down(offset + bytes, page_bytes());
-  if (first < end) madvise(data_ + first, end - first, MADV_DONTNEED);
+  // The first call refuses pages that the program has locked.
+  if (first < end && madvise(data_ + first, end - first, MADV_DONTNEED) != 0) {
+    FARHEAP_CHECK(madvise(data_ + first, end - first, MADV_DONTNEED_LOCKED) == 0);
+  }
+}
+
+// Each call holds up the process's page faults, so it goes in steps that grow with the range.
+void OpenRange::extend_to(std::size_t bytes) {
+  if (bytes <= open_bytes_) return;
+  FARHEAP_CHECK(bytes <= most_bytes_);
+  const std::size_t step = bytes < kHugePageBytes / 8 ? kHugePageBytes / 64 : kHugePageBytes;
+  const std::size_t end = std::min(round_up(bytes + (bytes / 64), step), most_bytes_);
+  FARHEAP_CHECK(mprotect(begin_ + open_bytes_, end - open_bytes_, PROT_READ | PROT_WRITE) == 0);
+  open_bytes_ = end;
 }
 
 }  // namespace farheap

@@ -22,10 +22,12 @@ class Mapping {
  public:
   /// Huge pages spare TLB misses, but the first touch of each one costs its whole 2 MiB.
   enum class Pages : std::uint8_t { kHuge, kSmall };
+  /// `kAddresses` only sets addresses aside, for an `OpenRange` to make usable.
+  enum class Use : std::uint8_t { kAll, kAddresses };
 
   Mapping() = default;
   /// A mapping of a huge page or more starts on a huge page's boundary. Throws Error.
-  explicit Mapping(std::size_t bytes, Pages pages = Pages::kHuge);
+  explicit Mapping(std::size_t bytes, Pages pages = Pages::kHuge, Use use = Use::kAll);
   Mapping(Mapping&& other) noexcept { *this = std::move(other); }
   Mapping& operator=(Mapping&& other) noexcept {
     std::swap(data_, other.data_);
@@ -45,6 +47,23 @@ class Mapping {
  private:
   char* data_ = nullptr;
   std::size_t bytes_ = 0;
+};
+
+/// The usable start of a range of set-aside addresses. `mlockall` fills all that is usable, so a
+/// table that could grow to be large opens only what it needs. One thread at a time may use it.
+class OpenRange {
+ public:
+  OpenRange(const Mapping& mapping, std::size_t offset, std::size_t bytes)
+      : begin_(mapping.data() + offset), most_bytes_(bytes) {}
+  explicit OpenRange(const Mapping& mapping) : OpenRange(mapping, 0, mapping.size()) {}
+
+  /// Makes at least this much usable, for good.
+  void extend_to(std::size_t bytes);
+
+ private:
+  char* begin_;
+  std::size_t most_bytes_;
+  std::size_t open_bytes_ = 0;
 };
 
 }  // namespace farheap

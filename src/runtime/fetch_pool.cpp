@@ -20,7 +20,7 @@ FetchPool::FetchPool(Arena& arena, std::size_t budget_bytes)
     : common_count_(static_cast<std::uint32_t>(
           std::bit_floor(std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerFetch, 256, 8192)))),
       memory_((common_count_ + (kMostReserves * kFetchesPerReserve)) * sizeof(Fetch),
-              Mapping::Pages::kSmall),
+              Mapping::Pages::kSmall, Mapping::Use::kAddresses),
       arena_(arena) {
   add(common_count_);
 }
@@ -40,6 +40,7 @@ Fetch* FetchPool::try_take_beyond(const Fetch& stretch, const Reserve& reserve) 
 }
 
 std::span<Fetch> FetchPool::add(std::uint32_t count) {
+  open_.extend_to((count_ + count) * sizeof(Fetch));
   const std::span added(&at(count_), count);
   std::ranges::uninitialized_default_construct(added);
   count_ += count;

@@ -95,6 +95,7 @@ class FetchPool {
   const std::uint32_t common_count_;
   /// Waiters keep pointers to fetches, so none moves or ends before the pool does.
   const Mapping memory_;
+  OpenRange open_{memory_};
   Arena& arena_;
   std::atomic<std::uint32_t> count_{0};
   std::mutex mutex_;

@@ -79,14 +79,14 @@ TEST_F(CgroupTest, ADefaultBudgetMakesRoomForSocketsNeighboursAndALowerLimit) {
     budget = limit.revise(budget, 0, now += time).value_or(budget);
     return static_cast<double>(budget) / kGiB;
   };
-  EXPECT_NEAR(gib_after(0s), 3.8, 0.2);
+  EXPECT_NEAR(gib_after(0s), 3.3, 0.2);
   write("cg/a/memory.stat", fmt::format("anon {}\nfile {}\nsock {}", kGiB, kGiB, kGiB));
-  EXPECT_NEAR(gib_after(100ms), 1.9, 0.1);
+  EXPECT_NEAR(gib_after(100ms), 1.4, 0.1);
   write("cg/a/memory.max", std::to_string(3 * kGiB));
-  EXPECT_NEAR(gib_after(100ms), 0.9, 0.1);
+  EXPECT_NEAR(gib_after(100ms), 0.55, 0.1);
   write("cg/a/memory.stat", "");
-  EXPECT_NEAR(gib_after(1s), 0.9, 0.1);
-  EXPECT_NEAR(gib_after(20s), 2.8, 0.2);
+  EXPECT_NEAR(gib_after(1s), 0.55, 0.1);
+  EXPECT_NEAR(gib_after(20s), 2.5, 0.2);
 }
 
 TEST_F(CgroupTest, AHostMayHaveNone) { EXPECT_FALSE(MemoryCgroup::find(root)); }

@@ -34,7 +34,8 @@ Arena::Arena(std::size_t limit_bytes)
     : segment_bytes_(limit_bytes < kSmallBudgetBytes ? 128 * kKiB : 256 * kKiB),
       pages_(limit_bytes < kSmallBudgetBytes ? Mapping::Pages::kSmall : Mapping::Pages::kHuge),
       large_start_(round_up(limit_bytes, kHugePageBytes)),
-      memory_(large_start_ * (1 + kLargeAddressesPerByte), Mapping::Pages::kSmall),
+      memory_(large_start_ * (1 + kLargeAddressesPerByte), Mapping::Pages::kSmall,
+              Mapping::Use::kAddresses),
       limit_(static_cast<std::int64_t>(limit_bytes)),
       segments_({memory_.data(), large_start_}, segment_bytes_,
                 pages_ == Mapping::Pages::kHuge ? kHugePageBytes : segment_bytes_),
@@ -142,6 +143,7 @@ void Arena::limit_closing_time(Instant now) {
 
 Block Arena::commit_segments() {
   const Block block = segments_.take_uncommitted();
+  open_segments_.extend_to(segments_.used_bytes());
   account(cost(block.bytes), 0);
   return block;
 }
@@ -161,6 +163,7 @@ std::optional<Block> Arena::commit_large(std::size_t bytes) {
   if (range->second > bytes) unused_large_ranges_.emplace(block.end(), range->second - bytes);
   unused_large_ranges_.erase(range);
   large_end_ = std::max(large_end_, static_cast<std::size_t>(block.end() - memory_.data()));
+  open_large_.extend_to(large_end_ - large_start_);
   account(cost(bytes), 0);
   trim();
   return block;

@@ -72,6 +72,8 @@ class Arena {
   const Mapping::Pages pages_;
   const std::size_t large_start_;
   Mapping memory_;
+  OpenRange open_segments_{memory_, 0, large_start_};
+  OpenRange open_large_{memory_, large_start_, memory_.size() - large_start_};
 
   alignas(kCacheLineBytes) std::atomic<std::int64_t> room_{0};
   std::atomic<std::int64_t> limit_;

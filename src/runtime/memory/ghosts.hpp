@@ -15,17 +15,20 @@ class Ghosts {
  public:
   using Print = std::atomic<std::uint16_t>;
 
-  Ghosts(std::size_t max_count, Mapping::Pages pages) : memory_(max_count * sizeof(Print), pages) {}
+  Ghosts(std::size_t max_count, Mapping::Pages pages)
+      : memory_(max_count * sizeof(Print), pages, Mapping::Use::kAddresses) {}
 
   /// Faults in the memory for a later `resize`.
-  void prepare(std::size_t count) const {
+  void prepare(std::size_t count) {
     const std::size_t end = std::min(count * sizeof(Print), memory_.size());
     const std::size_t start = std::min(count_ * sizeof(Print), end);
+    open_.extend_to(end);
     memory_.populate(start, end - start);
   }
   /// Forgets most of what it knew.
   void resize(std::size_t count) {
     count = std::min(count, memory_.size() / sizeof(Print));
+    open_.extend_to(count * sizeof(Print));
     const std::size_t before = count_.exchange(count);
     if (count < before) memory_.release(count * sizeof(Print), (before - count) * sizeof(Print));
   }
@@ -47,6 +50,7 @@ class Ghosts {
   }
 
   Mapping memory_;
+  OpenRange open_{memory_};
   std::atomic<std::size_t> count_{0};
 };
 

@@ -34,11 +34,18 @@ Index::Index(std::span<char> memory, std::size_t budget_bytes)
       max_partition_slots_(
           static_cast<std::uint32_t>(2 * budget_bytes / kSmallestEntryBytes / locks_.size())),
       memory_(locks_.size() * max_partition_slots_ * sizeof(Slot),
-              budget_bytes >= 32 * kHugePageBytes ? Mapping::Pages::kHuge : Mapping::Pages::kSmall),
+              budget_bytes >= 32 * kHugePageBytes ? Mapping::Pages::kHuge : Mapping::Pages::kSmall,
+              Mapping::Use::kAddresses),
       first_slot_(reinterpret_cast<Slot*>(memory_.data())) {
   for (std::size_t partition = 0; partition < partitions(); ++partition) {
     tables_[partition] = (partition * kMinPartitionSlots) << kTagBits | kMinPartitionSlots;
   }
+  open_.extend_to(slots() * sizeof(Slot));
+}
+
+void Index::prepare(std::size_t first, std::size_t end) {
+  open_.extend_to(end * sizeof(Slot));
+  memory_.populate(first * sizeof(Slot), (end - first) * sizeof(Slot));
 }
 
 Index::Slot& Index::Locked::slot_of(const Entry& entry) const {

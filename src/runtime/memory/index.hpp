@@ -137,6 +137,8 @@ class Index {
   /// Gives a partition this many slots, or more if it needs them, but then no more than it has.
   /// No other partition may lie there. Returns the slot after its last.
   std::size_t move(std::size_t partition, std::size_t first_slot, std::uint32_t slots);
+  /// Makes the slots up to `end` usable, and faults in those from `first`.
+  void prepare(std::size_t first, std::size_t end);
   const Mapping& memory() const { return memory_; }
 
  private:
@@ -210,6 +212,7 @@ class Index {
   std::vector<std::atomic<std::uint64_t>> tables_;  // The first slot's number, and the size.
   std::uint32_t max_partition_slots_;
   Mapping memory_;
+  OpenRange open_{memory_};
   Slot* first_slot_;
 
   alignas(kCacheLineBytes) std::atomic<bool> crowded_{false};

@@ -67,8 +67,7 @@ void IndexFitter::take_memory(FunctionRef<void()> make_room) {
   const std::size_t before = paid_slots_;
   pay_for(std::min(before + kSlotsToTakeAtOnce, store_.index.partitions() * wanted_slots_));
   make_room();
-  store_.index.memory().populate(before * sizeof(Index::Slot),
-                                 (paid_slots_ - before) * sizeof(Index::Slot));
+  store_.index.prepare(before, paid_slots_);
   store_.ghosts.prepare(paid_slots_ / kSlotsPerGhost);
 }
 

@@ -33,18 +33,20 @@ std::size_t anonymous_bytes() {
   return (resident - from_files) * page_bytes();
 }
 
-// For page tables, code, and growth between two looks.
-std::size_t margin_of(std::size_t limit) { return std::max<std::size_t>(limit / 40, 14 * kMiB); }
+// For page tables, code, sockets and other processes, and the lag in their figures.
+std::size_t overhead_of(std::size_t limit) { return std::max<std::size_t>(limit / 64, 8 * kMiB); }
+// The program can touch memory faster than eviction gives it back, so this much is always free.
+std::size_t burst_of(std::size_t limit) { return limit / 8; }
+std::size_t margin_of(std::size_t limit) { return burst_of(limit) + overhead_of(limit); }
 
 // What the limits leave for this process's anonymous memory.
 std::size_t share_of(const MemoryCgroup& group) {
   const std::size_t own = anonymous_bytes();
   std::size_t share = kMaxBudgetBytes;
   for (const MemoryCgroup::Limit& limit : group.limits()) {
-    const std::size_t margin = margin_of(limit.bytes);
-    // Half of the margin goes to sockets and other processes, and hides the lag in their figure.
-    const std::size_t kept = std::max(margin, minus(limit.held_bytes, own) + (margin / 2));
-    share = std::min(share, minus(limit.bytes, kept));
+    const std::size_t overhead = overhead_of(limit.bytes);
+    const std::size_t kept = std::max(overhead, minus(limit.held_bytes, own) + (overhead / 2));
+    share = std::min(share, minus(limit.bytes, kept + burst_of(limit.bytes)));
   }
   return share;
 }

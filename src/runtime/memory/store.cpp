@@ -17,7 +17,8 @@ Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
       index({arena.whole().begin, arena.whole().bytes}, budget_bytes),
       ghosts(budget_bytes / Entry::kHeaderBytes, arena.pages()),
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
-      space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall) {}
+      space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall, Mapping::Use::kAddresses) {
+}
 
 SpaceIndex Store::add_space(EntryOwner& owner, const void* group, std::uint64_t seed) {
   const std::lock_guard lock(spaces_mutex_);
@@ -26,6 +27,7 @@ SpaceIndex Store::add_space(EntryOwner& owner, const void* group, std::uint64_t 
       throw BudgetExceeded("this runtime has 4 million containers open; use fewer, larger ones");
     }
     free_spaces_.push_back(next_space_++);
+    open_rows_.extend_to(next_space_ * sizeof(SpaceRow));
   }
   const SpaceIndex space = free_spaces_.back();
   free_spaces_.pop_back();

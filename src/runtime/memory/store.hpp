@@ -83,6 +83,7 @@ class Store {
   SpaceRow* spaces() const { return reinterpret_cast<SpaceRow*>(space_rows_.data()); }
 
   Mapping space_rows_;
+  OpenRange open_rows_{space_rows_};
   std::mutex spaces_mutex_;
   SpaceIndex next_space_ = 1;
   std::vector<SpaceIndex> free_spaces_;

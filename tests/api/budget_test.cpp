@@ -1,0 +1,85 @@
+// What a process holds stays within its budget, whatever else the program does.
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <string>
+#include <vector>
+
+#include "base/mapping.hpp"
+#include "base/units.hpp"
+#include "farheap/farheap.hpp"
+#include "harness/memory_cap.hpp"
+#include "harness/sanitizers.hpp"
+#include "support/pool_test.hpp"
+#include "support/victim.hpp"
+
+namespace farheap::testing {
+namespace {
+
+using Blobs = HashMap<std::uint64_t, std::string>;
+
+std::uint64_t anonymous_bytes() { return bench::process_memory_bytes(getpid(), "RssAnon"); }
+
+void fill(Heap& heap, std::size_t bytes, std::size_t value_bytes) {
+  Blobs blobs = heap.root<Blobs>("blobs");
+  const std::string value(value_bytes, 'x');
+  for (std::uint64_t key = 0; key < bytes / value_bytes; ++key) blobs.put(key, value);
+  heap.flush();
+}
+
+const VictimRole kBursting("bursting", [](Progress& progress, std::uint64_t limit_bytes) {
+  const bench::MemoryCap cap(limit_bytes);
+  cap.enter();
+  Heap heap = Heap::open("burst");
+  fill(heap, limit_bytes, kKiB);
+  const Mapping burst(limit_bytes / 8);  // In huge pages, which are the fastest to fill.
+  burst.populate(0, burst.size());
+  fill(heap, limit_bytes / 4, kKiB);
+  progress.flushed = 1;
+});
+
+// Reports its size in `started`.
+const VictimRole kLocking("locking", [](Progress& progress, std::uint64_t locks_first) {
+  const auto lock = [] { return mlockall(MCL_CURRENT | MCL_FUTURE) == 0; };
+  const bool locked_first = locks_first != 0 && lock();
+  const std::uint64_t before = anonymous_bytes();
+  Heap heap = Heap::open("locked", {.runtime = Runtime({.budget_bytes = 128 * kMiB})});
+  if (locked_first || lock()) {
+    fill(heap, 128 * kMiB, kKiB);
+    fill(heap, 128 * kMiB, 100 * kKiB);  // Segments must go back to make way for these.
+    progress.started = anonymous_bytes() - before;
+  }
+  progress.flushed = 1;
+  pause();
+});
+
+class BudgetTest : public PoolTest {
+ protected:
+  void SetUp() override {
+    if (bench::kSanitized) GTEST_SKIP() << "a sanitizer's own memory would be measured";
+    PoolTest::SetUp();
+  }
+  cluster::ClusterOptions pool_options() const override {
+    return {.server = {.capacity_bytes = 512 * kMiB}};
+  }
+  static std::uint64_t run(const VictimRole& role, std::uint64_t argument) {
+    Victim victim(role, argument);
+    return victim.kill_when([](const Progress& progress) { return progress.flushed != 0; }).started;
+  }
+};
+
+TEST_F(BudgetTest, TheDefaultSurvivesASuddenEighthOfTheLimit) {
+  EXPECT_NO_THROW(run(kBursting, 320 * kMiB));
+}
+
+TEST_F(BudgetTest, HoldsWhenTheProgramLocksItsMemory) {
+  for (const std::uint64_t locks_first : {0, 1}) {
+    const std::uint64_t bytes = run(kLocking, locks_first);
+    if (bytes == 0) GTEST_SKIP() << "this user may not lock memory";
+    // Locking also fills the stacks of threads, and the allocator's spare room.
+    EXPECT_LT(bytes, 160 * kMiB) << "locks first: " << locks_first;
+  }
+}
+
+}  // namespace
+}  // namespace farheap::testing
