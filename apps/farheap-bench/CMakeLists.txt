@@ -10,6 +10,10 @@ farheap_internal(farheap_bench)
 target_include_directories(farheap_bench PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(farheap_bench PUBLIC farheap farheap_cluster
                       PRIVATE nlohmann_json::nlohmann_json)
+# For harness/wire_packets.cpp.
+foreach(call send sendmsg sendmmsg recv recvmsg recvmmsg)
+  target_link_options(farheap_bench INTERFACE LINKER:--wrap=${call},--undefined=__wrap_${call})
+endforeach()
 
 # Each scenario registers itself, so a new one is just a new file under scenarios/.
 farheap_sources(scenarios scenarios)

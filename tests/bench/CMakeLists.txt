@@ -11,6 +11,10 @@ set(small --cap 32MiB --data 48MiB --cores 2)
 set(short --seconds 1 --turnovers 0.5)
 farheap_bench_test(MainJob main-job ${small} ${short} --servers 3
                    --rate 2e4,max,dependent-tasks@2e4,plain-threads@2e4,far@2e4,failure@2e4)
+farheap_bench_test(MainJobOnLargeValues main-job ${small} ${short} --servers 3 --value 2KiB
+                   --rate all-writes@2e4,dependent-batches@2e4,sleeping-threads@2e4,pause@2e4)
+farheap_bench_test(BulkLoad bulk-load ${small} --servers 3 --preallocate)
+farheap_bench_test(LoneMiss lone-miss --data 256KiB --rounds 2)
 farheap_bench_test(MainJobInRam main-job --store ram ${small} --seconds 0.2 --rate 2e4)
 farheap_bench_test(MainJobOnMemcached main-job --store memcached ${small} ${short} --servers 2
                    --rate max)
@@ -21,7 +25,7 @@ farheap_bench_test(PausedPool paused-pool ${small} --servers 2 --rate 2e4 --paus
 farheap_bench_test(FullPool full-pool --data 32MiB --cores 2 --seconds 0.5)
 farheap_bench_test(Failover failover --held-gb 0.04 --cores 2 --workers 1 --rate 2e4)
 farheap_bench_test(Repair repair --cap 32MiB --data 32MiB --servers 3)
-farheap_bench_test(Churn churn ${small} --servers 2 --seconds 1 --rate 2e4)
+farheap_bench_test(Churn churn ${small} --servers 3 --seconds 1 --rate 2e4)
 farheap_bench_test(MissRatio miss-ratio --budget 8MiB --data 16MiB --accesses 1e5
                    --workloads shifting,drifting)
 farheap_bench_test(Features features --sizes 8,64KiB --threads 2 --scale 0.01 --servers 2)

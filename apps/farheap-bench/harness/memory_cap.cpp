@@ -153,8 +153,8 @@ void MemoryCap::enter() const {
   }
 }
 
-Report MemoryCap::report() const {
-  const std::uint64_t peak_rss = process_memory_bytes(::getpid(), "VmHWM");
+Report MemoryCap::report(pid_t measured) const {
+  const std::uint64_t peak_rss = process_memory_bytes(measured, "VmHWM");
   std::uint64_t peak = 0;
   Report report;
   if (enforced_) {

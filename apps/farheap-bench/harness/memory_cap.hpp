@@ -6,6 +6,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <cstdint>
 #include <filesystem>
@@ -26,10 +27,10 @@ class MemoryCap {
   MemoryCap& operator=(const MemoryCap&) = delete;
   ~MemoryCap();
 
-  /// The measured process calls these: the first while it has one thread, the second at its end.
+  /// The measured process calls this while it has one thread.
   void enter() const;
   /// `capped_by`, `limit_mib` and `peak_memory_mib` (the group's peak, or else the peak RSS).
-  Report report() const;
+  Report report(pid_t measured = ::getpid()) const;
 
  private:
   void make_group();

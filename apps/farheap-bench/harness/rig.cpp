@@ -1,10 +1,12 @@
 #include "harness/rig.hpp"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <utility>
 
 #include "farheap/errors.hpp"
@@ -13,12 +15,34 @@ namespace farheap::bench {
 
 using cluster::NodeKind;
 
+namespace {
+
+constexpr std::string_view kCrashRequest = "crash ";
+
+// A server that the scenario has already stopped is the one. Returns how many are dead.
+std::size_t leave_a_server_dead(cluster::LocalCluster& pool) {
+  const std::size_t servers = pool.count(NodeKind::kServer);
+  std::size_t dead = 0;
+  for (std::size_t i = 0; i < servers; ++i) dead += pool.pid(NodeKind::kServer, i) == 0 ? 1 : 0;
+  // A heap opens only where it can have two copies.
+  if (dead > 0 || servers < 3) return dead;
+  pool.kill(NodeKind::kServer, busiest_server(pool));
+  return 1;
+}
+
+}  // namespace
+
+Report Rig::crash(Parent& parent, const Report& report) {
+  return parent.ask(std::string(kCrashRequest) + report.json());
+}
+
 void Rig::declare(Flags& flags) {
   flags.add_bytes("--cap", cap_bytes, "The measured process's memory limit");
   flags.add_bytes("--data", data_bytes, "Bytes of values");
   flags.add("--cores", cores, "Cores for the measured process");
   flags.add("--servers", servers, "Memory servers, with one core each");
   flags.add("--delay", delay, "Injected into each round trip");
+  flags.add("--preallocate", preallocate, "Servers touch all of their memory before they join");
   flags.add("--coordinator-flags", coordinator_flags, "Such as '--read-width=8 --shards=128'");
 }
 
@@ -28,6 +52,9 @@ cluster::ClusterOptions Rig::pool_options() const {
   cluster::ClusterOptions options;
   options.servers = servers;
   options.server.capacity_bytes = (4 * data_bytes / (servers - 1)) + (128 * kMiB);
+  if (preallocate) {
+    options.server.flags = {"--preallocate=" + std::to_string(options.server.capacity_bytes)};
+  }
   options.server.cpus = plan.servers;
   options.control_cpus = plan.control;
   options.injected_delay = delay;
@@ -41,13 +68,33 @@ Report Rig::run(const Experiment& experiment) const {
   if (experiment.shape_pool) experiment.shape_pool(options);
   const MemoryCap cap(cap_bytes, experiment.bookkeeping_bytes);
   ChildProcess child(confine(cap, experiment.measure));
+  std::optional<ChildProcess> checker;
+  if (experiment.check_after_crash) {
+    checker.emplace([&](Parent& /*parent*/) {
+      cap.enter();
+      pin_thread(plan.process);
+      return experiment.check_after_crash();
+    });
+  }
   cluster::LocalCluster pool(options);
   const Cpus allowed = allowed_cpus();
   pin_process(plan.control);
   try {
+    std::optional<std::size_t> dead_servers;
     Report report = child.run(pool.client_environment(), [&](const std::string& request) {
-      return experiment.answer(pool, request);
+      if (!request.starts_with(kCrashRequest)) return experiment.answer(pool, request);
+      Report last = Report::parse(request.substr(kCrashRequest.size()));
+      last.merge(cap.report(child.pid())).set("cores", plan.process.size());
+      child.kill();
+      dead_servers = leave_a_server_dead(pool);
+      return last;
     });
+    if (dead_servers) {
+      note(fmt::format("killed the process and {} server; reattaching", *dead_servers));
+      const Report check = checker->run(pool.client_environment());
+      const double wrong = report.number("wrong") + check.number("wrong");
+      report.merge(check).set("dead_servers_in_check", *dead_servers).set("wrong", wrong);
+    }
     pin_process(allowed);
     return report;
   } catch (const InvalidArgument&) {

@@ -27,13 +27,19 @@ struct Rig {
     ChildProcess::Body measure;
     /// Runs in this process for each `Parent::ask`.
     std::function<Report(cluster::LocalCluster&, const std::string& request)> answer;
+    /// If `measure` ends with `crash`, a server is killed too, and this runs in a new process under
+    /// the same cap. Its report is added to the first, and so is its `wrong`.
+    std::function<Report()> check_after_crash;
     /// May change the pool's options before it starts.
     std::function<void(cluster::ClusterOptions&)> shape_pool;
     /// Added to the cap.
     std::uint64_t bookkeeping_bytes = 0;
   };
 
-  /// Adds --cap, --data, --cores, --servers, --delay and --coordinator-flags.
+  /// Has the measured process killed with SIGKILL, where it stands. `report` is its result.
+  static Report crash(Parent& parent, const Report& report);
+
+  /// Adds --cap, --data, --cores, --servers, --delay, --preallocate and --coordinator-flags.
   void declare(Flags& flags);
   CpuPlan cpus() const { return CpuPlan::share_out(cores, servers); }
   /// Has room for two copies of the data after the loss of a server.
@@ -49,6 +55,7 @@ struct Rig {
   unsigned cores = 8;
   unsigned servers = 8;
   Duration delay = std::chrono::microseconds(10);
+  bool preallocate = false;
   std::string coordinator_flags;
 };
 

@@ -26,9 +26,11 @@ class Checker {
   static constexpr std::uint64_t kMeanValueBytes = 256;
 
   /// `versions` has one element for each key, and is zero before the load.
-  explicit Checker(std::span<Version> versions) : versions_(versions) {}
+  explicit Checker(std::span<Version> versions, std::uint64_t mean_value_bytes = kMeanValueBytes)
+      : versions_(versions), mean_value_bytes_(mean_value_bytes) {}
 
   std::uint64_t keys() const { return versions_.size(); }
+  std::uint64_t mean_value_bytes() const { return mean_value_bytes_; }
   static std::uint64_t key_of(std::uint64_t rank) { return scatter(rank + 1); }
   std::uint32_t size_of(std::uint64_t key) const { return sizes_.of(key); }
   /// The value to load. It lives in `buffer`.
@@ -82,7 +84,8 @@ class Checker {
   [[gnu::cold]] void explain(std::uint64_t rank, Version version, std::string_view value);
 
   std::span<Version> versions_;
-  ValueSizes sizes_{kMeanValueBytes, 0.7};
+  std::uint64_t mean_value_bytes_;
+  ValueSizes sizes_{static_cast<double>(mean_value_bytes_), 0.7};
   std::atomic<std::uint64_t> wrong_{0};
 };
 

@@ -7,12 +7,17 @@
 namespace farheap::bench {
 
 Crew Crew::form(const Store& store, const CrewOptions& options) {
-  if (options.tasks == 0) throw InvalidArgument("--tasks must be at least 1");
+  if (options.tasks == 0 || options.sleepers == 0) {
+    throw InvalidArgument("--tasks and --sleepers must be at least 1");
+  }
   Cpus cpus = allowed_cpus();
   const auto cores = static_cast<unsigned>(cpus.size());
   const unsigned others = store.background_cores() + (options.observer ? 1 : 0);
   const unsigned free_cores = cores - std::min(cores - 1, others);
-  Crew crew{.threads = options.threads == 0 ? free_cores : options.threads, .tasks = options.tasks};
+  Crew crew{.threads = options.threads == 0 ? free_cores : options.threads,
+            .tasks = options.tasks,
+            .sleepers = options.sleepers,
+            .all_cpus = cpus};
   // So few cores may be the servers' too.
   crew.crowded = cores < 4 || crew.threads + others > cores;
   if (crew.crowded || options.unpinned) return crew;

@@ -1,16 +1,26 @@
 // The query threads, and how they and the store's own threads share the process's cores.
 #pragma once
 
+#include <cstdint>
+
 #include "harness/cpus.hpp"
 #include "job/store.hpp"
 
 namespace farheap::bench {
+
+/// What runs each query.
+enum class Workers : std::uint8_t {
+  kTasks,            ///< On threads that poll, one for each core.
+  kPlainThreads,     ///< The same threads, with one query at a time.
+  kSleepingThreads,  ///< A pool of unpinned threads, each asleep until it has a query.
+};
 
 struct CrewOptions {
   /// Zero means one for each core that is left free.
   unsigned threads = 0;
   /// The most queries that a thread has in progress. Others wait in the shared stream.
   unsigned tasks = 32;
+  unsigned sleepers = 32;
   bool unpinned = false;
   /// Keeps a core for a thread that watches the run.
   bool observer = false;
@@ -22,11 +32,14 @@ struct Crew {
 
   unsigned threads = 1;
   unsigned tasks = 1;
+  unsigned sleepers = 1;
   /// Whether idle threads yield, because they share cores.
   bool crowded = false;
   /// For `run_threads`. Both are empty when threads are not pinned.
   Cpus cpus;
   Cpus observer_cpu;
+  /// Where sleeping threads may run.
+  Cpus all_cpus;
 };
 
 }  // namespace farheap::bench

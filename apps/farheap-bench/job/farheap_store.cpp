@@ -26,7 +26,6 @@ StoreCounters FarheapStore::counters() const {
   const HeapStats stats = heap_.stats();
   return {.misses = stats.total.misses,
           .write_backs = stats.total.write_backs,
-          .packets = stats.datagrams_sent + stats.datagrams_received + stats.stream_sends,
           .bytes = stats.bytes_sent + stats.bytes_received,
           .hedged_reads = stats.hedged_reads,
           .miss_s = to_seconds(stats.total.miss_time),

@@ -23,15 +23,17 @@ std::uint64_t scattering_step(std::uint64_t keys) {
 
 }  // namespace
 
-Bookkeeping::Bookkeeping(std::uint64_t data_bytes) {
-  if (keys_for(data_bytes) == 0) throw InvalidArgument("--data is too small to hold one value");
-  memory_ = Mapping(bytes_for(data_bytes));
-  memory_.populate(0, bytes_for(data_bytes));
-  versions_ = {reinterpret_cast<Checker::Version*>(memory_.data()), keys_for(data_bytes)};
+Bookkeeping::Bookkeeping(std::uint64_t data_bytes, std::uint64_t mean_value_bytes) {
+  const std::uint64_t keys = keys_for(data_bytes, mean_value_bytes);
+  if (keys == 0) throw InvalidArgument("--data is too small to hold one value");
+  memory_ = Mapping(keys * sizeof(Checker::Version));
+  versions_ = {reinterpret_cast<Checker::Version*>(memory_.data()), keys};
+  memory_.populate(0, versions_.size_bytes());
 }
 
-Job::Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options)
-    : store_(store), checker_(versions), crew_(Crew::form(store, options)) {}
+Job::Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options,
+         std::uint64_t mean_value_bytes)
+    : store_(store), checker_(versions, mean_value_bytes), crew_(Crew::form(store, options)) {}
 
 void Job::for_each_batch(const Progress& progress, bool overlap,
                          const std::function<void(Batch&)>& visit) {
@@ -86,7 +88,8 @@ double Job::warm_up(const Mix& mix, std::uint64_t bytes) {
   for (std::uint64_t misses = 0;;) {
     const RunResult slice = run(mix, {.length = std::chrono::seconds(1), .lead_in = {}});
     misses += slice.counters.misses;
-    if (misses * Checker::kMeanValueBytes >= bytes || slice.miss_ratio() < kNegligibleMissRatio) {
+    if (misses * checker_.mean_value_bytes() >= bytes ||
+        slice.miss_ratio() < kNegligibleMissRatio) {
       return slice.accesses_per_s();
     }
   }
@@ -95,7 +98,7 @@ double Job::warm_up(const Mix& mix, std::uint64_t bytes) {
 RunResult Job::run(const Mix& mix, RunPlan plan) {
   const Traffic traffic(store_, checker_, mix);
   plan.query = [&traffic](std::uint64_t seed) { traffic.query(seed); };
-  plan.tasks = mix.tasks;
+  plan.workers = mix.workers;
   plan.flush = mix.flush;
   plan.seed = ++runs_;
   return timed_run(store_, crew_, plan);

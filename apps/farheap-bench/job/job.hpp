@@ -14,14 +14,17 @@ namespace farheap::bench {
 /// The checker's versions. Make it before the store, whose budget is what the rest leaves.
 class Bookkeeping {
  public:
-  static std::uint64_t keys_for(std::uint64_t data_bytes) {
-    return data_bytes / Checker::kMeanValueBytes;
+  static std::uint64_t keys_for(std::uint64_t data_bytes,
+                                std::uint64_t mean_value_bytes = Checker::kMeanValueBytes) {
+    return data_bytes / mean_value_bytes;
   }
-  static std::uint64_t bytes_for(std::uint64_t data_bytes) {
-    return keys_for(data_bytes) * sizeof(Checker::Version);
+  static std::uint64_t bytes_for(std::uint64_t data_bytes,
+                                 std::uint64_t mean_value_bytes = Checker::kMeanValueBytes) {
+    return keys_for(data_bytes, mean_value_bytes) * sizeof(Checker::Version);
   }
 
-  explicit Bookkeeping(std::uint64_t data_bytes);
+  explicit Bookkeeping(std::uint64_t data_bytes,
+                       std::uint64_t mean_value_bytes = Checker::kMeanValueBytes);
   std::span<Checker::Version> versions() const { return versions_; }
 
  private:
@@ -31,7 +34,8 @@ class Bookkeeping {
 
 class Job {
  public:
-  Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options = {});
+  Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options = {},
+      std::uint64_t mean_value_bytes = Checker::kMeanValueBytes);
 
   /// Hears what fraction of a load or a check is done, from one of its threads.
   using Progress = std::function<void(double fraction)>;

@@ -17,7 +17,8 @@ void* RamStore::Arena::do_allocate(std::size_t bytes, std::size_t /*alignment*/)
   return memory_.data() + offset;
 }
 
-RamStore::RamStore(std::uint64_t keys) : arena_((2 * keys * Checker::kMeanValueBytes) + kMiB) {
+RamStore::RamStore(std::uint64_t keys, std::uint64_t data_bytes)
+    : arena_((2 * data_bytes) + (keys * 64) + kMiB) {
   for (std::size_t i = 0; i < kShards; ++i) {
     // NOLINTNEXTLINE(modernize-make-unique): it cannot take designated initialisers.
     shards_.push_back(std::unique_ptr<Shard>(new Shard{.index = Index(keys / kShards, &arena_)}));

@@ -19,7 +19,7 @@ namespace farheap::bench {
 
 class RamStore : public Store {
  public:
-  explicit RamStore(std::uint64_t keys);
+  RamStore(std::uint64_t keys, std::uint64_t data_bytes);
 
   void load(std::uint64_t key, std::string_view value) override;
   void serve(Batch& batch, Checker& checker) override;

@@ -13,12 +13,16 @@ namespace {
 constexpr std::array kCompanions{
     Companion{.name = "main"},
     Companion{.name = "flat", .mix = {.zipf = 0.8}},
+    Companion{.name = "all-writes", .mix = {.zipf = 0.8, .write_share = 1}},
     Companion{.name = "dependent", .mix = {.shape = Mix::Shape::kDependent}},
     Companion{.name = "dependent-tasks", .mix = {.shape = Mix::Shape::kDependentTasks}},
-    Companion{.name = "plain-threads", .mix = {.tasks = false}},
+    Companion{.name = "dependent-batches", .mix = {.shape = Mix::Shape::kDependentBatches}},
+    Companion{.name = "plain-threads", .mix = {.workers = Workers::kPlainThreads}},
+    Companion{.name = "sleeping-threads", .mix = {.workers = Workers::kSleepingThreads}},
     Companion{.name = "far", .delay = std::chrono::microseconds(50)},
     Companion{.name = "no-flush", .mix = {.flush = false}},
     Companion{.name = "failure", .event = Companion::Event::kKillServer},
+    Companion{.name = "pause", .event = Companion::Event::kPauseServer},
     Companion{.name = "rolling-restart", .event = Companion::Event::kRollingRestart},
 };
 

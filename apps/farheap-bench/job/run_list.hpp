@@ -13,7 +13,7 @@
 namespace farheap::bench {
 
 struct Companion {
-  enum class Event : std::uint8_t { kNone, kKillServer, kRollingRestart };
+  enum class Event : std::uint8_t { kNone, kKillServer, kPauseServer, kRollingRestart };
 
   /// Throws `InvalidArgument`, listing the names.
   static Companion named(std::string_view name);

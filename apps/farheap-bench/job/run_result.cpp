@@ -33,7 +33,7 @@ Report RunResult::report(bool each_second) const {
       .set("miss_ratio", miss_ratio())
       .set("mean_miss_us", counters.miss_s * 1e6 / misses)
       .set("write_backs_per_access", per_access(counters.write_backs))
-      .set("packets_per_access", per_access(counters.packets))
+      .set("packets_per_access", per_access(packets))
       .set("bytes_per_access", per_access(counters.bytes))
       .set("hedged_reads", counters.hedged_reads)
       .set("paced_ms", counters.paced_s * 1e3);
@@ -54,7 +54,7 @@ std::string RunResult::summary() const {
       "{:.1f}% misses, {:.3f} packets an access: {}",
       accesses_per_s() / 1e6, latency.quantile_us(0.5), latency.quantile_us(0.99),
       latency.quantile_us(0.999), tally.bad_seconds(), tally.seconds.size(), to_ms(longest_flush),
-      100 * miss_ratio(), per_access(counters.packets), offered_per_s > 0 ? verdict : "flat out");
+      100 * miss_ratio(), per_access(packets), offered_per_s > 0 ? verdict : "flat out");
 }
 
 }  // namespace farheap::bench

@@ -27,6 +27,8 @@ struct RunResult {
   Duration longest_flush{};
   /// The change over the run.
   StoreCounters counters;
+  /// As a wire with MTU 1500 would carry them.
+  std::uint64_t packets = 0;
   /// It was cut short, because the budget could no longer hold.
   bool lost = false;
 };

@@ -53,8 +53,6 @@ struct Batch {
 struct StoreCounters {
   std::uint64_t misses = 0;
   std::uint64_t write_backs = 0;
-  /// Messages sent, and replies to reads.
-  std::uint64_t packets = 0;
   std::uint64_t bytes = 0;
   std::uint64_t hedged_reads = 0;
   double miss_s = 0;

@@ -12,7 +12,8 @@ void Tally::merge(const Tally& other) {
     seconds[i].late += other.seconds[i].late;
   }
   unserved += other.unserved;
-  longest_service = std::max(longest_service, other.longest_service);
+  service.merge(other.service);
+  most_in_progress += other.most_in_progress;
 }
 
 std::size_t Tally::bad_seconds() const {

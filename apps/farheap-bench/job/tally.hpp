@@ -39,8 +39,10 @@ struct Tally {
   std::vector<Second> seconds;
   /// Queries that had not been started when the run was given up. Each counts as late.
   std::uint64_t unserved = 0;
-  /// The longest from a query's actual start to its end, which bounds the longest miss.
-  Duration longest_service{};
+  /// From each query's actual start to its end. The longest bounds the longest miss.
+  CoarseHistogram service;
+  /// Each thread's most tasks at once, summed.
+  std::size_t most_in_progress = 0;
 };
 
 }  // namespace farheap::bench

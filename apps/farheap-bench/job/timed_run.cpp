@@ -1,5 +1,6 @@
 #include "job/timed_run.hpp"
 
+#include <sys/prctl.h>
 #include <algorithm>
 #include <atomic>
 #include <future>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "farheap/task.hpp"
+#include "harness/wire_packets.hpp"
 #include "job/arrivals.hpp"
 #include "job/traffic.hpp"
 
@@ -20,20 +22,20 @@ using std::chrono::seconds;
 
 // What the threads of one run share.
 struct Stage {
-  Stage(const Crew& crew, const RunPlan& plan, bool in_tasks)
+  Stage(const Crew& crew, const RunPlan& plan, Workers workers)
       : arrivals(Clock::now(), plan.accesses_per_s / kKeysPerQuery),
         crew(crew),
         plan(plan),
         start(arrivals.next() + plan.lead_in),
         end(plan.event ? Instant::max() : start + plan.length),
-        in_tasks(in_tasks) {}
+        workers(workers) {}
 
   Arrivals arrivals;
   const Crew& crew;
   const RunPlan& plan;
   const Instant start;
   std::atomic<Instant> end;
-  const bool in_tasks;
+  const Workers workers;
   std::atomic<bool> given_up{false};
 };
 
@@ -47,7 +49,14 @@ class alignas(64) QueryThread {
 
   void run() {
     try {
-      stage_.in_tasks ? run_in_tasks() : run_in_turn();
+      switch (stage_.workers) {
+        case Workers::kTasks:
+          return run_in_tasks();
+        case Workers::kPlainThreads:
+          return run_in_turn();
+        case Workers::kSleepingThreads:
+          return run_between_sleeps();
+      }
     } catch (...) {
       stage_.given_up = true;
       throw;
@@ -74,6 +83,7 @@ class alignas(64) QueryThread {
     for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
       if (tasks.running() < stage_.crew.tasks && admit(now)) {
         tasks.spawn([this] { serve(); });
+        tally_.most_in_progress = std::max(tally_.most_in_progress, tasks.running());
       } else if (!tasks.poll()) {
         rest();
       }
@@ -86,6 +96,18 @@ class alignas(64) QueryThread {
   void run_in_turn() {
     for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
       admit(now) ? serve() : rest();
+      if (failure_) std::rethrow_exception(failure_);
+    }
+  }
+
+  // An idle thread takes the next arrival however far off it is, and the kernel wakes it then.
+  void run_between_sleeps() {
+    pin_thread(stage_.crew.all_cpus);
+    ::prctl(PR_SET_TIMERSLACK, 1);
+    while (!over(Clock::now()) && admit(open_loop() ? Instant::max() : Clock::now())) {
+      std::this_thread::sleep_until(due_);
+      admitted_ = Clock::now();
+      serve();
       if (failure_) std::rethrow_exception(failure_);
     }
   }
@@ -126,7 +148,7 @@ class alignas(64) QueryThread {
     if (due < stage_.start) return;
     tally_.record(due - stage_.start, now - due);
     if (now - due > kLatencyBudget) late_.store(late() + 1, std::memory_order_relaxed);
-    tally_.longest_service = std::max(tally_.longest_service, now - admitted);
+    tally_.service.record(now - admitted);
   }
 
   Stage& stage_;
@@ -193,7 +215,6 @@ void run_event(Stage& stage) {
 StoreCounters since(const StoreCounters& before, const StoreCounters& now) {
   return {.misses = now.misses - before.misses,
           .write_backs = now.write_backs - before.write_backs,
-          .packets = now.packets - before.packets,
           .bytes = now.bytes - before.bytes,
           .hedged_reads = now.hedged_reads - before.hedged_reads,
           .miss_s = now.miss_s - before.miss_s,
@@ -203,15 +224,17 @@ StoreCounters since(const StoreCounters& before, const StoreCounters& now) {
 }  // namespace
 
 RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
-  Stage stage(crew, plan, plan.tasks && store.yields());
+  const bool no_tasks = plan.workers == Workers::kTasks && !store.yields();
+  Stage stage(crew, plan, no_tasks ? Workers::kPlainThreads : plan.workers);
+  const unsigned count = plan.workers == Workers::kSleepingThreads ? crew.sleepers : crew.threads;
   QueryThreads threads;
-  threads.reserve(crew.threads);
-  for (unsigned i = 0; i < crew.threads; ++i) {
+  threads.reserve(count);
+  for (unsigned i = 0; i < count; ++i) {
     threads.push_back(std::make_unique<QueryThread>(stage, i));
   }
   Instant finished;
   const std::shared_future<void> queries = std::async(std::launch::async, [&] {
-    run_threads(crew.threads, crew.cpus, [&](unsigned i) { threads[i]->run(); });
+    run_threads(count, crew.cpus, [&](unsigned i) { threads[i]->run(); });
     finished = Clock::now();
   });
   std::future<Duration> flushes = std::async(std::launch::async, [&] {
@@ -223,6 +246,7 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
 
   queries.wait_until(stage.start);
   const StoreCounters before = store.counters();
+  const std::uint64_t packets_before = wire_packets();
   const bool lost = watch(stage, threads, queries);
   queries.get();
 
@@ -230,6 +254,7 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
                    .accesses = total(threads, &QueryThread::served) * kKeysPerQuery,
                    .elapsed = finished - stage.start,
                    .counters = since(before, store.counters()),
+                   .packets = wire_packets() - packets_before,
                    .lost = lost};
   threads.front()->record_backlog(finished);
   for (const auto& thread : threads) result.tally.merge(thread->tally());

@@ -27,7 +27,7 @@ struct RunPlan {
   bool drains = true;
   /// Whether to give up as soon as too many seconds have missed the budget.
   bool stops_when_lost = false;
-  bool tasks = true;
+  Workers workers = Workers::kTasks;
   bool flush = true;
   std::uint64_t seed = 0;
   /// Runs on a thread of its own, from the start. The run goes on until it has returned.

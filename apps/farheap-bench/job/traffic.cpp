@@ -23,10 +23,12 @@ void Traffic::query(std::uint64_t seed) const {
     access(random, kKeysPerQuery, Batch::Fetch::kTogether);
     return;
   }
+  const Batch::Fetch fetch =
+      shape_ == Mix::Shape::kDependentBatches ? Batch::Fetch::kTogether : Batch::Fetch::kInTurn;
   for (std::size_t round = 0; round < kRounds; ++round) {
     const std::uint64_t digest = shape_ == Mix::Shape::kDependentTasks && store_.yields()
                                      ? round_in_tasks(random)
-                                     : access(random, kKeysPerRound, Batch::Fetch::kInTurn);
+                                     : access(random, kKeysPerRound, fetch);
     random = Random(random.next() + digest);
   }
 }

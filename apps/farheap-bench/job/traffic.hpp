@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "harness/random.hpp"
+#include "job/crew.hpp"
 #include "job/store.hpp"
 #include "job/zipf.hpp"
 
@@ -20,12 +21,14 @@ struct Mix {
     kDependent,
     /// The same, with each dereference of a round in a task of its own.
     kDependentTasks,
+    /// The same, with each round a batch.
+    kDependentBatches,
   };
 
   double zipf = 0.99;
   double write_share = 0.4;
   Shape shape = Shape::kBatch;
-  bool tasks = true;
+  Workers workers = Workers::kTasks;
   bool flush = true;
 };
 

@@ -43,22 +43,25 @@ class StallWatch {
 
 class Storm {
  public:
-  Storm(const Rig& rig, double zipf, Duration length)
+  Storm(const Rig& rig, double zipf, Duration length, unsigned storm_tasks)
       : loaded_(rig, {.zipf = zipf}),
         probe_(loaded_.store.heap(), loaded_.job.checker(), loaded_.job.crew().observer_cpu),
         zipf_(zipf),
-        length_(length) {}
+        length_(length),
+        storm_crew_(loaded_.job.crew()) {
+    storm_crew_.tasks = storm_tasks;
+  }
 
   Report run(Parent& parent) {
     for (const double write_share : {0.4, 1.0}) {
       const Traffic traffic(loaded_.store, loaded_.job.checker(),
                             {.zipf = zipf_, .write_share = write_share});
-      const Report flat_out = phase(traffic, 0);
+      const Report flat_out = phase(traffic, 0, loaded_.job.crew());
       const double capacity = flat_out.number("accesses_per_s");
-      const Report calm = phase(traffic, capacity / 4);
-      const Report overloaded = phase(traffic, 2 * capacity);
+      const Report calm = phase(traffic, capacity / 4, storm_crew_);
+      const Report overloaded = phase(traffic, 2 * capacity, storm_crew_);
       parent.ask("slow");
-      const Report slowed = phase(traffic, 2 * capacity);
+      const Report slowed = phase(traffic, 2 * capacity, storm_crew_);
       parent.ask("restore");
       const double peak = std::max(
           {capacity, overloaded.number("accesses_per_s"), slowed.number("accesses_per_s")});
@@ -74,12 +77,14 @@ class Storm {
         .set("share_of_peak", least_share_)
         .set("share_of_peak_with_slow_server", least_slow_share_)
         .set("longest_stall_ms", worst("longest_stall_ms"))
+        .set("p99_us", worst("p99_us"))
+        .set("in_library_p99_us", worst("in_library_p99_us"))
         .set("resident_p99_ratio", worst("resident_p99_ratio"))
         .set("phases", phases_);
   }
 
  private:
-  Report phase(const Traffic& traffic, double rate) {
+  Report phase(const Traffic& traffic, double rate, const Crew& crew) {
     StallWatch stalls;
     Report resident;
     RunPlan plan{.accesses_per_s = rate,
@@ -95,10 +100,14 @@ class Storm {
       stalls.take_longest();
       resident = probe_.sample(length_ * 9 / 10);
     };
-    const RunResult result = timed_run(loaded_.store, loaded_.job.crew(), plan);
+    const RunResult result = timed_run(loaded_.store, crew, plan);
     return Report()
         .set("offered_per_s", rate)
         .set("accesses_per_s", result.accesses_per_s())
+        .merge(result.tally.latency.report())
+        .set("unserved_queries", result.tally.unserved)
+        .set("in_library_p99_us", result.tally.service.quantile_us(0.99))
+        .set("most_queries_in_library", result.tally.most_in_progress)
         .set("write_backs_per_access", result.per_access(result.counters.write_backs))
         .set("flush_max_ms", to_ms(result.longest_flush))
         .set("paced_ms", result.counters.paced_s * 1e3)
@@ -128,6 +137,7 @@ class Storm {
   ResidentProbe probe_;
   double zipf_;
   Duration length_;
+  Crew storm_crew_;
   std::uint64_t seeds_ = 1000;
   std::vector<Report> phases_;
   double least_share_ = 1e9;
@@ -139,13 +149,17 @@ class DirtyStorm : public Scenario {
     rig_.declare(flags);
     flags.add("--zipf", zipf_, "The keys' skew; 0 is uniform");
     flags.add("--seconds", seconds_, "The length of each of the eight phases");
+    flags.add("--tasks", tasks_, "The most queries that one thread hands the library at once");
   }
 
   Report run() override {
+    if (tasks_ == 0) throw InvalidArgument("--tasks must be at least 1");
     std::jthread slowing;
     return rig_.run({
         .measure =
-            [&](Parent& parent) { return Storm(rig_, zipf_, from_seconds(seconds_)).run(parent); },
+            [&](Parent& parent) {
+              return Storm(rig_, zipf_, from_seconds(seconds_), tasks_).run(parent);
+            },
         .answer =
             [&](cluster::LocalCluster& pool, const std::string& request) {
               slowing = {};
@@ -159,6 +173,7 @@ class DirtyStorm : public Scenario {
   Rig rig_;
   double zipf_ = 0.8;
   double seconds_ = 5;
+  unsigned tasks_ = 4096;
 };
 
 const Registered<DirtyStorm> kDirtyStorm("dirty-storm", "Writes at twice what can be absorbed");

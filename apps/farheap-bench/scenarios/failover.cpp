@@ -167,7 +167,7 @@ class Failover : public Scenario {
     parent.ask("kill another");
     return Report()
         .set("wrong", loaded.finish())
-        .set("longest_miss_ms", to_ms(result.tally.longest_service))
+        .set("longest_miss_ms", result.tally.service.max_us() / 1e3)
         .merge(report)
         .merge(result.report(true));
   }

@@ -49,7 +49,7 @@ class PausedPool : public Scenario {
         .set("rate_ratio", paused.number("accesses_per_s") / normal.number("accesses_per_s"))
         .set("normal", normal)
         .set("paused", paused)
-        .set("longest_miss_ms", to_ms(result.tally.longest_service))
+        .set("longest_miss_ms", result.tally.service.max_us() / 1e3)
         .set("flush_max_ms", to_ms(result.longest_flush));
   }
 

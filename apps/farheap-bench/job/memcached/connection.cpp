@@ -53,7 +53,6 @@ bool MemcachedConnection::send() {
   // The answer to a no-op acknowledges every set before it.
   request_.append(request_.starts_with("get") ? kLineEnd : "mn\r\n");
   write_request();
-  awaited_ = true;
   return true;
 }
 
@@ -65,63 +64,66 @@ void MemcachedConnection::write_request() {
   }
   bytes_moved_ += request_.size();
   request_.clear();
+  ++requests_sent_;
 }
 
-void MemcachedConnection::receive(FunctionRef<void(std::uint64_t, std::string_view)> found) {
-  constexpr std::string_view kValue = "VALUE ";
-  if (!std::exchange(awaited_, false)) return;
-  for (std::string_view line = read_line(); line != "END" && line != "MN"; line = read_line()) {
-    if (!line.starts_with(kValue)) throw Error(fmt::format("memcached said: {}", line));
-    const std::uint64_t key = parse_number(line.substr(kValue.size()), 16);
-    const std::size_t bytes = parse_number(line.substr(line.rfind(' ') + 1), 10);
-    found(key, read_bytes(bytes + kLineEnd.size()).substr(0, bytes));
+void MemcachedConnection::poll(Found found) {
+  if (requests_answered_ == requests_sent_ || !read_more()) return;
+  while (take_answer_part(found)) {
   }
+}
+
+void MemcachedConnection::receive(Found found) {
+  while (requests_answered_ < requests_sent_) poll(found);
 }
 
 std::uint64_t MemcachedConnection::count_items() {
-  constexpr std::string_view kItems = "STAT curr_items ";
   request_ = "stats\r\n";
   write_request();
-  std::uint64_t items = 0;
-  for (std::string_view line = read_line(); line != "END"; line = read_line()) {
-    if (line.starts_with(kItems)) items = parse_number(line.substr(kItems.size()), 10);
+  receive([](std::uint64_t /*key*/, std::string_view /*value*/) {});
+  return items_;
+}
+
+// One line, with its value if it has one. Returns false if that has not all arrived.
+bool MemcachedConnection::take_answer_part(Found found) {
+  constexpr std::string_view kValue = "VALUE ";
+  constexpr std::string_view kItems = "STAT curr_items ";
+  const std::string_view input(input_.data() + read_at_, filled_ - read_at_);
+  const std::size_t length = input.find(kLineEnd);
+  if (length == std::string_view::npos) return false;
+  const std::string_view line = input.substr(0, length);
+  std::size_t used = length + kLineEnd.size();
+  if (line.starts_with(kValue)) {
+    const std::size_t bytes = parse_number(line.substr(line.rfind(' ') + 1), 10);
+    if (input.size() < used + bytes + kLineEnd.size()) return false;
+    found(parse_number(line.substr(kValue.size()), 16), input.substr(used, bytes));
+    used += bytes + kLineEnd.size();
+  } else if (line == "END" || line == "MN") {
+    ++requests_answered_;
+  } else if (line.starts_with(kItems)) {
+    items_ = parse_number(line.substr(kItems.size()), 10);
+  } else if (!line.starts_with("STAT ")) {
+    throw Error(fmt::format("memcached said: {}", line));
   }
-  return items;
+  read_at_ += used;
+  return true;
 }
 
-std::string_view MemcachedConnection::read_line() {
-  while (true) {
-    const std::size_t length =
-        std::string_view(input_.data() + read_at_, filled_ - read_at_).find(kLineEnd);
-    if (length != std::string_view::npos) {
-      return read_bytes(length + kLineEnd.size()).substr(0, length);
-    }
-    read_more();
-  }
-}
-
-std::string_view MemcachedConnection::read_bytes(std::size_t bytes) {
-  while (filled_ - read_at_ < bytes) read_more();
-  read_at_ += bytes;
-  return {input_.data() + (read_at_ - bytes), bytes};
-}
-
-void MemcachedConnection::read_more() {
+bool MemcachedConnection::read_more() {
   std::memmove(input_.data(), input_.data() + read_at_, filled_ - read_at_);
   filled_ -= std::exchange(read_at_, 0);
   if (filled_ == input_.size()) input_.resize(2 * filled_);
-  for (unsigned polls = 1;; ++polls) {
-    const ssize_t got =
-        ::recv(socket_.get(), input_.data() + filled_, input_.size() - filled_, MSG_DONTWAIT);
-    if (got > 0) {
-      filled_ += got;
-      bytes_moved_ += got;
-      return;
-    }
-    if (got == 0) throw Error("memcached closed the connection");
+  const ssize_t got =
+      ::recv(socket_.get(), input_.data() + filled_, input_.size() - filled_, MSG_DONTWAIT);
+  if (got == 0) throw Error("memcached closed the connection");
+  if (got < 0) {
     if (errno != EAGAIN) throw_errno("cannot read from memcached");
-    if (polls % 256 == 0) std::this_thread::yield();  // The server may need this core.
+    if (++empty_reads_ % 256 == 0) std::this_thread::yield();  // The server may need this core.
+    return false;
   }
+  filled_ += got;
+  bytes_moved_ += got;
+  return true;
 }
 
 }  // namespace farheap::bench

@@ -18,7 +18,7 @@
 #include "farheap/heap.hpp"
 #include "harness/cpus.hpp"
 #include "harness/report.hpp"
-#include "scenarios/features/floor.hpp"
+#include "harness/transport_floor.hpp"
 
 namespace farheap::bench {
 

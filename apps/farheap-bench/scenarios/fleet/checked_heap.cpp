@@ -138,9 +138,6 @@ void CheckedHeap::serve(const Order& order) {
   outcome_.misses = rise([](const HeapStats& at) { return at.total.misses; });
   outcome_.hedged_reads = rise([](const HeapStats& at) { return at.hedged_reads; });
   outcome_.bytes = rise([](const HeapStats& at) { return at.bytes_sent + at.bytes_received; });
-  outcome_.packets = rise([](const HeapStats& at) {
-    return at.datagrams_sent + at.datagrams_received + at.stream_sends;
-  });
 }
 
 void CheckedHeap::check() {

@@ -5,6 +5,7 @@
 
 #include "farheap/errors.hpp"
 #include "harness/histogram.hpp"
+#include "harness/wire_packets.hpp"
 #include "scenarios/fleet/checked_heap.hpp"
 
 namespace farheap::bench::fleet {
@@ -18,6 +19,7 @@ Report obey_orders(const Workload& workload, unsigned client, Parent& parent) {
   for (;;) {
     const Order order = Order::from(parent.ask(outcome.report().json()));
     if (order.verb == Order::Verb::kExit) return {};
+    const std::uint64_t packets_before = wire_packets();
     std::vector<std::future<Outcome>> outcomes;
     outcomes.reserve(count);
     for (unsigned i = 0; i < count; ++i) {
@@ -29,6 +31,7 @@ Report obey_orders(const Workload& workload, unsigned client, Parent& parent) {
     }
     outcome = {};
     for (std::future<Outcome>& one : outcomes) outcome.add(one.get().report());
+    outcome.packets = static_cast<double>(wire_packets() - packets_before);
   }
 }
 

@@ -26,6 +26,8 @@ constexpr std::size_t kMaxBurst = 1000;
 constexpr std::size_t kWrittenKeys = 2 * kMaxBurst;
 // A sending thread that takes this long over one turn has lost its core, which delays its requests.
 constexpr Duration kStall = 100us;
+// Requests that are due by the end are started for this long after it. The rest count as this late.
+constexpr Duration kGrace = 1s;
 constexpr unsigned kSetUpThreads = 16;
 
 struct Period {
@@ -40,9 +42,10 @@ struct alignas(64) Reader {
     Random random(seed);
     TaskGroup tasks(kStackBytes);
     Instant due = period.start;
-    for (Instant now = Clock::now(), before = now; now < period.end;
+    for (Instant now = Clock::now(), before = now; due < period.end && now < period.end + kGrace;
          before = std::exchange(now, Clock::now())) {
-      if (now - before > kStall && before >= period.timed_from) stalled += now - before;
+      if (now - before > kStall && before >= period.timed_from && now < period.end)
+        stalled += now - before;
       if (now >= due && tasks.running() < kMaxTasksPerThread) {
         auto& from = !heavy.empty() && random.below(10) != 0 ? heavy : ranges;
         next = {&from[random.below(from.size())], due};
@@ -53,6 +56,16 @@ struct alignas(64) Reader {
       }
     }
     tasks.wait();
+    for (const Instant now = Clock::now(); due < period.end;
+         due += from_seconds(random.exponential(1 / requests_per_s))) {
+      record(due, now, period);
+    }
+  }
+
+  void record(Instant due, Instant ended, const Period& period) {
+    if (due < period.timed_from) return;
+    latency.record(ended - due);
+    unfinished += ended >= period.end ? 1 : 0;
   }
 
   struct Arrival {
@@ -64,7 +77,8 @@ struct alignas(64) Reader {
     const KeyRange::Keys keys = arrival.range->next(objects_per_request);
     wrong += arrival.range->read(keys);
     const Instant now = Clock::now();
-    if (now >= period.timed_from && now < period.end) latency.record(now - arrival.due);
+    record(arrival.due, now, period);
+    finished += now >= period.timed_from && now < period.end ? 1 : 0;
     arrival.range->client().forget(keys);
   }
 
@@ -73,7 +87,9 @@ struct alignas(64) Reader {
   std::vector<KeyRange> ranges;
   std::vector<KeyRange> heavy;
   Arrival next{};
-  Histogram latency;
+  Histogram latency;  // Of every request that was due in the timed part.
+  std::uint64_t finished = 0;
+  std::uint64_t unfinished = 0;
   Duration stalled{};
   std::uint64_t wrong = 0;
 };
@@ -215,7 +231,13 @@ class Run {
     });
     Histogram latency;
     std::uint64_t written = 0;
-    for (std::size_t i = 0; i < shared_readers(); ++i) latency.merge(readers_[i].latency);
+    std::uint64_t finished = 0;
+    std::uint64_t unfinished = 0;
+    for (std::size_t i = 0; i < shared_readers(); ++i) {
+      latency.merge(readers_[i].latency);
+      finished += readers_[i].finished;
+      unfinished += readers_[i].unfinished;
+    }
     Duration stalled{};
     for (const Reader& reader : readers_) {
       wrong += reader.wrong;
@@ -226,7 +248,8 @@ class Run {
     Report report;
     report.set("clients", load_.clients)
         .set("offered_per_s", load_.requests_per_s)
-        .set("requests_per_s", static_cast<double>(latency.count()) / load_.seconds)
+        .set("requests_per_s", static_cast<double>(finished) / load_.seconds)
+        .set("unfinished_requests", unfinished)
         .set("writes_per_s", static_cast<double>(written) / load_.seconds)
         .merge(latency.report())
         .set("senders_stalled",

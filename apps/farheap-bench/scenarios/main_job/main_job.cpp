@@ -1,4 +1,4 @@
-// `farheap-bench main-job`: its options. docs/benchmarks.md defines the job.
+// `farheap-bench main-job` and `bulk-load`: their options. docs/benchmarks.md defines the job.
 #include <fmt/format.h>
 #include <algorithm>
 #include <string>
@@ -11,6 +11,19 @@
 namespace farheap::bench {
 namespace {
 
+void declare_load(Flags& flags, MainJobOptions& options) {
+  options.rig.declare(flags);
+  flags.add_bytes("--value", options.value_bytes, "The mean size of a value");
+  flags.add("--threads", options.crew.threads, "Query threads; 0 is one for each free core");
+  flags.add("--skip-check", options.skip_check, "Leave out the last pass over every key");
+}
+
+void check_load(const MainJobOptions& options) {
+  if (options.value_bytes < 16 || options.value_bytes > 64 * kKiB) {
+    throw InvalidArgument("--value is from 16 bytes to 64KiB");
+  }
+}
+
 class MainJob : public Scenario {
   void declare(Flags& flags) override {
     flags.add("--store", store_, "farheap, ram or memcached");
@@ -19,18 +32,17 @@ class MainJob : public Scenario {
               "runs each after one load");
     flags.add("--search", search_, "Find the highest rate within the budget (the default)");
     flags.add("--companion", companion_,
-              "main, flat, dependent, dependent-tasks, plain-threads, far, no-flush, failure or "
-              "rolling-restart");
-    options_.rig.declare(flags);
+              "main, flat, all-writes, dependent, dependent-tasks, dependent-batches, "
+              "plain-threads, sleeping-threads, far, no-flush, failure, pause or rolling-restart");
+    declare_load(flags, options_);
     flags.add("--seconds", options_.seconds, "The length of a run");
     flags.add("--probe-seconds", options_.probe_seconds, "The length of a search's probes");
     flags.add("--turnovers", options_.turnovers,
               "Warm up until misses have fetched this many caps");
-    flags.add("--threads", options_.crew.threads, "Query threads; 0 is one for each free core");
     flags.add("--tasks", options_.crew.tasks, "The most queries in progress on one thread");
+    flags.add("--sleepers", options_.crew.sleepers, "The threads of sleeping-threads");
     flags.add("--unpinned", options_.crew.unpinned, "Let threads move among the process's cores");
     flags.add("--each-second", options_.each_second, "Report the p99 of each second");
-    flags.add("--skip-check", options_.skip_check, "Leave out the last pass over every key");
   }
 
   Report run() override {
@@ -38,6 +50,7 @@ class MainJob : public Scenario {
     if (options_.seconds <= 0 || options_.probe_seconds <= 0 || options_.rig.cap_bytes == 0) {
       throw InvalidArgument("--seconds, --probe-seconds and --cap must be above zero");
     }
+    check_load(options_);
     options_.runs = parse_runs(rate_.empty() ? "search" : rate_, Companion::named(companion_));
     Report report = Report().set("store", store_).merge(run_on_store());
     return report.set("full_size", full_size());
@@ -60,7 +73,8 @@ class MainJob : public Scenario {
     const MainJobOptions usual;
     const Rig& rig = options_.rig;
     return rig.cap_bytes == usual.rig.cap_bytes && rig.data_bytes == usual.rig.data_bytes &&
-           rig.servers == usual.rig.servers && rig.delay == usual.rig.delay &&
+           rig.servers == usual.rig.servers && rig.delay == usual.rig.delay && !rig.preallocate &&
+           options_.value_bytes == usual.value_bytes &&
            rig.cpus().process.size() == usual.rig.cores &&
            rig.cpus().process != rig.cpus().servers && rig.cpus().servers.size() == rig.servers &&
            options_.seconds >= usual.seconds && options_.turnovers >= 1 && !options_.skip_check;
@@ -75,13 +89,26 @@ class MainJob : public Scenario {
 
 const Registered<MainJob> kMainJob("main-job", "Queries on a far hash table 12.5 times the cap");
 
+class BulkLoad : public Scenario {
+  void declare(Flags& flags) override { declare_load(flags, options_); }
+
+  Report run() override {
+    check_load(options_);
+    return main_job_on_farheap(options_);
+  }
+
+  MainJobOptions options_;
+};
+
+const Registered<BulkLoad> kBulkLoad("bulk-load", "The main job's load, and its last check");
+
 }  // namespace
 
 Report main_job_in_ram(const MainJobOptions& options) {
   const MemoryCap no_cap(0);
   const auto measure = [&](Parent& /*parent*/) {
-    const Bookkeeping bookkeeping(options.rig.data_bytes);
-    RamStore store(bookkeeping.versions().size());
+    const Bookkeeping bookkeeping(options.rig.data_bytes, options.value_bytes);
+    RamStore store(bookkeeping.versions().size(), options.rig.data_bytes);
     return measure_main_job(options, store, bookkeeping, {});
   };
   return ChildProcess(options.rig.confine(no_cap, measure)).run({});

@@ -15,7 +15,7 @@ class Measurement {
       : options_(options),
         store_(store),
         pool_(pool),
-        job_(store, bookkeeping.versions(), options.crew) {}
+        job_(store, bookkeeping.versions(), options.crew, options.value_bytes) {}
 
   Report run() {
     const Instant began = Clock::now();
@@ -31,8 +31,7 @@ class Measurement {
     const auto resident_bytes = static_cast<double>(store_.resident_value_bytes());
     const double pool_bytes = pool_.memory_bytes ? pool_.memory_bytes() : 0;
 
-    const Instant check_began = Clock::now();
-    if (!options_.skip_check) job_.check_every_key();
+    if (!options_.skip_check && !pool_.checks_after_crash) report.merge(check_main_job(job_));
     report.set("wrong", job_.checker().wrong())
         .set("checked_every_key", !options_.skip_check)
         .set("pool_bytes_per_value_byte", pool_bytes / value_bytes)
@@ -41,7 +40,7 @@ class Measurement {
         .set("value_mib", value_bytes / kMiB)
         .set("threads", job_.crew().threads)
         .set("load_s", load_s)
-        .set("check_s", to_seconds(Clock::now() - check_began));
+        .set("loaded_per_s", static_cast<double>(job_.checker().keys()) / load_s);
     if (runs_.size() > 1) report.set("runs", runs_);
     return report;
   }
@@ -110,6 +109,14 @@ class Measurement {
 };
 
 }  // namespace
+
+Report check_main_job(Job& job) {
+  const Instant began = Clock::now();
+  job.check_every_key();
+  return Report()
+      .set("wrong", job.checker().wrong())
+      .set("check_s", to_seconds(Clock::now() - began));
+}
 
 Report measure_main_job(const MainJobOptions& options, Store& store, const Bookkeeping& bookkeeping,
                         const PoolControls& pool) {

@@ -14,7 +14,12 @@
 namespace farheap::bench {
 
 struct MainJobOptions {
+  std::uint64_t bookkeeping_bytes() const {
+    return Bookkeeping::bytes_for(rig.data_bytes, value_bytes);
+  }
+
   Rig rig;
+  std::uint64_t value_bytes = Checker::kMeanValueBytes;
   CrewOptions crew;
   std::vector<RunRequest> runs;
   double seconds = 60;
@@ -32,8 +37,12 @@ struct PoolControls {
   std::function<Report(Companion::Event)> cause;
   /// After an event: brings back all the servers, and waits for two copies of everything.
   std::function<void()> recover;
+  /// Whether the caller checks every key afterwards, from another process.
+  bool checks_after_crash = false;
 };
 
+/// Reads every key. Returns `wrong` and `check_s`.
+Report check_main_job(Job& job);
 Report measure_main_job(const MainJobOptions& options, Store& store, const Bookkeeping& bookkeeping,
                         const PoolControls& pool);
 

@@ -1,9 +1,13 @@
 // The main job on a farheap pool. The capped process asks its parent to act on the servers.
 #include <fmt/format.h>
-#include <algorithm>
+#include <functional>
+#include <optional>
+#include <set>
 #include <string>
+#include <utility>
 
 #include "harness/fault_file.hpp"
+#include "harness/handover.hpp"
 #include "job/farheap_store.hpp"
 #include "scenarios/main_job/stores.hpp"
 
@@ -34,55 +38,88 @@ void recover(LocalCluster& pool) {
   pool.wait_until([](const auto& status) { return status.moving_shards == 0; }, kRepairTimeout);
 }
 
-Report answer(LocalCluster& pool, const FaultFile& faults, const std::string& request) {
-  if (request == "memory") return Report().set("bytes", pool_memory_bytes(pool));
-  if (request == "restart") return restart_each_server(pool);
-  if (request == "kill") {
-    pool.kill(NodeKind::kServer, busiest_server(pool));
-  } else if (request == "recover") {
-    recover(pool);
-  } else {
-    faults.set(parse_duration(request));
+// The parent's side.
+class PoolKeeper {
+ public:
+  FaultFile& faults() { return faults_; }
+
+  Report answer(LocalCluster& pool, const std::string& request) {
+    if (request == "memory") return Report().set("bytes", pool_memory_bytes(pool));
+    if (request == "restart") return restart_each_server(pool);
+    if (request == "kill") {
+      pool.kill(NodeKind::kServer, busiest_server(pool));
+    } else if (request == "pause") {
+      paused_ = busiest_server(pool);
+      pool.pause(NodeKind::kServer, *paused_);
+    } else if (request == "kill paused" || request == "recover") {
+      if (paused_) pool.kill(NodeKind::kServer, *std::exchange(paused_, {}));
+      if (request == "recover") recover(pool);
+    } else {
+      faults_.set(parse_duration(request));
+    }
+    return {};
   }
-  return {};
+
+ private:
+  FaultFile faults_;
+  std::optional<std::size_t> paused_;
+};
+
+const char* request_for(Companion::Event event) {
+  if (event == Companion::Event::kKillServer) return "kill";
+  return event == Companion::Event::kPauseServer ? "pause" : "restart";
 }
 
-Report measure(const MainJobOptions& options, Parent& parent, bool delay_changes) {
-  PoolControls pool{
-      .memory_bytes = [&] { return parent.ask("memory").number("bytes"); },
-      .cause =
-          [&](Companion::Event event) {
-            return parent.ask(event == Companion::Event::kKillServer ? "kill" : "restart");
-          },
-      .recover = [&] { parent.ask("recover"); }};
+Report measure(const MainJobOptions& options, Parent& parent, bool delay_changes,
+               const Handover& handover) {
+  PoolControls pool{.memory_bytes = [&] { return parent.ask("memory").number("bytes"); },
+                    .cause = [&](Companion::Event event) { return parent.ask(request_for(event)); },
+                    .recover = [&] { parent.ask("recover"); },
+                    .checks_after_crash = true};
   if (delay_changes) {
     pool.set_delay = [&](Duration delay) { parent.ask(fmt::format("{}ns", delay.count())); };
   }
-  const Bookkeeping bookkeeping(options.rig.data_bytes);
+  const Bookkeeping bookkeeping(options.rig.data_bytes, options.value_bytes);
   FarheapStore store;
-  return measure_main_job(options, store, bookkeeping, pool);
+  Report report = measure_main_job(options, store, bookkeeping, pool);
+  if (options.skip_check) return report;
+  parent.ask("kill paused");
+  handover.write(std::as_bytes(bookkeeping.versions()));
+  store.flush();
+  return Rig::crash(parent, report);
+}
+
+Report check_after_crash(const MainJobOptions& options, const Handover& handover) {
+  const Bookkeeping bookkeeping(options.rig.data_bytes, options.value_bytes);
+  handover.read(std::as_writable_bytes(bookkeeping.versions()));
+  const Instant began = Clock::now();
+  FarheapStore store;
+  const double reattach_ms = to_ms(Clock::now() - began);
+  Job job(store, bookkeeping.versions(), options.crew, options.value_bytes);
+  return check_main_job(job).set("reattach_ms", reattach_ms);
 }
 
 }  // namespace
 
 Report main_job_on_farheap(const MainJobOptions& options) {
-  const auto delay_of = [&](const RunRequest& run) {
-    return run.companion.delay.value_or(options.rig.delay);
-  };
-  const auto [least, most] = std::ranges::minmax(options.runs, {}, delay_of);
-  const Duration delay = delay_of(least);
-  const bool delay_changes = delay != delay_of(most);
-  FaultFile faults;
+  std::set<Duration> delays;
+  for (const RunRequest& run : options.runs) {
+    delays.insert(run.companion.delay.value_or(options.rig.delay));
+  }
+  const Duration delay = delays.empty() ? options.rig.delay : *delays.begin();
+  const bool delay_changes = delays.size() > 1;
+  const Handover handover(options.bookkeeping_bytes());
+  PoolKeeper keeper;
   return options.rig.run({
-      .measure = [&](Parent& parent) { return measure(options, parent, delay_changes); },
-      .answer = [&](LocalCluster& pool,
-                    const std::string& request) { return answer(pool, faults, request); },
+      .measure = [&](Parent& parent) { return measure(options, parent, delay_changes, handover); },
+      .answer = std::bind_front(&PoolKeeper::answer, &keeper),
+      .check_after_crash = [&] { return check_after_crash(options, handover); },
       .shape_pool =
           [&](cluster::ClusterOptions& pool) {
             pool.injected_delay = delay;
-            if (delay_changes) faults.attach(pool);
+            if (delay_changes) keeper.faults().attach(pool);
           },
-      .bookkeeping_bytes = Bookkeeping::bytes_for(options.rig.data_bytes),
+      .bookkeeping_bytes = options.bookkeeping_bytes(),
   });
 }
 

@@ -46,11 +46,14 @@ Report main_job_on_memcached(const MainJobOptions& options) {
   if (rig.servers < 2 || rig.servers % 2 != 0) {
     throw InvalidArgument("memcached runs in pairs, so --servers must be even");
   }
+  if (options.value_bytes != Checker::kMeanValueBytes) {
+    throw InvalidArgument("the memcached store is sized for the usual --value");
+  }
   const std::vector<cluster::ReservedPort> ports(rig.servers);
   std::vector<Endpoint> endpoints;
   endpoints.reserve(ports.size());
   for (const auto& port : ports) endpoints.push_back(Endpoint::parse(port.address()));
-  const MemoryCap cap(rig.cap_bytes, Bookkeeping::bytes_for(rig.data_bytes));
+  const MemoryCap cap(rig.cap_bytes, options.bookkeeping_bytes());
   ChildProcess child(
       rig.confine(cap, [&](Parent& parent) { return measure(options, endpoints, parent); }));
 

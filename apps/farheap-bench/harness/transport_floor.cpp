@@ -1,4 +1,4 @@
-#include "scenarios/features/floor.hpp"
+#include "harness/transport_floor.hpp"
 
 #include <sys/socket.h>
 #include <array>
@@ -7,7 +7,6 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/system_error.hpp"
-#include "harness/histogram.hpp"
 #include "transport/endpoint.hpp"
 
 namespace farheap::bench {
@@ -46,40 +45,63 @@ Ends connected_pair(int type) {
 }
 
 void poll_for(const FileDescriptor& socket, std::vector<char>& buffer) {
-  for (std::size_t got = 0; got < buffer.size();) {
+  for (std::size_t got = 0, polls = 1; got < buffer.size(); ++polls) {
     const ssize_t more = ::recv(socket.get(), &buffer[got], buffer.size() - got, MSG_DONTWAIT);
-    if (more <= 0) std::this_thread::yield();
+    if (more <= 0 && polls % 256 == 0) std::this_thread::yield();  // The ends may share a core.
     got += std::max<ssize_t>(more, 0);
   }
 }
 
-// The median time that one end takes to send `bytes` and, if `echo`, to get them back.
-double message_ns(int type, std::size_t bytes, bool echo, const Cpus& cpus) {
+void send_whole(const FileDescriptor& socket, const std::vector<char>& buffer) {
+  check(::send(socket.get(), buffer.data(), buffer.size(), MSG_NOSIGNAL));
+}
+
+double stream_ns_per_byte(const Cpus& cpus) {
   constexpr int kRounds = 20;
-  constexpr int kMessagesPerRound = 50;
-  const Ends ends = connected_pair(type);
+  constexpr int kWritesPerRound = 50;
+  constexpr std::size_t kWriteBytes = std::size_t{256} << 10;
+  const Ends ends = connected_pair(SOCK_STREAM);
   Histogram rounds;
   run_threads(2, cpus, [&](unsigned end) {
-    std::vector<char> buffer(bytes);
+    std::vector<char> buffer(kWriteBytes);
     for (int round = 0; round < kRounds; ++round) {
       const Instant began = Clock::now();
-      for (int i = 0; i < kMessagesPerRound; ++i) {
-        if (end == 1) poll_for(ends[1], buffer);
-        if (end == 0 || echo) check(::send(ends[end].get(), buffer.data(), bytes, MSG_NOSIGNAL));
-        if (end == 0 && echo) poll_for(ends[0], buffer);
+      for (int i = 0; i < kWritesPerRound; ++i) {
+        end == 0 ? send_whole(ends[0], buffer) : poll_for(ends[1], buffer);
       }
       if (end == 1) rounds.record(Clock::now() - began);
     }
   });
-  return rounds.quantile_us(0.5) * 1e3 / kMessagesPerRound;
+  return rounds.quantile_us(0.5) * 1e3 / kWritesPerRound / kWriteBytes;
 }
 
 }  // namespace
 
+Histogram time_round_trips(std::size_t request_bytes, std::size_t reply_bytes, std::size_t count,
+                           const Cpus& cpus) {
+  const Ends ends = connected_pair(SOCK_DGRAM);
+  Histogram times;
+  run_threads(2, cpus, [&](unsigned end) {
+    std::vector<char> request(request_bytes);
+    std::vector<char> reply(reply_bytes);
+    for (std::size_t i = 0; i < count; ++i) {
+      if (end == 1) {
+        poll_for(ends[1], request);
+        send_whole(ends[1], reply);
+      } else {
+        const Instant began = Clock::now();
+        send_whole(ends[0], request);
+        poll_for(ends[0], reply);
+        times.record(Clock::now() - began);
+      }
+    }
+  });
+  return times;
+}
+
 TransportFloor TransportFloor::measure(const Cpus& cpus) {
-  constexpr std::size_t kWriteBytes = std::size_t{256} << 10;
-  return {.round_trip_ns = message_ns(SOCK_DGRAM, 64, true, cpus),
-          .ns_per_byte = message_ns(SOCK_STREAM, kWriteBytes, false, cpus) / kWriteBytes};
+  return {.round_trip_ns = time_round_trips(64, 64, 1000, cpus).quantile_us(0.5) * 1e3,
+          .ns_per_byte = stream_ns_per_byte(cpus)};
 }
 
 }  // namespace farheap::bench

@@ -5,8 +5,13 @@
 #include <cstddef>
 
 #include "harness/cpus.hpp"
+#include "harness/histogram.hpp"
 
 namespace farheap::bench {
+
+/// UDP, between two polling threads on the first two of `cpus`.
+Histogram time_round_trips(std::size_t request_bytes, std::size_t reply_bytes, std::size_t count,
+                           const Cpus& cpus);
 
 struct TransportFloor {
   /// Between two polling threads on the first two of `cpus`.
