@@ -93,11 +93,14 @@ class Cache {
     std::string scratch;
     return core_->erase(Stored<K>::bytes(key, scratch));
   }
-  /// These two visit every entry. `clear` may also drop entries that are stored while it runs.
+  /// These two visit every entry. `clear` drops those that were stored before it began.
   void erase_expired() { core_->erase_expired(); }
   void clear() { core_->clear(); }
 
   /// An expired entry counts until its turn comes, or `erase_expired()`.
+  bool empty() const { return core_->empty(); }
+  /// These two are exact, so they wait to learn what recent puts over remote keys have replaced,
+  /// and after a crash they count the entries that stores have not yet counted.
   std::uint64_t size() const { return core_->size(); }
   /// Keys, values, and `kCacheEntryOverheadBytes` for each entry.
   std::uint64_t used_bytes() const { return core_->used_bytes(); }

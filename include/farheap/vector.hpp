@@ -57,27 +57,41 @@ class Vector : public detail::Indexed<T> {
   }
 
   /// For tight loops: calls `visit(std::span<const T>)` on each chunk's part of a range, in order.
-  /// The span is a copy, so `visit` may use the vector, or flush.
+  /// The span is a copy made just before the call, so `visit` may use the vector, or flush.
   template <class Visit>
     requires detail::Packed<T>
   void for_each_chunk(ItemRange range, Visit visit, Access access = Access::kNormal) const {
-    detail::ChunkScan<T> scan(this->sequence(), range, access);
-    for (std::span<const T> run = scan.next(); !run.empty(); run = scan.next()) visit(run);
+    detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
+    while (!range.empty()) {
+      const std::uint64_t count = this->sequence().read_some(
+          range.begin, buffer.bytes(0, detail::first_chunk_part<T>(range)), access);
+      std::span<const T> run = buffer.first(count);
+      visit(run);
+      range.begin += count;
+    }
   }
   template <class Visit>
     requires detail::Packed<T>
   void for_each_chunk(Visit visit, Access access = Access::kNormal) const {
     for_each_chunk({0, this->size()}, visit, access);
   }
-  /// The same with a `std::span<T>`, which is written back when `change` returns.
+  /// The same with a `std::span<T>`. The elements that `change` has changed are written back when
+  /// it returns. Other threads that write the span's elements wait for that, for up to 250 ms. If
+  /// an element is changed both in the span and by another call, it throws `UsageError`, and drops
+  /// that span's changes.
   template <class Change>
     requires detail::Packed<T>
   void update_chunks(ItemRange range, Change change, Access access = Access::kNormal) {
-    detail::ChunkScan<T> scan(this->sequence(), range, access);
-    for (std::span<T> run = scan.next(); !run.empty(); run = scan.next()) {
+    detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
+    detail::ElementBuffer<T> originals = detail::chunk_buffer<T>(range);
+    const auto change_first = [&](std::uint64_t count) {
+      std::span<T> run = buffer.first(count);
       change(run);
-      write(range.begin, run, access);
-      range.begin += run.size();
+    };
+    while (!range.empty()) {
+      const std::uint64_t most = detail::first_chunk_part<T>(range);
+      range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),
+                                                  originals.bytes(0, most), change_first, access);
     }
   }
   template <class Change>

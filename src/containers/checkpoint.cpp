@@ -1,9 +1,12 @@
 #include "containers/checkpoint.hpp"
 
+#include <array>
 #include <mutex>
 #include <utility>
 
+#include "containers/deadlines.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -26,42 +29,47 @@ Checkpoint::Change::Change(Checkpoint& checkpoint) : checkpoint_(checkpoint) {
 }
 
 Checkpoint::Checkpoint(ObjectSpace space, std::size_t summary_bytes)
-    : space_(std::move(space)), void_summary_(summary_bytes, '\0') {}
+    : space_(std::move(space)), summary_bytes_(summary_bytes) {}
+
+// Frees must work in a full pool, and must not wait for one that is down.
+WritePin Checkpoint::put_without_credit(std::string_view key, std::size_t zero_bytes) const {
+  WritePin pin = space_.internal().overwrite(key, std::nullopt, Access::kNormal);
+  space_.internal().resize(pin, zero_bytes, {}, /*unpaid=*/true);
+  return pin;
+}
 
 void Checkpoint::mark() {
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_with_deadline(space_, mutex_);
   if (marked_) return;
-  try {
-    space_.put_first(kMarkKey, {});
-  } catch (const PoolFull&) {
-    // Frees must work in a full pool, and this write needs no room.
-    space_.put_first(kSummaryKey, void_summary_);
-    summary_voided_ = true;
-  }
+  WritePin mark = put_without_credit(kMarkKey, 0);
+  space_.internal().save_first(mark);
   marked_ = true;
 }
 
-void Checkpoint::recover_once(FunctionRef<bool(std::string_view)> restore,
-                              FunctionRef<void()> rebuild) {
+// A summary of zeros holds the place of the first, and is not to be trusted.
+void Checkpoint::recover_once(Restore restore) {
   const std::lock_guard lock(recovery_mutex_);
   if (recovered_) return;
+  space_.prefetch(std::array{kSummaryKey, kMarkKey});
   std::string summary;
   if (const ReadPin pin = space_.read(kSummaryKey)) summary = pin.bytes();
-  if (summary.empty()) {
-    space_.put(kSummaryKey, void_summary_);
-    summary = void_summary_;
-  }
   const bool marked = static_cast<bool>(space_.read(kMarkKey));
-  if (marked || summary == void_summary_ || !restore(summary)) {
-    const Change change(*this);
-    rebuild();
+  const bool is_new = summary.empty() && !marked;
+  if (summary.empty()) {
+    mark();
+    put_without_credit(kSummaryKey, summary_bytes_);
   }
+  if (summary.find_first_not_of('\0') == std::string::npos) summary.clear();
+  restore(is_new                      ? State::kNew
+          : marked || summary.empty() ? State::kStale
+                                      : State::kExact,
+          summary);
   recovered_.store(true, std::memory_order_release);
 }
 
 void Checkpoint::save(FunctionRef<std::string()> summarise) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || !recovered_ || !marked_ || summary_voided_) return;
+  if (!lock || !recovered_ || !marked_) return;
   marked_ = false;
   if (changes_ != 0) {
     marked_ = true;
@@ -72,6 +80,9 @@ void Checkpoint::save(FunctionRef<std::string()> summarise) {
     space_.erase_last(kMarkKey);
   } catch (const PoolFull&) {
     marked_ = true;
+  } catch (...) {
+    marked_ = true;
+    throw;
   }
 }
 

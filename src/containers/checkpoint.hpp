@@ -37,28 +37,35 @@ class Checkpoint {
   /// The checkpoint's own keys are one byte long.
   static bool owns(std::string_view key) { return key.size() == 1; }
 
-  /// The first call that succeeds runs `restore` on an exact summary. If there is none, or it
-  /// returns false, `rebuild` runs as a change. Later calls do nothing.
-  void recover(FunctionRef<bool(std::string_view summary)> restore, FunctionRef<void()> rebuild) {
-    if (!recovered_.load(std::memory_order_acquire)) recover_once(restore, rebuild);
+  enum class State : std::uint8_t {
+    /// The container has never been changed.
+    kNew,
+    kExact,
+    /// The summary is an older one, or empty.
+    kStale,
+  };
+  using Restore = FunctionRef<void(State, std::string_view summary)>;
+
+  /// Reads the checkpoint and passes it to `restore`, until one call has succeeded.
+  void recover(Restore restore) {
+    if (!recovered_.load(std::memory_order_acquire)) recover_once(restore);
   }
   /// For `before_flush`. No change runs during `summarise`, which may write objects of its own.
   void save(FunctionRef<std::string()> summarise);
 
  private:
-  void recover_once(FunctionRef<bool(std::string_view)> restore, FunctionRef<void()> rebuild);
+  void recover_once(Restore restore);
   void mark();
+  WritePin put_without_credit(std::string_view key, std::size_t zero_bytes) const;
 
   ObjectSpace space_;
-  /// Stored in place of a summary that is not to be trusted.
-  std::string void_summary_;
+  std::size_t summary_bytes_;
   Mutex recovery_mutex_;
   std::atomic<bool> recovered_{false};
 
   Mutex mutex_;
   std::atomic<std::uint32_t> changes_{0};
   std::atomic<bool> marked_{false};
-  bool summary_voided_ = false;
 };
 
 }  // namespace farheap::containers

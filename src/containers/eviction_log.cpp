@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "containers/bytes_of.hpp"
+#include "containers/deadlines.hpp"
 #include "farheap/codec.hpp"
 
 namespace farheap::containers {
@@ -61,19 +62,42 @@ EvictionLog::Summary EvictionLog::save() {
   return summary_;
 }
 
+std::string EvictionLog::take_back() {
+  const std::lock_guard lock(back_lock_);
+  back_is_long_.store(false, std::memory_order_relaxed);
+  return std::exchange(back_, {});
+}
+
 void EvictionLog::make_room() {
   if (!needs_room()) return;
-  const std::lock_guard lock(mutex_);
-  if (back_.size() >= kSegmentBytes) {
-    space_.put(segment_key(summary_.end_segment), back_, Access::kOnce);
-    ++summary_.end_segment;
-    back_.clear();
+  const auto lock = lock_with_deadline(space_, mutex_);
+  if (!needs_room()) return;
+  const std::string segment = take_back();
+  try {
+    space_.put(segment_key(summary_.end_segment), segment, Access::kOnce);
+  } catch (...) {
+    const std::lock_guard back(back_lock_);
+    back_.insert(0, segment);
+    back_is_long_.store(true, std::memory_order_relaxed);
+    throw;
   }
-  back_is_long_.store(false, std::memory_order_relaxed);
+  ++summary_.end_segment;
 }
 
 void EvictionLog::push(std::uint64_t ticket, std::string_view key) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(back_lock_);
+  append(ticket, key);
+}
+
+std::uint64_t EvictionLog::push_next(std::atomic<std::uint64_t>& last_ticket,
+                                     std::string_view key) {
+  const std::lock_guard lock(back_lock_);
+  const std::uint64_t ticket = ++last_ticket;
+  append(ticket, key);
+  return ticket;
+}
+
+void EvictionLog::append(std::uint64_t ticket, std::string_view key) {
   back_.append(bytes_of(ticket))
       .append(bytes_of(static_cast<std::uint16_t>(key.size())))
       .append(key);
@@ -81,9 +105,9 @@ void EvictionLog::push(std::uint64_t ticket, std::string_view key) {
   if (back_.size() >= kSegmentBytes) back_is_long_.store(true, std::memory_order_relaxed);
 }
 
-std::optional<EvictionLog::Record> EvictionLog::pop() {
-  const std::lock_guard lock(mutex_);
-  if (size() == 0) return std::nullopt;
+std::optional<EvictionLog::Record> EvictionLog::pop(std::uint64_t end_serial) {
+  const auto lock = lock_with_deadline(space_, mutex_);
+  if (size() == 0 || popped_ >= end_serial) return std::nullopt;
   if (popped_bytes_ == front_.size()) refill_front();
   if (prefetched_records_ <= kPrefetchBatch) prefetch_entries();
   Record record;
@@ -91,14 +115,35 @@ std::optional<EvictionLog::Record> EvictionLog::pop() {
       Stored<std::uint64_t>::load(std::string_view(front_).substr(popped_bytes_, kTicketBytes));
   record.key = next_key(front_, popped_bytes_);
   --prefetched_records_;
+  const std::lock_guard back(back_lock_);
   records_.store(size() - 1, std::memory_order_relaxed);
+  record.serial = in_hand_.emplace_back(popped_++);
   return record;
+}
+
+void EvictionLog::finish(const Record& record) {
+  const std::lock_guard lock(back_lock_);
+  std::erase(in_hand_, record.serial);
+}
+
+std::uint64_t EvictionLog::end_serial() const {
+  const std::lock_guard lock(back_lock_);
+  return popped_ + size();
+}
+
+void EvictionLog::wait_for_popped() const {
+  std::unique_lock lock(back_lock_);
+  const std::uint64_t end = popped_;
+  lock.unlock();
+  wait_with_deadline(space_, [&] {
+    const std::lock_guard back(back_lock_);
+    return in_hand_.empty() || in_hand_.front() >= end;
+  });
 }
 
 void EvictionLog::refill_front() {
   if (summary_.first_segment == summary_.end_segment) {
-    front_.swap(back_);
-    back_.clear();
+    front_ = take_back();
   } else {
     if (summary_.first_segment + 1 < summary_.end_segment) {
       const std::string following = segment_key(summary_.first_segment + 1);

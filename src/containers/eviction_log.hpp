@@ -1,7 +1,7 @@
 // A cache's keys in the order that its policy will look at them: a queue in far segments.
 //
 // Only the two ends are local. The log is rebuilt after a crash, so its writes need no order.
-// Thread-safe.
+// Thread-safe, and `push` never waits.
 #pragma once
 
 #include <atomic>
@@ -10,7 +10,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/spin_lock.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
 
@@ -25,6 +27,8 @@ class EvictionLog {
     /// Tells an entry from an earlier one under the same key.
     std::uint64_t ticket = 0;
     std::string key;
+    /// How many were popped before it.
+    std::uint64_t serial = 0;
   };
   struct Summary {
     /// Tells this log's segments from those of one that was lost in a crash.
@@ -47,20 +51,35 @@ class EvictionLog {
   /// Moves the back to the pool if it has grown long. Unlike `push`, it may throw.
   void make_room();
   void push(std::uint64_t ticket, std::string_view key);
-  /// It also starts fetching the objects that the next records name.
-  std::optional<Record> pop();
+  /// Takes the next ticket too, so `end_serial` covers every ticket that has been taken.
+  std::uint64_t push_next(std::atomic<std::uint64_t>& last_ticket, std::string_view key);
+  /// It also starts fetching the objects that the next records name. The record is in the caller's
+  /// hands until `finish`. It gives none once `end_serial` have been popped.
+  std::optional<Record> pop(std::uint64_t end_serial = UINT64_MAX);
+  void finish(const Record& record);
+  /// The serial that the next record to be pushed will have.
+  std::uint64_t end_serial() const;
+  /// Waits until the records that have been popped so far are finished.
+  void wait_for_popped() const;
 
  private:
   std::string segment_key(std::uint64_t segment) const;
+  void append(std::uint64_t ticket, std::string_view key);
+  std::string take_back();
   void refill_front();
   void prefetch_entries();
 
   ObjectSpace space_;
-  Mutex mutex_;
-  Summary summary_;
+  /// Guards these five, and is never held while waiting.
+  mutable SpinLock back_lock_;
   std::atomic<std::uint64_t> records_{0};
   std::atomic<bool> back_is_long_{false};
   std::string back_;
+  std::uint64_t popped_ = 0;
+  std::vector<std::uint64_t> in_hand_;
+  /// Guards the rest. `popped_` changes only under both locks.
+  Mutex mutex_;
+  Summary summary_;
   std::string front_;
   std::size_t popped_bytes_ = 0;
   std::size_t prefetched_bytes_ = 0;

@@ -11,12 +11,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "containers/bytes_of.hpp"
 #include "containers/checkpoint.hpp"
+#include "containers/deadlines.hpp"
 #include "containers/deposit.hpp"
 #include "containers/strays.hpp"
 #include "containers/thread_state.hpp"
@@ -35,6 +38,8 @@ using Side = LinkedNodes::Side;
 
 constexpr Id kFirstEndId = Id{1} << 61;
 constexpr Id kFirstMiddleId = Id{1} << 62;
+// Nodes that are large for the budget may keep pushing each other out.
+constexpr std::size_t kTriesToPinTogether = 8;
 
 struct Links {
   Id next = LinkedNodes::kEnd;
@@ -76,15 +81,15 @@ class Ring final : public LinkedNodes, public SharedState {
       : SharedState(space), checkpoint_(space.borrow(), sizeof(ListSummary)) {}
 
   void recover() {
-    checkpoint_.recover(
-        [&](std::string_view summary) {
-          summary_ = Stored<ListSummary>::load(summary);
-          // Besides the elements, there are the end and the summary.
-          return space().count() == summary_.size + 2;
-        },
-        [&] { rebuild(); });
-    const std::lock_guard lock(mutex_);
-    size_ = summary_.size;
+    checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
+      if (state == Checkpoint::State::kExact) summary_ = Stored<ListSummary>::load(summary);
+      if (state == Checkpoint::State::kNew) {
+        space().put(bytes_of(kEnd), bytes_of(Links{}));
+      } else if (state == Checkpoint::State::kStale || space().count() != summary_.size + 2) {
+        rebuild();  // The two were the end and the summary.
+      }
+      size_ = summary_.size;
+    });
   }
   void before_flush() override {
     checkpoint_.save([&] { return std::string(bytes_of(summary_)); });
@@ -124,7 +129,7 @@ class Ring final : public LinkedNodes, public SharedState {
     const Checkpoint::Change change(checkpoint_);
     for (containers::Deposit deposit(space());; deposit.wait()) {
       space().internal().wait_for_outbox();
-      const std::lock_guard lock(mutex_);
+      const auto lock = containers::lock_with_deadline(space(), mutex_);
       Links links;
       links.on(opposite(side)) = id;
       links.on(side) = links_of(pin(id, Access::kNormal).bytes()).on(side);
@@ -133,10 +138,10 @@ class Ring final : public LinkedNodes, public SharedState {
                                                 : summary_.next_middle_id;
       if (!deposit.try_cover({added, added + 1}, sizeof links + value.size())) continue;
       fetch(links.on(side));
-      WritePin near = pin_for_write(id);
-      WritePin far = links.on(side) == id ? WritePin() : pin_for_write(links.on(side));
       deposit.release(added);
+      // If the links cannot be made, the next insertion here overwrites it, or an opening frees it.
       space().put_first(bytes_of(added), std::string(bytes_of(links)).append(value));
+      auto [near, far] = pin_together(std::array{id, links.on(side)});
       change_links(near).on(side) = added;
       change_links(far.exists() ? far : near).on(opposite(side)) = added;
       summary_.add(added);
@@ -148,7 +153,7 @@ class Ring final : public LinkedNodes, public SharedState {
     require_element(id);
     const Checkpoint::Change change(checkpoint_);
     std::size_t value_bytes = 0;
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
     const Id next = unlink(id, [&](std::string_view value) { value_bytes = value.size(); });
     lock.unlock();
     look_ahead(next, sizeof(Links) + value_bytes, Access::kNormal);
@@ -157,7 +162,7 @@ class Ring final : public LinkedNodes, public SharedState {
   bool pop(Side side, Take take) override {
     if (size() == 0) return false;
     const Checkpoint::Change change(checkpoint_);
-    const std::lock_guard lock(mutex_);
+    const auto lock = containers::lock_with_deadline(space(), mutex_);
     const Id id = neighbour(kEnd, side, Access::kNormal);
     if (id != kEnd) unlink(id, take);
     return id != kEnd;
@@ -175,12 +180,33 @@ class Ring final : public LinkedNodes, public SharedState {
     if (!node) throw_erased();
     return node;
   }
-  // So that no node's readers wait while its neighbour is fetched.
   void fetch(Id id) const { pin(id, Access::kNormal); }
   WritePin pin_for_write(Id id) const {
     WritePin node = space().write(bytes_of(id));
     if (!node.exists()) throw_erased();
     return node;
+  }
+  // It holds none of them while it waits for another, or their readers would wait for the pool.
+  // The last one's pin is empty if it is the same node as the one before.
+  template <std::size_t kCount>
+  std::array<WritePin, kCount> pin_together(const std::array<Id, kCount>& ids) const {
+    const std::size_t count = ids[kCount - 1] == ids[kCount - 2] ? kCount - 1 : kCount;
+    for (std::size_t remote = 0, tries = 0;; ++tries) {
+      std::array<WritePin, kCount> pins;
+      pins[remote] = pin_for_write(ids[remote]);
+      std::size_t next = 0;
+      for (; next < count; ++next) {
+        if (next == remote) continue;
+        std::optional<WritePin> node = tries < kTriesToPinTogether
+                                           ? space().internal().write_if_local(bytes_of(ids[next]))
+                                           : pin_for_write(ids[next]);
+        if (!node) break;
+        if (!node->exists()) throw_erased();
+        pins[next] = std::move(*node);
+      }
+      if (next == count) return pins;
+      remote = next;
+    }
   }
 
   void look_ahead(Id id, std::size_t node_bytes, Access access) const {
@@ -193,11 +219,7 @@ class Ring final : public LinkedNodes, public SharedState {
   // All that can fail comes before the first change.
   Id unlink(Id id, Take take) {
     const Links links = links_of(pin(id, Access::kNormal).bytes());
-    fetch(links.previous);
-    fetch(links.next);
-    WritePin node = pin_for_write(id);
-    WritePin before = pin_for_write(links.previous);
-    WritePin after = links.next == links.previous ? WritePin() : pin_for_write(links.next);
+    auto [node, before, after] = pin_together(std::array{id, links.previous, links.next});
     take(node.view().substr(sizeof(Links)));
     node.erase_last();
     change_links(before).next = links.next;
@@ -207,6 +229,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
   void rebuild() {
+    const Checkpoint::Change change(checkpoint_);
     if (!space().read(bytes_of(kEnd))) space().put(bytes_of(kEnd), bytes_of(Links{}));
     summary_ = {};
     absl::flat_hash_map<Id, std::uint64_t> reached;  // A bit for each ID.

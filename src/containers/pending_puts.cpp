@@ -10,6 +10,7 @@
 #include "containers/cache_entry.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -30,9 +31,7 @@ bool PendingPuts::has_room(std::size_t bytes) const {
 
 bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int64_t expires_ms,
                           FunctionRef<void()> added) {
-  if (key.size() > kMaxKeyBytes || value.size() > kMaxChunkBytes || space_.is_local(key)) {
-    return false;
-  }
+  if (key.size() > kMaxKeyBytes || value.size() > kMaxChunkBytes) return false;
   const std::size_t bytes = key.size() + value.size();
   std::unique_lock lock(add_mutex_);
   while (!has_room(bytes)) {
@@ -45,6 +44,7 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   next.put.key = key;
   next.put.value = value;
   next.put.expires_ms = expires_ms;
+  next.put.used = next.handed_over = false;
   next.hash = space_.internal().hash(key);
   const std::uint64_t cost = protocol::footprint(key.size(), sizeof(EntryHeader) + value.size());
   if (!space_.internal().heap().try_charge(next.hash, cost)) return false;
@@ -69,6 +69,26 @@ void PendingPuts::start_lookups() {
   looked_up_ += count;
 }
 
+bool PendingPuts::find_if_listed(std::string_view key, FunctionRef<void(Put&)> visit) {
+  const std::uint64_t hash = space_.internal().hash(key);
+  if (listed(hash) == 0) return false;
+  const std::lock_guard lock(add_mutex_);
+  for (std::uint64_t end = added_; end > applied_; --end) {
+    Slot& found = slot(end - 1);
+    if (found.hash != hash || found.put.key != key) continue;
+    if (!found.handed_over) visit(found.put);
+    return !found.handed_over;
+  }
+  return false;
+}
+
+const PendingPuts::Put& PendingPuts::hand_over() {
+  const std::lock_guard lock(add_mutex_);
+  Slot& first = slot(applied_);
+  first.handed_over = true;
+  return first.put;
+}
+
 void PendingPuts::settle_if_listed(std::string_view key) {
   const std::uint64_t hash = space_.internal().hash(key);
   if (listed(hash) == 0) return;
@@ -82,7 +102,12 @@ void PendingPuts::settle_if_listed(std::string_view key) {
 // It may also end by others' work, so a flush does not depend on winning the lock.
 void PendingPuts::apply_before(std::uint64_t number) {
   std::unique_lock applying(apply_mutex_, std::defer_lock);
-  wait_until([&] { return applied_ >= number || applying || applying.try_lock(); });
+  const auto ready = [&] { return applied_ >= number || applying || applying.try_lock(); };
+  runtime::OpenHeap& heap = space_.internal().heap();
+  for (std::uint64_t seen = applied_; !ready();) {
+    if (runtime::wait({.ready = ready, .deadline = Clock::now() + heap.timeout()})) break;
+    if (std::exchange(seen, applied_) == applied_) heap.throw_unavailable();
+  }
   while (applied_ < number) apply_first();
 }
 
@@ -105,11 +130,12 @@ void PendingPuts::apply_first() {
                                sizeof(EntryHeader) + first.put.value.size());
     headroom.add_credit(first.credit_bytes);
     const absl::Cleanup keep_the_rest = [&] { first.credit_bytes = headroom.take_credit(); };
-    apply_(first.put, headroom);
+    apply_(first.put.key, headroom);
   } catch (const DataLost&) {
     lost = std::current_exception();
   }
   refund(first);
+  const std::lock_guard lock(add_mutex_);
   bytes_ -= first.put.key.size() + first.put.value.size();
   if (first.put.value.capacity() > kMostKeptBytes) std::string().swap(first.put.value);
   --listed(first.hash);

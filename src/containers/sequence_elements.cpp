@@ -1,18 +1,23 @@
-// Reads and writes of a sequence's existing elements. They take its lock only to empty the stage.
+// Reads and writes of a sequence's existing elements. Those that are local never wait for the pool:
+// the stage is moved into its chunk if that can be done at once, and else is used where it is.
 //
 // A writer raises a line's version after it changes the bytes, and a reader notes the version
 // before it pins them, so a copy that looks current is current.
 #include <fmt/core.h>
 
+#include <optional>
 #include <stdexcept>
 #include <utility>
 
 #include "base/spin_lock.hpp"
 #include "containers/bytes_of.hpp"
+#include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
+#include "runtime/heap/space.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -27,6 +32,13 @@ using containers::bytes_of;
   throw TypeMismatch(fmt::format(
       "a chunk of this sequence has {} bytes, not {}; open it with the type that wrote it", bytes,
       packing.chunk_bytes()));
+}
+
+[[noreturn]] void throw_conflict(std::uint64_t index) {
+  throw UsageError(fmt::format(
+      "update_chunks() changed element {} in its span while another call wrote that element, so "
+      "the span was not written back; change each element one way at a time",
+      index));
 }
 
 void check_chunk(std::string_view bytes, const Packing& packing) {
@@ -49,13 +61,101 @@ void warm_next_line(std::string_view chunk, std::uint64_t position, const Packin
 
 }  // namespace
 
-void ChunkedSequence::settle_or_throw(ItemRange positions) {
+class ChunkedSequence::WritableRun {
+ public:
+  WritableRun(WritePin chunk, std::size_t offset, std::size_t bytes)
+      : chunk_(std::move(chunk)), offset_(offset), view_(chunk_.view().substr(offset, bytes)) {}
+  // It counts as a write pin, so a flush under it is refused, and owners' frees wait for its end.
+  WritableRun(ChunkedSequence& sequence, std::unique_lock<Mutex> stage, std::span<char> staged)
+      : stage_(std::move(stage)),
+        staged_in_(&sequence),
+        offset_(static_cast<std::size_t>(staged.data() - sequence.stage_.data())),
+        view_(staged.data(), staged.size()) {
+    sequence.stage_writer_.store(&runtime::Scheduler::pins(), std::memory_order_relaxed);
+    runtime::Scheduler::pins().begin_unpinned_write();
+  }
+  WritableRun(const WritableRun&) = delete;
+  WritableRun& operator=(const WritableRun&) = delete;
+  ~WritableRun() {
+    if (staged_in_ == nullptr) return;
+    staged_in_->stage_writer_.store(nullptr, std::memory_order_relaxed);
+    stage_.unlock();
+    runtime::Scheduler::pins().end_unpinned_write();
+  }
+
+  std::string_view view() const { return view_; }
+  /// Marks the elements as changed.
+  char* data() {
+    return (staged_in_ != nullptr ? staged_in_->stage_.data() : chunk_.bytes().data()) + offset_;
+  }
+  /// For an element that is a chunk by itself.
+  WritePin& chunk() { return chunk_; }
+
+ private:
+  WritePin chunk_;
+  std::unique_lock<Mutex> stage_;
+  ChunkedSequence* staged_in_ = nullptr;
+  std::size_t offset_;
+  std::string_view view_;
+};
+
+void ChunkedSequence::require_elements_slowly(ItemRange positions) {
   require_open();
-  if (positions.begin >= begin() && !positions.empty() && positions.end <= settle()) return;
+  if (elements_scrambled_) resume_undo();
+  if (positions.begin >= begin() && !positions.empty() && positions.end <= end()) {
+    return drain_if_local();
+  }
   const std::uint64_t first =
       positions.size() > 1 && positions.begin < end() ? end() : positions.begin;
   throw std::out_of_range(fmt::format("index {} is outside a sequence of {} elements",
                                       static_cast<std::int64_t>(first - begin()), size()));
+}
+
+std::unique_lock<Mutex> ChunkedSequence::lock_stage() {
+  if (stage_writer_.load(std::memory_order_relaxed) == &runtime::Scheduler::pins()) {
+    throw UsageError("the callback of an element's update() must not use its own container");
+  }
+  return std::unique_lock(stage_mutex_);
+}
+
+std::unique_lock<Mutex> ChunkedSequence::lock_if_staged(std::uint64_t position) {
+  if (position < stored_end()) [[likely]] {
+    return {};
+  }
+  std::unique_lock lock = lock_stage();
+  if (position < begin() || position >= end()) throw_removed();
+  if (position < stored_end()) lock.unlock();
+  return lock;
+}
+
+// In this order, because an undo is marked as pending before its lease ends.
+bool ChunkedSequence::must_wait_to_write(ItemRange positions) const {
+  return leases_->blocks(positions) || undo_pending_;
+}
+
+void ChunkedSequence::wait_to_write(ItemRange positions) {
+  leases_->wait(positions, space());
+  if (undo_pending_) resume_undo();
+}
+
+ChunkedSequence::WritableRun ChunkedSequence::pin_run(std::uint64_t first, std::uint64_t most,
+                                                      Access access) {
+  const ItemRange wanted{first, first + std::min(most, packing_.rest_of_chunk(first))};
+  const auto bytes_before = [&](std::uint64_t end) {
+    return (std::min(wanted.end, end) - first) * packing_.element_bytes;
+  };
+  for (;; wait_to_write(wanted)) {
+    if (std::unique_lock stage = lock_if_staged(first)) {
+      if (must_wait_to_write(wanted)) continue;
+      return {*this, std::move(stage), {staged(first, packing_), bytes_before(end())}};
+    }
+    WritePin chunk = write_chunk(first, access);
+    const std::uint64_t stored = stored_end();
+    if (first >= stored) throw_removed();
+    if (must_wait_to_write(wanted)) continue;
+    return {std::move(chunk), packing_.chunk_offset(first),
+            packing_.packed() ? bytes_before(stored) : std::string_view::npos};
+  }
 }
 
 Prefetcher& ChunkedSequence::own_prefetcher() const {
@@ -106,7 +206,10 @@ WritePin ChunkedSequence::write_chunk(std::uint64_t position, Access access) con
 }
 
 void ChunkedSequence::read(std::uint64_t position, Access access, Take take) {
-  require_stored({position, position + 1});
+  require_elements({position, position + 1});
+  if (const std::unique_lock stage = lock_if_staged(position)) [[unlikely]] {
+    return take({staged(position, packing_), packing_.element_bytes});
+  }
   read_stored(position, visit(position, access), take);
 }
 
@@ -134,54 +237,126 @@ void ChunkedSequence::read_stored(std::uint64_t position, Visit visit, Take take
 }
 
 void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
-  require_stored({position, position + 1});
-  if (packing_.packed()) {
-    WritePin chunk = write_chunk(position, visit(position, Access::kNormal).access);
-    return store_one(chunk, position, element);
-  }
-  if (space().is_local(bytes_of(position))) {
-    if (!space().replace(bytes_of(position), element)) throw_removed();
-    return;
+  require_elements({position, position + 1});
+  if (!packing_.packed()) return write_unpacked(position, element);
+  WritableRun run = pin_run(position, 1, visit(position, Access::kNormal).access);
+  store_one(run, position, element);
+}
+
+void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view element) {
+  const std::string_view key = bytes_of(position);
+  if (space().is_local(key)) {
+    for (runtime::Headroom headroom(space().internal(), key, element.size());; headroom.wait()) {
+      WritableRun run = pin_run(position, 1, Access::kNormal);
+      if (space().internal().try_resize(run.chunk(), headroom, element)) return;
+    }
   }
   // Without the lock, a blind put could bring back an element that another thread has just removed.
-  const auto lock = lock_after_flush();
+  const auto lock = lock_after_rearranging();
   if (!ItemRange{begin(), end()}.contains(position)) throw_removed();
-  space().put(bytes_of(position), element);
+  space().put(key, element);
 }
 
 void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
-  require_stored({position, position + 1});
-  WritePin chunk = write_chunk(position, visit(position, Access::kNormal).access);
+  require_elements({position, position + 1});
+  WritableRun run = pin_run(position, 1, visit(position, Access::kNormal).access);
   try {
-    if (!packing_.packed()) return chunk.assign(change(chunk.view()));
-    store_one(chunk, position,
-              change(chunk.view().substr(packing_.chunk_offset(position), packing_.element_bytes)));
+    const std::string_view element = change(run.view());
+    packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
   } catch (...) {
     note_undone_write();
     throw;
   }
 }
 
+std::uint64_t ChunkedSequence::read_some(std::uint64_t first, std::span<char> elements,
+                                         Access access) {
+  require_elements({first, first + 1});
+  const auto copy = [&](const char* from, std::uint64_t end) {
+    const std::uint64_t count =
+        std::min({packing_.count(elements.size()), packing_.rest_of_chunk(first), end - first});
+    std::memcpy(elements.data(), from, count * packing_.element_bytes);
+    return count;
+  };
+  if (first + packing_.count(elements.size()) > stored_end()) drain_if_local();
+  if (const std::unique_lock stage = lock_if_staged(first)) {
+    return copy(staged(first, packing_), end());
+  }
+  const std::uint64_t stored = stored_end();
+  if (first >= stored) throw_removed();
+  const ReadPin chunk = read_chunk(first, look_ahead(own_prefetcher(), first, access));
+  return copy(chunk.bytes().data() + packing_.chunk_offset(first), stored);
+}
+
 void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Access access) {
   if (elements.empty()) return;
-  require_stored({first, first + elements.size() / packing_.element_bytes});
-  for (; !elements.empty(); first += packing_.rest_of_chunk(first)) {
-    const ReadPin chunk = read_chunk(first, look_ahead(own_prefetcher(), first, access));
-    elements = elements.subspan(
-        chunk.bytes().copy(elements.data(), elements.size(), packing_.chunk_offset(first)));
+  require_elements({first, first + packing_.count(elements.size())});
+  while (!elements.empty()) {
+    const std::uint64_t count = read_some(first, elements, access);
+    first += count;
+    elements = elements.subspan(count * packing_.element_bytes);
   }
 }
 
 void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, Access access) {
   if (elements.empty()) return;
-  require_stored({first, first + packing_.count(elements.size())});
-  for (; !elements.empty(); first += packing_.rest_of_chunk(first)) {
-    const std::string_view part =
-        elements.substr(0, packing_.rest_of_chunk(first) * packing_.element_bytes);
-    WritePin chunk = write_chunk(first, look_ahead(own_prefetcher(), first, access));
-    store_run(chunk, first, part);
-    elements.remove_prefix(part.size());
+  require_elements({first, first + packing_.count(elements.size())});
+  while (!elements.empty()) {
+    WritableRun run = pin_run(first, packing_.count(elements.size()),
+                              look_ahead(own_prefetcher(), first, access));
+    const std::uint64_t count = packing_.count(run.view().size());
+    elements.remove_prefix(elements.copy(run.data(), run.view().size()));
+    invalidate({first, first + count});
+    first += count;
+  }
+}
+
+std::uint64_t ChunkedSequence::update_some(std::uint64_t first, std::span<char> elements,
+                                           std::span<char> originals,
+                                           FunctionRef<void(std::uint64_t)> change, Access access) {
+  using containers::RangeLeases;
+  require_elements({first, first + 1});
+  const std::uint64_t most = packing_.count(elements.size());
+  if (first + most > stored_end()) drain_if_local();
+  std::optional<RangeLeases::Lease> lease;
+  std::size_t bytes = 0;
+  {
+    const WritableRun run = pin_run(first, most, look_ahead(own_prefetcher(), first, access));
+    bytes = run.view().copy(elements.data(), elements.size());
+    lease.emplace(*leases_, ItemRange{first, first + packing_.count(bytes)},
+                  RangeLeases::Kind::kRevocable);
+  }
+  std::memcpy(originals.data(), elements.data(), bytes);
+  change(packing_.count(bytes));
+  write_changes(first, {elements.data(), bytes}, {originals.data(), bytes}, access);
+  return packing_.count(bytes);
+}
+
+// The holder of a lease may write its own elements, and others may once they have revoked it.
+void ChunkedSequence::write_changes(std::uint64_t first, std::string_view elements,
+                                    std::string_view originals, Access access) {
+  const std::size_t size = packing_.element_bytes;
+  while (elements != originals) {
+    WritableRun run = pin_run(first, packing_.count(elements.size()), access);
+    const std::string_view present = run.view();
+    const auto differs = [&](std::string_view bytes, std::size_t at) {
+      return bytes.substr(at, size) != originals.substr(at, size);
+    };
+    if (originals.starts_with(present)) {
+      elements.copy(run.data(), present.size());
+    } else {
+      for (std::size_t at = 0; at < present.size(); at += size) {
+        if (differs(elements, at) && differs(present, at)) throw_conflict(first + at / size);
+      }
+      for (std::size_t at = 0; at < present.size(); at += size) {
+        if (differs(elements, at)) elements.copy(run.data() + at, size, at);
+      }
+    }
+    invalidate({first, first + packing_.count(present.size())});
+    first += packing_.count(present.size());
+    elements.remove_prefix(present.size());
+    originals.remove_prefix(present.size());
   }
 }
 
@@ -191,11 +366,12 @@ void ChunkedSequence::store_run(WritePin& chunk, std::uint64_t first, std::strin
 }
 
 // The writer's own copy of the line stays current, which is what makes std::sort bearable.
-void ChunkedSequence::store_one(WritePin& chunk, std::uint64_t position, std::string_view element) {
-  std::memcpy(&chunk.bytes()[packing_.chunk_offset(position)], element.data(), element.size());
-  if (packing_.line_shift == 0) return;
+void ChunkedSequence::store_one(WritableRun& run, std::uint64_t position,
+                                std::string_view element) {
+  std::memcpy(run.data(), element.data(), element.size());
   const std::uint64_t line = position >> packing_.line_shift;
   const std::uint64_t before = version(line).fetch_add(1, std::memory_order_acq_rel);
+  if (packing_.line_shift == 0) return;
   LineCache& lines = own_lines();
   const std::size_t slot = LineCache::slot_of(line + id_);
   if (!holds(lines.tags[slot], line, before)) return;
@@ -204,7 +380,7 @@ void ChunkedSequence::store_one(WritePin& chunk, std::uint64_t position, std::st
 }
 
 void ChunkedSequence::invalidate(ItemRange positions) {
-  if (packing_.line_shift == 0) return;
+  if (!packing_.packed()) return;
   const std::uint64_t last = (positions.end - 1) >> packing_.line_shift;
   for (std::uint64_t line = positions.begin >> packing_.line_shift; line <= last; ++line) {
     version(line).fetch_add(1, std::memory_order_acq_rel);
@@ -212,19 +388,20 @@ void ChunkedSequence::invalidate(ItemRange positions) {
 }
 
 bool ChunkedSequence::is_local(std::uint64_t position) {
-  require_stored({position, position + 1});
-  return space().is_local(bytes_of(packing_.chunk_of(position)));
+  require_elements({position, position + 1});
+  return position >= stored_end() || space().is_local(bytes_of(packing_.chunk_of(position)));
 }
 
 void ChunkedSequence::evict(std::uint64_t position) {
-  require_stored({position, position + 1});
+  require_elements({position, position + 1});
+  if (packing_.chunk_of(position) == packing_.chunk_of(end() - 1)) settle();
   space().evict(bytes_of(packing_.chunk_of(position)));
   const std::uint64_t end = position + packing_.rest_of_chunk(position);
   invalidate({end - packing_.chunk_elements(), end});
 }
 
 void ChunkedSequence::prefetch(std::uint64_t position, Access access) {
-  require_stored({position, position + 1});
+  require_elements({position, position + 1});
   prefetch_chunks(space(), {.first_item = packing_.chunk_of(position), .count = 1}, access);
 }
 

@@ -2,10 +2,14 @@
 //
 // A chunk is made at its full size before anything is staged for it, so `PoolFull` goes to the
 // caller that adds an element and never to a flush.
+#include <optional>
 #include <stdexcept>
 
+#include "containers/bytes_of.hpp"
 #include "containers/chunk_ledger.hpp"
+#include "containers/deadlines.hpp"
 #include "containers/deposit.hpp"
+#include "containers/range_leases.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
@@ -30,12 +34,14 @@ ChunkedSequence::ChunkedSequence(const ObjectSpace& space, Packing packing, std:
       packing_(packing),
       id_(containers::new_owner_id()),
       origin_(origin),
+      leases_(std::make_unique<containers::RangeLeases>()),
       pop_prefetcher_(packing.chunk_elements(), packing.chunk_bytes()) {}
 
 ChunkedSequence::~ChunkedSequence() = default;
 
 void ChunkedSequence::open() {
-  const std::lock_guard lock(open_mutex_);
+  if (opened_.load(std::memory_order_acquire)) return;
+  const auto lock = containers::lock_with_deadline(space(), open_mutex_);
   if (opened_.load(std::memory_order_relaxed)) return;
   space().prefetch({&UndoCopy::kRecordKey, 1}, Access::kOnce);
   ledger_ = std::make_unique<containers::ChunkLedger>(space(), packing_, origin_);
@@ -68,16 +74,25 @@ void ChunkedSequence::publish() {
   lowest_end_ = end();
 }
 
-std::lock_guard<Mutex> ChunkedSequence::lock_after_flush() {
+std::unique_lock<Mutex> ChunkedSequence::lock_after_flush() {
   if (undo_pending_) resume_undo();
   return lock_for_undo();
 }
 
 // The lock is not fair, and a flush must finish however busy the sequence is.
-std::lock_guard<Mutex> ChunkedSequence::lock_for_undo() {
+std::unique_lock<Mutex> ChunkedSequence::lock_for_undo() {
   require_open();
-  if (flush_waits_) wait_until([this] { return !flush_waits_; });
-  return std::lock_guard(mutex_);
+  containers::wait_with_deadline(space(), [this] { return !flush_waits_; });
+  return containers::lock_with_deadline(space(), mutex_);
+}
+
+std::unique_lock<Mutex> ChunkedSequence::lock_after_rearranging() {
+  // Only a rearrangement leases this position.
+  constexpr ItemRange kPastEveryElement{UINT64_MAX - 1, UINT64_MAX};
+  for (;; wait_to_write(kPastEveryElement)) {
+    std::unique_lock lock = lock_for_undo();
+    if (!must_wait_to_write(kPastEveryElement)) return lock;
+  }
 }
 
 std::uint64_t ChunkedSequence::settle() {
@@ -87,9 +102,24 @@ std::uint64_t ChunkedSequence::settle() {
 }
 
 void ChunkedSequence::drain() {
+  if (stored_end() == end()) return;
+  WritePin chunk = write_chunk(stored_end(), Access::kNormal);
+  drain_into(chunk);
+}
+
+// Elements are read faster from a chunk, since threads can keep copies of its lines.
+void ChunkedSequence::drain_if_local() {
+  if (stored_end() >= end() || flush_waits_) return;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || stored_end() == end()) return;
+  const std::uint64_t number = packing_.chunk_of(stored_end());
+  std::optional<WritePin> chunk = space().internal().write_if_local(containers::bytes_of(number));
+  if (chunk && chunk->view().size() == packing_.chunk_bytes()) drain_into(*chunk);
+}
+
+void ChunkedSequence::drain_into(WritePin& chunk) {
+  const auto stage = lock_stage();
   const std::uint64_t first = stored_end();
-  if (first == end()) return;
-  WritePin chunk = write_chunk(first, Access::kNormal);
   store_run(chunk, first, {stage_.data(), (end() - first) * packing_.element_bytes});
   stored_end_.store(end(), std::memory_order_release);
 }
@@ -124,10 +154,18 @@ bool ChunkedSequence::try_cover(containers::Deposit& deposit, std::uint64_t posi
   return deposit.try_cover(chunks, packing_.packed() ? packing_.chunk_bytes() : elements.size());
 }
 
+bool ChunkedSequence::try_stage(std::string_view elements) {
+  const std::uint64_t new_end = end() + packing_.count(elements.size());
+  if (new_end > stage_limit_) return false;
+  elements.copy(staged(end(), packing_), elements.size());
+  end_.store(new_end, std::memory_order_release);
+  return true;
+}
+
 void ChunkedSequence::append(std::string_view elements) {
   for (containers::Deposit deposit(space());; deposit.wait()) {
     const auto lock = lock_after_flush();
-    if (packing_.packed() && elements.empty()) return;
+    if (packing_.packed() && (elements.empty() || try_stage(elements))) return;
     if (try_cover(deposit, end(), elements)) return append_covered(deposit, elements);
   }
 }
@@ -165,11 +203,12 @@ void ChunkedSequence::push_front(std::string_view element) {
 }
 
 bool ChunkedSequence::pop(End side, Take take) {
-  const auto lock = lock_after_flush();
+  const auto lock = lock_after_rearranging();
   if (begin() == end()) return false;
   trim_if_much_is_dead();
   const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
-  if (position >= stored_end()) {
+  const std::unique_lock stage = lock_if_staged(position);
+  if (stage) {
     take({staged(position, packing_), packing_.element_bytes});
   } else {
     read_stored(position, visit(position, Access::kNormal, &pop_prefetcher_),
@@ -185,9 +224,12 @@ bool ChunkedSequence::pop(End side, Take take) {
 }
 
 void ChunkedSequence::truncate(std::uint64_t size) {
-  const auto lock = lock_after_flush();
+  const auto lock = lock_after_rearranging();
   if (size >= end() - begin()) return;
-  cut_back(begin() + size);
+  {
+    const auto stage = lock_stage();
+    cut_back(begin() + size);
+  }
   // The sizes of these elements are unknown, so they might be worth freeing at once.
   if (!packing_.packed()) popped_bytes_ = kMaxDeadBytes;
   trim_if_much_is_dead();

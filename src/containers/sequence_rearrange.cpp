@@ -2,6 +2,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "containers/chunk_ledger.hpp"
+#include "containers/deadlines.hpp"
+#include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
 #include "farheap/errors.hpp"
@@ -15,7 +17,9 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
     throw UsageError(
         "sort() and rearrange() cannot be called inside another on the same container");
   }
-  const std::lock_guard alone(rearranging_mutex_);
+  using containers::RangeLeases;
+  const auto alone = containers::lock_with_deadline(space(), rearranging_mutex_);
+  const RangeLeases::Lease everything(*leases_, {0, UINT64_MAX}, RangeLeases::Kind::kFirm);
   rearranger_ = &runtime::Scheduler::pins();
   const absl::Cleanup leave = [this] { rearranger_ = nullptr; };
   finish_undo();
@@ -43,15 +47,19 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
 }
 
 void ChunkedSequence::resume_undo() {
-  const std::lock_guard alone(rearranging_mutex_);
+  const auto alone = containers::lock_with_deadline(space(), rearranging_mutex_);
   finish_undo();
 }
 
 void ChunkedSequence::finish_undo() {
   if (!undo_) return;
-  // Until it succeeds, every call on the elements comes here first.
   undo_pending_ = true;
-  for (std::atomic<std::uint64_t>& version : versions_) ++version;
+  if (undo_->is_armed()) {
+    elements_scrambled_ = true;
+    for (std::atomic<std::uint64_t>& version : versions_) ++version;
+    undo_->write_back();
+    elements_scrambled_ = false;
+  }
   undo_->finish();
   undo_.reset();
   undo_pending_ = false;

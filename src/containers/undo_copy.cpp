@@ -121,16 +121,17 @@ void UndoCopy::write_back_to_full_pool() {
   });
 }
 
-void UndoCopy::finish() {
-  if (armed_) {
-    try {
-      for_each_block([this](auto block, auto bytes) { write_elements(block, bytes); });
-    } catch (const PoolFull&) {
-      if (sequence_.packing_.packed()) throw;
-      write_back_to_full_pool();
-    }
-    armed_ = false;
+void UndoCopy::write_back() {
+  try {
+    for_each_block([this](auto block, auto bytes) { write_elements(block, bytes); });
+  } catch (const PoolFull&) {
+    if (sequence_.packing_.packed()) throw;
+    write_back_to_full_pool();
   }
+  armed_ = false;
+}
+
+void UndoCopy::finish() {
   if (recorded_) {
     sequence_.save_first(record_.positions);
     space_.erase(kRecordKey);

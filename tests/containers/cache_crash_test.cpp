@@ -1,6 +1,7 @@
 // After SIGKILL, a cache has no stale entry, exact totals, and every entry in its line.
 #include <set>
 
+#include "containers/cache_entry.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/cache.hpp"
 
@@ -73,6 +74,81 @@ TEST_F(CacheCrashTest, KeepsFlushedEntriesAndExactTotals) {
   auto cache = heap().root<Blobs>("roomy", kRoomyBytes);
   cache.clear();
   EXPECT_EQ(cache.used_bytes(), 0U);
+}
+
+constexpr std::uint64_t kManyKeys = 60'000;
+constexpr std::size_t kValueBytes = 100;
+constexpr std::uint64_t kEntryBytes =
+    sizeof(std::uint64_t) + kValueBytes + kCacheEntryOverheadBytes;
+constexpr std::uint64_t kFullBytes = kManyKeys * kEntryBytes;
+
+// Leaves a full cache whose checkpoint is out of date.
+void fill_and_change(Progress& progress, std::uint64_t /*round*/) {
+  Heap heap = open_small_heap();
+  auto cache = heap.root<Blobs>("full", kFullBytes);
+  for (std::uint64_t key = 0; key < kManyKeys; ++key) cache.put(key, pattern(key, kValueBytes));
+  heap.flush();
+  cache.erase(0);
+  heap.make<int>(0).evict();
+  while (true) ++progress.started;
+}
+const VictimRole kFullCache("full-cache", fill_and_change);
+
+class CacheRecountTest : public CrashTest {
+ protected:
+  void SetUp() override {
+    CrashTest::SetUp();
+    Victim(kFullCache, 0).kill_when([](const Progress& now) { return now.started > 0; });
+  }
+  void expect_exact_totals(const Blobs& cache, std::uint64_t keys) {
+    const std::uint64_t size = cache.size();
+    std::uint64_t entries = 0;
+    std::uint64_t bytes = 0;
+    for (ObjectScan scan = heap().root_space("full", Blobs::type_tag()).scan(); scan.next();) {
+      if (!scan.key().starts_with("e:")) continue;
+      ASSERT_LT(Stored<std::uint64_t>::load(scan.key().substr(2)), keys);
+      ++entries;
+      bytes += containers::entry_charge(scan.key(), scan.value().size());
+    }
+    EXPECT_EQ(size, entries);
+    EXPECT_EQ(cache.used_bytes(), bytes);
+    EXPECT_LE(bytes, cache.capacity_bytes());
+  }
+};
+
+TEST_F(CacheRecountTest, StoresDoNotWaitForItAndStayWithinTheCapacity) {
+  auto cache = heap().root<Blobs>("full", kFullBytes);
+  for (std::uint64_t key = kManyKeys; key < kManyKeys + 100; ++key) {
+    EXPECT_EQ(cache.get_or_compute(key, [&] { return pattern(key, kValueBytes); }),
+              pattern(key, kValueBytes));
+  }
+  EXPECT_FALSE(cache.empty());
+  EXPECT_LT(heap().stats().bytes_received, kFullBytes / 10);
+  expect_exact_totals(cache, kManyKeys + 100);
+  EXPECT_GE(cache.size(), kManyKeys - 1);
+}
+
+TEST_F(CacheRecountTest, EndsExactBesideOtherThreadsAndAcrossReopening) {
+  constexpr std::uint64_t kAllKeys = 2 * kManyKeys;
+  for (std::uint64_t opening = 0; opening < 3; ++opening) {
+    close_heap();
+    auto cache = heap().root<Blobs>("full", kFullBytes);
+    on_threads(3, [&](unsigned thread) {
+      Dice dice(3 * opening + thread);
+      for (int step = 0; step < 1500; ++step) {
+        const std::uint64_t key = dice.below(kAllKeys);
+        const std::size_t bytes = dice.one_in(3) ? kValueBytes : dice.below(3 * kValueBytes);
+        dice.one_in(5) ? (void)cache.erase(key) : cache.put(key, pattern(key, bytes));
+      }
+    });
+  }
+  auto cache = heap().root<Blobs>("full", kFullBytes);
+  cache.put(0, std::string(3 * kValueBytes, 'x'));
+  expect_exact_totals(cache, kAllKeys);
+  cache.clear();
+  EXPECT_EQ(cache.used_bytes(), 0U);
+  // The summary and the two ends of the line. The old line's segments have gone too.
+  EXPECT_EQ(heap().root_space("full", Blobs::type_tag()).count(), 3U);
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 // `Cache` against a plain statement of its policy, and its expiry and single flight.
 #include "farheap/cache.hpp"
 
+#include <future>
 #include <list>
 #include <map>
 #include <numeric>
 
+#include "base/pause_point.hpp"
 #include "farheap/task.hpp"
 #include "support/small_heap.hpp"
 
@@ -162,6 +164,43 @@ TEST_F(CacheTest, EntriesExpireEvenAcrossReopening) {
   cache.erase_expired();
   EXPECT_EQ(cache.size(), 4U);
   for (const std::uint64_t key : {2, 3, 4, 5}) EXPECT_TRUE(cache.contains(key)) << key;
+}
+
+TEST_F(CacheTest, ClearingDropsAnEntryThatAnotherThreadIsJudging) {
+  auto cache = heap().root<Blobs>("cache", 3 * charge("old"));
+  for (const std::uint64_t key : {0, 1, 2}) cache.put(key, "old");
+  ASSERT_EQ(cache.size(), 3U);
+  ASSERT_TRUE(cache.get(0));  // So it would go to the back of the line.
+  PauseGate judging("cache.sweeping");
+  const std::jthread grower([&] { cache.put(2, "longer"); });
+  judging.wait_until_reached();
+  auto seen_after_clear = std::async(std::launch::async, [&] {
+    cache.clear();
+    return cache.contains(0);
+  });
+  seen_after_clear.wait_for(100ms);  // Time for a clear that does not wait to return.
+  judging.release();
+  EXPECT_FALSE(seen_after_clear.get());
+}
+
+TEST_F(CacheTest, ClearingKeepsWhatIsStoredWhileItRuns) {
+  auto cache = heap().root<Blobs>("cache", 1'000'000);
+  for (std::uint64_t key = 0; key < 10; ++key) cache.put(key, "old");
+  {
+    PauseGate judging("cache.sweeping");
+    const std::jthread clearer([&] { cache.clear(); });
+    judging.wait_until_reached();
+    cache.put(0, "new");
+    cache.put(5, "new");
+    cache.put(6, "newer");
+    cache.put(20, "new");
+    judging.release();
+  }
+  EXPECT_EQ(cache.size(), 4U);
+  EXPECT_EQ(cache.used_bytes(), 3 * charge("new") + charge("newer"));
+  for (const std::uint64_t key : {0, 5, 20}) EXPECT_EQ(cache.get(key), "new") << key;
+  cache.clear();
+  EXPECT_TRUE(cache.empty());
 }
 
 TEST_F(CacheTest, ConcurrentCallersShareOneComputation) {

@@ -44,6 +44,7 @@ class CacheCore {
   virtual void erase_expired() = 0;
   virtual void clear() = 0;
 
+  virtual bool empty() = 0;
   virtual std::uint64_t size() = 0;
   virtual std::uint64_t used_bytes() = 0;
   virtual std::uint64_t capacity_bytes() const = 0;

@@ -1,11 +1,13 @@
-// Reads packed elements a chunk at a time, into a buffer of its own.
+// Reads packed elements a chunk at a time, into a buffer that it keeps up to date.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -20,11 +22,9 @@ class ElementBuffer {
   explicit ElementBuffer(std::uint64_t count) : slots_(count) {}
 
   std::span<T> first(std::uint64_t count) { return {reinterpret_cast<T*>(slots_.data()), count}; }
-  /// Fills the start of the buffer from these positions.
-  std::span<T> read(ChunkedSequence& from, ItemRange positions, Access access) {
-    from.read_run(positions.begin,
-                  {reinterpret_cast<char*>(slots_.data()), positions.size() * sizeof(T)}, access);
-    return first(positions.size());
+  /// The bytes of `count` elements, from the one at `offset` on.
+  std::span<char> bytes(std::uint64_t offset, std::uint64_t count) {
+    return {reinterpret_cast<char*>(slots_.data() + offset), count * sizeof(T)};
   }
 
  private:
@@ -39,9 +39,30 @@ std::string_view as_chars(std::span<const T> values) {
   return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
 }
 
-/// A single-pass range of `const T&`, each of which lasts until the next step.
+/// How many of these positions lie in the chunk of the first.
+template <Packed T>
+std::uint64_t first_chunk_part(ItemRange positions) {
+  return std::min(positions.size(), kPackingOf<T>.rest_of_chunk(positions.begin));
+}
+
+/// A buffer for any one chunk's part of these positions.
+template <Packed T>
+ElementBuffer<T> chunk_buffer(ItemRange positions) {
+  return ElementBuffer<T>(std::min(positions.size(), kPackingOf<T>.chunk_elements()));
+}
+
+/// A single-pass range of `const T&`, each of which lasts until the next step. A line that has been
+/// written since it was copied is read again, so each element is current when it is dereferenced.
 template <Packed T>
 class ChunkScan {
+  /// The buffered elements from the present one to the end of its line.
+  struct Line {
+    const T* at = nullptr;
+    const T* end = nullptr;
+    ChunkedSequence::Stamp stamp;
+    std::uint64_t copied_at = 0;
+  };
+
  public:
   class iterator {
    public:
@@ -49,47 +70,88 @@ class ChunkScan {
     using difference_type = std::int64_t;
 
     iterator() = default;
-    explicit iterator(ChunkScan& scan) : scan_(&scan), run_(scan.next()) {}
+    explicit iterator(ChunkScan& scan) : scan_(&scan), line_(scan.line_at(scan.buffered_.begin)) {}
 
-    const T& operator*() const { return run_.front(); }
-    const T* operator->() const { return run_.data(); }
+    const T& operator*() const {
+      // Relaxed is enough: it decides only whether to use the scan's own buffer.
+      if (line_.stamp.load(std::memory_order_relaxed) != line_.copied_at) [[unlikely]] {
+        line_ = scan_->read_again(line_.at);
+      }
+      return *line_.at;
+    }
+    const T* operator->() const { return std::addressof(**this); }
     iterator& operator++() {
-      run_ = run_.subspan(1);
-      if (run_.empty()) [[unlikely]] {
-        run_ = scan_->next();
+      if (++line_.at == line_.end) [[unlikely]] {
+        line_ = scan_->line_at(scan_->position_of(line_.at));
       }
       return *this;
     }
     void operator++(int) { ++*this; }
-    bool operator==(std::default_sentinel_t /*end*/) const { return run_.empty(); }
+    bool operator==(std::default_sentinel_t /*end*/) const { return line_.at == line_.end; }
 
    private:
     ChunkScan* scan_ = nullptr;
-    std::span<const T> run_;
+    mutable Line line_;
   };
 
   ChunkScan(ChunkedSequence& sequence, ItemRange positions, Access access)
       : sequence_(&sequence),
-        left_(positions),
+        buffered_{positions.begin, positions.begin},
+        end_(positions.end),
         access_(access),
-        buffer_(std::min(positions.size(), kPackingOf<T>.chunk_elements())) {}
+        buffer_(chunk_buffer<T>(positions)) {}
 
-  /// The next chunk's part of the range, which is empty at the end.
-  std::span<T> next() {
-    if (left_.empty()) return {};
-    const std::uint64_t count = std::min(left_.size(), kPackingOf<T>.rest_of_chunk(left_.begin));
-    const std::span<T> run = buffer_.read(*sequence_, {left_.begin, left_.begin + count}, access_);
-    left_.begin += count;
-    return run;
-  }
   iterator begin() { return iterator(*this); }
   std::default_sentinel_t end() const { return {}; }
 
  private:
+  static constexpr unsigned kLineShift = kPackingOf<T>.line_shift;
+  static constexpr std::size_t kChunkLines = kPackingOf<T>.chunk_elements() >> kLineShift;
+
+  std::uint64_t position_of(const T* element) {
+    return buffered_.begin + static_cast<std::uint64_t>(element - buffer_.first(0).data());
+  }
+  std::uint64_t end_of_line(std::uint64_t position) const {
+    return std::min(((position >> kLineShift) + 1) << kLineShift, buffered_.end);
+  }
+  // Returns the end of what it has read, which is past `positions.begin`.
+  std::uint64_t read(ItemRange positions) {
+    std::array<std::uint64_t, kChunkLines> stamps = copied_at_;
+    const std::uint64_t last_line = (positions.end - 1) >> kLineShift;
+    for (std::uint64_t line = positions.begin >> kLineShift; line <= last_line; ++line) {
+      stamps[line % kChunkLines] =
+          ChunkedSequence::Stamp(*sequence_, line).load(std::memory_order_acquire);
+    }
+    const std::span<char> bytes =
+        buffer_.bytes(positions.begin - buffered_.begin, positions.size());
+    const std::uint64_t count = sequence_->read_some(positions.begin, bytes, access_);
+    copied_at_ = stamps;
+    return positions.begin + count;
+  }
+  [[gnu::noinline]] Line line_at(std::uint64_t position) {
+    if (position >= end_) return {};
+    if (position >= buffered_.end) {
+      buffered_ = {position, position};
+      buffered_.end = read({position, position + first_chunk_part<T>({position, end_})});
+    }
+    const T* const at = buffer_.first(0).data() + (position - buffered_.begin);
+    const std::uint64_t line = position >> kLineShift;
+    return {at, at + (end_of_line(position) - position), ChunkedSequence::Stamp(*sequence_, line),
+            copied_at_[line % kChunkLines]};
+  }
+  [[gnu::noinline]] Line read_again(const T* element) {
+    const std::uint64_t position = position_of(element);
+    const std::uint64_t end = read({position, end_of_line(position)});
+    if (end < end_of_line(position)) buffered_.end = end;
+    return line_at(position);
+  }
+
   ChunkedSequence* sequence_;
-  ItemRange left_;
+  ItemRange buffered_;
+  std::uint64_t end_;
   Access access_;
   ElementBuffer<T> buffer_;
+  std::array<std::uint64_t, kChunkLines> copied_at_{};
 };
 
 }  // namespace farheap::detail

@@ -3,7 +3,10 @@
 // Small flat elements are packed into chunks of one size. Any other element is a chunk by itself.
 // The newest packed elements wait in a local stage, so that an append usually takes no pin.
 // src/containers/chunk_ledger.hpp has the rules that keep it valid after a crash.
-// Thread-safe. The lock is taken before any pin, and guards the ends, the stage and the ledger.
+//
+// Thread-safe. The main lock guards the ends and the ledger, and may be held while waiting for the
+// pool, so no call on an element waits for it. The stage's lock guards the staged elements, and is
+// never held while the library waits. The order is the main lock, a pin, the stage's lock.
 #pragma once
 
 #include <algorithm>
@@ -26,6 +29,7 @@
 namespace farheap::containers {
 class ChunkLedger;
 class Deposit;
+class RangeLeases;
 }  // namespace farheap::containers
 
 namespace farheap::detail {
@@ -118,7 +122,8 @@ class ChunkedSequence final : public SharedState {
   template <Packing kPacking>
   bool try_push_back(const void* element) {
     require_open();
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return false;
     const std::uint64_t position = end();
     if (position >= stage_limit_) return false;
     std::memcpy(staged(position, kPacking), element, kPacking.element_bytes);
@@ -128,17 +133,37 @@ class ChunkedSequence final : public SharedState {
   template <Packing kPacking>
   bool try_pop(End side, void* element) {
     require_open();
-    const std::lock_guard lock(mutex_);
-    if (begin() == end()) return false;
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock || begin() == end() || rearranger_.load(std::memory_order_relaxed) != nullptr)
+      return false;
     const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
     if (position % kPacking.chunk_elements() == 0) return false;
-    const char* const bytes =
-        position >= stored_end() ? staged(position, kPacking) : cached<kPacking>(position);
-    if (bytes == nullptr) return false;
+    std::unique_lock stage(stage_mutex_, std::defer_lock);
+    const char* const bytes = position < stored_end() ? cached<kPacking>(position)
+                              : stage.try_lock()      ? staged(position, kPacking)
+                                                      : nullptr;
+    if (bytes == nullptr || undo_pending_.load(std::memory_order_relaxed)) return false;
     std::memcpy(element, bytes, kPacking.element_bytes);
     remove(side, position);
     return true;
   }
+
+  /// Rises when one line's elements may have changed or been removed. A copy of them is current
+  /// while this has the value that it had before the copy was made.
+  class Stamp {
+   public:
+    Stamp() = default;
+    Stamp(const ChunkedSequence& sequence, std::uint64_t line)
+        : version_(&sequence.version(line)), removals_(&sequence.removals_) {}
+
+    std::uint64_t load(std::memory_order order) const {
+      return version_->load(order) + removals_->load(order);
+    }
+
+   private:
+    const std::atomic<std::uint64_t>* version_ = nullptr;
+    const std::atomic<std::uint64_t>* removals_ = nullptr;
+  };
 
   /// Calls that name a position throw `std::out_of_range` unless it holds an element.
   void read(std::uint64_t position, Access access, Take take);
@@ -148,6 +173,13 @@ class ChunkedSequence final : public SharedState {
   /// For packed elements only. Each is atomic for a chunk at a time.
   void read_run(std::uint64_t first, std::span<char> elements, Access access);
   void write_run(std::uint64_t first, std::string_view elements, Access access);
+  /// Reads at least one element and at most the rest of its chunk, and returns how many.
+  std::uint64_t read_some(std::uint64_t first, std::span<char> elements, Access access);
+  /// The same, and then writes back those that `change(count)` has changed. `originals` is scratch
+  /// space of the same size. Throws `UsageError` if one of them has also been written meanwhile.
+  std::uint64_t update_some(std::uint64_t first, std::span<char> elements,
+                            std::span<char> originals, FunctionRef<void(std::uint64_t)> change,
+                            Access access);
 
   /// If one of these throws, the sequence is as it was. `append` takes any number of packed ones.
   void append(std::string_view elements);
@@ -190,29 +222,43 @@ class ChunkedSequence final : public SharedState {
   char* staged(std::uint64_t position, Packing packing) {
     return stage_.data() + (position - stored_end()) * packing.element_bytes;
   }
-  // The last element at that end has been taken.
+  // These two need the stage's lock if they remove anything that is staged.
   void remove(End side, std::uint64_t position) {
-    if (side == End::kFront) {
-      begin_.store(position + 1, std::memory_order_release);
-    } else {
-      cut_back(position);
-    }
+    if (side == End::kBack) return cut_back(position);
+    begin_.store(position + 1, std::memory_order_release);
+    count_removal();
   }
   void cut_back(std::uint64_t new_end) {
     end_.store(new_end, std::memory_order_release);
-    if (new_end >= stored_end()) return;
-    stored_end_.store(new_end, std::memory_order_release);
-    stage_limit_ = 0;
-    lowest_end_ = std::min(lowest_end_, new_end);
+    if (new_end < stored_end()) {
+      stored_end_.store(new_end, std::memory_order_release);
+      stage_limit_ = 0;
+      lowest_end_ = std::min(lowest_end_, new_end);
+    }
+    count_removal();
+  }
+  void count_removal() {
+    removals_.store(removals_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
 
-  void require_stored(ItemRange positions) {
+  void require_elements(ItemRange positions) {
     if (positions.begin < begin() || positions.empty() || positions.end > stored_end() ||
-        undo_pending_.load(std::memory_order_relaxed)) [[unlikely]] {
-      settle_or_throw(positions);
+        elements_scrambled_.load(std::memory_order_relaxed)) [[unlikely]] {
+      require_elements_slowly(positions);
     }
   }
-  void settle_or_throw(ItemRange positions);
+  void require_elements_slowly(ItemRange positions);
+  std::unique_lock<Mutex> lock_stage();
+  /// Holds nothing if the element is in its chunk.
+  std::unique_lock<Mutex> lock_if_staged(std::uint64_t position);
+  bool must_wait_to_write(ItemRange positions) const;
+  void wait_to_write(ItemRange positions);
+  /// Elements that lie together, and that no other caller can reach while this lasts.
+  class WritableRun;
+  WritableRun pin_run(std::uint64_t first, std::uint64_t most, Access access);
+  void write_unpacked(std::uint64_t position, std::string_view element);
+  void write_changes(std::uint64_t first, std::string_view elements, std::string_view originals,
+                     Access access);
   Access look_ahead(Prefetcher& prefetcher, std::uint64_t position, Access access) const;
   Prefetcher& own_prefetcher() const;
   Visit visit(std::uint64_t position, Access access, Prefetcher* prefetcher = nullptr) const;
@@ -220,16 +266,21 @@ class ChunkedSequence final : public SharedState {
   ReadPin read_chunk(std::uint64_t position, Access access) const;
   WritePin write_chunk(std::uint64_t position, Access access) const;
   void store_run(WritePin& chunk, std::uint64_t first, std::string_view elements);
-  void store_one(WritePin& chunk, std::uint64_t position, std::string_view element);
+  void store_one(WritableRun& run, std::uint64_t position, std::string_view element);
   void invalidate(ItemRange positions);
 
-  std::lock_guard<Mutex> lock_after_flush();
+  std::unique_lock<Mutex> lock_after_flush();
   /// The same, but it does not first finish an undo.
-  std::lock_guard<Mutex> lock_for_undo();
+  std::unique_lock<Mutex> lock_for_undo();
+  /// The same as the first, once no other caller is rearranging the sequence.
+  std::unique_lock<Mutex> lock_after_rearranging();
   void publish();
   void drain();
+  void drain_if_local();
+  void drain_into(WritePin& chunk);
   bool try_cover(containers::Deposit& deposit, std::uint64_t position,
                  std::string_view elements) const;
+  bool try_stage(std::string_view elements);
   void append_covered(containers::Deposit& deposit, std::string_view elements);
   std::uint64_t place(std::uint64_t position, std::string_view elements);
   void prepare_to_free();
@@ -246,12 +297,20 @@ class ChunkedSequence final : public SharedState {
   /// Not the main lock, because opening may flush.
   Mutex open_mutex_;
   std::atomic<bool> opened_{false};
+  /// An undo is unfinished, so writers finish it first. Readers do too while the second is set.
   std::atomic<bool> undo_pending_{false};
+  std::atomic<bool> elements_scrambled_{false};
+  std::unique_ptr<containers::RangeLeases> leases_;
   /// Positions from here to the end are in the stage.
   std::atomic<std::uint64_t> stored_end_{0};
   alignas(kCacheLineBytes) mutable std::array<std::atomic<std::uint64_t>, kVersions> versions_{};
 
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> removals_{0};
+
   alignas(kCacheLineBytes) Mutex mutex_;
+  Mutex stage_mutex_;
+  /// Whose callback is running under the stage's lock, if anyone's.
+  std::atomic<const void*> stage_writer_{nullptr};
   std::atomic<std::uint64_t> begin_{0};
   std::atomic<std::uint64_t> end_{0};
   std::atomic<bool> flush_waits_{false};

@@ -56,7 +56,8 @@ class Indexed {
   auto rend() { return std::reverse_iterator(begin()); }
   auto rbegin() const { return std::reverse_iterator(end()); }
   auto rend() const { return std::reverse_iterator(begin()); }
-  /// The fastest way through the elements: one pass, which leaves what is resident alone.
+  /// The fastest way through the elements: one pass, which leaves what is resident alone. It sees
+  /// every write that ends before it reaches the element.
   auto scan() const {
     const ItemRange all{sequence_->begin(), sequence_->end()};
     if constexpr (Packed<T>) {
@@ -96,7 +97,7 @@ class Indexed {
   /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
   /// though either may leave them in any order. It borrows an eighth of the local budget. It needs
   /// room in the pool for a copy, and without that throws `PoolFull` and changes nothing.
-  /// No other thread may change the elements meanwhile. The result is saved when it returns.
+  /// Other threads' writes and pops wait for it. The result is saved when it returns.
   template <class Compare = std::less<>>
   void sort(Compare less = {}) {
     sequence_->rearrange(

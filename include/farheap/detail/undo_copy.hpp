@@ -41,8 +41,11 @@ class UndoCopy {
   void arm(Area area);
   /// The sequence has all its elements again.
   void disarm() { armed_ = false; }
-  /// Writes the copy back if it is armed, saves the sequence and frees the copy. If it throws, call
-  /// it again before the sequence is used.
+  bool is_armed() const { return armed_; }
+  /// Disarms it by putting the copy in the sequence. If it throws, call it again before any use.
+  void write_back();
+  /// Once disarmed, saves the sequence and frees the copy. If it throws, call it again before any
+  /// write.
   void finish();
 
  private:

@@ -1,0 +1,78 @@
+// Finds a cache's entries again after a crash, a few at a time, while the cache is in use.
+//
+// An entry is counted, which means that it is in the totals and has a record in the log, if it was
+// added since the crash or if the recount has passed its hash. The recount passes an entry while it
+// has it pinned, so whoever holds an entry's write pin gets a lasting answer from `is_counted`.
+// Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+#include "farheap/task.hpp"
+#include "runtime/heap/key_walk.hpp"
+
+namespace farheap::containers {
+
+class CacheRecount {
+ public:
+  /// What a checkpoint keeps of a recount that is under way.
+  struct Progress {
+    std::uint64_t next_hash = 0;
+    /// Entries added since the crash have the tickets that follow this.
+    std::uint64_t last_ticket_before = 0;
+    /// A guess, from the last checkpoint before the crash.
+    std::uint64_t uncounted_bytes = 0;
+  };
+  /// Counts an entry, which is pinned.
+  using Count = FunctionRef<void(std::string_view key, std::string_view entry)>;
+  /// Deals with an object that is not an entry.
+  using Other = FunctionRef<void(std::string_view key)>;
+
+  /// `last_ticket` is the cache's newest, and must outlive this.
+  CacheRecount(ObjectSpace space, const std::atomic<std::uint64_t>& last_ticket);
+
+  /// No other call may be running during these two.
+  void start(const Progress& progress);
+  Progress progress() const { return {next_hash_, last_ticket_before_, uncounted_bytes_}; }
+
+  bool is_running() const { return running_; }
+  bool is_counted(std::string_view key, std::uint64_t ticket) const;
+  std::uint64_t uncounted_bytes() const { return running_ ? uncounted_bytes_.load() : 0; }
+  /// An entry that was not counted has been replaced or dropped.
+  void note_gone(std::uint64_t charge);
+
+  /// The recount must keep well ahead of the bytes that stores add, since until it ends the
+  /// capacity rests on a guess.
+  void note_added(std::uint64_t bytes);
+  bool is_behind() const { return running_ && bytes_due_ > 0; }
+  /// Passes some dozens of objects. Returns false if the recount had already ended.
+  bool step(Count count, Other other);
+
+ private:
+  using Key = runtime::KeyWalk::Key;
+
+  void prefetch(std::span<const Key> keys) const;
+  void pass(std::span<const Key> same_hash, Count count, Other other);
+
+  ObjectSpace space_;
+  const std::atomic<std::uint64_t>& last_ticket_;
+  std::atomic<bool> running_{false};
+  std::uint64_t last_ticket_before_ = 0;
+  std::atomic<std::uint64_t> next_hash_{0};
+  std::atomic<std::uint64_t> uncounted_bytes_{0};
+  std::atomic<std::int64_t> bytes_due_{0};
+
+  Mutex mutex_;
+  std::optional<runtime::KeyWalk> walk_;
+  std::span<const Key> rest_of_page_;
+  /// The mean so far, which sets how many are fetched ahead.
+  std::uint64_t usual_charge_ = kMaxChunkBytes;
+};
+
+}  // namespace farheap::containers
