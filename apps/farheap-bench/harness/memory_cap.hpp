@@ -9,9 +9,9 @@
 #include <unistd.h>
 
 #include <cstdint>
-#include <filesystem>
+#include <optional>
 
-#include "base/file_descriptor.hpp"
+#include "cluster/memory_groups.hpp"
 #include "harness/report.hpp"
 
 namespace farheap::bench {
@@ -23,9 +23,6 @@ class MemoryCap {
  public:
   /// `bookkeeping_bytes` are the benchmark's own, and come on top. A cap of zero is no cap.
   explicit MemoryCap(std::uint64_t cap_bytes, std::uint64_t bookkeeping_bytes = 0);
-  MemoryCap(const MemoryCap&) = delete;
-  MemoryCap& operator=(const MemoryCap&) = delete;
-  ~MemoryCap();
 
   /// The measured process calls this while it has one thread.
   void enter() const;
@@ -33,20 +30,9 @@ class MemoryCap {
   Report report(pid_t measured = ::getpid()) const;
 
  private:
-  void make_group();
-  void delegate_memory();
-  void start_janitor();
-  void remove_group() const;
-
   std::uint64_t cap_bytes_;
   std::uint64_t limit_bytes_;
-  pid_t owner_;
-  bool enforced_ = false;
-  int version_ = 0;
-  std::filesystem::path group_;
-  std::filesystem::path refuge_;  // Under v2, where this process waits if it had to move.
-  pid_t janitor_ = 0;
-  FileDescriptor janitor_pipe_;
+  std::optional<cluster::MemoryGroups> group_;
 };
 
 }  // namespace farheap::bench
