@@ -77,4 +77,15 @@ class UsageError : public Error {
   using Error::Error;
 };
 
+/// The handle was made before a `fork()`, and this is the child. Open the heap, or another, anew.
+class Forked : public UsageError {
+ public:
+  using UsageError::UsageError;
+};
+
+namespace detail {
+/// Throws `UsageError`.
+[[noreturn]] void throw_empty_handle();
+}  // namespace detail
+
 }  // namespace farheap

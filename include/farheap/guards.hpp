@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "farheap/codec.hpp"
+#include "farheap/errors.hpp"
 #include "farheap/pin.hpp"
 
 namespace farheap {
@@ -34,9 +35,11 @@ class ReadGuard {
     if constexpr (!Flat<T>) view_.emplace(Stored<T>::view(pin_.bytes()));
   }
 
-  /// False when the object does not exist.
+  /// False when the object does not exist, and `*guard` then throws `UsageError`.
   explicit operator bool() const { return static_cast<bool>(pin_); }
   const auto& operator*() const {
+    if (!pin_) [[unlikely]]
+      detail::throw_empty_handle();
     if constexpr (Flat<T>) {
       return Stored<T>::view(pin_.bytes());
     } else {
@@ -73,6 +76,8 @@ class WriteGuard {
   decltype(auto) operator*() {
     const std::span<char> bytes = pin_.bytes();
     if constexpr (Flat<T>) {
+      if (!pin_.exists()) [[unlikely]]
+        detail::throw_empty_handle();
       return *reinterpret_cast<T*>(bytes.data());
     } else {
       using Element = typename T::value_type;

@@ -56,9 +56,11 @@ class Heap {
   Heap& operator=(Heap&& other) noexcept;
   Heap(const Heap&) = delete;
   Heap& operator=(const Heap&) = delete;
-  /// Closes the heap. Call `close()` first to learn whether the last writes were saved. If the
-  /// caller still holds a write guard on it, all else is saved now, and it closes when the caller's
-  /// write guards end. Under a read guard it is flushed, and stays open until the process exits.
+  /// Closes the heap. If that loses writes, and no call has thrown to say so, it prints a message,
+  /// and a process that would have exited with status 0 exits with 74. Call `close()` to handle the
+  /// failure instead. If the caller still holds a write guard on the heap, all else is saved now,
+  /// and it closes when the caller's write guards end. Under a read guard it is flushed, and stays
+  /// open until the process exits.
   ~Heap();
 
   /// The named container, made empty on first use. `arguments` go to its constructor.
@@ -81,6 +83,8 @@ class Heap {
   }
   std::vector<std::string> root_names() const;
   /// Frees a root and its entries, but not the objects that they point to. Its handles then throw.
+  /// For a container it flushes, so the caller must hold no write guard, and no guard on its
+  /// entries.
   void remove_root(std::string_view name);
 
   template <Storable T, class... Arguments>
@@ -97,7 +101,8 @@ class Heap {
   void flush();
   /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
   void close();
-  /// Closes the heap, and frees it and everything in it.
+  /// Closes the heap, and frees it and everything in it. After `Unavailable` it is closed, and may
+  /// still exist.
   void destroy();
 
   const std::string& name() const;
@@ -112,7 +117,9 @@ class Heap {
 
  private:
   explicit Heap(std::shared_ptr<runtime::OpenHeap> heap);
+  /// Both throw unless this process has the heap open, and `owned` also if it has been fenced.
   runtime::OpenHeap& opened() const;
+  runtime::OpenHeap& owned() const;
   void close_quietly() noexcept;
   ObjectId make_bytes(std::string_view bytes);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);

@@ -1,9 +1,10 @@
 // One container's objects, as keys and bytes. Every far container is built on this, and yours can
 // be too.
 //
-// A handle is cheap to copy and thread-safe. After its heap closes, calls throw `UsageError`.
-// Any call that reaches the pool may throw `Unavailable`, `Fenced` or `DataLost`, and any call that
-// adds bytes may throw `PoolFull` or `BudgetExceeded`. In a task, a call that waits yields.
+// A handle is cheap to copy and thread-safe. Calls throw `UsageError` if it is empty or its heap
+// has closed, `Fenced` after a takeover, and `Forked` in a child process. Any call that reaches the
+// pool may throw `Unavailable` or `DataLost`, and any call that adds bytes may throw `PoolFull` or
+// `BudgetExceeded`. In a task, a call that waits yields.
 #pragma once
 
 #include <chrono>
@@ -15,6 +16,7 @@
 #include <string_view>
 #include <utility>
 
+#include "farheap/errors.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/pin.hpp"
 
@@ -52,6 +54,8 @@ class ObjectScan {
   std::string_view value() const;
 
  private:
+  runtime::Scan& scan() const;
+
   std::unique_ptr<runtime::Scan> scan_;
 };
 
@@ -66,6 +70,9 @@ class SpaceAttachment {
 
   /// Runs in a background task at the start of each barrier. Its writes are part of that barrier.
   virtual void before_flush() {}
+  /// The heap has been taken over, or this is the child of a `fork()`: stop answering from local
+  /// state. It may run during any other call, and must take no lock.
+  virtual void refuse_calls() noexcept {}
 };
 
 class ObjectSpace {
@@ -121,7 +128,11 @@ class ObjectSpace {
   }
 
   /// For the library's own use.
-  runtime::Space& internal() const { return *space_; }
+  runtime::Space& internal() const {
+    if (!space_) [[unlikely]]
+      detail::throw_empty_handle();
+    return *space_;
+  }
 
  private:
   std::shared_ptr<runtime::Space> space_;

@@ -77,7 +77,7 @@ class ReadPin : detail::ReadPinState {
 /// Holds a key exclusively, whether or not its object exists. The write ends with the pin.
 /// A change of size invalidates `bytes()`. If it throws, the object keeps its old value. It
 /// throws `UsageError` if the holder also has a read pin on the object. It may wait for the pool,
-/// and others who want the key then wait too.
+/// and others who want the key then wait too. Changing an empty pin throws `UsageError`.
 class WritePin : detail::WritePinState {
  public:
   WritePin() = default;
@@ -117,6 +117,7 @@ class WritePin : detail::WritePinState {
  private:
   friend class runtime::Space;
   void release() noexcept;
+  runtime::Space& open_space() const;
 };
 
 }  // namespace farheap

@@ -1,7 +1,8 @@
 // The local memory, and the one background thread, that heaps share.
 //
 // Heaps use the process's default runtime unless they are given another. Handles are cheap to copy
-// and thread-safe. A runtime lasts while any handle, heap or container uses it.
+// and thread-safe. A runtime lasts while any handle, heap or container uses it. The child of a
+// `fork()` needs runtimes of its own, and gets a new default one.
 #pragma once
 
 #include <cstddef>
@@ -30,6 +31,7 @@ class Runtime {
  private:
   friend class Heap;
   explicit Runtime(std::shared_ptr<runtime::Engine> engine);
+  const std::shared_ptr<runtime::Engine>& engine() const;
 
   std::shared_ptr<runtime::Engine> engine_;
 };

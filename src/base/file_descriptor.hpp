@@ -3,7 +3,11 @@
 
 #include <unistd.h>
 
+#include <optional>
 #include <utility>
+
+#include "base/fork.hpp"
+#include "farheap/function_ref.hpp"
 
 namespace farheap {
 
@@ -12,23 +16,24 @@ class FileDescriptor {
   FileDescriptor() = default;
   /// Takes a system call's result as it is: a negative one makes an empty descriptor.
   explicit FileDescriptor(int fd) : fd_(fd) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : fd_(other.release()) {}
+  /// The same for the result of `open`, but it is closed and empty in the child of a `fork()`.
+  static FileDescriptor close_on_fork(FunctionRef<int()> open);
+
+  FileDescriptor(FileDescriptor&& other) noexcept { *this = std::move(other); }
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
-    reset(other.release());
+    reset(std::exchange(other.fd_, -1));
+    only_in_ = std::exchange(other.only_in_, std::nullopt);
     return *this;
   }
   ~FileDescriptor() { reset(); }
 
-  int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-  int release() { return std::exchange(fd_, -1); }
-  void reset(int fd = -1) {
-    if (fd_ >= 0) ::close(fd_);
-    fd_ = fd;
-  }
+  int get() const { return only_in_ && only_in_->is_inherited() ? -1 : fd_; }
+  explicit operator bool() const { return get() >= 0; }
+  void reset(int fd = -1);
 
  private:
   int fd_ = -1;
+  std::optional<ProcessMark> only_in_;
 };
 
 }  // namespace farheap

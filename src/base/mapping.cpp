@@ -59,7 +59,10 @@ Mapping::Mapping(std::size_t bytes, Pages pages, Use use) {
   }
   // Only advice: the memory works the same on a kernel without huge pages.
   madvise(data_, length, pages == Pages::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  madvise(data_, length, MADV_WIPEONFORK);
 }
+
+void Mapping::keep_on_fork() const { madvise(data_, bytes_, MADV_KEEPONFORK); }
 
 Mapping::~Mapping() {
   if (data_ != nullptr) munmap(data_, bytes_);

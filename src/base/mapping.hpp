@@ -1,4 +1,7 @@
 // Zeroed anonymous memory straight from the kernel. It costs nothing until it is touched.
+//
+// The child of a `fork()` sees zeros in it. Were it shared, each page that the parent then wrote
+// would be copied, which could double the parent's memory.
 #pragma once
 
 #include <cstddef>
@@ -39,6 +42,8 @@ class Mapping {
   char* data() const { return data_; }
   std::size_t size() const { return bytes_; }
 
+  /// Gives the child of a `fork()` a copy, as with ordinary memory.
+  void keep_on_fork() const;
   /// Faults a range in now, so that a hot path never has to. Its contents are unchanged.
   void populate(std::size_t offset, std::size_t bytes) const;
   /// Gives the whole pages within a range back to the kernel. They read as zero afterwards.

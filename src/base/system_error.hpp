@@ -10,7 +10,12 @@
 
 namespace farheap {
 
-inline std::string errno_text(int error = errno) { return std::generic_category().message(error); }
+inline bool is_out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
+
+inline std::string errno_text(int error = errno) {
+  return std::generic_category().message(error) +
+         (is_out_of_descriptors(error) ? " (no file descriptor is left: raise ulimit -n)" : "");
+}
 
 /// Throws "`what`: the system's reason".
 template <class Exception = Error>

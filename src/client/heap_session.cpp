@@ -71,6 +71,8 @@ class PostingSession final : public HeapSession {
     call(&SessionCore::call_agent, std::move(request), std::move(reply));
   }
 
+  void on_fenced(Done fenced) override { call(&SessionCore::on_fenced, std::move(fenced)); }
+
   SessionStats stats() const override { return driver_->stats(); }
 
   void close(Done done) override { end(false, std::move(done)); }

@@ -118,6 +118,10 @@ class HeapSession {
   virtual void count(protocol::ContainerId container, Reply<std::uint64_t> reply) = 0;
   virtual void call_agent(AgentRequest request, Reply<AgentPage> reply) = 0;
 
+  /// `fenced` runs if the heap is taken over or removed, before any request fails of that and
+  /// before the pool hears that this owner has let go.
+  virtual void on_fenced(Done fenced) = 0;
+
   virtual SessionStats stats() const = 0;
 
   /// Both fail every outstanding request and write, and make no callback after `done`.

@@ -205,7 +205,13 @@ void SessionCore::fail_requests() {
   replicator_.fail_all(context_.failure);
 }
 
+void SessionCore::on_fenced(Done fenced) {
+  if (admit(fenced)) fenced_ = std::move(fenced);
+}
+
 void SessionCore::end(const std::exception_ptr& error) {
+  // Nothing else ends a session that is open.
+  if (stage_ == Stage::kOpen && fenced_) std::exchange(fenced_, nullptr)(error);
   stage_ = Stage::kEnded;
   links_.hang_up();
   coordinator_.forget_requests();

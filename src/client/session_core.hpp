@@ -50,6 +50,7 @@ class SessionCore {
   void scan(const ScanRequest& request, const Reply<ScanPage>& reply);
   void count(protocol::ContainerId container, Reply<std::uint64_t> reply);
   void call_agent(AgentRequest request, const Reply<AgentPage>& reply);
+  void on_fenced(Done fenced);
   void close(bool destroy, Done done);
 
  private:
@@ -85,6 +86,7 @@ class SessionCore {
 
   Stage stage_ = Stage::kOpening;
   Done stage_done_;  // Of the open, and later of the close.
+  Done fenced_;
   Instant stage_deadline_;
   bool destroying_ = false;
 };

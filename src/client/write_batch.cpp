@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/fork.hpp"
 #include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
 #include "protocol/checksum.hpp"
@@ -24,11 +25,7 @@ using Bytes = std::unique_ptr<char[]>;
 
 class BufferPool {
  public:
-  static BufferPool& instance() {
-    // Never destroyed, because a batch may outlive the static objects.
-    static auto* pool = new BufferPool;
-    return *pool;
-  }
+  static BufferPool& instance() { return per_process<BufferPool>(); }
 
   Bytes take() {
     const std::lock_guard lock(mutex_);

@@ -8,6 +8,7 @@
 
 #include "base/per_thread.hpp"
 #include "containers/owner_marks.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::containers {
@@ -63,6 +64,7 @@ bool OpenClaims::has_moves() {
 
 // The frees take write pins of their own, and so start another of these.
 void OpenClaims::finish() noexcept {
+  const runtime::ErrorsUnheard by_the_caller;
   OpenClaims& open = *find();
   const std::uint32_t undone_writes = std::exchange(open.pins_, nullptr)->undone_writes;
   open.has_moves_ = false;

@@ -9,6 +9,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/space.hpp"
 
 namespace farheap::detail {
@@ -91,6 +92,7 @@ void give_up(Claim claim) {
 }
 
 void give_up_quietly(Claim claim) noexcept {
+  const runtime::ErrorsUnheard by_the_caller;
   try {
     give_up(claim);
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)

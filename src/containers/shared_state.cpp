@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -14,6 +15,7 @@ class Attachment : public SpaceAttachment {
   ~Attachment() override { state_->close(); }
 
   void before_flush() override { state_->before_flush(); }
+  void refuse_calls() noexcept override { state_->refuse_calls(); }
   const std::shared_ptr<SharedState>& state() const { return state_; }
 
  private:
@@ -29,7 +31,8 @@ std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space,
   return dynamic_cast<const Attachment&>(*attachment).state();
 }
 
-void SharedState::throw_closed() {
+void SharedState::throw_closed() const {
+  space_.internal().check_open();
   throw UsageError(
       "this container has been removed or its heap has closed; get a new handle from an open heap");
 }

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <utility>
 
+#include "runtime/errors_unheard.hpp"
 #include "runtime/tasks/pending.hpp"
 
 namespace farheap::runtime {
@@ -69,6 +70,7 @@ void Background::run() {
   for (const int fault : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGPROF}) sigdelset(&signals, fault);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
+  const ErrorsUnheard by_the_program;
   Duration polling{};
   for (Instant now = Clock::now(); !stopping_;) {
     const Instant start = now;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/fork.hpp"
 #include "farheap/runtime.hpp"
 #include "runtime/background.hpp"
 #include "runtime/fetch_pool.hpp"
@@ -57,6 +58,7 @@ class Engine final : public Backlog, private Job {
   Store& store() { return store_; }
   FetchPool& fetches() { return fetches_; }
   Background& background() { return background_; }
+  bool is_inherited() const { return process_.is_inherited(); }
 
  private:
   Progress step(Instant now) override;
@@ -66,6 +68,7 @@ class Engine final : public Backlog, private Job {
   void follow_memory_limit();
   std::size_t evictable_bytes() const;
 
+  const ProcessMark process_;
   MemoryLimit limit_;
   Store store_;
   WriteBackRoom write_back_;

@@ -38,6 +38,7 @@ Credentials Credentials::generate_pool_secret() {
 }
 
 Credentials::Key Credentials::derive(std::string_view purpose) const {
+  const NoFork no_fork;
   start_openssl();
   Key derived{};
   const auto* done = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),

@@ -33,12 +33,14 @@ struct EventLoop::Watch {
 };
 
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+    : epoll_(FileDescriptor::close_on_fork([] { return epoll_create1(EPOLL_CLOEXEC); })),
+      wake_event_(
+          FileDescriptor::close_on_fork([] { return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK); })) {
   // Edge-triggered, so that the counter never has to be read back.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   if (!epoll_ || !wake_event_ ||
       epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wake_event_.get(), &event) != 0) {
-    throw_errno("cannot make an event loop (check ulimit -n)");
+    throw_errno("cannot make an event loop");
   }
 }
 

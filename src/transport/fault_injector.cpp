@@ -9,6 +9,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "transport/credentials.hpp"
 #include "transport/fault_rules.hpp"
@@ -91,8 +92,10 @@ class FaultInjector::Follower {
 };
 
 const std::string& process_name() {
-  static const auto* const name = new std::string(choose_process_name());
-  return *name;
+  struct Name {
+    std::string text = choose_process_name();
+  };
+  return per_process<Name>().text;
 }
 
 FaultInjector& FaultInjector::for_process() {

@@ -1,5 +1,6 @@
 // Gcm through OpenSSL's EVP interface, which works on every processor.
 #include "base/check.hpp"
+#include "base/fork.hpp"
 #include "transport/gcm.hpp"
 #include "transport/openssl.hpp"
 
@@ -55,6 +56,7 @@ class OpenSslGcm final : public Gcm {
 }  // namespace
 
 std::unique_ptr<Gcm> Gcm::from_openssl(const Key& key) {
+  const NoFork no_fork;
   start_openssl();
   return std::make_unique<OpenSslGcm>(key);
 }

@@ -7,7 +7,8 @@
 namespace farheap::transport {
 
 FileDescriptor open_socket(const Endpoint& address, int type) {
-  return FileDescriptor(socket(address.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  return FileDescriptor::close_on_fork(
+      [&] { return socket(address.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
 }
 
 void set_option(const FileDescriptor& socket, int level, int option, int value) {

@@ -1,5 +1,5 @@
 // The socket calls that streams and datagrams share. Every socket is non-blocking and
-// close-on-exec.
+// closed by fork and exec.
 #pragma once
 
 #include "base/file_descriptor.hpp"

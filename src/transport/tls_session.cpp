@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.hpp"
+#include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "transport/fault_injector.hpp"
 #include "transport/gcm_provider.hpp"
@@ -134,12 +135,15 @@ struct TlsSession::Callbacks {
   }
 };
 
+// Whatever takes the locks that OpenSSL has for the whole process runs under a `NoFork`, so that a
+// child can use OpenSSL too.
 TlsSession::TlsSession(Role role, Credentials credentials, std::string_view version,
                        std::uint64_t records_per_key)
     : role_(role),
       records_per_key_(records_per_key),
       credentials_(std::move(credentials)),
       protocols_(static_cast<char>(version.size()) + std::string(version)) {
+  const NoFork no_fork;
   static SSL_CTX* const context = Callbacks::make_context();
   static const BIO_METHOD* const method = Callbacks::make_method();
   ssl_.reset(SSL_new(context));
@@ -161,7 +165,10 @@ TlsSession::TlsSession(Role role, Credentials credentials, std::string_view vers
   SSL_set_connect_state(ssl_.get());
 }
 
-TlsSession::~TlsSession() = default;
+TlsSession::~TlsSession() {
+  const NoFork no_fork;
+  ssl_.reset();
+}
 
 void TlsSession::note_error(int result) {
   const int error = SSL_get_error(ssl_.get(), result);
@@ -177,6 +184,7 @@ void TlsSession::note_error(int result) {
 }
 
 void TlsSession::advance_handshake() {
+  const NoFork no_fork;
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
     note_error(result);
     return;
@@ -227,6 +235,7 @@ void TlsSession::encrypt(std::string_view plain, std::string& sealed) {
 void TlsSession::export_secret(std::string_view context, std::span<unsigned char> secret) const {
   constexpr std::string_view kLabel = "EXPORTER-farheap";
   FARHEAP_CHECK(established_);
+  const NoFork no_fork;
   const int result =
       SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), kLabel.data(),
                                  kLabel.size(), as_unsigned(context.data()), context.size(), 1);

@@ -69,7 +69,7 @@ TEST_F(HeapTest, AHeapHasOneOwnerAtATime) {
   EXPECT_THROW(open_small_heap(), HeapInUse);
 
   Heap usurper = Heap::open("test", {.take_over = true});
-  old_map.put(1, 11);
+  EXPECT_THROW(old_map.put(1, 11), Fenced);
   EXPECT_THROW(heap().flush(), Fenced);
   EXPECT_EQ(usurper.root<Numbers>("map").get(1), 10U);
   usurper.destroy();

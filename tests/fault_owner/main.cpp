@@ -1,10 +1,16 @@
 // An owner for tests to kill, pause and cut off. It opens the heap "test", and obeys the lines that
-// are added to the file named by its argument. After each it prints "done", or "fenced".
+// are added to the file named by its first argument. After each it prints "done", "fenced" or
+// "unavailable". The second argument is the heap's timeout in milliseconds.
 //
 //   write BEGIN END VERSION     flush     evict BEGIN END     make BEGIN END
 //   churn BEGIN END             writes and flushes versions 2, 3, ..., printing "saved N" for each
+//   push BEGIN END              onto the vector "numbers"
+//   close     exit     return   the last two with status 0, and only `return` destroys the `Heap`
+//   static                      moves the `Heap` into a static variable
+#include <cstdlib>
 #include <fstream>
 #include <iostream>
+#include <optional>
 #include <sstream>
 #include <thread>
 
@@ -13,6 +19,8 @@
 namespace farheap::faults {
 namespace {
 
+std::optional<Heap> static_heap;
+
 void obey(const std::string& line, Heap& heap, Table& table) {
   std::string verb;
   Keys keys;
@@ -20,8 +28,12 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   std::istringstream(line) >> verb >> keys.begin >> keys.end >> version;
   if (verb == "write") table.write(keys, version);
   if (verb == "flush") heap.flush();
+  if (verb == "close") heap.close();
+  if (verb == "static") static_heap = std::move(heap);
+  if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {
     if (verb == "evict") table.map().ref(key).evict();
+    if (verb == "push") heap.root<Vector<std::uint32_t>>("numbers").push_back(key);
     if (verb == "make") heap.make<std::uint32_t>(key);
   }
   for (version = 2; verb == "churn"; ++version) {
@@ -31,8 +43,8 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   }
 }
 
-[[noreturn]] void serve(const char* commands) {
-  Heap heap = open_heap();
+void serve(const char* commands, std::chrono::milliseconds timeout) {
+  Heap heap = open_heap({.timeout = timeout});
   Table table(heap);
   std::ifstream file(commands);
   for (std::string line;;) {
@@ -41,11 +53,14 @@ void obey(const std::string& line, Heap& heap, Table& table) {
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
       continue;
     }
+    if (line == "return") return;
     try {
       obey(line, heap, table);
       std::cout << "done\n" << std::flush;
     } catch (const Fenced&) {
       std::cout << "fenced\n" << std::flush;
+    } catch (const Unavailable&) {
+      std::cout << "unavailable\n" << std::flush;
     }
   }
 }
@@ -54,8 +69,9 @@ void obey(const std::string& line, Heap& heap, Table& table) {
 }  // namespace farheap::faults
 
 int main(int argc, char** argv) try {
-  if (argc == 2) farheap::faults::serve(argv[1]);
-  return 1;
+  if (argc != 3) return 1;
+  farheap::faults::serve(argv[1], std::chrono::milliseconds(std::stoi(argv[2])));
+  return 0;
 } catch (const std::exception& error) {
   std::cout << error.what() << '\n';
   return 1;

@@ -1,6 +1,8 @@
 // A heap has one owner, and an old one changes nothing.
+#include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
+#include "support/one_of_each.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -66,6 +68,17 @@ TEST_F(Fencing, AnOwnerThatAnswersKeepsItsHeapUnlessTakenOver) {
   other.start("churn 0 2000");
   EXPECT_EQ(other.answer(), "fenced");
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+}
+
+TEST_F(Fencing, ReachesEveryCallOfTheOldOwnerBeforeTheNewOpenReturns) {
+  start(2);
+  open();
+  testing::OneOfEach handles(heap());
+  WriteGuard<int> guard = heap().make<int>(1).write();
+  std::jthread([] { open_heap({.take_over = true}); }).join();
+  EXPECT_THROW(guard.assign(2), Fenced);
+  guard.reset();
+  EXPECT_TRUE(handles.all_throw<Fenced>());
 }
 
 TEST_F(Fencing, AQuietOwnerLosesNothing) {

@@ -11,21 +11,23 @@ namespace {
 
 cluster::ChildOptions plan(const cluster::LocalCluster& pool, const std::string& name,
                            const std::filesystem::path& commands,
-                           const std::filesystem::path& output) {
+                           const std::filesystem::path& output, std::chrono::milliseconds timeout) {
   const std::ofstream empty(commands);
   std::vector<std::string> environment = pool.client_environment();
   environment.push_back("FARHEAP_NAME=" + name);
-  return {.command = {cluster::sibling_program("fault_test_owner"), commands},
+  return {.command = {cluster::sibling_program("fault_test_owner"), commands,
+                      std::to_string(timeout.count())},
           .environment = environment,
           .log_file = output};
 }
 
 }  // namespace
 
-OtherOwner::OtherOwner(const cluster::LocalCluster& pool, const std::string& name)
+OtherOwner::OtherOwner(const cluster::LocalCluster& pool, const std::string& name,
+                       std::chrono::milliseconds timeout)
     : commands_(pool.folder() / (name + ".commands")),
       output_(pool.folder() / (name + ".output")),
-      process_(plan(pool, name, commands_, output_)) {}
+      process_(plan(pool, name, commands_, output_, timeout)) {}
 
 void OtherOwner::start(const std::string& command) {
   std::ofstream(commands_, std::ios::app) << command + "\n";
@@ -54,6 +56,11 @@ std::vector<std::string> OtherOwner::output() const {
   std::ifstream file(output_);
   for (std::string line; std::getline(file, line) && !file.eof();) lines.push_back(line);
   return lines;
+}
+
+int OtherOwner::end_with(const std::string& command) {
+  start(command);
+  return process_.wait();
 }
 
 void OtherOwner::kill() { process_.kill(); }

@@ -1,6 +1,7 @@
 // Another process that owns the heap "test". tests/fault_owner/ lists what it can be told to do.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -13,7 +14,8 @@ namespace farheap::faults {
 class OtherOwner {
  public:
   /// The network knows it by `name`.
-  explicit OtherOwner(const cluster::LocalCluster& pool, const std::string& name = "client-other");
+  explicit OtherOwner(const cluster::LocalCluster& pool, const std::string& name = "client-other",
+                      std::chrono::milliseconds timeout = std::chrono::seconds(30));
 
   /// Starts a command, and does not wait.
   void start(const std::string& command);
@@ -24,6 +26,8 @@ class OtherOwner {
   /// Every line that it has printed.
   std::vector<std::string> output() const;
 
+  /// Runs a command that ends the process, and returns its exit status.
+  int end_with(const std::string& command);
   void kill();
   void pause();
   void resume();

@@ -26,8 +26,10 @@ class SharedState {
   }
 
   virtual void before_flush() = 0;
+  /// Makes `require_open` throw. It may run during any other call, and must take no lock.
+  virtual void refuse_calls() noexcept { closed_.store(true, std::memory_order_relaxed); }
   /// The container has been removed, or its heap closed.
-  virtual void close() { closed_.store(true, std::memory_order_relaxed); }
+  virtual void close() { refuse_calls(); }
   bool is_closed() const { return closed_.load(std::memory_order_relaxed); }
 
  protected:
@@ -41,7 +43,7 @@ class SharedState {
  private:
   static std::shared_ptr<SharedState> attach(const ObjectSpace& space,
                                              FunctionRef<std::shared_ptr<SharedState>()> make);
-  [[noreturn]] static void throw_closed();
+  [[noreturn]] void throw_closed() const;
 
   ObjectSpace space_;
   std::atomic<bool> closed_{false};

@@ -1,11 +1,16 @@
 #include "farheap/heap.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <mutex>
 #include <utility>
 #include <vector>
 
+#include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
+#include "runtime/api/process_heaps.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -14,58 +19,59 @@ namespace {
 
 using runtime::OpenHeap;
 
-void end(std::shared_ptr<OpenHeap>& heap, OpenHeap::Ending ending) {
+struct DefaultRuntime {
+  Mutex mutex;
+  std::weak_ptr<runtime::Engine> engine;
+};
+
+void end(std::shared_ptr<OpenHeap>& handle, OpenHeap::Ending ending) {
+  const std::shared_ptr<OpenHeap> heap = std::move(handle);
   runtime::unregister_objects(heap->id(), heap->catalog().objects());
-  std::exchange(heap, nullptr)->close(ending);
+  const absl::Cleanup unlist = [&] { runtime::unlist_open_heap(*heap); };
+  heap->close(ending);
 }
 
-bool holds_guard_on(OpenHeap& heap) {
-  const runtime::Store& store = heap.engine().store();
-  return runtime::Scheduler::pins().holds_any_of([&](const runtime::Entry& entry) {
-    return store.arena.whole().contains(&entry) && store.group_of(entry) == &heap;
-  });
-}
-
-void check_no_guards(OpenHeap& heap) {
-  if (holds_guard_on(heap)) {
+void check_no_guards(const OpenHeap& heap) {
+  if (heap.is_guarded_by_caller()) {
     throw UsageError("a heap cannot close while the caller holds a guard on one of its objects");
   }
 }
 
-// A read guard that outlives its heap still points into it, so the heap stays open until the exit.
-void abandon(std::shared_ptr<OpenHeap> heap) {
-  static Mutex mutex;
-  static auto* const abandoned = new std::vector<std::shared_ptr<OpenHeap>>;
-  const std::lock_guard lock(mutex);
-  abandoned->push_back(std::move(heap));
-}
-
 }  // namespace
 
-Runtime::Runtime(RuntimeOptions options) : engine_(std::make_shared<runtime::Engine>(options)) {}
+Runtime::Runtime(RuntimeOptions options)
+    : engine_(make_shared_in_process<runtime::Engine>(options)) {}
 
 Runtime::Runtime(std::shared_ptr<runtime::Engine> engine) : engine_(std::move(engine)) {}
 
 Runtime Runtime::process_default() {
-  static Mutex mutex;
-  static auto* const shared = new std::weak_ptr<runtime::Engine>;
-  const std::lock_guard lock(mutex);
-  std::shared_ptr<runtime::Engine> engine = shared->lock();
-  if (!engine) *shared = engine = std::make_shared<runtime::Engine>(RuntimeOptions{});
+  auto& shared = per_process<DefaultRuntime>();
+  const std::lock_guard lock(shared.mutex);
+  std::shared_ptr<runtime::Engine> engine = shared.engine.lock();
+  if (!engine) shared.engine = engine = Runtime(RuntimeOptions{}).engine_;
   return Runtime(std::move(engine));
 }
 
-std::size_t Runtime::budget_bytes() const { return engine_->store().arena.limit_bytes(); }
+const std::shared_ptr<runtime::Engine>& Runtime::engine() const {
+  if (!engine_) detail::throw_empty_handle();
+  if (engine_->is_inherited()) {
+    throw Forked("this runtime was made before fork(); a child needs one of its own");
+  }
+  return engine_;
+}
+
+std::size_t Runtime::budget_bytes() const { return engine()->store().arena.limit_bytes(); }
 
 Heap Heap::open(std::string_view name, const HeapOptions& options) {
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
-  auto opened = std::make_shared<OpenHeap>(runtime.engine_, name, options);
+  auto opened = make_shared_in_process<OpenHeap>(runtime.engine(), name, options);
   try {
     opened->catalog().start();
   } catch (...) {
     opened->close(OpenHeap::Ending::kKeep);
     throw;
   }
+  runtime::list_open_heap(opened);
   runtime::register_objects(opened->id(), opened->catalog().objects());
   return Heap(std::move(opened));
 }
@@ -85,35 +91,43 @@ Heap& Heap::operator=(Heap&& other) noexcept {
 Heap::~Heap() { close_quietly(); }
 
 void Heap::close_quietly() noexcept {
+  if (heap_ && heap_->is_inherited()) heap_.reset();
   if (!heap_) return;
   runtime::PinTable& pins = runtime::Scheduler::pins();
-  const bool guarded = holds_guard_on(*heap_);
+  const bool guarded = heap_->is_guarded_by_caller();
   const bool writing = pins.write_pins() != 0;
   const auto finish = [&] {
+    const runtime::ErrorsUnheard by_the_caller;
     try {
-      if (!guarded) return close();
-      // A flush would wait for the caller's own guard.
-      writing ? heap_->barrier().flush_unguarded(heap_->timeout()) : flush();
-    } catch (...) {
-      // The heap is left as after a crash.
-      if (heap_ && !guarded) end(heap_, OpenHeap::Ending::kKeep);
+      // A flush would wait for the caller's own write guard.
+      if (guarded) return writing ? heap_->barrier().flush_unguarded(heap_->timeout()) : flush();
+      if (runtime::flush_or_report(*heap_)) close();
+    } catch (...) {  // NOLINT(bugprone-empty-catch)
+      // Either all writes are saved and only tidying up has failed, or another flush will follow.
     }
+    if (heap_ && !guarded) end(heap_, OpenHeap::Ending::kKeep);
   };
   // A task holds none of the caller's write guards, which may well be on another heap.
   writing ? TaskGroup().spawn(finish) : finish();
   if (!guarded) return;
-  if (!writing) return abandon(std::move(heap_));
+  // A read guard that outlives its heap still points into it, so the heap stays open until the
+  // exit.
+  if (!writing) return heap_.reset();
   pins.last_after_writes([heap = std::move(heap_)] { const Heap closing(heap); });
 }
 
 void Heap::close() {
   if (!heap_) return;
-  check_no_guards(*heap_);
+  check_no_guards(opened());
+  runtime::Barrier::check_may_flush();
   try {
-    heap_->catalog().finish();
+    owned().catalog().finish();
     flush();
   } catch (const Fenced&) {
     end(heap_, OpenHeap::Ending::kKeep);
+    throw;
+  } catch (const Error&) {
+    heap_->note_failed_close();
     throw;
   }
   end(heap_, OpenHeap::Ending::kKeep);
@@ -126,28 +140,34 @@ void Heap::destroy() {
 
 OpenHeap& Heap::opened() const {
   if (!heap_) throw UsageError("this heap has been closed, destroyed or moved from");
+  heap_->check_own_process();
   return *heap_;
 }
 
-void Heap::flush() { opened().barrier().flush(); }
+OpenHeap& Heap::owned() const {
+  opened().check_owned();
+  return *heap_;
+}
+
+void Heap::flush() { owned().barrier().flush(); }
 
 ObjectSpace Heap::root_space(std::string_view name, std::string_view tag) {
-  return opened().handle(opened().catalog().root_space(name, tag));
+  return opened().handle(owned().catalog().root_space(name, tag));
 }
 
 ObjectId Heap::root_object(std::string_view name, std::string_view tag, std::string_view initial) {
-  return opened().catalog().root_object(name, tag, initial);
+  return owned().catalog().root_object(name, tag, initial);
 }
 
-ObjectSpace Heap::temporary_space() { return opened().catalog().make_temporary(); }
+ObjectSpace Heap::temporary_space() { return owned().catalog().make_temporary(); }
 
-std::vector<std::string> Heap::root_names() const { return opened().catalog().root_names(); }
+std::vector<std::string> Heap::root_names() const { return owned().catalog().root_names(); }
 
-void Heap::remove_root(std::string_view name) { opened().catalog().remove_root(name); }
+void Heap::remove_root(std::string_view name) { owned().catalog().remove_root(name); }
 
-ObjectSpace Heap::objects() const { return opened().handle(opened().catalog().objects()); }
+ObjectSpace Heap::objects() const { return opened().handle(owned().catalog().objects()); }
 
-ObjectId Heap::make_bytes(std::string_view bytes) { return opened().catalog().make_object(bytes); }
+ObjectId Heap::make_bytes(std::string_view bytes) { return owned().catalog().make_object(bytes); }
 
 ObjectId make_object(const ObjectSpace& space, std::string_view bytes) {
   return space.internal().heap().catalog().make_object(bytes);

@@ -3,100 +3,121 @@
 
 #include <utility>
 
+#include "base/fork.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
 
 namespace farheap {
+namespace {
 
-void WritePin::assign(std::string_view value) { space_->resize(*this, value.size(), value); }
-
-void WritePin::resize(std::size_t size_bytes) {
-  space_->resize(*this, size_bytes, view().substr(0, size_bytes));
+runtime::OpenHeap& open_heap_of(const ObjectSpace& handle) {
+  handle.internal().check_open();
+  return handle.internal().heap();
 }
 
-void WritePin::erase() { space_->erase(*this); }
+}  // namespace
+
+void detail::throw_empty_handle() {
+  throw UsageError(
+      "this farheap handle or guard is empty: it was default-constructed, moved from or reset, or "
+      "its object does not exist");
+}
+
+runtime::Space& WritePin::open_space() const {
+  if (table_ == nullptr) detail::throw_empty_handle();
+  space_->check_open();
+  return *space_;
+}
+
+void WritePin::assign(std::string_view value) { open_space().resize(*this, value.size(), value); }
+
+void WritePin::resize(std::size_t size_bytes) {
+  open_space().resize(*this, size_bytes, view().substr(0, size_bytes));
+}
+
+void WritePin::erase() { open_space().erase(*this); }
 
 void WritePin::save_first() {
-  space_->wait_for_outbox();
+  open_space().wait_for_outbox();
   space_->save_first(*this);
 }
 
-void WritePin::erase_last() { space_->erase_last(*this); }
+void WritePin::erase_last() { open_space().erase_last(*this); }
 
-void WritePin::release() noexcept { space_->end_write(*this); }
+void WritePin::release() noexcept {
+  space_->end_write(*this);
+  bytes_ = {};
+}
 
 void ObjectSpace::put(std::string_view key, std::string_view value, Access access) const {
-  space_->overwrite(key, value, access);
+  internal().overwrite(key, value, access);
 }
 
 bool ObjectSpace::insert(std::string_view key, std::string_view value) const {
-  return space_->assign_if(/*exists=*/false, key, value);
+  return internal().assign_if(/*exists=*/false, key, value);
 }
 
 bool ObjectSpace::replace(std::string_view key, std::string_view value) const {
-  return space_->assign_if(/*exists=*/true, key, value);
+  return internal().assign_if(/*exists=*/true, key, value);
 }
 
 void ObjectSpace::erase(std::string_view key) const {
-  space_->overwrite(key, std::nullopt, Access::kOnce).erase();
+  internal().overwrite(key, std::nullopt, Access::kOnce).erase();
 }
 
 void ObjectSpace::put_first(std::string_view key, std::string_view value, Access access) const {
-  space_->check_open();
-  space_->wait_for_outbox();
-  WritePin pin = space_->overwrite(key, value, access);
-  space_->save_first(pin);
+  internal().check_open();
+  internal().wait_for_outbox();
+  WritePin pin = internal().overwrite(key, value, access);
+  internal().save_first(pin);
 }
 
 void ObjectSpace::erase_last(std::string_view key) const {
-  space_->heap().barrier().pace_erasures(*space_);
-  space_->overwrite(key, std::nullopt, Access::kOnce).erase_last();
+  open_heap_of(*this).barrier().pace_erasures(internal());
+  internal().overwrite(key, std::nullopt, Access::kOnce).erase_last();
 }
 
 std::uint64_t ObjectSpace::prefetch(std::span<const std::string_view> keys, Access access) const {
-  space_->watch().stop(keys.size());
-  return space_->prefetch(keys, access);
+  internal().watch().stop(keys.size());
+  return internal().prefetch(keys, access);
 }
 
-bool ObjectSpace::is_local(std::string_view key) const { return space_->is_local(key); }
+bool ObjectSpace::is_local(std::string_view key) const { return internal().is_local(key); }
 
-void ObjectSpace::evict(std::string_view key) const { space_->evict(key); }
+void ObjectSpace::evict(std::string_view key) const { internal().evict(key); }
 
-std::uint64_t ObjectSpace::count() const { return space_->count(); }
+std::uint64_t ObjectSpace::count() const { return internal().count(); }
 
 ObjectScan ObjectSpace::scan(bool keys_only) const {
-  return ObjectScan(std::make_unique<runtime::Scan>(*space_, keys_only, space_));
+  return ObjectScan(std::make_unique<runtime::Scan>(internal(), keys_only, space_));
 }
 
-void ObjectSpace::clear() const { space_->clear(); }
+void ObjectSpace::clear() const { internal().clear(); }
 
-std::uint64_t ObjectSpace::new_id() const {
-  space_->check_open();
-  return space_->heap().catalog().new_id();
-}
+std::uint64_t ObjectSpace::new_id() const { return open_heap_of(*this).catalog().new_id(); }
 
 ObjectSpace ObjectSpace::make_temporary() const {
-  return space_->heap().catalog().make_temporary();
+  return open_heap_of(*this).catalog().make_temporary();
 }
 
 std::size_t ObjectSpace::local_budget_bytes() const {
-  return space_->heap().engine().store().arena.limit_bytes();
+  return open_heap_of(*this).engine().store().arena.limit_bytes();
 }
 
 std::shared_ptr<void> ObjectSpace::reserve_local(std::size_t bytes) const {
-  runtime::OpenHeap& heap = space_->heap();
+  runtime::OpenHeap& heap = open_heap_of(*this);
   using Held = std::pair<std::shared_ptr<runtime::OpenHeap>, std::shared_ptr<void>>;
-  return std::make_shared<Held>(heap.shared_from_this(),
-                                heap.engine().reserve(bytes, heap.timeout()));
+  return make_shared_in_process<Held>(heap.shared_from_this(),
+                                      heap.engine().reserve(bytes, heap.timeout()));
 }
 
 std::chrono::nanoseconds ObjectSpace::round_trip() const {
-  return space_->heap().fetcher().reader().round_trip();
+  return open_heap_of(*this).fetcher().reader().round_trip();
 }
 
 std::shared_ptr<SpaceAttachment> ObjectSpace::attachment(
     FunctionRef<std::shared_ptr<SpaceAttachment>()> make) const {
-  return space_->attachment(make);
+  return internal().attachment(make);
 }
 
 ObjectScan::ObjectScan(std::unique_ptr<runtime::Scan> scan) : scan_(std::move(scan)) {}
@@ -104,8 +125,13 @@ ObjectScan::ObjectScan(ObjectScan&& other) noexcept = default;
 ObjectScan& ObjectScan::operator=(ObjectScan&& other) noexcept = default;
 ObjectScan::~ObjectScan() = default;
 
-bool ObjectScan::next() { return scan_->next(); }
-std::string_view ObjectScan::key() const { return scan_->key(); }
-std::string_view ObjectScan::value() const { return scan_->value(); }
+runtime::Scan& ObjectScan::scan() const {
+  if (!scan_) detail::throw_empty_handle();
+  return *scan_;
+}
+
+bool ObjectScan::next() { return scan().next(); }
+std::string_view ObjectScan::key() const { return scan().key(); }
+std::string_view ObjectScan::value() const { return scan().value(); }
 
 }  // namespace farheap

@@ -6,7 +6,9 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <vector>
 
+#include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/heap/space.hpp"
@@ -15,9 +17,10 @@
 namespace farheap {
 namespace {
 
+// A child keeps its parent's entries, whose spaces throw `Forked`.
 struct Registry {
   std::mutex mutex;
-  absl::flat_hash_map<std::uint64_t, runtime::Space*> heaps;
+  absl::flat_hash_map<std::uint64_t, std::vector<runtime::Space*>> heaps;  // The latest last.
 };
 
 Registry& registry() {
@@ -43,13 +46,14 @@ runtime::Space* recall(std::uint64_t heap) {
 
 [[gnu::noinline]] runtime::Space& look_up(std::uint64_t heap) {
   if (heap == 0) throw UsageError("a null farheap::Ptr was dereferenced");
+  const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
   const auto found = registry().heaps.find(heap);
   if (found == registry().heaps.end()) {
     throw UsageError("a farheap::Ptr was used while its heap is not open in this process");
   }
-  remembered[heap % remembered.size()] = {heap, generation, found->second};
-  return *found->second;
+  remembered[heap % remembered.size()] = {heap, generation, found->second.back()};
+  return *found->second.back();
 }
 
 // Apart, so that the usual case saves no registers.
@@ -60,15 +64,17 @@ runtime::Space* recall(std::uint64_t heap) {
 }  // namespace
 
 void runtime::register_objects(std::uint64_t heap, Space& objects) {
+  const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  registry().heaps[heap] = &objects;
+  registry().heaps[heap].push_back(&objects);
   ++generation;
 }
 
 void runtime::unregister_objects(std::uint64_t heap, const Space& objects) {
+  const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  const auto found = registry().heaps.find(heap);
-  if (found != registry().heaps.end() && found->second == &objects) registry().heaps.erase(found);
+  std::erase(registry().heaps[heap], &objects);
+  if (registry().heaps[heap].empty()) registry().heaps.erase(heap);
   ++generation;
 }
 

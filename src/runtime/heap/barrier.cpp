@@ -35,14 +35,20 @@ std::shared_ptr<Barrier::Round> Barrier::request() {
   return next_round_;
 }
 
-void Barrier::flush() {
+void Barrier::check_may_flush() {
   if (Scheduler::pins().write_pins() != 0) {
     throw UsageError(
-        "a flush cannot start while the caller holds a write guard, and neither can size() or "
-        "iteration, which flush; release the guard first");
+        "a flush cannot start while the caller holds a write guard, and neither can size(), "
+        "iteration or remove_root(), which flush; release the guard first");
   }
+}
+
+void Barrier::flush() {
+  heap_.check_owned();
+  check_may_flush();
   const std::shared_ptr<Round> round = request();
   heap_.wait_for_pool([&] { return round->done.load(); });
+  heap_.check_owned();
   if (round->error) std::rethrow_exception(round->error);
 }
 
@@ -79,6 +85,10 @@ void Barrier::run_attachments() {
   covered_count_ += held_.take(covered_);
   own_pins_ = &Scheduler::pins();
   const absl::Cleanup disown = [this] { own_pins_ = nullptr; };
+  flush_attachments();
+}
+
+void Barrier::flush_attachments() {
   for (Space* space : heap_.spaces()) {
     const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
     if (attachment) attachment->before_flush();
@@ -230,6 +240,7 @@ std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable
   pins.after_writes([this, thread,
                      alive = pins.write_pins() > 1 ? heap_.shared_from_this() : nullptr,
                      erasure = Object{&space, std::string(key), serial}]() mutable {
+    if (heap_.is_inherited()) return;
     Space& erased_from = *erasure.space;
     held_.add(std::move(erasure), thread);
     erased_from.mark_unsaved();

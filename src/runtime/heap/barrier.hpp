@@ -33,6 +33,11 @@ class Barrier {
   /// caller's.
   void flush_unguarded(Duration patience);
 
+  /// Throws `UsageError` if the caller holds a write guard.
+  static void check_may_flush();
+  /// Has each container write what it keeps outside its objects. No barrier may be running.
+  void flush_attachments();
+
   /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
   std::uint32_t hold_erasure(Space& space, std::string_view key, PinTable& pins);
   /// Waits if too many erasures are held.

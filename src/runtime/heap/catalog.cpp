@@ -1,5 +1,6 @@
 #include "runtime/heap/catalog.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -146,8 +148,13 @@ ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
   const std::lock_guard lock(roots_mutex_);
   if (const auto root = find_root(name, tag, true)) return {heap_.id(), root->id};
   const ObjectId id = make_object(initial);
-  heap_.save_queued();
-  roots_.put_first(name, encode_root(id.number, true, tag));
+  try {
+    heap_.save_queued();
+    roots_.put_first(name, encode_root(id.number, true, tag));
+  } catch (const Error&) {
+    borrowed(objects_).erase_last(id.key());
+    throw;
+  }
   return id;
 }
 
@@ -158,28 +165,45 @@ std::vector<std::string> Catalog::root_names() {
   return names;
 }
 
-// The root is marked as garbage, then unnamed, then emptied, so a crash leaves it whole or gone.
 void Catalog::remove_root(std::string_view name) {
   const std::lock_guard lock(roots_mutex_);
   const std::optional<Root> root = find_root(name);
   if (!root) throw NotFound(fmt::format("heap \"{}\" has no root \"{}\"", heap_.name(), name));
-  if (root->is_object) {
-    roots_.erase(name);
-    return borrowed(objects_).erase_last(bytes_of(root->id));
+  if (!root->is_object) return remove_container(name, heap_.space(root->id, name));
+  // With the name held, nothing can fail once the object has gone.
+  WritePin named = roots_.write(name);
+  borrowed(objects_).erase_last(bytes_of(root->id));
+  named.erase();
+}
+
+// The root is marked as garbage, then unnamed, then emptied, so a crash leaves it whole or gone.
+void Catalog::remove_container(std::string_view name, Space& space) {
+  Barrier::check_may_flush();
+  if (heap_.is_guarded_by_caller(&space)) {
+    throw UsageError(
+        "a root cannot be removed while the caller holds a guard on one of its entries");
   }
-  Space& space = heap_.space(root->id, name);
   bool marked = true;
   try {
-    garbage_.put_first(bytes_of(root->id), name);
+    garbage_.put_first(bytes_of(space.id()), name);
   } catch (const PoolFull&) {
     marked = false;  // Freeing must work in a full pool. A crash from here on only wastes space.
   }
+  heap_.save_queued();  // The last step that may fail. A mark on a named root means nothing.
   roots_.erase(name);
-  heap_.barrier().flush();
-  space.detach();
-  space.clear_abandoned();
-  space.close();
-  if (marked) garbage_.erase_last(bytes_of(root->id));
+  const absl::Cleanup close = [&] {
+    space.detach();
+    space.close();
+  };
+  try {
+    const ErrorsUnheard by_the_caller;
+    heap_.barrier().flush();
+    space.detach();
+    space.clear_abandoned();
+    if (marked) garbage_.erase_last(bytes_of(space.id()));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The root is gone, as the next flush makes sure. The next owner frees what is left of it.
+  }
 }
 
 ObjectSpace Catalog::make_temporary() {

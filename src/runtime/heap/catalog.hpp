@@ -55,6 +55,7 @@ class Catalog {
   /// `count` is a power of two, and the first ID is a multiple of it.
   std::uint64_t new_ids(std::uint64_t count);
   void reserve_ids();
+  void remove_container(std::string_view name, Space& space);
   void free_leftovers();
   void recycle(Space& temporary);
   void spawn_chore(std::function<void()> chore);

@@ -238,6 +238,7 @@ void Fetcher::withdraw(Fetch& fetch) {
 
 // A waiter whose failure is no longer remembered just tries again, and meets it afresh.
 void Fetcher::throw_if_failed(std::uint64_t hash, std::uint64_t after_serial) {
+  heap_.check_owned();
   const std::lock_guard lock(mutex_);
   for (const Failure& failure : recent_failures_) {
     if (failure.serial > after_serial && failure.hash == hash)

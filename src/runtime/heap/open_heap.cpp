@@ -7,8 +7,10 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -32,7 +34,9 @@ OpenHeap::OpenHeap(std::shared_ptr<Engine> engine, std::string_view name,
       session_(attach(options)),
       id_(session_->heap_id()),
       shard_count_(session_->shard_count()),
-      outbox_(*engine_, *this, *session_) {}
+      outbox_(*engine_, *this, *session_) {
+  session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
+}
 
 std::shared_ptr<client::HeapSession> OpenHeap::attach(const HeapOptions& options) {
   if (timeout_ <= Duration::zero()) throw InvalidArgument("HeapOptions::timeout must be positive");
@@ -60,6 +64,7 @@ void OpenHeap::close(Ending ending) {
   Background& background = engine_->background();
   const Pending<> ended;
   background.call([&] {
+    standing_ = Standing::kClosed;
     outbox_.fail(std::make_exception_ptr(UsageError(fmt::format("heap \"{}\" is closed", name_))));
     fetcher_.stop();
     ending == Ending::kDestroy ? session_->destroy(ended.callback())
@@ -81,6 +86,68 @@ void OpenHeap::close(Ending ending) {
   });
   background.call([] {});  // Anything posted meanwhile still names this heap.
   if (ending == Ending::kDestroy) ended.take();
+}
+
+// The new owner's open waits for this.
+void OpenHeap::fence(std::exception_ptr error) {
+  if (is_closed()) return;
+  pause_point("heap.fenced");
+  outbox_.fail(std::move(error));
+  standing_ = Standing::kFenced;
+  catalog_.stop();
+  const std::lock_guard lock(spaces_mutex_);
+  for (const auto& [id, space] : spaces_) space->refuse_calls();
+}
+
+void OpenHeap::disown_in_child() {
+  catalog_.stop();
+  for (const auto& [id, space] : spaces_) space->refuse_calls_in_child();
+}
+
+void OpenHeap::check_own_process() const {
+  if (!is_inherited()) return;
+  throw Forked(fmt::format(
+      "heap \"{}\" was opened before fork(), and still belongs to the parent; a child can use only "
+      "the heaps that it opens itself",
+      name_));
+}
+
+void OpenHeap::check_owned() {
+  check_own_process();
+  if (standing_ != Standing::kFenced) return;
+  if (!ErrorsUnheard::on_this_thread()) told_fenced_ = true;
+  std::rethrow_exception(outbox_.failure());
+}
+
+bool OpenHeap::has_told_of_loss() {
+  return told_fenced_ ||
+         (accesses_at_failed_close_ && accesses_at_failed_close_ == stats().total.accesses);
+}
+
+bool OpenHeap::was_fenced_with_unsaved_writes() {
+  wait_until([this] { return !barrier_.is_running(); });
+  bool unsaved = false;
+  for_each_resident([&](const Entry& entry) {
+    const auto& owner =
+        static_cast<Space&>(engine_->store().owner_of(entry));  // NOLINT(*-downcast)
+    unsaved = unsaved || (owner.is_flushed() && (entry.has(State::kDirty | State::kHeld) ||
+                                                 !outbox_.is_saved(entry.ticket)));
+  });
+  try {
+    barrier_.flush_attachments();
+  } catch (const Error&) {
+    unsaved = true;  // One of them had something to write.
+  }
+  return unsaved;
+}
+
+void OpenHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
+  Store& store = engine_->store();
+  for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
+    store.index.for_each(partition, [&](const Entry& entry) {
+      if (store.group_of(entry) == this) visit(entry);
+    });
+  }
 }
 
 void OpenHeap::drop_resident() {
@@ -112,11 +179,13 @@ Job::Progress OpenHeap::step(Instant now) {
 }
 
 Space& OpenHeap::space(protocol::ContainerId id, std::string_view name, bool temporary) {
+  const NoFork no_fork;
   const std::lock_guard lock(spaces_mutex_);
   auto found = spaces_.find(id);
   if (found == spaces_.end()) {
     found =
         spaces_.emplace(id, std::make_unique<Space>(*this, id, std::string(name), temporary)).first;
+    if (standing_ == Standing::kFenced) found->second->refuse_calls();
   }
   return *found->second;
 }
@@ -127,6 +196,14 @@ std::vector<Space*> OpenHeap::spaces() const {
   all.reserve(spaces_.size());
   for (const auto& [id, space] : spaces_) all.push_back(space.get());
   return all;
+}
+
+bool OpenHeap::is_guarded_by_caller(const Space* only) const {
+  const Store& store = engine_->store();
+  return Scheduler::pins().holds_any_of([&](const Entry& entry) {
+    return store.arena.whole().contains(&entry) && store.group_of(entry) == this &&
+           (only == nullptr || entry.space() == only->index());
+  });
 }
 
 void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
@@ -144,6 +221,9 @@ void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
     if (!may_regain_credit_.exchange(false)) throw;
     barrier_.flush_unguarded(kSettlingTime);
     ask();
+  } catch (const Fenced&) {
+    check_owned();
+    throw;
   }
 }
 
@@ -159,6 +239,7 @@ void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
           .deadline = Clock::now() + timeout_ / 16,
           .backlog = backlog});
     if (done) return;
+    check_owned();
     if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
     const Instant now = Clock::now();
     if (outbox_.saved_ticket() != saved) progressed = now;
@@ -206,15 +287,12 @@ HeapStats OpenHeap::stats() {
 }
 
 Residency OpenHeap::residency() {
-  Store& store = engine_->store();
   Residency residency;
-  for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
-    store.index.for_each(partition, [&](const Entry& entry) {
-      if (store.group_of(entry) != this || entry.has(State::kAbsent)) return;
-      ++residency.objects;
-      residency.value_bytes += entry.value_bytes();
-    });
-  }
+  for_each_resident([&](const Entry& entry) {
+    if (entry.has(State::kAbsent)) return;
+    ++residency.objects;
+    residency.value_bytes += entry.value_bytes();
+  });
   return residency;
 }
 

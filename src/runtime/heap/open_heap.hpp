@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fork.hpp"
 #include "client/heap_session.hpp"
 #include "farheap/heap.hpp"
 #include "runtime/engine.hpp"
@@ -31,10 +32,28 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   OpenHeap(std::shared_ptr<Engine> engine, std::string_view name, const HeapOptions& options);
   /// Ends the session, without a flush. Throws only if the heap could not be destroyed.
   void close(Ending ending);
+  bool is_closed() const { return standing_ == Standing::kClosed; }
+  /// Makes every call throw `Forked`. The child must not close the heap.
+  void disown_in_child();
+  bool is_inherited() const { return process_.is_inherited(); }
+  /// Throws `Forked`.
+  void check_own_process() const;
+  /// Throws `Forked` or `Fenced`.
+  void check_owned();
+
+  /// `Heap::close` has thrown, and left writes unsaved.
+  void note_failed_close() { accesses_at_failed_close_ = stats().total.accesses; }
+  /// A program that takes a heap over from itself needs no telling.
+  void note_deposed_by_own_process() { told_fenced_ = true; }
+  /// Whether the program has been thrown `Fenced`, or has not used the heap since a failed close.
+  bool has_told_of_loss();
+  bool was_fenced_with_unsaved_writes();
 
   /// The container with this ID, which is made known on first use.
   Space& space(protocol::ContainerId id, std::string_view name, bool temporary = false);
   std::vector<Space*> spaces() const;
+  /// Whether the caller holds a guard on any of the heap's objects, or on one of `only`.
+  bool is_guarded_by_caller(const Space* only = nullptr) const;
   /// A handle that keeps this object alive.
   ObjectSpace handle(Space& space) { return ObjectSpace({shared_from_this(), &space}); }
 
@@ -76,10 +95,19 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   Catalog& catalog() { return catalog_; }
 
  private:
+  enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
+
+  void fence(std::exception_ptr error);
+  void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
   bool use_spare_time(Instant now) override;
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   void drop_resident();
+
+  const ProcessMark process_;
+  std::atomic<Standing> standing_{Standing::kOwned};
+  std::atomic<bool> told_fenced_{false};
+  std::optional<std::uint64_t> accesses_at_failed_close_;
 
   const std::shared_ptr<Engine> engine_;
   const std::string name_;
@@ -93,6 +121,7 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   Barrier barrier_{*this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
 
+  /// A child goes through the spaces, so they change only under a `NoFork`.
   mutable std::mutex spaces_mutex_;
   std::map<protocol::ContainerId, std::unique_ptr<Space>> spaces_;
   Catalog catalog_{*this};

@@ -149,6 +149,7 @@ std::shared_ptr<SpaceAttachment> Space::attachment(
   if (auto existing = attachment()) return existing;
   auto made = make();
   const std::lock_guard lock(attachment_lock_);
+  if (!is_open()) made->refuse_calls();
   return attachment_ = made;
 }
 
@@ -166,6 +167,17 @@ void Space::detach() {
 void Space::close() {
   closed_ = true;
   store_.evicted.stop(store_.record_of(index_));
+}
+
+void Space::refuse_calls() {
+  closed_ = true;
+  const std::lock_guard lock(attachment_lock_);
+  if (attachment_) attachment_->refuse_calls();
+}
+
+void Space::refuse_calls_in_child() {
+  closed_ = true;
+  if (attachment_) attachment_->refuse_calls();
 }
 
 ContainerStats Space::stats() const {
@@ -195,6 +207,7 @@ void Space::check_sizes(std::string_view key, std::size_t value_bytes) {
 }
 
 void Space::throw_closed() const {
+  heap_.check_owned();
   throw UsageError(fmt::format("\"{}\" is used after it was removed or its heap \"{}\" was closed",
                                name_, heap_.name()));
 }

@@ -127,8 +127,13 @@ class Space final : public EntryOwner {
   void detach();
   /// Makes every later call throw.
   void close();
+  /// The same, with the heap's own error, while other threads may be in calls.
+  void refuse_calls();
+  /// The same in the child of a fork, where a lock may belong to a thread that is gone.
+  void refuse_calls_in_child();
+  bool is_open() const { return !closed_.load(std::memory_order_relaxed); }
   void check_open() const {
-    if (closed_.load(std::memory_order_relaxed)) [[unlikely]]
+    if (!is_open()) [[unlikely]]
       throw_closed();
   }
 

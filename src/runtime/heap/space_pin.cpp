@@ -76,7 +76,7 @@ WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
 template <class Key>
 [[gnu::always_inline]] inline ReadPin Space::read_any(Key key, Access access) {
   PinTable* pins = running_pins;
-  if (pins == nullptr || closed_.load(std::memory_order_relaxed) || watch_.is_on()) [[unlikely]]
+  if (pins == nullptr || !is_open() || watch_.is_on()) [[unlikely]]
     return read_surely(key, access);
   HazardSlot* hazard = pins->free_slot();
   if (hazard == nullptr) [[unlikely]]
@@ -252,11 +252,11 @@ bool Space::is_local(std::string_view key) {
 namespace farheap {
 
 ReadPin ObjectSpace::read(std::string_view key, Access access) const {
-  return space_->read(key, access);
+  return internal().read(key, access);
 }
 
 WritePin ObjectSpace::write(std::string_view key, Access access) const {
-  return space_->write(key, access);
+  return internal().write(key, access);
 }
 
 void ReadPin::release() const noexcept { table_->end_read(slot_); }

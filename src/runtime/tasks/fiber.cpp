@@ -53,6 +53,7 @@ Fiber::Fiber(std::size_t stack_bytes, Main main, void* argument)
       argument_(argument),
       stack_(kGuardBytes + std::clamp(stack_bytes, kLeastStackBytes, kMostStackBytes),
              Mapping::Pages::kSmall) {
+  stack_.keep_on_fork();
   if (mprotect(stack_.data(), kGuardBytes, PROT_NONE) != 0) {
     throw_errno("cannot make another task's stack; run fewer at once, or raise vm.max_map_count");
   }

@@ -9,7 +9,9 @@
 #include <thread>
 #include <utility>
 
+#include "base/fork.hpp"
 #include "base/per_thread.hpp"
+#include "farheap/errors.hpp"
 #include "runtime/tasks/core_waiter.hpp"
 
 namespace farheap::runtime {
@@ -18,6 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxIdleTasks = 256;
+constexpr const char* kWaitedAcrossFork =
+    "a task or call that was waiting when the process forked goes on only in the parent";
 // Each source costs a system call. Were all polled at each spawn, late replies would slow a thread
 // that serves many heaps until it never caught up.
 constexpr Duration kBurstTimePerSource = 4us;
@@ -52,6 +56,31 @@ Scheduler::~Scheduler() {
   if (running_ != nullptr) running_->group->running_ = 0;
   running_pins = nullptr;
   own_pins_.thread().release();
+}
+
+void Scheduler::for_each_guarded_entry(FunctionRef<void(const Entry&)> visit) {
+  if (running_pins == nullptr) return;
+  for (const PinTable* table : {running_pins, &of_this_thread().own_pins_}) {
+    table->holds_any_of([&](const Entry& entry) {
+      visit(entry);
+      return false;
+    });
+  }
+}
+
+// They stay in the list, because a round may be going through it.
+void Scheduler::disown_tasks_in_child() {
+  if (running_pins == nullptr) return;
+  static constexpr auto kNever = [] { return false; };
+  static const Wait kForever{kNever};
+  static auto* const disowned = new TaskGroup;
+  for (const std::unique_ptr<Task>& task : of_this_thread().waiting_) {
+    if (!task || !task->suspended || task->group == disowned) continue;
+    TaskGroup& group = *std::exchange(task->group, disowned);
+    --group.running_;
+    if (!group.error_) group.error_ = std::make_exception_ptr(Forked(kWaitedAcrossFork));
+    task->wait = &kForever;
+  }
 }
 
 Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
@@ -103,7 +132,9 @@ bool Scheduler::wait(const Wait& wait) {
   if (running_ == nullptr) return wait_on_thread(wait);
   Task& task = *running_;
   task.wait = &wait;
+  task.suspended = true;
   task.fiber.suspend();
+  task.suspended = false;
   return !task.timed_out;
 }
 
@@ -129,10 +160,15 @@ bool Scheduler::poll() {
 }
 
 bool Scheduler::wait_on_thread(const Wait& wait) {
+  const ProcessMark process;
   std::optional<CoreWaiter> waiter;
   Instant now = Clock::now();
   for (Instant idle_since = now;; now = Clock::now()) {
     const Round round = run_round(now, &wait);
+    // One of the tasks has forked, and the child has come back to its parent's wait for the pool.
+    if (process.is_inherited() && (wait.replies != nullptr || wait.backlog != nullptr)) {
+      throw Forked(kWaitedAcrossFork);
+    }
     if (round.ran) idle_since = now;
     if (wait.ready()) return true;
     if (now >= wait.deadline) return false;

@@ -50,6 +50,12 @@ class Scheduler {
     return table != nullptr ? *table : of_this_thread().own_pins_;
   }
 
+  /// Visits what the running task, and the thread outside any task, have pinned.
+  static void for_each_guarded_entry(FunctionRef<void(const Entry&)> visit);
+  /// In the child of a fork: the tasks that were waiting never go on, and count as having thrown
+  /// `Forked`.
+  static void disown_tasks_in_child();
+
   Scheduler();
   Scheduler(const Scheduler&) = delete;
   Scheduler& operator=(const Scheduler&) = delete;
@@ -75,6 +81,7 @@ class Scheduler {
     TaskGroup* group = nullptr;
     std::function<void()> body;
     const Wait* wait = nullptr;
+    bool suspended = false;
     bool timed_out = false;
   };
 

@@ -1,0 +1,116 @@
+#include "runtime/api/process_heaps.hpp"
+
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sysexits.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdio>
+#include <cstdlib>
+#include <mutex>
+#include <vector>
+
+#include "base/check.hpp"
+#include "base/fork.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/errors_unheard.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using OpenHeaps = std::vector<std::shared_ptr<OpenHeap>>;
+
+// Both are used under a `NoFork`.
+constinit std::mutex open_heaps_mutex;
+constinit OpenHeaps* open_heaps = nullptr;
+constinit std::atomic<bool> lost_writes_unheard{false};
+
+OpenHeaps copy_of_open_heaps() {
+  const NoFork no_fork;
+  const std::lock_guard lock(open_heaps_mutex);
+  return *open_heaps;
+}
+
+// A child gets none of the runtime's memory, except for what the forking thread's guards point to.
+void advise_guarded_pages(int advice) {
+  Scheduler::for_each_guarded_entry([advice](const Entry& entry) {
+    const auto page_bytes = static_cast<std::uintptr_t>(sysconf(_SC_PAGESIZE));
+    const auto begin = reinterpret_cast<std::uintptr_t>(entry.start());
+    madvise(reinterpret_cast<void*>(begin - (begin % page_bytes)),
+            (begin % page_bytes) + entry.bytes(), advice);
+  });
+}
+
+void disown_parents_heaps() {
+  for (const auto& heap : *open_heaps) heap->disown_in_child();
+  open_heaps->clear();
+  lost_writes_unheard = false;
+  Scheduler::disown_tasks_in_child();
+}
+
+// A process that is failing anyway ends as after a crash, and does not wait for the pool.
+void settle_at_exit(int status, void* /*argument*/) {
+  if ((status & 0xFF) != EXIT_SUCCESS) return;
+  // Other threads may still be using these, so they are neither closed nor released.
+  static const auto* const heaps = new OpenHeaps(copy_of_open_heaps());
+  for (const auto& heap : *heaps) flush_or_report(*heap);
+  // glibc goes on with the remaining handlers, and takes the new status.
+  if (lost_writes_unheard) std::exit(EX_IOERR);  // NOLINT(concurrency-mt-unsafe)
+}
+
+// Before the program's static objects are made, so that the exit handler runs after they have gone.
+[[gnu::constructor(101)]] void watch_forks_and_exit() {
+  open_heaps = new OpenHeaps;
+  FARHEAP_CHECK(pthread_atfork([] { advise_guarded_pages(MADV_KEEPONFORK); },
+                               [] { advise_guarded_pages(MADV_WIPEONFORK); },
+                               disown_parents_heaps) == 0);
+  FARHEAP_CHECK(on_exit(settle_at_exit, nullptr) == 0);
+}
+
+void report_loss(const OpenHeap& heap, const char* cause) {
+  std::fprintf(stderr,
+               "farheap: writes to heap \"%s\" since its last flush may be lost, because %s. Call "
+               "close() to handle this; without that, the process cannot exit with status 0.\n",
+               heap.name().c_str(), cause);
+  lost_writes_unheard = true;
+}
+
+}  // namespace
+
+void list_open_heap(std::shared_ptr<OpenHeap> heap) {
+  const NoFork no_fork;
+  const std::lock_guard lock(open_heaps_mutex);
+  for (const auto& earlier : *open_heaps) {
+    if (earlier->id() == heap->id()) earlier->note_deposed_by_own_process();
+  }
+  open_heaps->push_back(std::move(heap));
+}
+
+void unlist_open_heap(const OpenHeap& heap) {
+  const NoFork no_fork;
+  const std::lock_guard lock(open_heaps_mutex);
+  std::erase_if(*open_heaps, [&](const auto& listed) { return listed.get() == &heap; });
+}
+
+bool flush_or_report(OpenHeap& heap) noexcept {
+  const ErrorsUnheard by_the_program;
+  const bool heard = heap.has_told_of_loss();
+  try {
+    heap.barrier().flush();
+    return true;
+  } catch (const Fenced&) {
+    if (!heard && heap.was_fenced_with_unsaved_writes()) {
+      report_loss(heap, "it was taken over or removed");
+    }
+  } catch (const Unavailable&) {
+    if (!heard) report_loss(heap, "the pool did not save them in time");
+  } catch (const std::exception& error) {
+    if (!heard && !heap.is_closed()) report_loss(heap, error.what());
+  }
+  return false;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,21 @@
+// The heaps that this process has open, and what becomes of them when it forks or exits.
+//
+// In the child of a fork they refuse every call. When the process is about to end in success they
+// are flushed, and it ends in failure instead if writes were lost that it never heard of.
+#pragma once
+
+#include <memory>
+
+namespace farheap::runtime {
+
+class OpenHeap;
+
+/// The list keeps the heap alive, whatever becomes of its handles.
+void list_open_heap(std::shared_ptr<OpenHeap> heap);
+void unlist_open_heap(const OpenHeap& heap);
+
+/// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
+/// that the program has not heard of, it says so on standard error, and fails the process's exit.
+bool flush_or_report(OpenHeap& heap) noexcept;
+
+}  // namespace farheap::runtime

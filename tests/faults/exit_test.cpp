@@ -1,0 +1,113 @@
+// A program never ends in success with writes lost that it was not told of.
+#include <sysexits.h>
+
+#include "faults/fault_test.hpp"
+#include "faults/other_owner.hpp"
+
+namespace farheap::faults {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+class Exit : public FaultTest {
+ protected:
+  void SetUp() override {
+    start(2);
+    owner_.emplace(pool(), "client-other", kShortDeadline);
+    owner().run({"write 0 2000 1", "push 0 1", "flush"});
+  }
+
+  OtherOwner& owner() { return *owner_; }
+  void cut_off_owner() { network().block("client-other", "server-*"); }
+  void expect_failure_from(const std::string& ending) {
+    EXPECT_EQ(owner().end_with(ending), EX_IOERR);
+    EXPECT_THAT(owner().output(), Contains(HasSubstr("writes to heap \"test\"")));
+  }
+  void expect_success_from(const std::string& ending) {
+    EXPECT_EQ(owner().end_with(ending), 0);
+    EXPECT_THAT(owner().output(), Not(Contains(HasSubstr("farheap:"))));
+  }
+
+ private:
+  std::optional<OtherOwner> owner_;
+};
+
+/// The heap ends with its scope, as a static, or never.
+class AnyExit : public Exit, public ::testing::WithParamInterface<std::string> {
+ protected:
+  std::string prepare_ending() {
+    if (GetParam() != "static") return GetParam();
+    owner().run({"static"});
+    return "return";
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Endings, AnyExit, ::testing::Values("return", "static", "exit"),
+                         [](const auto& ending) { return ending.param; });
+
+TEST_P(AnyExit, SavesTheLastWrites) {
+  owner().run({"write 0 2000 2"});
+  expect_success_from(prepare_ending());
+  open();
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+}
+
+TEST_P(AnyExit, FailsIfThePoolDoesNotSaveThem) {
+  cut_off_owner();
+  owner().run({"write 0 2000 2"});
+  expect_failure_from(prepare_ending());
+}
+
+TEST_P(AnyExit, FailsIfATakeoverLostThem) {
+  owner().run({"write 0 10 2"});
+  const std::string ending = prepare_ending();
+  open({.take_over = true});
+  expect_failure_from(ending);
+}
+
+TEST_P(AnyExit, SucceedsAfterATakeoverThatLostNothing) {
+  const std::string ending = prepare_ending();
+  open({.take_over = true});
+  expect_success_from(ending);
+}
+
+TEST_F(Exit, FailsIfATakeoverLostAPush) {
+  owner().run({"push 1 2"});
+  open({.take_over = true});
+  expect_failure_from("return");
+}
+
+TEST_F(Exit, SucceedsIfTheProgramWasThrownFenced) {
+  owner().run({"write 0 10 2"});
+  open({.take_over = true});
+  owner().start("write 0 10 3");
+  EXPECT_EQ(owner().answer(), "fenced");
+  expect_success_from("return");
+}
+
+TEST_F(Exit, SucceedsWithoutThePoolIfAllIsSaved) {
+  cut_off_owner();
+  expect_success_from("return");
+}
+
+TEST_F(Exit, SucceedsIfCloseHasThrown) {
+  cut_off_owner();
+  owner().run({"write 0 10 2"});
+  owner().start("close");
+  EXPECT_EQ(owner().answer(), "unavailable");
+  expect_success_from("return");
+}
+
+TEST_F(Exit, FailsIfTheProgramWroteMoreAfterCloseHadThrown) {
+  cut_off_owner();
+  owner().run({"write 0 10 2"});
+  owner().start("close");
+  EXPECT_EQ(owner().answer(), "unavailable");
+  owner().run({"write 0 10 3"});
+  expect_failure_from("return");
+}
+
+}  // namespace
+}  // namespace farheap::faults
