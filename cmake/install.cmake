@@ -34,7 +34,8 @@ endforeach()
 install(FILES packaging/farheap-coordinator.service packaging/farheap-server.service
         DESTINATION lib/systemd/system)
 install(FILES packaging/farheap.sysusers DESTINATION lib/sysusers.d RENAME farheap.conf)
-install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/farheap)
+install(FILES packaging/alerts.yml packaging/needrestart.conf
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/farheap)
 install(DIRECTORY docs/ TYPE DOC)
 
 if(PROJECT_IS_TOP_LEVEL)

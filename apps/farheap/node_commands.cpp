@@ -19,8 +19,10 @@ void log_to_stderr() {
 int run_server(const server::ServerOptions& options) {
   const StopSignal stop;
   log_to_stderr();
-  const server::Server server(options);
+  server::Server server(options);
   stop.wait();
+  spdlog::info("handing over this server's shards; SIGKILL would end it at once");
+  server.hand_over();
   spdlog::info("stopping");
   return kExitOk;
 }

@@ -243,6 +243,10 @@ void LocalCluster::kill(NodeKind kind, std::size_t index) {
   nodes_->at(kind, index).process->kill();
 }
 
+void LocalCluster::ask_to_stop(NodeKind kind, std::size_t index) {
+  nodes_->at(kind, index).process->signal(SIGTERM);
+}
+
 void LocalCluster::pause(NodeKind kind, std::size_t index) {
   nodes_->at(kind, index).process->pause();
   nodes_->at(kind, index).paused = true;

@@ -122,6 +122,8 @@ class LocalCluster {
 
   /// SIGKILL; returns once the process has gone.
   void kill(NodeKind kind, std::size_t index);
+  /// SIGTERM, without waiting. A server hands its shards over before it ends.
+  void ask_to_stop(NodeKind kind, std::size_t index);
   void pause(NodeKind kind, std::size_t index);
   void resume(NodeKind kind, std::size_t index);
   /// Kills the node if need be and starts it at the same address, without waiting for it. A server

@@ -22,7 +22,10 @@ bool worth_recalling(std::uint64_t credit_bytes, std::uint64_t budget_bytes) {
   return credit_bytes > budget_bytes / 32;
 }
 
-bool counts(const Server& server) { return server.up() && server.about.capacity_bytes > 0; }
+/// A new leader knows of such a server from records alone, and so not of its capacity.
+bool is_unheard(const std::pair<const ServerId, Server>& entry) {
+  return entry.second.up() && entry.second.about.capacity_bytes == 0;
+}
 
 std::uint64_t room_on(const Server& server) {
   return excess(server.about.capacity_bytes,
@@ -30,27 +33,6 @@ std::uint64_t room_on(const Server& server) {
 }
 
 }  // namespace
-
-Space measure_space(Roster& roster) {
-  Space space;
-  std::size_t staying = 0;
-  for (const auto& [id, server] : roster.servers()) {
-    if (!counts(server)) continue;
-    space.used_bytes += server.latest.used_bytes;
-    space.credit_bytes += server.latest.credit_bytes;
-    if (server.assigned.draining) continue;
-    ++staying;
-    space.capacity_bytes += server.about.capacity_bytes;
-    // The others can absorb any one server when all the data fits without the largest. Shards move
-    // whole, and never next to their other copy, so an exact fit would leave the last ones
-    // stranded.
-    const std::uint64_t capacity = server.about.capacity_bytes;
-    space.headroom_bytes = std::max(space.headroom_bytes, capacity + capacity / 8);
-  }
-  // With two servers there is nowhere to repair to.
-  if (staying < 3) space.headroom_bytes = 0;
-  return space;
-}
 
 void Allowances::note_report(const Server& server, HeapId heap) {
   Account& account = accounts_[server.id()];
@@ -77,7 +59,13 @@ void Allowances::note_usage(const Server& server) {
 void Allowances::note_join(const Server& server) {
   accounts_.erase(server.id());
   for (const auto& [heap, report] : server.heaps) note_report(server, heap);
+  joined_ = true;
+}
+
+void Allowances::run() {
+  if (!std::exchange(joined_, false)) return;
   hurry();
+  tick();
 }
 
 // Those bytes now lie on another server, so the leaver must not sell the room that they leave.
@@ -92,7 +80,8 @@ void Allowances::follow_drops() {
 
 void Allowances::tick() {
   recall_.tick();
-  if (pool_.now < due_at_) return;
+  // Without every record, repairs would go uncounted. Servers keep their last allowances.
+  if (pool_.now < due_at_ || !pool_.catalog_checked) return;
   due_at_ = pool_.now + kInterval;
   std::erase_if(accounts_, [&](const auto& entry) {
     const Server* server = pool_.roster.find(entry.first);
@@ -107,17 +96,13 @@ void Allowances::tick() {
 
 void Allowances::divide_pool() {
   space_ = measure_space(pool_.roster);
-  std::uint64_t incoming = 0;
-  std::uint64_t outgoing = 0;
   std::vector<Ration::Demand> demands;
-  for (const auto& [id, server] : pool_.roster.servers()) {
-    if (!counts(server)) continue;
-    incoming += server.assigned.incoming_bytes;
-    outgoing += server.assigned.outgoing_bytes;
-    demands.push_back({id, server.committed_bytes(), room_on(server)});
+  for (const Server* server : counted_servers(pool_.roster)) {
+    demands.push_back({server->id(), server->committed_bytes(), room_on(*server)});
   }
-  const std::uint64_t budget = space_.capacity_bytes - space_.headroom_bytes;
-  pool_ration_.divide(excess(budget + outgoing, incoming), demands, pool_.now);
+  const PendingBytes pending = measure_pending(pool_);
+  pool_ration_.divide(excess(space_.limit_bytes() + pending.outgoing, pending.incoming), demands,
+                      pool_.now);
 }
 
 void Allowances::divide_quotas() {
@@ -164,6 +149,7 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
 }
 
 Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std::uint64_t bytes) {
+  if (!pool_.catalog_checked) return {};
   // The last crumbs are not worth a round trip each.
   const auto exhausted = [&](const Ration& ration, std::uint64_t budget) {
     return ration.spare_bytes() / 2 < std::max(bytes, budget / 256);
@@ -184,8 +170,9 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
     }
     ration.want(server.id(), bytes, pool_.now);
   }
-  const std::uint64_t budget = space_.capacity_bytes - space_.headroom_bytes;
+  const std::uint64_t budget = space_.limit_bytes();
   if (exhausted(pool_ration_, budget)) {
+    if (std::ranges::any_of(pool_.roster.servers(), is_unheard)) return {};
     if (worth_recalling(space_.credit_bytes, budget)) recall_.from_every_heap();
     return {fmt::format("the pool has used {} of the {} bytes that it does not keep for repair; "
                         "free some objects, or add a server",
@@ -198,7 +185,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
         worth_recalling(excess(server.latest.credit_bytes, own != nullptr ? own->credit_bytes : 0),
                         server.about.capacity_bytes);
     if (recalling) recall_.from_server(server.id());
-    if (!balancer_.relieve(server)) {
+    if (!balancer_.relieve(server) && !balancer_.may_relieve_soon(server)) {
       return {fmt::format("server {} is full, and none of its shards fits elsewhere; free some "
                           "objects, or add a server",
                           server.about.address),

@@ -11,17 +11,9 @@
 #include "coordinator/pool.hpp"
 #include "coordinator/ration.hpp"
 #include "coordinator/recall.hpp"
+#include "coordinator/space.hpp"
 
 namespace farheap::coordinator {
-
-struct Space {
-  std::uint64_t capacity_bytes = 0;  // Of the servers that are up and staying.
-  std::uint64_t headroom_bytes = 0;  // The part of it that is kept for repair.
-  std::uint64_t used_bytes = 0;
-  std::uint64_t credit_bytes = 0;
-};
-
-Space measure_space(Roster& roster);
 
 class Allowances {
  public:
@@ -39,6 +31,8 @@ class Allowances {
   void hurry() { due_at_ = {}; }
   /// Call it before the records that end moves go out.
   void follow_drops();
+  /// Divides the pool at once if a server has joined.
+  void run();
   void tick();
 
   /// Makes room for an allocation that a server has refused, or says why there is none.
@@ -80,6 +74,7 @@ class Allowances {
   Ration pool_ration_;
   std::map<std::string, Ration> tenant_rations_;
   Streak removal_;
+  bool joined_ = false;
   Instant due_at_;
 };
 

@@ -139,6 +139,19 @@ bool Balancer::relieve(Server& server) {
   return unload(server, true);
 }
 
+bool Balancer::may_relieve_soon(const Server& server) const {
+  return std::ranges::any_of(pool_.roster.servers(), [&](const auto& entry) {
+    const Server& other = entry.second;
+    if (!other.up()) return false;
+    const auto in_flux = [&](const auto& copies) {
+      const Heap& heap = *pool_.catalog.find(copies.first);
+      const bool transferring = other.assigned.transfers > 0 && pool_.unsettled.contains(heap.id());
+      return transferring || heap.had_trouble_with(other.id(), kComplaintsFreshFor, pool_.now);
+    };
+    return !other.audible || std::ranges::any_of(server.assigned.copies_by_heap, in_flux);
+  });
+}
+
 bool Balancer::unload(Server& source, bool urgent) {
   bool moved = false;
   const auto heaps = heaps_by_size(source);
@@ -180,7 +193,7 @@ bool Balancer::move_group(Server& source, Heap& heap, const std::vector<ShardInd
 
 bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards,
                            bool urgent) {
-  Placer placer(pool_, heap);
+  Placer placer(pool_, heap, urgent);
   const std::array widths{width_allowed(heap, Role::kPreferred),
                           width_allowed(heap, Role::kSecond)};
   bool moved = false;

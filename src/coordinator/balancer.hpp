@@ -21,6 +21,9 @@ class Balancer {
   /// Starts moves off a server that has no room, however much they widen heaps. Returns whether any
   /// are under way.
   bool relieve(Server& server);
+  /// Whether what keeps shards from moving off it will pass: a transfer, a late heartbeat or a
+  /// fresh complaint.
+  bool may_relieve_soon(const Server& server) const;
 
  private:
   /// Returns whether the source was relieved of anything.

@@ -54,6 +54,14 @@ Duration Streak::extend(Instant now) {
   return now - first_;
 }
 
+bool Heap::had_trouble_with(ServerId server, Duration within, Instant now) const {
+  const auto lately = [&](const std::map<ServerId, Streak>& streaks) {
+    const auto found = streaks.find(server);
+    return found != streaks.end() && found->second.within(within, now);
+  };
+  return lately(complaints) || lately(stalls);
+}
+
 Catalog::Catalog(Roster& roster, Actions& actions, std::mt19937_64& random)
     : roster_(roster), actions_(actions), random_(random) {}
 

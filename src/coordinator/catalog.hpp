@@ -61,6 +61,8 @@ struct Heap {
   std::map<ServerId, Streak> stalls;      // Servers whose fills get nowhere.
 
   HeapId id() const { return record.heap; }
+  /// Whether the owner has failed to reach the server, or a fill there has stalled, so lately.
+  bool had_trouble_with(ServerId server, Duration within, Instant now) const;
   Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
 };
 

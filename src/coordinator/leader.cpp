@@ -114,6 +114,8 @@ void Leader::settle() {
   }
   repairer_.run();
   allowances_.follow_drops();
+  // A server that has just joined must have its allowance before its first record.
+  allowances_.run();
 }
 
 void Leader::attach_owner(Heap& heap, LinkId link) {

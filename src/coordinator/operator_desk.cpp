@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/departure.hpp"
 #include "coordinator/operator_json.hpp"
 #include "coordinator/ownership.hpp"
 #include "farheap/errors.hpp"
@@ -47,6 +48,8 @@ class OperatorDesk::Call {
       request_digests();
     } else if (command == "server.drain") {
       drain_server();
+    } else if (command == "server.stop") {
+      stop_server();
     } else if (command == "server.forget") {
       forget_server();
     } else if (command == "tenant.list") {
@@ -149,24 +152,22 @@ class OperatorDesk::Call {
   void drain_server() {
     Server& server = find_server();
     const bool draining = !arguments_.value("cancel", false);
-    if (draining && !server.assigned.draining) check_pool_can_spare(server);
+    if (draining && !server.assigned.draining && !pool_can_spare(pool_, server)) {
+      throw Refusal(Verdict::kPoolFull,
+                    "the other servers cannot hold two copies of everything; add a server first");
+    }
+    if (!draining && server.stop_asked_at) {
+      throw Refusal(Verdict::kInUse, "the server has been asked to stop, which cannot be undone");
+    }
     pool_.catalog.set_draining(server, draining);
     desk_.repairer_.review_heaps_on(server);
     answer_when_stored({{"id", hex_id(server.id())}, {"shards", server.assigned.copies}});
   }
 
-  void check_pool_can_spare(const Server& leaver) const {
-    std::size_t others = 0;
-    std::uint64_t capacity = 0;
-    for (const auto& [id, server] : pool_.roster.servers()) {
-      if (id == leaver.id() || !server.up() || server.assigned.draining) continue;
-      ++others;
-      capacity += server.about.capacity_bytes;
-    }
-    if (others < 2 || measure_space(pool_.roster).used_bytes > capacity) {
-      throw Refusal(Verdict::kPoolFull,
-                    "the other servers cannot hold two copies of everything; add a server first");
-    }
+  void stop_server() {
+    const std::string wait = advance_departure(pool_, desk_.repairer_, find_server());
+    if (!wait.empty()) throw Refusal(Verdict::kRetry, wait);
+    answer_when_stored(Json::object());
   }
 
   void forget_server() {

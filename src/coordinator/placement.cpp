@@ -14,8 +14,6 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kComplaintsRememberedFor = 30s;
-/// Keeps an owner that reaches few servers from sending its shards to and fro without a pause.
-constexpr Duration kComplaintsFreshFor = 3s;
 constexpr double kLeastNominalBytes = 4096;
 /// A repair lasts as long as its busiest target, so spreading it comes before evening the pool out.
 constexpr double kIncomingWeight = 16;
@@ -147,8 +145,13 @@ void place_new_heap(Pool& pool, Heap& heap) {
   dealer.mix_pairs(heap);
 }
 
-Placer::Placer(Pool& pool, const Heap& heap)
-    : pool_(pool), heap_(heap), nominal_bytes_(nominal_shard_bytes(pool.roster)) {
+Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
+    : pool_(pool),
+      heap_(heap),
+      // Whoever waits for room cannot also wait for old complaints to be forgotten.
+      shun_for_(urgent || pool.stranded.active(pool.now) ? kComplaintsFreshFor
+                                                         : kComplaintsRememberedFor),
+      nominal_bytes_(nominal_shard_bytes(pool.roster)) {
   for (const Shard& shard : heap.record.shards) {
     servers_by_role_[0].insert(shard.members.front().server);
     servers_by_role_[1].insert(shard.members.back().server);
@@ -184,10 +187,12 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
     const double load =
         load_of(server, nominal_bytes_) +
         incoming_weight * static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
-    const std::tuple rank(compromise, drew_complaints(server, kComplaintsRememberedFor),
+    const std::tuple rank(compromise,
+                          heap_.had_trouble_with(id, kComplaintsRememberedFor, pool_.now),
                           shard.holds(id), crowded, !crowded && !narrow, load);
-    const bool will_do = !compromise || need == Need::kDown ||
-                         (need == Need::kCutOff && !drew_complaints(server, kComplaintsFreshFor));
+    const bool will_do =
+        !compromise || need == Need::kDown ||
+        (need == Need::kCutOff && !heap_.had_trouble_with(id, kComplaintsFreshFor, pool_.now));
     if (will_do && (!best_rank || rank < *best_rank)) {
       best = &server;
       best_rank = rank;
@@ -198,11 +203,9 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
 
 bool Placer::suits(const Server& server, const Shard& shard, ServerId leaver,
                    std::uint64_t bytes) const {
-  // A repair that waits for room cannot also wait for old complaints to be forgotten.
-  const Duration remembered_for =
-      pool_.stranded.active(pool_.now) ? kComplaintsFreshFor : kComplaintsRememberedFor;
   return server.takes_shards() && !shard.holds(server.id()) && has_room(server, bytes, true) &&
-         !drew_complaints(server, remembered_for) && !shares_domain(server, shard, leaver);
+         !heap_.had_trouble_with(server.id(), shun_for_, pool_.now) &&
+         !shares_domain(server, shard, leaver);
 }
 
 bool Placer::keeps_width(const Server& server, Role role, std::size_t width) const {
@@ -225,14 +228,6 @@ bool Placer::shares_domain(const Server& server, const Shard& shard, ServerId le
   return std::ranges::any_of(shard.members, [&](const Member& member) {
     return member.server != leaver && pool_.too_close(server, pool_.roster.at(member.server));
   });
-}
-
-bool Placer::drew_complaints(const Server& server, Duration within) const {
-  const auto lately = [&](const std::map<ServerId, Streak>& streaks) {
-    const auto found = streaks.find(server.id());
-    return found != streaks.end() && found->second.within(within, pool_.now);
-  };
-  return lately(heap_.complaints) || lately(heap_.stalls);
 }
 
 }  // namespace farheap::coordinator

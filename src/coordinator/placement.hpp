@@ -15,6 +15,9 @@ namespace farheap::coordinator {
 /// Above this share of its capacity, a server matters more than the width of the heaps on it.
 inline constexpr double kCrowded = 0.7;
 
+/// Keeps an owner that reaches few servers from sending its shards to and fro without a pause.
+inline constexpr Duration kComplaintsFreshFor = std::chrono::seconds(3);
+
 enum class Role : std::uint8_t { kPreferred, kSecond };
 
 /// Why a copy is leaving its server: by choice, because the heap's owner cannot reach the server,
@@ -29,7 +32,8 @@ void place_new_heap(Pool& pool, Heap& heap);
 /// Where further copies of one heap's shards may go. Valid for one round of decisions.
 class Placer {
  public:
-  Placer(Pool& pool, const Heap& heap);
+  /// With `urgent`, an allocation is waiting for the moves.
+  Placer(Pool& pool, const Heap& heap, bool urgent = false);
 
   /// The best server to take over from `leaver`, or null. While saving waits, a server in the same
   /// domain, one that has drawn complaints or one with an ousted copy is better than none.
@@ -46,10 +50,10 @@ class Placer {
 
  private:
   bool shares_domain(const Server& server, const protocol::Shard& shard, ServerId leaver) const;
-  bool drew_complaints(const Server& server, Duration within) const;
 
   Pool& pool_;
   const Heap& heap_;
+  Duration shun_for_;  // How long a complaint keeps planned moves away from a server.
   double nominal_bytes_;
   std::array<std::set<ServerId>, 2> servers_by_role_;
   bool uses_whole_pool_;

@@ -30,11 +30,13 @@ struct Pool {
   /// Why the servers cannot vouch for the store just now. Until this is empty no heap opens or
   /// closes, and no shard moves.
   std::string standstill;
+  /// Whether this leader has found that its catalog lacks no record.
+  bool catalog_checked = false;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
-  /// When a failed member last had to stay, because no server would take its place.
+  /// When a failed or draining member last had to stay, because no server would take its place.
   Streak stranded;
-  /// The bytes that the leavers of finished moves are about to drop.
+  /// The bytes that servers are about to drop, as moves and repairs end.
   std::map<ServerId, std::uint64_t> dropping;
 
   /// Whether two copies of a shard should not be on these servers.

@@ -43,7 +43,8 @@ void Ration::divide(std::uint64_t budget_bytes, const std::vector<Demand>& deman
     if (has > due + due / 2) {
       share.limit = demand.committed_bytes + due;
       share.claimed_until = now + kUsageReportLag;
-    } else if (has < due - due / 4 || has < std::min(share.wanted, due)) {
+    } else if (claimed <= budget_bytes &&
+               (has < due - due / 4 || has < std::min(share.wanted, due))) {
       const std::uint64_t held = std::max(share.claimed, demand.committed_bytes);
       share.limit = std::min(demand.committed_bytes + due, held + unclaimed);
       unclaimed -= excess(share.limit, held);

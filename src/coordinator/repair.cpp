@@ -70,6 +70,7 @@ void Repairer::review_heaps_on(const Server& server) {
   for (const auto& [heap, copies] : server.assigned.copies_by_heap) due_.insert(heap);
   // It may be the place that others were waiting for.
   sweep_at_ = {};
+  recount_due_ = true;
   check_domains();
 }
 
@@ -129,6 +130,7 @@ void Repairer::run() {
       pool_.unsettled.insert(id);
     }
   }
+  if (std::exchange(recount_due_, false)) recount_transfers();
 }
 
 void Repairer::recount_transfers() {

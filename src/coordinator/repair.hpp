@@ -37,6 +37,7 @@ class Repairer {
 
   Pool& pool_;
   std::set<HeapId> due_;
+  bool recount_due_ = false;
   Instant sweep_at_;
 };
 

@@ -43,7 +43,7 @@ void RollCall::start_ballot(Pool& pool) {
   offered_ = {};
   step_ = Step::kBallotDue;
   step_since_ = pool.now;
-  first_roll_ = true;
+  pool.catalog_checked = false;
   pool.standstill = "a new leader is checking etcd against the servers";
 }
 
@@ -108,7 +108,7 @@ bool RollCall::advance(Pool& pool) {
   witnesses_change_ = !std::exchange(witnesses_.former, {}).empty();
   pool.standstill.clear();
   pool.catalog.publish_stored();
-  return std::exchange(first_roll_, false);
+  return !std::exchange(pool.catalog_checked, true);
 }
 
 ServerList RollCall::awaited(Pool& pool) const {
@@ -148,8 +148,8 @@ void RollCall::draw_up(Pool& pool) {
   const std::uint64_t number =
       blank ? 0 : std::max(stored_.number + 1, generation << kGenerationShift);
   // Any server can then tell a leader with an empty etcd whom to ask.
-  for_every_server_ =
-      first_roll_ || stored_.number == 0 || witnesses_.present != Witnesses::of(stored_).present;
+  for_every_server_ = !pool.catalog_checked || stored_.number == 0 ||
+                      witnesses_.present != Witnesses::of(stored_).present;
   stored_ = witnesses_.roll();
   stored_.move_to_term(term_, generation);
   stored_.number = number;

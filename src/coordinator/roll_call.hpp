@@ -66,7 +66,6 @@ class RollCall {
   Witnesses witnesses_;     // Of the roll under way, or else of the next.
   bool choice_due_ = false;
   bool witnesses_change_ = false;
-  bool first_roll_ = true;
   bool for_every_server_ = false;
 };
 

@@ -14,8 +14,6 @@ constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(protocol::kHea
 constexpr Duration kAudibleFor = 2 * kHeartbeatInterval + 50ms;
 /// A longer gap between ticks was this coordinator's own stall.
 constexpr Duration kLongestTick = 100ms;
-/// How long a dead server that holds nothing stays in the status.
-constexpr Duration kRememberedFor = 10min;
 constexpr Duration kSuspectedFor = 2s;
 constexpr Duration kSummonedFor = 1s;
 /// A dead server's last heartbeats may come late, but not one after another for this long.
@@ -36,6 +34,10 @@ std::string hex_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
 double Server::settled_bytes() const {
   return std::max(0.0, static_cast<double>(latest.used_bytes + assigned.incoming_bytes) -
                            static_cast<double>(assigned.outgoing_bytes));
+}
+
+bool Server::steadily_heard_since(Instant since) const {
+  return audible && heard_at >= std::max(audible_since, since) + kSteadyFor;
 }
 
 bool Server::shares_domain(const Server& other) const {
@@ -146,7 +148,7 @@ void Roster::tick(Instant now) {
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
     return !server.up() && server.link == 0 && server.assigned.copies == 0 &&
-           now >= server.summoned_until && now - server.heard_at > kRememberedFor;
+           now >= server.summoned_until && now - server.heard_at > kExpectedBackFor;
   });
 }
 
@@ -183,8 +185,8 @@ void Roster::count_suspects(Instant now) {
 bool Roster::is_steadily_displaced(const Server& server) const {
   return std::ranges::any_of(servers_, [&](const auto& entry) {
     const Server& other = entry.second;
-    return other.audible && other.about.address == server.about.address &&
-           other.heard_at >= std::max(other.audible_since, server.heard_at) + kSteadyFor;
+    return other.about.address == server.about.address &&
+           other.steadily_heard_since(server.heard_at);
   });
 }
 

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -19,6 +20,9 @@ namespace farheap::coordinator {
 
 using protocol::HeapId;
 using protocol::ServerId;
+
+/// How long a server that has ended stays in the status, and is waited for by one that is stopping.
+inline constexpr Duration kExpectedBackFor = std::chrono::minutes(10);
 
 enum class Liveness : std::uint8_t {
   kUp,
@@ -66,6 +70,7 @@ struct Server {
   Instant probe_at;
   Instant suspected_until;  // A client has lately failed to reach it.
   Instant summoned_until;   // The leader is waiting for it, whether or not it holds copies.
+  std::optional<Instant> stop_asked_at;  // It wants to leave.
   Duration silence{};
   Echo echo;
   protocol::Heartbeat latest;  // Less its heaps.
@@ -80,6 +85,8 @@ struct Server {
   /// What it will store once the transfers under way have ended.
   double settled_bytes() const;
   double capacity() const { return static_cast<double>(about.capacity_bytes); }
+  /// Whether it has certainly been alive after that instant.
+  bool steadily_heard_since(Instant since) const;
   bool shares_domain(const Server& other) const;
   const protocol::HeapReport* report_on(HeapId heap) const;
   std::uint64_t bytes_in(HeapId heap, protocol::ShardIndex shard) const;

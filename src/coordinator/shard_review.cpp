@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "coordinator/placement.hpp"
 #include "coordinator/repair.hpp"
@@ -144,7 +145,10 @@ class Review {
         !server(shard.members.back().server).audible) {
       return;
     }
-    shard.ousted.clear();
+    for (const OustedCopy& copy : std::exchange(shard.ousted, {})) {
+      if (shard.find_member(copy.server) != nullptr) continue;
+      pool_.dropping[copy.server] += server(copy.server).bytes_in(heap_.id(), index);
+    }
     if (shard.members.size() > 2 && ready_to_drop(shard, shard.members[1].server)) {
       pool_.dropping[shard.members[1].server] += pool_.shard_bytes(heap_, index);
       shard.members.erase(shard.members.begin() + 1);
@@ -170,7 +174,11 @@ class Review {
     const Shard& shard = heap_.record.shards[index];
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
     Server* target = placer().choose(shard, leaver.id(), bytes, Need::kPlanned);
-    if (target != nullptr) move_copy(pool_, placer(), heap_, index, leaver, *target);
+    if (target != nullptr) {
+      move_copy(pool_, placer(), heap_, index, leaver, *target);
+    } else if (leaver.assigned.draining) {
+      pool_.stranded.extend(pool_.now);
+    }
   }
 
   Pool& pool_;

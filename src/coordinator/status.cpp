@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "coordinator/allowances.hpp"
 #include "coordinator/pool.hpp"
+#include "coordinator/space.hpp"
 
 namespace farheap::coordinator {
 namespace {

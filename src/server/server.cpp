@@ -135,6 +135,8 @@ Server::Server(const ServerOptions& options) : parts_(std::make_unique<Parts>(op
 
 Server::~Server() = default;
 
+void Server::hand_over() { parts_->control->hand_over(); }
+
 protocol::ServerId Server::id() const { return parts_->holdings.self(); }
 
 std::string Server::address() const { return parts_->address; }

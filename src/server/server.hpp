@@ -33,6 +33,10 @@ class Server {
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
 
+  /// Has the pool move this server's shards elsewhere, and serves until it has. Call it at most
+  /// once. Destroying a server without it is like a crash.
+  void hand_over();
+
   protocol::ServerId id() const;
   /// The advertised address, with its real port.
   std::string address() const;

@@ -50,6 +50,19 @@ TEST_F(PoolChanges, RebuildsAnEtcdThatComesBackOldAndThenEmpty) {
   expect_filled(1500);
 }
 
+TEST_F(PoolChanges, TwoServersOfFourAreAskedToStopTogether) {
+  start_pool({.servers = 4});
+  fill(5000);
+  pool().ask_to_stop(NodeKind::kServer, 0);
+  pool().ask_to_stop(NodeKind::kServer, 1);
+  pool().wait_until([&](const cluster::ClusterStatus&) {
+    return pool().exit_status(NodeKind::kServer, 0) && pool().exit_status(NodeKind::kServer, 1);
+  });
+  EXPECT_EQ(pool().exit_status(NodeKind::kServer, 0), 0);
+  EXPECT_TRUE(pool().status().healthy);
+  expect_filled(5000);
+}
+
 TEST_F(PoolChanges, ANewServerTakesItsShare) {
   fill(5000);
   pool().add_server();

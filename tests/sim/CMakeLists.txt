@@ -27,6 +27,9 @@ foreach(first RANGE 1 1000 250)
   add_test(NAME Simulator.SeedsFrom${first} COMMAND farheap-sim --seed ${first} --seeds ${seeds})
 endforeach()
 
+math(EXPR full_pool_seeds "${seeds} / 5")
+add_test(NAME Simulator.FullPool COMMAND farheap-sim --full-pool --seeds ${full_pool_seeds})
+
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
   add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)

@@ -11,11 +11,13 @@ int main(int argc, char** argv) {
   std::uint64_t first = 1;
   std::uint64_t count = 1;
   std::uint64_t most_failures = 10;
+  bool full_pool = false;
   CLI::App app("Runs farheap's protocol code under simulated faults.");
   app.footer("With FARHEAP_SIM_TRACE=1 it prints each fault, record, write and read.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
   app.add_option("--seeds", count, "How many to run")->capture_default_str();
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
+  app.add_flag("--full-pool", full_pool, "Keep a pool of tiny servers full");
   CLI11_PARSE(app, argc, argv);
 
   std::uint64_t seed = first;
@@ -25,15 +27,15 @@ int main(int argc, char** argv) {
   std::uint64_t lost_two = 0;
   std::uint64_t needed_operator = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
-    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed);
+    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, full_pool);
     lost_two += result.lost_two ? 1 : 0;
     needed_operator += result.needed_operator ? 1 : 0;
     faults += result.faults;
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
     ++failures;
-    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}\n", seed,
-               result.violations.front(), seed);
+    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}\n", seed,
+               result.violations.front(), seed, full_pool ? " --full-pool" : "");
     std::fflush(stdout);
   }
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"

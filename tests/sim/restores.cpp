@@ -39,6 +39,9 @@ bool Simulation::etcd_is_behind() const {
 }
 
 bool Simulation::can_restore(const testing::MemoryStore& backup) const {
+  // A server that is stopping may lose its memory at any moment, which no restraint could time.
+  if (std::ranges::any_of(servers, [](const auto& one) { return one && one->stopping(); }))
+    return false;
   // A leader may take any of these for the newest, and then asks its witnesses.
   std::vector<Roll> rolls{Stamp::in(backup.claim).roll()};
   for (const auto& server : servers) rolls.push_back(server ? server->roll() : Roll{});

@@ -1,6 +1,7 @@
 #include "sim/simulation.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "coordinator/spans.hpp"
 #include "sim/nodes/names.hpp"
@@ -38,6 +39,39 @@ void Simulation::start(const Shape& shape) {
     start_coordinator(index);
   }
   for (std::size_t index = 0; index < shape.servers; ++index) add_server(shape.capacity_bytes);
+  watch_limit();
+}
+
+void Simulation::watch_limit() {
+  // Credit that was granted before a member fell out of reach is spent without that member's.
+  if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 64)) {
+    world.violate(fmt::format("the heap takes {} bytes, and the pool's limit is {}", heap_bytes(),
+                              limit_bytes()));
+    return;
+  }
+  world.after(100ms, [this] { watch_limit(); });
+}
+
+std::uint64_t Simulation::heap_bytes() const {
+  std::uint64_t total = 0;
+  for (protocol::ShardIndex index = 0; index < record_.shards.size(); ++index) {
+    // The smallest complete copy, since one that lags may hold what has been erased.
+    std::optional<std::uint64_t> bytes;
+    for (const protocol::Member& member : record_.shards[index].members) {
+      ServerNode* server = find_server(member.server);
+      if (server == nullptr || !member.complete()) continue;
+      bytes = std::min(bytes.value_or(UINT64_MAX), server->shard_bytes(record_.heap, index));
+    }
+    total += 2 * bytes.value_or(0);
+  }
+  return total;
+}
+
+std::uint64_t Simulation::limit_bytes() const {
+  if (capacities_.empty()) return 0;
+  const std::uint64_t largest = std::ranges::max(capacities_);
+  const std::uint64_t headroom = capacities_.size() >= 3 ? largest + (largest / 8) : largest / 8;
+  return std::reduce(capacities_.begin(), capacities_.end()) - headroom;
 }
 
 std::size_t Simulation::add_server(std::uint64_t capacity_bytes) {
@@ -52,6 +86,15 @@ void Simulation::start_server(std::size_t index) {
   servers[index] = std::make_unique<ServerNode>(network, server_address(index), capacities_[index],
                                                 shape_.page_bytes, coordinator_addresses_);
   servers_started_.push_back(servers[index]->id());
+}
+
+void Simulation::stop_server(std::size_t index, std::function<void()> then) {
+  servers[index]->ask_to_stop([this, index, id = servers[index]->id(), then = std::move(then)] {
+    if (find_server(id) == nullptr) return;
+    world.trace("{} leaves", server_address(index));
+    servers[index] = nullptr;
+    then();
+  });
 }
 
 void Simulation::start_coordinator(std::size_t index) {
@@ -91,7 +134,7 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     if (!reply.applied || !stored) continue;
     if (world.tracing()) world.trace("{}", describe(*stored));
     if (stored->epoch < record_.epoch) continue;
-    if (deaths() >= 2 && admits_the_dead(*stored) && !survives(*stored, 0)) {
+    if (deaths() >= 2 && admits_the_dead(*stored) && !survives(*stored)) {
       model.excuse_every_loss();
     }
     record_ = std::move(*stored);
@@ -110,10 +153,10 @@ ServerNode* Simulation::find_server(protocol::ServerId id) const {
   return index < servers.size() ? servers[index].get() : nullptr;
 }
 
-bool Simulation::survives(const protocol::HeapRecord& record, protocol::ServerId victim) const {
+bool Simulation::survives(const protocol::HeapRecord& record) const {
   return std::ranges::all_of(record.shards, [&](const protocol::Shard& shard) {
-    return coordinator::covered(
-        shard, [&](protocol::ServerId id) { return id != victim && find_server(id) != nullptr; });
+    return coordinator::covered(shard,
+                                [&](protocol::ServerId id) { return find_server(id) != nullptr; });
   });
 }
 
@@ -142,7 +185,12 @@ bool Simulation::can_lose(protocol::ServerId victim) const {
     // The order to drop the member that a move replaces may be on its way already.
     if (shard.members.size() == 3) shard.members.erase(shard.members.begin() + 1);
   }
-  return survives(record, victim);
+  // So may a stopping server's permission to leave.
+  return std::ranges::all_of(record.shards, [&](const protocol::Shard& shard) {
+    return coordinator::covered(shard, [&](protocol::ServerId id) {
+      return id != victim && find_server(id) != nullptr && !find_server(id)->stopping();
+    });
+  });
 }
 
 protocol::Balance Simulation::balance() const {

@@ -30,6 +30,8 @@ class Simulation {
 
   /// Nodes keep their index and address. Each is null while dead, and a server comes back empty.
   void start_server(std::size_t index);
+  /// Asks a server to stop, and runs `then` once it has left of its own accord.
+  void stop_server(std::size_t index, std::function<void()> then = [] {});
   std::size_t add_server(std::uint64_t capacity_bytes);
   void start_coordinator(std::size_t index);
   Owner& start_owner(const OpenOptions& options = {});
@@ -54,6 +56,11 @@ class Simulation {
   bool healthy() const;
   /// Summed over the running servers.
   protocol::Balance balance() const;
+  /// The footprint of two copies of the heap, however many it has just now.
+  std::uint64_t heap_bytes() const;
+  /// The capacity of all servers, running or not, less the room to repair the largest. It is a
+  /// violation for `heap_bytes()` ever to pass this by more than a 64th of one server.
+  std::uint64_t limit_bytes() const;
 
   World world;
   Network network{world};
@@ -65,9 +72,10 @@ class Simulation {
 
  private:
   void call(const std::string& command, const std::string& arguments);
+  void watch_limit();
   std::uint64_t newest_roll() const;
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
-  bool survives(const protocol::HeapRecord& record, protocol::ServerId victim) const;
+  bool survives(const protocol::HeapRecord& record) const;
   /// An order can be long on its way. If the server that it admits and the shard's other member
   /// have both died meanwhile, that is two lost memories, though no fault could foresee it.
   bool admits_the_dead(const protocol::HeapRecord& record) const;

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRedialPause = 200ms;
+constexpr Duration kStopLogInterval = 5s;
 // Long enough to gather a burst of events into one heartbeat.
 constexpr Duration kEarlyHeartbeatDelay = 5ms;
 constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s};
@@ -26,7 +27,7 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Endpoi
       join_(std::move(join)),
       on_message_(std::move(on_message)),
       reporter_(holdings),
-      heartbeat_(loop_, [this] { beat(); }),
+      heartbeat_(loop_, [this] { beat_on_time(); }),
       early_heartbeat_(loop_, [this] {
         early_wanted_ = false;
         beat();
@@ -51,20 +52,49 @@ void ControlLink::report_soon() {
   loop_.post([this] { early_heartbeat_.start_after(kEarlyHeartbeatDelay); });
 }
 
+void ControlLink::hand_over() {
+  const std::future<void> done = may_leave_.get_future();
+  loop_.post([this] {
+    stop_logged_at_ = Clock::now();
+    stop_.emplace(join_.server);
+    follow_stop_request();
+  });
+  done.wait();
+}
+
+void ControlLink::follow_stop_request() {
+  const Instant now = Clock::now();
+  if (!ever_joined_ || stop_->may_leave(reporter_.holds_shards())) {
+    stop_.reset();
+    may_leave_.set_value();
+  } else if (now - stop_logged_at_ >= kStopLogInterval) {
+    stop_logged_at_ = now;
+    spdlog::info("not stopping yet: {}", stop_->waiting_for());
+  }
+}
+
+void ControlLink::receive(Link& link, protocol::ControlMessage message) {
+  if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
+    link.term = rolls_.offer(*roll);
+    broadcast(protocol::encode_control(rolls_.held().value_or(*roll)));
+  } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
+    if (!stop_ || !rolls_.obeys(link.term)) return;
+    stop_->answered(*reply);
+    follow_stop_request();
+  } else if (rolls_.obeys(link.term) || !std::holds_alternative<protocol::RecordUpdate>(message)) {
+    on_message_(std::move(message));
+  }
+}
+
 void ControlLink::dial(Link& link) {
   transport::Connection::Handlers handlers{
       .on_open = [this, &link] { join(link); },
       .on_frame =
           [this, &link](std::string_view frame) {
-            auto message = protocol::decode_control(frame);
-            if (!message) {
+            if (auto message = protocol::decode_control(frame)) {
+              receive(link, std::move(*message));
+            } else {
               lose(link, "it sent a message that this version cannot read");
-            } else if (const auto* roll = std::get_if<protocol::Roll>(&*message)) {
-              link.term = rolls_.offer(*roll);
-              broadcast(protocol::encode_control(rolls_.held().value_or(*roll)));
-            } else if (rolls_.obeys(link.term) ||
-                       !std::holds_alternative<protocol::RecordUpdate>(*message)) {
-              on_message_(std::move(*message));
             }
           },
       .on_close = [this,
@@ -81,7 +111,7 @@ void ControlLink::join(Link& link) {
   if (const auto& roll = rolls_.held()) link.connection->send(protocol::encode_control(*roll));
   link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
   link.term = 0;
-  link.joined = true;
+  link.joined = ever_joined_ = true;
   link.complained = false;
   ++linked_count_;
 }
@@ -97,6 +127,13 @@ void ControlLink::lose(Link& link, const std::string& why) {
 }
 
 void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
+
+void ControlLink::beat_on_time() {
+  beat();
+  if (!stop_) return;
+  broadcast(protocol::encode_control(stop_->next_call()));
+  follow_stop_request();
+}
 
 void ControlLink::broadcast(const std::string& frame) {
   for (Link& link : links_) {

@@ -4,13 +4,16 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <list>
 #include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "protocol/control.hpp"
 #include "server/replica/reporter.hpp"
+#include "server/replica/stop_request.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::server {
@@ -29,6 +32,8 @@ class ControlLink {
   // From any thread.
   void tell(const protocol::ControlMessage& message);
   void report_soon();
+  /// Returns once the server's shards are safe without it, however long that takes. Call it once.
+  void hand_over();
   std::size_t linked_count() const { return linked_count_; }
 
  private:
@@ -46,7 +51,10 @@ class ControlLink {
   void dial(Link& link);
   void join(Link& link);
   void lose(Link& link, const std::string& why);
+  void receive(Link& link, protocol::ControlMessage message);
   void beat();
+  void beat_on_time();
+  void follow_stop_request();
   void broadcast(const std::string& frame);
 
   const transport::Credentials secret_;
@@ -54,6 +62,10 @@ class ControlLink {
   const OnMessage on_message_;
   Reporter reporter_;
   protocol::RollKeeper rolls_;
+  bool ever_joined_ = false;
+  std::optional<StopRequest> stop_;
+  Instant stop_logged_at_;
+  std::promise<void> may_leave_;
   transport::EventLoop loop_;
   std::list<Link> links_;
   transport::Timer heartbeat_;

@@ -17,6 +17,8 @@ class Reporter {
   protocol::Heartbeat heartbeat(Instant now);
   /// Lists every heap as of the last `heartbeat()`. Send it on a new link, after `Join`.
   protocol::Heartbeat full_heartbeat() const;
+  /// As of the last `heartbeat()`.
+  bool holds_shards() const { return !reported_.empty(); }
 
  private:
   struct Reported {

@@ -46,6 +46,50 @@ TEST_F(Credit, AFullPoolStillReadsOverwritesFreesAndRepairs) {
   audit(sim);
 }
 
+TEST_F(Credit, AFullPoolKeepsItsLimitThoughServersRestartAtOnce) {
+  start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  for (std::size_t round = 0; round < 12; ++round) {
+    sim.start_server(round % 4);
+    for (const Instant end = world.now() + 3s; world.now() < end; world.run_for(5ms)) fill();
+    ASSERT_TRUE(sim.healthy());
+    ASSERT_LE(sim.heap_bytes(), sim.limit_bytes()) << "round " << round;
+  }
+  sim.servers[0] = nullptr;
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
+TEST_F(Credit, AFullPoolKeepsItsLimitThoughOustedCopiesAreDropped) {
+  start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  for (std::size_t round = 0; round < 8; ++round) {
+    sim.network.block(owner->address(), server_address(round % 4));
+    for (Key key = kKeys; key < 2 * kKeys; ++key) owner->write({{key, kValueBytes, false}});
+    world.after(2200ms, [&] { heal(); });
+    for (const Instant end = world.now() + 8s; world.now() < end; world.run_for(5ms)) fill();
+    ASSERT_LE(sim.heap_bytes(), sim.limit_bytes()) << "round " << round;
+  }
+}
+
+TEST_F(Credit, ServersThatWereOnceOutOfReachAreRoomLikeAnyOther) {
+  start({.servers = 5,
+         .shards = 64,
+         .capacity_bytes = 4 * kMiB,
+         .page_bytes = 64 * kKiB,
+         .rebalance = true});
+  ASSERT_EQ(fill(sim.limit_bytes() * 55 / 200), Outcome::kOk);
+  for (std::size_t server = 0; server < 2; ++server) {
+    sim.network.block(owner->address(), server_address(server));
+    ASSERT_EQ(fill(64 * kKiB), Outcome::kOk);
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    heal();
+  }
+  sim.servers[2]->pause();
+  // Four servers are left, and this takes them to nine tenths of what they allow.
+  const std::uint64_t allowed = sim.limit_bytes() - 4 * kMiB;
+  EXPECT_EQ(fill(((allowed * 9 / 10) - sim.heap_bytes()) / 2), Outcome::kOk);
+}
+
 TEST_F(Credit, AnOwnerThatHasJustFreedSpaceGivesTheLeaderTimeToHearOfIt) {
   start({.servers = 4, .shards = 64, .page_bytes = 64 * kKiB});
   set_quota(4 * kMiB);

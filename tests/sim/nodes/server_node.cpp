@@ -36,6 +36,19 @@ void ServerNode::join(const std::string& coordinator) {
 void ServerNode::beat() {
   tell_coordinators(reporter_.heartbeat(world().now()));
   after(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs), [this] { beat(); });
+  if (!stop_) return;
+  tell_coordinators(stop_->next_call());
+  leave_if_allowed();
+}
+
+void ServerNode::ask_to_stop(std::function<void()> on_leave) {
+  stop_.emplace(id());
+  on_leave_ = std::move(on_leave);
+}
+
+void ServerNode::leave_if_allowed() {
+  if (!on_leave_ || !stop_->may_leave(reporter_.holds_shards())) return;
+  world().after(0us, std::exchange(on_leave_, {}));
 }
 
 void ServerNode::report_soon() {
@@ -62,6 +75,9 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
     if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
       terms_[socket] = rolls_.offer(*roll);
       tell_coordinators(rolls_.held().value_or(*roll));
+    } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
+      if (rolls_.obeys(terms_[socket])) stop_->answered(*reply);
+      leave_if_allowed();
     } else if (rolls_.obeys(terms_[socket]) ||
                !std::holds_alternative<protocol::RecordUpdate>(message)) {
       replica_.on_control(message);
@@ -130,6 +146,11 @@ std::optional<std::string> ServerNode::answer_datagram(std::uint64_t channel,
 std::optional<protocol::HeapRecord> ServerNode::record(protocol::HeapId heap) {
   const auto copy = holdings_.find(heap);
   return copy ? std::optional(*copy->record()) : std::nullopt;
+}
+
+std::uint64_t ServerNode::shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard) {
+  const auto copy = holdings_.find(heap);
+  return copy && copy->shard(shard).held() != nullptr ? copy->shard(shard).bytes() : 0;
 }
 
 const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {

@@ -10,6 +10,7 @@
 #include "server/replica/datagram_reads.hpp"
 #include "server/replica/replica.hpp"
 #include "server/replica/reporter.hpp"
+#include "server/replica/stop_request.hpp"
 #include "sim/model.hpp"
 #include "sim/world/network.hpp"
 
@@ -21,6 +22,9 @@ class ServerNode final : public Process, private server::Outputs {
              std::size_t page_bytes, const std::vector<std::string>& coordinators);
 
   protocol::ServerId id() const { return holdings_.self(); }
+  /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
+  void ask_to_stop(std::function<void()> on_leave);
+  bool stopping() const { return stop_.has_value(); }
   /// Empty unless the channel is open.
   std::optional<std::string> answer_datagram(std::uint64_t channel, std::string_view request);
 
@@ -34,6 +38,7 @@ class ServerNode final : public Process, private server::Outputs {
   bool has_tombstone(protocol::HeapId heap, Key key);
   /// Puts off scans, agent calls and other long requests.
   void keep_busy(Duration duration) { busy_until_ = world().now() + duration; }
+  std::uint64_t shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard);
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;
@@ -51,6 +56,7 @@ class ServerNode final : public Process, private server::Outputs {
 
   void join(const std::string& coordinator);
   void beat();
+  void leave_if_allowed();
   void work_soon();
   const server::Object* find(protocol::HeapId heap, Key key);
 
@@ -65,6 +71,8 @@ class ServerNode final : public Process, private server::Outputs {
   bool tick_due_ = false;
   protocol::RollKeeper rolls_;
   std::map<Socket, std::uint64_t> terms_;
+  std::optional<server::StopRequest> stop_;
+  std::function<void()> on_leave_;
   bool report_due_ = false;
 };
 

@@ -16,7 +16,7 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
         &Nemesis::isolate_host, &Nemesis::reset_streams, &Nemesis::stop_etcd,
         &Nemesis::restore_etcd, &Nemesis::drain_server, &Nemesis::corrupt_object,
         &Nemesis::crash_owner, &Nemesis::crash_owner_mid_write, &Nemesis::close_owner,
-        &Nemesis::start_rival, &Nemesis::lose_control_plane}) {
+        &Nemesis::start_rival, &Nemesis::lose_control_plane, &Nemesis::stop_server}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
   world_.after(world_.up_to(2s), [this] { strike(); });
@@ -71,6 +71,20 @@ void Nemesis::kill_server() {
     simulation_.start_server(index);
   } else {
     undo_later([this, index] { simulation_.start_server(index); });
+  }
+}
+
+// Whichever servers are asked, and whatever they hold, nothing may be lost.
+void Nemesis::stop_server() {
+  if (simulation_.etcd_is_behind()) return;
+  const bool everywhere = world_.one_in(4);
+  const std::size_t chosen = world_.below(simulation_.servers.size());
+  for (std::size_t index = 0; index < simulation_.servers.size(); ++index) {
+    const auto& server = simulation_.servers[index];
+    if ((!everywhere && index != chosen) || !server || server->stopping()) continue;
+    world_.trace("FAULT: {} is asked to stop", server->address());
+    simulation_.stop_server(
+        index, [this, index] { undo_later([this, index] { simulation_.start_server(index); }); });
   }
 }
 

@@ -33,6 +33,7 @@ class Nemesis {
   std::string random_address();
 
   void kill_server();
+  void stop_server();
   void pause_server();
   void kill_during_repair();
   void kill_coordinator();

@@ -1,23 +1,36 @@
 #include "sim/random/seed_run.hpp"
 
+#include <algorithm>
+
+#include "base/units.hpp"
 #include "sim/audit.hpp"
 #include "sim/random/nemesis.hpp"
 
 namespace farheap::sim {
 
-SeedResult run_seed(std::uint64_t seed) {
+SeedResult run_seed(std::uint64_t seed, bool full_pool) {
   Simulation simulation(seed);
   World& world = simulation.world;
   simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
                                   .spike = world.pick<Duration>({0ms, 20ms, 300ms}),
                                   .datagram_mishap_percent = world.pick<std::uint64_t>({0, 10})});
-  simulation.start({.servers = 2 + world.below(5),
-                    .coordinators = 1 + world.below(3),
-                    .shards = 1 + static_cast<std::uint32_t>(world.below(6)),
-                    .page_bytes = world.pick<std::size_t>({64, 1024, 65536}),
-                    .rebalance = world.one_in(2)});
+  Shape shape{.servers = 2 + world.below(5),
+              .coordinators = 1 + world.below(3),
+              .shards = 1 + static_cast<std::uint32_t>(world.below(6)),
+              .page_bytes = world.pick<std::size_t>({64, 1024, 65536}),
+              .rebalance = world.one_in(2)};
+  if (full_pool) {
+    // Shards must be small beside a server, or they could not be packed into a full pool.
+    shape.shards = 64;
+    shape.capacity_bytes = kMiB;
+  }
+  simulation.start(shape);
 
   Workload workload(simulation);
+  if (full_pool) {
+    workload.keep_pool_full();
+    world.run_for(5s);
+  }
   Nemesis nemesis(simulation, workload);
   world.run_for(12s);
   nemesis.stop();
@@ -29,6 +42,11 @@ SeedResult run_seed(std::uint64_t seed) {
   const bool needed_operator = simulation.forget_the_dead();
   for (std::size_t server = 0; server < simulation.servers.size(); ++server)
     simulation.drain(server, false);
+  // Servers that were asked to stop go in turn, each once the last is back.
+  const auto restarted = [](const auto& server) { return server && !server->stopping(); };
+  if (!world.run_until([&] { return std::ranges::all_of(simulation.servers, restarted); }, 120s)) {
+    world.violate("a server that was asked to stop never did");
+  }
   audit(simulation);
   return {world.violations(),
           nemesis.faults(),

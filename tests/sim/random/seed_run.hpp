@@ -19,6 +19,7 @@ struct SeedResult {
   std::uint64_t fingerprint = 0;
 };
 
-SeedResult run_seed(std::uint64_t seed);
+/// With `full_pool` the servers are tiny, and the owners take all the space that they are allowed.
+SeedResult run_seed(std::uint64_t seed, bool full_pool = false);
 
 }  // namespace farheap::sim

@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t kMaxPendingCalls = 48;
 /// Too large for a datagram, or to be copied into a frame.
 constexpr std::size_t kLargeValueBytes = 60'000;
+constexpr std::size_t kBallastBytes = 8000;
 
 bool is_working(const std::unique_ptr<Owner>& owner) {
   return owner->opened() == Outcome::kOk && !owner->ended();
@@ -40,6 +41,17 @@ void Workload::step() {
   }
   // Calls come in bursts, so that they overlap.
   world_.after(world_.up_to(world_.one_in(4) ? longest_gap_ : 200us), [this] { step(); });
+}
+
+void Workload::keep_pool_full() {
+  if (stopped_) return;
+  world_.after(5ms, [this] { keep_pool_full(); });
+  Owner* owner = current();
+  if (owner == nullptr || owner->paused()) return;
+  if (owner->address() == ballast_owner_ && ballast_->outcome == Outcome::kPending) return;
+  if (ballast_ && ballast_->outcome == Outcome::kOk) ++next_ballast_key_;
+  ballast_ = owner->write({{next_ballast_key_, kBallastBytes}});
+  ballast_owner_ = owner->address();
 }
 
 void Workload::supervise() {

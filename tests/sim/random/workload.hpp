@@ -11,6 +11,8 @@ class Workload {
 
   void stop() { stopped_ = true; }
   Key random_key() { return static_cast<Key>(world_.below(key_count_)); }
+  /// From now on it also writes new keys, for as long as the pool takes them.
+  void keep_pool_full();
   void write_some(Owner& owner);
   /// The latest owner to have opened the heap. Null if none is running.
   Owner* current() const;
@@ -26,6 +28,9 @@ class Workload {
   std::uint64_t write_percent_;
   Duration longest_gap_;
   Duration timeout_;
+  Key next_ballast_key_ = 1000;
+  Ticket ballast_;
+  std::string ballast_owner_;
   bool stopped_ = false;
 };
 

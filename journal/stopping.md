@@ -1,0 +1,51 @@
+# Stopping a server
+
+## The problem
+
+A server ended at once on SIGTERM. An update of the operating system sends that to many machines within
+minutes, and two servers of four were enough for `DataLost`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The unit runs `farheap server drain` before the stop | It covers systemd alone, and a drain that is refused has no way to wait its turn. Not built. |
+| The server drains itself, and ends when it holds nothing | When all are asked, all are draining and none takes shards. Somebody has to choose the order. Not built. |
+| The server asks the leader with each heartbeat, until it is let go | Chosen. It is an operator's call, so no message changes, and a new leader learns of it from the next call. |
+
+Refusing ever to leave a shard with one copy is simpler, but a pool of two could then never be restarted.
+So a server may leave with copies as a last resort. The stored drain is the lock that keeps its twin from
+doing the same.
+
+## What the simulator found
+
+A request to stop is a fault with no restraint on which servers get it. These were all in the first version.
+
+| Fault | Seeds | Fix |
+|---|---|---|
+| A server that held nothing left after a second without a leader. It had been paused, and the record that made it a complete member was in its socket. | About 10 of 6,000 | It counts 40 unanswered calls, which a pause does not run down. |
+| In a full pool the last shard fitted nowhere, and the server never left. | 15 of 900 full pools, with the next row | A drain that has moved nothing for 15 s falls back on the last resort. |
+| Two drains were admitted where one fitted. | | The room for a drain counts the copies that are missing. |
+
+# The limit of a full pool
+
+`farheap-chaos --seed 15161` took a pool of 10 MiB servers 6 to 11% over its limit, after which one failure
+stopped saving. The simulator had never filled a pool under faults. With the limit as an invariant, 20 of
+100 full-pool seeds broke it. The known cause was one of seven.
+
+| Cause | Fix |
+|---|---|
+| A restarted server counted twice, and its old bytes not at all until their repair was booked. One restart added 3.4%. | One server counts at each address, and every member that is not counted owes its shards. |
+| Two servers kept no headroom, so a pool of three filled past its limit while one was down. | Two keep an eighth. |
+| A server that dropped ousted copies could sell their room at once. | Its allowance falls, as at the end of a move. |
+| A lowered allowance could rise again on a report from before the drop. | None rises while the pool is overcommitted. |
+| A new server got its first record before its first allowance, and sold an eighth of its capacity. That credit then blocked its own repair. | The allowance goes first. |
+| A new leader divided the pool before it had every record. | It waits until the catalog is checked. |
+| A new leader took shards that it had heard nothing of to be empty. | They count like the heap's others. |
+
+The third and fourth were found by reading, and the rest by seeds.
+
+One excess remains by design: an owner spends the survivor's credit while the other member is out of reach.
+It reached 0.4% of a 1 MiB server. Counting all credit twice would prevent it, and would waste as much
+capacity as there are unsaved writes. Making such allocations wait would turn `PoolFull` into `Unavailable`.
+Neither was built.

@@ -1,0 +1,102 @@
+#include "coordinator/departure.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "coordinator/space.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+/// A drain that has moved nothing for this long has met shards that fit nowhere.
+constexpr Duration kStuckAfter = std::chrono::seconds(15);
+
+bool drain_is_stuck(const Pool& pool, const Server& server) {
+  return server.assigned.draining && server.assigned.transfers == 0 &&
+         pool.now - std::max(server.assigned.transferring_at, pool.elected_at) >= kStuckAfter;
+}
+
+/// The bytes of two copies of everything.
+std::uint64_t settled_bytes(Pool& pool, const Space& space) {
+  const PendingBytes pending = measure_pending(pool);
+  return excess(space.used_bytes + pending.incoming, pending.outgoing);
+}
+
+/// Another server that is on its way out, or has ended lately and has no successor yet.
+const Server* expected_back(Pool& pool, const Server& leaver) {
+  for (const auto& [id, server] : pool.roster.servers()) {
+    if (&server == &leaver) continue;
+    const bool absent = !server.up() && !server.forgotten &&
+                        pool.now - server.heard_at < kExpectedBackFor &&
+                        !pool.roster.hears_at(server.about.address);
+    const bool leaving = server.up() && server.stop_asked_at && server.assigned.draining &&
+                         !drain_is_stuck(pool, server);
+    if (absent || leaving) return &server;
+  }
+  return nullptr;
+}
+
+/// Whether the pool would also keep its repair headroom, and so refuse no allocation.
+bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
+  const Space space = measure_space(pool.roster, &leaver);
+  return space.staying_servers >= 2 &&
+         settled_bytes(pool, space) + space.credit_bytes <= space.limit_bytes();
+}
+
+/// The shards that keep the leaver from going. A lost one cannot move, and has nothing to lose.
+std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suffices) {
+  const auto is_twin = [&](const protocol::Member& member) {
+    const Server& other = pool.roster.at(member.server);
+    return member.complete() && &other != &leaver && !other.assigned.draining &&
+           other.steadily_heard_since(*leaver.stop_asked_at);
+  };
+  std::size_t needed = 0;
+  for (const auto& [id, copies] : leaver.assigned.copies_by_heap) {
+    const Heap& heap = *pool.catalog.find(id);
+    const bool confirmed = pool.confirmed(heap);
+    needed += std::ranges::count_if(heap.record.shards, [&](const protocol::Shard& shard) {
+      const bool spare =
+          shard.lost || (twin_suffices && std::ranges::any_of(shard.members, is_twin));
+      return shard.holds(leaver.id()) && !(confirmed && spare);
+    });
+  }
+  return needed;
+}
+
+}  // namespace
+
+bool pool_can_spare(Pool& pool, const Server& leaver) {
+  const Space space = measure_space(pool.roster, &leaver);
+  return space.staying_servers >= 2 && settled_bytes(pool, space) <= space.capacity_bytes;
+}
+
+std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {
+  if (!leaver.stop_asked_at) leaver.stop_asked_at = leaver.assigned.transferring_at = pool.now;
+  if (!pool.standstill.empty()) return pool.standstill;
+  if (!leaver.reported || !pool.has_heard_every_server())
+    return "the leader is hearing the servers";
+
+  const Server* awaited = expected_back(pool, leaver);
+  const bool hands_over = pool_can_spare(pool, leaver) && !drain_is_stuck(pool, leaver);
+  const std::size_t needed = count_needed_copies(pool, leaver, !hands_over && awaited == nullptr);
+  const bool its_turn = awaited == nullptr ? hands_over : pool_can_easily_spare(pool, leaver);
+  if (!leaver.assigned.draining && (needed == 0 || its_turn)) {
+    pool.catalog.set_draining(leaver, true);
+    leaver.assigned.transferring_at = pool.now;
+    repairer.review_heaps_on(leaver);
+  }
+  if (needed == 0) return {};
+  if (leaver.assigned.draining && hands_over)
+    return fmt::format("{} shards have yet to move", needed);
+  if (awaited != nullptr) {
+    return fmt::format("its shards can move once server {} is back, or another joins",
+                       awaited->about.address);
+  }
+  return fmt::format(
+      "it may hold the last complete copy of {} shards, and no other server can take "
+      "them; add a server, or remove the heaps",
+      needed);
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,22 @@
+// Decides when a server that has been asked to stop may go.
+//
+// It is drained first, as soon as the others have the room. Only if they never will, because the
+// pool is too small and no server is expected back, does it go with copies, and then only while
+// each of them has a complete twin on a server that stays. The drain is stored before it is let go,
+// so a later leader cannot let that other server go too.
+#pragma once
+
+#include <string>
+
+#include "coordinator/repair.hpp"
+
+namespace farheap::coordinator {
+
+/// Whether the other servers can hold two copies of everything.
+bool pool_can_spare(Pool& pool, const Server& leaver);
+
+/// Takes the departure a step further. Returns what it waits for, or nothing if the server may go
+/// once all changes so far are stored.
+std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver);
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,93 @@
+#include "coordinator/space.hpp"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string_view>
+
+namespace farheap::coordinator {
+namespace {
+
+/// The shards of which the server is still a member, and the owner's credit there. A new leader may
+/// have heard from no holder of a shard, and then goes by the heap's others, which are about as
+/// large. Empty if it has heard of none.
+std::optional<std::uint64_t> bytes_to_replace(Pool& pool, const Heap& heap, const Server& server) {
+  const auto reported = [&](const protocol::Member& member) {
+    return member.complete() && pool.roster.at(member.server).report_on(heap.id()) != nullptr;
+  };
+  std::optional<std::uint64_t> largest;
+  std::uint64_t bytes = 0;
+  std::uint64_t members = 0;
+  std::uint64_t unknown = 0;
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    const protocol::Shard& shard = heap.record.shards[index];
+    const bool known = std::ranges::any_of(shard.members, reported);
+    const std::uint64_t size = known ? pool.shard_bytes(heap, index) : 0;
+    if (known) largest = std::max(largest.value_or(0), size);
+    if (shard.lost || shard.find_member(server.id()) == nullptr) continue;
+    ++members;
+    bytes += size;
+    unknown += known ? 0 : 1;
+  }
+  if (members == 0) return 0;
+  if (!largest) return std::nullopt;
+  const protocol::HeapReport* report = server.report_on(heap.id());
+  return bytes + (unknown * *largest) + (report != nullptr ? report->credit_bytes : 0);
+}
+
+}  // namespace
+
+std::vector<const Server*> counted_servers(Roster& roster) {
+  std::map<std::string_view, const Server*> by_address;
+  for (const auto& [id, server] : roster.servers()) {
+    if (!server.up() || server.about.capacity_bytes == 0) continue;
+    const Server*& latest = by_address[server.about.address];
+    if (latest == nullptr || server.heard_at > latest->heard_at) latest = &server;
+  }
+  std::vector<const Server*> counted;
+  for (const auto& [address, server] : by_address) counted.push_back(server);
+  std::ranges::sort(counted, {}, &Server::id);
+  return counted;
+}
+
+Space measure_space(Roster& roster, const Server* leaver) {
+  Space space;
+  std::uint64_t largest = 0;
+  for (const Server* server : counted_servers(roster)) {
+    space.used_bytes += server->latest.used_bytes;
+    space.credit_bytes += server->latest.credit_bytes;
+    if (server->assigned.draining || server == leaver) continue;
+    ++space.staying_servers;
+    space.capacity_bytes += server->about.capacity_bytes;
+    largest = std::max(largest, server->about.capacity_bytes);
+  }
+  // The others can absorb any one server when all the data fits without the largest. Shards move
+  // whole, and never next to their other copy, so an exact fit would leave the last ones stranded.
+  // Two servers have nowhere to repair to, but must not fill past what three would be allowed.
+  space.headroom_bytes = (space.staying_servers >= 3 ? largest : 0) + (largest / 8);
+  return space;
+}
+
+PendingBytes measure_pending(Pool& pool) {
+  const std::vector<const Server*> counted = counted_servers(pool.roster);
+  std::uint64_t largest_capacity = 0;
+  for (const Server* server : counted) {
+    largest_capacity = std::max(largest_capacity, server->about.capacity_bytes);
+  }
+  PendingBytes pending;
+  for (const auto& [id, server] : pool.roster.servers()) {
+    if (std::ranges::binary_search(counted, id, {}, &Server::id)) {
+      pending.incoming += server.assigned.incoming_bytes;
+      pending.outgoing += server.assigned.outgoing_bytes;
+      continue;
+    }
+    std::uint64_t bytes = 0;
+    for (const auto& [heap, copies] : server.assigned.copies_by_heap) {
+      bytes += bytes_to_replace(pool, *pool.catalog.find(heap), server).value_or(largest_capacity);
+    }
+    pending.incoming += std::min(bytes, std::max(largest_capacity, server.about.capacity_bytes));
+  }
+  return pending;
+}
+
+}  // namespace farheap::coordinator

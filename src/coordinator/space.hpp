@@ -1,0 +1,37 @@
+// How much the pool can hold, and how much of that is taken.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "coordinator/pool.hpp"
+#include "coordinator/ration.hpp"
+
+namespace farheap::coordinator {
+
+struct Space {
+  std::uint64_t capacity_bytes = 0;  // Of the servers that are up and staying.
+  std::uint64_t headroom_bytes = 0;  // The part of it that is kept for repair.
+  std::uint64_t used_bytes = 0;
+  std::uint64_t credit_bytes = 0;
+  std::size_t staying_servers = 0;
+
+  std::uint64_t limit_bytes() const { return excess(capacity_bytes, headroom_bytes); }
+};
+
+/// The servers whose memory counts, in order of ID: those that are up, but only the last one heard
+/// at each address, since a server that has restarted may still be taken to be up.
+std::vector<const Server*> counted_servers(Roster& roster);
+
+/// `leaver`, if given, counts as draining.
+Space measure_space(Roster& roster, const Server* leaver = nullptr);
+
+/// How the pool's use will change once every shard has its two copies on counted servers.
+struct PendingBytes {
+  std::uint64_t incoming = 0;  // Includes repairs that have yet to start.
+  std::uint64_t outgoing = 0;
+};
+
+PendingBytes measure_pending(Pool& pool);
+
+}  // namespace farheap::coordinator
