@@ -39,6 +39,10 @@ void Connection::flush_together(std::span<Connection* const> connections) {
 
 std::uint64_t Connection::received_bytes() const { return stream_->received_bytes(); }
 
+std::uint64_t Connection::sent_bytes() const { return stream_->sent_bytes(); }
+
+bool Connection::release_buffer() { return stream_->release_buffer(); }
+
 std::size_t Connection::queued_bytes() const { return stream_->queued_bytes(); }
 
 void Connection::pause_reading(bool paused) { stream_->pause_reading(paused); }

@@ -67,6 +67,9 @@ class Connection {
     std::function<void(const CloseReason&)> on_close;
     /// Between a turn's system calls and its ciphers, for urgent work that touches no connection.
     std::function<void()> between_steps;
+    /// The buffer for frames that arrive in parts is about to have this size, which may be zero.
+    /// False pauses reading, and it is asked again once that resumes. It must not close anything.
+    std::function<bool(std::size_t bytes)> resize_buffer;
   };
 
   /// Starts connecting. Frames may be sent at once. Every failure arrives through on_close.
@@ -93,6 +96,10 @@ class Connection {
   std::size_t queued_bytes() const;
   /// Rises while a long frame is still arriving.
   std::uint64_t received_bytes() const;
+  std::uint64_t sent_bytes() const;
+  /// Frees the buffer for frames, unless a frame is under way, and returns whether it did. The view
+  /// of the last frame ends.
+  bool release_buffer();
 
   /// While paused, no frame is delivered, and TCP pushes back on the peer.
   void pause_reading(bool paused);

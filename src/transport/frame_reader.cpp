@@ -15,15 +15,20 @@ std::string_view take(std::string_view& input, std::size_t most) {
 
 }  // namespace
 
-std::optional<std::string_view> FrameReader::next(std::string_view& input) {
+std::optional<std::string_view> FrameReader::next(std::string_view& input,
+                                                  absl::FunctionRef<bool(std::size_t)> may_buffer) {
   if (!mid_frame()) partial_.clear();
   const std::string_view head = take(input, sizeof length_ - length_bytes_);
   length_bytes_ += head.copy(reinterpret_cast<char*>(&length_) + length_bytes_, head.size());
   if (length_bytes_ < sizeof length_ || oversized()) return std::nullopt;
 
+  if (input.size() < length_ && partial_.capacity() < length_) {
+    std::string().swap(partial_);
+    if (!may_buffer(length_)) return std::nullopt;
+    partial_.reserve(length_);
+  }
   std::string_view frame = take(input, length_ - partial_.size());
   if (frame.size() < length_) {
-    if (partial_.capacity() < length_) partial_.reserve(length_);
     append_to_large(partial_, frame, length_);
     frame = partial_;
     if (frame.size() < length_) return std::nullopt;
@@ -37,8 +42,9 @@ std::optional<std::size_t> FrameReader::oversized() const {
   return std::nullopt;
 }
 
-void FrameReader::release_memory() {
+bool FrameReader::release_memory() {
   if (!mid_frame()) std::string().swap(partial_);
+  return !mid_frame();
 }
 
 }  // namespace farheap::transport

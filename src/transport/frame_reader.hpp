@@ -3,6 +3,8 @@
 // arrive.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <bit>
 #include <cstdint>
 #include <optional>
@@ -21,13 +23,17 @@ class FrameReader {
 
   /// Consumes `input` up to the end of the next frame, or all of it if no frame ends there. The
   /// view lasts until the next call on this reader, and no longer than `input`'s bytes.
-  std::optional<std::string_view> next(std::string_view& input);
+  /// It asks `may_buffer` before it replaces its buffer with one of that size. After false, it has
+  /// no buffer, and consumes no more.
+  std::optional<std::string_view> next(
+      std::string_view& input,
+      absl::FunctionRef<bool(std::size_t)> may_buffer = [](std::size_t) { return true; });
 
   /// The length of a frame that was too large. Nothing is read after one.
   std::optional<std::size_t> oversized() const;
   bool mid_frame() const { return length_bytes_ != 0; }
-  /// Frees the buffer, unless it holds part of a frame.
-  void release_memory();
+  /// Frees the buffer, unless a frame is under way. Returns whether it did.
+  bool release_memory();
 
  private:
   std::size_t max_frame_bytes_;

@@ -50,12 +50,16 @@ class Listener::Acceptor {
   struct Handshake {
     Instant started;
     std::unique_ptr<Connection> connection;
+    std::shared_ptr<void> memory;
   };
 
   void accept_some() {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
-      const bool full = handshakes_.size() >= options_.max_handshakes;
-      if (full && Clock::now() - handshakes_.front().started < kHandshakeGrace) {
+      std::shared_ptr<void> memory;
+      const bool full = handshakes_.size() >= options_.max_handshakes ||
+                        (options_.reserve_handshake && !(memory = options_.reserve_handshake()));
+      if (full &&
+          (handshakes_.empty() || Clock::now() - handshakes_.front().started < kHandshakeGrace)) {
         pause();
         return;
       }
@@ -68,8 +72,11 @@ class Listener::Acceptor {
         if (errno != EAGAIN && errno != ECONNABORTED) pause();
         return;
       }
-      if (full) handshakes_.pop_front();
-      start_handshake(std::move(socket), {peer, length});
+      if (full) {
+        memory = handshakes_.front().memory;
+        handshakes_.pop_front();
+      }
+      start_handshake(std::move(socket), {peer, length}, std::move(memory));
     }
   }
 
@@ -78,12 +85,12 @@ class Listener::Acceptor {
     resume_timer_.start_after(kAcceptPause);
   }
 
-  void start_handshake(FileDescriptor socket, const Endpoint& peer) {
+  void start_handshake(FileDescriptor socket, const Endpoint& peer, std::shared_ptr<void> memory) {
     auto stream =
         std::make_shared<Stream>(loop_, peer, TlsSession::Role::kServer, secret_, options_.stream);
     stream->accept(std::move(socket), *options_.faults);
-    const auto entry =
-        handshakes_.insert(handshakes_.end(), {Clock::now(), std::make_unique<Connection>(stream)});
+    const auto entry = handshakes_.insert(
+        handshakes_.end(), {Clock::now(), std::make_unique<Connection>(stream), std::move(memory)});
     // Each callback is copied first, because it may destroy the listener.
     stream->set_handlers({.on_open =
                               [this, entry] {

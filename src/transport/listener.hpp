@@ -19,6 +19,9 @@ struct ListenerOptions {
   /// Lets other listeners with this option bind the same port.
   bool share_port = false;
   FaultInjector* faults = &FaultInjector::for_process();
+  /// Sets memory aside for one handshake, until the result is dropped. Null counts as having too
+  /// many handshakes.
+  std::function<std::shared_ptr<void>()> reserve_handshake;
   /// Hears of each peer that was turned away, for logs and metrics.
   std::function<void(const CloseReason&)> on_refused;
 };

@@ -20,8 +20,6 @@ class SendQueue {
   /// unless they already lie together. The view lasts until the next call.
   std::string_view pop(std::span<char> scratch);
 
-  /// What is left of the first buffer.
-  std::size_t run_bytes() const { return pieces_.empty() ? 0 : pieces_.front().part.bytes.size(); }
   std::size_t bytes() const { return bytes_; }
   bool empty() const { return bytes_ == 0; }
   /// Frees the queue's own memory, if it is empty.

@@ -14,7 +14,7 @@ namespace {
 using Kind = CloseReason::Kind;
 
 constexpr std::size_t kReadBytes = 64 * kKiB;
-/// Within an object this large, a system call for each short slice would halve the rate.
+/// With this much to send, a system call for each short slice would halve the rate.
 constexpr std::size_t kLongRunBytes = kMiB;
 /// A real handshake takes under 1 KiB.
 constexpr std::size_t kMaxHandshakeBytes = 8 * kKiB;
@@ -175,7 +175,8 @@ void Stream::follow_handshake() {
 /// Returns the bytes that must wait because reading paused.
 std::string_view Stream::deliver(std::string_view plain) {
   while (!plain.empty() && wants_frames()) {
-    const auto frame = reader_.next(plain);
+    const auto frame =
+        reader_.next(plain, [this](std::size_t bytes) { return resize_buffer(bytes); });
     if (const auto length = reader_.oversized()) {
       failure_ = {Kind::kMalformed, fmt::format("sent a frame of {} bytes, and the limit is {}",
                                                 *length, options_.max_frame_bytes)};
@@ -186,6 +187,12 @@ std::string_view Stream::deliver(std::string_view plain) {
   return plain;
 }
 
+bool Stream::resize_buffer(std::size_t bytes) {
+  if (!handlers_->resize_buffer || handlers_->resize_buffer(bytes)) return true;
+  paused_ = true;
+  return false;
+}
+
 void Stream::write_slice(std::size_t seat) {
   if (!wire_) return;
   wire_->push();
@@ -194,7 +201,7 @@ void Stream::write_slice(std::size_t seat) {
   sealed += std::exchange(tls_.output(), {});
   std::array<char, TlsSession::kRecordBytes> scratch;
   const std::size_t slice_bytes =
-      std::max(options_.slice_bytes, queue_.run_bytes() > kLongRunBytes ? kReadBytes : 0);
+      std::max(options_.slice_bytes, queue_.bytes() > kLongRunBytes ? kReadBytes : 0);
   for (std::size_t taken = 0;
        opened_ && taken < slice_bytes && !queue_.empty() && wire_->has_room();) {
     const std::string_view record = queue_.pop(scratch);
@@ -246,7 +253,7 @@ void Stream::check_deadlines() {
   } else if (reading || writing || !idle) {
     deadline_timer_.start_after(options_.stall_timeout / kChecksPerStall);
   } else {
-    reader_.release_memory();
+    if (reader_.release_memory()) resize_buffer(0);
     queue_.release_memory();
   }
 }

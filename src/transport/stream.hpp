@@ -31,11 +31,13 @@ class Stream : public std::enable_shared_from_this<Stream> {
   /// scheduled does the rest.
   void write_slice(std::size_t seat = 0);
   void pause_reading(bool paused);
+  bool release_buffer() { return reader_.release_memory(); }
   /// Sends a last slice and closes, with no call to any handler.
   void close();
 
   bool is_open() const { return opened_ && !closed(); }
   std::uint64_t received_bytes() const { return wire_ ? wire_->bytes_received() : 0; }
+  std::uint64_t sent_bytes() const { return wire_ ? wire_->bytes_sent() : 0; }
   std::size_t queued_bytes() const { return queue_.bytes() + (wire_ ? wire_->unsent_bytes() : 0); }
   EventLoop& loop() const { return loop_; }
   const TlsSession& tls() const { return tls_; }
@@ -54,6 +56,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void read_slice();
   void follow_handshake();
   std::string_view deliver(std::string_view plain);
+  bool resize_buffer(std::size_t bytes);
   void give_way() const;
   void schedule_turn();
   void check_deadlines();

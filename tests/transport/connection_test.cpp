@@ -115,6 +115,42 @@ TEST_F(ConnectionTest, OneTurnReadsOneSlice) {
   }
 }
 
+TEST_F(ConnectionTest, AFrameWaitsUntilItsBufferIsAllowed) {
+  auto [client, server] = open_link();
+  std::vector<std::size_t> asked;
+  Connection::Handlers handlers = server.handlers();
+  handlers.resize_buffer = [&](std::size_t bytes) {
+    asked.push_back(bytes);
+    return asked.size() > 1;
+  };
+  server.connection->set_handlers(handlers);
+  const std::string large = random_bytes(4 * kMiB);
+  for (const std::string& frame : {std::string("a"), large, std::string("b")}) {
+    client.connection->send(frame);
+  }
+  run_until([&] { return !asked.empty(); });
+  run_for(20ms);
+  EXPECT_THAT(server.frames, ElementsAre("a"));
+  EXPECT_LT(server.connection->received_bytes(), 128 * kKiB);
+  EXPECT_FALSE(server.connection->release_buffer());
+  server.connection->pause_reading(false);
+  run_until([&] { return server.frames.size() == 3; });
+  EXPECT_TRUE(server.frames[1] == large);
+  EXPECT_THAT(asked, ElementsAre(large.size(), large.size()));
+  EXPECT_TRUE(server.connection->release_buffer());
+}
+
+TEST_F(ConnectionTest, APeerWaitsInTheBacklogUntilItsHandshakeHasMemory) {
+  std::shared_ptr<void> memory;
+  listen({.reserve_handshake = [&] { return memory; }});
+  connect(secret);
+  run_for(50ms);
+  EXPECT_TRUE(accepted.empty());
+  memory = std::make_shared<int>();
+  run_until([&] { return !accepted.empty(); });
+  EXPECT_EQ(memory.use_count(), 1);
+}
+
 TEST_F(ConnectionTest, PausingStopsAtOnceAndLosesNothingBeforeAClose) {
   auto [client, server] = open_link();
   Connection::Handlers handlers = server.handlers();
