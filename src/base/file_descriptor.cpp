@@ -31,12 +31,12 @@ FileDescriptor FileDescriptor::close_on_fork(FunctionRef<int()> open) {
   if (!descriptor) return descriptor;
   const std::lock_guard lock(closed_on_fork_mutex);
   closed_on_fork->insert(descriptor.fd_);
-  descriptor.only_in_.emplace();
+  descriptor.closes_on_fork_ = true;
   return descriptor;
 }
 
 void FileDescriptor::reset(int fd) {
-  if (*this && only_in_) {
+  if (*this && closes_on_fork_) {
     const NoFork no_fork;
     const std::lock_guard lock(closed_on_fork_mutex);
     closed_on_fork->erase(fd_);
@@ -45,7 +45,7 @@ void FileDescriptor::reset(int fd) {
     ::close(fd_);
   }
   fd_ = fd;
-  only_in_.reset();
+  closes_on_fork_ = false;
 }
 
 }  // namespace farheap

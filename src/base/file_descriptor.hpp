@@ -3,7 +3,6 @@
 
 #include <unistd.h>
 
-#include <optional>
 #include <utility>
 
 #include "base/fork.hpp"
@@ -22,18 +21,20 @@ class FileDescriptor {
   FileDescriptor(FileDescriptor&& other) noexcept { *this = std::move(other); }
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     reset(std::exchange(other.fd_, -1));
-    only_in_ = std::exchange(other.only_in_, std::nullopt);
+    closes_on_fork_ = std::exchange(other.closes_on_fork_, false);
+    process_ = other.process_;
     return *this;
   }
   ~FileDescriptor() { reset(); }
 
-  int get() const { return only_in_ && only_in_->is_inherited() ? -1 : fd_; }
+  int get() const { return closes_on_fork_ && process_.is_inherited() ? -1 : fd_; }
   explicit operator bool() const { return get() >= 0; }
   void reset(int fd = -1);
 
  private:
   int fd_ = -1;
-  std::optional<ProcessMark> only_in_;
+  bool closes_on_fork_ = false;
+  ProcessMark process_;
 };
 
 }  // namespace farheap

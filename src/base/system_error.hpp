@@ -10,11 +10,14 @@
 
 namespace farheap {
 
-inline bool is_out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
+/// Ends the text of the errors that a lack of descriptors causes.
+inline constexpr std::string_view kOutOfDescriptorsHint =
+    " (no file descriptor is left: raise ulimit -n)";
 
 inline std::string errno_text(int error = errno) {
-  return std::generic_category().message(error) +
-         (is_out_of_descriptors(error) ? " (no file descriptor is left: raise ulimit -n)" : "");
+  std::string text = std::generic_category().message(error);
+  if (error == EMFILE || error == ENFILE) text += kOutOfDescriptorsHint;
+  return text;
 }
 
 /// Throws "`what`: the system's reason".

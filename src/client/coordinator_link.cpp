@@ -37,6 +37,7 @@ std::exception_ptr CoordinatorLink::unavailable(const std::string& what) const {
 }
 
 void CoordinatorLink::on_frame(std::string_view frame) {
+  heard_at_ = context_.now;
   const auto message = protocol::decode_control(frame);
   if (!message) {
     on_end({LinkEnd::Kind::kIncompatible,
@@ -110,8 +111,12 @@ void CoordinatorLink::advance() {
   watch_if_needed();
   // Patience grows, so that a crowd of clients does not keep redialling a leader that is only busy.
   // With nobody else to ask, only a broken link is worth another handshake.
+  // A firewall may have forgotten one that was idle.
+  const bool was_idle = std::ranges::any_of(pending_, [&](const auto& entry) {
+    return (entry.second.sent ? entry.second.when : context_.now) >= heard_at_ + kPatience;
+  });
   const Duration patience =
-      addresses_.size() == 1
+      addresses_.size() == 1 && !(was_idle && link_ != 0 && timeouts_ == 0)
           ? kPatienceWithTheOnlyOne * (1 + std::min<std::size_t>(timeouts_, 1))
           : kPatience * (1 + std::min<std::size_t>(timeouts_ / addresses_.size(), 3));
   const bool overdue = std::ranges::any_of(pending_, [&](const auto& entry) {
@@ -124,6 +129,7 @@ void CoordinatorLink::advance() {
   if (link_ == 0) {
     if (pending_.empty() || !context_.due(dial_at_)) return;
     link_ = context_.dial(addresses_[address_]);
+    heard_at_ = context_.now;
   }
   for (auto& [id, pending] : pending_) {
     if (pending.sent || !context_.due(pending.when)) continue;

@@ -68,6 +68,7 @@ class CoordinatorLink {
   std::size_t address_ = 0;
   LinkId link_ = 0;
   Instant dial_at_;
+  Instant heard_at_;       // Or the link was dialled.
   unsigned failures_ = 0;  // Since a leader last answered, as is the next.
   unsigned timeouts_ = 0;
   std::string trouble_;

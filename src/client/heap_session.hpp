@@ -81,6 +81,8 @@ struct SessionStats {
   std::uint64_t bytes_received = 0;
   std::uint64_t sends = 0;       // System calls that wrote to a stream.
   std::uint64_t pool_bytes = 0;  // The footprint of all copies, as last reported.
+  /// Rises before a batch counts as saved, if part of it can never be read back.
+  std::uint64_t runs_to_lost_shards = 0;
 };
 
 class HeapSession {

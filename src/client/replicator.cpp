@@ -180,6 +180,7 @@ void Replicator::on_refused(ShardIndex shard, ShardStream::Copy& copy, DataStatu
 void Replicator::report_saved(ShardIndex shard) {
   streams_[shard].take_saved(just_saved_);
   for (const Run& run : just_saved_) {
+    if (context_.record.shards[shard].lost) ++context_.runs_to_lost_shards;
     credit_.settle(shard, run.charged_bytes);
     plan_watermarks();
     if (--run.batch->unsaved_runs > 0) continue;

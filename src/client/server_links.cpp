@@ -21,6 +21,9 @@ constexpr Duration kReportAfter = 250ms;
 /// The leader takes reports that are a second apart for separate complaints.
 constexpr Duration kReportAfterWhenBusy = 700ms;
 constexpr Duration kRedialAfter = 10s;
+/// A firewall may silently forget a connection that has been idle, and only a new one gets through.
+constexpr Duration kIdleAfter = 250ms;
+constexpr Duration kRedialIdleAfter = 200ms;
 constexpr Duration kFirstRedialPause = 2ms;
 constexpr Duration kLongestRedialPause = 200ms;
 /// A server cannot answer a large request before it has all of it. This allows for 50 MB/s.
@@ -81,7 +84,10 @@ void ServerLinks::request(ServerId server, protocol::DataRequest::Body body, OnR
 void ServerLinks::request(ServerId server, std::uint64_t id,
                           std::span<const transport::SharedBytes> frame, OnReply on_reply) {
   Peer& peer = peers_.at(server);
-  if (!owes(peer)) peer.owing_since = context_.now;
+  if (!owes(peer)) {
+    peer.owing_since = context_.now;
+    peer.may_be_forgotten = context_.now - peer.heard_at >= kIdleAfter;
+  }
   std::size_t bytes = 0;
   for (const transport::SharedBytes& part : frame) bytes += part.bytes.size();
   peer.pending.emplace_hint(peer.pending.end(), id, Pending{std::move(on_reply), bytes});
@@ -106,6 +112,7 @@ void ServerLinks::seek_life(ServerId server, Peer& peer) {
   const std::uint64_t received = context_.io.received_bytes(peer.link);
   if (std::exchange(peer.received_bytes, received) != received) {
     peer.owing_since = context_.now;
+    peer.may_be_forgotten = false;
   } else if (std::ranges::none_of(peer.pending,
                                   [](const auto& one) { return one.second.in_turn; })) {
     // Behind any other request, a ping would only add to the work of a server that is late.
@@ -139,6 +146,9 @@ std::exception_ptr ServerLinks::unavailable(const std::string& what) const {
   for (const auto& [server, peer] : peers_) {
     if (unreachable(server)) cause = "the server at " + peer.address + " does not answer";
   }
+  for (const auto& [server, peer] : peers_) {
+    if (!peer.local_trouble.empty()) cause = peer.local_trouble;
+  }
   return make_error<Unavailable>(what + " within " + format_duration(context_.timeout) + ": " +
                                  cause +
                                  "; nothing is lost, so see `farheap status` and try again");
@@ -171,6 +181,8 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
     return;
   }
   if (peer->welcomed) peer->owing_since = context_.now;
+  peer->heard_at = context_.now;
+  peer->may_be_forgotten = false;
   peer->received_bytes = context_.io.received_bytes(link);
   if (const auto* refusal = answer_in<protocol::Refusal>(&reply->body)) {
     context_.heed(refusal->status);
@@ -184,6 +196,7 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
 void ServerLinks::on_end(LinkId link, const LinkEnd& end) {
   if (Peer* peer = find_link(link)) {
     context_.heed(end);
+    peer->local_trouble = end.kind == LinkEnd::Kind::kNoDescriptor ? end.message : "";
     disconnect(*peer);
   }
 }
@@ -206,6 +219,8 @@ void ServerLinks::greet(ServerId server, Peer& peer) {
 void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
   if (const auto* welcome = answer_in<protocol::Welcome>(&reply)) {
     peer.welcomed = true;
+    peer.greeting_time = context_.now - peer.dialled_at;
+    peer.local_trouble.clear();
     peer.channels = welcome->channels;
     context_.heed(welcome->testament);
     peer.backoff = {};
@@ -234,25 +249,32 @@ void ServerLinks::disconnect(Peer& peer) {
   if (peer.link != 0) context_.io.hang_up(std::exchange(peer.link, 0));
   if (!owes(peer)) peer.owing_since = context_.now;
   if (peer.welcomed) context_.routes_changed = true;
+  peer.may_be_forgotten = false;
   peer.welcomed = false;
   peer.unanswered_bytes = 0;
   back_off(peer);
   for (auto& [id, pending] : std::exchange(peer.pending, {})) pending.on_reply(nullptr);
 }
 
+bool ServerLinks::needs_new_link(const Peer& peer) {
+  if (peer.link == 0 || !owes(peer)) return false;
+  if (peer.may_be_forgotten) {
+    return context_.due(overdue_at(peer, std::max(kRedialIdleAfter, 2 * peer.greeting_time)));
+  }
+  return context_.due(std::max(overdue_at(peer, kRedialAfter), peer.dialled_at + kRedialAfter));
+}
+
 void ServerLinks::connect() {
   for (auto& [server, peer] : peers_) {
     seek_life(server, peer);
-    if (peer.link != 0 && owes(peer) &&
-        context_.due(std::max(overdue_at(peer, kRedialAfter), peer.dialled_at + kRedialAfter))) {
-      disconnect(peer);
-    }
+    if (needs_new_link(peer)) disconnect(peer);
     if (!peer.welcomed && peer.pending.empty() && context_.due(peer.greet_at)) greet(server, peer);
   }
 }
 
 void ServerLinks::watch() {
   for (auto& [server, peer] : peers_) {
+    if (!peer.local_trouble.empty()) continue;  // The server is not to blame.
     if (owes(peer)) context_.due(overdue_at(peer, kPingAfter));
     if (owes(peer) && context_.due(overdue_at(peer, kReportAfter)) &&
         context_.due(peer.report_at)) {

@@ -79,6 +79,12 @@ class ServerLinks {
     Instant greet_at;
     Duration backoff{};
     Instant dialled_at;
+    Duration greeting_time{};  // From dialling to the welcome.
+    Instant heard_at;
+    /// The link had been idle when it was last asked, and no byte has come since.
+    bool may_be_forgotten = false;
+    /// Why this process could not even dial, if the fault was its own.
+    std::string local_trouble;
     Instant behind_since;
     Instant last_behind;
     Instant report_at;
@@ -90,6 +96,7 @@ class ServerLinks {
   static bool owes(const Peer& peer) { return !peer.welcomed || !peer.pending.empty(); }
   static Instant overdue_at(const Peer& peer, Duration limit);
 
+  bool needs_new_link(const Peer& peer);
   void greet(protocol::ServerId server, Peer& peer);
   void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
   void back_off(Peer& peer) const;

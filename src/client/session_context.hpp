@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <exception>
 #include <string>
 #include <utility>
@@ -68,10 +69,13 @@ struct SessionContext {
   protocol::HeapRecord record;
   /// All that earlier owners, and this one, are known to have saved.
   protocol::Testament testament;
+  /// Runs of writes that went to a shard that had lost every copy, and so can never be read.
+  std::atomic<std::uint64_t> runs_to_lost_shards{0};
   bool record_is_stale = false;
   bool credit_recalled = false;
   bool routes_changed = false;
-  /// Until the open completes, a wrong key or version is fatal. Later it is one more outage.
+  /// Until the open completes, a wrong key or version, or a lack of descriptors, is fatal. Later it
+  /// is one more outage.
   bool opening = true;
   std::exception_ptr failure;
 };

@@ -37,9 +37,10 @@ class SessionCore {
 
   // The rest is for a session that has opened.
   const protocol::HeapRecord& record() const { return context_.record; }
-  /// These two are thread-safe.
+  /// These three are thread-safe.
   Purse& purse() { return credit_.purse(); }
   std::uint64_t pool_bytes() const { return credit_.pool_bytes(); }
+  std::uint64_t runs_to_lost_shards() const { return context_.runs_to_lost_shards; }
 
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done);
   void write(WriteBatch batch, Done saved);

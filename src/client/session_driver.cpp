@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/system_error.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::client {
@@ -19,6 +20,7 @@ LinkEnd to_link_end(const transport::CloseReason& reason) {
   using Kind = transport::CloseReason::Kind;
   LinkEnd end{.message = reason.message};
   if (reason.kind == Kind::kWrongKey) end.kind = LinkEnd::Kind::kWrongKey;
+  if (reason.message.ends_with(kOutOfDescriptorsHint)) end.kind = LinkEnd::Kind::kNoDescriptor;
   if (reason.kind == Kind::kWrongVersion || reason.kind == Kind::kMalformed) {
     end.kind = LinkEnd::Kind::kIncompatible;
   }
@@ -143,7 +145,8 @@ SessionStats SessionDriver::stats() const {
   return {.bytes_sent = bytes_sent_.load(std::memory_order_relaxed),
           .bytes_received = bytes_received_.load(std::memory_order_relaxed),
           .sends = sends_.load(std::memory_order_relaxed),
-          .pool_bytes = core_->pool_bytes()};
+          .pool_bytes = core_->pool_bytes(),
+          .runs_to_lost_shards = core_->runs_to_lost_shards()};
 }
 
 }  // namespace farheap::client

@@ -19,7 +19,7 @@ using LinkId = std::uint64_t;
 
 /// Why a link ended.
 struct LinkEnd {
-  enum class Kind : std::uint8_t { kBroken, kWrongKey, kIncompatible };
+  enum class Kind : std::uint8_t { kBroken, kWrongKey, kIncompatible, kNoDescriptor };
   Kind kind = Kind::kBroken;
   std::string message;
 };

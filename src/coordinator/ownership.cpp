@@ -14,6 +14,8 @@ namespace {
 using protocol::HeapReply;
 using protocol::Verdict;
 
+constexpr Duration kDeposedOwnerPatience = std::chrono::seconds(1);
+
 HeapReply refusal(Verdict verdict, std::string message) {
   return {.verdict = verdict, .message = std::move(message)};
 }
@@ -107,6 +109,13 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   heap.complaints.clear();
 }
 
+// A deposed owner is sent the new record, stops answering from its own memory, and then hangs up.
+bool awaits_deposed_owner(Pool& pool, Heap& heap, LinkId taker) {
+  if (heap.owner_link == 0 || heap.owner_link == taker) return false;
+  const bool told = heap.published && heap.published->owner_epoch == heap.record.owner_epoch;
+  return !told || heap.contest.extend(pool.now) < kDeposedOwnerPatience;
+}
+
 }  // namespace
 
 bool valid_name(const std::string& name) {
@@ -148,6 +157,11 @@ Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
                              : *heaps.front();
   if (heaps.empty()) place_new_heap(pool, heap);
   if (heap.record.owner_token != request.token) make_owner(pool, heap, request);
+  if (request.take_over && awaits_deposed_owner(pool, heap, link)) {
+    pool.actions.send(link, HeapReply{request.request, Verdict::kRetry,
+                                      "the heap's last owner is being told that it is fenced"});
+    return nullptr;
+  }
   const protocol::Ownership owner{heap.id(), heap.record.owner_epoch};
   pool.catalog.when_stored([&pool, link, tenant, owner, id = request.request] {
     HeapReply answer = check_owner(pool, tenant, owner);

@@ -5,7 +5,8 @@
 //   item:    u8 status | if found: u32 checksum | u32 length | value
 //                      | if too large: u32 length
 //
-// Items answer the request's keys in order. Nothing here allocates, and parsers borrow their input.
+// Items answer the request's keys in order, and a server only echoes the ID. Nothing here
+// allocates, and parsers borrow their input.
 #pragma once
 
 #include <cstddef>
@@ -76,6 +77,12 @@ class ReadRequestBuilder {
   }
 
   std::size_t count() const { return count_; }
+
+  /// A hash of the keys so far. With it in the ID, a reply cannot pass for that of other keys.
+  std::uint64_t digest(std::uint64_t seed) const {
+    return key_hash(seed,
+                    {buffer_.data() + kReadRequestHeaderBytes, size_ - kReadRequestHeaderBytes});
+  }
 
   std::string_view finish(std::uint64_t id) {
     store(store(buffer_.data(), id), count_);

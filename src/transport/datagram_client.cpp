@@ -50,6 +50,7 @@ struct DatagramClient::Halves {
 
   alignas(kCacheLineBytes) Sealer sealer;
   alignas(kCacheLineBytes) Reassembler reassembler;
+  bool told_to_rotate = false;  // Spares the receiver a look at the sender's cache line.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> refusals{0};
   std::size_t buffer_bytes = 0;
 };
@@ -95,6 +96,10 @@ std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
     replies +=
         halves_->reassembler.add({static_cast<char*>(slots[i].iov_base), received[i].msg_len},
                                  stride_of(received[i]), on_reply);
+  }
+  if (!halves_->told_to_rotate && halves_->reassembler.peer_can_rotate()) {
+    halves_->told_to_rotate = true;
+    halves_->sealer.rotate_keys();
   }
   return replies;
 }

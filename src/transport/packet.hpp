@@ -20,6 +20,18 @@ inline constexpr std::size_t kFragmentBytes = 1424;
 inline constexpr std::size_t kPacketBytes = kHeaderBytes + kFragmentBytes;
 inline constexpr std::uint64_t kCounterLimit = std::uint64_t{1} << 48;
 
+/// A counter is a message's number in its direction, under two flags. The first says that the
+/// sender can open rotated keys, and the second that this message's own key follows its number.
+inline constexpr std::uint64_t kCanRotate = std::uint64_t{1} << 46;
+inline constexpr std::uint64_t kRotated = std::uint64_t{1} << 47;
+/// At most 2^32 AES blocks, which is a sixth of what TLS 1.3 allows one key.
+inline constexpr std::uint64_t kMessagesPerKey = std::uint64_t{1} << 20;
+
+constexpr std::uint64_t message_number(std::uint64_t counter) { return counter % kCanRotate; }
+constexpr std::uint64_t key_generation(std::uint64_t counter) {
+  return (counter & kRotated) != 0 ? message_number(counter) / kMessagesPerKey : 0;
+}
+
 constexpr std::size_t fragment_count(std::size_t message_bytes) {
   return (message_bytes + kTagBytes + kFragmentBytes - 1) / kFragmentBytes;
 }

@@ -1,19 +1,47 @@
 #include "transport/sealing.hpp"
 
+#include <openssl/hmac.h>
+
 #include <algorithm>
+#include <string>
+#include <utility>
 
 #include "base/check.hpp"
+#include "base/fork.hpp"
+#include "transport/openssl.hpp"
 
 namespace farheap::transport {
+namespace {
+
+ChannelKeys::Key derive_key(const ChannelKeys::Key& root, std::uint64_t generation) {
+  const NoFork no_fork;
+  start_openssl();
+  const std::string label = "generation " + std::to_string(generation);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  FARHEAP_CHECK(HMAC(EVP_sha256(), root.data(), static_cast<int>(root.size()),
+                     as_unsigned(label.data()), label.size(), digest.data(), nullptr) != nullptr);
+  ChannelKeys::Key key{};
+  std::copy_n(digest.begin(), key.size(), key.begin());
+  return key;
+}
+
+}  // namespace
+
+KeyGeneration::KeyGeneration(const ChannelKeys::Key& root, std::uint64_t generation)
+    : number(generation), cipher(generation == 0 ? root : derive_key(root, generation)) {}
 
 void Sealer::seal(std::string_view message, char* train) {
-  // At a million messages a second, the counter lasts for eight years.
-  FARHEAP_CHECK(message.size() <= kMaxReplyBytes && next_counter_ < kCounterLimit);
+  // At a million messages a second, the counter lasts for two years.
+  FARHEAP_CHECK(message.size() <= kMaxReplyBytes && next_number_ < kCanRotate);
+  const std::uint64_t counter =
+      next_number_++ | kCanRotate | (rotates_.load(std::memory_order_relaxed) ? kRotated : 0);
+  if (key_generation(counter) != key_.number) [[unlikely]]
+    key_ = KeyGeneration(root_, key_generation(counter));
   PacketHeader header{.channel = channel_,
-                      .counter = next_counter_++,
+                      .counter = counter,
                       .count = static_cast<std::uint8_t>(fragment_count(message.size()))};
   char* sealed = train + kHeaderBytes;
-  cipher_.seal(header.counter, message, sealed);
+  key_.cipher.seal(header.counter, message, sealed);
   // Spreading the fragments from the last one back leaves a gap for each header.
   for (std::size_t i = header.count - 1; i > 0; --i) {
     const std::size_t offset = i * kFragmentBytes;
@@ -28,9 +56,22 @@ void Sealer::seal(std::string_view message, char* train) {
 }
 
 std::optional<std::string_view> Opener::open(std::uint64_t counter, std::span<char> sealed) {
-  if (!window_.is_fresh(counter) || !cipher_.open(counter, sealed)) return std::nullopt;
-  window_.accept(counter);
+  if (!is_fresh(counter) || sealed.size() < kTagBytes) return std::nullopt;
+  const bool authentic = key_generation(counter) == key_.number
+                             ? key_.cipher.open(counter, sealed)
+                             : open_under_other_key(counter, sealed);
+  if (!authentic) return std::nullopt;
+  window_.accept(message_number(counter));
+  peer_can_rotate_ = (counter & kCanRotate) != 0;
   return std::string_view(sealed.data(), sealed.size() - kTagBytes);
+}
+
+bool Opener::open_under_other_key(std::uint64_t counter, std::span<char> sealed) {
+  const std::uint64_t generation = key_generation(counter);
+  if (!other_key_ || other_key_->number != generation) other_key_.emplace(root_, generation);
+  if (!other_key_->cipher.open(counter, sealed)) return false;
+  if (generation > key_.number) std::swap(key_, *other_key_);
+  return true;
 }
 
 }  // namespace farheap::transport

@@ -1,6 +1,7 @@
 // The two halves of one direction of a channel. They share no state, and neither is thread-safe.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -11,32 +12,54 @@
 
 namespace farheap::transport {
 
+/// The cipher of one generation of a channel's key. Generation 0 is the key itself.
+struct KeyGeneration {
+  KeyGeneration(const ChannelKeys::Key& root, std::uint64_t generation);
+
+  std::uint64_t number;
+  Cipher cipher;
+};
+
 class Sealer {
  public:
-  Sealer(ChannelId channel, const ChannelKeys::Key& key) : channel_(channel), cipher_(key) {}
+  Sealer(ChannelId channel, const ChannelKeys::Key& key)
+      : channel_(channel), key_(key, 0), root_(key) {}
 
+  /// Call it once the peer has shown that it can follow. Any thread may.
+  void rotate_keys() {
+    if (!rotates_.load(std::memory_order_relaxed)) rotates_.store(true, std::memory_order_relaxed);
+  }
   /// Writes the message's packets end to end: train_bytes(message.size()) in all.
   void seal(std::string_view message, char* train);
-  void prefetch() const { cipher_.prefetch(); }
+  void prefetch() const { key_.cipher.prefetch(); }
 
  private:
   ChannelId channel_;
-  std::uint64_t next_counter_ = 0;
-  Cipher cipher_;
+  std::uint64_t next_number_ = 0;
+  std::atomic<bool> rotates_{false};
+  KeyGeneration key_;
+  ChannelKeys::Key root_;
 };
 
 class Opener {
  public:
-  explicit Opener(const ChannelKeys::Key& key) : cipher_(key) {}
+  explicit Opener(const ChannelKeys::Key& key) : key_(key, 0), root_(key) {}
 
-  bool is_fresh(std::uint64_t counter) const { return window_.is_fresh(counter); }
+  bool is_fresh(std::uint64_t counter) const { return window_.is_fresh(message_number(counter)); }
   /// Decrypts a message's joined fragments in place. Empty if they are altered or replayed.
   std::optional<std::string_view> open(std::uint64_t counter, std::span<char> sealed);
-  void prefetch() const { cipher_.prefetch(); }
+  bool peer_can_rotate() const { return peer_can_rotate_; }
+  void prefetch() const { key_.cipher.prefetch(); }
 
  private:
-  Cipher cipher_;
+  bool open_under_other_key(std::uint64_t counter, std::span<char> sealed);
+
+  KeyGeneration key_;
+  bool peer_can_rotate_ = false;
   ReplayWindow window_;
+  /// The one before, for messages that were overtaken, or else one that a forger has named.
+  std::optional<KeyGeneration> other_key_;
+  ChannelKeys::Key root_;
 };
 
 }  // namespace farheap::transport

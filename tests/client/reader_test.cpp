@@ -6,6 +6,7 @@
 #include <array>
 #include <chrono>
 #include <deque>
+#include <optional>
 
 #include "transport/datagram_server.hpp"
 
@@ -30,7 +31,9 @@ struct LoadedServer {
       for (std::size_t i = 0; i < parser.count(); ++i) {
         reply.add_status(protocol::ReadStatus::kAbsent);
       }
-      socket.reply(request.path, reply.finish(parser.id(), {.window = 32, .load = load}));
+      last_id = parser.id();
+      socket.reply(request.path,
+                   reply.finish(id_to_echo.value_or(last_id), {.window = 32, .load = load}));
       reads += parser.count();
     }
     socket.flush();
@@ -40,6 +43,8 @@ struct LoadedServer {
   transport::DatagramServer socket{transport::Endpoint::loopback()};
   std::uint8_t load = 0;
   std::size_t reads = 0;
+  std::uint64_t last_id = 0;
+  std::optional<std::uint64_t> id_to_echo;
 };
 
 /// The reader's clock stands still while a reply is awaited, so no stall of the test counts as
@@ -51,6 +56,8 @@ class ReaderTest : public testing::Test, private ReadSink {
   ReaderTest() {
     reader.set_routes({.servers = {first.route(), second.route()}, .shards = {{2, {0, 1}}}});
   }
+
+  ReadSink& sink() { return *this; }
 
   Read& start_read() {
     Read& read = reads_.emplace_back();
@@ -103,6 +110,25 @@ TEST_F(ReaderTest, ASaturatedServerShedsHalfOfItsReadsUnlessTheOtherCopyIsSatura
   EXPECT_NEAR(share_of_second(2000), 0.06, 0.04);
   second.load = 0;
   EXPECT_NEAR(share_of_second(2000), 0.5, 0.08);
+}
+
+TEST_F(ReaderTest, AReplyToOtherKeysIsNotTakenThoughItsRequestHadTheSameNumber) {
+  // A twin of the reader, as a forked child would have, asks for another key first.
+  LoadedServer twins_server(1);
+  Reader twin(sink());
+  twin.set_routes({.servers = {twins_server.route()}, .shards = {{1, {0}}}});
+  Read other{.references = 1, .key = "missing"};
+  twin.enqueue(other);
+  twin.send_ready(now);
+  while (twins_server.reads == 0) twins_server.serve();
+
+  first.id_to_echo = twins_server.last_id;
+  const Read& read = start_read();
+  while (reader.stats().replies == 0) {
+    first.serve();
+    reader.poll(now + kTrip);
+  }
+  EXPECT_FALSE(read.is_claimed());
 }
 
 TEST_F(ReaderTest, AnIdleServersLateReadIsSoonHedged) {

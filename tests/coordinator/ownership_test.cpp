@@ -52,12 +52,26 @@ TEST_F(Ownerships, ItOpensAtOnceWhenTheOwnersConnectionsHaveClosed) {
   EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kOk);
 }
 
-TEST_F(Ownerships, ItOpensAtOnceAfterACloseOrOnRequest) {
+TEST_F(Ownerships, ItOpensAtOnceAfterAClose) {
   EXPECT_EQ(ask(CloseHeap{.owner = first}).verdict, Verdict::kOk);
   EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kOk);
-  EXPECT_EQ(ask(OpenHeap{.name = "a", .take_over = true, .token = 7}, kThird).verdict,
+}
+
+TEST_F(Ownerships, ATakeoverEndsAsSoonAsTheLastOwnerHasHungUp) {
+  const OpenHeap takeover{.name = "a", .take_over = true, .token = 7};
+  EXPECT_EQ(ask(takeover, kRival).verdict, Verdict::kRetry);
+  EXPECT_EQ(ask(takeover, kRival).verdict, Verdict::kRetry);
+  EXPECT_EQ(std::get<RecordUpdate>(inboxes[kClient].back()).record.owner_epoch, 2U);
+  nodes[0].machine->link_closed(kClient, now);
+  EXPECT_EQ(ask(takeover, kRival).record.value().owner_epoch, 2U);
+}
+
+TEST_F(Ownerships, ATakeoverWaitsASecondForASilentOwner) {
+  const Instant asked = now;
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .take_over = true, .token = 7}, kRival).verdict,
             Verdict::kOk);
-  EXPECT_EQ(record(heap).owner_epoch, 3U);
+  EXPECT_GE(now - asked, 1s);
+  EXPECT_LT(now - asked, 1500ms);
 }
 
 TEST_F(Ownerships, OfTwoSimultaneousOpensOneWins) {

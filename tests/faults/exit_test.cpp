@@ -109,5 +109,24 @@ TEST_F(Exit, FailsIfTheProgramWroteMoreAfterCloseHadThrown) {
   expect_failure_from("return");
 }
 
+TEST_F(Exit, FailsIfTheShardsOfItsWritesAreLost) {
+  owner().run({"write 0 2000 2"});
+  pool().restart(NodeKind::kServer, 0);
+  pool().restart(NodeKind::kServer, 1);
+  expect_failure_from("return");
+}
+
+using LostShard = FaultTest;
+
+TEST_F(LostShard, MakesTheNextFlushThrowIfAWriteWentToIt) {
+  start(2);
+  open_with(kKeys);
+  table().write(kKeys, 2);
+  pool().restart(NodeKind::kServer, 0);
+  pool().restart(NodeKind::kServer, 1);
+  EXPECT_THROW(insist([&] { heap().flush(); }), DataLost);
+  heap().flush();
+}
+
 }  // namespace
 }  // namespace farheap::faults

@@ -81,6 +81,16 @@ TEST_F(Fencing, ReachesEveryCallOfTheOldOwnerBeforeTheNewOpenReturns) {
   EXPECT_TRUE(handles.all_throw<Fenced>());
 }
 
+TEST_F(Fencing, WaitsForAnOldOwnerThatIsSlowToHear) {
+  start(2);
+  open();
+  table().write(kKeys, 1);
+  heap().flush();
+  const PauseAction slow("heap.fenced", [] { std::this_thread::sleep_for(300ms); });
+  const Heap usurper = open_heap({.take_over = true});
+  EXPECT_THROW(table().map().get(0), Fenced);
+}
+
 TEST_F(Fencing, AQuietOwnerLosesNothing) {
   start(2);
   OtherOwner other(pool());

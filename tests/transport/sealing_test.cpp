@@ -55,6 +55,44 @@ TEST(CipherTest, AgreesWithOpenSslsPlainInterface) {
   }
 }
 
+bool opens_under(Cipher cipher, std::string train) {
+  return cipher.open(PacketHeader::parse(train)->counter, std::span(train).subspan(kHeaderBytes));
+}
+
+TEST(KeyRotationTest, EachKeySealsABoundedRunAndOvertakenMessagesStillOpen) {
+  Sealer sealer(1, kKey);
+  Reassembler reassembler(1, kKey);
+  sealer.rotate_keys();
+  for (std::uint64_t generation = 0; generation < 2; ++generation) {
+    std::string last;
+    for (std::uint64_t i = generation; i < kMessagesPerKey; ++i) last = seal_train(sealer, "last");
+    const std::string first = seal_train(sealer, "first");
+    EXPECT_TRUE(opens_under(KeyGeneration(kKey, generation).cipher, last));
+    EXPECT_FALSE(opens_under(KeyGeneration(kKey, generation).cipher, first));
+
+    std::string forged = first;
+    PacketHeader{.channel = 1, .counter = kCounterLimit - 1}.write(forged.data());
+    EXPECT_TRUE(add(reassembler, forged).empty());
+    EXPECT_EQ(add(reassembler, first), std::vector<std::string>{"first"});
+    EXPECT_EQ(add(reassembler, last), std::vector<std::string>{"last"});
+    EXPECT_TRUE(add(reassembler, first + last).empty());
+  }
+}
+
+TEST(KeyRotationTest, APeerThatCannotRotateKeepsTheFirstKeyBothWays) {
+  std::string sealed(5 + kTagBytes, '\0');
+  const std::uint64_t plain_counter = 5 * kMessagesPerKey;
+  Cipher(kKey).seal(plain_counter, "hello", sealed.data());
+  Opener opener(kKey);
+  EXPECT_EQ(opener.open(plain_counter, sealed), "hello");
+  EXPECT_FALSE(opener.peer_can_rotate());
+
+  Sealer sealer(1, kKey);
+  std::string train;
+  for (std::uint64_t i = 0; i <= kMessagesPerKey; ++i) train = seal_train(sealer, "hello");
+  EXPECT_TRUE(opens_under(Cipher(kKey), train));
+}
+
 TEST(ReplayWindowTest, MatchesASetOfEveryCounterSeen) {
   std::mt19937_64 random(1);
   ReplayWindow window;

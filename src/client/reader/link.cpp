@@ -212,7 +212,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
     queue->head = 0;
   }
 
-  request.id = (next_serial_++ * kSlots) + slot;
+  request.id = (builder.digest(next_serial_++) * kSlots) + slot;
   request.sent = now;
   request.bulk = queue == &bulk_;
   request.overdue = request.hedged = false;

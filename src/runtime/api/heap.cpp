@@ -149,7 +149,7 @@ OpenHeap& Heap::owned() const {
   return *heap_;
 }
 
-void Heap::flush() { owned().barrier().flush(); }
+void Heap::flush() { owned().flush(); }
 
 ObjectSpace Heap::root_space(std::string_view name, std::string_view tag) {
   return opened().handle(owned().catalog().root_space(name, tag));

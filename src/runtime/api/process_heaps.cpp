@@ -99,7 +99,7 @@ bool flush_or_report(OpenHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   const bool heard = heap.has_told_of_loss();
   try {
-    heap.barrier().flush();
+    heap.flush();
     return true;
   } catch (const Fenced&) {
     if (!heard && heap.was_fenced_with_unsaved_writes()) {
@@ -107,6 +107,8 @@ bool flush_or_report(OpenHeap& heap) noexcept {
     }
   } catch (const Unavailable&) {
     if (!heard) report_loss(heap, "the pool did not save them in time");
+  } catch (const DataLost&) {
+    if (!heard) report_loss(heap, "some went to a shard that has lost every copy");
   } catch (const std::exception& error) {
     if (!heard && !heap.is_closed()) report_loss(heap, error.what());
   }

@@ -247,6 +247,19 @@ void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
   }
 }
 
+void OpenHeap::flush() {
+  const std::uint64_t told = told_runs_to_lost_shards_;
+  barrier_.flush();
+  const std::uint64_t runs = session_->stats().runs_to_lost_shards;
+  if (runs == told) return;
+  if (!ErrorsUnheard::on_this_thread()) told_runs_to_lost_shards_ = runs;
+  throw DataLost(
+      fmt::format("some writes to heap \"{}\" went to a shard that has lost every copy, and cannot "
+                  "be read; all "
+                  "other writes are saved",
+                  name_));
+}
+
 void OpenHeap::save_queued() {
   const Ticket ticket = outbox_.seal();
   wait_for_pool([&] { return outbox_.is_saved(ticket); });

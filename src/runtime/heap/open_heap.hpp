@@ -73,6 +73,8 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
 
   /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
   void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog = nullptr);
+  /// The program's own flush. It throws `DataLost` if a write since the last went to a lost shard.
+  void flush();
   /// Waits until everything in the outbox is saved.
   void save_queued();
   [[noreturn]] void throw_unavailable() const;
@@ -107,6 +109,7 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
   std::atomic<bool> told_fenced_{false};
+  std::atomic<std::uint64_t> told_runs_to_lost_shards_{0};
   std::optional<std::uint64_t> accesses_at_failed_close_;
 
   const std::shared_ptr<Engine> engine_;
