@@ -18,6 +18,7 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/cache_core.hpp"
+#include "farheap/detail/cache_replacement.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap {
@@ -35,8 +36,15 @@ class Cache {
   /// and a lower one takes effect at the next store. `lifetime` is this handle's default.
   Cache(ObjectSpace space, std::uint64_t capacity_bytes, TimeToLive lifetime = std::nullopt)
       : space_(std::move(space)),
-        core_(detail::CacheCore::open(space_, capacity_bytes)),
-        lifetime_(lifetime) {}
+        core_(detail::CacheCore::open(space_, capacity_bytes, detail::claims_lister<V>())),
+        lifetime_(lifetime) {
+    static_assert(!detail::HoldsClaims<K>, "a key cannot own an object; use a Ptr");
+  }
+  static void drop_values(const ObjectSpace& space)
+    requires detail::HoldsClaims<V>
+  {
+    Cache(space, UINT64_MAX).clear();
+  }
   static std::string type_tag() {
     return "Cache<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
@@ -56,15 +64,25 @@ class Cache {
   /// If the key is stored or erased meanwhile, the result is returned but not stored.
   template <class Compute>
   V get_or_compute(Key key, Compute compute, TimeToLive lifetime) {
-    const auto encoded = [&] {
-      const V value = compute();
+    const auto get_or = [&](auto encoded, detail::CacheCore::Replacement* replacement) {
       std::string scratch;
-      return std::string(Stored<V>::bytes(value, scratch));
+      return detail::load<V>([&](Take take) {
+        core_->get_or_compute(Stored<K>::bytes(key, scratch), encoded, lifetime, take, replacement);
+      });
     };
-    std::string scratch;
-    return detail::load<V>([&](Take take) {
-      core_->get_or_compute(Stored<K>::bytes(key, scratch), encoded, lifetime, take);
-    });
+    if constexpr (detail::HoldsClaims<V>) {
+      std::optional<V> computed;
+      const detail::Expiring unless_stored(computed);
+      detail::OwningReplacement<V> replacement;
+      return get_or([&] { return replacement.prepare(computed.emplace(compute())); }, &replacement);
+    } else {
+      const auto encoded = [&] {
+        const V value = compute();
+        std::string scratch;
+        return std::string(Stored<V>::bytes(value, scratch));
+      };
+      return get_or(encoded, nullptr);
+    }
   }
   template <class Compute>
   V get_or_compute(Key key, Compute compute) {
@@ -83,11 +101,27 @@ class Cache {
   /// Throws `InvalidArgument` if the entry alone is over the capacity.
   void put(Key key, Value value, TimeToLive lifetime) {
     std::string key_scratch;
-    std::string value_scratch;
-    core_->put(Stored<K>::bytes(key, key_scratch), Stored<V>::bytes(value, value_scratch),
-               lifetime);
+    const std::string_view key_bytes = Stored<K>::bytes(key, key_scratch);
+    if constexpr (detail::HoldsClaims<V>) {
+      detail::OwningReplacement<V> replacement;
+      core_->put(key_bytes, replacement.prepare(value), lifetime, &replacement);
+    } else {
+      std::string value_scratch;
+      core_->put(key_bytes, Stored<V>::bytes(value, value_scratch), lifetime, nullptr);
+    }
   }
   void put(Key key, Value value) { put(key, value, lifetime_); }
+  /// If a temporary is not stored, these free what it owns.
+  void put(Key key, V&& value, TimeToLive lifetime)
+    requires detail::HoldsClaims<V>
+  {
+    put(key, *detail::Expiring(value), lifetime);
+  }
+  void put(Key key, V&& value)
+    requires detail::HoldsClaims<V>
+  {
+    put(key, std::move(value), lifetime_);
+  }
   /// Returns whether the key had an entry that had not expired.
   bool erase(Key key) {
     std::string scratch;

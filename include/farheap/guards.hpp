@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "farheap/codec.hpp"
+#include "farheap/detail/owning_writes.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/pin.hpp"
 
@@ -106,14 +107,10 @@ class WriteGuard {
   void reset() { pin_.reset(); }
 
  private:
-  WritePin pin_;
+  std::conditional_t<detail::HoldsClaims<T>, detail::OwningPin<T>, WritePin> pin_;
 };
 
 namespace detail {
-
-/// Call it under the write pin when a changed copy will not be stored. The object then keeps what
-/// its owning fields owned.
-void note_undone_write() noexcept;
 
 /// A string or a vector that can take a short append without being copied again.
 template <Sequence T>
@@ -131,7 +128,7 @@ T copy_with_room(std::string_view pinned) {
 /// Calls `change` on a copy of the pinned value, or on a new one, and stores the result. If
 /// `change` throws, the object keeps its old value.
 template <class T, class Change>
-auto update_pinned(WritePin& pin, Change&& change) try {
+auto update_pinned(WritePin& pin, Change&& change) {
   T value = [&] {
     if constexpr (std::is_default_constructible_v<T>) {
       if (!pin.exists()) return T{};
@@ -142,18 +139,19 @@ auto update_pinned(WritePin& pin, Change&& change) try {
       return Stored<T>::load(pin.view());
     }
   }();
+  OwningChange<T> claims;
+  if (pin.exists()) claims.replaces(pin.view());
   std::string scratch;
   if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
-    std::forward<Change>(change)(value);
+    change_and_adopt(claims, value, std::forward<Change>(change));
     pin.assign(Stored<T>::bytes(value, scratch));
+    claims.commit();
   } else {
-    auto result = std::forward<Change>(change)(value);
+    auto result = change_and_adopt(claims, value, std::forward<Change>(change));
     pin.assign(Stored<T>::bytes(value, scratch));
+    claims.commit();
     return result;
   }
-} catch (...) {
-  note_undone_write();
-  throw;
 }
 
 }  // namespace detail

@@ -18,6 +18,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/typed_bytes.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ref.hpp"
@@ -38,6 +39,12 @@ class HashMap {
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
     static_assert(StorableKey<K>, "a key needs a Codec unless equal keys have equal bytes");
+    static_assert(!detail::HoldsClaims<K>, "a key cannot own an object; use a Ptr");
+  }
+  static void drop_values(const ObjectSpace& space)
+    requires detail::HoldsClaims<V>
+  {
+    HashMap(space).clear();
   }
   static std::string type_tag() {
     return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
@@ -59,15 +66,38 @@ class HashMap {
   /// A reference with the interface of a `Ptr`, including `is_local()` and `evict()`.
   Ref<V> ref(Key key) const { return Ref<V>(space_, KeyBytes(key)); }
 
-  /// Inserts or overwrites, with no round trip.
+  /// Inserts or overwrites. It needs no round trip, unless values have owning fields.
   void put(Key key, Value value, Access access = Access::kNormal) {
-    std::string scratch;
-    space_.put(KeyBytes(key), Stored<V>::bytes(value, scratch), access);
+    if constexpr (kValuesOwn) {
+      WritePin pin = space_.write(KeyBytes(key), access);
+      detail::assign_pinned<V>(pin, value);
+    } else {
+      std::string scratch;
+      space_.put(KeyBytes(key), Stored<V>::bytes(value, scratch), access);
+    }
   }
   /// Returns false, and changes nothing, if the key is present.
   bool insert(Key key, Value value) {
-    std::string scratch;
-    return space_.insert(KeyBytes(key), Stored<V>::bytes(value, scratch));
+    if constexpr (kValuesOwn) {
+      WritePin pin = space_.write(KeyBytes(key));
+      if (pin.exists()) return false;
+      detail::assign_pinned<V>(pin, value);
+      return true;
+    } else {
+      std::string scratch;
+      return space_.insert(KeyBytes(key), Stored<V>::bytes(value, scratch));
+    }
+  }
+  /// If a temporary is not stored, these free what it owns.
+  void put(Key key, V&& value, Access access = Access::kNormal)
+    requires detail::HoldsClaims<V>
+  {
+    put(key, *detail::Expiring(value), access);
+  }
+  bool insert(Key key, V&& value)
+    requires detail::HoldsClaims<V>
+  {
+    return insert(key, *detail::Expiring(value));
   }
   /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result.
   /// If anything throws, the entry is as it was.
@@ -81,11 +111,26 @@ class HashMap {
   bool erase(Key key) {
     WritePin pin = space_.write(KeyBytes(key));
     if (!pin.exists()) return false;
-    pin.erase();
+    detail::erase_pinned<V>(pin);
     return true;
   }
-  /// Erases with no round trip.
-  void discard(Key key) { space_.erase(KeyBytes(key)); }
+  /// Erases with no round trip, unless values have owning fields.
+  void discard(Key key) {
+    if constexpr (kValuesOwn) {
+      erase(key);
+    } else {
+      space_.erase(KeyBytes(key));
+    }
+  }
+  /// Erases the entry, and returns its value with whatever that owns.
+  Taken<V> take(Key key) {
+    return detail::try_take<V>([&](auto take_value) {
+      WritePin pin = space_.write(KeyBytes(key));
+      if (!pin.exists()) return;
+      take_value(pin.view());
+      pin.erase();
+    });
+  }
 
   /// Starts fetching the remote keys in shared packets, and returns without waiting.
   void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
@@ -137,7 +182,13 @@ class HashMap {
   /// These flush the heap first if the map has unsaved writes, so keep them out of tight loops.
   std::uint64_t size() const { return space_.count(); }
   bool empty() const { return size() == 0; }
-  void clear() { space_.clear(); }
+  void clear() {
+    if constexpr (kValuesOwn) {
+      detail::erase_each_owner(space_, &detail::list_claims<V>);
+    } else {
+      space_.clear();
+    }
+  }
   /// Gives a copy of each entry that exists throughout, once, in no order. It holds no guard, so
   /// the loop may change the map.
   iterator begin() const { return iterator(space_.scan()); }
@@ -147,6 +198,7 @@ class HashMap {
 
  private:
   static constexpr std::size_t kBatchKeys = 64;
+  static constexpr bool kValuesOwn = detail::HoldsClaims<V>;
 
   class KeyBytes {
    public:

@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -89,9 +90,17 @@ class Heap {
 
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
-    std::string scratch;
     const T value = construct<T>(std::forward<Arguments>(arguments)...);
-    return Ptr<T>(make_bytes(Stored<T>::bytes(value, scratch)));
+    ObjectId id;
+    const auto store = [&](std::string_view bytes) { id = make_bytes(bytes); };
+    if constexpr (((std::is_lvalue_reference_v<Arguments> &&
+                    detail::HoldsClaims<std::remove_reference_t<Arguments>>) ||
+                   ...)) {
+      detail::add_value<T>(value, store);
+    } else {
+      detail::add_value<T>(*detail::Expiring(value), store);
+    }
+    return Ptr<T>(id);
   }
   /// Visits every object from `make` that has not been freed, whether or not a root reaches it.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);

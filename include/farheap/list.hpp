@@ -35,12 +35,18 @@ class List {
       return detail::load<T>([&](Nodes::Take take) { nodes->read(id, access, take); });
     }
     void store(const T& value) const {
-      std::string scratch;
-      nodes->update(id, [&](std::string_view) { return Stored<T>::bytes(value, scratch); });
+      if constexpr (detail::HoldsClaims<T>) {
+        update([&](T& stored) { stored = detail::copy_of<T>(value); });
+      } else {
+        std::string scratch;
+        nodes->update(id, [&](std::string_view) { return Stored<T>::bytes(value, scratch); });
+      }
     }
     void update(FunctionRef<void(T&)> change) const {
-      nodes->update(id, detail::Rewrite<T>(change));
+      detail::rewrite<T>(change, [&](auto rewrite) { nodes->update(id, rewrite); });
     }
+    bool is_rearranging() const { return false; }
+    bool is_same(const Place& other) const { return nodes == other.nodes && id == other.id; }
     bool is_local() const { return nodes->is_local(id); }
     void evict() const { nodes->evict(id); }
     void prefetch() const { nodes->prefetch(id, access); }
@@ -62,6 +68,11 @@ class List {
 
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit List(ObjectSpace space) : space_(std::move(space)), nodes_(Nodes::open(space_)) {}
+  static void drop_values(const ObjectSpace& space)
+    requires detail::HoldsClaims<T>
+  {
+    List(space).clear();
+  }
   static std::string type_tag() { return "List<" + farheap::type_tag<T>() + ">"; }
 
   size_type size() const { return nodes_->size(); }
@@ -95,16 +106,35 @@ class List {
   iterator insert(const_iterator before, Value value) {
     return add(id_of(before), Side::kPrevious, value);
   }
+  /// If a temporary is not stored, these free what it owns.
+  iterator push_back(T&& value)
+    requires detail::HoldsClaims<T>
+  {
+    return push_back(*detail::Expiring(value));
+  }
+  iterator push_front(T&& value)
+    requires detail::HoldsClaims<T>
+  {
+    return push_front(*detail::Expiring(value));
+  }
+  iterator insert(const_iterator before, T&& value)
+    requires detail::HoldsClaims<T>
+  {
+    return insert(before, *detail::Expiring(value));
+  }
   template <class... Arguments>
   iterator emplace_back(Arguments&&... arguments) {
     return push_back(T(std::forward<Arguments>(arguments)...));
   }
 
   /// Returns the position that followed.
-  iterator erase(const_iterator at) { return iterator({nodes_.get(), nodes_->erase(id_of(at))}); }
+  iterator erase(const_iterator at) {
+    const auto unlink = [&](Nodes::Take take) { return nodes_->erase(id_of(at), take); };
+    return iterator({nodes_.get(), detail::drop<T>(unlink)});
+  }
   /// Each removes an element and returns it, or returns nothing if there is none.
-  std::optional<T> pop_front() { return pop(Side::kNext); }
-  std::optional<T> pop_back() { return pop(Side::kPrevious); }
+  Taken<T> pop_front() { return pop(Side::kNext); }
+  Taken<T> pop_back() { return pop(Side::kPrevious); }
   /// Returns how many elements it erased.
   template <class Predicate>
   size_type remove_if(Predicate doomed) {
@@ -120,7 +150,7 @@ class List {
     return erased;
   }
   void clear() {
-    while (nodes_->pop(Side::kNext, [](std::string_view) {})) {
+    while (detail::drop<T>([&](Nodes::Take take) { return nodes_->pop(Side::kNext, take); })) {
     }
   }
 
@@ -132,10 +162,12 @@ class List {
     return at.place_.id;
   }
   iterator add(Nodes::Id id, Side side, Value value) {
-    std::string scratch;
-    return iterator({nodes_.get(), nodes_->insert(id, side, Stored<T>::bytes(value, scratch))});
+    Place added{nodes_.get()};
+    detail::add_value<T>(
+        value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
+    return iterator(added);
   }
-  std::optional<T> pop(Side side) {
+  Taken<T> pop(Side side) {
     return detail::try_take<T>([&](Nodes::Take take) { nodes_->pop(side, take); });
   }
 

@@ -12,18 +12,10 @@
 #include <ranges>
 #include <string_view>
 
+#include "farheap/object_id.hpp"
 #include "farheap/ref.hpp"
 
 namespace farheap {
-
-/// Names an object, whatever its type.
-struct ObjectId {
-  std::uint64_t heap = 0;
-  std::uint64_t number = 0;
-
-  friend auto operator<=>(const ObjectId&, const ObjectId&) = default;
-  std::string_view key() const { return {reinterpret_cast<const char*>(&number), sizeof number}; }
-};
 
 namespace detail {
 /// A borrowed handle to the heap's objects. Throws `UsageError` if it is zero or not open.
@@ -44,10 +36,16 @@ class Ptr : public Reference<Ptr<T>, T> {
   friend bool operator==(const Ptr& a, const Ptr& b) { return a.id_ == b.id_; }
   friend auto operator<=>(const Ptr& a, const Ptr& b) { return a.id_ <=> b.id_; }
 
-  /// Frees the object without fetching it. Remove stored pointers to it first, or under a write
-  /// guard that is still open, and no crash can leave them dangling. Freeing twice is harmless.
+  /// Frees the object and what it owns. It fetches the object only if `T` has owning fields. Remove
+  /// stored pointers to it first, or under a write guard that is still open, and no crash can leave
+  /// them dangling. Freeing twice is harmless.
   void free() const {
-    if (*this) space().erase_last(key());
+    if (!*this) return;
+    if constexpr (detail::HoldsClaims<T>) {
+      detail::free_with_owned(id_, &detail::list_claims<T>);
+    } else {
+      space().erase_last(key());
+    }
   }
 
   ObjectSpace space() const { return detail::objects_of(id_.heap); }

@@ -18,14 +18,24 @@ class Queue : public detail::Indexed<T> {
  public:
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit Queue(ObjectSpace space) : detail::Indexed<T>(std::move(space), kOrigin) {}
+  static void drop_values(const ObjectSpace& space)
+    requires detail::HoldsClaims<T>
+  {
+    Queue(space).clear();
+  }
   static std::string type_tag() { return "Queue<" + farheap::type_tag<T>() + ">"; }
 
   void push_front(typename Stored<T>::In value) {
-    std::string scratch;
-    this->sequence().push_front(Stored<T>::bytes(value, scratch));
+    detail::add_value<T>(value,
+                         [&](std::string_view bytes) { this->sequence().push_front(bytes); });
+  }
+  void push_front(T&& value)
+    requires detail::HoldsClaims<T>
+  {
+    push_front(*detail::Expiring(value));
   }
   /// Removes the first element and returns it, or returns nothing if there is none.
-  std::optional<T> pop_front() { return this->pop(detail::End::kFront); }
+  Taken<T> pop_front() { return this->pop(detail::End::kFront); }
 
  private:
   // Room for 2^62 pushes in either direction.

@@ -1,6 +1,7 @@
 // The interface that `Ptr` shares with the references that containers hand out.
 #pragma once
 
+#include <concepts>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -37,9 +38,19 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
   }
   template <class Value = T>
   void store(const Value& value) const {
-    std::string scratch;
-    const std::string_view bytes = Stored<T>::bytes(value, scratch);
-    if (!self().space().replace(self().key(), bytes)) detail::throw_no_object();
+    if constexpr (detail::HoldsClaims<T>) {
+      WritePin pin = pin_existing(Access::kNormal);
+      detail::assign_pinned<T>(pin, value);
+    } else {
+      std::string scratch;
+      const std::string_view bytes = Stored<T>::bytes(value, scratch);
+      if (!self().space().replace(self().key(), bytes)) detail::throw_no_object();
+    }
+  }
+  template <std::same_as<T> Value>
+    requires detail::HoldsClaims<Value>
+  void store(Value&& value) const {  // NOLINT(*-missing-std-forward)
+    store(*detail::Expiring(value));
   }
   /// Calls `change(T&)` atomically, and returns its result. The value may change size.
   template <class Change>
@@ -54,7 +65,8 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
   /// Saves the object on two servers and drops it.
   void evict() const { self().space().evict(self().key()); }
   void prefetch(Access access = Access::kNormal) const {
-    const std::string_view key = self().key();
+    const auto held_key = self().key();
+    const std::string_view key = held_key;
     self().space().prefetch({&key, 1}, access);
   }
 

@@ -1,7 +1,7 @@
 // Shared ownership of a far object: `SharedPtr` in local memory, and `SharedField` in a far object.
 //
 // The count is kept in the heap. A crash can leave it too high, which leaks the object, but never
-// too low. Cycles leak too. unique_ptr.hpp shows how a type lists its owning fields.
+// too low. Cycles leak too. unique_ptr.hpp says how the library finds owning fields.
 #pragma once
 
 #include <cstddef>
@@ -55,7 +55,7 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
     Holder& operator=(const Holder&) = delete;
     ~Holder() {
       using enum detail::Sharing;
-      detail::give_up_quietly(detail::claim_on(pointer, alone ? kAlone : kShared));
+      detail::give_up_quietly(detail::claim_on<T>(pointer.id(), alone ? kAlone : kShared));
     }
 
     Ptr<T> pointer;
@@ -87,32 +87,25 @@ SharedPtr<T> make_shared(Heap& heap, Arguments&&... arguments) {
   return farheap::make_unique<T>(heap, std::forward<Arguments>(arguments)...);
 }
 
-/// 16 bytes and trivially copyable. A copy can read the object, but only the stored field owns it,
-/// so change that in place, and call `share()` on it under its holder's guard.
+/// 16 bytes and trivially copyable. As with a `UniqueField`, a copy of a stored one owns nothing.
 template <class T>
-class SharedField : public detail::Owner<SharedField<T>, T> {
+class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharing::kShared> {
  public:
   SharedField() = default;
   /// For a value that is about to be stored.
-  SharedField(SharedPtr<T> owner) { this->exchange_pointer(std::move(owner).into_counted()); }
+  SharedField(SharedPtr<T> owner) { this->hold(std::move(owner).into_counted()); }
 
   /// Becomes an owner of the new object, and stops being one of the old, when and if a
   /// `UniqueField` would free it.
-  void reset(SharedPtr<T> owner = nullptr) {
-    detail::give_up_from_field(std::exchange(*this, SharedField(std::move(owner))).claim());
-  }
-  /// A new owner of the object.
+  void reset(SharedPtr<T> owner = nullptr) { this->replace_with(std::move(owner)); }
+  /// A new owner of the object. From a copy whose object has been freed, it throws `NotFound`.
   SharedPtr<T> share() const {
     if (*this) detail::add_owner(this->id());
     return SharedPtr<T>(this->get(), /*alone=*/false);
   }
-  /// Call it as `swap(a, b)`, and not as `std::swap`.
+  /// Throws `UsageError` if either is a copy.
   // NOLINTNEXTLINE(*-noexcept-swap): it may wait for the pool.
   friend void swap(SharedField& a, SharedField& b) { a.swap_fields(b); }
-
-  void for_each_owned(auto visit) const { visit(*this); }
-  /// For the library's own use.
-  detail::Claim claim() const { return detail::claim_on(this->get(), detail::Sharing::kShared); }
 };
 
 }  // namespace farheap

@@ -1,12 +1,16 @@
 // Sole ownership of a far object: `UniquePtr` in local memory, and `UniqueField` in a far object.
 //
-// Far objects run no destructors. A type with owning fields lists them, and then freeing it through
-// an owner frees what they own as well:
+// Far objects run no destructors. The library instead finds the owning fields of each value that it
+// stores, and frees their objects when the value is overwritten, erased or freed:
 //
 //   struct Tree {
 //     farheap::UniqueField<Tree> left, right;
-//     void for_each_owned(auto visit) const { visit(left), visit(right); }
 //   };
+//
+// It sees into plain structs, arrays and the standard containers. Any other class, such as one with
+// private members, a base class with members or a union, must list them:
+//
+//   void for_each_owned(auto visit) const { visit(left_), visit(right_); }
 #pragma once
 
 #include <cstddef>
@@ -32,13 +36,18 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   UniquePtr(const UniquePtr&) = delete;
   UniquePtr& operator=(const UniquePtr&) = delete;
   ~UniquePtr() {
-    if (*this) detail::give_up_quietly(detail::claim_on(release(), detail::Sharing::kUnique));
+    if (*this) detail::give_up_quietly(release_claim());
   }
 
   /// Gives up ownership without freeing the object.
   [[nodiscard]] Ptr<T> release() noexcept { return this->exchange_pointer(nullptr); }
   /// Frees the object now. Unlike the destructor, it reports a failure.
-  void reset() { detail::give_up(detail::claim_on(release(), detail::Sharing::kUnique)); }
+  void reset() { detail::give_up(release_claim()); }
+
+ private:
+  detail::Claim release_claim() {
+    return detail::claim_on<T>(release().id(), detail::Sharing::kUnique);
+  }
 };
 
 template <Storable T, class... Arguments>
@@ -46,32 +55,28 @@ UniquePtr<T> make_unique(Heap& heap, Arguments&&... arguments) {
   return UniquePtr<T>(heap.make<T>(std::forward<Arguments>(arguments)...));
 }
 
-/// 16 bytes and trivially copyable. A copy can read the object, but only the stored field owns it,
-/// so change that in place, under its holder's write guard or in its `update`.
+/// 16 bytes and trivially copyable. A stored field owns its object, and so does a new one until it
+/// is stored. A copy of a stored field can read the object while that lasts, and owns nothing.
 template <class T>
-class UniqueField : public detail::Owner<UniqueField<T>, T> {
+class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharing::kUnique> {
  public:
   UniqueField() = default;
   /// For a value that is about to be stored.
-  UniqueField(UniquePtr<T> owner) { this->exchange_pointer(owner.release()); }
+  UniqueField(UniquePtr<T> owner) { this->hold(owner.release()); }
 
-  /// Takes the new object. The old one is freed when the caller's write guards end, unless an
-  /// `update` that made this call throws. If it cannot be freed then, it leaks.
-  void reset(UniquePtr<T> owner = nullptr) {
-    detail::give_up_from_field(std::exchange(*this, UniqueField(std::move(owner))).claim());
-  }
+  /// Takes the new object. If this field owned the old one, that is freed when the caller's writes
+  /// end, unless an `update` that made this call throws.
+  void reset(UniquePtr<T> owner = nullptr) { this->replace_with(std::move(owner)); }
   /// Takes the new object, and hands over the old one, which may go straight into another field.
+  /// Throws `UsageError` if this field is a copy.
   [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T> owner) {
-    detail::start_move(this->id());
-    return UniquePtr<T>(this->exchange_pointer(owner.release()));
+    UniquePtr<T> old(this->take());
+    this->hold(owner.release());
+    return old;
   }
-  /// Call it as `swap(a, b)`: `std::swap` copies the bytes, which a crash can catch halfway.
+  /// Throws `UsageError` if either is a copy.
   // NOLINTNEXTLINE(*-noexcept-swap): it may wait for the pool.
   friend void swap(UniqueField& a, UniqueField& b) { a.swap_fields(b); }
-
-  void for_each_owned(auto visit) const { visit(*this); }
-  /// For the library's own use.
-  detail::Claim claim() const { return detail::claim_on(this->get(), detail::Sharing::kUnique); }
 };
 
 }  // namespace farheap

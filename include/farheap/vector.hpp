@@ -23,11 +23,16 @@ class Vector : public detail::Indexed<T> {
 
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit Vector(ObjectSpace space) : detail::Indexed<T>(std::move(space), 0) {}
+  static void drop_values(const ObjectSpace& space)
+    requires detail::HoldsClaims<T>
+  {
+    Vector(space).clear();
+  }
   static std::string type_tag() { return "Vector<" + farheap::type_tag<T>() + ">"; }
 
   /// If it throws while growing, some of the new elements may have been added.
   void resize(std::uint64_t size, const T& value = T{}) {
-    this->sequence().truncate(size);
+    this->truncate(size);
     if constexpr (detail::Packed<T>) {
       std::uint64_t at = std::min(size, this->size());
       detail::ElementBuffer<T> buffer(std::min(size - at, kChunkElements));
@@ -53,6 +58,16 @@ class Vector : public detail::Indexed<T> {
   void write(std::uint64_t first, std::span<const T> values, Access access = Access::kNormal)
     requires detail::Packed<T>
   {
+    if constexpr (detail::HoldsClaims<T>) {
+      if (!values.empty() && !this->sequence().is_rearranged_by_caller()) {
+        this->at(first + values.size() - 1);  // So that a run that does not fit writes nothing.
+        const auto overwrite = [&](std::span<T> run) {
+          std::ranges::copy(values.first(run.size()), run.begin());
+          values = values.subspan(run.size());
+        };
+        return update_chunks({first, first + values.size()}, overwrite, access);
+      }
+    }
     this->sequence().write_run(first, detail::as_chars(values), access);
   }
 
@@ -84,14 +99,17 @@ class Vector : public detail::Indexed<T> {
   void update_chunks(ItemRange range, Change change, Access access = Access::kNormal) {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
     detail::ElementBuffer<T> originals = detail::chunk_buffer<T>(range);
-    const auto change_first = [&](std::uint64_t count) {
-      std::span<T> run = buffer.first(count);
-      change(run);
-    };
     while (!range.empty()) {
+      detail::OwningChange<std::span<T>> claims;
+      const auto change_first = [&](std::uint64_t count) {
+        std::span<T> run = buffer.first(count);
+        claims.replaces(detail::as_chars<T>(run));
+        detail::change_and_adopt(claims, run, [&](std::span<T> same) { change(same); });
+      };
       const std::uint64_t most = detail::first_chunk_part<T>(range);
       range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),
                                                   originals.bytes(0, most), change_first, access);
+      claims.commit();
     }
   }
   template <class Change>

@@ -26,6 +26,7 @@
 #include "containers/flights.hpp"
 #include "containers/pending_puts.hpp"
 #include "containers/unrecorded_uses.hpp"
+#include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "runtime/heap/space.hpp"
 
@@ -53,6 +54,7 @@ struct Value {
   std::string_view bytes;
   std::int64_t expires_ms = EntryHeader::kNever;
   bool used = false;
+  CacheCore::Replacement* replacement = nullptr;
 };
 /// Empty for the first pending put, whose caller has been told that it is stored.
 using NewValue = std::optional<Value>;
@@ -72,8 +74,9 @@ std::uint64_t unused_ticket() { return (random_id() >> 3) | std::uint64_t{1} << 
 
 class SecondChance final : public CacheCore, public SharedState {
  public:
-  explicit SecondChance(const ObjectSpace& space)
+  SecondChance(const ObjectSpace& space, ListClaims list_claims)
       : SharedState(space),
+        list_claims_(list_claims),
         checkpoint_(space.borrow(), kShortSummaryBytes),
         log_(space.borrow()),
         recount_(space.borrow(), last_ticket_),
@@ -113,7 +116,7 @@ class SecondChance final : public CacheCore, public SharedState {
     return entry && !EntryHeader::of(entry.bytes()).expired();
   }
   void get_or_compute(std::string_view user_key, FunctionRef<std::string()> compute,
-                      TimeToLive lifetime, Take take) override {
+                      TimeToLive lifetime, Take take, Replacement* replacement) override {
     const EntryKey key(user_key);
     if (look_up(key, take)) return;
     take(*flights_.share(key, [&](const std::atomic<bool>& superseded) {
@@ -123,7 +126,8 @@ class SecondChance final : public CacheCore, public SharedState {
       value = compute();
       prepare_to_store(key, value);
       pending_.settle(key);
-      store(key, Value{value, EntryHeader::expiry_after(lifetime)}, [&] { return !superseded; });
+      store(key, Value{value, EntryHeader::expiry_after(lifetime), /*used=*/false, replacement},
+            [&] { return !superseded; });
       return value;
     }));
   }
@@ -141,11 +145,18 @@ class SecondChance final : public CacheCore, public SharedState {
     }
   }
 
-  void put(std::string_view user_key, std::string_view bytes, TimeToLive lifetime) override {
+  void put(std::string_view user_key, std::string_view bytes, TimeToLive lifetime,
+           Replacement* replacement) override {
     const EntryKey key(user_key);
-    const Value value{bytes, EntryHeader::expiry_after(lifetime)};
+    const Value value{bytes, EntryHeader::expiry_after(lifetime), /*used=*/false, replacement};
     prepare_to_store(key, bytes);
     const auto supersede = [&] { flights_.supersede(key); };
+    const auto supersede_and_proceed = [&] {
+      supersede();
+      return true;
+    };
+    // What a value owns depends on the one that it replaces, so such a put is never left pending.
+    if (replacement != nullptr) return store(key, value, supersede_and_proceed);
     bool replaced = false;
     const auto replace = [&](PendingPuts::Put& put) {
       if (put.value.size() != bytes.size()) return;
@@ -170,10 +181,7 @@ class SecondChance final : public CacheCore, public SharedState {
         pending_.try_add(key, bytes, value.expires_ms, supersede))
       return;
     pending_.settle(key);
-    store(key, value, [&] {
-      supersede();
-      return true;
-    });
+    store(key, value, supersede_and_proceed);
   }
   bool erase(std::string_view user_key) override {
     const EntryKey key(user_key);
@@ -370,7 +378,10 @@ class SecondChance final : public CacheCore, public SharedState {
         continue;
       }
       absl::Cleanup unclaim = [&] { used_bytes_ -= growth; };
+      Replacement* const replacement = value ? value->replacement : nullptr;
+      if (replacement != nullptr) replacement->begin(value_in(entry));
       if (try_fill(key, entry, value, headroom)) {
+        if (replacement != nullptr) replacement->commit();
         std::move(unclaim).Cancel();
         if (old_charge > charge) used_bytes_ -= old_charge - charge;
         return recount_.note_added(growth);
@@ -439,10 +450,14 @@ class SecondChance final : public CacheCore, public SharedState {
     header.used = value.used || (!added && !header.expired()) ? 1 : 0;
     header.expires_ms = value.expires_ms;
   }
+  static std::optional<std::string_view> value_in(const WritePin& entry) {
+    if (!entry.exists()) return std::nullopt;
+    return entry.view().substr(sizeof(EntryHeader));
+  }
   void drop(std::string_view key, WritePin& entry) {
     const std::uint64_t charge = entry_charge(key, entry.view().size());
     const bool counted = is_counted(key, entry);
-    entry.erase();
+    list_claims_ != nullptr ? erase_owner(entry, *value_in(entry), list_claims_) : entry.erase();
     if (!counted) return recount_.note_gone(charge);
     used_bytes_ -= charge;
     --entries_;
@@ -504,6 +519,7 @@ class SecondChance final : public CacheCore, public SharedState {
   }
 
   std::atomic<std::uint64_t> last_ticket_{0};
+  const ListClaims list_claims_;
   Checkpoint checkpoint_;
   EvictionLog log_;
   CacheRecount recount_;
@@ -521,12 +537,13 @@ class SecondChance final : public CacheCore, public SharedState {
 
 }  // namespace
 
-std::shared_ptr<CacheCore> CacheCore::open(const ObjectSpace& space, std::uint64_t capacity_bytes) {
+std::shared_ptr<CacheCore> CacheCore::open(const ObjectSpace& space, std::uint64_t capacity_bytes,
+                                           ListClaims list_claims) {
   if (capacity_bytes < kCacheEntryOverheadBytes) {
     throw InvalidArgument(
         fmt::format("a cache of {} bytes can hold nothing; raise its capacity", capacity_bytes));
   }
-  const std::shared_ptr<SecondChance> cache = SharedState::of<SecondChance>(space);
+  const std::shared_ptr<SecondChance> cache = SharedState::of<SecondChance>(space, list_claims);
   cache->open(capacity_bytes);
   return cache;
 }

@@ -114,15 +114,10 @@ class Ring final : public LinkedNodes, public SharedState {
   void update(Id id, FunctionRef<std::string_view(std::string_view)> change) override {
     require_element(id);
     WritePin node = pin_for_write(id);
-    try {
-      const std::string_view value = change(node.view().substr(sizeof(Links)));
-      if (node.view().size() != sizeof(Links) + value.size())
-        node.resize(sizeof(Links) + value.size());
-      std::ranges::copy(value, node.bytes().begin() + sizeof(Links));
-    } catch (...) {
-      note_undone_write();
-      throw;
-    }
+    const std::string_view value = change(node.view().substr(sizeof(Links)));
+    if (node.view().size() != sizeof(Links) + value.size())
+      node.resize(sizeof(Links) + value.size());
+    std::ranges::copy(value, node.bytes().begin() + sizeof(Links));
   }
 
   Id insert(Id id, Side side, std::string_view value) override {
@@ -149,12 +144,15 @@ class Ring final : public LinkedNodes, public SharedState {
       return added;
     }
   }
-  Id erase(Id id) override {
+  Id erase(Id id, Take take) override {
     require_element(id);
     const Checkpoint::Change change(checkpoint_);
     std::size_t value_bytes = 0;
     std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
-    const Id next = unlink(id, [&](std::string_view value) { value_bytes = value.size(); });
+    const Id next = unlink(id, [&](std::string_view value) {
+      value_bytes = value.size();
+      take(value);
+    });
     lock.unlock();
     look_ahead(next, sizeof(Links) + value_bytes, Access::kNormal);
     return next;

@@ -1,49 +1,55 @@
-// What a task has done to owning fields under write pins that it still holds.
+// What a task has done to claims during writes that it still has open.
 //
-// Until those pins end, an `update` may throw, which leaves its object with the fields that it had.
-// So nothing is freed before then, and no mark is released.
+// Until they all end, an `update` may throw, which leaves its object with the fields that it had.
+// So nothing that such a field could get back is freed before then, and no mark is released.
 #pragma once
 
-#include <cstdint>
 #include <vector>
 
-#include "farheap/detail/ownership.hpp"
+#include "farheap/detail/claims.hpp"
 #include "runtime/memory/pin_table.hpp"
 
 namespace farheap::containers {
 
+class OpenValue;
+
 class OpenClaims {
  public:
-  /// Marks the object until the caller's write pins have ended and are saved. `moves` says that a
-  /// field is losing it while it lives on, so that an undone write would leave it an owner too
-  /// many.
-  static void mark(ObjectId id, bool moves);
-  /// Gives the claim up when the caller's write pins end. False if there are none.
-  static bool defer(const detail::Claim& claim);
-  /// Whether the caller may be holding an object that its field could yet get back.
-  static bool has_moves();
+  /// The caller's, or null if it has none.
+  static OpenClaims* find();
+  /// Call `finish_unless_open` after using it.
+  static OpenClaims& find_or_add();
+  void finish_unless_open() noexcept;
+
+  /// Marks the object until the caller's writes have ended and are saved.
+  static void mark(ObjectId id);
+  /// Puts off the end of a claim, if the caller may be holding one that its field could get back.
+  static bool defer_if_moving(const detail::Claim& claim);
+  void note_move() { has_moves_ = true; }
+  /// A claim was taken from a value whose write was then undone, so the object has one too many.
+  void note_doubled(ObjectId id) { doubled_.push_back(id); }
+
+  /// Gives the claim up when the caller's writes end.
+  void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
+  /// Takes such a claim back. False if there is none on the object.
+  bool cancel_release(ObjectId id);
+
+  /// The values that the caller is changing, the innermost last.
+  std::vector<OpenValue*>& values() { return values_; }
 
  private:
-  struct Change {
-    ObjectId id;
-    bool moves;
-    std::uint32_t undone_writes;
-  };
-  struct Release {
-    detail::Claim claim;
-    std::uint32_t undone_writes;
-  };
+  void finish() noexcept;
+  void close_marks() noexcept;
 
-  static OpenClaims* find();
-  static OpenClaims& find_or_add();
-  static void finish() noexcept;
-  void close_changes(std::uint32_t undone_writes) const noexcept;
-
-  /// Null while this is spare.
-  const runtime::PinTable* pins_ = nullptr;
+  /// Null while this is spare or finishing.
+  runtime::PinTable* pins_ = nullptr;
+  bool finishing_ = false;
+  bool waits_for_pins_ = false;
   bool has_moves_ = false;
-  std::vector<Change> changes_;
-  std::vector<Release> releases_;
+  std::vector<OpenValue*> values_;
+  std::vector<ObjectId> marked_;
+  std::vector<ObjectId> doubled_;
+  std::vector<detail::Claim> releases_;
 };
 
 }  // namespace farheap::containers

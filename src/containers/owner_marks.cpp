@@ -127,6 +127,21 @@ void OwnerMarks::close_change(std::uint64_t object, bool in_doubt) {
   --shard.marks.at(object).open_changes;
 }
 
+void OwnerMarks::start_freeing(std::uint64_t object) {
+  const std::lock_guard lock(shard_of(object).mutex);
+  shard_of(object).being_freed.insert(object);
+}
+
+void OwnerMarks::end_freeing(std::uint64_t object) {
+  const std::lock_guard lock(shard_of(object).mutex);
+  shard_of(object).being_freed.erase(object);
+}
+
+bool OwnerMarks::is_being_freed(std::uint64_t object) {
+  const std::lock_guard lock(shard_of(object).mutex);
+  return shard_of(object).being_freed.contains(object);
+}
+
 void OwnerMarks::hasten_barrier() {
   // The runtime soon starts a barrier for any held erasure, even of a key that was never there.
   if (!barrier_due_ && !barrier_due_.exchange(true)) {

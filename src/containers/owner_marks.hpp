@@ -35,6 +35,11 @@ class OwnerMarks final : public detail::SharedState {
   /// Call it after closing changes, with no write pin. It sees that a barrier will erase the marks.
   void hasten_barrier();
 
+  /// A shared object loses its count before it goes. In between, no owner may be added.
+  void start_freeing(std::uint64_t object);
+  void end_freeing(std::uint64_t object);
+  bool is_being_freed(std::uint64_t object);
+
   /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
   bool may_overdraw() { return unpaid_counts_++ < kMostUnpaidCounts; }
 
@@ -56,6 +61,7 @@ class OwnerMarks final : public detail::SharedState {
     Mutex mutex;
     absl::flat_hash_map<std::uint64_t, Mark> marks;
     absl::flat_hash_set<std::uint64_t> in_doubt;
+    absl::flat_hash_set<std::uint64_t> being_freed;
   };
 
   Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }

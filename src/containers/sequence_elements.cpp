@@ -261,13 +261,8 @@ void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
   require_elements({position, position + 1});
   WritableRun run = pin_run(position, 1, visit(position, Access::kNormal).access);
-  try {
-    const std::string_view element = change(run.view());
-    packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
-  } catch (...) {
-    note_undone_write();
-    throw;
-  }
+  const std::string_view element = change(run.view());
+  packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
 }
 
 std::uint64_t ChunkedSequence::read_some(std::uint64_t first, std::span<char> elements,

@@ -12,8 +12,12 @@
 
 namespace farheap::detail {
 
+bool ChunkedSequence::is_rearranged_by_caller() const {
+  return rearranger_ == &runtime::Scheduler::pins();
+}
+
 void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
-  if (rearranger_ == &runtime::Scheduler::pins()) {
+  if (is_rearranged_by_caller()) {
     throw UsageError(
         "sort() and rearrange() cannot be called inside another on the same container");
   }

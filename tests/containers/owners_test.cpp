@@ -165,7 +165,7 @@ TEST_F(OwnersTest, CountsAndMarksOfTheFirstVersionStillHold) {
     EXPECT_EQ(field.share().owners(), count + 1);
     for (std::uint64_t i = 0; i < count; ++i) {
       EXPECT_TRUE(field.exists());
-      SharedField(field).reset();
+      Ptr<SharedField<int>>(heap().make<Ptr<int>>(field.get()).id()).write()->reset();
     }
     EXPECT_FALSE(field.exists());
   }

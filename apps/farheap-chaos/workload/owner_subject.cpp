@@ -76,11 +76,13 @@ class OwnerSubject final : public Subject {
     return field ? field->share() : nullptr;
   }
 
-  void assign(Fields& fields, Key key, SharedPtr<Node> node) {
-    Field old = fields.update(
-        key.index, [&](Field& field) { return std::exchange(field, Field(std::move(node))); });
-    // The write has taken effect, so a failure to free must not become its outcome.
-    recorder().act(Call::kOther, key, [&](Token) { old.reset(); });
+  // Half of the keys are overwritten whole, and the others change in place.
+  static void assign(Fields& fields, Key key, SharedPtr<Node> node) {
+    if (key.index % 2 == 0) {
+      node ? fields.put(key.index, Field(std::move(node))) : fields.discard(key.index);
+    } else {
+      fields.update(key.index, [&](Field& field) { field.reset(std::move(node)); });
+    }
   }
 
   Heap& heap_;

@@ -190,6 +190,7 @@ class ChunkedSequence final : public SharedState {
 
   /// Runs `change`, which fills the copy and arms it before it writes an element.
   void rearrange(FunctionRef<void(UndoCopy&)> change);
+  bool is_rearranged_by_caller() const;
 
   /// Moves the stage into its chunk, and returns the end of what chunks now hold.
   std::uint64_t settle();

@@ -8,6 +8,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/owning_writes.hpp"
+
 namespace farheap::detail {
 
 /// `a <=> b`, or the same from `<` for a type that has only that.
@@ -66,6 +68,12 @@ class ElementRef : public ElementRefBase {
     store(value);
     return *this;
   }
+  const ElementRef& operator=(T&& value) const
+    requires HoldsClaims<T>
+  {
+    store(*Expiring(value));
+    return *this;
+  }
   const ElementRef& operator=(const ElementRef& other) const {
     store(other.load());
     return *this;
@@ -98,11 +106,20 @@ class ElementRef : public ElementRefBase {
 
   // NOLINTBEGIN(*-noexcept-swap,bugprone-exception-escape): a swap may fetch.
   friend void swap(const ElementRef& a, const ElementRef& b) {
+    if constexpr (HoldsClaims<T>) {
+      if (!a.place_.is_rearranging()) return a.swap_owners(b);
+    }
     T value = a.load();
     swap(value, b);
     a.store(value);
   }
   friend void swap(T& a, const ElementRef& b) {
+    if constexpr (HoldsClaims<T>) {
+      if (!b.place_.is_rearranging()) {
+        a = b.exchange(a);
+        return;
+      }
+    }
     T value = b.load();
     b.store(a);
     a = std::move(value);
@@ -133,6 +150,37 @@ class ElementRef : public ElementRefBase {
   }
 
  private:
+  // Returns the old value, with its claims.
+  T exchange(const T& value) const {
+    const ValueChange keeps_moves_open;
+    std::optional<T> old;
+    try {
+      place_.update([&](T& stored) {
+        take_claims(old.emplace(std::move(stored)));
+        stored = copy_of<T>(value);
+      });
+    } catch (...) {
+      drop_loose_claims(old);
+      throw;
+    }
+    return std::move(*old);
+  }
+  // The two may share a far object, so they are written in turn, and one stands empty meanwhile.
+  void swap_owners(const ElementRef& other) const {
+    if (place_.is_same(other.place_)) return;
+    T empty = load();
+    for_each_owning_field(empty, [](const AnyOwningField& field) { *field.content = {}; });
+    const T mine = exchange(empty);
+    std::optional<T> theirs;
+    try {
+      theirs.emplace(other.exchange(mine));
+    } catch (...) {
+      store(mine);
+      throw;
+    }
+    store(*theirs);
+  }
+
   Place place_;
   mutable std::optional<T> copy_;
 };

@@ -14,6 +14,7 @@
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "farheap/detail/chunk_scan.hpp"
 #include "farheap/detail/merge_sort.hpp"
@@ -69,11 +70,18 @@ class Indexed {
   }
 
   void push_back(Value value) {
-    if constexpr (Packed<T>) {
-      if (sequence_->try_push_back<kPackingOf<T>>(std::addressof(value))) return;
-    }
-    std::string scratch;
-    sequence_->append(Stored<T>::bytes(value, scratch));
+    add_value<T>(value, [&](std::string_view bytes) {
+      if constexpr (Packed<T>) {
+        if (sequence_->try_push_back<kPackingOf<T>>(bytes.data())) return;
+      }
+      sequence_->append(bytes);
+    });
+  }
+  /// If a temporary is not stored, this frees what it owns.
+  void push_back(T&& value)
+    requires HoldsClaims<T>
+  {
+    push_back(*Expiring(value));
   }
   template <class... Arguments>
   void emplace_back(Arguments&&... arguments) {
@@ -84,15 +92,19 @@ class Indexed {
   void append(Range&& values) {
     if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
                   std::same_as<std::ranges::range_value_t<Range>, T>) {
-      sequence_->append(as_chars<T>(values));
+      if constexpr (HoldsClaims<T>) {
+        add_value<std::vector<T>>(values, [&](std::string_view all) { sequence_->append(all); });
+      } else {
+        sequence_->append(as_chars<T>(values));
+      }
     } else {
       for (auto&& value : values) push_back(static_cast<const T&>(value));
     }
   }
   void append(std::initializer_list<T> values) { append(std::span(values)); }
   /// Removes the last element and returns it, or returns nothing if there is none.
-  std::optional<T> pop_back() { return pop(End::kBack); }
-  void clear() { sequence_->truncate(0); }
+  Taken<T> pop_back() { return pop(End::kBack); }
+  void clear() { truncate(0); }
 
   /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
   /// though either may leave them in any order. It borrows an eighth of the local budget. It needs
@@ -112,7 +124,12 @@ class Indexed {
         copy.read_elements(block, [&](std::string_view bytes) { copy.put(0, block, bytes); });
       }
       copy.arm(0);
+      const std::uint64_t owned_before = sum_of_owned();
       change();
+      if (sum_of_owned() != owned_before) {
+        throw UsageError(
+            "rearrange() may only move elements, but their owning fields have changed");
+      }
     });
   }
 
@@ -126,7 +143,18 @@ class Indexed {
   }
 
   ChunkedSequence& sequence() const { return *sequence_; }
-  std::optional<T> pop(End side) {
+  void truncate(size_type new_size) {
+    if constexpr (HoldsClaims<T>) {
+      const auto remove_last = [&](auto take) { return sequence_->pop(End::kBack, take); };
+      while (size() > new_size) {
+        const ValueChange frees_come_together;
+        for (size_type i = 0; i < kDropsPerBatch && size() > new_size; ++i) drop<T>(remove_last);
+      }
+    } else {
+      sequence_->truncate(new_size);
+    }
+  }
+  Taken<T> pop(End side) {
     if constexpr (Packed<T> && !HoldsClaims<T>) {
       std::array<char, sizeof(T)> bytes;
       if (sequence_->try_pop<kPackingOf<T>>(side, bytes.data())) return std::bit_cast<T>(bytes);
@@ -135,6 +163,18 @@ class Indexed {
   }
 
  private:
+  // It tells which objects the elements own, in whatever order.
+  std::uint64_t sum_of_owned() const {
+    std::uint64_t sum = 0;
+    if constexpr (HoldsClaims<T>) {
+      for (const T& element : scan()) {
+        for_each_owning_field(element, [&](const AnyOwningField& field) {
+          sum += std::hash<std::string_view>()(field.content->key());
+        });
+      }
+    }
+    return sum;
+  }
   // Positions stay below 2^63, so an index that is clamped to that cannot wrap into range.
   SequencePlace<T> place(size_type index) const {
     return {sequence_.get(), sequence_->begin() + std::min<size_type>(index, INT64_MAX)};

@@ -35,7 +35,7 @@ class LinkedNodes {
   /// Adds a node on that side of `id`, and returns it.
   virtual Id insert(Id id, Side side, std::string_view value) = 0;
   /// Returns the node that followed.
-  virtual Id erase(Id id) = 0;
+  virtual Id erase(Id id, Take take) = 0;
   /// Erases the node on that side of the end. Returns false if the list is empty.
   virtual bool pop(Side side, Take take) = 0;
 

@@ -50,11 +50,19 @@ struct SequencePlace {
     }
   }
   void store(const T& value) const {
+    if constexpr (HoldsClaims<T>) {
+      if (!is_rearranging()) return update([&](T& stored) { stored = copy_of<T>(value); });
+    }
     std::string scratch;
     sequence->write(position, Stored<T>::bytes(value, scratch));
   }
   void update(FunctionRef<void(T&)> change) const {
-    sequence->update(position, Rewrite<T>(change));
+    rewrite<T>(change, [&](auto new_bytes) { sequence->update(position, new_bytes); });
+  }
+  /// Elements then move as copies, and their claims stay with the sequence.
+  bool is_rearranging() const { return sequence->is_rearranged_by_caller(); }
+  bool is_same(const SequencePlace& other) const {
+    return sequence == other.sequence && position == other.position;
   }
   bool is_local() const { return sequence->is_local(position); }
   void evict() const { sequence->evict(position); }

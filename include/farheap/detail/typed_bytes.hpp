@@ -4,10 +4,12 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "farheap/codec.hpp"
-#include "farheap/detail/ownership.hpp"
+#include "farheap/detail/owning_writes.hpp"
 #include "farheap/function_ref.hpp"
+#include "farheap/owned.hpp"
 
 namespace farheap::detail {
 
@@ -19,36 +21,52 @@ std::optional<T> try_load(Lend lend) {
   return value;
 }
 
-/// The same for a `lend` that then removes the value, whose owning fields pass to the caller.
+/// The same for a `lend` that then removes the value, whose claims pass to the caller.
 template <class T, class Lend>
-std::optional<T> try_take(Lend lend) {
-  std::optional<T> value;
-  lend([&](std::string_view bytes) { start_moves_of(value.emplace(Stored<T>::load(bytes))); });
-  return value;
+Taken<T> try_take(Lend lend) {
+  if constexpr (HoldsClaims<T>) {
+    const ValueChange keeps_moves_open;
+    std::optional<T> value;
+    lend([&](std::string_view bytes) {
+      for_each_owning_field(value.emplace(Stored<T>::load(bytes)),
+                            [](const AnyOwningField& field) { start_move(field.claim.id); });
+    });
+    for_each_owning_field(
+        value, [](const AnyOwningField& field) { *field.content = make_loose(field.claim.id); });
+    return Owned<T>(std::move(value));
+  } else {
+    return try_load<T>(lend);
+  }
 }
 
-/// The same for a `lend` that passes bytes or throws.
+/// The same, but the value's claims end. Returns what `lend` does.
+template <class T, class Lend>
+auto drop(Lend lend) {
+  OwningChange<T> claims;
+  const auto result = lend([&](std::string_view bytes) { claims.replaces(bytes); });
+  claims.commit();
+  return result;
+}
+
+/// The value from a `lend` that passes bytes or throws.
 template <class T, class Lend>
 T load(Lend lend) {
   return *try_load<T>(lend);
 }
 
-/// Turns a change of a value into a change of its bytes. The new bytes last as long as this does.
-template <class T>
-class Rewrite {
- public:
-  explicit Rewrite(FunctionRef<void(T&)> change) : change_(change) {}
-
-  std::string_view operator()(std::string_view bytes) {
-    T& value = value_.emplace(Stored<T>::load(bytes));
-    change_(value);
-    return Stored<T>::bytes(value, scratch_);
-  }
-
- private:
-  FunctionRef<void(T&)> change_;
-  std::optional<T> value_;
-  std::string scratch_;
-};
+/// Turns a change of a value into a change of its bytes. `update(rewrite)` stores what
+/// `rewrite(old_bytes)` returns, or throws.
+template <class T, class Update>
+void rewrite(FunctionRef<void(T&)> change, Update update) {
+  OwningChange<T> claims;
+  std::optional<T> value;
+  std::string scratch;
+  update([&](std::string_view bytes) {
+    claims.replaces(bytes);
+    change_and_adopt(claims, value.emplace(Stored<T>::load(bytes)), change);
+    return Stored<T>::bytes(*value, scratch);
+  });
+  claims.commit();
+}
 
 }  // namespace farheap::detail

@@ -107,8 +107,6 @@ void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) 
   send();
 }
 
-void detail::note_undone_write() noexcept { ++runtime::Scheduler::pins().undone_writes; }
-
 void detail::throw_no_object() {
   throw NotFound("this far object does not exist: it has been freed or erased");
 }

@@ -79,8 +79,6 @@ class PinTable {
     last_after_writes_.push_back(std::move(action));
     after_writes([] {});
   }
-  /// How many of the holder's changes to a copy of an object have thrown, and so were never stored.
-  std::uint32_t undone_writes = 0;
 
   Entry& entry(Pin pin) const { return *held_[pin].entry; }
   std::uint32_t write_pins() const { return write_pins_; }

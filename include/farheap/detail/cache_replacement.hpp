@@ -1,0 +1,41 @@
+// Accounts for the claims of a value with owning fields while a cache stores it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/detail/cache_core.hpp"
+#include "farheap/detail/owning_writes.hpp"
+
+namespace farheap::detail {
+
+template <class V>
+class OwningReplacement final : public CacheCore::Replacement {
+ public:
+  /// Returns the bytes to store.
+  std::string prepare(typename Stored<V>::In value) {
+    V stored = copy_of<V>(value_.emplace(copy_of<V>(value)));
+    for_each_owning_field(stored,
+                          [](const AnyOwningField& field) { *field.content = field.claim.id; });
+    std::string scratch;
+    return std::string(Stored<V>::bytes(stored, scratch));
+  }
+  void begin(std::optional<std::string_view> old_value) override {
+    if (!whole_store_) whole_store_.emplace();
+    claims_.emplace();
+    if (old_value) claims_->replaces(*old_value);
+    V stored = copy_of<V>(*value_);
+    claims_->adopt(stored);
+  }
+  void commit() override { claims_->commit(); }
+
+ private:
+  /// So that nothing is freed between two attempts, or under the cache's locks.
+  std::optional<ValueChange> whole_store_;
+  std::optional<V> value_;
+  std::optional<OwningChange<V>> claims_;
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,121 @@
+// The untyped core of ownership: who has a claim on an object, and how claims change hands.
+//
+// Owning fields are trivially copyable, so their bytes cannot say which copy is the owner. A claim
+// is instead in exactly one of these places:
+// - a `UniquePtr`, or a family of `SharedPtr`s;
+// - a stored value. Each write compares the old value's fields with the new one's (`ValueChange`);
+// - a local field that is yet to be stored. It is *loose*: the field carries a ticket, which the
+//   first store or `reset()` of any of its copies redeems.
+// Any other field is a copy, and owns nothing.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "farheap/object_id.hpp"
+
+namespace farheap::containers {
+class OpenValue;
+}
+
+namespace farheap::detail {
+
+enum class Sharing : std::uint8_t {
+  kUnique,
+  /// A shared object that is known to have no other owner, so its count need not be read.
+  kAlone,
+  kShared,
+};
+
+struct Claim;
+/// Adds the claims of the value that has these stored bytes.
+using ListClaims = void (*)(std::string_view value, std::vector<Claim>& claims);
+
+/// One owner's claim on an object.
+struct Claim {
+  ObjectId id;
+  Sharing sharing = Sharing::kUnique;
+  /// For the object's own claims. Null if its type holds none.
+  ListClaims list_held = nullptr;
+};
+
+// A ticket takes the top bits of an object's number: a flag, and then a serial number if the
+// object's number leaves room for one.
+inline constexpr std::uint64_t kLooseBit = std::uint64_t{1} << 63;
+inline constexpr std::uint64_t kHasSerialBit = std::uint64_t{1} << 62;
+inline constexpr std::uint64_t kFirstSerialBit = std::uint64_t{1} << 48;
+
+constexpr bool has_ticket(ObjectId field) { return (field.number & kLooseBit) != 0; }
+constexpr ObjectId without_ticket(ObjectId field) {
+  const std::uint64_t limit = (field.number & kHasSerialBit) != 0 ? kFirstSerialBit : kLooseBit;
+  return {field.heap, field.number & (limit - 1)};
+}
+
+/// An owning field, whatever its type.
+struct AnyOwningField {
+  /// With its ticket, if it has one.
+  ObjectId* content;
+  Claim claim;
+};
+
+/// Ends a claim. If it was the last, frees the object and ends the claims that that holds.
+void give_up(Claim claim);
+/// For destructors. If it fails, the objects stay allocated.
+void give_up_quietly(Claim claim) noexcept;
+void give_up_quietly(std::span<const Claim> claims) noexcept;
+/// Frees an object whoever owns it, and ends the claims that it holds.
+void free_with_owned(ObjectId id, ListClaims list_held);
+
+/// Turns the caller's claim into a loose one, and returns the content of a field that carries it.
+ObjectId make_loose(ObjectId id);
+/// Ends the field's claim if that is loose. A stored field's ends when its write does.
+void drop_if_loose(const AnyOwningField& field);
+void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
+/// Takes the claim of a loose field, or of one in a value that the caller is writing. Throws
+/// `UsageError` for a copy.
+void take_claim(const AnyOwningField& field);
+/// Call it before a claim leaves a far object other than by being given up. Until the caller's open
+/// writes are saved, a crash makes the object one that is never freed by itself.
+void start_move(ObjectId id);
+
+/// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
+void start_count(ObjectId id);
+/// Throws `NotFound` if the object has been freed.
+void add_owner(ObjectId id);
+/// `UINT64_MAX` if a crash has left the number unknown.
+std::uint64_t count_owners(ObjectId id);
+
+/// Accounts for the claims of one stored value while it is added, changed or removed. Unless it is
+/// committed, they all go back to where they were. It belongs to one thread or task.
+class ValueChange {
+ public:
+  ValueChange();
+  ValueChange(ValueChange&& other) noexcept;
+  ValueChange& operator=(ValueChange&& other) noexcept;
+  ValueChange(const ValueChange&) = delete;
+  ValueChange& operator=(const ValueChange&) = delete;
+  ~ValueChange();
+
+  /// Notes the value that is there now. Call it under that value's write pin.
+  void replaces(std::string_view old_value, ListClaims list);
+  /// Finds the claim for a field of the new value, and clears its ticket. Throws `UsageError` if
+  /// the field is a copy of one that is stored elsewhere.
+  void adopt(const AnyOwningField& field);
+  /// The same for a field that is already in place, so that a copy cannot be refused. Its object
+  /// gains an owner if it is shared, and is otherwise never freed by itself.
+  void adopt_in_place(const AnyOwningField& field) noexcept;
+  /// For a field of a new value that will not be stored. Ends its claim, if that became loose
+  /// during this change.
+  void discard(const AnyOwningField& field) noexcept;
+  /// The new value is stored. What only the old one owned is given up when the caller's writes have
+  /// all ended.
+  void commit() noexcept;
+
+ private:
+  std::unique_ptr<containers::OpenValue> value_;
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,112 @@
+// Finds the `UniqueField`s and `SharedField`s in a value. Whether a type has any is known at
+// compile time, so one that has none pays nothing.
+#pragma once
+
+#include <optional>
+#include <ranges>
+#include <string_view>
+#include <tuple>
+#include <type_traits>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "farheap/codec.hpp"
+#include "farheap/detail/claims.hpp"
+#include "farheap/detail/fields.hpp"
+
+namespace farheap::detail {
+
+template <class T>
+concept IsOwningField = requires(const T& field) {
+  { field.as_any_field() } -> std::same_as<AnyOwningField>;
+};
+
+template <class T>
+concept ListsOwned = requires(const T& value) { value.for_each_owned([](const auto&) {}); };
+
+template <class T, template <class...> class Template>
+inline constexpr bool kIsMadeFrom = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool kIsMadeFrom<Template<Arguments...>, Template> = true;
+
+template <class T>
+concept PairOrTuple = kIsMadeFrom<T, std::pair> || kIsMadeFrom<T, std::tuple>;
+
+/// `Outer` are the types that enclose `T`, which end the search in a recursive type.
+template <class T, class... Outer>
+consteval bool has_owning_fields() {
+  using Plain = std::remove_cv_t<std::remove_all_extents_t<T>>;
+  [[maybe_unused]] const auto any_of =
+      []<template <class...> class List, class... Parts>(const List<Parts...>* /*parts*/) {
+        return (has_owning_fields<Parts, Plain, Outer...>() || ...);
+      };
+  if constexpr (!std::is_class_v<Plain> || (std::is_same_v<Plain, Outer> || ...)) {
+    return false;
+  } else if constexpr (IsOwningField<Plain> || ListsOwned<Plain>) {
+    return true;
+  } else if constexpr (PairOrTuple<Plain> || kIsMadeFrom<Plain, std::optional> ||
+                       kIsMadeFrom<Plain, std::variant>) {
+    return any_of(static_cast<const Plain*>(nullptr));
+  } else if constexpr (Reflectable<Plain>) {
+    return any_of(static_cast<const FieldTypes<Plain>*>(nullptr));
+  } else if constexpr (std::ranges::input_range<const Plain>) {
+    return has_owning_fields<std::ranges::range_value_t<const Plain>, Plain, Outer...>();
+  } else {
+    return false;
+  }
+}
+
+template <class T>
+concept HoldsClaims = has_owning_fields<T>();
+
+/// Calls `visit(AnyOwningField)` for each that is not null. It may change them only if the value
+/// is not really const.
+template <class T, class Visit>
+void for_each_owning_field(const T& value, const Visit& visit) {
+  [[maybe_unused]] const auto enter = [&](const auto& part) { for_each_owning_field(part, visit); };
+  if constexpr (!HoldsClaims<T>) {
+    return;
+  } else if constexpr (IsOwningField<T>) {
+    if (value) visit(value.as_any_field());
+  } else if constexpr (ListsOwned<T>) {
+    value.for_each_owned(enter);
+  } else if constexpr (PairOrTuple<T>) {
+    std::apply([&](const auto&... parts) { (enter(parts), ...); }, value);
+  } else if constexpr (kIsMadeFrom<T, std::optional>) {
+    if (value) enter(*value);
+  } else if constexpr (kIsMadeFrom<T, std::variant>) {
+    std::visit(enter, value);
+  } else if constexpr (Reflectable<T>) {
+    for_each_field(value, enter);
+  } else {
+    for (const auto& element : value) enter(element);
+  }
+}
+
+template <class T>
+void list_claims(std::string_view value, std::vector<Claim>& claims) {
+  if constexpr (std::ranges::borrowed_range<T> && !ListsOwned<T>) {  // A span of packed elements
+    list_claims<std::vector<std::ranges::range_value_t<T>>>(value, claims);
+  } else {
+    for_each_owning_field(Stored<T>::load(value),
+                          [&](const AnyOwningField& field) { claims.push_back(field.claim); });
+  }
+}
+
+/// Null for a type that holds no claims.
+template <class T>
+constexpr ListClaims claims_lister() {
+  if constexpr (HoldsClaims<T>) {
+    return &list_claims<T>;
+  } else {
+    return nullptr;
+  }
+}
+
+template <class T>
+Claim claim_on(ObjectId id, Sharing sharing) {
+  return {id, sharing, claims_lister<T>()};
+}
+
+}  // namespace farheap::detail

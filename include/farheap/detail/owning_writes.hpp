@@ -1,0 +1,178 @@
+// The writes that containers make, with the accounting that values with owning fields need.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "farheap/codec.hpp"
+#include "farheap/detail/owning_fields.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap::detail {
+
+/// What a `ValueChange` does, for all the fields of a `T`. For a type with none, it is nothing.
+template <class T, bool kOwns = HoldsClaims<T>>
+class OwningChange {
+ public:
+  void replaces(std::string_view /*old_value*/) {}
+  void adopt(T& /*value*/) {}
+  void discard(const T& /*value*/) {}
+  void commit() {}
+};
+
+template <class T>
+class OwningChange<T, true> {
+ public:
+  void replaces(std::string_view old_value) { change_.replaces(old_value, &list_claims<T>); }
+  void adopt(T& value) {
+    for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
+  }
+  void discard(const T& value) {
+    for_each_owning_field(value, [&](const AnyOwningField& field) { change_.discard(field); });
+  }
+  void commit() { change_.commit(); }
+
+ private:
+  ValueChange change_;
+};
+
+/// Calls `change(value)` and adopts the result, or else ends the claims that `change` put in it.
+template <class T, class Change>
+auto change_and_adopt(OwningChange<T>& claims, T& value, Change&& change) {
+  if constexpr (!HoldsClaims<T>) {
+    return std::forward<Change>(change)(value);
+  } else {
+    try {
+      if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
+        std::forward<Change>(change)(value);
+        claims.adopt(value);
+      } else {
+        auto result = std::forward<Change>(change)(value);
+        claims.adopt(value);
+        return result;
+      }
+    } catch (...) {
+      claims.discard(value);
+      throw;
+    }
+  }
+}
+
+/// A copy whose fields have the same tickets.
+template <class T>
+T copy_of(typename Stored<T>::In value) {
+  if constexpr (std::is_constructible_v<T, typename Stored<T>::In>) {
+    return T(value);
+  } else {
+    std::string scratch;
+    return Stored<T>::load(Stored<T>::bytes(value, scratch));
+  }
+}
+
+/// Calls `store(bytes)`, which adds the value where there was none, or throws.
+template <class T, class Store>
+void add_value(typename Stored<T>::In value, Store store) {
+  std::string scratch;
+  if constexpr (HoldsClaims<T>) {
+    OwningChange<T> claims;
+    T stored = copy_of<T>(value);
+    claims.adopt(stored);
+    store(Stored<T>::bytes(stored, scratch));
+    claims.commit();
+  } else {
+    store(Stored<T>::bytes(value, scratch));
+  }
+}
+
+template <class T>
+void assign_pinned(WritePin& pin, typename Stored<T>::In value) {
+  OwningChange<T> claims;
+  if (pin.exists()) claims.replaces(pin.view());
+  T stored = copy_of<T>(value);
+  claims.adopt(stored);
+  std::string scratch;
+  pin.assign(Stored<T>::bytes(stored, scratch));
+  claims.commit();
+}
+
+/// Erases the pinned object, which has this value, and ends the value's claims.
+void erase_owner(WritePin& pin, std::string_view value, ListClaims list);
+
+template <class T>
+void erase_pinned(WritePin& pin) {
+  HoldsClaims<T> ? erase_owner(pin, pin.view(), claims_lister<T>()) : pin.erase();
+}
+
+/// The frees of this many values are made together, so that their fetches share packets.
+inline constexpr std::size_t kDropsPerBatch = 64;
+
+/// Erases every object of a container whose objects are its values, and ends their claims.
+void erase_each_owner(const ObjectSpace& space, ListClaims list);
+
+/// Makes loose the claims of a copy of a value that the caller is writing.
+template <class T>
+void take_claims(T& copy) {
+  for_each_owning_field(copy, [](const AnyOwningField& field) {
+    take_claim(field);
+    *field.content = make_loose(field.claim.id);
+  });
+}
+
+template <class T>
+void drop_loose_claims(const T& value) noexcept {
+  if constexpr (HoldsClaims<T>) for_each_owning_field(value, &drop_if_loose_quietly);
+}
+
+/// For a temporary that is passed to a container. If the call does not store it, nothing else
+/// could, so what it owns is freed at the end of the full expression.
+template <class T>
+class Expiring {
+ public:
+  explicit Expiring(const T& value) : value_(value) {}
+  Expiring(const Expiring&) = delete;
+  Expiring& operator=(const Expiring&) = delete;
+  ~Expiring() { drop_loose_claims(value_); }
+
+  const T& operator*() const { return value_; }
+
+ private:
+  const T& value_;
+};
+
+/// The pin of a write guard on a value with owning fields. The change is committed as it ends.
+template <class T>
+class OwningPin : public WritePin {
+ public:
+  OwningPin() = default;
+  explicit OwningPin(WritePin pin) : WritePin(std::move(pin)), change_(std::in_place) {
+    if (exists()) change_->replaces(view(), &list_claims<T>);
+  }
+  OwningPin(OwningPin&& other) noexcept { *this = std::move(other); }
+  OwningPin& operator=(OwningPin&& other) noexcept {
+    reset();
+    change_ = std::exchange(other.change_, std::nullopt);
+    WritePin::operator=(std::move(other));
+    return *this;
+  }
+  OwningPin(const OwningPin&) = delete;
+  OwningPin& operator=(const OwningPin&) = delete;
+  ~OwningPin() { reset(); }
+
+  void reset() noexcept {
+    if (change_ && exists()) {
+      for_each_owning_field(Stored<T>::view(view()),
+                            [&](const AnyOwningField& field) { change_->adopt_in_place(field); });
+      change_->commit();
+    }
+    change_.reset();
+    WritePin::reset();
+  }
+
+ private:
+  std::optional<ValueChange> change_;
+};
+
+}  // namespace farheap::detail

@@ -1,0 +1,240 @@
+// How claims pass into and out of stored values.
+#include <algorithm>
+#include <optional>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "containers/loose_claims.hpp"
+#include "containers/open_claims.hpp"
+#include "containers/owner_marks.hpp"
+#include "farheap/detail/claims.hpp"
+#include "farheap/errors.hpp"
+#include "farheap/ptr.hpp"
+#include "runtime/errors_unheard.hpp"
+
+namespace farheap::containers {
+
+using detail::AnyOwningField;
+using detail::Claim;
+using detail::Sharing;
+
+/// One stored value that is being changed.
+class OpenValue {
+ public:
+  enum class Fate : std::uint8_t {
+    kDropped,
+    kKept,
+    /// By a local owner, or by another value.
+    kTaken,
+  };
+  /// Where a new field's claim came from. A copy has none.
+  enum class Source : std::uint8_t { kOwn, kOtherWrite, kNone };
+
+  OpenValue() { open_.values().push_back(this); }
+  OpenValue(const OpenValue&) = delete;
+  OpenValue& operator=(const OpenValue&) = delete;
+  ~OpenValue() {
+    undo();
+    std::erase(open_.values(), this);
+    open_.finish_unless_open();
+  }
+
+  void replaces(std::string_view old_value, detail::ListClaims list) {
+    old_.clear();
+    list(old_value, old_);
+    std::ranges::sort(old_, {}, &Claim::id);
+    fates_.assign(old_.size(), Fate::kDropped);
+  }
+  void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
+
+  Source adopt(const AnyOwningField& field) {
+    const ObjectId id = field.claim.id;
+    if (redeem_ticket(*field.content)) {
+      // A unique object has one claim, even if a `Codec` has wrapped it in a new field.
+      if (field.claim.sharing == Sharing::kShared || !decide(id, Fate::kKept)) {
+        gained_.push_back({field.claim, *field.content});
+      }
+      return Source::kOwn;
+    }
+    if (decide(id, Fate::kKept)) return Source::kOwn;
+    // `std::swap` and `=` between open writes move a claim with no call to the library.
+    OpenValue* const holder = holder_of(id);
+    if (holder != nullptr ? !holder->decide(id, Fate::kTaken) : !open_.cancel_release(id)) {
+      return Source::kNone;
+    }
+    gained_.push_back({field.claim, std::nullopt});
+    return Source::kOtherWrite;
+  }
+  void add_owner(const Claim& claim) {
+    detail::add_owner(claim.id);
+    gained_.push_back({claim, std::nullopt});
+  }
+  void discard(const AnyOwningField& field) {
+    if (was_made_here(*field.content) && redeem_ticket(*field.content)) {
+      open_.release_later(field.claim);
+    }
+  }
+  void commit() {
+    for (std::size_t i = 0; i < old_.size(); ++i) {
+      if (fates_[i] == Fate::kDropped) open_.release_later(old_[i]);
+    }
+    old_.clear();
+    gained_.clear();
+  }
+
+  /// The value that the caller is changing and that has a claim on the object to spare, or null.
+  static OpenValue* holder_of(ObjectId id) {
+    OpenClaims* const open = OpenClaims::find();
+    if (open == nullptr) return nullptr;
+    const auto values = open->values() | std::views::reverse;
+    const auto holder =
+        std::ranges::find_if(values, [&](OpenValue* value) { return value->undecided(id); });
+    return holder == values.end() ? nullptr : *holder;
+  }
+  /// False if the old value has no claim on the object to spare.
+  bool decide(ObjectId id, Fate fate) {
+    Fate* const place = undecided(id);
+    if (place != nullptr) *place = fate;
+    return place != nullptr;
+  }
+
+ private:
+  /// A claim that the new value has and the old one had not.
+  struct Gain {
+    Claim claim;
+    /// The field as it was, if its claim was loose.
+    std::optional<ObjectId> ticket;
+  };
+
+  Fate* undecided(ObjectId id) {
+    const auto same = std::ranges::equal_range(old_, id, {}, &Claim::id);
+    const auto first = fates_.begin() + (same.begin() - old_.begin());
+    const auto last = first + std::ssize(same);
+    const auto found =
+        std::partition_point(first, last, [](Fate fate) { return fate != Fate::kDropped; });
+    return found == last ? nullptr : &*found;
+  }
+
+  bool was_made_here(ObjectId field) {
+    if (sorted_ != made_loose_.size()) std::ranges::sort(made_loose_);
+    sorted_ = made_loose_.size();
+    return std::ranges::binary_search(made_loose_, field);
+  }
+  void undo() {
+    for (const auto& [claim, ticket] : gained_) {
+      if (ticket && !was_made_here(*ticket)) {
+        restore_ticket(*ticket);
+      } else {
+        open_.release_later(claim);
+      }
+    }
+    for (std::size_t i = 0; i < old_.size(); ++i) {
+      if (fates_[i] == Fate::kTaken) open_.note_doubled(old_[i].id);
+    }
+  }
+
+  OpenClaims& open_ = OpenClaims::find_or_add();
+  /// The old value's claims in order of ID, and what has become of each.
+  std::vector<Claim> old_;
+  std::vector<Fate> fates_;
+  std::vector<Gain> gained_;
+  std::vector<ObjectId> made_loose_;
+  std::size_t sorted_ = 0;
+};
+
+}  // namespace farheap::containers
+
+namespace farheap::detail {
+namespace {
+
+using containers::OpenClaims;
+using containers::OpenValue;
+
+[[noreturn]] void throw_copy() {
+  throw UsageError(
+      "this value has a copy of an owning field, and a copy owns nothing; move the object with "
+      "exchange(), swap(), take() or a pop, add an owner with share(), store a Ptr from get(), or "
+      "reorder a sequence with sort() or inside rearrange()");
+}
+
+// A copy has been written in place, beside the field that owns its object.
+void keep_for_copy(const Claim& claim) {
+  if (claim.sharing == Sharing::kShared) return add_owner(claim.id);
+  containers::OwnerMarks& marks = containers::OwnerMarks::of_heap(claim.id.heap);
+  if (marks.is_in_doubt(claim.id.number)) return;
+  if (!read_object(claim.id, Access::kOnce)) throw_no_object();
+  marks.open_change(claim.id.number);
+  marks.close_change(claim.id.number, /*in_doubt=*/true);
+}
+
+}  // namespace
+
+ObjectId make_loose(ObjectId id) {
+  if (id.number == 0) return id;
+  const ObjectId field = containers::issue_ticket(id);
+  if (OpenClaims* open = OpenClaims::find()) {
+    for (OpenValue* value : open->values()) value->note_made_loose(field);
+  }
+  return field;
+}
+
+void drop_if_loose(const AnyOwningField& field) {
+  if (containers::redeem_ticket(*field.content)) give_up(field.claim);
+}
+
+void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
+  if (containers::redeem_ticket(*field.content)) give_up_quietly(field.claim);
+}
+
+void take_claim(const AnyOwningField& field) {
+  const ObjectId id = field.claim.id;
+  if (id.number == 0 || containers::redeem_ticket(*field.content)) return;
+  OpenValue* const holder = OpenValue::holder_of(id);
+  if (holder == nullptr) {
+    throw UsageError(
+        "this field is a copy, so it has no object to hand over; use the stored field, under its "
+        "holder's write guard or in its update()");
+  }
+  start_move(id);
+  holder->decide(id, OpenValue::Fate::kTaken);
+}
+
+ValueChange::ValueChange() : value_(std::make_unique<OpenValue>()) {}
+ValueChange::ValueChange(ValueChange&& other) noexcept = default;
+ValueChange& ValueChange::operator=(ValueChange&& other) noexcept = default;
+ValueChange::~ValueChange() = default;
+
+void ValueChange::replaces(std::string_view old_value, ListClaims list) {
+  value_->replaces(old_value, list);
+}
+
+void ValueChange::adopt(const AnyOwningField& field) {
+  const OpenValue::Source source = value_->adopt(field);
+  if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
+  if (source == OpenValue::Source::kNone) {
+    // A ticket shows that this is one new value, which is being stored in several places.
+    if (field.claim.sharing != Sharing::kShared || !has_ticket(*field.content)) throw_copy();
+    value_->add_owner(field.claim);
+  }
+  *field.content = field.claim.id;
+}
+
+// It writes to the field only if the guard's holder has, since the object may otherwise be clean.
+void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
+  const runtime::ErrorsUnheard by_the_caller;
+  const OpenValue::Source source = value_->adopt(field);
+  if (has_ticket(*field.content)) *field.content = field.claim.id;
+  try {
+    if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
+    if (source == OpenValue::Source::kNone) keep_for_copy(field.claim);
+  } catch (const std::exception&) {
+    if (source == OpenValue::Source::kNone) *field.content = {};  // It would dangle.
+  }
+}
+
+void ValueChange::discard(const AnyOwningField& field) noexcept { value_->discard(field); }
+
+void ValueChange::commit() noexcept { value_->commit(); }
+
+}  // namespace farheap::detail
