@@ -105,8 +105,9 @@ class ObjectSpace {
   /// Saves the object on two servers and drops it. Waits for other holders of its pins.
   void evict(std::string_view key) const;
 
-  /// These flush the heap if this container has unsaved writes.
+  /// These first save the container's writes, unless what is resident gives the answer.
   std::uint64_t count() const;
+  bool empty() const;
   ObjectScan scan(bool keys_only = false) const;
   void clear() const;
 

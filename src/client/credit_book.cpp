@@ -43,13 +43,18 @@ void CreditBook::follow_record() {
   }
 }
 
-void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done) {
+void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name) {
   // Only a plea that is being repeated backs off.
   for (const auto& [server, account] : budgets_[shard].accounts) {
     account->plead_at = std::min(account->plead_at, account->answered_at + kPauseWhenRefused);
   }
   waiters_.push_back(
       {shard, bytes, std::move(done), context_.now, context_.deadline(), context_.now});
+  waiters_.back().name = name;
+}
+
+void CreditBook::overdraw(ChargeName name) {
+  for (Waiter& waiter : waiters_) waiter.overdraws = waiter.overdraws || waiter.name == name;
 }
 
 void CreditBook::settle(ShardIndex shard, std::uint64_t charged_bytes) {

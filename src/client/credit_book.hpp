@@ -3,7 +3,7 @@
 // Credit *issued* to a shard is either in the purse or spent on writes that are not yet saved. The
 // invariant: a server's balance covers all that is issued to its shards. Servers state their
 // balance outright in every answer, so lost messages, resends and overcharges leave no lasting
-// error.
+// error. Only an overdraft breaks the invariant, and nothing more is issued until it is covered.
 #pragma once
 
 #include <atomic>
@@ -31,7 +31,8 @@ class CreditBook {
   Purse& purse() { return *purse_; }
   std::uint64_t pool_bytes() const { return pool_bytes_.load(std::memory_order_relaxed); }
 
-  void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done);
+  void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name);
+  void overdraw(ChargeName name);
   /// Writes that were charged this much are saved, so the servers' balances now reflect them.
   void settle(protocol::ShardIndex shard, std::uint64_t charged_bytes);
   void on_balance(protocol::ServerId server, const protocol::Balance& balance);
@@ -92,6 +93,8 @@ class CreditBook {
     Instant fresh_from;
     std::string refusal;  // Why the pool has no room yet, if a server has said so.
     bool hopeless = false;
+    ChargeName name = nullptr;
+    bool overdraws = false;
   };
 
   void tally();
@@ -113,6 +116,7 @@ class CreditBook {
   bool refuse_again(Waiter& waiter);
   void refuse(const Waiter& waiter);
   bool leader_is_late(const Waiter& waiter);
+  void overdraw_or_refuse(Waiter& waiter);
   bool try_finish(Waiter& waiter, bool settled);
   void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
   std::exception_ptr explain(const Waiter& waiter) const;

@@ -28,6 +28,7 @@ constexpr Duration kTimeToRepeat = 100ms;
 constexpr Duration kRefusalStandsFor = 200ms;
 // A program that is refused, makes room and tries again gets a fresh answer.
 constexpr int kRefusalsBeforeRepeating = 8;
+constexpr std::uint64_t kLargestOverdraftOfFullServer = 256 * kKiB;
 
 }  // namespace
 
@@ -87,6 +88,18 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
   return context_.due(waiter.fresh_from + (fresh ? kTimeToRepeat : kFullFor));
 }
 
+// An overdraft comes out of the pool's headroom for repairs, so a full pool allows none, and a full
+// server only a small one.
+void CreditBook::overdraw_or_refuse(Waiter& waiter) {
+  const bool pool_is_full = still_full_ && context_.now < full_at_ + kFullRememberedFor;
+  if (pool_is_full) waiter.refusal = full_because_;
+  if (pool_is_full || (!waiter.refusal.empty() && waiter.bytes > kLargestOverdraftOfFullServer)) {
+    return refuse(waiter);
+  }
+  issue(budgets_[waiter.shard], waiter.bytes);
+  waiter.done(nullptr);
+}
+
 bool CreditBook::try_finish(Waiter& waiter, bool settled) {
   if (try_cover(waiter)) {
     if (waiter.done) {
@@ -100,6 +113,10 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
   }
   if (waiter.hopeless) {
     refuse(waiter);
+    return true;
+  }
+  if (waiter.overdraws && waiter.done) {
+    overdraw_or_refuse(waiter);
     return true;
   }
   if (context_.due(waiter.deadline)) {

@@ -38,9 +38,10 @@ class PostingSession final : public HeapSession {
     return purse_.try_spend(shard, bytes);
   }
   void refund(ShardIndex shard, std::uint64_t bytes) override { purse_.add(shard, bytes); }
-  void charge(ShardIndex shard, std::uint64_t bytes, Done done) override {
-    call(&SessionCore::charge, shard, bytes, std::move(done));
+  void charge(ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name) override {
+    call(&SessionCore::charge, shard, bytes, std::move(done), name);
   }
+  void overdraw(ChargeName name) override { call(&SessionCore::overdraw, name); }
 
   void write(WriteBatch batch, Done saved) override {
     // A posted task has to be copyable.

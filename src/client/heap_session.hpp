@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -30,6 +31,9 @@ struct ReadRoutes;
 using Done = std::function<void(std::exception_ptr error)>;
 template <class Result>
 using Reply = std::function<void(std::exception_ptr error, Result result)>;
+
+/// Tells a waiting charge from all others.
+using ChargeName = const void*;
 
 struct SessionOptions {
   std::string pool;      // Coordinator addresses, separated by commas.
@@ -101,7 +105,14 @@ class HeapSession {
   virtual bool try_charge(protocol::ShardIndex shard, std::uint64_t bytes) = 0;
   virtual void refund(protocol::ShardIndex shard, std::uint64_t bytes) = 0;
   /// Like `try_charge`, but asks for more credit. Fails with `PoolFull` when there is none.
-  virtual void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done) = 0;
+  virtual void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
+                      ChargeName name) = 0;
+  void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done) {
+    charge(shard, bytes, std::move(done), nullptr);
+  }
+  /// Ends that charge without the network: it succeeds unless the pool is known to be full. Later
+  /// charges wait until the servers have covered it.
+  virtual void overdraw(ChargeName name) = 0;
 
   /// Writes to one object apply in the order of these calls. Batches may be saved in any order.
   virtual void write(WriteBatch batch, Done saved) = 0;

@@ -222,8 +222,9 @@ void SessionCore::end(const std::exception_ptr& error) {
   if (stage_done_) std::exchange(stage_done_, nullptr)(error);
 }
 
-void SessionCore::charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done) {
-  if (admit(done)) credit_.charge(shard, bytes, std::move(done));
+void SessionCore::charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
+                         ChargeName name) {
+  if (admit(done)) credit_.charge(shard, bytes, std::move(done), name);
 }
 
 void SessionCore::write(WriteBatch batch, Done saved) {

@@ -42,7 +42,9 @@ class SessionCore {
   std::uint64_t pool_bytes() const { return credit_.pool_bytes(); }
   std::uint64_t runs_to_lost_shards() const { return context_.runs_to_lost_shards; }
 
-  void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done);
+  void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
+              ChargeName name = nullptr);
+  void overdraw(ChargeName name) { credit_.overdraw(name); }
   void write(WriteBatch batch, Done saved);
   void read(protocol::ContainerId container, std::string key, StreamReader::ValueReply reply,
             std::size_t expected_bytes = 0);

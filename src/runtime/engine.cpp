@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "base/cpus.hpp"
 #include "base/units.hpp"
@@ -49,6 +50,7 @@ Engine::~Engine() { background_.stop(); }
 
 Job::Progress Engine::step(Instant now) {
   index_fitter_.step(now);
+  repay_overdraft();
   store_.arena.limit_closing_time(now);
   const bool pool_is_behind = write_back_.is_nearly_full(Saver::kEviction);
   if (pool_is_behind) pool_behind_at_ = now;
@@ -165,7 +167,8 @@ Entry* Engine::allocate(const Allocation& wanted, Duration timeout, FunctionRef<
     if (!write_back_.is_empty()) pool_idle_since = now;
     if (now - pool_idle_since >= std::min(kPinnedTime, timeout)) {
       throw BudgetExceeded(
-          fmt::format("guards pin the whole local budget of {}; release some, or raise the budget",
+          fmt::format("guards pin the whole local budget of {}, or open containers fill it; "
+                      "release some, or raise the budget",
                       format_bytes(store_.arena.limit_bytes())));
     }
     if (now - start >= timeout && !write_back_.is_empty()) {
@@ -175,6 +178,29 @@ Entry* Engine::allocate(const Allocation& wanted, Duration timeout, FunctionRef<
           format_duration(timeout)));
     }
   }
+}
+
+Entry* Engine::try_overdraw(const Allocation& wanted) {
+  const auto bytes = static_cast<std::int64_t>(Arena::large_block_bytes(
+      Entry::bytes_for(wanted.key.size(), wanted.value_bytes) + Entry::kAlignment));
+  const std::size_t most_bytes = std::max(store_.arena.limit_bytes() / 16, 4 * kMiB);
+  if (std::cmp_greater(overdrawn_bytes_ + bytes, most_bytes)) return nullptr;
+  Entry* entry = store_.log.try_allocate(wanted.queue, Urgency::kOverdraft, thread_number(),
+                                         wanted.space, wanted.key, wanted.value_bytes);
+  if (entry == nullptr) return nullptr;
+  // Left uncounted for now, so that read misses keep their reserve.
+  store_.log.add_demand(bytes);
+  store_.arena.charge(-bytes);
+  overdrawn_bytes_ += bytes;
+  return entry;
+}
+
+void Engine::repay_overdraft() {
+  const std::int64_t bytes = overdrawn_bytes_.load(std::memory_order_relaxed);
+  if (bytes == 0 || store_.log.free_bytes() < bytes) return;
+  store_.arena.charge(bytes);
+  store_.log.add_demand(-bytes);
+  overdrawn_bytes_ -= bytes;
 }
 
 std::shared_ptr<void> Engine::reserve(std::size_t bytes, Duration timeout) {

@@ -39,6 +39,10 @@ class Engine final : public Backlog, private Job {
   /// Waits for room. Throws `BudgetExceeded`, or `Unavailable` if the pool is the cause.
   /// `give_up` is polled, and a true result returns null.
   Entry* allocate(const Allocation& wanted, Duration timeout, FunctionRef<bool()> give_up);
+  /// Allocates beyond the budget, if it is not yet far overdrawn. Ordinary allocations then wait
+  /// until eviction has made up for it.
+  Entry* try_overdraw(const Allocation& wanted);
+  bool is_overdrawn() const { return overdrawn_bytes_ != 0; }
   /// Takes bytes from the budget until the result is destroyed, and evicts to make room for them.
   std::shared_ptr<void> reserve(std::size_t bytes, Duration timeout);
   /// The same, but only as much as still lets an object of this size in.
@@ -66,6 +70,7 @@ class Engine final : public Backlog, private Job {
 
   Help help(Instant now, int most_helpers);
   void follow_memory_limit();
+  void repay_overdraft();
   std::size_t evictable_bytes() const;
 
   const ProcessMark process_;
@@ -77,6 +82,7 @@ class Engine final : public Backlog, private Job {
   alignas(kCacheLineBytes) FetchPool fetches_;
   const int most_helpers_;
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
+  std::atomic<std::int64_t> overdrawn_bytes_{0};
 
   alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
   Instant pool_behind_at_;

@@ -109,7 +109,7 @@ TEST_F(WaitingWrite, ForLocalRoomLetsReadersSeeTheOldValue) {
   EXPECT_TRUE(map().get(0) == kLarge);
 }
 
-TEST_F(WaitingWrite, UnderTheProgramsOwnGuardStaysExclusive) {
+TEST_F(WaitingWrite, UnderTheProgramsOwnGuardEndsBeforeAReaderGetsIn) {
   start_paused();
   ASSERT_EQ(table().count_local({0, 1}), 1);
   // The program keeps this in step with the object, and counts on the guard to hide the change.
@@ -121,8 +121,12 @@ TEST_F(WaitingWrite, UnderTheProgramsOwnGuardStaysExclusive) {
       const ReadGuard<std::string> guard = map().find(0);
       EXPECT_EQ(guard->size(), bytes_on_record);
     });
-    EXPECT_TRUE(is_waiting(read));
+    EXPECT_TRUE(ends(read));
+    EXPECT_TRUE(is_waiting(write));
     stage().heal();
+    write.get();
+    table().push_out({0, 1});
+    EXPECT_EQ(map().get(0)->size(), kLarge.size());
   };
   expect_exclusive([&] {
     WriteGuard<std::string> guard = map().find_for_write(0);
@@ -148,7 +152,7 @@ TEST_F(WaitingWrite, KeepsOtherWritersOutAndTheySeeItsResult) {
   auto first = in_background([&] { map().update(0, [](std::string& value) { value = kLarge; }); });
   ASSERT_TRUE(is_waiting(first));
   auto second = in_background([&] { map().update(0, [](std::string& value) { value[0] = 'y'; }); });
-  EXPECT_TRUE(is_waiting(second));
+  EXPECT_TRUE(ends(second));
   stage().heal();
   first.get();
   second.get();
@@ -164,9 +168,67 @@ TEST_F(WaitingWrite, ShowsNoReaderWhatItHasHalfWritten) {
   });
   ASSERT_TRUE(is_waiting(write));
   auto read = in_background([&] { return map().get(0); });
-  EXPECT_TRUE(is_waiting(read));
+  EXPECT_TRUE(ends(read));
   stage().heal();
   EXPECT_TRUE(read.get() == kLarge);
+}
+
+TEST_F(WaitingWrite, ForLocalRoomUnderItsGuardKeepsNoReaderWaiting) {
+  start(2);
+  open_with(kKeys);
+  const ReadGuard<std::string> resident = map().find(1);
+  std::shared_ptr<void> room = map().space().reserve_local(5 * kMiB);
+  ASSERT_EQ(table().read(0), 1);
+  auto write = in_background([&] { map().update(0, [](std::string& value) { value = kLarge; }); });
+  ASSERT_TRUE(is_waiting(write));
+
+  auto read = in_background([&] { return map().find(0)->size(); });
+  EXPECT_TRUE(ends(read));
+  EXPECT_EQ(table().read(2), 1);
+  room.reset();
+  EXPECT_EQ(read.get(), kLarge.size());
+  write.get();
+  table().push_out({0, 1});
+  EXPECT_TRUE(map().get(0) == kLarge);
+}
+
+TEST_F(WaitingWrite, ThatMakesObjectsUnderAGuardKeepsNoReaderWaiting) {
+  start(2);
+  open_with(kKeys);
+  open();
+  heap().make<int>(0);
+  ASSERT_EQ(table().read(0), 1);
+  pause_the_pool();
+  std::vector<Ptr<std::string>> made;
+  auto write = in_background([&] {
+    map().update(0, [&](std::string& value) {
+      for (int i = 0; i < 4; ++i) made.push_back(heap().make<std::string>(256 * kKiB, 'm'));
+      value = table().value(0, 2);
+    });
+  });
+  ASSERT_TRUE(is_waiting(write));
+
+  auto read = read_in_background(0);
+  EXPECT_TRUE(ends(read));
+  stage().heal();
+  EXPECT_EQ(read.get(), 2);
+  write.get();
+  for (const Ptr<std::string>& object : made) {
+    object.evict();
+    EXPECT_TRUE(object.load() == std::string(256 * kKiB, 'm'));
+  }
+}
+
+TEST_F(WaitingWrite, InAFullPoolIsRefusedHoweverManyWaitForIt) {
+  start(2, 32 * kMiB);
+  open_with(kKeys);
+  table().fill_pool(1, kKeys.end);
+  ASSERT_EQ(table().read(0), 1);
+  const std::jthread reader = repeat_in_background([&] { EXPECT_EQ(table().read(0), 1); });
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_THROW(map().update(0, [](std::string& value) { value = kLarge; }), PoolFull);
+  }
+  heap().flush();
 }
 
 TEST_F(WaitingWrite, ThatLetGoLooksAgainWhetherTheObjectExists) {

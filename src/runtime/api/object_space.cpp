@@ -88,6 +88,8 @@ void ObjectSpace::evict(std::string_view key) const { internal().evict(key); }
 
 std::uint64_t ObjectSpace::count() const { return internal().count(); }
 
+bool ObjectSpace::empty() const { return internal().is_empty(); }
+
 ObjectScan ObjectSpace::scan(bool keys_only) const {
   return ObjectScan(std::make_unique<runtime::Scan>(internal(), keys_only, space_));
 }

@@ -52,19 +52,23 @@ void Barrier::flush() {
   if (round->error) std::rethrow_exception(round->error);
 }
 
-void Barrier::flush_unguarded(Duration patience) {
+void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
   const Instant deadline = Clock::now() + patience;
   const std::shared_ptr<Round> round = request();
-  wait({.ready = [&] { return round->done || waiting_for_guard_; }, .deadline = deadline});
+  wait({.ready = [&] { return round->done || waiting_for_guard_ || give_up(); },
+        .deadline = deadline});
   const Ticket ticket = heap_.outbox().seal();
-  wait({.ready = [&] { return heap_.outbox().is_saved(ticket); }, .deadline = deadline});
+  wait({.ready = [&] { return heap_.outbox().is_saved(ticket) || give_up(); },
+        .deadline = deadline});
 }
 
 void Barrier::run_rounds() {
   while (true) {
     std::shared_ptr<Round> round;
+    std::vector<std::shared_ptr<Space>> unused;
     {
       const std::lock_guard lock(lock_);
+      unused.swap(kept_);
       round.swap(next_round_);
       running_ = round != nullptr;
     }
@@ -89,7 +93,7 @@ void Barrier::run_attachments() {
 }
 
 void Barrier::flush_attachments() {
-  for (Space* space : heap_.spaces()) {
+  for (const auto& space : heap_.spaces().all()) {
     const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
     if (attachment) attachment->before_flush();
   }
@@ -105,7 +109,8 @@ void Barrier::run_round() {
   wait_until_saved();
   pause_point("flush.saved");
   if (erasures.empty()) return;
-  save_listed(std::move(erasures), State::kHeld);
+  save_listed(erasures, State::kHeld);
+  for (const Object& erasure : erasures) erasure.space->count_references(-1);
   wait_until_saved();
 }
 
@@ -215,6 +220,11 @@ void Barrier::wait_until_saved() {
   wait_for([&] { return heap_.outbox().is_saved(ticket); });
 }
 
+void Barrier::keep_through_round(std::shared_ptr<Space> space) {
+  const std::lock_guard lock(lock_);
+  if (running_) kept_.push_back(std::move(space));
+}
+
 void Barrier::save_by_key(Space& space, std::string_view key) {
   const std::lock_guard lock(lock_);
   moved_.push_back({&space, std::string(key)});
@@ -231,6 +241,7 @@ void Barrier::pace_moves(Space& space) {
 std::uint32_t Barrier::hold_erasure(Space& space, std::string_view key, PinTable& pins) {
   const std::uint32_t thread = pins.thread().thread_number();
   const std::uint32_t serial = held_.next_serial(thread);
+  space.count_references(1);
   if (&pins == own_pins_) {
     covered_.push_back({&space, std::string(key), serial});
     space.mark_unsaved();

@@ -31,7 +31,7 @@ class Barrier {
   void flush();
   /// Waits a while for whatever a barrier can save without waiting for a write pin, such as the
   /// caller's.
-  void flush_unguarded(Duration patience);
+  void flush_unguarded(Duration patience, FunctionRef<bool()> give_up = [] { return false; });
 
   /// Throws `UsageError` if the caller holds a write guard.
   static void check_may_flush();
@@ -43,6 +43,8 @@ class Barrier {
   /// Waits if too many erasures are held.
   void pace_erasures(Space& space);
   DirtyPass& pass() { return pass_; }
+  /// For a space that is being forgotten, which a running barrier may still have listed.
+  void keep_through_round(std::shared_ptr<Space> space);
   /// Adds an object to the pass that is under way.
   void save_by_key(Space& space, std::string_view key);
   /// Waits if too many have been added.
@@ -90,6 +92,7 @@ class Barrier {
   SpinLock lock_;
   std::shared_ptr<Round> next_round_;
   std::vector<Object> moved_;
+  std::vector<std::shared_ptr<Space>> kept_;
 };
 
 }  // namespace farheap::runtime

@@ -120,6 +120,7 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
     const std::uint32_t number = engine_.fetches().number_of(*fetch);
     if (partition.insert(Index::content_of_fetch(number, object.hash))) break;
   }
+  space.count_references(1);
   if (store_.evicted.rules_out(store_.record_of(space.index()), object.hash) &&
       !heap_.outbox().has_failed()) {
     answered(std::array{client::Answer{fetch, false, {}}}, now);
@@ -175,41 +176,43 @@ void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
     Fetch& fetch = as_fetch(*read);
     pause_point("fetch.answered");
     if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
-      arrivals.push_back(put_in_index(fetch, *entry, exists, value));
+      arrivals.push_back(put_in_index(fetch, *entry, exists, value, now));
     } else {
       keep_until_room(fetch, exists, value, now);
     }
   }
-  announce(arrivals, now);
+  announce(arrivals);
 }
 
 void Fetcher::install(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
                       Instant now) {
-  announce(std::array{put_in_index(fetch, entry, exists, value)}, now);
+  announce(std::array{put_in_index(fetch, entry, exists, value, now)});
 }
 
 Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
-                                       std::string_view value) {
+                                       std::string_view value, Instant now) {
+  Counters& counters = fetch.space->counters(Scheduler::pins());
+  add_unshared(counters.miss_ns, (now - fetch.started).count());
   value.copy(entry.value_data(), value.size());
   const Arrival arrival{&fetch, entry.whereabouts()};
   const Index::Locked partition(store_.index, fetch.hash);
   const std::uint32_t number = engine_.fetches().number_of(fetch);
   if (Index::Slot* slot = partition.find_content(Index::content_of_fetch(number, fetch.hash))) {
     const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
+    if (exists) ++counters.objects_added;
     entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);
     slot->store(content, std::memory_order_release);
   } else {
     Store::discard(entry);
+    --counters.references;
   }
   return arrival;
 }
 
 // Waiters keep taking a fetch's line away, so all are written before any locked instruction.
-void Fetcher::announce(std::span<const Arrival> arrivals, Instant now) {
-  const PinTable& pins = Scheduler::pins();
+void Fetcher::announce(std::span<const Arrival> arrivals) {
   for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
   for (const auto& [fetch, whereabouts] : arrivals) {
-    add_unshared(fetch->space->counters(pins).miss_ns, (now - fetch->started).count());
     fetch->end.announce(whereabouts);
   }
   for (const Arrival& arrival : arrivals) arrival.fetch->release();
@@ -232,6 +235,7 @@ void Fetcher::withdraw(Fetch& fetch) {
       partition.erase(*slot);
     }
   }
+  fetch.space->count_references(-1);
   fetch.end.announce();
   fetch.release();
 }

@@ -95,8 +95,9 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Index::Slot* find(const Index::Locked& partition, SpaceIndex space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
-  Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value);
-  void announce(std::span<const Arrival> arrivals, Instant now);
+  Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
+                       Instant now);
+  static void announce(std::span<const Arrival> arrivals);
   /// Whoever waits for it starts another.
   void withdraw(Fetch& fetch);
   void fail(Fetch& fetch, std::exception_ptr error);

@@ -1,5 +1,6 @@
 #include "runtime/heap/open_heap.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/guarded_wait.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -71,13 +73,14 @@ void OpenHeap::close(Ending ending) {
                                : session_->close(ended.callback());
   });
   catalog_.stop();
-  for (Space* space : spaces()) space->close();
+  const auto spaces = spaces_.close();
+  for (const auto& space : spaces) space->close();
   wait_until([&] {
     return ended.ready() && fetcher_.is_drained() && !barrier_.is_running() && catalog_.is_idle();
   });
-  for (Space* space : spaces()) space->detach();
+  for (const auto& space : spaces) space->detach();
   drop_resident();
-  for (Space* space : spaces()) engine_->store().remove_space(space->index());
+  spaces_.leave_runtime();
   background.call([&] {
     outbox_.seal();
     outbox_.pump(Clock::now());
@@ -95,13 +98,12 @@ void OpenHeap::fence(std::exception_ptr error) {
   outbox_.fail(std::move(error));
   standing_ = Standing::kFenced;
   catalog_.stop();
-  const std::lock_guard lock(spaces_mutex_);
-  for (const auto& [id, space] : spaces_) space->refuse_calls();
+  spaces_.refuse_calls();
 }
 
 void OpenHeap::disown_in_child() {
   catalog_.stop();
-  for (const auto& [id, space] : spaces_) space->refuse_calls_in_child();
+  spaces_.refuse_calls_in_child();
 }
 
 void OpenHeap::check_own_process() const {
@@ -178,26 +180,6 @@ Job::Progress OpenHeap::step(Instant now) {
   return std::max(progress, waiting ? Progress::kWaiting : Progress::kIdle);
 }
 
-Space& OpenHeap::space(protocol::ContainerId id, std::string_view name, bool temporary) {
-  const NoFork no_fork;
-  const std::lock_guard lock(spaces_mutex_);
-  auto found = spaces_.find(id);
-  if (found == spaces_.end()) {
-    found =
-        spaces_.emplace(id, std::make_unique<Space>(*this, id, std::string(name), temporary)).first;
-    if (standing_ == Standing::kFenced) found->second->refuse_calls();
-  }
-  return *found->second;
-}
-
-std::vector<Space*> OpenHeap::spaces() const {
-  const std::lock_guard lock(spaces_mutex_);
-  std::vector<Space*> all;
-  all.reserve(spaces_.size());
-  for (const auto& [id, space] : spaces_) all.push_back(space.get());
-  return all;
-}
-
 bool OpenHeap::is_guarded_by_caller(const Space* only) const {
   const Store& store = engine_->store();
   return Scheduler::pins().holds_any_of([&](const Entry& entry) {
@@ -209,22 +191,36 @@ bool OpenHeap::is_guarded_by_caller(const Space* only) const {
 void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
   if (try_charge(hash, bytes)) return;
   const PacedTime paced(space);
-  const auto ask = [&] {
-    const Pending<> granted;
-    session_->charge(shard_of(hash), bytes, granted.callback());
-    granted.take();
-  };
   try {
-    ask();
+    wait_for_credit(shard_of(hash), bytes);
   } catch (const PoolFull&) {
     // Unsaved frees, and blind puts over existing objects, give credit back once they are saved.
     if (!may_regain_credit_.exchange(false)) throw;
-    barrier_.flush_unguarded(kSettlingTime);
-    ask();
+    GuardedWait guarded;
+    barrier_.flush_unguarded(kSettlingTime, [&] { return guarded.must_end(); });
+    wait_for_credit(shard_of(hash), bytes);
   } catch (const Fenced&) {
     check_owned();
     throw;
   }
+}
+
+void OpenHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) {
+  const Pending<> granted;
+  session_->charge(shard, bytes, granted.callback(), &granted);
+  GuardedWait guarded;
+  wait_until([&] { return granted.ready() || guarded.must_end(); });
+  if (granted.ready()) return static_cast<void>(granted.take());
+  session_->overdraw(&granted);
+  granted.take();
+  guarded.resume_later([heap = shared_from_this(), session = session_, shard] {
+    const Pending<> covered;
+    session->charge(shard, 1, [&, done = covered.callback()](std::exception_ptr error) {
+      if (!error) session->refund(shard, 1);
+      done(std::move(error));
+    });
+    wait_until([&] { return covered.ready(); });
+  });
 }
 
 bool OpenHeap::use_spare_time(Instant now) {
@@ -274,16 +270,15 @@ void OpenHeap::throw_unavailable() const {
 
 HeapStats OpenHeap::stats() {
   HeapStats stats;
-  for (const Space* space : spaces()) {
+  const auto spaces = spaces_.all(&stats.total);
+  absl::flat_hash_map<std::string, std::size_t> places;
+  for (const auto& space : spaces) {
     const ContainerStats one = space->stats();
     stats.total += one;
     if (one.name.empty()) continue;  // The catalog's own.
-    const auto same = std::ranges::find(stats.containers, one.name, &ContainerStats::name);
-    if (same == stats.containers.end()) {
-      stats.containers.push_back(one);
-    } else {
-      *same += one;
-    }
+    const auto [place, is_new] = places.emplace(one.name, stats.containers.size());
+    if (is_new) stats.containers.push_back({.name = one.name});
+    stats.containers[place->second] += one;
   }
   stats.budget_bytes = engine_->store().arena.limit_bytes();
   stats.committed_bytes = engine_->store().arena.committed_bytes();

@@ -6,9 +6,7 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,6 +20,7 @@
 #include "runtime/heap/fetcher.hpp"
 #include "runtime/heap/outbox.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/heap/space_table.hpp"
 
 namespace farheap::runtime {
 
@@ -49,9 +48,11 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   bool has_told_of_loss();
   bool was_fenced_with_unsaved_writes();
 
-  /// The container with this ID, which is made known on first use.
-  Space& space(protocol::ContainerId id, std::string_view name, bool temporary = false);
-  std::vector<Space*> spaces() const;
+  /// One of the heap's own containers, or a temporary. It lasts as long as the heap.
+  Space& space(protocol::ContainerId id, std::string_view name, bool temporary = false) {
+    return spaces_.hold(id, name, temporary);
+  }
+  SpaceTable& spaces() { return spaces_; }
   /// Whether the caller holds a guard on any of the heap's objects, or on one of `only`.
   bool is_guarded_by_caller(const Space* only = nullptr) const;
   /// A handle that keeps this object alive.
@@ -104,6 +105,7 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   Progress step(Instant now) override;
   bool use_spare_time(Instant now) override;
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
+  void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
   void drop_resident();
 
   const ProcessMark process_;
@@ -124,9 +126,7 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   Barrier barrier_{*this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
 
-  /// A child goes through the spaces, so they change only under a `NoFork`.
-  mutable std::mutex spaces_mutex_;
-  std::map<protocol::ContainerId, std::unique_ptr<Space>> spaces_;
+  SpaceTable spaces_{*this};
   Catalog catalog_{*this};
 };
 

@@ -24,12 +24,37 @@ constexpr int kObjectsPerHabit = 512;
 }  // namespace
 
 Scan::Scan(Space& space, bool keys_only, std::shared_ptr<void> keep_alive)
-    : space_(space), keys_only_(keys_only), keep_alive_(std::move(keep_alive)) {
+    : space_(space),
+      keys_only_(keys_only),
+      keep_alive_(std::move(keep_alive)),
+      resident_keys_(space) {
+  space_.check_open();
+  if (space_.is_wholly_resident()) return;
   space_.save_all();
+  uses_pool_ = true;
+}
+
+bool Scan::next_resident() {
+  while (const std::string* key = resident_keys_.current()) {
+    key_ = *key;
+    std::optional<ReadPin> pin;
+    if (!keys_only_) pin = space_.read(key_, Access::kOnce);
+    resident_keys_.advance();
+    if (pin && !*pin) continue;
+    if (pin) value_ = newer_value_.assign(pin->bytes());
+    return true;
+  }
+  return false;
 }
 
 bool Scan::next() {
   space_.check_open();
+  if (!uses_pool_) {
+    if (next_resident()) return true;
+    if (resident_keys_.has_given_all()) return false;
+    space_.save_all();
+    uses_pool_ = true;
+  }
   if (misses_before_caller_) note_callers_use();
   while (position_ < page_.objects.size() || turn_page()) {
     if (position_ == page_.objects.size()) continue;
@@ -69,6 +94,7 @@ bool Scan::turn_page() {
 }
 
 bool Scan::take(const client::ScannedObject& object) {
+  if (resident_keys_.has_given(object.key)) return false;
   key_ = object.key;
   value_ = object.value;
   if (keys_only_) return true;

@@ -3,6 +3,8 @@
 // again. While nearly all objects turn out to be resident, pages leave the values out. If the
 // caller keeps fetching the objects that it is given, as it must to change them, they are fetched
 // ahead.
+//
+// While a container is wholly resident, its keys come from the index instead.
 #pragma once
 
 #include <deque>
@@ -11,6 +13,7 @@
 #include <string_view>
 
 #include "client/heap_session.hpp"
+#include "runtime/heap/resident_keys.hpp"
 #include "runtime/tasks/pending.hpp"
 
 namespace farheap::runtime {
@@ -34,6 +37,7 @@ class Scan {
     std::optional<std::uint64_t> version;
   };
 
+  bool next_resident();
   void ask(client::ScanRequest request);
   bool turn_page();
   bool take(const client::ScannedObject& object);
@@ -45,6 +49,8 @@ class Scan {
   Space& space_;
   const bool keys_only_;
   std::shared_ptr<void> keep_alive_;
+  ResidentKeys resident_keys_;
+  bool uses_pool_ = false;
   protocol::ShardIndex next_shard_ = 0;
   std::deque<Asked> asked_;
   /// Rises with each resident object, and falls faster with each remote one.

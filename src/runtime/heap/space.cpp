@@ -10,6 +10,7 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/guarded_wait.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
 #include "runtime/tasks/pending.hpp"
@@ -66,7 +67,16 @@ void Space::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key
 void Space::wait_for_outbox() {
   if (heap_.outbox().has_room(Saver::kCaller)) return;
   const PacedTime paced(*this);
-  heap_.wait_for_pool([this] { return heap_.outbox().has_room(Saver::kCaller); }, &engine_);
+  GuardedWait guarded;
+  heap_.wait_for_pool([&] { return heap_.outbox().has_room(Saver::kCaller) || guarded.must_end(); },
+                      &engine_);
+  if (!guarded.must_end()) return;
+  guarded.resume_later([heap = heap_.shared_from_this()] {
+    wait(
+        {.ready =
+             [&] { return heap->outbox().has_room(Saver::kCaller) || heap->outbox().has_failed(); },
+         .deadline = Clock::now() + heap->timeout()});
+  });
 }
 
 void Space::evict(std::string_view key) {
@@ -106,11 +116,46 @@ void Space::save_all() {
   std::move(undo).Cancel();
 }
 
+void Space::note_empty() {
+  store_.evicted.start(store_.record_of(index_));
+  roster_.start();
+}
+
+void Space::count_references(std::int64_t change) {
+  counters(Scheduler::pins()).references += change;
+}
+
+void Space::on_dropped(bool existed) {
+  Counters& own = counters(Scheduler::pins());
+  if (existed) {
+    ++own.objects_removed;
+    roster_.stop();
+  }
+  --own.references;
+}
+
+bool Space::is_idle() {
+  return attachment() == nullptr && counters_.sum(&Counters::references) == 0;
+}
+
 std::uint64_t Space::count() {
+  check_open();
+  if (is_wholly_resident()) {
+    const std::optional<std::uint64_t> resident = counters_.resident_objects();
+    if (resident && is_wholly_resident()) return *resident;
+    std::uint64_t seen = 0;
+    for (Scan scan(*this, true); scan.next();) ++seen;
+    return seen;
+  }
   save_all();
   const Pending<std::uint64_t> count;
   heap_.session().count(id_, count.callback());
   return count.take();
+}
+
+bool Space::is_empty() {
+  check_open();
+  return !counters_.has_resident_objects() && count() == 0;
 }
 
 void Space::erase_unsaved() {
@@ -167,6 +212,7 @@ void Space::detach() {
 void Space::close() {
   closed_ = true;
   store_.evicted.stop(store_.record_of(index_));
+  roster_.stop();
 }
 
 void Space::refuse_calls() {
@@ -182,15 +228,11 @@ void Space::refuse_calls_in_child() {
 
 ContainerStats Space::stats() const {
   ContainerStats stats{.name = name_, .write_backs = source_.copies};
-  std::int64_t dirty_bytes = -source_.cleaned_bytes;
-  for (const Counters& each : counters_) {
-    stats.accesses += each.accesses;
-    stats.misses += each.misses;
-    stats.miss_time += std::chrono::nanoseconds(each.miss_ns);
-    stats.time_paced += std::chrono::nanoseconds(each.paced_ns);
-
-    dirty_bytes += each.dirty_bytes;
-  }
+  stats.accesses = counters_.sum(&Counters::accesses);
+  stats.misses = counters_.sum(&Counters::misses);
+  stats.miss_time = std::chrono::nanoseconds(counters_.sum(&Counters::miss_ns));
+  stats.time_paced = std::chrono::nanoseconds(counters_.sum(&Counters::paced_ns));
+  const std::int64_t dirty_bytes = counters_.sum(&Counters::dirty_bytes) - source_.cleaned_bytes;
   stats.dirty_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(dirty_bytes, 0));
   return stats;
 }

@@ -16,6 +16,8 @@
 #include "farheap/stats.hpp"
 #include "farheap/task.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/heap/counters.hpp"
+#include "runtime/heap/hash_roster.hpp"
 #include "runtime/heap/headroom.hpp"
 #include "runtime/heap/object_watch.hpp"
 #include "runtime/heap/outbox.hpp"
@@ -24,27 +26,6 @@
 namespace farheap::runtime {
 
 class OpenHeap;
-
-/// Each thread counts in a line of its own, unless there are more threads than lines.
-struct alignas(kCacheLineBytes) Counters {
-  void count_access() { add_unshared<std::uint64_t>(accesses, 1); }
-  void count_write() {
-    last_write.store(accesses.load(std::memory_order_relaxed), std::memory_order_relaxed);
-  }
-  /// A line that is only read is best left shared, but one that is often written never stays so.
-  bool writes_often() const {
-    constexpr std::uint64_t kRecentAccesses = 6;
-    return accesses.load(std::memory_order_relaxed) <
-           last_write.load(std::memory_order_relaxed) + kRecentAccesses;
-  }
-
-  std::atomic<std::uint64_t> accesses{0};
-  std::atomic<std::uint64_t> last_write{0};
-  std::atomic<std::uint64_t> misses{0};
-  std::atomic<std::int64_t> miss_ns{0};
-  std::atomic<std::int64_t> paced_ns{0};
-  std::atomic<std::int64_t> dirty_bytes{0};
-};
 
 class Space final : public EntryOwner {
  public:
@@ -60,9 +41,6 @@ class Space final : public EntryOwner {
   std::optional<ReadPin> read_if_resident(std::string_view key);
   /// The same as `write`, but it gives nothing where that would wait for the pool or for room.
   std::optional<WritePin> write_if_local(std::string_view key, Access access = Access::kNormal);
-  /// The same for a write that a read can do without. If no room for it comes within a second, it
-  /// gives an empty pin, and then does so at once until the pool saves something.
-  WritePin write_unless_stalled(std::string_view key);
   /// It gives up on a value that needs a stream and is larger than `most_bytes`.
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = kMaxObjectBytes);
@@ -100,12 +78,20 @@ class Space final : public EntryOwner {
     if (!unsaved_.load()) unsaved_.store(true);
   }
   std::uint64_t count();
+  bool is_empty();
   /// Erases each key at most once.
   void clear();
   /// Faster, but it may erase a key twice, so the container must have no other caller.
   void clear_abandoned();
   /// The container has no object, here or in the pool, and no caller.
-  void note_empty() { store_.evicted.start(store_.record_of(index_)); }
+  void note_empty();
+  /// Whether every object that it has is resident. Once false, it stays so.
+  bool is_wholly_resident() const { return EvictedKeys::has_none_left(store_.record_of(index_)); }
+  HashRoster& roster() { return roster_; }
+  /// Counts what refers to this space besides handles: entries, fetches and held erasures.
+  void count_references(std::int64_t change);
+  /// Whether it could be forgotten, if it has no handle.
+  bool is_idle();
 
   /// Copies a pinned entry to the outbox.
   void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty);
@@ -113,6 +99,7 @@ class Space final : public EntryOwner {
   void save(std::span<const Resident> dirty, Saver saver);
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
   bool is_saved(Ticket ticket) const override;
+  void on_dropped(bool existed) override;
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;
   /// Whether a barrier should save this container's entries.
@@ -142,9 +129,8 @@ class Space final : public EntryOwner {
   std::uint64_t seed() const { return seed_; }
   SpaceIndex index() const { return index_; }
   std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
-  Counters& counters(const PinTable& pins) {
-    return counters_[pins.thread().thread_number() % counters_.size()];
-  }
+  Counters& counters(const PinTable& pins) { return counters_.of(pins.thread().thread_number()); }
+  void count_access(const PinTable& pins) { counters_.count_access(pins.thread().thread_number()); }
   ContainerStats stats() const;
 
  private:
@@ -192,6 +178,7 @@ class Space final : public EntryOwner {
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
   void erase_unsaved();
   void cancel_hold(Entry& entry);
+  void count_new_object(const PinTable& pins, std::uint64_t hash);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_sizes(std::string_view key, std::size_t value_bytes);
   [[noreturn]] void throw_closed() const;
@@ -207,17 +194,16 @@ class Space final : public EntryOwner {
   ObjectWatch watch_;
   OpenHeap& heap_;
   const protocol::ContainerId id_;
+  SpaceCounters counters_{store_.arena};
 
   alignas(kCacheLineBytes) Outbox::Source source_;
   std::atomic<bool> saving_all_{false};
-  /// The outbox's saved ticket, when `write_unless_stalled` last gave up.
-  std::atomic<std::int64_t> stalled_at_{-1};
   Mutex save_all_mutex_;
   Mutex making_attachment_mutex_;
   SpinLock attachment_lock_;
   std::shared_ptr<SpaceAttachment> attachment_;
   const std::string name_;
-  std::array<Counters, 32> counters_;
+  HashRoster roster_{store_};
 };
 
 /// Adds its lifetime to the time that a container's callers were paced.

@@ -8,6 +8,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/guarded_wait.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -44,7 +45,7 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
   check_open();
   check_sizes(key, value ? value->size() : 0);
   PinTable& pins = Scheduler::pins();
-  counters(pins).count_access();
+  count_access(pins);
   const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
   const Queue queue = access == Access::kOnce ? Queue::kOnce : Queue::kProbation;
   for (Headroom headroom(*this, key, value ? value->size() : 0, queue);;) {
@@ -106,6 +107,8 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
     Store::discard(entry);
     return {};
   }
+  count_references(1);
+  if (value) count_new_object(pins, lookup.hash);
   heap_.expect_credit_back();
   WritePin pin = make_write_pin(pins, {&entry, pins.adopt_write(entry)});
   pin.changed_ = true;
@@ -114,7 +117,7 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
 
 void Space::pace(std::size_t new_bytes) {
   WritePacer::spend(new_bytes);
-  if (!WritePacer::is_in_debt()) return;
+  if (!WritePacer::is_in_debt() || Scheduler::pins().write_pins() != 0) return;
   const PacedTime paced(*this);
   engine_.wait_for_pacer();
 }
@@ -123,9 +126,23 @@ Entry* Space::allocate(const Allocation& wanted) {
   if (Entry* entry = engine_.try_allocate(wanted)) return entry;
   const PacedTime paced(*this);
   const Outbox& outbox = heap_.outbox();
-  Entry* entry = engine_.allocate(wanted, heap_.timeout(), [&] { return outbox.has_failed(); });
-  if (entry == nullptr) std::rethrow_exception(outbox.failure());
-  return entry;
+  GuardedWait guarded;
+  while (true) {
+    const auto give_up = [&] {
+      heap_.spaces().retire_idle();
+      return outbox.has_failed() || guarded.must_end();
+    };
+    if (Entry* entry = engine_.allocate(wanted, heap_.timeout(), give_up)) return entry;
+    if (outbox.has_failed()) std::rethrow_exception(outbox.failure());
+    if (Entry* entry = engine_.try_overdraw(wanted)) {
+      guarded.resume_later([heap = heap_.shared_from_this()] {
+        wait({.ready = [&] { return !heap->engine().is_overdrawn(); },
+              .deadline = Clock::now() + heap->timeout()});
+      });
+      return entry;
+    }
+    guarded.throw_if_overdue();
+  }
 }
 
 // Moves an entry out of the reserve for read misses, if there is room.
@@ -158,34 +175,11 @@ std::optional<WritePin> Space::write_if_local(std::string_view key, Access acces
   PinTable& pins = Scheduler::pins();
   const Pinned pinned = pin_resident(pins, {key, hash(key), access == Access::kNormal, true}, true);
   if (pinned.pin == kMissing) return std::nullopt;
-  counters(pins).count_access();
+  count_access(pins);
   counters(pins).count_write();
   WritePin pin = make_write_pin(pins, pinned);
   if (pinned.entry->has(State::kBorrowed) && !try_leave_reserve(pin)) return std::nullopt;
   return pin;
-}
-
-WritePin Space::write_unless_stalled(std::string_view key) {
-  constexpr Duration kPatience = std::chrono::seconds(1);
-  check_open();
-  PinTable& pins = Scheduler::pins();
-  const Lookup lookup{key, hash(key), true, true};
-  while (true) {
-    const Pinned pinned = pin_fetched(pins, lookup, Access::kNormal);
-    WritePin pin = make_write_pin(pins, pinned);
-    if (!pinned.entry->has(State::kBorrowed) || try_leave_reserve(pin)) return pin;
-    const Allocation wanted = room_for(key, pin.bytes_.size());
-    pin.reset();
-    const Instant deadline = Clock::now() + std::min(kPatience, heap_.timeout() / 2);
-    const auto is_stalled = [&] {
-      const Ticket saved = heap_.outbox().saved_ticket();
-      if (Clock::now() >= deadline) stalled_at_ = saved;
-      return stalled_at_ == saved;
-    };
-    Entry* room = engine_.allocate(wanted, heap_.timeout(), is_stalled);
-    if (room == nullptr) return {};
-    Store::discard(*room);
-  }
 }
 
 void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
@@ -253,7 +247,7 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
     fill(*entry);
     move_to(pin, *entry, hash);
   }
-  if (pin.exists_) heap_.expect_credit_back();
+  pin.exists_ ? heap_.expect_credit_back() : count_new_object(*pin.table_, hash);
   if (entry->has(State::kDirty)) {
     count_dirty(*pin.table_, static_cast<std::int64_t>(value_bytes) - old_bytes);
   }
@@ -281,6 +275,7 @@ void Space::erase(WritePin& pin) {
   }
   store_.log.note_waste(entry, entry.bytes());
   entry.resize_in_place(0);
+  ++counters(*pin.table_).objects_removed;
   heap_.expect_credit_back();
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
   pin.bytes_ = {};
@@ -326,6 +321,11 @@ void Space::end_write(WritePin& pin) noexcept {
   }
   entry.change_locked(0, State::kWriter);
   pins.end_write(pin.slot_);
+}
+
+void Space::count_new_object(const PinTable& pins, std::uint64_t hash) {
+  ++counters(pins).objects_added;
+  roster_.add(hash);
 }
 
 void Space::count_dirty(const PinTable& pins, std::int64_t bytes) {

@@ -34,8 +34,10 @@ bool was_just_seen(std::uint64_t slot_content) {
   const HazardScope hazard(pins.lookup_slot());
   Entry* entry = store_.index.protect(lookup.hash, index_, lookup.key, hazard.slot());
   if (entry == nullptr) return {nullptr, kMissing};
-  return {entry, lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)
-                                  : pins.try_read(*entry, lookup.counts_as_use)};
+  const PinTable::Pin pin = lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)
+                                             : pins.try_read(*entry, lookup.counts_as_use);
+  if (insist && pin == PinTable::kBusy) entry->ask_for();
+  return {entry, pin};
 }
 
 [[gnu::always_inline]] inline ReadPin Space::make_read_pin(PinTable& pins, Pinned pinned) {
@@ -88,7 +90,7 @@ template <class Key>
   }
   const std::uint32_t state = entry->state.load();
   if (!pins->try_read_biased(state, *hazard)) return read_counted(key, access, *entry, *hazard);
-  counters(*pins).count_access();
+  count_access(*pins);
   if ((state & State::kAbsent) == 0) return make_biased_pin(*entry, key_bytes(key).size(), *hazard);
   hazard->store(nullptr, std::memory_order_release);
   return {};
@@ -102,7 +104,7 @@ template <class Key>
   hazard.store(nullptr, std::memory_order_release);
   if (!PinTable::is_pin(pin)) [[unlikely]]
     return read_surely(key, access);
-  counters(pins).count_access();
+  count_access(pins);
   return make_read_pin(pins, {&entry, pin});
 }
 
@@ -110,7 +112,7 @@ template <class Key>
 [[gnu::noinline]] ReadPin Space::read_surely(Key key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
-  counters(pins).count_access();
+  count_access(pins);
   const Lookup lookup{key_bytes(key), hash(key_bytes(key)), access == Access::kNormal, false};
   ReadPin pin = make_read_pin(pins, pin_fetched(pins, lookup, access));
   if (watch_.is_on()) ObjectWatch::follow(*this, lookup.key, pin.bytes().size(), access);
@@ -129,7 +131,7 @@ template <class Key>
 [[gnu::flatten]] WritePin Space::write(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
-  counters(pins).count_access();
+  count_access(pins);
   const Lookup lookup{key, hash(key), access == Access::kNormal, true};
   counters(pins).count_write();
   Pinned pinned = try_pin(pins, lookup, false);

@@ -54,6 +54,8 @@ struct State {
   /// Reads since the last write. The entry turns biased when this fills.
   static constexpr std::uint32_t kStreakUnit = 1U << 28;
   static constexpr std::uint32_t kStreak = 15 * kStreakUnit;
+  /// With `kWriter`, which ends a streak: another thread or task is waiting for this guard.
+  static constexpr std::uint32_t kAskedFor = 8 * kStreakUnit;
 
   static constexpr std::uint32_t after_use(std::uint32_t state) {
     if ((state & kFresh) != 0) return state & ~kFresh;
@@ -156,10 +158,19 @@ class Entry {
   const char* start() const { return reinterpret_cast<const char*>(this); }
 
   bool has(std::uint32_t bits) const { return (state.load(std::memory_order_acquire) & bits) != 0; }
-  /// For the holder of the write lock, whose state no one else changes.
+  /// For the holder of the write lock, whose state others change only to ask for it again.
   void change_locked(std::uint32_t set, std::uint32_t clear) {
     state.store((state.load(std::memory_order_relaxed) & ~clear) | set, std::memory_order_release);
   }
+
+  /// Tells the writer, if there is one, that the caller is waiting.
+  void ask_for() {
+    std::uint32_t seen = state.load();
+    if ((seen & (State::kWriter | State::kAskedFor)) == State::kWriter) {
+      state.compare_exchange_strong(seen, seen | State::kAskedFor);
+    }
+  }
+  bool is_asked_for() const { return has(State::kWriter) && has(State::kAskedFor); }
 
  private:
   static constexpr int kKeyShift = 27;

@@ -40,6 +40,7 @@ class EvictedKeys {
   void note_leaving(Record& record, std::uint64_t hash) {
     if (record.state_.load(std::memory_order_relaxed) != kUnknown) add(record, hash);
   }
+  static bool has_none_left(const Record& record) { return record.state_ == kNoneLeft; }
   /// True only if no object with this hash has left since `start`.
   bool rules_out(Record& record, std::uint64_t hash) {
     return record.state_.load(std::memory_order_relaxed) != kUnknown && lacks(record, hash);

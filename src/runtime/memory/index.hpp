@@ -126,6 +126,7 @@ class Index {
   /// Visits each entry with its partition locked, so `visit` must not use the index.
   void for_each(std::size_t partition, FunctionRef<void(Entry&)> visit);
   std::size_t partitions() const { return locks_.size(); }
+  std::size_t partition_of(std::uint64_t hash) const { return hash >> kTagBits & partition_mask_; }
 
   /// Roughly, while the partitions are being moved.
   std::size_t slots() const { return partitions() * table(0).size; }
@@ -168,7 +169,6 @@ class Index {
   }
   // The pool's shards take the hash's top bits.
   static std::uint64_t tag_of(std::uint64_t hash) { return hash & ((1U << kTagBits) - 1); }
-  std::size_t partition_of(std::uint64_t hash) const { return hash >> kTagBits & partition_mask_; }
   static std::uint32_t home(std::uint64_t tag, std::uint32_t size) {
     return static_cast<std::uint32_t>(tag * size >> kTagBits);
   }

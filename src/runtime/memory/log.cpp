@@ -63,6 +63,8 @@ std::int64_t Log::reserve_bytes(Urgency urgency) const {
       return read_reserve_bytes_ + (2 * segment);
     case Urgency::kReadMiss:
       return 2 * segment + segment / 8;
+    case Urgency::kOverdraft:
+      return INT64_MIN;
     case Urgency::kErase:
       break;
   }
@@ -78,7 +80,9 @@ std::size_t Log::block_bytes_for(std::size_t entry_bytes) const {
 Entry* Log::try_allocate(Queue queue, Urgency urgency, std::uint32_t thread_number,
                          SpaceIndex space, std::string_view key, std::size_t value_bytes) {
   const std::size_t bytes = Entry::bytes_for(key.size(), value_bytes);
-  if (bytes > kMaxSharedEntryBytes) return allocate_large(queue, urgency, space, key, value_bytes);
+  if (bytes > kMaxSharedEntryBytes || urgency == Urgency::kOverdraft) {
+    return allocate_large(queue, urgency, space, key, value_bytes);
+  }
 
   // The reserves are too small to spread over many lanes.
   const bool from_reserve = urgency == Urgency::kErase || urgency == Urgency::kReadMiss;

@@ -25,8 +25,8 @@ enum class Queue : std::uint8_t {
   kErased,     // Erasures that found no other room.
 };
 
-/// How far into the reserves an allocation may reach.
-enum class Urgency : std::uint8_t { kNormal, kEviction, kReadMiss, kErase };
+/// How far into the reserves an allocation may reach. An overdraft gets a block to itself, always.
+enum class Urgency : std::uint8_t { kNormal, kEviction, kReadMiss, kErase, kOverdraft };
 
 struct QueuedBlock {
   /// Entries fill the block except for a margin at each end.

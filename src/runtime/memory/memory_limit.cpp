@@ -83,11 +83,14 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::p
 
 std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
                                                std::size_t committed_bytes, Instant now) {
+  // With no descriptor to spare, every figure would read as zero.
+  const std::size_t own_bytes = anonymous_bytes();
+  if (own_bytes == 0) return std::nullopt;
   if (group_ && now >= next_look_) {
     share_bytes_ = std::min(share_of(*group_), most_bytes_);
     next_look_ = now + kBetweenLooks;
   }
-  const std::size_t allowed = minus(share_bytes_, minus(anonymous_bytes(), committed_bytes));
+  const std::size_t allowed = minus(share_bytes_, minus(own_bytes, committed_bytes));
   // Each change costs page faults, so it aims for the middle of a band.
   const std::size_t band = 2 * grace_bytes();
   // Most programs are still growing when they start a runtime, and giving back splits huge pages.

@@ -67,9 +67,12 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
 
 void Store::drop(Entry& entry, std::uint64_t hash) {
   if (entry.has(State::kDirty)) dirty.clear(entry);
-  if (!entry.has(State::kAbsent)) evicted.note_leaving(record_of(entry.space()), hash);
+  const bool existed = !entry.has(State::kAbsent);
+  if (existed) evicted.note_leaving(record_of(entry.space()), hash);
+  EntryOwner& owner = owner_of(entry);
   index.erase(hash, entry);
   discard(entry);
+  owner.on_dropped(existed);
 }
 
 }  // namespace farheap::runtime

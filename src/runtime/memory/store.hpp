@@ -33,6 +33,8 @@ class EntryOwner {
   /// they were not `admitted` beforehand.
   virtual bool try_save(std::span<const Resident> dirty, bool admitted) = 0;
   virtual bool is_saved(Ticket ticket) const = 0;
+  /// One of its entries has left the index. The owner may end as soon as this returns.
+  virtual void on_dropped(bool existed) = 0;
   /// Whether a barrier is under way that has yet to reach this dirty entry.
   virtual bool is_awaited(const Entry& entry) const = 0;
   /// Such an entry has moved, perhaps to where the barrier has already been.

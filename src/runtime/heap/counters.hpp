@@ -1,0 +1,86 @@
+// What one container counts. A busy container gives each thread lines of its own. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/spin_lock.hpp"
+#include "runtime/memory/arena.hpp"
+
+namespace farheap::runtime {
+
+struct alignas(kCacheLineBytes) Counters {
+  void count_write() {
+    last_write.store(accesses.load(std::memory_order_relaxed), std::memory_order_relaxed);
+  }
+  /// A line that is only read is best left shared, but one that is often written never stays so.
+  bool writes_often() const {
+    constexpr std::uint64_t kRecentAccesses = 6;
+    return accesses.load(std::memory_order_relaxed) <
+           last_write.load(std::memory_order_relaxed) + kRecentAccesses;
+  }
+
+  std::atomic<std::uint64_t> accesses{0};
+  std::atomic<std::uint64_t> last_write{0};
+  std::atomic<std::uint64_t> misses{0};
+  std::atomic<std::int64_t> miss_ns{0};
+  std::atomic<std::int64_t> dirty_bytes{0};
+  /// These three are exact.
+  std::atomic<std::int64_t> references{0};
+  std::atomic<std::uint64_t> objects_added{0};
+  std::atomic<std::uint64_t> objects_removed{0};
+  std::atomic<std::int64_t> paced_ns{0};
+};
+
+class SpaceCounters {
+ public:
+  explicit SpaceCounters(Arena& arena) : arena_(arena) {}
+  SpaceCounters(const SpaceCounters&) = delete;
+  SpaceCounters& operator=(const SpaceCounters&) = delete;
+  ~SpaceCounters();
+
+  Counters& of(std::uint32_t thread) {
+    const std::uint32_t mask = mask_.load(std::memory_order_acquire);
+    return lanes_.load(std::memory_order_acquire)[thread & mask];
+  }
+  void count_access(std::uint32_t thread) {
+    std::atomic<std::uint64_t>& accesses = of(thread).accesses;
+    const std::uint64_t count = accesses.load(std::memory_order_relaxed) + 1;
+    accesses.store(count, std::memory_order_relaxed);
+    if (count == kAccessesBeforeSpreading) [[unlikely]]
+      spread();
+  }
+
+  template <class Number>
+  Number sum(std::atomic<Number> Counters::* field) const {
+    Number total = (first_.*field).load();
+    for (const Counters& lane : spread_lanes()) total += (lane.*field).load();
+    return total;
+  }
+  /// Whether an object was resident at some moment of the call.
+  bool has_resident_objects() const;
+  /// How many were at one moment, or nothing if they keep changing.
+  std::optional<std::uint64_t> resident_objects() const;
+
+ private:
+  static constexpr std::uint64_t kAccessesBeforeSpreading = 4096;
+  static constexpr std::uint32_t kLanes = 64;
+
+  void spread();
+  std::span<const Counters> spread_lanes() const {
+    const Counters* lanes = lanes_.load();
+    return {lanes, lanes == &first_ ? 0 : kLanes};
+  }
+
+  std::atomic<Counters*> lanes_{&first_};
+  std::atomic<std::uint32_t> mask_{0};
+  std::atomic<bool> spreading_{false};
+  Arena& arena_;
+  std::vector<Counters> spread_;
+  Counters first_;
+};
+
+}  // namespace farheap::runtime

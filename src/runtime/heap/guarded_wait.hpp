@@ -1,0 +1,46 @@
+// A wait for the pool by a caller that may hold write guards.
+//
+// Whoever wants a guarded object would wait for the network too. So once someone does, the caller
+// takes what it needs as an overdraft, ends its write, and only then waits for the pool.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <utility>
+
+#include "base/clock.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+
+class GuardedWait {
+ public:
+  /// For polling. It turns true once others have waited for longer than a healthy pool takes.
+  bool must_end() {
+    const auto is_asked_for = [](const Entry& entry) { return entry.is_asked_for(); };
+    if (pins_.write_pins() == 0 || !pins_.holds_any_of(is_asked_for)) return false;
+    const Instant now = Clock::now();
+    asked_at_ = std::min(asked_at_, now);
+    return now - asked_at_ >= kPatience;
+  }
+  /// Runs the rest of the wait, which must not throw, when the caller's write guards have ended.
+  void resume_later(std::function<void()> rest) { pins_.last_after_writes(std::move(rest)); }
+  /// For a caller that can get no overdraft.
+  void throw_if_overdue() const {
+    if (Clock::now() - asked_at_ < kLongestDelay) return yield();
+    throw Unavailable(
+        "local memory is full of unsaved objects, and others are waiting for the caller's write "
+        "guard; nothing was changed, so check `farheap status` and try again");
+  }
+
+ private:
+  static constexpr Duration kPatience = std::chrono::milliseconds(1);
+  static constexpr Duration kLongestDelay = std::chrono::milliseconds(250);
+
+  PinTable& pins_ = Scheduler::pins();
+  Instant asked_at_ = Instant::max();
+};
+
+}  // namespace farheap::runtime

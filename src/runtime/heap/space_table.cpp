@@ -1,0 +1,114 @@
+#include "runtime/heap/space_table.hpp"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/fork.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+// A program with few containers keeps their statistics, and what it knows of their keys.
+constexpr std::size_t kUnusedToKeep = 256;
+constexpr int kLooksAtOnce = 8;
+// With its name, its row here and in the store, and the allocator's own bytes.
+constexpr std::int64_t kBytesPerSpace = sizeof(Space) + 320;
+
+}  // namespace
+
+ObjectSpace SpaceTable::open(protocol::ContainerId id, std::string_view name) {
+  retire_idle();
+  return ObjectSpace({&hold(id, name, false), [heap = heap_.shared_from_this()](Space* space) {
+                        heap->spaces().release(space->id());
+                      }});
+}
+
+Space& SpaceTable::hold(protocol::ContainerId id, std::string_view name, bool temporary) {
+  const NoFork no_fork;
+  const std::lock_guard lock(mutex_);
+  auto row = rows_.find(id);
+  if (row == rows_.end()) {
+    row = rows_.emplace(id, Row{std::make_shared<Space>(heap_, id, std::string(name), temporary)})
+              .first;
+    heap_.engine().store().arena.charge(kBytesPerSpace);
+    if (refusing_) row->second.space->refuse_calls();
+  }
+  ++row->second.handles;
+  return *row->second.space;
+}
+
+void SpaceTable::release(protocol::ContainerId id) {
+  if (heap_.is_inherited()) return;
+  const std::lock_guard lock(mutex_);
+  Row& row = rows_.at(id);
+  if (--row.handles != 0 || std::exchange(row.is_listed, true)) return;
+  unused_.push_back(id);
+  has_many_unused_ = unused_.size() > kUnusedToKeep;
+}
+
+void SpaceTable::retire_idle() {
+  if (!has_many_unused_.load(std::memory_order_relaxed)) return;
+  const NoFork no_fork;
+  const std::lock_guard lock(mutex_);
+  for (int looks = 0; looks < kLooksAtOnce && !closed_ && unused_.size() > kUnusedToKeep; ++looks) {
+    const auto found = rows_.find(unused_.front());
+    unused_.pop_front();
+    Row& row = found->second;
+    if (row.handles != 0) {
+      row.is_listed = false;
+    } else if (!row.space->is_idle()) {
+      unused_.push_back(found->first);
+    } else {
+      forgotten_ += row.space->stats();
+      row.space->close();
+      leave_runtime(*row.space);
+      heap_.barrier().keep_through_round(std::move(row.space));
+      rows_.erase(found);
+    }
+  }
+  has_many_unused_ = unused_.size() > kUnusedToKeep;
+}
+
+SpaceTable::Spaces SpaceTable::all(ContainerStats* forgotten) const {
+  Spaces spaces;
+  {
+    const std::lock_guard lock(mutex_);
+    if (forgotten != nullptr) *forgotten = forgotten_;
+    spaces.reserve(rows_.size());
+    for (const auto& [id, row] : rows_) spaces.push_back(row.space);
+  }
+  std::ranges::sort(spaces, {}, [](const auto& space) { return space->id(); });
+  return spaces;
+}
+
+void SpaceTable::refuse_calls() {
+  const std::lock_guard lock(mutex_);
+  refusing_ = closed_ = true;
+  for (const auto& [id, row] : rows_) row.space->refuse_calls();
+}
+
+void SpaceTable::refuse_calls_in_child() {
+  for (const auto& [id, row] : rows_) row.space->refuse_calls_in_child();
+}
+
+SpaceTable::Spaces SpaceTable::close() {
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+  }
+  return all();
+}
+
+void SpaceTable::leave_runtime() {
+  for (const auto& space : all()) leave_runtime(*space);
+}
+
+void SpaceTable::leave_runtime(Space& space) {
+  Store& store = heap_.engine().store();
+  store.remove_space(space.index());
+  store.arena.charge(-kBytesPerSpace);
+}
+
+}  // namespace farheap::runtime

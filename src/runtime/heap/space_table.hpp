@@ -1,0 +1,63 @@
+// The containers of one heap that this process knows. Each is charged to the budget, and is
+// forgotten some time after its last handle and its last resident object have gone. Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "runtime/heap/space.hpp"
+
+namespace farheap::runtime {
+
+class SpaceTable {
+ public:
+  using Spaces = std::vector<std::shared_ptr<Space>>;
+
+  explicit SpaceTable(OpenHeap& heap) : heap_(heap) {}
+
+  /// A handle that keeps the container known, and the heap alive.
+  ObjectSpace open(protocol::ContainerId id, std::string_view name);
+  /// The container stays known for as long as the heap is open.
+  Space& hold(protocol::ContainerId id, std::string_view name, bool temporary);
+  /// `forgotten` gets the totals of those that are no longer known.
+  Spaces all(ContainerStats* forgotten = nullptr) const;
+  /// Looks at a few containers that have no handle, and forgets those that are idle.
+  void retire_idle();
+
+  /// These apply to each container, later ones too.
+  void refuse_calls();
+  void refuse_calls_in_child();
+  /// Forgets no more, and returns all.
+  Spaces close();
+  /// For when nothing of the heap is resident.
+  void leave_runtime();
+
+ private:
+  struct Row {
+    std::shared_ptr<Space> space;
+    std::size_t handles = 0;
+    bool is_listed = false;
+  };
+
+  void release(protocol::ContainerId id);
+  void leave_runtime(Space& space);
+
+  OpenHeap& heap_;
+  mutable std::mutex mutex_;
+  /// The child of a fork goes through these, so they change only under a `NoFork`.
+  absl::flat_hash_map<protocol::ContainerId, Row> rows_;
+  /// Those that had no handle when they were listed, oldest first.
+  std::deque<protocol::ContainerId> unused_;
+  std::atomic<bool> has_many_unused_{false};
+  bool closed_ = false;
+  bool refusing_ = false;
+  ContainerStats forgotten_;
+};
+
+}  // namespace farheap::runtime
