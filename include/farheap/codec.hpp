@@ -1,16 +1,7 @@
-// How C++ values become the bytes of far objects.
-//
-// Trivially copyable types, `std::string` and vectors of trivially copyable types are stored as
-// they are, and read in place. Any other type needs a `Codec`:
-//
-//   template <>
-//   struct farheap::Codec<Customer> {
-//     static void encode(const Customer& customer, std::string& out);  // Appends to `out`.
-//     static Customer decode(std::string_view bytes);
-//   };
+// How C++ values become the bytes of far objects. storable.hpp says which types can, and how to
+// write a `Codec` for any other.
 #pragma once
 
-#include <concepts>
 #include <cstring>
 #include <span>
 #include <string>
@@ -19,49 +10,23 @@
 #include <typeinfo>
 #include <vector>
 
+#include "farheap/detail/shape.hpp"
 #include "farheap/errors.hpp"
-#include "farheap/pin.hpp"
+#include "farheap/field_codec.hpp"
+#include "farheap/storable.hpp"
 
 namespace farheap {
-
-template <class T>
-struct Codec {};
-
-/// Stored through its `Codec`. Guards hold a decoded copy.
-template <class T>
-concept Encoded = requires(const T& value, std::string& out, std::string_view bytes) {
-  Codec<T>::encode(value, out);
-  { Codec<T>::decode(bytes) } -> std::same_as<T>;
-};
-
-/// Stored as its own bytes.
-template <class T>
-concept Flat = std::is_trivially_copyable_v<T> && alignof(T) <= kObjectAlignment && !Encoded<T> &&
-               !std::is_pointer_v<T> && !std::is_same_v<T, std::string_view>;
-
-/// Stored as an array of its elements.
-template <class T>
-concept Sequence =
-    !Encoded<T> &&
-    (std::is_same_v<T, std::string> ||
-     (std::is_same_v<T, std::vector<typename T::value_type>> && Flat<typename T::value_type> &&
-      !std::is_same_v<typename T::value_type, bool>));
-
-template <class T>
-concept Storable = Flat<T> || Sequence<T> || Encoded<T>;
-
-/// Equal keys must have equal bytes, which rules out floating point and structs with padding.
-template <class T>
-concept StorableKey =
-    Encoded<T> || std::has_unique_object_representations_v<T> ||
-    (Sequence<T> && std::has_unique_object_representations_v<typename T::value_type>);
 
 /// The conversions for one type:
 /// - `In` is how a value is passed in, and `bytes(in, scratch)` gives its stored form;
 /// - `View` is how it is read in place, from `view(bytes)`;
 /// - `load(bytes)` makes a copy, from bytes of any alignment.
 template <class T>
-struct Stored;
+struct Stored {
+  static_assert(Storable<T>,
+                "this type needs a farheap::Codec: it holds a view or a raw pointer, or cannot be "
+                "taken apart. See docs/types.md, which also shows how to store addresses anyway");
+};
 
 namespace detail {
 [[noreturn]] void throw_wrong_size(std::size_t stored_bytes, const std::type_info& type);
@@ -119,28 +84,37 @@ template <Encoded T>
 struct Stored<T> {
   using In = const T&;
   using View = T;
+  using Coder = std::conditional_t<HasCodec<T>, Codec<T>, FieldCodec<T>>;
 
   static std::string_view bytes(In value, std::string& scratch) {
     scratch.clear();
-    Codec<T>::encode(value, scratch);
+    Coder::encode(value, scratch);
     return scratch;
   }
   static void check(std::string_view /*bytes*/) {}
   static View view(std::string_view bytes) { return load(bytes); }
-  static T load(std::string_view bytes) { return Codec<T>::decode(bytes); }
+  static T load(std::string_view bytes) { return Coder::decode(bytes); }
 };
 
-/// What a root remembers of a type. It is the same under GCC and Clang.
+/// What a root remembers of a type: its name, and the layout of every type that it reaches. A
+/// container's own tag includes that of each type that it stores.
 template <class T>
 std::string type_tag() {
   if constexpr (std::is_same_v<T, std::string>) {
     return "string";
   } else if constexpr (Sequence<T>) {
-    return "vector<" + type_tag<typename T::value_type>() + ">";
-  } else if constexpr (Flat<T>) {
-    return std::string(typeid(T).name()) + "[" + std::to_string(sizeof(T)) + "]";
+    return std::string("vector<").append(type_tag<typename T::value_type>()).append(">");
   } else {
-    return typeid(T).name();
+    std::string tag = typeid(T).name();
+    if constexpr (!HasCodec<T>) {
+      tag.append("[").append(Flat<T> ? std::to_string(sizeof(T)) : "parts").append("]");
+    }
+    if constexpr (!std::is_arithmetic_v<T>) {
+      static const std::string& layout =
+          *new std::string(detail::describe(detail::maker_of<T, false>()));
+      tag += layout;
+    }
+    return tag;
   }
 }
 

@@ -9,6 +9,7 @@
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
 #include "farheap/list.hpp"
+#include "farheap/migrate.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/remote.hpp"

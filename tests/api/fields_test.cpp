@@ -14,7 +14,6 @@ namespace farheap::detail {
 namespace {
 namespace shapes {
 
-// NOLINTBEGIN(*-avoid-c-arrays, *-avoid-const-or-ref-data-members)
 struct Empty {};
 struct Point {
   int x, y;
@@ -58,6 +57,9 @@ struct [[gnu::packed]] Packed {
 struct Tagged : Empty {
   int only;
 };
+struct TaggedTwice : Empty {
+  Tagged inner;
+};
 union Either {
   int number;
   float real;
@@ -84,7 +86,7 @@ struct StartsAnonymous {
 };
 struct HoldsAnonymous {
   StartsAnonymous inner;
-  Derived derived;
+  Derived derived[2];
 };
 struct ArrayAndNoDefault {
   int numbers[2];
@@ -96,7 +98,6 @@ static_assert(
     std::is_same_v<FieldTypes<Mixed>,
                    TypeList<std::string, char[100'000], Point[2][2], std::optional<int>,
                             std::array<int, 3>, Empty, std::vector<Mixed>, UniqueField<Mixed>>>);
-// NOLINTEND(*-avoid-c-arrays, *-avoid-const-or-ref-data-members)
 static_assert(std::is_same_v<FieldTypes<NeedsValues>,
                              TypeList<int, NoDefault, std::string, std::optional<int>>>);
 static_assert(std::is_same_v<FieldTypes<HasInitialiser>, TypeList<int, NoDefault>>);
@@ -104,8 +105,9 @@ static_assert(std::is_same_v<FieldTypes<Refers>, TypeList<int&>>);
 static_assert(std::is_same_v<FieldTypes<Bits>, TypeList<unsigned, unsigned, Point>>);
 static_assert(std::is_same_v<FieldTypes<Packed>, TypeList<char, std::uint64_t>>);
 static_assert(std::is_same_v<FieldTypes<Tagged>, TypeList<int>>);
+static_assert(std::is_same_v<FieldTypes<TaggedTwice>, TypeList<Tagged>>);
 static_assert(std::is_same_v<FieldTypes<HoldsUnion>, TypeList<Either>>);
-static_assert(std::is_same_v<FieldTypes<HoldsAnonymous>, TypeList<StartsAnonymous, Derived>>);
+static_assert(std::is_same_v<FieldTypes<HoldsAnonymous>, TypeList<StartsAnonymous, Derived[2]>>);
 
 static_assert(!Reflectable<int> && !Reflectable<Either> && !Reflectable<std::array<int, 2>>);
 static_assert(!Reflectable<std::string> && !Reflectable<NoDefault>);

@@ -5,6 +5,11 @@
 #include <cstddef>
 #include <type_traits>
 
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Waddress-of-packed-member"
+#pragma GCC diagnostic ignored "-Wmissing-field-initializers"
+#pragma GCC diagnostic ignored "-Wmissing-braces"
+
 namespace farheap::detail {
 
 inline constexpr std::size_t kMaxFields = 64;
@@ -15,6 +20,7 @@ struct TypeList {};
 /// - `kTakes<T, Next...>` is whether `T` can be initialised from `N` pairs of empty braces,
 /// followed
 ///   by one of each of `Next`.
+/// - `initialise<T>(next)` does that with one more initialiser.
 /// - `bind(value, visit)` calls `visit(TypeList<Fields...>, addressable, pointers...)` for a struct
 ///   of exactly `N` fields. If it has bit-fields, `addressable` is false, the pointers are to
 ///   const, and those of the bit-fields are to copies.
@@ -25,6 +31,11 @@ template <>
 struct Arity<0> {
   template <class T, class... Next>
   static constexpr bool kTakes = requires { T{Next{}...}; };
+
+  template <class T>
+  static constexpr void initialise(auto next) {
+    static_cast<void>(T{next});
+  }
 
   static constexpr decltype(auto) bind(auto& /*value*/, auto&& visit) {
     return visit(TypeList<>{}, std::true_type{});
@@ -115,6 +126,11 @@ constexpr decltype(auto) visit_copies(auto& visit, const auto&... fields) {
     static constexpr bool kTakes =                                                         \
         requires { T{FARHEAP_LIST_##N(FARHEAP_BRACES), Next{}...}; };                      \
                                                                                            \
+    template <class T>                                                                     \
+    static constexpr void initialise(auto next) {                                          \
+      static_cast<void>(T{FARHEAP_LIST_##N(FARHEAP_BRACES), next});                        \
+    }                                                                                      \
+                                                                                           \
     static constexpr decltype(auto) bind(auto& value, auto&& visit) {                      \
       auto& [FARHEAP_LIST_##N(FARHEAP_NAME)] = value;                                      \
       using Types = TypeList<FARHEAP_LIST_##N(FARHEAP_TYPE)>;                              \
@@ -129,9 +145,6 @@ constexpr decltype(auto) visit_copies(auto& visit, const auto&... fields) {
 template <class... Fields>
 void take_pointers(Fields*... fields);
 
-#pragma GCC diagnostic push
-#pragma GCC diagnostic ignored "-Waddress-of-packed-member"
-#pragma GCC diagnostic ignored "-Wmissing-field-initializers"
 FARHEAP_ARITY(1) FARHEAP_ARITY(2) FARHEAP_ARITY(3) FARHEAP_ARITY(4)
 FARHEAP_ARITY(5) FARHEAP_ARITY(6) FARHEAP_ARITY(7) FARHEAP_ARITY(8)
 FARHEAP_ARITY(9) FARHEAP_ARITY(10) FARHEAP_ARITY(11) FARHEAP_ARITY(12)
@@ -148,7 +161,6 @@ FARHEAP_ARITY(49) FARHEAP_ARITY(50) FARHEAP_ARITY(51) FARHEAP_ARITY(52)
 FARHEAP_ARITY(53) FARHEAP_ARITY(54) FARHEAP_ARITY(55) FARHEAP_ARITY(56)
 FARHEAP_ARITY(57) FARHEAP_ARITY(58) FARHEAP_ARITY(59) FARHEAP_ARITY(60)
 FARHEAP_ARITY(61) FARHEAP_ARITY(62) FARHEAP_ARITY(63) FARHEAP_ARITY(64)
-#pragma GCC diagnostic pop
 
 #undef FARHEAP_ARITY
 #undef FARHEAP_ADDRESS
@@ -159,3 +171,5 @@ FARHEAP_ARITY(61) FARHEAP_ARITY(62) FARHEAP_ARITY(63) FARHEAP_ARITY(64)
 // clang-format on
 
 }  // namespace farheap::detail
+
+#pragma GCC diagnostic pop

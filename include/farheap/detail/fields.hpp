@@ -15,21 +15,30 @@ namespace farheap::detail {
 
 inline constexpr std::size_t kUncounted = kMaxFields + 1;
 
-/// Whether `T` is a class with no name, as an anonymous union is.
+/// Text that ends with `T = `, the type, and `]`.
 template <class T>
-consteval bool is_unnamed_class() {
-  if constexpr (std::is_class_v<T> || std::is_union_v<T>) {
-    // GCC ends with `<unnamed union>]`, and Clang with `(anonymous union at FILE:LINE:COLUMN)]`.
-    const std::string_view text = __PRETTY_FUNCTION__;
+consteval auto spelling() {
+  return std::string_view(__PRETTY_FUNCTION__);
+}
+
+/// Whether `T` is a class or enumeration with no name, as an anonymous union is.
+template <class T>
+consteval bool is_unnamed() {
+  if constexpr (std::is_class_v<T> || std::is_union_v<T> || std::is_enum_v<T>) {
+    // GCC writes `<unnamed union>`, and Clang `(anonymous union at FILE:LINE:COLUMN)`.
+    const std::string_view text = spelling<T>();
     return text.ends_with("<unnamed union>]") || text.ends_with("<unnamed struct>]") ||
-           text.ends_with("<unnamed class>]") || text.ends_with(")]");
+           text.ends_with("<unnamed class>]") || text.ends_with("<unnamed enum>]") ||
+           text.ends_with(")]");
   } else {
     return false;
   }
 }
 
-// Initialisers, for unevaluated use only. A deleted conversion stops the compiler from trying the
-// initialiser on the first field of the field.
+template <class T>
+concept UnnamedClass = !std::is_enum_v<T> && is_unnamed<T>();
+
+// Initialisers, for unevaluated use only.
 // NOLINTBEGIN(google-explicit-constructor)
 struct AnyField {
   template <class Field>
@@ -43,14 +52,18 @@ struct FieldIf {
   template <class Field>
     requires Test<Field, T>::value
   operator Field() const;
+
+ private:
+  // Without this, the compiler would go on to try the first field of the field. Clang would too if
+  // it were deleted.
   template <class Field>
     requires(!Test<Field, T>::value)
-  operator Field() const = delete;
+  operator Field() const;
 };
 // NOLINTEND(google-explicit-constructor)
 
 template <class Field, class T>
-struct IsUnnamed : std::bool_constant<is_unnamed_class<Field>()> {};
+struct IsUnnamed : std::bool_constant<UnnamedClass<Field>> {};
 template <class Field, class T>
 struct IsBase : std::is_base_of<Field, T> {};
 template <class Field, class T>
@@ -79,7 +92,7 @@ consteval std::size_t count_with_braces() {
 template <class T>
 struct BindableField {
   template <class Field>
-  static constexpr bool kBindable = !std::is_base_of_v<Field, T> && !is_unnamed_class<Field>();
+  static constexpr bool kBindable = !std::is_base_of_v<Field, T> && !UnnamedClass<Field>;
 
   template <class Field>
     requires kBindable<Field>
@@ -96,7 +109,8 @@ consteval std::size_t count_with_values() {
   if constexpr (sizeof...(Fields) > kMaxFields) {
     return kUncounted;
   } else if constexpr (Arity<0>::kTakes<T, Fields...> &&
-                       !Arity<0>::kTakes<T, Fields..., AnyField>) {
+                       !Arity<0>::kTakes<T, Fields..., AnyField> &&
+                       !requires { T{Fields{}..., {}}; }) {
     return std::is_constructible_v<T, std::conditional_t<true, BindableField<T>, Fields>...>
                ? sizeof...(Fields)
                : kUncounted;
@@ -107,8 +121,12 @@ consteval std::size_t count_with_values() {
 
 template <class T>
 consteval std::size_t count_fields() {
-  if constexpr (!std::is_class_v<T> || !std::is_aggregate_v<T> ||
-                requires { std::tuple_size<T>::value; }) {
+  if constexpr (requires { std::tuple_size<T>::value; }) {
+    return kUncounted;
+  } else if constexpr (requires { T::kFarheapFields; }) {
+    static_assert(T::kFarheapFields <= kMaxFields, "farheap sees at most 64 fields");
+    return T::kFarheapFields;
+  } else if constexpr (!std::is_aggregate_v<T>) {
     return kUncounted;
   } else if constexpr (!Arity<0>::kTakes<T>) {
     return count_with_values<T, AnyField>();
@@ -124,6 +142,7 @@ inline constexpr std::size_t kFieldCount = count_fields<std::remove_cv_t<T>>();
 
 /// An aggregate of at most 64 fields. It has no base class with fields, no anonymous union or
 /// struct, and not both an array and a field with no default value. `std::array` is not one.
+/// A class with constructors is one if its fields are public and `kFarheapFields` counts them.
 template <class T>
 concept Reflectable = std::is_class_v<T> && kFieldCount<T> != kUncounted;
 
@@ -134,6 +153,21 @@ struct TakeTypes {
 /// A `TypeList` of the fields' declared types. An array is one field.
 template <Reflectable T>
 using FieldTypes = decltype(Arity<kFieldCount<T>>::bind(std::declval<T&>(), TakeTypes{}));
+
+struct TakeAddressable {
+  auto operator()(auto /*types*/, auto addressable, auto*... /*fields*/) const {
+    return addressable;
+  }
+};
+
+template <Reflectable T>
+inline constexpr bool kHasBitFields =
+    !decltype(Arity<kFieldCount<T>>::bind(std::declval<T&>(), TakeAddressable{}))::value;
+
+/// An aggregate whose bases and fields can each be reached by an initialiser, if not by name.
+template <class T>
+concept Initialisable =
+    std::is_aggregate_v<T> && Arity<0>::kTakes<T> && !Arity<kMaxFields>::kTakes<T, AnyField>;
 
 /// Calls `visit(field)` for each field in order. Fields are const if `value` is, or if it has
 /// bit-fields.

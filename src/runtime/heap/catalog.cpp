@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
@@ -34,10 +35,6 @@ std::string bytes_of(std::uint64_t number) {
   return {reinterpret_cast<const char*>(&number), sizeof number};
 }
 
-std::string encode_root(std::uint64_t id, bool is_object, std::string_view tag) {
-  return bytes_of(id).append(1, is_object ? 'o' : 'c').append(tag);
-}
-
 ObjectSpace borrowed(Space& space) { return ObjectSpace({std::shared_ptr<void>(), &space}); }
 
 }  // namespace
@@ -47,7 +44,8 @@ Catalog::Catalog(OpenHeap& heap)
       objects_(heap.space(kObjects, "(objects)")),
       settings_(borrowed(heap.space(kSettings, ""))),
       roots_(borrowed(heap.space(kRoots, ""))),
-      garbage_(borrowed(heap.space(kGarbage, ""))) {
+      garbage_(borrowed(heap.space(kGarbage, ""))),
+      layouts_(settings_) {
   objects_.watch().enable();
 }
 
@@ -113,49 +111,56 @@ ObjectId Catalog::make_object(std::string_view bytes) {
   return id;
 }
 
+std::string Catalog::encode_root(std::uint64_t id, const RootType& type) {
+  return bytes_of(id).append(1, type.is_object ? 'o' : 'c').append(type.name);
+}
+
 std::optional<Catalog::Root> Catalog::find_root(std::string_view name) {
+  if (name.empty()) throw InvalidArgument("a root needs a name");
   const ReadPin pin = roots_.read(name);
   if (!pin) return std::nullopt;
   constexpr std::size_t kIdBytes = sizeof(std::uint64_t);
-  return Root{Number::load(pin.bytes().substr(0, kIdBytes)), pin.bytes().at(kIdBytes) == 'o',
-              std::string(pin.bytes().substr(kIdBytes + 1))};
+  return Root{Number::load(pin.bytes().substr(0, kIdBytes)),
+              {pin.bytes().at(kIdBytes) == 'o', std::string(pin.bytes().substr(kIdBytes + 1))}};
 }
 
-std::optional<Catalog::Root> Catalog::find_root(std::string_view name, std::string_view tag,
-                                                bool is_object) {
-  if (name.empty()) throw InvalidArgument("a root needs a name");
-  std::optional<Root> root = find_root(name);
-  if (root && (root->tag != tag || root->is_object != is_object)) {
+std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
+                                 std::string_view initial) {
+  const std::lock_guard lock(roots_mutex_);
+  const std::optional<Root> root = find_root(name);
+  if (!root) return make_root(name, type, initial, 0);
+  if (const auto difference = layouts_.admit(root->id, root->type, type)) {
     throw TypeMismatch(fmt::format(
-        "root \"{}\" of heap \"{}\" holds {}, not {}; open it as that, or use another name", name,
-        heap_.name(), root->tag, tag));
+        "root \"{}\" of heap \"{}\" has another type: {}; open it as it was stored, or convert it "
+        "with farheap::migrate_root",
+        name, heap_.name(), *difference));
   }
-  return root;
+  return root->id;
+}
+
+std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
+                                 std::string_view initial, std::uint64_t version) {
+  const ObjectId id = type.is_object ? make_object(initial) : ObjectId{heap_.id(), new_id()};
+  try {
+    layouts_.write(id.number, {version, type.layouts});
+    if (type.is_object) heap_.save_queued();
+    roots_.put_first(name, encode_root(id.number, type));
+  } catch (const Error&) {
+    if (type.is_object) borrowed(objects_).erase_last(id.key());
+    layouts_.erase(id.number);
+    throw;
+  }
+  if (!type.is_object) heap_.space(id.number, name).note_empty();
+  return id.number;
 }
 
 Space& Catalog::root_space(std::string_view name, std::string_view tag) {
-  const std::lock_guard lock(roots_mutex_);
-  if (const auto root = find_root(name, tag, false)) return heap_.space(root->id, name);
-  const std::uint64_t id = new_id();
-  roots_.put_first(name, encode_root(id, false, tag));
-  Space& space = heap_.space(id, name);
-  space.note_empty();
-  return space;
+  return heap_.space(open_root(name, RootType::from_tag(tag, false), {}), name);
 }
 
 ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
                               std::string_view initial) {
-  const std::lock_guard lock(roots_mutex_);
-  if (const auto root = find_root(name, tag, true)) return {heap_.id(), root->id};
-  const ObjectId id = make_object(initial);
-  try {
-    heap_.save_queued();
-    roots_.put_first(name, encode_root(id.number, true, tag));
-  } catch (const Error&) {
-    borrowed(objects_).erase_last(id.key());
-    throw;
-  }
-  return id;
+  return {heap_.id(), open_root(name, RootType::from_tag(tag, true), initial)};
 }
 
 std::vector<std::string> Catalog::root_names() {
@@ -169,28 +174,35 @@ void Catalog::remove_root(std::string_view name) {
   const std::lock_guard lock(roots_mutex_);
   const std::optional<Root> root = find_root(name);
   if (!root) throw NotFound(fmt::format("heap \"{}\" has no root \"{}\"", heap_.name(), name));
-  if (!root->is_object) return remove_container(name, heap_.space(root->id, name));
+  if (!root->type.is_object) {
+    return remove_container(name, heap_.space(root->id, name), [&] { roots_.erase(name); });
+  }
   // With the name held, nothing can fail once the object has gone.
   WritePin named = roots_.write(name);
   borrowed(objects_).erase_last(bytes_of(root->id));
   named.erase();
+  layouts_.erase(root->id);
 }
 
 // The root is marked as garbage, then unnamed, then emptied, so a crash leaves it whole or gone.
-void Catalog::remove_container(std::string_view name, Space& space) {
+void Catalog::remove_container(std::string_view name, Space& space, FunctionRef<void()> unname) {
   Barrier::check_may_flush();
   if (heap_.is_guarded_by_caller(&space)) {
     throw UsageError(
         "a root cannot be removed while the caller holds a guard on one of its entries");
   }
-  bool marked = true;
   try {
-    garbage_.put_first(bytes_of(space.id()), name);
-  } catch (const PoolFull&) {
-    marked = false;  // Freeing must work in a full pool. A crash from here on only wastes space.
+    mark_as_garbage(space.id(), name);
+  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
+    // Freeing must work in a full pool. A crash from here on only wastes space.
   }
-  heap_.save_queued();  // The last step that may fail. A mark on a named root means nothing.
-  roots_.erase(name);
+  heap_.save_queued();  // A mark on a named root means nothing.
+  unname();             // The last step that may fail.
+  pause_point("root.unnamed");
+  free_container(space);
+}
+
+void Catalog::free_container(Space& space) {
   const absl::Cleanup close = [&] {
     space.detach();
     space.close();
@@ -198,13 +210,21 @@ void Catalog::remove_container(std::string_view name, Space& space) {
   try {
     const ErrorsUnheard by_the_caller;
     heap_.barrier().flush();
+    pause_point("root.freeing");
     space.detach();
     space.clear_abandoned();
-    if (marked) garbage_.erase_last(bytes_of(space.id()));
+    layouts_.erase(space.id());
+    unmark(space.id());
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // The root is gone, as the next flush makes sure. The next owner frees what is left of it.
+    // Its name is gone, as the next flush makes sure. The next owner frees what is left of it.
   }
 }
+
+void Catalog::mark_as_garbage(std::uint64_t container, std::string_view name) {
+  garbage_.put_first(bytes_of(container), name);
+}
+
+void Catalog::unmark(std::uint64_t container) { garbage_.erase_last(bytes_of(container)); }
 
 ObjectSpace Catalog::make_temporary() {
   objects_.check_open();
@@ -218,7 +238,7 @@ ObjectSpace Catalog::make_temporary() {
   }
   if (space == nullptr) {
     const std::uint64_t id = new_id();
-    garbage_.put_first(bytes_of(id), "");
+    mark_as_garbage(id, "");
     space = &heap_.space(id, "(temporary)", true);
   }
   space->note_empty();
@@ -252,7 +272,8 @@ void Catalog::free_leftovers() {
     if (still_named) continue;
     Space& space = heap_.space(id, "");
     space.clear();
-    garbage_.erase_last(scan.key());
+    if (!scan.value().empty()) layouts_.erase(id);
+    unmark(id);
   }
 }
 

@@ -15,6 +15,7 @@
 #include "farheap/task.hpp"
 #include "protocol/object.hpp"
 #include "runtime/heap/id_runs.hpp"
+#include "runtime/types/root_layouts.hpp"
 
 namespace farheap::runtime {
 
@@ -43,19 +44,42 @@ class Catalog {
   void remove_root(std::string_view name);
   ObjectSpace make_temporary();
 
+  /// A migration builds a successor for a root, and then gives it the root's name.
+  struct Migration {
+    std::string_view name;
+    std::uint64_t version = 0;
+    RootType from;
+    RootType to;
+  };
+  /// The root's ID, if it needs a successor. A root that does not exist is made from `initial`.
+  std::optional<std::uint64_t> start_migration(const Migration& migration,
+                                               std::string_view initial);
+  /// A container that is garbage until it has the name.
+  Space& make_successor(std::string_view name);
+  /// Frees the old container or object. If it throws, that is still the root.
+  void finish_migration(const Migration& migration, std::uint64_t old, std::uint64_t successor);
+  /// Frees and closes a container that no root names. If it cannot, the next owner does.
+  void free_container(Space& space);
+
  private:
   struct Root {
     std::uint64_t id = 0;
-    bool is_object = false;
-    std::string tag;
+    /// Without its layouts.
+    RootType type;
   };
 
   std::optional<Root> find_root(std::string_view name);
-  std::optional<Root> find_root(std::string_view name, std::string_view tag, bool is_object);
+  std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
+  std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
+                          std::uint64_t version);
+  static std::string encode_root(std::uint64_t id, const RootType& type);
   /// `count` is a power of two, and the first ID is a multiple of it.
   std::uint64_t new_ids(std::uint64_t count);
   void reserve_ids();
-  void remove_container(std::string_view name, Space& space);
+  /// `unname` takes the name away from the container.
+  void remove_container(std::string_view name, Space& space, FunctionRef<void()> unname);
+  void mark_as_garbage(std::uint64_t container, std::string_view name);
+  void unmark(std::uint64_t container);
   void free_leftovers();
   void recycle(Space& temporary);
   void spawn_chore(std::function<void()> chore);
@@ -65,6 +89,7 @@ class Catalog {
   const ObjectSpace settings_;
   const ObjectSpace roots_;
   const ObjectSpace garbage_;
+  const RootLayouts layouts_;
 
   Mutex roots_mutex_;
   Mutex ids_mutex_;

@@ -1,0 +1,225 @@
+// Describes a stored type, and every type that it reaches, so that a root can remember them.
+// docs/types.md says what is seen, and docs/heap-format.md gives the text.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <typeinfo>
+#include <utility>
+#include <vector>
+
+#include "farheap/detail/field_names.hpp"
+#include "farheap/storable.hpp"
+
+namespace farheap {
+
+template <class T>
+class Ptr;
+template <class T>
+class UniqueField;
+template <class T>
+class SharedField;
+
+namespace detail {
+
+/// One type. Its parts are given as functions, since a type may reach itself.
+struct Shape {
+  enum class Kind : std::uint8_t {
+    kBool,
+    kSigned,
+    kUnsigned,
+    kFloat,
+    kAddress,
+    kEnum,
+    kArray,
+    /// An optional, variant, pair, tuple or collection.
+    kStandard,
+    kFarPointer,
+    kStruct,
+    /// An aggregate whose bases and fields are known by their types alone.
+    kNameless,
+    kOpaque,
+    kIncomplete,
+    kCodec,
+    kFieldCodec,
+  };
+  using Maker = Shape (*)();
+
+  Kind kind = Kind::kOpaque;
+  /// Of a pointer to the type, which may be incomplete. Null if the type has no name.
+  const std::type_info* pointer_type = nullptr;
+  /// An array's length. Otherwise the size, or zero if the type is not stored as its bytes.
+  std::size_t size = 0;
+  std::span<const Maker> parts = {};
+  /// One for each part of a struct.
+  std::vector<std::optional<FieldLocation>> locations = {};
+  /// Of an opaque class, if it can be seen: `x` for each byte of a field, and `.` for padding.
+  std::string used_bytes = {};
+};
+
+/// The description, marked so that it can be cut out of a type tag.
+std::string describe(Shape::Maker root);
+
+template <class T>
+struct FarTarget {};
+template <class T>
+struct FarTarget<Ptr<T>> : std::type_identity<T> {};
+template <class T>
+struct FarTarget<UniqueField<T>> : std::type_identity<T> {};
+template <class T>
+struct FarTarget<SharedField<T>> : std::type_identity<T> {};
+
+/// `kInFlat` says that the type lies in one that is stored as its bytes, where no `Codec` runs.
+template <class T, bool kInFlat>
+Shape shape_of();
+
+template <class T, bool kInFlat>
+consteval Shape::Maker maker_of() {
+  using Plain = std::remove_cv_t<std::conditional_t<std::is_reference_v<T>, void*, T>>;
+  if constexpr (kInFlat) {
+    return &shape_of<Plain, !Flat<Plain>>;
+  } else {
+    return &shape_of<Plain, false>;
+  }
+}
+
+template <bool kInFlat, class... Types>
+inline constexpr std::array<Shape::Maker, sizeof...(Types)> kMakers{maker_of<Types, kInFlat>()...};
+
+template <bool kInFlat, class... Types>
+constexpr std::span<const Shape::Maker> makers_of(TypeList<Types...> /*types*/) {
+  return kMakers<kInFlat, Types...>;
+}
+
+/// An initialiser that notes the type of what it initialises.
+struct TypeNoter {
+  template <class Field>
+  constexpr operator Field() const {  // NOLINT(google-explicit-constructor)
+    *noted = maker_of<Field, true>();
+    return {};
+  }
+  Shape::Maker* noted;
+};
+
+template <class T, std::size_t kAt = 0>
+consteval std::size_t count_initialisers() {
+  if constexpr (kAt < kMaxFields) {
+    if constexpr (Arity<kAt + 1>::template kTakes<T>) return count_initialisers<T, kAt + 1>();
+  }
+  return kAt;
+}
+
+inline Shape unknown_shape() { return {Shape::Kind::kOpaque}; }
+
+template <class T, std::size_t kAt>
+constexpr Shape::Maker note_initialiser() {
+  Shape::Maker noted = &unknown_shape;
+  // GCC 12 crashes on a constant conversion to an anonymous union.
+  if constexpr (!Arity<kAt>::template kTakes<T, FieldIf<IsUnnamed, T>>) {
+    if constexpr (Arity<kAt>::template kTakes<T, TypeNoter>) {
+      Arity<kAt>::template initialise<T>(TypeNoter{&noted});
+    }
+  }
+  return noted;
+}
+
+template <class T>
+constexpr auto note_initialisers() {
+  return []<std::size_t... kAt>(std::index_sequence<kAt...>) {
+    return std::array<Shape::Maker, sizeof...(kAt)>{note_initialiser<T, kAt>()...};
+  }(std::make_index_sequence<count_initialisers<T>()>{});
+}
+
+template <class T>
+concept SeenByInitialisers =
+    std::is_class_v<T> && Initialisable<T> && sizeof(T) <= kMaxCastBytes && ConstantByDefault<T> &&
+    requires { typename std::bool_constant<note_initialisers<T>().empty()>; };
+
+template <class T>
+inline constexpr auto kInitialiserMakers = note_initialisers<T>();
+
+/// A cast leaves padding without a value, and reading that is not a constant expression.
+template <class T, std::size_t kByte>
+concept UsesByte = requires {
+  typename std::bool_constant<__builtin_bit_cast(ByteArray<sizeof(T)>,
+                                                 __builtin_bit_cast(T, ByteArray<sizeof(T)>{}))
+                                  .bytes[kByte] == 0>;
+};
+
+template <class T>
+std::string used_bytes() {
+  constexpr std::size_t kMaxProbedBytes = 128;
+  if constexpr (sizeof(T) > kMaxProbedBytes) {
+    return {};
+  } else if constexpr (std::has_unique_object_representations_v<T>) {
+    return std::string(sizeof(T), 'x');
+  } else if constexpr (!UsesByte<T, 0>) {
+    return {};
+  } else {
+    return []<std::size_t... kByte>(std::index_sequence<kByte...>) {
+      return std::string{(UsesByte<T, kByte> ? 'x' : '.')...};
+    }(std::make_index_sequence<sizeof(T)>{});
+  }
+}
+
+template <class T>
+constexpr Shape::Kind kind_of_number() {
+  using enum Shape::Kind;
+  if (std::is_same_v<T, bool>) return kBool;
+  if (std::is_floating_point_v<T>) return kFloat;
+  return std::is_signed_v<T> ? kSigned : kUnsigned;
+}
+
+/// The shape, whether or not the type has a `Codec`.
+template <class T, bool kAsBytes>
+Shape structure_of() {
+  using enum Shape::Kind;
+  const std::type_info* type = is_unnamed<T>() ? nullptr : &typeid(T*);
+  constexpr std::size_t kSize = kAsBytes ? sizeof(T) : 0;
+  if constexpr (std::is_arithmetic_v<T>) {
+    return {kind_of_number<T>(), nullptr, sizeof(T)};
+  } else if constexpr (std::is_pointer_v<T> || std::is_member_pointer_v<T>) {
+    return {kAddress, nullptr, sizeof(T)};
+  } else if constexpr (std::is_enum_v<T>) {
+    return {kEnum, type, sizeof(T)};
+  } else if constexpr (requires { typename FarTarget<T>::type; }) {
+    return {kFarPointer, type, 0, kMakers<false, typename FarTarget<T>::type>};
+  } else if constexpr (kFormOf<T> == Form::kArray) {
+    return {kArray, nullptr, Parts<T>::kLength, makers_of<kAsBytes>(PartsOf<T>{})};
+  } else if constexpr (kFormOf<T> == Form::kStruct) {
+    return [&]<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
+      return Shape{kStruct, type, kSize, makers_of<kAsBytes>(PartsOf<T>{}),
+                   std::vector<std::optional<FieldLocation>>{locate_field<T, kIndex>()...}};
+    }(std::make_index_sequence<kFieldCount<T>>{});
+  } else if constexpr (kFormOf<T> != Form::kWhole) {
+    return {kStandard, type, 0, makers_of<kAsBytes>(PartsOf<T>{})};
+  } else if constexpr (!kAsBytes) {
+    return {kOpaque, type};
+  } else if constexpr (SeenByInitialisers<T>) {
+    return {kNameless, type, kSize, kInitialiserMakers<T>};
+  } else {
+    return {kOpaque, type, kSize, {}, {}, used_bytes<T>()};
+  }
+}
+
+template <class T>
+inline constexpr std::array<Shape::Maker, 1> kStructureMaker{&structure_of<T, false>};
+
+template <class T, bool kInFlat>
+Shape shape_of() {
+  using enum Shape::Kind;
+  if constexpr (!requires { sizeof(T); }) {
+    return {kIncomplete, &typeid(T*)};
+  } else if constexpr (HasCodec<T> && !kInFlat) {
+    return {HasOwnCodec<T> ? kCodec : kFieldCodec, &typeid(T*), 0, kStructureMaker<T>};
+  } else {
+    return structure_of<T, kInFlat || Flat<T>>();
+  }
+}
+
+}  // namespace detail
+}  // namespace farheap

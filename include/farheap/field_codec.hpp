@@ -1,0 +1,219 @@
+// Stores a value part by part. docs/heap-format.md gives the bytes.
+//
+// Types that need it get it unasked. Ask for it to leave the padding out of a key:
+//
+//   template <>
+//   struct farheap::Codec<Key> : farheap::FieldCodec<Key> {};
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <typeinfo>
+#include <utility>
+
+#include "farheap/storable.hpp"
+
+namespace farheap {
+namespace detail {
+
+/// A string or vector whose elements are copied all at once.
+template <class T>
+concept CopiedInOneRun = CopiedWhole<typename T::value_type> && requires(T& values) {
+  values.data();
+  values.resize(0);
+} && std::is_default_constructible_v<typename T::value_type>;
+
+class PartWriter {
+ public:
+  explicit PartWriter(std::string& out) : out_(out) {}
+
+  template <class T>
+  void put(const T& value) {
+    if constexpr (HasCodec<T>) {
+      std::string bytes;
+      Codec<T>::encode(value, bytes);
+      put_count(bytes.size());
+      out_.append(bytes);
+    } else if constexpr (CopiedWhole<T>) {
+      put_bytes(std::addressof(value), sizeof(T));
+    } else {
+      put_parts(value);
+    }
+  }
+
+  template <class T>
+  void put_parts(const T& value) {
+    const auto put_one = [this](const auto& part) { this->put(part); };
+    if constexpr (kFormOf<T> == Form::kStruct) {
+      for_each_field(value, put_one);
+    } else if constexpr (kFormOf<T> == Form::kTuple) {
+      std::apply([&](const auto&... elements) { (put_one(elements), ...); }, value);
+    } else if constexpr (kFormOf<T> == Form::kOptional) {
+      put_count(value.has_value() ? 1 : 0);
+      if (value.has_value()) put(*value);
+    } else if constexpr (kFormOf<T> == Form::kVariant) {
+      put_count(value.index());
+      std::visit(put_one, value);
+    } else if constexpr (kFormOf<T> == Form::kArray) {
+      for (const auto& element : value) put(element);
+    } else {
+      put_count(value.size());
+      if constexpr (CopiedInOneRun<T>) {
+        put_bytes(value.data(), value.size() * sizeof(typename T::value_type));
+      } else {
+        for (const typename T::value_type& element : value) put(element);
+      }
+    }
+  }
+
+ private:
+  void put_bytes(const void* bytes, std::size_t size) {
+    out_.append(static_cast<const char*>(bytes), size);
+  }
+  void put_count(std::size_t count) {
+    for (; count >= 0x80; count >>= 7) out_.push_back(static_cast<char>(count | 0x80));
+    out_.push_back(static_cast<char>(count));
+  }
+
+  std::string& out_;
+};
+
+[[noreturn]] void throw_undecodable(const std::type_info& type);
+
+/// Throws `TypeMismatch` for bytes that no `PartWriter` wrote for the type.
+class PartReader {
+ public:
+  PartReader(std::string_view bytes, const std::type_info& whole) : rest_(bytes), whole_(whole) {}
+
+  template <class T>
+  T take() {
+    if constexpr (HasCodec<T>) {
+      return Codec<T>::decode(take_bytes(take_count()));
+    } else if constexpr (CopiedWhole<T>) {
+      ByteArray<sizeof(T)> bytes;
+      take_into(bytes);
+      return std::bit_cast<T>(bytes);
+    } else {
+      return take_parts<T>(PartsOf<T>{});
+    }
+  }
+
+  // Braces evaluate their elements in order.
+  template <class T, class... Types>
+  T take_parts(TypeList<Types...> /*parts*/) {
+    if constexpr (kFormOf<T> == Form::kOptional) {
+      if (take_choice(2) == 0) return std::nullopt;
+      return T(std::in_place, take<std::remove_const_t<Types>>()...);
+    } else if constexpr (kFormOf<T> == Form::kVariant) {
+      return take_alternative<T>(take_choice(sizeof...(Types)));
+    } else if constexpr (kFormOf<T> == Form::kCollection) {
+      return take_collection<T>();
+    } else if constexpr (kFormOf<T> == Form::kArray) {
+      T value{};
+      for (auto& element : value) take_into(element);
+      return value;
+    } else if constexpr (kFormOf<T> == Form::kTuple || kBuiltFromFields<T>) {
+      return T{take<std::remove_const_t<Types>>()...};
+    } else {
+      T value = T();
+      for_each_field(value, [this](auto& field) { this->take_into(field); });
+      return value;
+    }
+  }
+
+  void finish() const { check(rest_.empty()); }
+
+ private:
+  template <class T>
+  void take_into(T& value) {
+    if constexpr (CopiedWhole<T>) {
+      std::memcpy(static_cast<void*>(std::addressof(value)), take_bytes(sizeof(T)).data(),
+                  std::is_empty_v<T> ? 0 : sizeof(T));  // An empty field may overlap another.
+    } else if constexpr (std::is_array_v<T>) {
+      for (auto& element : value) take_into(element);
+    } else {
+      value = take<T>();
+    }
+  }
+
+  template <class T, std::size_t kIndex = 0>
+  T take_alternative(std::size_t index) {
+    if constexpr (kIndex + 1 < std::variant_size_v<T>) {
+      if (index != kIndex) return take_alternative<T, kIndex + 1>(index);
+    }
+    using Alternative = std::remove_const_t<std::variant_alternative_t<kIndex, T>>;
+    return T(std::in_place_index<kIndex>, take<Alternative>());
+  }
+
+  template <class T>
+  T take_collection() {
+    using Element = typename T::value_type;
+    const std::size_t count = take_count();
+    check(std::is_empty_v<Element> || count <= rest_.size());
+    T values;
+    if constexpr (CopiedInOneRun<T>) {
+      const std::string_view bytes = take_bytes(count * sizeof(Element));
+      values.resize(count);
+      bytes.copy(reinterpret_cast<char*>(values.data()), bytes.size());
+    } else if constexpr (requires { values.capacity(); }) {
+      values.reserve(count);
+      for (std::size_t i = 0; i < count; ++i) values.push_back(take<Element>());
+    } else {
+      for (std::size_t i = 0; i < count; ++i) values.insert(values.end(), take<Element>());
+    }
+    return values;
+  }
+
+  std::string_view take_bytes(std::size_t size) {
+    check(size <= rest_.size());
+    const std::string_view bytes(rest_.data(), size);
+    rest_.remove_prefix(size);
+    return bytes;
+  }
+  std::size_t take_count() {
+    constexpr unsigned kMaxCountBits = 35;
+    std::size_t count = 0;
+    for (unsigned shift = 0;; shift += 7) {
+      check(shift < kMaxCountBits);
+      const auto byte = static_cast<unsigned char>(take_bytes(1)[0]);
+      count |= std::size_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) return count;
+    }
+  }
+  std::size_t take_choice(std::size_t choices) {
+    const std::size_t choice = take_count();
+    check(choice < choices);
+    return choice;
+  }
+  void check(bool valid) const {
+    if (!valid) throw_undecodable(whole_);
+  }
+
+  std::string_view rest_;
+  const std::type_info& whole_;
+};
+
+}  // namespace detail
+
+/// A `Codec` of your own may call these for the parts of its type.
+template <class T>
+struct FieldCodec : detail::PartByPart {
+  static void encode(const T& value, std::string& out) {
+    static_assert(detail::can_store_parts<T>(), "a part of this type needs a farheap::Codec");
+    detail::PartWriter(out).put_parts(value);
+  }
+  static T decode(std::string_view bytes) {
+    detail::PartReader reader(bytes, typeid(T));
+    T value = reader.take_parts<T>(detail::PartsOf<T>{});
+    reader.finish();
+    return value;
+  }
+};
+
+}  // namespace farheap

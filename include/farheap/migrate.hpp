@@ -1,0 +1,62 @@
+// Moves a root to a new layout of its types. docs/types.md has an example.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/heap.hpp"
+
+namespace farheap {
+namespace detail {
+
+struct Migration {
+  std::string_view root;
+  std::uint64_t version = 0;
+  std::string old_tag;
+  std::string new_tag;
+};
+
+bool migrate_container(const ObjectSpace& objects, const Migration& migration,
+                       FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill);
+bool migrate_object(const ObjectSpace& objects, const Migration& migration,
+                    std::string_view initial, FunctionRef<std::string(ObjectId old)> convert);
+
+}  // namespace detail
+
+/// Brings a root up to `version`, and returns whether it had to convert it. Call it at every start,
+/// before `Heap::root`, once for each version in order. Roots start at version 0, and one that does
+/// not exist is made empty.
+///
+/// `Old` has the stored layout, or it throws `TypeMismatch`, but its structs may have new names.
+/// `convert(Old&, New&)` fills a new container, which then takes the root's place in one step: a
+/// crash or an exception leaves the root wholly old or wholly new. So `convert` must not change the
+/// old container or free what it points to. `arguments` go to both containers' constructors.
+template <Container Old, Container New, class Convert, class... Arguments>
+bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Convert convert,
+                  const Arguments&... arguments) {
+  return detail::migrate_container(heap.objects(),
+                                   {name, version, Old::type_tag(), New::type_tag()},
+                                   [&](ObjectSpace old_space, ObjectSpace new_space) {
+                                     Old old(std::move(old_space), arguments...);
+                                     New fresh(std::move(new_space), arguments...);
+                                     convert(old, fresh);
+                                   });
+}
+
+/// The same for a single object, with `New convert(Old)`. The result is a new object, and the old
+/// one is freed.
+template <class Old, class New, class Convert>
+  requires(!Container<Old> && !Container<New> && Storable<Old> && Storable<New>)
+bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Convert convert) {
+  const auto bytes_of = [](const New& value) {
+    std::string scratch;
+    return std::string(Stored<New>::bytes(value, scratch));
+  };
+  return detail::migrate_object(
+      heap.objects(), {name, version, type_tag<Old>(), type_tag<New>()}, bytes_of(New{}),
+      [&](ObjectId old) { return bytes_of(convert(Ptr<Old>(old).load())); });
+}
+
+}  // namespace farheap

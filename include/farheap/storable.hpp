@@ -1,0 +1,165 @@
+// Which types can be stored in far objects, and in which way. docs/types.md has the rules.
+//
+// Trivially copyable types, `std::string` and vectors of trivially copyable types are stored as
+// they are, and read in place. Plain structs and the standard library's pairs, tuples, optionals,
+// variants and containers are stored part by part. Any other type needs a `Codec`:
+//
+//   template <>
+//   struct farheap::Codec<Customer> {
+//     static void encode(const Customer& customer, std::string& out);  // Appends to `out`.
+//     static Customer decode(std::string_view bytes);
+//   };
+#pragma once
+
+#include <concepts>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "farheap/detail/addresses.hpp"
+#include "farheap/detail/parts.hpp"
+#include "farheap/pin.hpp"
+
+namespace farheap {
+
+template <class T>
+struct Codec {};
+
+/// Derive a trivially copyable type's `Codec` from this to store it although it holds addresses.
+/// They are stored as numbers: keys compare by address, and a restart leaves them dangling.
+struct AsBytes {};
+
+template <class T>
+concept HasCodec = requires(const T& value, std::string& out, std::string_view bytes) {
+  Codec<T>::encode(value, out);
+  { Codec<T>::decode(bytes) } -> std::same_as<T>;
+};
+
+/// Stored as its own bytes.
+template <class T>
+concept Flat = std::is_trivially_copyable_v<T> && alignof(T) <= kObjectAlignment && !HasCodec<T> &&
+               !detail::holds_address<T>();
+
+/// Stored as an array of its elements.
+template <class T>
+concept Sequence =
+    !HasCodec<T> &&
+    (std::is_same_v<T, std::string> ||
+     (std::is_same_v<T, std::vector<typename T::value_type>> && Flat<typename T::value_type> &&
+      !std::is_same_v<typename T::value_type, bool>));
+
+namespace detail {
+
+/// The base of `FieldCodec`.
+struct PartByPart {};
+
+template <class T>
+concept HasOwnCodec = HasCodec<T> && !std::is_base_of_v<PartByPart, Codec<T>>;
+
+/// A part that is stored as its own bytes. Optionals and their like never are, for that would put
+/// their unused bytes into keys.
+template <class T>
+concept CopiedWhole = Flat<T> && (kFormOf<T> == Form::kWhole || kFormOf<T> == Form::kArray ||
+                                  kFormOf<T> == Form::kStruct);
+
+template <class T, class Fields = PartsOf<T>>
+inline constexpr bool kBuiltFromFields = false;
+template <class T, class... Fields>
+  requires std::is_aggregate_v<T> && (!std::is_array_v<Fields> && ...)
+inline constexpr bool kBuiltFromFields<T, TypeList<Fields...>> = requires {
+  T{std::declval<Fields>()...};
+};
+
+template <class T>
+concept FilledInPlace = std::is_default_constructible_v<T> && std::is_move_assignable_v<T>;
+
+/// Whether a `T` can be made from its parts.
+template <class T>
+consteval bool can_assemble() {
+  if constexpr (kFormOf<T> == Form::kStruct) {
+    return kBuiltFromFields<T> || (FilledInPlace<T> && !kHasBitFields<T>);
+  } else if constexpr (kFormOf<T> == Form::kArray) {
+    return std::is_array_v<T> || FilledInPlace<T>;
+  } else {
+    return kFormOf<T> != Form::kWhole;
+  }
+}
+
+// In these, `Enclosing` are the structs that are being examined, which ends the recursion of one
+// that holds vectors of itself.
+template <class T, class... Enclosing>
+consteval bool can_store_parts();
+
+template <class T, class... Enclosing>
+consteval bool can_store_part() {
+  if constexpr (std::is_reference_v<T> || std::is_volatile_v<T>) {
+    return false;
+  } else if constexpr ((std::is_same_v<T, Enclosing> || ...) || HasCodec<T> || CopiedWhole<T>) {
+    return true;
+  } else {
+    return can_store_parts<T, Enclosing...>();
+  }
+}
+
+template <class T, class... Enclosing>
+consteval bool can_store_parts() {
+  if constexpr (can_assemble<T>()) {
+    return []<class... Types>(TypeList<Types...>) {
+      return (can_store_part<std::remove_const_t<Types>, T, Enclosing...>() && ...);
+    }(PartsOf<T>{});
+  } else {
+    return false;
+  }
+}
+
+/// Whether equal values have equal bytes, when the type is a part of another.
+template <class T, class... Enclosing>
+consteval bool part_has_one_encoding() {
+  if constexpr ((std::is_same_v<T, Enclosing> || ...) || HasOwnCodec<T>) {
+    return true;
+  } else if constexpr (CopiedWhole<T>) {
+    return std::has_unique_object_representations_v<T> || std::is_same_v<T, std::monostate>;
+  } else if constexpr (requires { typename T::hasher; }) {
+    return false;
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      return (part_has_one_encoding<std::remove_const_t<Types>, T, Enclosing...>() && ...);
+    }(PartsOf<T>{});
+  }
+}
+
+template <class T>
+consteval bool has_one_encoding() {
+  if constexpr (Flat<T>) {
+    return std::has_unique_object_representations_v<T>;
+  } else if constexpr (Sequence<T>) {
+    return std::has_unique_object_representations_v<typename T::value_type>;
+  } else {
+    return part_has_one_encoding<T>();
+  }
+}
+
+/// Compilers quote a constraint that fails, and so show the advice.
+consteval bool or_else(bool satisfied, const char* /*advice*/) { return satisfied; }
+
+}  // namespace detail
+
+/// Stored through its `Codec`, or part by part. Guards hold a decoded copy.
+template <class T>
+concept Encoded = HasCodec<T> || (!Flat<T> && !Sequence<T> && std::is_class_v<T> &&
+                                  !std::is_const_v<T> && detail::can_store_parts<T>());
+
+template <class T>
+concept Storable = detail::or_else(
+    Flat<T> || Sequence<T> || Encoded<T>,
+    "this type needs a farheap::Codec: it holds a view or a raw pointer, or cannot be taken apart");
+
+/// Equal keys must have equal bytes, which rules out floating point, padding and unordered sets.
+template <class T>
+concept StorableKey =
+    Storable<T> &&
+    detail::or_else(detail::has_one_encoding<T>(),
+                    "this key needs a farheap::Codec: equal keys may differ in padding or floats");
+
+}  // namespace farheap

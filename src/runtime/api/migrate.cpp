@@ -1,0 +1,61 @@
+#include "farheap/migrate.hpp"
+
+#include <exception>
+
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/space.hpp"
+
+namespace farheap::detail {
+namespace {
+
+using runtime::Catalog;
+using runtime::RootType;
+
+Catalog::Migration for_catalog(const Migration& migration, bool is_object) {
+  return {migration.root, migration.version, RootType::from_tag(migration.old_tag, is_object),
+          RootType::from_tag(migration.new_tag, is_object)};
+}
+
+// A task must not yield while an exception is in flight, and `undo` may.
+void run_or_undo(FunctionRef<void()> run, FunctionRef<void()> undo) {
+  std::exception_ptr error;
+  try {
+    return run();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  undo();
+  std::rethrow_exception(error);
+}
+
+}  // namespace
+
+bool migrate_container(const ObjectSpace& objects, const Migration& migration,
+                       FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill) {
+  runtime::OpenHeap& heap = objects.internal().heap();
+  const Catalog::Migration step = for_catalog(migration, false);
+  const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, {});
+  if (!old) return false;
+  runtime::Space& successor = heap.catalog().make_successor(step.name);
+  run_or_undo(
+      [&] {
+        fill(heap.handle(heap.space(*old, step.name)), heap.handle(successor));
+        heap.catalog().finish_migration(step, *old, successor.id());
+      },
+      [&] { heap.catalog().free_container(successor); });
+  return true;
+}
+
+bool migrate_object(const ObjectSpace& objects, const Migration& migration,
+                    std::string_view initial, FunctionRef<std::string(ObjectId old)> convert) {
+  runtime::OpenHeap& heap = objects.internal().heap();
+  const Catalog::Migration step = for_catalog(migration, true);
+  const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
+  if (!old) return false;
+  const ObjectId successor = make_object(objects, convert({heap.id(), *old}));
+  run_or_undo([&] { heap.catalog().finish_migration(step, *old, successor.number); },
+              [&] { objects.erase_last(successor.key()); });
+  return true;
+}
+
+}  // namespace farheap::detail

@@ -1,0 +1,73 @@
+// How a root gets a successor of another type.
+//
+// Both containers are marked as garbage under the root's name, which spares whichever of them has
+// that name. So one write decides which survives a crash, and the next owner frees the other.
+#include <fmt/core.h>
+
+#include "base/pause_point.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/errors_unheard.hpp"
+#include "runtime/heap/catalog.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+
+std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration,
+                                                      std::string_view initial) {
+  if (migration.version == 0) throw InvalidArgument("a root's first migration is to version 1");
+  Barrier::check_may_flush();
+  const std::lock_guard lock(roots_mutex_);
+  const std::optional<Root> root = find_root(migration.name);
+  if (!root) {
+    make_root(migration.name, migration.to, initial, migration.version);
+    return std::nullopt;
+  }
+  RootLayouts::Record record = layouts_.read(root->id);
+  if (record.version >= migration.version) return std::nullopt;
+  const auto difference = record.find_difference(root->type, migration.from, Renaming::kAllowed);
+  if (!difference) return root->id;
+  if (record.find_difference(root->type, migration.to, Renaming::kAllowed)) {
+    throw TypeMismatch(fmt::format(
+        "root \"{}\" of heap \"{}\" does not have the old type of its migration to version {}: {}",
+        migration.name, heap_.name(), migration.version, *difference));
+  }
+  record.version = migration.version;  // It was made with the new type.
+  layouts_.write(root->id, record);
+  return std::nullopt;
+}
+
+Space& Catalog::make_successor(std::string_view name) {
+  const std::uint64_t id = new_id();
+  mark_as_garbage(id, name);
+  Space& space = heap_.space(id, name);
+  space.note_empty();
+  return space;
+}
+
+void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
+                               std::uint64_t successor) {
+  const std::string_view name = migration.name;
+  pause_point("migrate.filled");
+  layouts_.write(successor, {migration.version, migration.to.layouts});
+  heap_.barrier().flush();
+  pause_point("migrate.saved");
+
+  const std::lock_guard lock(roots_mutex_);
+  const std::optional<Root> root = find_root(name);
+  if (!root || root->id != old) {
+    throw UsageError(
+        fmt::format("root \"{}\" was removed or replaced while it was migrated", name));
+  }
+  const auto rename = [&] { roots_.put(name, encode_root(successor, migration.to)); };
+  root->type.is_object ? rename() : remove_container(name, heap_.space(old, name), rename);
+  try {
+    const ErrorsUnheard by_the_caller;
+    if (!root->type.is_object) return unmark(successor);
+    heap_.handle(objects_).erase_last(ObjectId{heap_.id(), old}.key());
+    layouts_.erase(old);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The migration is done. What is left only takes up space.
+  }
+}
+
+}  // namespace farheap::runtime

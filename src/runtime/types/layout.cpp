@@ -1,0 +1,169 @@
+#include "runtime/types/layout.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <cxxabi.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <memory>
+
+#include "farheap/errors.hpp"
+#include "farheap/field_codec.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using detail::Shape;
+
+// In the order of `Shape::Kind`.
+constexpr std::array<std::string_view, 15> kKindNames{
+    "bool",    "int",    "uint",     "float",  "address",    "enum",  "array", "standard",
+    "pointer", "struct", "nameless", "opaque", "incomplete", "codec", "parts"};
+static_assert(kKindNames.size() == static_cast<std::size_t>(Shape::Kind::kFieldCodec) + 1);
+
+std::string name_of_shape(const Shape& shape) {
+  if (shape.pointer_type == nullptr) return {};
+  const std::string mangled = shape.pointer_type->name() + 1;  // Without the `P` of the pointer.
+  if (shape.kind != Shape::Kind::kStandard && shape.kind != Shape::Kind::kFarPointer)
+    return mangled;
+  const std::string plain = demangled(mangled);
+  const std::string head = plain.substr(0, plain.find('<'));
+  return head.substr(head.rfind(':') + 1);
+}
+
+std::string last_identifier(std::string_view text) {
+  const auto in_identifier = [](unsigned char c) {
+    return absl::ascii_isalnum(c) || c == '_' || c == '$' || c >= 0x80;
+  };
+  const auto last = std::find_if(text.rbegin(), text.rend(), in_identifier);
+  const auto first = std::find_if_not(last, text.rend(), in_identifier);
+  return {first.base(), last.base()};
+}
+
+void check_readable(bool readable) {
+  if (!readable) {
+    throw TypeMismatch("this library cannot read the layout that a root was stored with");
+  }
+}
+
+std::size_t parse_layout_number(const std::string& text) {
+  std::size_t number = 0;
+  check_readable(absl::SimpleAtoi(text, &number));
+  return number;
+}
+
+Layout::Type parse_layout_line(const std::string& line) {
+  constexpr std::size_t kFixedCells = 4;
+  const std::vector<std::string> cells = absl::StrSplit(line, ' ');
+  check_readable(cells.size() >= kFixedCells);
+  const auto* kind = std::ranges::find(kKindNames, cells[0]);
+  check_readable(kind != kKindNames.end());
+  const auto unless_dash = [](const std::string& cell) { return cell == "-" ? "" : cell; };
+  Layout::Type type{static_cast<Layout::Kind>(kind - kKindNames.begin()), unless_dash(cells[1]),
+                    parse_layout_number(cells[2]), unless_dash(cells[3])};
+  for (std::size_t i = kFixedCells; i < cells.size(); ++i) {
+    const std::vector<std::string> pieces = absl::StrSplit(cells[i], ':');
+    check_readable(pieces.size() == 1 || pieces.size() == 3);
+    Layout::Part& part = type.parts.emplace_back(Layout::Part{parse_layout_number(pieces[0])});
+    if (pieces.size() == 1) continue;
+    part.name = pieces[1];
+    part.offset = parse_layout_number(pieces[2]);
+  }
+  return type;
+}
+
+}  // namespace
+
+std::string demangled(const std::string& mangled) {
+  const std::unique_ptr<char, decltype(&std::free)> plain(
+      abi::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), &std::free);
+  return plain ? plain.get() : mangled;
+}
+
+Layout::Layout(Shape::Maker root) {
+  std::vector<Shape::Maker> makers{root};
+  while (types_.size() < makers.size()) {
+    const Shape shape = makers[types_.size()]();
+    Type type{shape.kind, name_of_shape(shape), shape.size, shape.used_bytes};
+    for (std::size_t i = 0; i < shape.parts.size(); ++i) {
+      const auto index = std::ranges::find(makers, shape.parts[i]) - makers.begin();
+      Part& part = type.parts.emplace_back(Part{static_cast<std::size_t>(index)});
+      if (part.type == makers.size()) makers.push_back(shape.parts[i]);
+      if (i >= shape.locations.size() || !shape.locations[i]) continue;
+      part.name = last_identifier(shape.locations[i]->text);
+      part.offset = shape.size == 0 ? 0 : shape.locations[i]->offset;
+    }
+    types_.push_back(std::move(type));
+  }
+}
+
+Layout::Layout(std::string_view text) {
+  const std::string whole(text);
+  const std::vector<std::string> lines = absl::StrSplit(whole, '\n', absl::SkipEmpty());
+  for (const std::string& line : lines) types_.push_back(parse_layout_line(line));
+  check_readable(!types_.empty());
+  for (const Type& type : types_) {
+    for (const Part& part : type.parts) check_readable(part.type < types_.size());
+  }
+}
+
+std::string Layout::text() const {
+  const auto or_dash = [](const std::string& cell) { return cell.empty() ? "-" : cell; };
+  std::string text;
+  for (const Type& type : types_) {
+    text += fmt::format("{} {} {} {}", kKindNames.at(static_cast<std::size_t>(type.kind)),
+                        or_dash(type.name), type.size, or_dash(type.used_bytes));
+    for (const Part& part : type.parts) {
+      text += fmt::format(" {}", part.type);
+      if (!part.name.empty()) text += fmt::format(":{}:{}", part.name, part.offset);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string Layout::spell(std::size_t type, int depth) const {
+  constexpr int kMaxDepth = 6;
+  if (depth > kMaxDepth) return "...";
+  const Type& spelt = types_[type];
+  const auto arguments = [&] {
+    std::vector<std::string> parts;
+    for (const Part& part : spelt.parts) parts.push_back(spell(part.type, depth + 1));
+    return fmt::format("{}", fmt::join(parts, ", "));
+  };
+  switch (spelt.kind) {
+    case Kind::kBool:
+      return "bool";
+    case Kind::kSigned:
+    case Kind::kUnsigned:
+    case Kind::kFloat:
+      return fmt::format("{}{}", kKindNames.at(static_cast<std::size_t>(spelt.kind)),
+                         spelt.size * 8);
+    case Kind::kAddress:
+      return "an address";
+    case Kind::kArray:
+      return fmt::format("array<{}, {}>", arguments(), spelt.size);
+    case Kind::kStandard:
+    case Kind::kFarPointer:
+      if (spelt.name == "basic_string" && arguments().ends_with("int8")) return "string";
+      return fmt::format("{}<{}>", spelt.name, arguments());
+    case Kind::kCodec:
+      return demangled(spelt.name) + " through its Codec";
+    case Kind::kFieldCodec:
+      return demangled(spelt.name) + " through FieldCodec";
+    default:
+      return spelt.name.empty() ? "an unnamed type" : demangled(spelt.name);
+  }
+}
+
+}  // namespace farheap::runtime
+
+void farheap::detail::throw_undecodable(const std::type_info& type) {
+  throw TypeMismatch(
+      fmt::format("a far object does not hold a {}; use the type and the Codec that made it",
+                  runtime::demangled(type.name())));
+}

@@ -1,0 +1,61 @@
+// A stored type and every type that it reaches, as a table that can be saved and compared.
+// docs/heap-format.md gives its text.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "farheap/detail/shape.hpp"
+
+namespace farheap::runtime {
+
+/// Whether two classes may be taken for the same although their names differ.
+enum class Renaming : bool { kRefused, kAllowed };
+
+/// The name as the program spells it.
+std::string demangled(const std::string& mangled);
+
+class Layout {
+ public:
+  using Kind = detail::Shape::Kind;
+
+  struct Part {
+    std::size_t type = 0;
+    /// Empty if it cannot be seen, and then the offset means nothing.
+    std::string name;
+    std::size_t offset = 0;
+  };
+  struct Type {
+    Kind kind = Kind::kOpaque;
+    /// Mangled. For a standard type or a far pointer, the plain name of its template.
+    std::string name;
+    std::size_t size = 0;
+    std::string used_bytes;
+    std::vector<Part> parts;
+  };
+
+  explicit Layout(detail::Shape::Maker root);
+  /// Throws `TypeMismatch` if `text()` did not write it.
+  explicit Layout(std::string_view text);
+
+  std::string text() const;
+  /// The root is type 0.
+  const Type& operator[](std::size_t type) const { return types_[type]; }
+  /// The type, much as a program would write it.
+  std::string spell(std::size_t type) const { return spell(type, 0); }
+
+ private:
+  std::string spell(std::size_t type, int depth) const;
+
+  std::vector<Type> types_;
+};
+
+/// Says where a program of layout `wanted` would first misread data of layout `stored`. What only
+/// one of them can see is not compared.
+std::optional<std::string> find_difference(const Layout& stored, const Layout& wanted,
+                                           Renaming renaming);
+
+}  // namespace farheap::runtime

@@ -1,0 +1,46 @@
+// The layouts that a heap's roots were stored with, and how far each root has been migrated.
+//
+// They are records of their own, so a heap from a library that kept none needs no conversion.
+// Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "farheap/object_space.hpp"
+#include "runtime/types/root_type.hpp"
+
+namespace farheap::runtime {
+
+class RootLayouts {
+ public:
+  struct Record {
+    std::uint64_t version = 0;
+    /// Programs that agree may still see different parts of a type, so two views are kept. Each is
+    /// empty until there is one.
+    std::string first;
+    std::string latest;
+
+    /// Compares `wanted` with `stored` under each view.
+    std::optional<std::string> find_difference(RootType stored, const RootType& wanted,
+                                               Renaming renaming) const;
+  };
+
+  explicit RootLayouts(ObjectSpace settings) : settings_(std::move(settings)) {}
+
+  /// Each takes the ID of the root's container or object.
+  Record read(std::uint64_t root) const;
+  void write(std::uint64_t root, const Record& record) const;
+  /// It throws no `Error`.
+  void erase(std::uint64_t root) const;
+
+  /// Says why the root cannot be opened as `wanted`. If it can, that layout is remembered.
+  std::optional<std::string> admit(std::uint64_t root, const RootType& stored,
+                                   const RootType& wanted) const;
+
+ private:
+  const ObjectSpace settings_;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,84 @@
+#include "runtime/types/root_type.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace farheap::runtime {
+namespace {
+
+// In a tag, these enclose each layout.
+constexpr char kLayoutStart = '\x02';
+constexpr char kLayoutEnd = '\x03';
+
+// Replaces each mangled name in a root's name, where they stand between brackets and commas.
+template <class Replace>
+std::string with_types_replaced(const std::string& name, Replace replace) {
+  std::string result;
+  for (std::size_t at = 0; at < name.size();) {
+    const std::size_t end = std::min(name.find_first_of("<>[],", at), name.size());
+    const std::string word = name.substr(at, end - at);
+    const bool is_type = !word.empty() && name[end] != '<' && name[end] != ']';
+    result += (is_type ? replace(word) : word) + name.substr(end, 1);
+    at = end + 1;
+  }
+  return result;
+}
+
+std::string without_class_names(const std::string& name) {
+  return with_types_replaced(name, [](const std::string& type) {
+    const bool is_class =
+        absl::ascii_isdigit(type[0]) || type[0] == 'N' || type[0] == 'Z' || type.starts_with("St");
+    return is_class ? std::string() : type;
+  });
+}
+
+std::optional<std::string> find_layout_difference(const RootType& stored, const RootType& wanted,
+                                                  Renaming renaming) {
+  if (stored.layouts == wanted.layouts) return std::nullopt;
+  const std::vector<std::string> old = absl::StrSplit(stored.layouts, "\n\n", absl::SkipEmpty());
+  const std::vector<std::string> now = absl::StrSplit(wanted.layouts, "\n\n", absl::SkipEmpty());
+  if (old.size() != now.size()) return std::nullopt;  // Then one is unknown, or the names differ.
+  for (std::size_t i = 0; i < old.size(); ++i) {
+    if (auto found = find_difference(Layout(old[i]), Layout(now[i]), renaming)) return found;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RootType RootType::from_tag(std::string_view tag, bool is_object) {
+  RootType type{is_object};
+  bool in_layout = false;
+  for (const char c : tag) {
+    if (c == kLayoutStart || c == kLayoutEnd) {
+      in_layout = c == kLayoutStart;
+    } else {
+      (in_layout ? type.layouts : type.name) += c;
+    }
+  }
+  return type;
+}
+
+std::string RootType::spell() const { return with_types_replaced(name, demangled); }
+
+std::optional<std::string> find_difference(const RootType& stored, const RootType& wanted,
+                                           Renaming renaming) {
+  const bool same_name = renaming == Renaming::kAllowed
+                             ? without_class_names(stored.name) == without_class_names(wanted.name)
+                             : stored.name == wanted.name;
+  std::optional<std::string> in_layout = find_layout_difference(stored, wanted, renaming);
+  if (same_name && stored.is_object == wanted.is_object) return in_layout;
+  return fmt::format("it holds {}, not {}{}", stored.spell(), wanted.spell(),
+                     in_layout ? ": " + *in_layout : "");
+}
+
+}  // namespace farheap::runtime
+
+std::string farheap::detail::describe(Shape::Maker root) {
+  return fmt::format("{}{}\n{}", runtime::kLayoutStart, runtime::Layout(root).text(),
+                     runtime::kLayoutEnd);
+}

@@ -1,0 +1,31 @@
+// The type of a root: a name such as `HashMap<m[8],5Order[16]>`, and the layouts of the types in
+// it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "runtime/types/layout.hpp"
+
+namespace farheap::runtime {
+
+struct RootType {
+  /// Takes apart what a container's `type_tag()` gave.
+  static RootType from_tag(std::string_view tag, bool is_object);
+
+  /// The name, as a program would write it.
+  std::string spell() const;
+
+  bool is_object = false;
+  std::string name;
+  /// The text of each, and a blank line. Empty if it holds only numbers and strings, or if it was
+  /// stored by a library that kept no layouts.
+  std::string layouts;
+};
+
+/// Says why a program cannot read a root of type `stored` as `wanted`, if it cannot.
+std::optional<std::string> find_difference(const RootType& stored, const RootType& wanted,
+                                           Renaming renaming);
+
+}  // namespace farheap::runtime

@@ -1,0 +1,42 @@
+// Uses of types that cannot be stored. CMakeLists.txt compiles each by itself.
+#include <farheap/farheap.hpp>
+#include <memory>
+#include <span>
+
+struct Named {
+  std::string_view name;
+};
+struct Pointing {
+  int count;
+  const char* text;
+};
+struct Padded {
+  char grade;
+  long id;
+};
+struct Owning {
+  std::string name;
+  std::vector<std::unique_ptr<int>> numbers;
+};
+
+void use(farheap::Heap& heap) {
+#if defined(MAP_KEY)
+  heap.root<farheap::HashMap<Named, int>>("a");
+#elif defined(MAP_VALUE)
+  heap.root<farheap::HashMap<int, Pointing>>("a");
+#elif defined(PADDED_KEY)
+  heap.root<farheap::HashMap<Padded, int>>("a");
+#elif defined(CACHE_KEY)
+  heap.root<farheap::Cache<std::pair<std::string, double>, int>>("a", 1024);
+#elif defined(VECTOR)
+  heap.temporary<farheap::Vector<std::span<int>>>();
+#elif defined(LIST)
+  heap.root<farheap::List<Named>>("a");
+#elif defined(MAKE)
+  heap.make<Named>("a");
+#elif defined(ROOT)
+  heap.root<Pointing>("a");
+#elif defined(NESTED)
+  heap.root<farheap::HashMap<int, std::optional<Owning>>>("a");
+#endif
+}
