@@ -142,15 +142,18 @@ class Program {
 
   void add_server() {
     server_.listen = "127.0.0.1:7500";
-    CLI::App& node = node_command("server", "Run a memory server, or drain or forget one",
-                                  {"--coordinators", "--secret-file", "--capacity"},
-                                  [this] { return run_server(server_); });
+    CLI::App& node =
+        node_command("server", "Run a memory server, or drain or forget one",
+                     {"--coordinators", "--secret-file"}, [this] { return run_server(server_); });
     node.add_option("--listen", server_.listen, "The address to serve on");
+    node.add_option("--datagram-port", server_.datagram_port,
+                    "The first of its UDP ports, one for each worker (default: as --listen)");
     node.add_option("--advertise", server_.advertise, "Where peers reach it, if not there");
     node.add_option("--coordinators", server_.coordinators,
                     "All their addresses, separated by commas");
     node.add_option("--secret-file", server_.key_file, "The pool's secret");
-    add_size(node, "--capacity", server_.capacity_bytes, "How much it holds, such as 48GiB");
+    add_size(node, "--capacity", server_.capacity_bytes,
+             "How much it holds, such as 48GiB (default: what fits)");
     add_size(node, "--preallocate", server_.preallocated_bytes, "Memory to touch at the start");
     node.add_option("--workers", server_.workers, "Threads that serve")->check(CLI::Range(1, 256));
     node.add_option("--failure-domain", server_.failure_domain,

@@ -1,6 +1,7 @@
 #include "server/server.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <optional>
 
@@ -8,9 +9,11 @@
 #include "base/random_id.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "server/machine_memory.hpp"
 #include "server/net/control_link.hpp"
 #include "server/net/metrics.hpp"
 #include "server/net/worker.hpp"
+#include "transport/socket.hpp"
 
 namespace farheap::server {
 namespace {
@@ -21,21 +24,23 @@ constexpr std::uint64_t kMinCapacityBytes = kMiB;
 constexpr std::uint32_t kMaxWorkers = 256;
 
 StoreOptions store_options(const ServerOptions& options) {
-  if (options.capacity_bytes < kMinCapacityBytes) {
-    throw InvalidArgument(fmt::format("capacity is {}: it must be at least {}",
-                                      format_bytes(options.capacity_bytes),
-                                      format_bytes(kMinCapacityBytes)));
-  }
   if (options.workers == 0 || options.workers > kMaxWorkers) {
     throw InvalidArgument(
         fmt::format("workers is {}: it must be from 1 to {}", options.workers, kMaxWorkers));
   }
-  if (options.preallocated_bytes > options.capacity_bytes) {
+  const std::uint64_t capacity_bytes =
+      MachineMemory::read().choose_capacity(options.capacity_bytes, options.workers);
+  if (capacity_bytes < kMinCapacityBytes) {
+    throw InvalidArgument(fmt::format("capacity is {}: it must be at least {}",
+                                      format_bytes(capacity_bytes),
+                                      format_bytes(kMinCapacityBytes)));
+  }
+  if (options.preallocated_bytes > capacity_bytes) {
     throw InvalidArgument(fmt::format("preallocate is {}: it must be at most the capacity of {}",
                                       format_bytes(options.preallocated_bytes),
-                                      format_bytes(options.capacity_bytes)));
+                                      format_bytes(capacity_bytes)));
   }
-  return {.capacity_bytes = options.capacity_bytes,
+  return {.capacity_bytes = capacity_bytes,
           .lanes = options.workers,
           .preallocated_bytes = options.preallocated_bytes};
 }
@@ -46,6 +51,26 @@ Endpoint unused_address(const ServerOptions& options, const transport::Credentia
   if (options.workers == 1) return wanted;
   transport::EventLoop loop;
   return transport::Listener(loop, wanted, secret, {}).endpoint();
+}
+
+// Several servers on one host may have neighbouring ports, so a default that is taken is no error.
+std::uint16_t datagram_port(const ServerOptions& options, std::size_t worker) {
+  const Endpoint wanted = Endpoint::parse(options.listen);
+  const bool chosen = options.datagram_port != 0;
+  if (!chosen && wanted.port() == 0) return 0;
+  const std::size_t port = (chosen ? options.datagram_port : wanted.port()) + worker;
+  try {
+    if (port > UINT16_MAX) throw InvalidArgument("there is no such port");
+    return transport::bind_socket(transport::open_socket(wanted, SOCK_DGRAM),
+                                  wanted.with_port(static_cast<std::uint16_t>(port)))
+        .port();
+  } catch (const InvalidArgument& error) {
+    const std::string problem =
+        fmt::format("worker {} cannot have UDP port {} ({})", worker, port, error.what());
+    if (chosen) throw InvalidArgument(problem + ": choose another datagram_port");
+    spdlog::warn("{}, so it takes any: set datagram_port if a firewall must name it", problem);
+    return 0;
+  }
 }
 
 std::string advertised(const ServerOptions& options, const Endpoint& listening) {
@@ -70,65 +95,70 @@ transport::FaultInjector& faults_for(const ServerOptions& options,
 struct Server::Parts {
   explicit Parts(const ServerOptions& options)
       : holdings(random_id(), store_options(options)),
-        crew{holdings,
-             agents,
-             transport::Credentials::load(options.key_file),
-             faults_for(options, own_faults),
-             Trimmer(holdings.store().pages(), options.preallocated_bytes),
-             !options.metrics_listen.empty()} {
+        group{holdings,
+              agents,
+              transport::Credentials::load(options.key_file),
+              faults_for(options, own_faults),
+              Trimmer(holdings.store().pages(), options.preallocated_bytes),
+              !options.metrics_listen.empty()} {
+    tune_allocator();
     const std::vector<Endpoint> coordinators = Endpoint::parse_list(options.coordinators);
     for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
-    Endpoint listening = unused_address(options, crew.secret);
+    Endpoint listening = unused_address(options, group.secret);
     for (std::size_t index = 0; index < options.workers; ++index) {
-      crew.workers.push_back(std::make_unique<Worker>(crew, index, listening));
-      listening = crew.workers.front()->endpoint();
+      group.workers.push_back(
+          std::make_unique<Worker>(group, index, listening, datagram_port(options, index)));
+      listening = group.workers.front()->endpoint();
     }
     address = advertised(options, listening);
+    spdlog::info("serving at {} with a capacity of {}, in at most {} of memory", address,
+                 format_bytes(holdings.capacity_bytes()),
+                 format_bytes(holdings.store().budget().plan().bound_bytes));
 
-    protocol::Join join{holdings.self(), address, options.failure_domain, options.capacity_bytes,
+    protocol::Join join{holdings.self(), address, options.failure_domain, holdings.capacity_bytes(),
                         options.workers};
-    control.emplace(holdings, coordinators, crew.secret, std::move(join),
-                    [this](auto message) { crew.workers.front()->deliver(std::move(message)); });
-    crew.control = &*control;
+    control.emplace(holdings, coordinators, group.secret, std::move(join),
+                    [this](auto message) { group.workers.front()->deliver(std::move(message)); });
+    group.control = &*control;
     if (!options.metrics_listen.empty())
       metrics.emplace(options.metrics_listen, holdings, *control);
     // With exactly one CPU for each worker, two must never share one. Otherwise the kernel knows
     // best.
     const Cpus cpus = allowed_cpus();
     if (cpus.size() > 1) {
-      crew.forerunner =
-          &forerunner.emplace(holdings.store().pages(), [this, cpus] { return idle_among(cpus); });
+      group.prefault_thread = &prefault_thread.emplace(holdings.store().pages(),
+                                                       [this, cpus] { return idle_among(cpus); });
     }
     for (std::size_t index = 0; index < options.workers; ++index) {
-      crew.workers[index]->start(cpus.size() == options.workers ? Cpus{cpus[index]} : cpus);
+      group.workers[index]->start(cpus.size() == options.workers ? Cpus{cpus[index]} : cpus);
     }
   }
 
   Parts(const Parts&) = delete;
   Parts& operator=(const Parts&) = delete;
   ~Parts() {
-    for (const auto& worker : crew.workers) worker->stop();
+    for (const auto& worker : group.workers) worker->stop();
   }
 
   /// Where workers are not pinned, it trusts the kernel to find a CPU that is left over.
   Cpus idle_among(const Cpus& cpus) const {
     Cpus found;
     for (std::size_t index = 0; index < cpus.size(); ++index) {
-      if (index >= crew.workers.size() || crew.workers[index]->can_lend_cpu()) {
+      if (index >= group.workers.size() || group.workers[index]->can_lend_cpu()) {
         found.push_back(cpus[index]);
       }
     }
-    return found.empty() || cpus.size() == crew.workers.size() ? found : cpus;
+    return found.empty() || cpus.size() == group.workers.size() ? found : cpus;
   }
 
   Holdings holdings;
   agents::Registry agents;
   std::optional<transport::FaultInjector> own_faults;
-  Crew crew;
+  WorkerGroup group;
   std::string address;
   std::optional<ControlLink> control;
   std::optional<Metrics> metrics;
-  std::optional<Forerunner> forerunner;
+  std::optional<PrefaultThread> prefault_thread;
 };
 
 Server::Server(const ServerOptions& options) : parts_(std::make_unique<Parts>(options)) {}

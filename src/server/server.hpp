@@ -15,9 +15,11 @@ struct ServerOptions {
   std::string advertise;                 // Where peers reach it. Empty: the listening address.
   std::string coordinators;              // Addresses, separated by commas.
   std::string key_file;                  // The pool's secret.
-  std::uint64_t capacity_bytes = 0;      // The sum of footprints that it promises to hold.
+  std::uint64_t capacity_bytes = 0;      // The footprint that it promises to hold. Zero: what fits.
   std::uint64_t preallocated_bytes = 0;  // Faulted in before it joins, so that growth never waits.
   std::uint32_t workers = 1;
+  /// The first worker's UDP port; the others' follow it. Zero: the number of the listening port.
+  std::uint16_t datagram_port = 0;
   std::string failure_domain;  // Empty: the advertised host.
   std::string faults;          // Rules for the transport. Empty: the environment's.
   std::string metrics_listen;  // Where Prometheus scrapes it. Empty: nowhere.

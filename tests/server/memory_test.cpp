@@ -1,7 +1,6 @@
 // The store's real memory against the footprints that the server promises.
 #include <gtest/gtest.h>
 
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,8 +9,8 @@
 #include <set>
 
 #include "base/units.hpp"
-#include "server/net/forerunner.hpp"
-#include "server/store/toucher.hpp"
+#include "server/net/prefault_thread.hpp"
+#include "server/store/prefaulter.hpp"
 #include "server/store/trimmer.hpp"
 #include "server/store_fixture.hpp"
 
@@ -88,12 +87,6 @@ TEST(StoreMemory, OverwritesOfTheSameSizeTakeNoMoreAndMoveNothing) {
   EXPECT_EQ(stored.lane().moved_bytes(), moved);
 }
 
-std::size_t resident_bytes(char* start, std::size_t bytes) {
-  std::vector<unsigned char> resident(bytes / ::getpagesize());
-  EXPECT_EQ(::mincore(start, bytes, resident.data()), 0);
-  return bytes - (std::ranges::count(resident, 0) * ::getpagesize());
-}
-
 TEST(StoreMemory, PreallocatedPagesAreResidentBeforeAnyWrite) {
   constexpr std::uint64_t kBytes = 6 * kMiB;
   Store store({.capacity_bytes = 8 * kMiB, .lanes = 2, .preallocated_bytes = kBytes});
@@ -102,14 +95,14 @@ TEST(StoreMemory, PreallocatedPagesAreResidentBeforeAnyWrite) {
   }
 }
 
-TEST(StoreMemory, AToucherKeepsPagesReadyAndAGentleStepTouchesOneSmallPage) {
+TEST(StoreMemory, APrefaulterKeepsPagesReadyAndAGentleStepTouchesOneSmallPage) {
   constexpr std::size_t kReserved = 16 * kMiB;
   PagePool pool(kReserved);
-  Toucher toucher(pool);
+  Prefaulter prefaulter(pool);
   while (pool.taken_bytes() < kMiB) pool.take();
   for (const bool gently : {true, false, true}) {
     for (int i = 0; i < 40; ++i) {
-      for (std::size_t before = resident_bytes(pool.base(), kReserved); toucher.step(gently);) {
+      for (std::size_t before = resident_bytes(pool.base(), kReserved); prefaulter.step(gently);) {
         const std::size_t after = resident_bytes(pool.base(), kReserved);
         ASSERT_LE(after - std::exchange(before, after),
                   gently ? std::size_t(::getpagesize()) : kHugePageBytes);
@@ -131,11 +124,11 @@ TEST(StoreMemory, EveryReservedPageIsHandedOutOnceWhicheverHalfEndsFirst) {
   }
 }
 
-TEST(StoreMemory, AForerunnerStaysAheadOnlyWhileACpuIsFree) {
+TEST(StoreMemory, APrefaultThreadStaysAheadOnlyWhileACpuIsFree) {
   PagePool pool(kGiB);
   std::atomic<int> asked{0};
   std::atomic<bool> free{false};
-  Forerunner forerunner(pool, [&, cpus = allowed_cpus()] {
+  PrefaultThread prefault_thread(pool, [&, cpus = allowed_cpus()] {
     const bool any = free;
     ++asked;
     return any ? cpus : Cpus{};
@@ -143,7 +136,7 @@ TEST(StoreMemory, AForerunnerStaysAheadOnlyWhileACpuIsFree) {
   const auto take_until = [&](auto done) {
     for (; !done(); std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
       pool.take();
-      forerunner.nudge();
+      prefault_thread.nudge();
     }
   };
   take_until([&] { return asked >= 2; });
@@ -163,7 +156,7 @@ class TrimmingTest : public testing::TestWithParam<bool> {
   }
   void fill(std::uint64_t count) {
     for (std::uint64_t i = 0; i < count; ++i) {
-      while (toucher.step(GetParam())) {
+      while (prefaulter.step(GetParam())) {
       }
       stored.put(key_of(i), value_of(i));
     }
@@ -179,7 +172,7 @@ class TrimmingTest : public testing::TestWithParam<bool> {
 
   TestTable stored;
   PagePool& pool = stored.store.pages();
-  Toucher toucher{pool};
+  Prefaulter prefaulter{pool};
   Instant now;
 };
 

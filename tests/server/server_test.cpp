@@ -10,6 +10,7 @@
 #include "farheap/errors.hpp"
 #include "protocol/data_messages.hpp"
 #include "transport/connection.hpp"
+#include "transport/socket.hpp"
 
 namespace farheap::server {
 namespace {
@@ -54,6 +55,9 @@ TEST_F(ServerTest, NamesTheSettingThatCannotWork) {
   };
   expect_refusal([](auto& edited) { edited.capacity_bytes = 10; }, "capacity");
   expect_refusal([](auto& edited) { edited.capacity_bytes = UINT64_MAX; }, "capacity");
+  expect_refusal([](auto& edited) { edited.capacity_bytes = 7000 * kGiB; },
+                 "set capacity to at most");
+  expect_refusal([](auto& edited) { edited.datagram_port = UINT16_MAX; }, "datagram_port");
   expect_refusal([](auto& edited) { edited.preallocated_bytes = kGiB; }, "preallocate");
   expect_refusal([](auto& edited) { edited.workers = 0; }, "workers");
   expect_refusal([](auto& edited) { edited.advertise = "0.0.0.0:1"; }, "advertise");
@@ -65,6 +69,46 @@ TEST_F(ServerTest, RefusesAnAddressThatAnotherServerListensAt) {
   const Server first(options);
   options.listen = first.address();
   EXPECT_THROW(const Server second(options), InvalidArgument);
+}
+
+TEST_F(ServerTest, StartsWithNoCapacityGiven) {
+  options.capacity_bytes = 0;
+  const Server server(options);
+  EXPECT_TRUE(ask(server, secret, protocol::encode(protocol::DataRequest{7, protocol::Ping{}})));
+}
+
+TEST_F(ServerTest, ItsDatagramPortsFollowItsListeningPortOrTheOneGiven) {
+  const auto is_taken = [](const transport::Endpoint& address, int offset) {
+    const transport::Endpoint wanted = address.with_port(address.port() + offset);
+    return ::bind(transport::open_socket(wanted, SOCK_DGRAM).get(), wanted.address(),
+                  wanted.address_length()) != 0;
+  };
+  // Two free ports in a row.
+  std::optional<cluster::ReservedPort> port;
+  transport::Endpoint address;
+  do {
+    address = transport::Endpoint::parse(port.emplace().address());
+  } while (is_taken(address, 0) || is_taken(address, 1));
+  {
+    ServerOptions listening = options;
+    listening.listen = address.to_string();
+    const Server server(listening);
+    EXPECT_TRUE(is_taken(address, 0) && is_taken(address, 1));
+  }
+  options.datagram_port = address.port();
+  const Server server(options);
+  EXPECT_TRUE(is_taken(address, 0) && is_taken(address, 1));
+  EXPECT_THROW(const Server second(options), InvalidArgument);
+}
+
+TEST_F(ServerTest, HangsUpOnARequestThatWouldTakeFarMoreMemoryToDecode) {
+  const Server server(options);
+  const auto call_naming = [](std::size_t keys) {
+    return protocol::encode(
+        protocol::DataRequest{7, protocol::CallAgent{.keys = std::vector<std::string_view>(keys)}});
+  };
+  EXPECT_TRUE(ask(server, secret, call_naming(4096)));
+  EXPECT_FALSE(ask(server, secret, call_naming(4097)));
 }
 
 TEST_F(ServerTest, HangsUpOnAWrongKeyOrAMalformedFrameAndGoesOnServing) {

@@ -1,6 +1,11 @@
 // A store with one table, and shorthand for writing to it.
 #pragma once
 
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,11 +21,17 @@ inline std::string patterned(std::uint64_t seed, std::size_t size) {
   return bytes;
 }
 
+inline std::size_t resident_bytes(char* start, std::size_t bytes) {
+  std::vector<unsigned char> resident(bytes / ::getpagesize());
+  EXPECT_EQ(::mincore(start, bytes, resident.data()), 0);
+  return bytes - (std::ranges::count(resident, 0) * ::getpagesize());
+}
+
 class TestTable {
  public:
   explicit TestTable(std::size_t lanes = 1, HashRange range = {})
       : store({.capacity_bytes = std::uint64_t{1} << 30, .lanes = lanes}),
-        table(std::make_unique<Table>(store, 7, range)) {
+        table(Table::make(store, 7, range)) {
     lane().enter();
   }
 

@@ -38,6 +38,8 @@ constexpr std::array kCounters{
             &WorkerCounts::rejected_datagrams},
     Counter{"shed_requests", "Datagram requests dropped under overload",
             &WorkerCounts::shed_requests},
+    Counter{"memory_waits", "Times that a connection was not read for want of memory",
+            &WorkerCounts::memory_waits},
     Counter{"sleeps", "Times that a worker stopped polling", &WorkerCounts::sleeps},
     Counter{"stalled_seconds", "Time in gaps of over 50 us between looks for reads",
             &WorkerCounts::stalled_ns, 1e-9},
@@ -57,6 +59,7 @@ class Collector final : public prometheus::Collectable {
 
   std::vector<MetricFamily> Collect() const override {
     const protocol::Balance balance = holdings_.ledger().server_balance();
+    const MemoryBudget& budget = holdings_.store().budget();
     const auto fills = holdings_.fills().reports();
     const auto count_fills = [&](protocol::FillState state) {
       return std::ranges::count(fills, state, &protocol::FillReport::state);
@@ -65,8 +68,13 @@ class Collector final : public prometheus::Collectable {
         gauge("capacity_bytes", "Footprint that the server can hold", holdings_.capacity_bytes()),
         gauge("used_bytes", "Footprint of everything stored", balance.used_bytes),
         gauge("credit_bytes", "Credit granted and not yet spent", balance.credit_bytes),
-        gauge("memory_bytes", "Memory that objects and indexes take",
+        gauge("memory_bytes", "Memory that objects, indexes and logs take",
               holdings_.store().pages().taken_bytes()),
+        gauge("memory_bound_bytes", "Memory that the process stays within",
+              budget.plan().bound_bytes),
+        gauge("buffer_bytes", "Memory of frames, replies and long requests", budget.buffer_bytes()),
+        gauge("overhead_bytes", "The part of used_bytes that is not footprint",
+              holdings_.ledger().overhead_bytes()),
         gauge("heaps", "Heaps of which it holds a shard",
               std::ranges::count_if(holdings_.heaps(), &HeapCopy::holds_any)),
         gauge("fills_running", "Shards being pulled", count_fills(protocol::FillState::kRunning)),

@@ -29,29 +29,32 @@ constexpr std::size_t kMostNeighbours = 7;
 
 }  // namespace
 
-Worker::Worker(Crew& crew, std::size_t index, const transport::Endpoint& address)
-    : crew_(crew),
+Worker::Worker(WorkerGroup& group, std::size_t index, const transport::Endpoint& address,
+               std::uint16_t read_port)
+    : group_(group),
       index_(index),
       trims_(index == 0),
-      lane_(crew.holdings.store().lane(index)),
-      counts_(crew.holdings.counts(index)),
-      listener_(loop_, address, crew.secret, std::bind_front(&Worker::accept, this),
+      lane_(group.holdings.store().lane(index)),
+      counts_(group.holdings.counts(index)),
+      listener_(loop_, address, group.secret, std::bind_front(&Worker::accept, this),
                 listener_options()),
-      port_(address.with_port(0), crew.faults, counts_),
+      port_(address.with_port(read_port), group.faults, counts_),
       read_port_(port_.socket().endpoint().port()),
       port_watcher_(loop_, port_.socket().fd(), [this](auto /*events*/) { wake_up(); }),
-      replica_(crew.holdings, index, crew.agents, *this),
+      replica_(group.holdings, index, group.agents, *this),
       pacer_(counts_),
-      toucher_(crew.holdings.store().pages()) {
-  if (crew.times_reads) port_.time_reads();
+      prefaulter_(group.holdings.store().pages()),
+      link_memory_(loop_, group.holdings.store().budget(), counts_,
+                   std::bind_front(&Worker::end_link, this)) {
+  if (group.times_reads) port_.time_reads();
 }
 
 Worker::~Worker() { stop(); }
 
 void Worker::start(const Cpus& cpus) {
-  const std::size_t count = crew_.workers.size();
+  const std::size_t count = group_.workers.size();
   for (std::size_t step = 1; step < std::min(count, kMostNeighbours + 1); ++step) {
-    neighbours_.push_back(crew_.workers[(index_ + step) % count].get());
+    neighbours_.push_back(group_.workers[(index_ + step) % count].get());
   }
   thread_ = std::thread([this, cpus] {
     pin_thread(cpus);
@@ -118,14 +121,14 @@ bool Worker::take_turn() {
 }
 
 bool Worker::trim() {
-  if (!trims_ || !crew_.trimmer.step(pacer_.now())) return false;
+  if (!trims_ || !group_.trimmer.step(pacer_.now())) return false;
   wake_workers();
   give_way();
   return true;
 }
 
 void Worker::sleep() {
-  const bool awaits = replica_.wants_ticks() || (trims_ && crew_.trimmer.is_waiting());
+  const bool awaits = replica_.wants_ticks() || (trims_ && group_.trimmer.is_waiting());
   Duration limit = awaits ? kTickInterval : kLongestSleep;
   if (const auto due = port_.socket().next_due()) limit = std::min(limit, *due - Clock::now());
   // A timed sleep is too coarse for a packet that is held for a few microseconds.
@@ -151,8 +154,8 @@ void Worker::wake_up() {
 
 void Worker::serve_reads() {
   give_way();
-  if (crew_.forerunner != nullptr) crew_.forerunner->nudge();
-  while (toucher_.step(pacer_.has_readers(pacer_.now()))) give_way();
+  if (group_.prefault_thread != nullptr) group_.prefault_thread->nudge();
+  while (prefaulter_.step(pacer_.has_readers(pacer_.now()))) give_way();
 }
 
 void Worker::give_way() {
@@ -193,10 +196,16 @@ void Worker::apply_port_changes() {
 }
 
 transport::ListenerOptions Worker::listener_options() {
-  return {.stream = kStreamOptions,
-          .share_port = crew_.holdings.worker_count() > 1,
-          .faults = &crew_.faults,
-          .on_refused = [this](const transport::CloseReason& reason) {
+  return {
+      .stream = kStreamOptions,
+      .share_port = group_.holdings.worker_count() > 1,
+      .faults = &group_.faults,
+      .reserve_handshake = [&budget = group_.holdings.store().budget()]() -> std::shared_ptr<void> {
+        auto charge = budget.try_charge(LinkMemory::kConnectionBytes);
+        return charge ? std::make_shared<MemoryBudget::Charge>(std::move(*charge)) : nullptr;
+      },
+      .on_refused =
+          [this](const transport::CloseReason& reason) {
             counts_.refused_connections.add(1);
             // Anyone can cause this, so only the 1st, 2nd, 4th and so on are logged.
             if (std::has_single_bit(counts_.refused_connections.get())) {
@@ -209,7 +218,18 @@ void Worker::accept(std::unique_ptr<transport::Connection> connection) {
   const ConnectionId id = ++last_connection_;
   connection->set_handlers(handlers_for(id));
   replica_.on_accept(id, connection->identity());
+  add_link(id, std::move(connection));
+}
+
+void Worker::add_link(ConnectionId id, std::unique_ptr<transport::Connection> connection) {
+  link_memory_.add(id, *connection);
   links_[id].connection = std::move(connection);
+}
+
+void Worker::end_link(ConnectionId id) {
+  wake_up();
+  replica_.on_close(id);
+  close(id);
 }
 
 transport::Connection::Handlers Worker::handlers_for(ConnectionId id) {
@@ -217,33 +237,37 @@ transport::Connection::Handlers Worker::handlers_for(ConnectionId id) {
               [this, id](std::string_view frame) {
                 wake_up();
                 serve_reads();
+                reading_ = id;
                 replica_.on_frame(id, frame);
+                link_memory_.end_frame(id);
               },
-          .on_close =
-              [this, id](const transport::CloseReason& /*reason*/) {
-                wake_up();
-                replica_.on_close(id);
-                close(id);
-              },
+          .on_close = [this, id](const transport::CloseReason& /*reason*/) { end_link(id); },
           .between_steps =
               [this] {
                 wake_up();
                 give_way();
-              }};
+              },
+          .resize_buffer =
+              [this, id](std::size_t bytes) { return link_memory_.resize_buffer(id, bytes); }};
 }
 
 void Worker::send(ConnectionId connection, std::string frame) {
-  if (const auto link = links_.find(connection); link != links_.end()) {
-    link->second.connection->send(std::move(frame));
-  }
+  link_memory_.send(connection, std::move(frame));
 }
+
+void Worker::send_objects(ConnectionId connection, ReplyFrame frame) {
+  link_memory_.send(connection, std::move(frame));
+}
+
+void Worker::note_copied(std::string_view part) { link_memory_.note_copied(reading_, part); }
 
 ConnectionId Worker::dial(protocol::ServerId /*server*/, const std::string& address) {
   const ConnectionId id = ++last_connection_;
   try {
-    auto connection = transport::Connection::connect(
-        loop_, transport::Endpoint::parse(address), crew_.secret, handlers_for(id), kStreamOptions);
-    links_[id].connection = std::move(connection);
+    auto connection =
+        transport::Connection::connect(loop_, transport::Endpoint::parse(address), group_.secret,
+                                       handlers_for(id), kStreamOptions);
+    add_link(id, std::move(connection));
   } catch (const Error& error) {
     // The filler treats it as a source that does not answer.
     spdlog::warn("cannot pull from {}: {}", address, error.what());
@@ -254,24 +278,25 @@ ConnectionId Worker::dial(protocol::ServerId /*server*/, const std::string& addr
 void Worker::close(ConnectionId connection) {
   const auto link = links_.extract(connection);
   if (link.empty()) return;
+  link_memory_.remove(connection);
   if (Worker* first = link.mapped().first_choice) --first->first_choices_;
   for (std::size_t worker = 0; worker < link.mapped().channels.size(); ++worker) {
-    crew_.workers[worker]->change_port(
+    group_.workers[worker]->change_port(
         [id = link.mapped().channels[worker]](ReadPort& port) { port.remove_channel(id); });
   }
 }
 
 void Worker::tell_coordinators(const protocol::ControlMessage& message) {
-  crew_.control->tell(message);
+  group_.control->tell(message);
 }
 
-void Worker::report_soon() { crew_.control->report_soon(); }
+void Worker::report_soon() { group_.control->report_soon(); }
 
 std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connection,
                                                           const Owner& owner) {
   Link& link = links_.at(connection);
   std::vector<protocol::ChannelOffer> offers;
-  for (const auto& worker : crew_.workers) {
+  for (const auto& worker : group_.workers) {
     const auto keys = transport::ChannelKeys::derive(*link.connection, random_id());
     worker->change_port([keys, owner, name = link.connection->client_name()](ReadPort& port) {
       port.add_channel(keys, owner, name);
@@ -281,12 +306,12 @@ std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connectio
   }
   // The first choice is the worker with the fewest owners, if possible not this one, which has the
   // writes.
-  const auto first = std::ranges::min_element(crew_.workers, {}, [this](const auto& worker) {
+  const auto first = std::ranges::min_element(group_.workers, {}, [this](const auto& worker) {
     return std::pair(worker->first_choices_.load(), worker.get() == this);
   });
   link.first_choice = first->get();
   ++link.first_choice->first_choices_;
-  std::ranges::rotate(offers, offers.begin() + (first - crew_.workers.begin()));
+  std::ranges::rotate(offers, offers.begin() + (first - group_.workers.begin()));
   return offers;
 }
 
@@ -296,7 +321,7 @@ bool Worker::congested(ConnectionId connection) {
 }
 
 void Worker::wake_workers() {
-  for (const auto& worker : crew_.workers) worker->loop_.wake();
+  for (const auto& worker : group_.workers) worker->loop_.wake();
 }
 
 }  // namespace farheap::server

@@ -13,11 +13,12 @@
 #include <vector>
 
 #include "base/cpus.hpp"
-#include "server/net/forerunner.hpp"
+#include "server/net/link_memory.hpp"
 #include "server/net/pacer.hpp"
+#include "server/net/prefault_thread.hpp"
 #include "server/net/read_port.hpp"
 #include "server/replica/replica.hpp"
-#include "server/store/toucher.hpp"
+#include "server/store/prefaulter.hpp"
 #include "server/store/trimmer.hpp"
 #include "transport/listener.hpp"
 
@@ -27,7 +28,7 @@ class ControlLink;
 class Worker;
 
 /// What all workers of a server have in common. It is complete before any of them starts.
-struct Crew {
+struct WorkerGroup {
   Holdings& holdings;
   const agents::Registry& agents;
   transport::Credentials secret;
@@ -35,14 +36,15 @@ struct Crew {
   Trimmer trimmer;  // The first worker's.
   bool times_reads = false;
   ControlLink* control = nullptr;
-  Forerunner* forerunner = nullptr;
+  PrefaultThread* prefault_thread = nullptr;
   std::vector<std::unique_ptr<Worker>> workers;
 };
 
 class Worker final : private Outputs {
  public:
-  /// Every worker listens at the same address.
-  Worker(Crew& crew, std::size_t index, const transport::Endpoint& address);
+  /// Every worker listens at the same address. A `read_port` of zero is any free one.
+  Worker(WorkerGroup& group, std::size_t index, const transport::Endpoint& address,
+         std::uint16_t read_port);
   ~Worker() override;
 
   const transport::Endpoint& endpoint() const { return listener_.endpoint(); }
@@ -74,10 +76,13 @@ class Worker final : private Outputs {
   void change_port(PortChange change);
   void apply_port_changes();
   void accept(std::unique_ptr<transport::Connection> connection);
+  void add_link(ConnectionId id, std::unique_ptr<transport::Connection> connection);
+  void end_link(ConnectionId id);
   transport::Connection::Handlers handlers_for(ConnectionId id);
   transport::ListenerOptions listener_options();
 
   void send(ConnectionId connection, std::string frame) override;
+  void send_objects(ConnectionId connection, ReplyFrame frame) override;
   ConnectionId dial(protocol::ServerId server, const std::string& address) override;
   void close(ConnectionId connection) override;
   void tell_coordinators(const protocol::ControlMessage& message) override;
@@ -86,10 +91,11 @@ class Worker final : private Outputs {
                                                     const Owner& owner) override;
   bool congested(ConnectionId connection) override;
   void serve_reads() override;
+  void note_copied(std::string_view part) override;
   bool has_spare_time() override;
   void wake_workers() override;
 
-  Crew& crew_;
+  WorkerGroup& group_;
   const std::size_t index_;
   const bool trims_;
   Lane& lane_;
@@ -101,8 +107,10 @@ class Worker final : private Outputs {
   transport::Watcher port_watcher_;
   Replica replica_;
   Pacer pacer_;
-  Toucher toucher_;
+  Prefaulter prefaulter_;
   absl::flat_hash_map<ConnectionId, Link> links_;
+  LinkMemory link_memory_;
+  ConnectionId reading_ = 0;  // The connection whose frame is being served.
   std::vector<Worker*> neighbours_;
   ConnectionId last_connection_ = 0;
   std::atomic<bool> asleep_{false};

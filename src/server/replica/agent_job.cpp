@@ -24,6 +24,12 @@ constexpr std::size_t kBytesPerObject = 256;
 constexpr std::uint64_t kPageInputBytes = std::uint64_t{32} << 20;
 /// How many of a call's objects are looked up together, so that their cache misses overlap.
 constexpr std::size_t kLookAhead = 32;
+/// What an agent is taken to need before it is fed.
+constexpr std::size_t kAgentBytes = std::size_t{128} << 10;
+/// A selective agent decodes what it reads, to about this many times its size, and reads no more
+/// than this of one value.
+constexpr std::size_t kDecoding = 4;
+constexpr std::size_t kMostSelectedBytes = std::size_t{1} << 20;
 
 void describe(std::uint64_t hash, const Object& object, agents::StoredValue& value) {
   value.reset(hash, object.checksum());
@@ -64,7 +70,8 @@ class AgentJob final : public Job {
  public:
   AgentJob(std::uint64_t id, Owner owner, const protocol::CallAgent& request,
            const agents::Registry& agents)
-      : id_(id),
+      : Job(owner.heap->store().budget()),
+        id_(id),
         owner_(std::move(owner)),
         agents_(agents),
         shard_(request.shard),
@@ -74,10 +81,11 @@ class AgentJob final : public Job {
         keys_(request.keys.begin(), request.keys.end()),
         walk_(request.from_hash) {}
 
-  std::optional<std::string> step() override {
+  std::optional<ReplyFrame> step() override {
     const auto [status, table] = find_readable(owner_, shard_, container_);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     try {
+      if (short_of_memory_ || !may_feed(0)) return encode_refusal(id_, DataStatus::kNoSpace);
       if (!agent_) {
         agent_ = agents_.start(name_, arguments_);
         selective_ = dynamic_cast<agents::SelectiveAgent*>(agent_.get());
@@ -94,6 +102,16 @@ class AgentJob final : public Job {
   }
 
  private:
+  /// The agent may keep all of a value that it is fed, and `finish()` copies its result.
+  bool may_feed(std::size_t value_bytes) {
+    if (selective_ != nullptr) value_bytes = std::min(value_bytes, kMostSelectedBytes) * kDecoding;
+    largest_value_bytes_ = std::max(largest_value_bytes_, value_bytes);
+    const std::size_t bytes = kAgentBytes + (arguments_.size() * kDecoding) + largest_value_bytes_ +
+                              value_bytes + (agent_ ? 2 * agent_->result_bytes() : 0);
+    short_of_memory_ = !may_use(bytes + (-bytes % kAgentBytes));
+    return !short_of_memory_;
+  }
+
   bool page_full() const {
     return fed_bytes_ >= kPageInputBytes || agent_->result_bytes() >= agents::kPageResultBytes;
   }
@@ -104,7 +122,7 @@ class AgentJob final : public Job {
   }
 
   std::string finish() {
-    const std::string result = agent_->finish();
+    const std::string result = std::exchange(agent_, nullptr)->finish();
     if (result.size() > protocol::kMaxValueBytes) return too_large();
     return encode_reply(
         id_, protocol::AgentResult{result, keys_.empty() ? walk_.cursor() : std::nullopt});
@@ -157,6 +175,7 @@ class AgentJob final : public Job {
 
   bool feed(std::uint64_t hash, const Object& object) {
     if (object.erased()) return true;
+    if (!may_feed(object.value_bytes())) return false;
     describe(hash, object, value_);
     try {
       selective_ != nullptr ? selective_->feed_stored(object.key(), value_)
@@ -185,6 +204,8 @@ class AgentJob final : public Job {
   std::vector<std::uint64_t> hashes_;  // Of the keys that have been looked ahead at.
   std::uint64_t fed_bytes_ = 0;
   agents::StoredValue value_;
+  std::size_t largest_value_bytes_ = 0;  // `value_` may keep a copy of that size.
+  bool short_of_memory_ = false;
   std::optional<std::string> corrupt_key_;
 };
 

@@ -30,7 +30,7 @@ Filler::Filler(Holdings& holdings, std::size_t worker, Outputs& outputs)
       counts_(holdings.counts(worker)),
       lane_(holdings.store().lane(worker)),
       outputs_(outputs),
-      run_(lane_, outputs) {}
+      run_(lane_, holdings.store().budget(), outputs) {}
 
 void Filler::tick(Instant now) {
   now_ = now;
@@ -103,7 +103,8 @@ bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   if (reply && reply->id != kPullId) return true;
   const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
-  if (refusal != nullptr && refusal->status == protocol::DataStatus::kBehind) {
+  if (refusal != nullptr && (refusal->status == protocol::DataStatus::kBehind ||
+                             refusal->status == protocol::DataStatus::kNoSpace)) {
     retry_later(std::exchange(puller->fill, nullptr));
   } else {
     outputs_.close(connection);
@@ -137,6 +138,7 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
 }
 
 bool Filler::merge(const Fill& fill, PageDecoder& page) {
+  const Room allowed{.growth_bytes = ledger_.strain().growth_bytes};
   // Even an empty page carries the watermark.
   for (bool more = true; more; more = page.has_objects()) {
     while (page.has_objects() && !run_.full()) {
@@ -146,10 +148,12 @@ bool Filler::merge(const Fill& fill, PageDecoder& page) {
         return false;
       }
     }
+    const std::span<const ContainerWrite> writes = run_.prepare();
     const Applied applied =
-        fill.heap->shard(fill.shard).fill(lane_, fill.generation, page.saved(), run_.prepare());
+        fill.heap->shard(fill.shard)
+            .fill(lane_, fill.generation, page.saved(), writes, run_.room(allowed));
     run_.clear();
-    fill.heap->book_repair(applied.growth_bytes);
+    fill.heap->book_change(applied.growth_bytes);
     counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
     if (applied.status != protocol::DataStatus::kOk) return false;
     lane_.quiesce();

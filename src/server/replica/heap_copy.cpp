@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
 
 using protocol::DataStatus;
@@ -11,6 +13,8 @@ HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& fir
     : id_(first.heap),
       shards_(first.shards.size()),
       ledger_(ledger),
+      store_(store),
+      charge_(store.budget().charge_lasting(bare_bytes(first.shards.size()))),
       account_(ledger.open(first.tenant)),
       record_(std::make_shared<protocol::HeapRecord>()) {
   const auto count = static_cast<std::uint32_t>(first.shards.size());
@@ -19,10 +23,19 @@ HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& fir
   }
 }
 
+std::size_t HeapCopy::bare_bytes(std::size_t shard_count) {
+  // Each shard's part of the record, of the last report and of the testament.
+  constexpr std::size_t kListedBytes = 192;
+  constexpr std::size_t kRecordBytes = 2048;
+  return sizeof(HeapCopy) + kRecordBytes +
+         (shard_count * (sizeof(std::optional<ShardCopy>) + sizeof(TableMap) + kListedBytes));
+}
+
 void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
   auto adopted = std::make_shared<const protocol::HeapRecord>(record);
   // A new owner's greeting waits for this lock, and so finds every shard fenced.
   const std::lock_guard hold(lock_);
+  FARHEAP_CHECK(record.heap == id_ && record.epoch > record_->epoch);
   const protocol::Epoch owner_epoch = record.removed ? 0 : record.owner_epoch;
   if (owner_epoch_.exchange(owner_epoch) != owner_epoch) {
     owner_connections_ = 0;
@@ -71,7 +84,9 @@ DataStatus HeapCopy::connect_owner(const protocol::Hello& hello) {
 
 bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   const std::lock_guard hold(lock_);
-  if (!is_owner(owner_epoch) || --owner_connections_ > 0) return false;
+  if (!is_owner(owner_epoch)) return false;
+  FARHEAP_CHECK(owner_connections_ > 0);
+  if (--owner_connections_ > 0) return false;
   ledger_.cancel_credit(account_);
   changed_ = true;
   return true;
@@ -93,7 +108,7 @@ protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_
   return {};
 }
 
-void HeapCopy::book_repair(std::int64_t growth_bytes) {
+void HeapCopy::book_change(std::int64_t growth_bytes) {
   ledger_.adjust(account_, growth_bytes);
   changed_ = true;
 }

@@ -22,6 +22,10 @@ class HeapCopy {
   void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self);
   std::shared_ptr<const protocol::HeapRecord> record() const;
 
+  /// The memory that a heap of so many shards takes before it has any object.
+  static std::size_t bare_bytes(std::size_t shard_count);
+
+  Store& store() const { return store_; }
   protocol::HeapId id() const { return id_; }
   const std::string& tenant() const { return account_.tenant; }
   std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
@@ -47,7 +51,8 @@ class HeapCopy {
   std::optional<protocol::CreditGrant> ask_credit(protocol::Epoch owner_epoch,
                                                   const protocol::AskCredit& request);
   protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes);
-  void book_repair(std::int64_t growth_bytes);
+  /// For any other change, which leaves credit alone.
+  void book_change(std::int64_t growth_bytes);
 
   /// Whether `report()` may differ since the last call.
   bool take_changed() { return changed_.exchange(false); }
@@ -64,6 +69,8 @@ class HeapCopy {
   std::atomic<bool> active_{false};
 
   alignas(kCacheLineBytes) Ledger& ledger_;
+  Store& store_;
+  const MemoryBudget::Charge charge_;
   Ledger::Account account_;
   std::atomic<bool> changed_{true};
   mutable SpinLock lock_;

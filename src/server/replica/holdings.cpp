@@ -35,6 +35,9 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
   std::shared_ptr<HeapCopy> heap = find(record.heap);
   if (!is_usable(record, heap.get())) return heap;
   if (heap && lineage_of(record, *heap->record()) != protocol::Lineage::kDescendant) return heap;
+  if (!heap && !store_.budget().has_room(HeapCopy::bare_bytes(record.shards.size()) +
+                                         kSmallBuffersBytes / 2))
+    return nullptr;
   const bool held_before = !heap || heap->holds_any();
   if (!heap) heap = std::make_shared<HeapCopy>(store_, ledger_, record);
   heap->adopt(lane, record, self_);

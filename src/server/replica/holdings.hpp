@@ -34,6 +34,7 @@ struct alignas(kCacheLineBytes) WorkerCounts {
   Count refused_connections;
   Count rejected_datagrams;
   Count shed_requests;
+  Count memory_waits;
   Count sleeps;
   Count stalled_ns;
   Count busy_ns;
@@ -60,7 +61,8 @@ class Holdings {
   std::uint64_t total(WorkerCounts::Count WorkerCounts::* count) const;
 
   /// Adopts the record if it is the heap's first, or descends from the one held. Returns the heap,
-  /// or null if the record is malformed. Only one worker calls it.
+  /// or null if the record is malformed or there is no memory for a new heap. Only one worker calls
+  /// it.
   std::shared_ptr<HeapCopy> offer(Lane& lane, const protocol::HeapRecord& record);
   std::shared_ptr<HeapCopy> find(protocol::HeapId heap) const;
   /// Includes heaps that were dropped lately.

@@ -15,16 +15,20 @@ class JobQueue {
  public:
   struct Finished {
     ConnectionId connection;
-    std::string frame;
+    ReplyFrame frame;
   };
 
-  /// Returns false, and drops the job, if the connection has too much waiting.
+  explicit JobQueue(MemoryBudget& budget) : budget_(budget) {}
+
+  /// Returns false, and drops the job, if the connection or the server has too much waiting.
   bool add(ConnectionId connection, std::size_t request_bytes, std::unique_ptr<Job> job) {
-    Line& line = lines_[connection];
     const std::size_t bytes = request_bytes + kBytesPerJob;
+    std::optional<MemoryBudget::Charge> charge = budget_.try_charge(bytes);
+    if (!charge) return false;
+    Line& line = lines_[connection];
     if (!line.jobs.empty() && line.bytes + bytes > kMaxLineBytes) return false;
     line.bytes += bytes;
-    line.jobs.push_back({std::move(job), bytes});
+    line.jobs.push_back({std::move(job), std::move(*charge)});
     return true;
   }
 
@@ -41,13 +45,13 @@ class JobQueue {
       last_ = connection;
       if (outputs.congested(connection)) continue;
       const bool alone = !other_work && lines_.size() == 1;
-      std::optional<std::string> frame;
+      std::optional<ReplyFrame> frame;
       do {
         frame = line.jobs.front().job->step();
       } while (!frame && alone && outputs.has_spare_time());
       if (frame) {
         finished = Finished{connection, std::move(*frame)};
-        line.bytes -= line.jobs.front().bytes;
+        line.bytes -= line.jobs.front().charge.bytes();
         line.jobs.pop_front();
         if (line.jobs.empty()) lines_.erase(next);
       }
@@ -57,12 +61,12 @@ class JobQueue {
   }
 
  private:
-  static constexpr std::size_t kBytesPerJob = 512;
+  static constexpr std::size_t kBytesPerJob = 1024;
   static constexpr std::size_t kMaxLineBytes = std::size_t{32} << 20;
 
   struct Waiting {
     std::unique_ptr<Job> job;
-    std::size_t bytes;
+    MemoryBudget::Charge charge;
   };
 
   struct Line {
@@ -70,6 +74,7 @@ class JobQueue {
     std::size_t bytes = 0;
   };
 
+  MemoryBudget& budget_;
   std::map<ConnectionId, Line> lines_;
   ConnectionId last_ = 0;
 };

@@ -16,13 +16,26 @@ namespace farheap::server {
 
 class Job {
  public:
-  Job() = default;
+  explicit Job(MemoryBudget& budget) : budget_(budget) {}
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
   virtual ~Job() = default;
 
   /// Returns the reply's frame after the last slice.
-  virtual std::optional<std::string> step() = 0;
+  virtual std::optional<ReplyFrame> step() = 0;
+
+ protected:
+  /// Whether the job may use so much memory in all. If not, it must refuse its request.
+  bool may_use(std::size_t bytes) {
+    if (bytes <= charge_.bytes()) return true;
+    charge_ = {};
+    charge_ = budget_.try_charge(bytes).value_or(MemoryBudget::Charge());
+    return charge_.bytes() != 0;
+  }
+
+ private:
+  MemoryBudget& budget_;
+  MemoryBudget::Charge charge_;
 };
 
 // Each takes a shard that is in range, and copies what it needs of the request.

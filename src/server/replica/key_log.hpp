@@ -1,13 +1,13 @@
-// A queue of the names and versions of objects, packed into one buffer.
+// A queue of the names and versions of objects, packed into a chain of chunks.
 //
-// An entry's number never changes, so it can serve as a cursor. An empty log holds little memory.
+// No call copies the log, however long it grows. An entry's number never changes, so it can serve
+// as a cursor.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
-#include <cstring>
+#include <memory_resource>
 #include <optional>
-#include <string>
 #include <string_view>
 
 #include "protocol/data_messages.hpp"
@@ -21,74 +21,99 @@ class KeyLog {
     protocol::Version version;
     protocol::ContainerId container = 0;
     bool erased = false;
-    std::string_view key;  // Lasts until the log changes.
+    std::string_view key;  // Lasts until the entry is popped.
 
     std::size_t bytes() const { return kHeaderBytes + key.size(); }
   };
 
-  bool empty() const { return start_ == size_; }
+  explicit KeyLog(std::pmr::memory_resource& memory) : memory_(memory) {}
+  KeyLog(const KeyLog&) = delete;
+  KeyLog& operator=(const KeyLog&) = delete;
+  ~KeyLog() { clear(); }
+
+  bool empty() const { return bytes_ == 0; }
+  std::size_t bytes() const { return bytes_; }
 
   void push(const Entry& entry) {
-    if (size_ + entry.bytes() > buffer_.size()) make_room(entry.bytes());
-    char* at = protocol::store(buffer_.data() + size_, entry.version.owner_epoch);
+    const std::size_t bytes = entry.bytes();
+    if (static_cast<std::size_t>(limit_ - end_) < bytes) add_chunk(bytes);
+    char* at = protocol::store(end_, entry.version.owner_epoch);
     at = protocol::store(protocol::store(at, entry.version.number), entry.container);
     at = protocol::store(at, static_cast<std::uint16_t>(entry.key.size()));
-    protocol::store_bytes(protocol::store(at, entry.erased), entry.key);
-    size_ += entry.bytes();
+    end_ = protocol::store_bytes(protocol::store(at, entry.erased), entry.key);
+    bytes_ += bytes;
+    ++pushed_;
   }
 
   /// Fetches where the next few pops will read, and the next few pushes write.
   void prefetch_ends() const {
-    prefetch_bytes(buffer_.data() + start_, std::min(size_ - start_, kAheadBytes));
-    prefetch_bytes(buffer_.data() + size_, std::min(buffer_.size() - size_, kAheadBytes));
+    prefetch_bytes(start_, std::min(bytes_, kAheadBytes));
+    prefetch_bytes(end_, std::min<std::size_t>(limit_ - end_, kAheadBytes));
   }
 
-  Entry front() const { return at(start_); }
+  Entry front() const { return entry_at(start_); }
+  void pop() {
+    const std::size_t bytes = front().bytes();
+    start_ += bytes;
+    bytes_ -= bytes;
+    ++popped_;
+    if (start_ == end_of(*first_)) leave_first_chunk();
+  }
+  void clear();
+  /// A log that has been emptied keeps a small chunk for the next entries, until this.
+  void free_if_empty() {
+    if (empty()) clear();
+  }
 
   /// Offers the entries from number `first` on until `take(entry)` returns false. Returns the
   /// number of the entry that was turned down, if any.
   template <class Take>
   std::optional<std::uint64_t> read_from(std::uint64_t first, Take&& take) const {
-    std::uint64_t number = popped_;
-    for (std::size_t offset = start_; offset < size_; ++number) {
-      const Entry entry = at(offset);
-      if (number >= first && !take(entry)) return number;
-      offset += entry.bytes();
+    for (Chunk* chunk = first_; chunk != nullptr; chunk = chunk->next) {
+      if (chunk->next != nullptr && chunk->next->first_number <= first) continue;
+      std::uint64_t number = chunk == first_ ? popped_ : chunk->first_number;
+      for (const char* at = chunk == first_ ? start_ : chunk->entries(); at != end_of(*chunk);) {
+        const Entry entry = entry_at(at);
+        if (number >= first && !take(entry)) return number;
+        at += entry.bytes();
+        ++number;
+      }
     }
     return std::nullopt;
-  }
-
-  void pop() {
-    start_ += front().bytes();
-    ++popped_;
-    if (!empty()) return;
-    start_ = size_ = 0;
-    if (buffer_.size() > kKeptBytes) std::string().swap(buffer_);
   }
 
  private:
   static constexpr std::size_t kHeaderBytes = 27;
   static constexpr std::size_t kAheadBytes = 8 * kCacheLineBytes;
-  static constexpr std::size_t kKeptBytes = 4096;
 
-  Entry at(std::size_t offset) const {
-    const char* at = buffer_.data() + offset;
+  struct Chunk {
+    char* entries() { return reinterpret_cast<char*>(this + 1); }
+
+    Chunk* next;
+    char* end;  // Set once it is not the last.
+    std::uint64_t first_number;
+    std::size_t bytes;
+  };
+
+  static Entry entry_at(const char* at) {
     return {.version = {protocol::load<std::uint64_t>(at), protocol::load<std::uint64_t>(at + 8)},
             .container = protocol::load<protocol::ContainerId>(at + 16),
             .erased = protocol::load<bool>(at + 26),
             .key = {at + kHeaderBytes, protocol::load<std::uint16_t>(at + 24)}};
   }
+  const char* end_of(const Chunk& chunk) const { return &chunk == last_ ? end_ : chunk.end; }
+  void add_chunk(std::size_t entry_bytes);
+  void leave_first_chunk();
+  void free_first_chunk();
 
-  void make_room(std::size_t bytes) {
-    std::memmove(buffer_.data(), buffer_.data() + start_, size_ - start_);
-    size_ -= start_;
-    start_ = 0;
-    buffer_.resize(std::max(buffer_.size(), (2 * size_) + bytes));
-  }
-
-  std::string buffer_;
-  std::size_t start_ = 0;
-  std::size_t size_ = 0;
+  std::pmr::memory_resource& memory_;
+  Chunk* first_ = nullptr;
+  Chunk* last_ = nullptr;
+  char* start_ = nullptr;  // In the first chunk.
+  char* end_ = nullptr;    // In the last, as is the limit.
+  char* limit_ = nullptr;
+  std::size_t bytes_ = 0;
+  std::uint64_t pushed_ = 0;
   std::uint64_t popped_ = 0;
 };
 

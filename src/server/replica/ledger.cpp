@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -10,8 +12,8 @@ namespace {
 constexpr std::int64_t kSpareShareDivisor = 8;
 // A filling member takes writes before it has given credit, so a little excess is honest.
 constexpr std::int64_t kOverdraftDivisor = 64;
-// Tombstones have no footprint. This much real memory beyond the capacity's share stops growth.
-constexpr std::uint64_t kMemoryMarginBytes = std::uint64_t{256} << 20;
+// This share of the unused capacity absorbs overhead too, so a server with room reports none.
+constexpr std::int64_t kUnusedShareDivisor = 8;
 
 std::int64_t capped(std::uint64_t bytes) {
   return static_cast<std::int64_t>(std::min<std::uint64_t>(bytes, INT64_MAX / 4));
@@ -24,7 +26,7 @@ protocol::Balance balance_of(const Ledger::Totals& totals) {
 
 }  // namespace
 
-Ledger::Ledger(const Store& store, std::uint64_t capacity_bytes)
+Ledger::Ledger(Store& store, std::uint64_t capacity_bytes)
     : store_(store), capacity_bytes_(capped(capacity_bytes)), limit_bytes_(capacity_bytes_) {}
 
 Ledger::Account Ledger::open(const std::string& tenant) {
@@ -87,7 +89,7 @@ protocol::Balance Ledger::balance(const Account& account) {
 
 protocol::Balance Ledger::server_balance() {
   const std::lock_guard hold(lock_);
-  return balance_of(totals_);
+  return balance_of({totals_.used_bytes + overhead(), totals_.credit_bytes});
 }
 
 bool Ledger::has_room_to_repair() {
@@ -95,14 +97,21 @@ bool Ledger::has_room_to_repair() {
   return committed_bytes() < capacity_bytes_;
 }
 
-bool Ledger::overdrawn() {
+Ledger::Strain Ledger::strain() {
   const std::lock_guard hold(lock_);
-  const auto capacity = static_cast<std::uint64_t>(capacity_bytes_);
-  return totals_.used_bytes > capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) ||
-         store_.pages().taken_bytes() > capacity + (capacity / 8) + kMemoryMarginBytes;
+  const std::int64_t left =
+      capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) - totals_.used_bytes;
+  return {.growth_bytes = left < 0 ? 0 : std::max(left, capped(kLargeBufferBytes)),
+          .crowded = overhead() > 0 && committed_bytes() >= limit_bytes_};
+}
+
+std::uint64_t Ledger::overhead_bytes() {
+  const std::lock_guard hold(lock_);
+  return overhead();
 }
 
 void Ledger::book(Account& account, std::int64_t used_change, std::int64_t credit) {
+  FARHEAP_CHECK(credit >= 0);
   const std::int64_t credit_change = credit - account.totals.credit_bytes;
   for (Totals* totals : {&account.totals, account.tenant_totals, &totals_}) {
     totals->used_bytes += used_change;
@@ -111,7 +120,18 @@ void Ledger::book(Account& account, std::int64_t used_change, std::int64_t credi
 }
 
 std::int64_t Ledger::committed_bytes() const {
-  return totals_.used_bytes + totals_.credit_bytes + capped(store_.discarded_bytes());
+  return totals_.used_bytes + totals_.credit_bytes + capped(store_.discarded_bytes()) + overhead();
+}
+
+// Half of the margin is left for prepaid writes to round up into.
+std::int64_t Ledger::overhead() const {
+  const MemoryBudget& budget = store_.budget();
+  const std::int64_t footprints = totals_.used_bytes + capped(store_.discarded_bytes());
+  const std::int64_t absorbed =
+      ((capped(budget.plan().held_bytes) - capacity_bytes_) / 2) +
+      (std::max<std::int64_t>(capacity_bytes_ - footprints, 0) / kUnusedShareDivisor);
+  return std::max<std::int64_t>(
+      capped(budget.held_bytes()) - footprints - expected_bytes_ - absorbed, 0);
 }
 
 }  // namespace farheap::server

@@ -2,8 +2,12 @@
 //
 // All amounts are footprints. Credit is granted only while used bytes plus credit stay within the
 // allowance, for the server and for the tenant.
+//
+// Real memory can outgrow the footprints: tails, tombstones, heaps and connections have none. What
+// the server's margin cannot absorb of that is overhead, and counts as used.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -32,7 +36,17 @@ class Ledger {
     std::int64_t debt_bytes = 0;
   };
 
-  Ledger(const Store& store, std::uint64_t capacity_bytes);
+  struct Strain {
+    /// How much one write may grow, prepaid or not. Zero when something has ignored its credit.
+    std::int64_t growth_bytes = 0;
+    /// More overhead would take the room that is kept for repair.
+    bool crowded = false;
+  };
+
+  Ledger(Store& store, std::uint64_t capacity_bytes);
+
+  /// A large value is in the store before it is booked. Meanwhile it is no overhead.
+  void expect(std::int64_t change_bytes) { expected_bytes_ += change_bytes; }
 
   Account open(const std::string& tenant);
   void allow(const protocol::Allowance& allowance);
@@ -47,15 +61,17 @@ class Ledger {
   protocol::Balance balance(const Account& account);
   protocol::Balance server_balance();
   bool has_room_to_repair();
-  /// True when even prepaid writes may not grow: something has ignored its credit.
-  bool overdrawn();
+  Strain strain();
+  std::uint64_t overhead_bytes();
 
  private:
   void book(Account& account, std::int64_t used_change, std::int64_t credit);
   std::int64_t committed_bytes() const;
+  std::int64_t overhead() const;
 
-  const Store& store_;
+  Store& store_;
   const std::int64_t capacity_bytes_;
+  std::atomic<std::int64_t> expected_bytes_{0};
   SpinLock lock_;
   Totals totals_;
   std::int64_t limit_bytes_;

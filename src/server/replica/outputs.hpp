@@ -10,6 +10,7 @@
 
 #include "protocol/control.hpp"
 #include "protocol/data_messages.hpp"
+#include "server/replica/reply_frame.hpp"
 
 namespace farheap::server {
 
@@ -32,6 +33,10 @@ class Outputs {
   virtual ~Outputs() = default;
 
   virtual void send(ConnectionId connection, std::string frame) = 0;
+  /// The same for a frame that may borrow the store's pages.
+  virtual void send_objects(ConnectionId connection, ReplyFrame frame) {
+    send(connection, std::move(frame).joined());
+  }
   /// Starts connecting to another server. Frames may be sent at once; a failure is a close.
   virtual ConnectionId dial(protocol::ServerId server, const std::string& address) = 0;
   /// The replica hears no more of the connection.
@@ -50,6 +55,8 @@ class Outputs {
   virtual bool congested(ConnectionId /*connection*/) { return false; }
   /// Called every few microseconds during longer work, with no lock held.
   virtual void serve_reads() {}
+  /// This part of the present frame is in the store, and will not be read again.
+  virtual void note_copied(std::string_view /*part*/) {}
   /// Whether nobody has wanted anything for so long that a job may take another slice at once.
   virtual bool has_spare_time() { return false; }
   /// There are new fills, which any worker may take.

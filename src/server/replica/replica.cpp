@@ -18,6 +18,7 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
                  Outputs& outputs, std::size_t page_bytes)
     : holdings_(holdings),
       lane_(holdings.store().lane(worker)),
+      budget_(holdings.store().budget()),
       counts_(holdings.counts(worker)),
       agents_(agents),
       outputs_(outputs),
@@ -117,8 +118,9 @@ void Replica::refuse(const Call& call, protocol::DataStatus status, std::string_
   outputs_.send(call.connection, encode_refusal(call.id, status, reason));
 }
 
-void Replica::enqueue(const Call& call, std::unique_ptr<Job> job) {
-  if (!(call.peer.is_server ? pulls_ : jobs_).add(call.connection, call.bytes, std::move(job))) {
+void Replica::enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes) {
+  if (!(call.peer.is_server ? pulls_ : jobs_)
+           .add(call.connection, call.bytes + more_bytes, std::move(job))) {
     refuse(call, protocol::DataStatus::kNoSpace, "too many long requests are waiting");
   }
 }
@@ -137,7 +139,9 @@ bool Replica::forget_tombstones() {
   if (forgetting_.empty()) return false;
   ShardName next = std::move(forgetting_.front());
   forgetting_.pop_front();
-  if (next.heap->shard(next.shard).forget_some(lane_)) forgetting_.push_back(std::move(next));
+  const auto [more, freed_bytes] = next.heap->shard(next.shard).forget_some(lane_);
+  if (freed_bytes != 0) next.heap->book_change(-static_cast<std::int64_t>(freed_bytes));
+  if (more) forgetting_.push_back(std::move(next));
   return true;
 }
 
@@ -146,8 +150,8 @@ bool Replica::run_job(JobQueue& jobs, bool other_work) {
   const bool worked = jobs.step(outputs_, other_work, finished);
   if (!finished) return worked;
   if (finished->connection != kCoordinators) {
-    outputs_.send(finished->connection, std::move(finished->frame));
-  } else if (const auto digest = protocol::decode<protocol::Digest>(finished->frame)) {
+    outputs_.send_objects(finished->connection, std::move(finished->frame));
+  } else if (const auto digest = protocol::decode<protocol::Digest>(finished->frame.bytes())) {
     outputs_.tell_coordinators(*digest);
   }
   return true;

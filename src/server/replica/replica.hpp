@@ -58,6 +58,7 @@ class Replica {
     protocol::ShardIndex shard;
   };
 
+  void take_frame(ConnectionId connection, std::string_view frame);
   template <class Request>
   void dispatch(const Call& call, const Request& request);
   void serve(const Call& call, const protocol::Hello& hello);
@@ -76,7 +77,7 @@ class Replica {
 
   void reply(const Call& call, protocol::DataReply::Body body);
   void refuse(const Call& call, protocol::DataStatus status, std::string_view reason = {});
-  void enqueue(const Call& call, std::unique_ptr<Job> job);
+  void enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes = 0);
   void expel(ConnectionId connection);
   void want_record(protocol::HeapId heap);
   void adopt(const protocol::HeapRecord& record);
@@ -87,6 +88,7 @@ class Replica {
 
   Holdings& holdings_;
   Lane& lane_;
+  MemoryBudget& budget_;
   WorkerCounts& counts_;
   const agents::Registry& agents_;
   Outputs& outputs_;
@@ -94,8 +96,8 @@ class Replica {
   std::map<ConnectionId, Peer> peers_;
   StreamWriter writer_;
   Filler filler_;
-  JobQueue jobs_;
-  JobQueue pulls_;
+  JobQueue jobs_{budget_};
+  JobQueue pulls_{budget_};
   std::uint32_t turns_without_pulls_ = 0;
   std::deque<ShardName> forgetting_;
   std::set<protocol::HeapId> wanted_lately_;

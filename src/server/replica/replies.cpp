@@ -1,8 +1,7 @@
 #include "server/replica/replies.hpp"
 
+#include <algorithm>
 #include <array>
-
-#include "base/mapping.hpp"
 
 namespace farheap::server {
 namespace {
@@ -54,13 +53,6 @@ void put_stored_head(std::string& out, protocol::ContainerId container, const Ob
   WireWriter(out).put(object.value_bytes());
 }
 
-void append_value(std::string& out, const Object& object) {
-  if (out.size() + object.value_bytes() > 2 * out.capacity()) {
-    out.reserve(out.size() + object.value_bytes() + kSlackBytes);
-  }
-  object.visit_value([&](std::string_view part) { out.append(part); });
-}
-
 }  // namespace
 
 std::string encode_reply(std::uint64_t id, protocol::DataReply::Body body) {
@@ -72,51 +64,48 @@ std::string encode_refusal(std::uint64_t id, DataStatus status, std::string_view
                       protocol::Refusal{status, reason.empty() ? usual_reason(status) : reason});
 }
 
-std::string encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
-                         Outputs& outputs) {
-  std::string frame = head_of<protocol::ReadResult>(id);
-  WireWriter(frame).put(true);
-  put_stored_head(frame, container, object);
-  const std::size_t frame_bytes = frame.size() + object.value_bytes();
-  frame.reserve(frame_bytes);
-  object.visit_value([&](std::string_view part) {
-    append_to_large(frame, part, frame_bytes);
-    if (part.size() > kMaxSharedSlotBytes) outputs.serve_reads();
-  });
+ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
+                        PagePool& pool) {
+  ReplyFrame frame = head_of<protocol::ReadResult>(id);
+  WireWriter(frame.bytes()).put(true);
+  put_stored_head(frame.bytes(), container, object);
+  frame.bytes().reserve(frame.size() + std::min<std::size_t>(object.value_bytes(), kPageBytes));
+  frame.append_value(pool, object);
   return frame;
 }
 
-PageEncoder::PageEncoder(std::string head) : frame_(std::move(head)), count_offset_(frame_.size()) {
-  WireWriter(frame_).put(count_);
+PageEncoder::PageEncoder(PagePool& pool, std::string head)
+    : pool_(pool), frame_(std::move(head)), count_offset_(frame_.size()) {
+  WireWriter(frame_.bytes()).put(count_);
 }
 
-PageEncoder PageEncoder::object_page(std::uint64_t id, protocol::Version saved) {
+PageEncoder PageEncoder::object_page(PagePool& pool, std::uint64_t id, protocol::Version saved) {
   std::string head = head_of<protocol::ObjectPage>(id);
   WireWriter(head).put(saved);
-  return PageEncoder(std::move(head));
+  return {pool, std::move(head)};
 }
 
-PageEncoder PageEncoder::scan_result(std::uint64_t id) {
-  return PageEncoder(head_of<protocol::ScanResult>(id));
+PageEncoder PageEncoder::scan_result(PagePool& pool, std::uint64_t id) {
+  return {pool, head_of<protocol::ScanResult>(id)};
 }
 
 void PageEncoder::add_stored(protocol::ContainerId container, const Object& object) {
   count_item();
-  put_stored_head(frame_, container, object);
-  append_value(frame_, object);
+  put_stored_head(frame_.bytes(), container, object);
+  frame_.append_value(pool_, object);
 }
 
 void PageEncoder::add_scanned(const Object& object, bool keys_only) {
   count_item();
-  WireWriter out(frame_);
+  WireWriter out(frame_.bytes());
   out.put(object.checksum());
   out.put(object.key());
   out.put(keys_only ? 0 : object.value_bytes());
-  if (!keys_only) append_value(frame_, object);
+  if (!keys_only) frame_.append_value(pool_, object);
 }
 
 void PageEncoder::count_item() {
-  if (++count_ == kLongList) frame_.reserve(protocol::kPageBytes + kSlackBytes);
+  if (++count_ == kLongList) frame_.bytes().reserve(protocol::kPageBytes + kSlackBytes);
 }
 
 std::optional<PageDecoder> PageDecoder::open(std::string_view frame) {

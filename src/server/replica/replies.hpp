@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "protocol/data_messages.hpp"
-#include "server/replica/outputs.hpp"
+#include "server/replica/reply_frame.hpp"
 #include "server/store/object.hpp"
 
 namespace farheap::server {
@@ -15,15 +15,17 @@ std::string encode_reply(std::uint64_t id, protocol::DataReply::Body body);
 /// With no reason, it gives the status's usual one.
 std::string encode_refusal(std::uint64_t id, protocol::DataStatus status,
                            std::string_view reason = {});
-/// A `ReadResult`. Reads are served while a large value is copied.
-std::string encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
-                         Outputs& outputs);
+/// A `ReadResult`.
+ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
+                        PagePool& pool);
 
 /// An `ObjectPage` or a `ScanResult`.
 class PageEncoder {
  public:
-  static PageEncoder object_page(std::uint64_t id, protocol::Version saved);
-  static PageEncoder scan_result(std::uint64_t id);
+  static PageEncoder object_page(PagePool& pool, std::uint64_t id, protocol::Version saved);
+  static PageEncoder scan_result(PagePool& pool, std::uint64_t id);
+  /// The most memory that making a page of `page_bytes` takes.
+  static std::size_t memory_for(std::size_t page_bytes) { return 2 * (page_bytes + kPageBytes); }
 
   void add_stored(protocol::ContainerId container, const Object& object);
   void add_scanned(const Object& object, bool keys_only);
@@ -31,18 +33,19 @@ class PageEncoder {
 
   /// Takes the fields that follow the list.
   template <class... Field>
-  std::string finish(const Field&... rest) {
-    protocol::store(frame_.data() + count_offset_, count_);
-    protocol::WireWriter out(frame_);
+  ReplyFrame finish(const Field&... rest) {
+    protocol::store(frame_.bytes().data() + count_offset_, count_);
+    protocol::WireWriter out(frame_.bytes());
     (out.put(rest), ...);
     return std::move(frame_);
   }
 
  private:
-  explicit PageEncoder(std::string head);
+  PageEncoder(PagePool& pool, std::string head);
   void count_item();
 
-  std::string frame_;
+  PagePool& pool_;
+  ReplyFrame frame_;
   std::size_t count_offset_;
   std::uint32_t count_ = 0;
 };

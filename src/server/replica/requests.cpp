@@ -7,16 +7,60 @@
 #include "server/replica/replies.hpp"
 
 namespace farheap::server {
+namespace {
 
 using protocol::DataStatus;
 
+/// Decoding a list takes several times its size in the frame, so a request's lists are limited.
+constexpr std::uint32_t kMostSectionsOrKeys = 4096;
+constexpr std::uint32_t kMostShards = 65536;
+/// What a waiting agent call keeps for each key, besides the key.
+constexpr std::size_t kBytesPerNamedKey = 64;
+
+template <class Request>
+bool is_kind(std::uint8_t kind) {
+  return kind == protocol::DataRequest::Body(Request{}).index();
+}
+
+/// Looks at the frame only as far as its list's length. `decode` finds anything else that is wrong.
+bool has_overlong_list(std::string_view frame) {
+  protocol::WireReader reader(frame);
+  const auto skip = [&](auto... fields) { return (reader.get(fields) && ...); };
+  const auto is_over = [&](std::uint32_t most) {
+    std::uint32_t count = 0;
+    return reader.get(count) && count > most;
+  };
+  std::uint8_t kind = 0;
+  if (!skip(protocol::DataRequest{}.id) || !reader.get(kind)) return false;
+  if (is_kind<protocol::Write>(kind)) return is_over(kMostSectionsOrKeys);
+  if (is_kind<protocol::Testament>(kind)) {
+    return skip(protocol::Testament{}.closed_by) && is_over(kMostShards);
+  }
+  const protocol::CallAgent call;
+  return is_kind<protocol::CallAgent>(kind) &&
+         skip(call.shard, call.container, call.agent, call.arguments) &&
+         is_over(kMostSectionsOrKeys);
+}
+
+}  // namespace
+
 void Replica::on_frame(ConnectionId connection, std::string_view frame) {
+  if (frame.size() <= kLargeBufferBytes) return take_frame(connection, frame);
+  const auto bytes = static_cast<std::int64_t>(frame.size());
+  holdings_.ledger().expect(bytes);
+  take_frame(connection, frame);
+  lane_.quiesce();  // Frees the value that it replaced.
+  holdings_.ledger().expect(-bytes);
+}
+
+void Replica::take_frame(ConnectionId connection, std::string_view frame) {
   const auto peer = peers_.find(connection);
   if (peer == peers_.end()) {
     filler_.on_frame(connection, frame);
     return;
   }
-  const auto request = protocol::decode<protocol::DataRequest>(frame);
+  const auto request =
+      has_overlong_list(frame) ? std::nullopt : protocol::decode<protocol::DataRequest>(frame);
   if (!request) {
     expel(connection);
     return;
@@ -127,6 +171,7 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
   if (protocol::shard_of(hash, owner.heap->shard_count()) != read.shard) {
     status = DataStatus::kBadRequest;
   }
+  if (status == DataStatus::kOk && !budget_.has_room(2 * kPageBytes)) status = DataStatus::kNoSpace;
   if (status != DataStatus::kOk) {
     refuse(call, status);
     return;
@@ -138,21 +183,24 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
   } else if (object == nullptr || object->erased()) {
     reply(call, protocol::ReadResult{});
   } else {
-    outputs_.send(call.connection, encode_found(call.id, read.container, *object, outputs_));
+    outputs_.send_objects(
+        call.connection, encode_found(call.id, read.container, *object, holdings_.store().pages()));
   }
 }
 
 void Replica::serve(const Call& call, const protocol::Mend& mend) {
   const Owner& owner = call.peer.owner;
-  WriteRun run(lane_, outputs_);
+  WriteRun run(lane_, budget_, outputs_);
   if (!run.add(*owner.heap, mend.shard, write_of(mend.object))) {
     refuse(call, DataStatus::kBadRequest);
     return;
   }
+  const ContainerWrite& sound = run.prepare().front();
   const Applied applied =
-      owner.heap->shard(mend.shard).mend(lane_, owner.epoch, mend.as_of, run.prepare().front());
+      run.room().for_any ? owner.heap->shard(mend.shard).mend(lane_, owner.epoch, mend.as_of, sound)
+                         : Applied{DataStatus::kNoSpace};
   run.clear();
-  owner.heap->book_repair(applied.growth_bytes);
+  owner.heap->book_change(applied.growth_bytes);
   counts_.mend_requests.add(1);
   claim_forgetting(owner.heap, mend.shard);
   applied.status == DataStatus::kOk ? reply(call, protocol::Acknowledged{})
@@ -173,13 +221,23 @@ void Replica::serve(const Call& call, const protocol::Count& count) {
 }
 
 void Replica::serve(const Call& call, const protocol::CallAgent& request) {
-  enqueue(call, make_agent_job(call.id, call.peer.owner, request, agents_));
+  const std::size_t key_bytes = request.keys.size() * kBytesPerNamedKey;
+  if (!budget_.has_room(call.bytes + key_bytes)) {
+    refuse(call, DataStatus::kNoSpace);
+    return;
+  }
+  enqueue(call, make_agent_job(call.id, call.peer.owner, request, agents_), key_bytes);
 }
 
 void Replica::serve(const Call& call, const protocol::ReadTail& request) {
   const Owner& owner = call.peer.owner;
   ShardCopy& shard = owner.heap->shard(request.shard);
-  PageEncoder page = PageEncoder::object_page(call.id, shard.progress().saved);
+  if (!budget_.has_room(PageEncoder::memory_for(page_bytes_))) {
+    refuse(call, DataStatus::kNoSpace);
+    return;
+  }
+  PageEncoder page =
+      PageEncoder::object_page(holdings_.store().pages(), call.id, shard.progress().saved);
   std::optional<std::uint64_t> cursor = request.cursor;
   const DataStatus status =
       shard.read_tail({owner.epoch, request.shard_epoch}, cursor,
@@ -193,7 +251,7 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
     refuse(call, status);
     return;
   }
-  outputs_.send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
+  outputs_.send_objects(call.connection, page.finish(cursor, protocol::ContainerId{0}));
 }
 
 void Replica::serve(const Call& call, const protocol::Pull& pull) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.hpp"
 #include "protocol/checksum.hpp"
 #include "protocol/safety_rules.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 using protocol::DataStatus;
 
 constexpr int kTombstonesPerSlice = 16;
+constexpr std::size_t kUsualLogBytes = std::size_t{64} << 10;
 
 /// The first epoch whose writes the server's copy is meant to hold. Empty if it holds no copy.
 std::optional<protocol::Epoch> span_start(const protocol::Shard& shard, protocol::ServerId self) {
@@ -33,7 +35,12 @@ bool is_sound(std::uint64_t hash, const Object& object) {
 
 ShardCopy::ShardCopy(Store& store, protocol::HeapId heap, protocol::ShardIndex index,
                      HashRange range)
-    : store_(store), heap_(heap), index_(index), range_(range) {}
+    : store_(store),
+      heap_(heap),
+      index_(index),
+      range_(range),
+      tail_(store.metadata()),
+      saved_tombstones_(store.metadata()) {}
 
 std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
                                protocol::Epoch previous, protocol::ServerId self) {
@@ -44,12 +51,14 @@ std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   // A span that starts after the last record seen here is a new one. The old data may have been
   // dropped in a record that never arrived, and could bring back objects erased since.
   const std::uint64_t dropped_bytes = !start || *start > previous ? drop(lane) : 0;
-  if (start && !tables_) tables_ = std::make_unique<TableMap>();
+  if (start && !tables_) tables_ = std::make_unique<TableMap>(store_.metadata());
 
   const protocol::Member* found = shard.find_member(self);
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
   if (member != member_) ++generation_;
   member_ = member;
+  // A new owner rewrites the tail before it raises the watermark.
+  if (record.owner_epoch != epochs_.owner) usual_log_bytes_ = kUsualLogBytes + (2 * tail_.bytes());
   epochs_ = {.owner = record.removed ? 0 : record.owner_epoch, .shard = shard.epoch};
   settled_ = member && shard.settled();
   held_.store(tables_.get(), std::memory_order_release);
@@ -66,8 +75,8 @@ std::uint64_t ShardCopy::drop(Lane& lane) {
   TableMap::discard_all(lane, std::move(tables_));
   ++generation_;
   saved_ = newest_ = {};
-  tail_ = {};
-  saved_tombstones_ = {};
+  tail_.clear();
+  saved_tombstones_.clear();
   return bytes_.exchange(0);
 }
 
@@ -90,32 +99,38 @@ DataStatus ShardCopy::check(Epochs epochs) const {
 }
 
 Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
-                         std::span<const ContainerWrite> writes, bool may_grow) {
+                         std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
   Applied applied{check(epochs)};
   if (applied.status != DataStatus::kOk) return applied;
   raise_watermark(saved);
+  const bool crowded =
+      !room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_;
   OpenTable open;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
     if (change.write.version <= saved_) continue;
-    if (!may_grow && grows(change)) {
+    if (crowded || !fits(change, room)) {
       applied.status = DataStatus::kNoSpace;
       break;
     }
     merge(lane, change, false, open, applied);
   }
+  tail_.free_if_empty();
   return applied;
 }
 
 Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
-                        std::span<const ContainerWrite> writes) {
+                        std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};
   raise_watermark(saved);
   Applied applied;
   OpenTable open;
-  for (const ContainerWrite& change : writes) merge(lane, change, false, open, applied);
+  for (const ContainerWrite& change : writes) {
+    if (!fits(change, room)) return {DataStatus::kNoSpace, applied.growth_bytes};
+    merge(lane, change, false, open, applied);
+  }
   return applied;
 }
 
@@ -153,21 +168,25 @@ DataStatus ShardCopy::read_tail(Epochs epochs, std::optional<std::uint64_t>& cur
   return DataStatus::kOk;
 }
 
-bool ShardCopy::forget_some(Lane& lane) {
+ShardCopy::Forgotten ShardCopy::forget_some(Lane& lane) {
   const std::lock_guard hold(lock_);
+  Applied applied;
   prefetch_tombstones();
   for (int i = 0; i < kTombstonesPerSlice && settled_ && !saved_tombstones_.empty(); ++i) {
     const KeyLog::Entry entry = saved_tombstones_.front();
     if (Table* table = tables_->find(entry.container)) {
       table->forget(lane, table->hash_of(entry.key), entry.key, entry.version);
       if (table->live_count() + table->tombstone_count() == 0) {
+        const std::uint64_t before = tables_->footprint();
         tables_->discard(lane, entry.container);
+        count_growth(static_cast<std::int64_t>(tables_->footprint() - before), applied);
       }
     }
     saved_tombstones_.pop();
   }
+  saved_tombstones_.free_if_empty();
   forgetting_ = settled_ && !saved_tombstones_.empty();
-  return forgetting_;
+  return {forgetting_, static_cast<std::uint64_t>(-applied.growth_bytes)};
 }
 
 void ShardCopy::prefetch_tombstones() const {
@@ -183,20 +202,34 @@ void ShardCopy::prefetch_tombstones() const {
   for (const auto& [table, hash] : next) table->prefetch_object(hash, kCacheLineBytes);
 }
 
-Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container) {
+Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container, Applied& applied) {
   if (Table* table = tables_->find(container)) return *table;
   const std::uint64_t seed = protocol::container_seed(heap_, container);
-  return tables_->add(lane, container, std::make_unique<Table>(store_, seed, range_));
+  const std::uint64_t before = tables_->footprint();
+  Table& table = tables_->add(lane, container, Table::make(store_, seed, range_));
+  count_growth(static_cast<std::int64_t>(tables_->footprint() - before), applied);
+  return table;
 }
 
-bool ShardCopy::grows(const ContainerWrite& change) const {
+// An erase is free, even if its tombstone needs a table, or a full server could not be emptied.
+bool ShardCopy::fits(const ContainerWrite& change, const Room& room) const {
   const Write& write = change.write;
-  if (write.erased) return false;
+  if (!room.for_any) return false;
+  auto growth =
+      static_cast<std::int64_t>(protocol::footprint(write.key.size(), write.value.size()));
+  if (growth <= room.growth_bytes || write.erased) return true;
   const Table* table = tables_->find(change.container);
-  const Object* old = table != nullptr ? table->find(write.hash, write.key) : nullptr;
-  return old == nullptr ||
-         (old->version() < write.version &&
-          old->footprint() < protocol::footprint(write.key.size(), write.value.size()));
+  if (const Object* old = table != nullptr ? table->find(write.hash, write.key) : nullptr) {
+    if (write.version <= old->version()) return true;
+    growth -= static_cast<std::int64_t>(old->footprint());
+  }
+  return growth <= std::max<std::int64_t>(room.growth_bytes, 0);
+}
+
+void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
+  FARHEAP_CHECK(static_cast<std::int64_t>(this->bytes()) + bytes >= 0);
+  applied.growth_bytes += bytes;
+  bytes_.store(this->bytes() + bytes, std::memory_order_relaxed);
 }
 
 void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
@@ -204,14 +237,13 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, Open
   const Write& write = change.write;
   if (!open.writer || open.container != change.container) {
     open.writer.reset();
-    open.writer.emplace(table_for(lane, change.container));
+    open.writer.emplace(table_for(lane, change.container, applied));
     open.container = change.container;
   }
   const Table::Change made = open.writer->merge(lane, write, force);
   if (made.outcome == Table::Outcome::kTooManyCollisions) applied.status = DataStatus::kBadRequest;
   if (made.outcome != Table::Outcome::kApplied) return;
-  applied.growth_bytes += made.footprint_bytes;
-  bytes_.store(bytes() + made.footprint_bytes, std::memory_order_relaxed);
+  count_growth(made.footprint_bytes, applied);
   newest_ = std::max(newest_, write.version);
   const KeyLog::Entry entry{write.version, change.container, write.erased, write.key};
   if (write.version > saved_) {

@@ -27,6 +27,16 @@ struct Applied {
   std::int64_t growth_bytes = 0;
 };
 
+/// What the server can take just now.
+struct Room {
+  /// A write that would grow the footprint by more than this is refused.
+  std::int64_t growth_bytes = INT64_MAX;
+  /// False refuses all writes to a shard with a long tail or many tombstones.
+  bool for_long_logs = true;
+  /// False refuses every write. Watermarks still rise, and so free memory.
+  bool for_any = true;
+};
+
 class ShardCopy {
  public:
   /// What a writer believes. It must match exactly.
@@ -58,12 +68,12 @@ class ShardCopy {
   Progress progress();
 
   void prefetch_for_writing() const { prefetch_bytes(this, sizeof *this); }
-  /// Applies part of the owner's stream. Without `may_grow`, it stops at a write that needs room.
+  /// Applies part of the owner's stream. It stops at a write that there is no room for.
   Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
-                std::span<const ContainerWrite> writes, bool may_grow);
+                std::span<const ContainerWrite> writes, const Room& room);
   /// Merges what a fill has pulled, unless the generation has changed since the fill began.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
-               std::span<const ContainerWrite> writes);
+               std::span<const ContainerWrite> writes, const Room& room);
   Applied mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
                ContainerWrite sound);
 
@@ -77,7 +87,11 @@ class ShardCopy {
   bool claim_forgetting() {
     return forgetting_due_.load(std::memory_order_relaxed) && forgetting_due_.exchange(false);
   }
-  bool forget_some(Lane& lane);
+  struct Forgotten {
+    bool more = false;
+    std::uint64_t freed_bytes = 0;  // Of tables that became empty.
+  };
+  Forgotten forget_some(Lane& lane);
 
  private:
   /// The table that a run of writes last went to, which stays locked for the next.
@@ -87,8 +101,9 @@ class ShardCopy {
   };
 
   protocol::DataStatus check(Epochs epochs) const;
-  Table& table_for(Lane& lane, protocol::ContainerId container);
-  bool grows(const ContainerWrite& change) const;
+  Table& table_for(Lane& lane, protocol::ContainerId container, Applied& applied);
+  bool fits(const ContainerWrite& change, const Room& room) const;
+  void count_growth(std::int64_t bytes, Applied& applied);
   void merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
              Applied& applied);
   void raise_watermark(protocol::Version saved);
@@ -114,6 +129,7 @@ class ShardCopy {
   std::atomic<std::uint64_t> bytes_{0};
   protocol::Version saved_;
   protocol::Version newest_;
+  std::size_t usual_log_bytes_ = 0;  // Logs beyond this are long.
   KeyLog tail_;
   KeyLog saved_tombstones_;
 };

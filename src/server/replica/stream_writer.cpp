@@ -18,11 +18,12 @@ StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outp
       lane_(holdings.store().lane(worker)),
       counts_(holdings.counts(worker)),
       outputs_(outputs),
-      run_(lane_, outputs) {}
+      run_(lane_, holdings.store().budget(), outputs) {}
 
 protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write& write) {
   written_.sections.assign(write.sections.size(), DataStatus::kOk);
-  may_grow_ = !ledger_.overdrawn();
+  const Ledger::Strain strain = ledger_.strain();
+  allowed_ = {.growth_bytes = strain.growth_bytes, .for_long_logs = !strain.crowded};
   growth_bytes_ = 0;
   for (std::size_t section = 0; section < write.sections.size(); ++section) {
     const DataStatus status = gather(owner, write, section);
@@ -73,13 +74,14 @@ void StreamWriter::end_slice(const Owner& owner, const protocol::Write& write) {
 
 void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
   const std::span<const ContainerWrite> writes = run_.prepare();
+  const Room room = run_.room(allowed_);
   for (std::size_t i = 0; i < stretches_.size(); ++i) {
     const auto [section, first] = stretches_[i];
     const std::size_t end = i + 1 < stretches_.size() ? stretches_[i + 1].first : writes.size();
     const protocol::WriteSection& part = write.sections[section];
     const Applied applied = owner.heap->shard(part.shard)
                                 .write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
-                                       writes.subspan(first, end - first), may_grow_);
+                                       writes.subspan(first, end - first), room);
     growth_bytes_ += applied.growth_bytes;
     if (applied.status != DataStatus::kOk) written_.sections[section] = applied.status;
   }

@@ -38,7 +38,7 @@ class StreamWriter {
   std::vector<Stretch> stretches_;
   protocol::Written written_;
   std::int64_t growth_bytes_ = 0;
-  bool may_grow_ = true;
+  Room allowed_;
 };
 
 }  // namespace farheap::server

@@ -3,7 +3,14 @@
 #include <bit>
 #include <utility>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
+namespace {
+
+constexpr std::size_t kSparseCellsPerTable = 8;
+
+}  // namespace
 
 const TableMap::Cell TableMap::kNone;
 
@@ -11,18 +18,26 @@ Table& TableMap::add(Lane& lane, protocol::ContainerId container, std::unique_pt
   Table& added = *(tables_[container] = std::move(table));
   if (Cells& now = *cells_; (now.taken + 1) * 4 <= now.cells.size() * 3) {
     now.set(container, &added);
-    return added;
+  } else {
+    rebuild(lane);
   }
-  auto fresh = std::make_unique<Cells>(std::bit_ceil(tables_.size() * 3));
-  for (const auto& [id, each] : tables_) fresh->set(id, each.get());
-  cells_.store(fresh.get(), std::memory_order_release);
-  lane.retire(std::exchange(later_cells_, std::move(fresh)));
   return added;
 }
 
 void TableMap::discard(Lane& lane, protocol::ContainerId container) {
-  cells_.load()->set(container, nullptr);
-  lane.discard(std::move(tables_.extract(container).mapped()));
+  auto entry = tables_.extract(container);
+  FARHEAP_CHECK(!entry.empty());
+  Cells& now = *cells_;
+  now.set(container, nullptr);
+  lane.discard(std::move(entry.mapped()));
+  if (now.cells.size() > kSparseCellsPerTable * (tables_.size() + kFirstCells)) rebuild(lane);
+}
+
+void TableMap::rebuild(Lane& lane) {
+  auto fresh = std::make_unique<Cells>(std::bit_ceil((tables_.size() + 1) * 2), lane.metadata());
+  for (const auto& [id, each] : tables_) fresh->set(id, each.get());
+  cells_.store(fresh.get(), std::memory_order_release);
+  lane.retire(std::exchange(later_cells_, std::move(fresh)));
 }
 
 void TableMap::discard_all(Lane& lane, std::unique_ptr<TableMap> map) {

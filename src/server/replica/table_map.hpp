@@ -6,14 +6,19 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <memory_resource>
 #include <optional>
 
+#include "protocol/table_footprint.hpp"
 #include "server/store/table.hpp"
 
 namespace farheap::server {
 
 class TableMap {
  public:
+  explicit TableMap(std::pmr::memory_resource& memory)
+      : first_cells_(kFirstCells, memory), tables_(&memory) {}
+
   Table* find(protocol::ContainerId container) const {
     return cells_.load(std::memory_order_acquire)
         ->cell_for(container)
@@ -21,6 +26,8 @@ class TableMap {
   }
 
   // The rest is for the writer.
+  /// What the tables themselves count for, apart from their objects.
+  std::uint64_t footprint() const { return protocol::tables_footprint(tables_.size()); }
   Table& add(Lane& lane, protocol::ContainerId container, std::unique_ptr<Table> table);
   void discard(Lane& lane, protocol::ContainerId container);
   /// Readers that already have the map go on seeing every object.
@@ -38,7 +45,7 @@ class TableMap {
   };
 
   struct Cells {
-    explicit Cells(std::size_t count) : cells(count) {}
+    Cells(std::size_t count, std::pmr::memory_resource& memory) : cells(count, &memory) {}
 
     /// The container's cell, or else `kNone`.
     const Cell& cell_for(protocol::ContainerId container) const {
@@ -52,17 +59,19 @@ class TableMap {
       return (protocol::container_seed(0, container) >> 32) & (cells.size() - 1);
     }
 
-    absl::FixedArray<Cell, kFirstCells> cells;
+    absl::FixedArray<Cell, kFirstCells, std::pmr::polymorphic_allocator<Cell>> cells;
     std::size_t taken = 0;
   };
 
   static const Cell kNone;
 
+  void rebuild(Lane& lane);
+
   // Most shards have few containers, and their reads find the table without leaving this object.
   std::atomic<Cells*> cells_{&first_cells_};
-  Cells first_cells_{kFirstCells};
+  Cells first_cells_;
   std::unique_ptr<Cells> later_cells_;
-  std::map<protocol::ContainerId, std::unique_ptr<Table>> tables_;
+  std::pmr::map<protocol::ContainerId, std::unique_ptr<Table>> tables_;
 };
 
 }  // namespace farheap::server

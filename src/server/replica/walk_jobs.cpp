@@ -11,15 +11,18 @@ using protocol::DataStatus;
 class ScanJob final : public Job {
  public:
   ScanJob(std::uint64_t id, Owner owner, const protocol::Scan& request, std::size_t page_bytes)
-      : id_(id),
+      : Job(owner.heap->store().budget()),
+        id_(id),
         page_bytes_(page_bytes),
         owner_(std::move(owner)),
         request_(request),
         walk_(request.from_hash) {}
 
-  std::optional<std::string> step() override {
+  std::optional<ReplyFrame> step() override {
     const auto [status, table] = find_readable(owner_, request_.shard, request_.container);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
+    if (!may_use(PageEncoder::memory_for(page_bytes_)))
+      return encode_refusal(id_, DataStatus::kNoSpace);
     if (!walk_.cursor() || (page_.holds(page_bytes_) && walk_.can_stop())) {
       return page_.finish(walk_.cursor());
     }
@@ -36,7 +39,7 @@ class ScanJob final : public Job {
   Owner owner_;
   protocol::Scan request_;
   Walk walk_;
-  PageEncoder page_ = PageEncoder::scan_result(id_);
+  PageEncoder page_ = PageEncoder::scan_result(owner_.heap->store().pages(), id_);
 };
 
 /// Walks every container of a shard, in order.
@@ -71,16 +74,19 @@ class PullJob final : public Job {
  public:
   PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
           std::size_t page_bytes)
-      : id_(id),
+      : Job(heap->store().budget()),
+        id_(id),
         page_bytes_(page_bytes),
         heap_(std::move(heap)),
         shard_(heap_->shard(request.shard)),
         start_(shard_.progress()),
         walk_(shard_, request.from_container, request.from_hash) {}
 
-  std::optional<std::string> step() override {
+  std::optional<ReplyFrame> step() override {
     const TableMap* tables = shard_.held();
     if (tables == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
+    if (!may_use(PageEncoder::memory_for(page_bytes_)))
+      return encode_refusal(id_, DataStatus::kNoSpace);
     const bool more = walk_.step(*tables, [this](std::uint64_t /*hash*/, const Object& object) {
       page_.add_stored(walk_.container(), object);
       return !page_.holds(page_bytes_);
@@ -102,19 +108,20 @@ class PullJob final : public Job {
   ShardCopy& shard_;
   ShardCopy::Progress start_;
   ShardWalk walk_;
-  PageEncoder page_ = PageEncoder::object_page(id_, start_.saved);
+  PageEncoder page_ = PageEncoder::object_page(heap_->store().pages(), id_, start_.saved);
 };
 
 class DigestJob final : public Job {
  public:
   DigestJob(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard)
-      : heap_(std::move(heap)),
+      : Job(heap->store().budget()),
+        heap_(std::move(heap)),
         shard_(heap_->shard(shard)),
         start_(shard_.progress()),
         walk_(shard_, 0, 0),
         digest_{.heap = heap_->id(), .shard = shard} {}
 
-  std::optional<std::string> step() override {
+  std::optional<ReplyFrame> step() override {
     const TableMap* tables = shard_.readable();
     const auto add = [this](std::uint64_t hash, const Object& object) {
       if (object.erased()) return true;

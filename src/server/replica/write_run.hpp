@@ -12,14 +12,15 @@ namespace farheap::server {
 
 class WriteRun {
  public:
-  WriteRun(Lane& lane, Outputs& outputs) : lane_(lane), outputs_(outputs) {}
+  WriteRun(Lane& lane, MemoryBudget& budget, Outputs& outputs)
+      : lane_(lane), budget_(budget), outputs_(outputs) {}
 
   /// A full run takes a few microseconds to apply.
   bool full() const { return size_ == kMaxWrites || bytes_ >= kMaxBytes; }
   std::size_t size() const { return size_; }
   /// Call it after each `prepare()`.
   void clear() {
-    size_ = bytes_ = 0;
+    size_ = bytes_ = copied_bytes_ = 0;
     retire_chain(lane_, std::exchange(pages_, nullptr));
   }
 
@@ -45,10 +46,15 @@ class WriteRun {
 
   /// Fetches the objects to be replaced, whole: their slots are the next ones to be written.
   std::span<const ContainerWrite> prepare() {
+    has_room_ = size_ == 0 || budget_.has_room();
     // A large value ends its run. Reads are served while it is copied.
-    if (bytes_ >= kPageBytes) {
+    if (has_room_ && bytes_ >= kPageBytes) {
       Write& last = writes_[size_ - 1].write;
-      pages_ = make_pages(lane_, last.value, [this] { outputs_.serve_reads(); });
+      pages_ = make_pages(lane_, last.value, [this](std::string_view copied) {
+        copied_bytes_ = copied.size();
+        outputs_.note_copied(copied);
+        outputs_.serve_reads();
+      });
       last.pages = &pages_;
     }
     for (std::size_t i = 0; i < size_; ++i) {
@@ -72,18 +78,27 @@ class WriteRun {
     return {writes_.data(), size_};
   }
 
+  /// What the server's memory leaves of `allowed`, for the run that has been prepared.
+  Room room(Room allowed = {}) const {
+    const std::int64_t room = budget_.room_to_hold() + static_cast<std::int64_t>(copied_bytes_);
+    return {std::min(allowed.growth_bytes, room), allowed.for_long_logs && room > 0, has_room_};
+  }
+
  private:
   static constexpr std::size_t kMaxWrites = 24;
   static constexpr std::size_t kMaxBytes = std::size_t{16} << 10;
   static constexpr std::size_t kMaxPrefetchBytes = 512;
 
   Lane& lane_;
+  MemoryBudget& budget_;
   Outputs& outputs_;
   Piece* pages_ = nullptr;
   std::array<ContainerWrite, kMaxWrites> writes_;
   std::array<const Table*, kMaxWrites> tables_{};
   std::size_t size_ = 0;
   std::size_t bytes_ = 0;
+  std::size_t copied_bytes_ = 0;  // Into `pages_`.
+  bool has_room_ = true;
 };
 
 inline ContainerWrite write_of(const protocol::StoredObject& object) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -35,7 +37,7 @@ Slot* Arena::allocate(std::size_t bytes) {
   SizeClass& size_class = classes_[index];
   const std::lock_guard hold(lock_);
   if (size_class.newest == nullptr) {
-    Page& fresh = pool_.take(this, static_cast<std::uint8_t>(index));
+    Page& fresh = pool_.take(this, static_cast<std::uint8_t>(index), slots_ == Slots::kFixed);
     add(held_bytes_, kPageBytes);
     count_holes(size_class, hole_bytes_of(fresh));
     link(fresh);
@@ -78,8 +80,22 @@ void Arena::free(PagePool& pool, std::span<Slot* const> slots) {
   }
 }
 
+bool Arena::try_share(PagePool& pool, const Slot* whole_page) {
+  Page& page = pool.page_of(whole_page);
+  const std::lock_guard hold(page.arena->lock_);
+  FARHEAP_CHECK(page.size_class == kWholePageClass && page.used > 0);
+  if (page.used == UINT16_MAX) return false;
+  ++page.used;
+  return true;
+}
+
 void Arena::free_one(Slot* slot) {
   Page& page = pool_.page_of(slot);
+  FARHEAP_CHECK(page.used > 0);
+  if (page.size_class == kWholePageClass && page.used > 1) {
+    --page.used;
+    return;
+  }
   const std::uint32_t slot_bytes = kClassBytes[page.size_class];
   const auto offset =
       static_cast<std::uint32_t>(reinterpret_cast<char*>(slot) - pool_.bytes_of(page));
@@ -127,6 +143,7 @@ Page* Arena::choose_victim() {
     dooms_met_ = dooms;
     return nullptr;
   }
+  FARHEAP_CHECK(!victim->immovable);
   if (victim->used < kSlotsPerPage[victim->size_class]) unlink(*victim);
   count_holes(classes_[victim->size_class], -hole_bytes_of(*victim));
   victim->emptying = true;

@@ -17,12 +17,17 @@ namespace farheap::server {
 
 class Arena {
  public:
-  explicit Arena(PagePool& pool) : pool_(pool) {}
+  /// An arena of fixed slots is never compacted and recycles nothing, so any thread may allocate.
+  enum class Slots : std::uint8_t { kMovable, kFixed };
+
+  explicit Arena(PagePool& pool, Slots slots = Slots::kMovable) : pool_(pool), slots_(slots) {}
 
   /// `bytes` is at most a page. The caller labels the slot before it next compacts.
   Slot* allocate(std::size_t bytes);
   /// Returns each slot to the arena that it came from.
   static void free(PagePool& pool, std::span<Slot* const> slots);
+  /// Keeps a slot that is a whole page until it has been freed once more. False if too many do.
+  static bool try_share(PagePool& pool, const Slot* whole_page);
 
   /// For the arena's own worker: keeps a slot that is still in the cache for its next allocation of
   /// that size. Returns false if it must be freed instead.
@@ -56,6 +61,7 @@ class Arena {
   Slot* slot_at(const Page& page, std::size_t number) const;
 
   PagePool& pool_;
+  const Slots slots_;
   SpinLock lock_;
   std::array<SizeClass, kSizeClassCount> classes_;
   std::array<Recycled, kSizeClassCount> recycled_;  // Their pages count them as used.

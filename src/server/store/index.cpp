@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -28,6 +30,7 @@ std::optional<std::uint64_t> after_span(std::uint64_t position, int depth) {
 }
 
 void put(Leaf& leaf, std::size_t capacity, std::uint64_t word) {
+  FARHEAP_CHECK(leaf.occupied + 1U < capacity);  // A vacant entry must be left to end probes.
   std::size_t at = Leaf::home(Leaf::tag_of(word), capacity);
   while (leaf.entries()[at].load(std::memory_order_relaxed) > Leaf::kRemoved) {
     if (++at == capacity) at = 0;
@@ -50,14 +53,13 @@ struct Index::Path {
 Index::Index(TableId table, char* base)
     : root_(make_link(&first_node_, 0, kNodeMark)), base_(base), table_(table) {}
 
-Index::~Index() { delete_node(root_); }
-
-void Index::delete_node(std::uint64_t node) {  // NOLINT(misc-no-recursion): six levels at most.
+// NOLINTNEXTLINE(misc-no-recursion): six levels at most.
+void Index::free_node(std::pmr::memory_resource& memory, std::uint64_t node) {
   Cell* cells = target_of<Cell>(node);
   for (int i = 0; i < 1 << bits_of(node); ++i) {
-    if (is_node(cells[i])) delete_node(cells[i]);
+    if (is_node(cells[i])) free_node(memory, cells[i]);
   }
-  if (cells != &first_node_) delete[] cells;
+  if (cells != &first_node_) memory.deallocate(cells, sizeof(Cell) << bits_of(node));
 }
 
 std::optional<std::uint64_t> Index::list(std::uint64_t position, Objects& objects) const {
@@ -104,6 +106,7 @@ void Index::insert(const Place& place, const Object* object) {
 void Index::remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry) {
   entry.store(Leaf::kRemoved, std::memory_order_release);
   const Place place = place_of(position);
+  FARHEAP_CHECK(place.leaf->live > 0);
   const std::size_t live = --place.leaf->live;
   if (live == 0 || (live * 20 < place.capacity * 7U && capacity_for(live) < place.capacity)) {
     rebuild(lane, position);
@@ -129,7 +132,8 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
       const Object* object = Leaf::object_of(word, base_);
       word = Leaf::entry(tag_at(position_of(*object) << depth), object, base_);
     }
-    const Cell* node = new Cell[1]{build_leaf(lane, words, 0, position, depth)};
+    const Cell* node = new (lane.metadata().allocate(sizeof(Cell)))
+        Cell{build_leaf(lane, words, 0, position, depth)};
     cell_in(path.node(), position << path.level_start)
         .store(make_link(node, 0, kNodeMark), std::memory_order_release);
     last_level_start_ = std::max(last_level_start_.load(), depth);
@@ -139,11 +143,14 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
 
   if (bits == bits_of(path.node())) {
     Cell* narrow = target_of<Cell>(path.node());
-    Cell* wide = new Cell[2U << bits];
-    for (int i = 0; i < 2 << bits; ++i) wide[i].store(narrow[i / 2], std::memory_order_relaxed);
+    std::pmr::memory_resource& memory = lane.metadata();
+    auto* wide = static_cast<Cell*>(memory.allocate(2 * sizeof(Cell) << bits));
+    for (int i = 0; i < 2 << bits; ++i) std::construct_at(wide + i, narrow[i / 2].load());
     path.node_link->store(make_link(wide, bits + 1, kNodeMark), std::memory_order_release);
     if (narrow != &first_node_) {
-      lane.retire(std::shared_ptr<void>(narrow, [](Cell* cells) { delete[] cells; }));
+      lane.retire(std::shared_ptr<void>(narrow, [&memory, bits](Cell* cells) {
+        memory.deallocate(cells, sizeof(Cell) << bits);
+      }));
     }
   }
 

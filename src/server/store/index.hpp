@@ -33,9 +33,12 @@ class Index {
   };
 
   Index(TableId table, char* base);
-  ~Index();
+  ~Index() = default;
   Index(const Index&) = delete;
   Index& operator=(const Index&) = delete;
+
+  /// The last call. It leaves the leaves alone.
+  void free_nodes(std::pmr::memory_resource& memory) { free_node(memory, root_); }
 
   Place place_of(std::uint64_t position) const {
     int level_start = 0;
@@ -128,7 +131,7 @@ class Index {
 
   static Words words_of(const Place& place);
   static void publish(const Path& path, std::uint64_t position, std::uint64_t link);
-  void delete_node(std::uint64_t node);
+  void free_node(std::pmr::memory_resource& memory, std::uint64_t node);
   Path path_to(std::uint64_t position);
   std::uint64_t build_leaf(Lane& lane, const Words& words, std::size_t room, std::uint64_t position,
                            int depth) const;

@@ -12,6 +12,8 @@ namespace {
 constexpr int kMovesPerSlice = 16;
 constexpr std::uint64_t kMovedBytesPerSlice = std::uint64_t{16} << 10;
 constexpr std::size_t kFreesPerSlice = 64;
+/// More batches wait only while another lane has lost its core.
+constexpr std::size_t kUsuallyWaiting = 64;
 
 }  // namespace
 
@@ -33,6 +35,10 @@ void Lane::quiesce() {
 
   const std::uint64_t oldest = oldest_epoch_in_use();
   if (!open_.empty() && open_.epoch > oldest) {
+    if (waiting_.size() >= kUsuallyWaiting) {
+      const std::size_t slots = open_.slots.capacity() + open_.overwritten.capacity();
+      open_.charge = store_.budget_.charge_lasting(sizeof open_ + (slots * sizeof(void*)));
+    }
     waiting_.push_back(std::exchange(open_, {}));
   } else {
     reclaim(open_);
@@ -48,6 +54,8 @@ void Lane::leave() {
   quiesce();
   epoch_.store(kAway, std::memory_order_release);
 }
+
+std::pmr::memory_resource& Lane::metadata() { return store_.metadata_; }
 
 void Lane::retire(Slot* slot) {
   __builtin_prefetch(&store_.pages_.page_of(slot), 1);

@@ -10,9 +10,11 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <memory_resource>
 #include <vector>
 
 #include "server/store/arena.hpp"
+#include "server/store/memory_budget.hpp"
 
 namespace farheap::server {
 
@@ -32,6 +34,7 @@ class Lane {
   void leave();
 
   Slot* allocate(std::size_t bytes) { return arena_.allocate(bytes); }
+  std::pmr::memory_resource& metadata();
   void retire(Slot* slot);
   /// For a slot that was just replaced by one of its size, as the next such slot soon will be.
   void retire_overwritten(Slot* slot);
@@ -56,6 +59,7 @@ class Lane {
     std::vector<Slot*> overwritten;
     std::vector<std::shared_ptr<void>> others;
     std::vector<std::unique_ptr<Table>> tables;
+    MemoryBudget::Charge charge;  // For these lists, if many wait.
 
     bool empty() const {
       return slots.empty() && overwritten.empty() && others.empty() && tables.empty();

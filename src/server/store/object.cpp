@@ -39,9 +39,10 @@ std::size_t piece_bytes(std::size_t remaining) {
 
 /// Pieces are allocated in the order of reading, which suits the processor's prefetcher.
 Piece* make_chain(Lane& lane, TableId table, std::uint64_t hash, std::string_view bytes,
-                  Piece* rest, absl::FunctionRef<void()> between) {
+                  Piece* rest, BetweenPages between) {
   std::atomic<Piece*> first{rest};
-  for (std::atomic<Piece*>* link = &first; !bytes.empty(); between()) {
+  const char* const start = bytes.data();
+  for (std::atomic<Piece*>* link = &first; !bytes.empty(); between({start, bytes.data()})) {
     Piece* piece = make_piece(lane, table, hash, bytes.substr(0, piece_bytes(bytes.size())), rest);
     bytes.remove_prefix(piece->size);
     std::exchange(link, &piece->next)->store(piece, std::memory_order_relaxed);
@@ -51,7 +52,7 @@ Piece* make_chain(Lane& lane, TableId table, std::uint64_t hash, std::string_vie
 
 }  // namespace
 
-Piece* make_pages(Lane& lane, std::string_view value, absl::FunctionRef<void()> between) {
+Piece* make_pages(Lane& lane, std::string_view value, BetweenPages between) {
   // Compaction never moves a whole page, so these need not name their table or object.
   return make_chain(lane, 0, 0, value.substr(small_part_of(value.size())), nullptr, between);
 }
@@ -75,10 +76,11 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
   if (chained) {
     std::ranges::copy(write.key, object->body() + sizeof(Link));
     Piece* pages = write.pages != nullptr ? std::exchange(*write.pages, nullptr)
-                                          : make_pages(lane, write.value, [] {});
+                                          : make_pages(lane, write.value, [](std::string_view) {});
     const std::string_view start = write.value.substr(0, small_part_of(write.value.size()));
-    object->first_piece().store(make_chain(lane, table, write.hash, start, pages, [] {}),
-                                std::memory_order_relaxed);
+    object->first_piece().store(
+        make_chain(lane, table, write.hash, start, pages, [](std::string_view) {}),
+        std::memory_order_relaxed);
   } else {
     std::ranges::copy(write.value, std::ranges::copy(write.key, object->body()).out);
   }
@@ -97,7 +99,7 @@ bool Object::move_piece(Lane& lane, Piece* piece) {
   if (!chained()) return false;
   for (Link* link = &first_piece();;) {
     Piece* current = link->load(std::memory_order_relaxed);
-    if (current == nullptr || current->size > kPageBytes / 2) return false;
+    if (current == nullptr || current->is_whole_page()) return false;
     if (current == piece) {
       link->store(make_piece(lane, owner(), piece->object_hash, piece->bytes(), piece->next),
                   std::memory_order_release);

@@ -40,11 +40,14 @@ struct Piece : Slot {
   std::atomic<Piece*> next;
 
   std::string_view bytes() const { return {reinterpret_cast<const char*>(this + 1), size}; }
+  /// Such a piece never moves.
+  bool is_whole_page() const { return sizeof(Piece) + size > kPageBytes / 2; }
 };
 
-/// Copies the part of a value that goes in whole pages, calling `between` after each. It needs no
-/// lock, so a large write can do most of its work before it takes one.
-Piece* make_pages(Lane& lane, std::string_view value, absl::FunctionRef<void()> between);
+/// Copies the part of a value that goes in whole pages. After each, it tells `between` all that it
+/// has copied. It needs no lock, so a large write can do most of its work before it takes one.
+using BetweenPages = absl::FunctionRef<void(std::string_view copied)>;
+Piece* make_pages(Lane& lane, std::string_view value, BetweenPages between);
 void retire_chain(Lane& lane, Piece* first);
 
 class Object : public Slot {
@@ -89,7 +92,7 @@ class Object : public Slot {
   }
 
   /// The first of the value's pieces, or null if it lies in the object's own slot.
-  const Piece* pieces() const {
+  Piece* pieces() const {
     return chained() ? first_piece().load(std::memory_order_acquire) : nullptr;
   }
 

@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/check.hpp"
 #include "server/store/size_classes.hpp"
 
 namespace farheap::server {
@@ -48,7 +49,7 @@ void PagePool::preallocate(std::uint64_t bytes, std::size_t threads) {
   }
 }
 
-Page& PagePool::take(Arena* arena, std::uint8_t size_class) {
+Page& PagePool::take(Arena* arena, std::uint8_t size_class, bool immovable) {
   do {
     const std::lock_guard hold(lock_);
     Page* page = first_spare_;
@@ -59,24 +60,30 @@ Page& PagePool::take(Arena* arena, std::uint8_t size_class) {
       continue;
     }
     ++taken_;
-    *page = {.arena = arena, .size_class = size_class};
-    if (size_class == kWholePageClass) ++block_of(*page).immovable;
+    *page = {.arena = arena,
+             .size_class = size_class,
+             .immovable = immovable || size_class == kWholePageClass};
+    if (page->immovable) ++block_of(*page).immovable;
     return *page;
-  } while (add_huge_page());
+  } while (touch_huge_page());
   throw std::bad_alloc();
 }
 
 void PagePool::give_back(Page& page) {
   const std::lock_guard hold(lock_);
+  FARHEAP_CHECK(!page.spare && taken_ > 0);
   --taken_;
-  if (page.size_class == kWholePageClass) --block_of(page).immovable;
+  if (page.immovable) --block_of(page).immovable;
   add_spare(page);
 }
 
-bool PagePool::add_huge_page() {
+bool PagePool::add_huge_page() { return is_below_ceiling(kHugePageBytes) && touch_huge_page(); }
+
+bool PagePool::touch_huge_page() {
   std::unique_lock hold(lock_);
   const std::optional<BlockNumber> block = huge_.take();
   if (!block) return false;
+  resident_ += kBlockPages;
   hold.unlock();
   // All of it, in case the kernel has no huge page to give.
   for (std::size_t at = 0; at < kHugePageBytes; at += kTouchBytes) {
@@ -90,6 +97,7 @@ bool PagePool::add_huge_page() {
 }
 
 Page* PagePool::take_untouched() {
+  if (!is_below_ceiling(kPageBytes)) return nullptr;
   const std::lock_guard hold(lock_);
   Page* page = next_untouched();
   if (page != nullptr) ++taken_;
@@ -97,31 +105,41 @@ Page* PagePool::take_untouched() {
 }
 
 Page* PagePool::next_untouched() {
+  if (Page* cold = first_cold_) {
+    remove_spare(*cold);
+    --block_of(*cold).spare;
+    --block_of(*cold).cold;
+    ++resident_;
+    return &(*cold = {});
+  }
   if (untouched_.empty()) {
     const std::optional<BlockNumber> block = small_.take();
     if (!block) return nullptr;
     untouched_ = pages_of(*block);
   }
+  ++resident_;
   Page& page = untouched_.front() = {};
   untouched_ = untouched_.subspan(1);
   if (untouched_.empty()) block_of(page).state = Block::State::kInUse;
   return &page;
 }
 
-void PagePool::add_spare(Page& page) {
-  page = {.spare = true};
+void PagePool::add_spare(Page& page, bool cold) {
+  page = {.spare = true, .cold = cold};
   Block& block = block_of(page);
   ++block.spare;
+  if (cold) ++block.cold;
   if (block.state == Block::State::kDoomed) return;
-  page.next = std::exchange(first_spare_, &page);
+  page.next = std::exchange(cold ? first_cold_ : first_spare_, &page);
   if (page.next != nullptr) page.next->previous = &page;
-  ++spare_;
+  if (!cold) ++spare_;
 }
 
 void PagePool::remove_spare(Page& page) {
-  (page.previous != nullptr ? page.previous->next : first_spare_) = page.next;
+  Page*& first = page.cold ? first_cold_ : first_spare_;
+  (page.previous != nullptr ? page.previous->next : first) = page.next;
   if (page.next != nullptr) page.next->previous = page.previous;
-  least_spare_ = std::min(least_spare_, --spare_);
+  if (!page.cold) least_spare_ = std::min(least_spare_, --spare_);
 }
 
 std::uint64_t PagePool::take_idle_bytes() {
@@ -167,18 +185,56 @@ bool PagePool::release_some() {
   if (empty == doomed_.end()) return false;
   const BlockNumber number = *empty;
   Block& block = blocks_[number];
-  Half& half = number < huge_.end ? huge_ : small_;
   // Small pages take the kernel far longer, so they go a few at a time.
-  const std::size_t count = &half == &huge_ ? kBlockPages : 1;
-  hold.unlock();
-  memory_.release((number * kHugePageBytes) + (block.released * kPageBytes), count * kPageBytes);
-  hold.lock();
-  block.released += count;
-  if (block.released < kBlockPages) return true;
-  block = {};
-  half.released.push_back(number);
-  std::erase(doomed_, number);
+  if (number >= huge_.end && block.released + 1U < kBlockPages) {
+    const std::size_t offset = (number * kHugePageBytes) + (block.released++ * kPageBytes);
+    hold.unlock();
+    memory_.release(offset, kPageBytes);
+    return true;
+  }
+  doomed_.erase(empty);
   --doomed_count_;
+  release_block(hold, number);
+  return true;
+}
+
+// None of its pages is in a list.
+void PagePool::release_block(std::unique_lock<SpinLock>& hold, BlockNumber number) {
+  const Block block = std::exchange(blocks_[number], {});
+  hold.unlock();
+  memory_.release(number * kHugePageBytes, kHugePageBytes);
+  if (block.split) ::madvise(base() + (number * kHugePageBytes), kHugePageBytes, MADV_HUGEPAGE);
+  hold.lock();
+  resident_ -= kBlockPages - block.cold;
+  (number < huge_.end ? huge_ : small_).released.push_back(number);
+}
+
+bool PagePool::release_spare() {
+  std::unique_lock hold(lock_);
+  if (first_spare_ == nullptr) return false;
+  Page& page = *first_spare_;
+  Block& block = block_of(page);
+  const auto number = static_cast<BlockNumber>(&block - blocks_);
+  if (block.spare == kBlockPages) {
+    for (Page& each : pages_of(number)) remove_spare(each);
+    release_block(hold, number);
+    return true;
+  }
+  remove_spare(page);
+  page = {};
+  --block.spare;
+  const bool splits = number < huge_.end && !std::exchange(block.split, true);
+  hold.unlock();
+  if (splits) {
+    // The kernel frees no part of a huge page until it is split, which MADV_COLD does. It must not
+    // then join the parts again.
+    ::madvise(base() + (number * kHugePageBytes), kHugePageBytes, MADV_NOHUGEPAGE);
+    ::madvise(bytes_of(page), kPageBytes, MADV_COLD);
+  }
+  memory_.release(bytes_of(page) - base(), kPageBytes);
+  hold.lock();
+  --resident_;
+  add_spare(page, true);
   return true;
 }
 

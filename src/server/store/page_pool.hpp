@@ -5,11 +5,13 @@
 // cut short, and on a virtual machine can take over 5 ms.
 //
 // Memory goes back to the kernel in blocks, so that no huge page is split. A doomed block hands out
-// no page, and each arena moves what it has there.
+// no page, and each arena moves what it has there. Only a server at its bound gives back single
+// pages, which are then cold: spare, but no longer resident.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -26,12 +28,14 @@ struct Page {
   Arena* arena;  // Null unless it is taken. The pool's lock guards changes to it.
   Page* previous;
   Page* next;
-  std::uint16_t used;        // Slots handed out, plus one while the page is being emptied.
-  std::uint16_t carved;      // Slots that have ever been handed out. The rest have no label.
+  std::uint16_t used;    // Slots handed out, plus one if being emptied. Or a whole page's users.
+  std::uint16_t carved;  // Slots that have ever been handed out. The rest have no label.
   std::uint16_t first_free;  // A slot's number plus one, or zero.
   std::uint8_t size_class;
   bool emptying : 1;
   bool spare : 1;
+  bool cold : 1;
+  bool immovable : 1;
 };
 
 class PagePool {
@@ -49,9 +53,11 @@ class PagePool {
 
   /// A spare page, or else one that nobody has touched, with its arena and size class set. Throws
   /// `std::bad_alloc` when the range is used up.
-  Page& take(Arena* arena = nullptr, std::uint8_t size_class = 0);
+  Page& take(Arena* arena = nullptr, std::uint8_t size_class = 0, bool immovable = false);
   void give_back(Page& page);
 
+  /// The next two calls take no resident memory beyond this. `take` ignores it.
+  void set_ceiling(std::uint64_t bytes) { ceiling_bytes_.store(bytes, std::memory_order_relaxed); }
   /// Touches one more huge page, and makes it spare. False if there is none left.
   bool add_huge_page();
   /// A page that nobody has touched, in small pages, or null. Touch it, and give it back.
@@ -66,6 +72,8 @@ class PagePool {
   Page* doomed_page_of(const Arena* arena);
   /// Returns some memory of an empty doomed block to the kernel, if there is one. One caller only.
   bool release_some();
+  /// Returns a spare page to the kernel at once, or its block if all of that is spare.
+  bool release_spare();
 
   char* base() const { return memory_.data(); }
   char* bytes_of(const Page& page) const { return base() + ((&page - pages_) * kPageBytes); }
@@ -76,6 +84,10 @@ class PagePool {
   std::uint64_t taken_bytes() const { return taken_.load(std::memory_order_relaxed) * kPageBytes; }
   std::uint64_t spare_bytes() const { return spare_.load(std::memory_order_relaxed) * kPageBytes; }
   std::uint64_t touched_bytes() const { return taken_bytes() + spare_bytes(); }
+  /// That, and the spare pages of doomed blocks.
+  std::uint64_t resident_bytes() const {
+    return resident_.load(std::memory_order_relaxed) * kPageBytes;
+  }
   /// The spare bytes that nobody has needed since the last call.
   std::uint64_t take_idle_bytes();
 
@@ -86,8 +98,10 @@ class PagePool {
 
     State state;
     std::uint8_t spare;
+    std::uint8_t cold;  // These count as spare too.
     std::uint8_t immovable;
     std::uint8_t released;
+    bool split;  // Its huge page has been broken up.
   };
 
   /// The untouched blocks of half of the range.
@@ -103,8 +117,13 @@ class PagePool {
   std::span<Page> pages_of(BlockNumber block) const {
     return {pages_ + (block * kBlockPages), kBlockPages};
   }
+  bool is_below_ceiling(std::size_t more_bytes) const {
+    return resident_bytes() + more_bytes <= ceiling_bytes_.load(std::memory_order_relaxed);
+  }
+  bool touch_huge_page();
   Page* next_untouched();
-  void add_spare(Page& page);
+  void release_block(std::unique_lock<SpinLock>& hold, BlockNumber number);
+  void add_spare(Page& page, bool cold = false);
   void remove_spare(Page& page);
 
   Half huge_;
@@ -115,12 +134,15 @@ class PagePool {
   Block* blocks_;
   std::atomic<std::uint64_t> dooms_{0};
   std::atomic<std::size_t> doomed_count_{0};
+  std::atomic<std::uint64_t> ceiling_bytes_{UINT64_MAX};
 
   alignas(kCacheLineBytes) SpinLock lock_;
   std::atomic<std::uint64_t> taken_{0};
   std::atomic<std::uint64_t> spare_{0};
+  std::atomic<std::uint64_t> resident_{0};
   std::uint64_t least_spare_ = 0;
   Page* first_spare_ = nullptr;
+  Page* first_cold_ = nullptr;
   std::span<Page> untouched_;  // What is left of a block of small pages.
   std::vector<BlockNumber> doomed_;
   BlockNumber last_sample_ = 0;

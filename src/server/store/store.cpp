@@ -4,11 +4,14 @@
 
 #include <mutex>
 
+#include "base/check.hpp"
 #include "farheap/errors.hpp"
 #include "server/store/leaf.hpp"
 
 namespace farheap::server {
 namespace {
+
+constexpr std::size_t kBytesPerId = 16;
 
 // Addresses cost nothing, and a prepaid write must never fail for want of them: not even while
 // tombstones pile up, or old versions wait for a lane that has lost its core.
@@ -26,7 +29,9 @@ std::uint64_t address_space_for(std::uint64_t capacity_bytes) {
 
 }  // namespace
 
-Store::Store(const StoreOptions& options) : pages_(address_space_for(options.capacity_bytes)) {
+Store::Store(const StoreOptions& options)
+    : pages_(address_space_for(options.capacity_bytes)),
+      budget_(pages_, MemoryPlan::of(options.capacity_bytes, options.lanes)) {
   pages_.preallocate(options.preallocated_bytes, options.lanes);
   for (std::size_t i = 0; i < options.lanes; ++i) lanes_.push_back(std::make_unique<Lane>(*this));
 }
@@ -34,7 +39,10 @@ Store::Store(const StoreOptions& options) : pages_(address_space_for(options.cap
 TableId Store::new_table_id() {
   const std::lock_guard hold(tables_lock_);
   if (free_ids_.empty()) {
+    FARHEAP_CHECK(tables_.size() <= Slot::kMaxOwner);
     tables_.push_back(nullptr);
+    ids_charge_.shrink_to(0);
+    ids_charge_ = budget_.charge_lasting(tables_.size() * kBytesPerId);
     return static_cast<TableId>(tables_.size() - 1);
   }
   const TableId id = free_ids_.back();
@@ -49,6 +57,7 @@ void Store::add_table(TableId id, Table& table) {
 
 void Store::remove_table(TableId id) {
   const std::lock_guard hold(tables_lock_);
+  FARHEAP_CHECK(tables_[id] != nullptr);
   tables_[id] = nullptr;
   free_ids_.push_back(id);
 }

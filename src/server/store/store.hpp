@@ -1,12 +1,15 @@
-// Everything that a server's tables share: the pages, the lanes and the list of open tables.
+// Everything that a server's tables share: the memory, the lanes and the list of open tables.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "server/store/lane.hpp"
+#include "server/store/memory_budget.hpp"
+#include "server/store/metadata_heap.hpp"
 #include "server/store/page_pool.hpp"
 
 namespace farheap::server {
@@ -24,6 +27,8 @@ class Store {
   Lane& lane(std::size_t index) { return *lanes_[index]; }
   const PagePool& pages() const { return pages_; }
   PagePool& pages() { return pages_; }
+  MemoryBudget& budget() { return budget_; }
+  MetadataHeap& metadata() { return metadata_; }
   /// The footprint of discarded tables whose memory is not free yet.
   std::uint64_t discarded_bytes() const { return discarded_bytes_.load(std::memory_order_relaxed); }
 
@@ -37,9 +42,12 @@ class Store {
   Table* find_table(TableId id);
 
   PagePool pages_;
+  MemoryBudget budget_;
+  MetadataHeap metadata_{pages_, budget_};
   SpinLock tables_lock_;
-  std::vector<Table*> tables_;
-  std::vector<TableId> free_ids_;
+  std::deque<Table*> tables_;  // Deques, so that no growth copies them under the lock.
+  std::deque<TableId> free_ids_;
+  MemoryBudget::Charge ids_charge_;
   std::atomic<std::uint64_t> discarded_bytes_{0};
   std::vector<std::unique_ptr<Lane>> lanes_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> epoch_{1};

@@ -5,6 +5,8 @@
 #include <mutex>
 #include <span>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
 
 HashRange HashRange::of_shard(protocol::ShardIndex shard, std::uint32_t shard_count) {
@@ -24,11 +26,24 @@ Table::Table(Store& store, std::uint64_t seed, HashRange range)
   store_.add_table(id_, *this);
 }
 
+std::unique_ptr<Table> Table::make(Store& store, std::uint64_t seed, HashRange range) {
+  void* memory = store.metadata().allocate(sizeof(Table), alignof(Table));
+  return std::unique_ptr<Table>(::new (memory) Table(store, seed, range));
+}
+
+void Table::operator delete(Table* table, std::destroying_delete_t /*tag*/) {
+  MetadataHeap& memory = table->store_.metadata();
+  table->~Table();
+  memory.deallocate(table, sizeof(Table), alignof(Table));
+}
+
 Table::~Table() {
+  index_.free_nodes(store_.metadata());
   if (!closed_) store_.remove_table(id_);
 }
 
 Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
+  FARHEAP_CHECK(!closed_ && write.hash - range_.first <= range_.last - range_.first);
   const std::uint64_t position = position_of(write.hash);
   Index::Place place = index_.place_of(position);
   const auto [entry, old] = search(place, write.key);
@@ -145,6 +160,7 @@ bool Table::dismantle(Lane& lane, std::size_t limit) {
   if (place.leaf != nullptr) lane.retire(place.leaf);
   dismantled_in_leaf_ = 0;
   dismantled_to_ = next.value_or(0);
+  FARHEAP_CHECK(next || (live_count() == 0 && tombstone_count() == 0 && footprint() == 0));
   return !next;
 }
 

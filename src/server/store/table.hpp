@@ -5,7 +5,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <mutex>
+#include <new>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -50,7 +52,10 @@ class Table {
     std::lock_guard<SpinLock> hold_;
   };
 
-  Table(Store& store, std::uint64_t seed, HashRange range);
+  /// It lies in the store's own memory.
+  static std::unique_ptr<Table> make(Store& store, std::uint64_t seed, HashRange range);
+  static void operator delete(Table* table,
+                              std::destroying_delete_t /*tag*/);  // NOLINT(*-overloads)
   /// Leaves its slots behind: a table that dies before its store goes through `Lane::discard`.
   ~Table();
   Table(const Table&) = delete;
@@ -101,6 +106,8 @@ class Table {
     Leaf::Entry* entry = nullptr;
     Object* object = nullptr;
   };
+
+  Table(Store& store, std::uint64_t seed, HashRange range);
 
   std::uint64_t position_of(std::uint64_t hash) const { return (hash - range_.first) << stretch_; }
   Found search(const Index::Place& place, std::string_view key) const {

@@ -82,7 +82,7 @@ void LoneServer::serve_reads() {
   const Instant now = Clock::now();
   slices_.record(now - std::exchange(slice_start_, now));
   // A server touches fresh memory in steps of its own, which are neither slices nor writes.
-  if (!toucher_.step(false)) return;
+  if (!prefaulter_.step(false)) return;
   slice_start_ = Clock::now();
   time_ -= slice_start_ - now;
 }

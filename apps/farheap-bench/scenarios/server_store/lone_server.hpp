@@ -7,7 +7,7 @@
 
 #include "harness/histogram.hpp"
 #include "server/replica/stream_writer.hpp"
-#include "server/store/toucher.hpp"
+#include "server/store/prefaulter.hpp"
 
 namespace farheap::bench {
 
@@ -52,7 +52,7 @@ class LoneServer final : private server::Outputs {
   server::Holdings holdings_;
   server::Lane& lane_;
   server::StreamWriter writer_;
-  server::Toucher toucher_{holdings_.store().pages()};
+  server::Prefaulter prefaulter_{holdings_.store().pages()};
   server::Owner owner_;
   std::array<Stream, kShards> streams_;
   std::string value_;

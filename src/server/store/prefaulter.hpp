@@ -8,9 +8,9 @@
 
 namespace farheap::server {
 
-class Toucher {
+class Prefaulter {
  public:
-  explicit Toucher(PagePool& pool) : pool_(pool) {}
+  explicit Prefaulter(PagePool& pool) : pool_(pool) {}
 
   /// Touches some memory if the spare pages are running out, and returns whether it did. A gentle
   /// step is one small page, and any other a huge one.

@@ -1,4 +1,4 @@
-#include "server/net/forerunner.hpp"
+#include "server/net/prefault_thread.hpp"
 
 #include <pthread.h>
 
@@ -9,24 +9,24 @@
 
 namespace farheap::server {
 
-Forerunner::Forerunner(PagePool& pool, std::function<Cpus()> free_cpus)
+PrefaultThread::PrefaultThread(PagePool& pool, std::function<Cpus()> free_cpus)
     : pool_(pool), free_cpus_(std::move(free_cpus)), thread_([this] { run(); }) {
   ::pthread_setname_np(thread_.native_handle(), "farheap-memory");
 }
 
-Forerunner::~Forerunner() {
+PrefaultThread::~PrefaultThread() {
   closing_ = true;
   wake();
   thread_.join();
 }
 
-void Forerunner::wake() {
+void PrefaultThread::wake() {
   seen_bytes_ = kAwake;
   ++signal_;
   signal_.notify_one();
 }
 
-bool Forerunner::move_to_free_cpus() {
+bool PrefaultThread::move_to_free_cpus() {
   Cpus cpus = free_cpus_();
   if (cpus.empty()) return false;
   try {
@@ -38,7 +38,7 @@ bool Forerunner::move_to_free_cpus() {
   return true;
 }
 
-void Forerunner::run() {
+void PrefaultThread::run() {
   for (std::uint32_t seen = signal_; !closing_; seen = signal_) {
     const std::uint64_t taken = pool_.taken_bytes();
     const bool wanted = pool_.spare_bytes() < ahead_bytes(pool_);

@@ -11,13 +11,13 @@
 
 namespace farheap::server {
 
-class Forerunner {
+class PrefaultThread {
  public:
   /// `free_cpus` is asked before each page, on the new thread. It may find none.
-  Forerunner(PagePool& pool, std::function<Cpus()> free_cpus);
-  ~Forerunner();
-  Forerunner(const Forerunner&) = delete;
-  Forerunner& operator=(const Forerunner&) = delete;
+  PrefaultThread(PagePool& pool, std::function<Cpus()> free_cpus);
+  ~PrefaultThread();
+  PrefaultThread(const PrefaultThread&) = delete;
+  PrefaultThread& operator=(const PrefaultThread&) = delete;
 
   /// Wakes the thread if the pool has changed by a huge page since it last looked. Cheap, and from
   /// any thread.

@@ -1,0 +1,251 @@
+// A server's memory against its bound, whatever owners and repairs ask of it.
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <numeric>
+
+#include "agents/slice_agent.hpp"
+#include "cluster/scratch.hpp"
+#include "farheap/errors.hpp"
+#include "server/machine_memory.hpp"
+#include "server/replica_fixture.hpp"
+#include "server/store_fixture.hpp"
+
+namespace farheap::server {
+namespace {
+
+using protocol::DataStatus;
+
+class Bound : public ReplicaTest {
+ protected:
+  MemoryBudget& budget(protocol::ServerId id = 1) { return server(id).holdings.store().budget(); }
+  /// Leaves the server only so much room to hold things.
+  MemoryBudget::Charge leave_room(std::uint64_t bytes, protocol::ServerId id = 1) {
+    return budget(id).charge_lasting(budget(id).room_to_hold() - bytes);
+  }
+
+  /// Writes runs of `change(number)` until one is refused. Returns that run's first number.
+  template <class MakeChange>
+  std::uint64_t write_until_refused(TestOwner& owner, bool saving, MakeChange change) {
+    constexpr std::uint64_t kRun = 500;
+    for (std::uint64_t first = 1;; first += kRun) {
+      std::vector<Change> changes;
+      for (std::uint64_t i = 0; i < kRun; ++i) changes.push_back(change(first + i));
+      if (owner.write(first, changes, saving ? first - 1 : 0) != DataStatus::kOk) return first;
+      if (budget().room_to_hold() < -static_cast<std::int64_t>(kMiB)) {
+        ADD_FAILURE() << "the server went past what it may hold";
+        return first;
+      }
+    }
+  }
+  static std::string long_key(std::uint64_t number) {
+    return std::string(500, 'k') + std::to_string(number);
+  }
+};
+
+TEST_F(Bound, TablesCountAsFootprintUntilTheyAreEmpty) {
+  TestOwner owner = owner_at(1);
+  const std::uint64_t end = write_until_refused(
+      owner, true, [](std::uint64_t number) { return Change{"k", "v", number}; });
+  EXPECT_LT(budget().held_bytes(), kCapacityBytes * 11 / 10);
+  EXPECT_GT(budget().held_bytes(), kCapacityBytes * 2 / 3);
+
+  std::vector<Change> erasures;
+  for (std::uint64_t number = 1; number < end; ++number) erasures.push_back({"k", {}, number});
+  EXPECT_EQ(owner.write(end + 500, erasures), DataStatus::kOk);
+  owner.write(3 * end, {}, 3 * end - 1);
+  EXPECT_EQ(used_bytes(1), 0U);
+  EXPECT_LT(budget().held_bytes(), kMiB);
+}
+
+TEST_F(Bound, ATailThatIsNeverSavedStopsItsWriterAndNoOther) {
+  TestOwner owner = owner_at(1);
+  const std::uint64_t end =
+      write_until_refused(owner, false, [](std::uint64_t) { return Change{long_key(0), "v"}; });
+  EXPECT_GT(used_bytes(1), kCapacityBytes * 9 / 10);
+
+  ++record.heap;
+  publish();
+  EXPECT_EQ(owner_at(1).write(1, {{"k", "v"}}), DataStatus::kOk);
+  EXPECT_EQ(owner.write(end, {{long_key(0), "w"}}, end - 1), DataStatus::kOk);
+  EXPECT_LT(used_bytes(1), kMiB);
+}
+
+TEST_F(Bound, TombstonesDuringARepairStopShortOfTheRoomThatIsKeptForIt) {
+  server(1).replica.on_control(protocol::Allowance{kCapacityBytes / 2});
+  server(3).paused = true;
+  set_members({{1}, filling(3, 1)});
+  publish({1});
+  TestOwner owner = owner_at(1);
+  const std::uint64_t end = write_until_refused(
+      owner, true, [](std::uint64_t number) { return Change{long_key(number), std::nullopt}; });
+  EXPECT_TRUE(server(1).holdings.ledger().has_room_to_repair());
+
+  shard().members = {{1}, {3}};
+  publish({1});
+  EXPECT_EQ(owner.write(end, {{"k", std::nullopt}}, end - 1), DataStatus::kOk);
+  EXPECT_EQ(used_bytes(1), 0U);
+}
+
+TEST_F(Bound, AFullServerOverwritesALargeObjectButDoesNotGrowIt) {
+  TestOwner owner = owner_at(1);
+  owner.write(1, {{"k", patterned(1, 4 * kMiB)}});
+  const MemoryBudget::Charge rest = leave_room(kMiB / 2);
+  EXPECT_EQ(owner.write(2, {{"k", patterned(2, 4 * kMiB)}}), DataStatus::kOk);
+  EXPECT_EQ(owner.write(3, {{"k", patterned(3, 5 * kMiB)}}), DataStatus::kNoSpace);
+  EXPECT_EQ(owner.write(3, {{"other", patterned(3, kMiB)}}), DataStatus::kNoSpace);
+  EXPECT_TRUE(owner.read("k") == patterned(2, 4 * kMiB));
+}
+
+TEST_F(Bound, ARepairWaitsForRoomForALargeObject) {
+  owner_at(1).write(1, {{"k", patterned(1, 6 * kMiB)}}, 0);
+  std::optional<MemoryBudget::Charge> rest = leave_room(5 * kMiB, 3);
+  set_members({{1}, filling(3, 1)});
+  publish();
+  run_for(std::chrono::milliseconds(200));
+  EXPECT_GE(budget(3).room_to_hold(), 0);
+  EXPECT_NE(fill_state(3), protocol::FillState::kDone);
+  rest.reset();
+  run_for(std::chrono::milliseconds(200));
+  EXPECT_EQ(fill_state(3), protocol::FillState::kDone);
+}
+
+TEST_F(Bound, LongRequestsAreRefusedWhileThereIsNoMemoryForThem) {
+  TestOwner owner = owner_at(1);
+  owner.write(1, {{"k", patterned(1, 6 * kMiB)}});
+  const std::string arguments = protocol::encode(agents::SliceArguments{0, 6 * kMiB});
+  const protocol::CallAgent call{0, kContainer, agents::kSliceAgent, arguments, {"k"}};
+  {
+    const MemoryBudget::Charge rest = leave_room(0);
+    EXPECT_EQ(owner.status_of(call), DataStatus::kNoSpace);
+    EXPECT_EQ(owner.status_of(protocol::Scan{0, kContainer}), DataStatus::kOk);
+    const MemoryBudget::Charge buffers =
+        budget().charge(budget().plan().counted_bytes - budget().held_bytes());
+    EXPECT_EQ(owner.status_of(protocol::Scan{0, kContainer}), DataStatus::kNoSpace);
+    EXPECT_EQ(owner.status_of(protocol::Read{0, kContainer, "k"}), DataStatus::kNoSpace);
+    EXPECT_EQ(owner.read_datagram("absent"), protocol::ReadStatus::kAbsent);
+  }
+  EXPECT_EQ(owner.status_of(call), DataStatus::kOk);
+  EXPECT_EQ(budget().buffer_bytes(), 0U);
+}
+
+TEST(MemoryBudgetTest, SparePagesGoBackToMakeRoomAndComeAgain) {
+  Store store({.capacity_bytes = 64 * kMiB});
+  PagePool& pool = store.pages();
+  while (pool.add_huge_page()) {
+  }
+  ASSERT_LE(pool.resident_bytes(), store.budget().plan().counted_bytes);
+  std::vector<Page*> pages;
+  while (pool.spare_bytes() != 0) pages.push_back(&pool.take());
+  // No block is wholly spare.
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if (i % 4 != 0) pool.give_back(*pages[i]);
+  }
+  {
+    const auto buffer = store.budget().try_charge(64 * kMiB);
+    ASSERT_TRUE(buffer);
+    EXPECT_LE(pool.resident_bytes() + (64 * kMiB), store.budget().plan().counted_bytes);
+    EXPECT_EQ(resident_bytes(pool.base(), kGiB), pool.resident_bytes());
+    EXPECT_FALSE(store.budget().try_charge(64 * kMiB));
+  }
+  std::set<Page*> again;
+  for (std::size_t i = 0; i < pages.size() * 3 / 4; ++i) again.insert(&pool.take());
+  for (std::size_t i = 0; i < pages.size(); ++i) EXPECT_EQ(again.contains(pages[i]), i % 4 != 0);
+  EXPECT_EQ(pool.resident_bytes(), pool.taken_bytes());
+}
+
+TEST(MemoryBudgetTest, LargeBuffersLeaveRoomForTheFirstInLineAndForSmallOnes) {
+  Store store({.capacity_bytes = 64 * kMiB});
+  MemoryBudget& budget = store.budget();
+  const MemoryBudget::Charge full = budget.charge_lasting(budget.room_to_hold());
+  auto first = budget.try_charge(10 * kMiB);
+  const MemoryBudget::Turn hopeless(budget, 100 * kMiB);
+  MemoryBudget::Turn largest(budget, 66 * kMiB);
+  EXPECT_FALSE(largest.try_charge());
+  EXPECT_FALSE(budget.try_charge(10 * kMiB));
+  first.reset();
+  const auto granted = largest.try_charge();
+  EXPECT_TRUE(granted);
+  EXPECT_TRUE(budget.try_charge(kMiB));
+}
+
+TEST(ReplyFrameTest, KeepsAValueThatIsOverwrittenAndCopiesLittleOfIt) {
+  TestTable stored;
+  const std::string old = patterned(1, (3 * kMiB) + 12'345);
+  stored.put("k", old);
+  std::optional<ReplyFrame> frame(std::in_place, "head");
+  frame->append_value(stored.store.pages(), *stored.table->find(stored.table->hash_of("k"), "k"));
+  frame->bytes() += "tail";
+  EXPECT_LT(frame->own_bytes(), kPageBytes);
+  for (std::uint64_t seed = 2; seed < 5; ++seed) stored.put("k", patterned(seed, old.size()));
+  stored.erase("k");
+  EXPECT_TRUE(std::move(*frame).joined() == "head" + old + "tail");
+  EXPECT_GT(stored.store.pages().taken_bytes(), 3 * kMiB);
+  frame.reset();
+  EXPECT_LT(stored.store.pages().taken_bytes(), kMiB);
+}
+
+TEST(KeyLogTest, KeepsItsOrderAndNumbersAndGrowsByOneChunkAtATime) {
+  Store store({.capacity_bytes = 64 * kMiB});
+  KeyLog log(store.metadata());
+  const auto key_of = [](std::uint64_t number) { return patterned(number, number * 7 % 1025); };
+  std::uint64_t pushed = 0;
+  std::uint64_t popped = 0;
+  for (const std::uint64_t count : {1, 3, 20, 20'000, 5}) {
+    for (const std::uint64_t end = pushed + count; pushed < end; ++pushed) {
+      const std::uint64_t before = store.pages().taken_bytes();
+      log.push({{1, pushed}, pushed, pushed % 2 == 0, key_of(pushed)});
+      ASSERT_LE(store.pages().taken_bytes(), before + kPageBytes);
+    }
+    const std::uint64_t middle = std::midpoint(popped, pushed);
+    std::uint64_t expected = middle;
+    EXPECT_EQ(
+        log.read_from(middle, [&](const auto& entry) { return entry.container == expected++; }),
+        std::nullopt);
+    EXPECT_EQ(expected, pushed);
+    EXPECT_EQ(log.read_from(0, [&](const auto& entry) { return entry.container != middle; }),
+              middle);
+    for (const std::uint64_t end = count == 20 ? middle : pushed; popped < end; ++popped) {
+      ASSERT_EQ(log.front().key, key_of(popped));
+      ASSERT_EQ(log.front().version.number, popped);
+      log.pop();
+    }
+  }
+  log.free_if_empty();
+  EXPECT_EQ(store.pages().taken_bytes(), 0U);
+}
+
+TEST(MachineMemoryTest, ACapacityMustFitWithItsMargin) {
+  const MachineMemory memory{kGiB * 11 / 10, "its limit", kGiB};
+  EXPECT_EQ(memory.choose_capacity(kGiB, 4), kGiB);
+  EXPECT_THAT([&] { memory.choose_capacity(kGiB + (10 * kMiB), 1); },
+              testing::ThrowsMessage<InvalidArgument>(testing::HasSubstr("at most 1026MiB")));
+  EXPECT_THROW(memory.choose_capacity(kGiB, 5), InvalidArgument);
+  EXPECT_EQ(memory.choose_capacity(0, 1), 860 * kMiB);
+  EXPECT_THROW((MachineMemory{kGiB, "", 64 * kMiB}.choose_capacity(0, 1)), InvalidArgument);
+  for (std::uint64_t bytes = 200 * kMiB; bytes < 8192 * kGiB; bytes += bytes / 3) {
+    EXPECT_LE(MemoryPlan::of(capacity_within(bytes, 8), 8).bound_bytes, bytes);
+    EXPECT_GT(MemoryPlan::of(capacity_within(bytes, 8) + (2 * kMiB), 8).bound_bytes, bytes);
+  }
+}
+
+TEST(MachineMemoryTest, TheLimitIsTheLeastOfTheRamAndTheCgroups) {
+  const cluster::ScratchFolder root;
+  const auto write = [&](const char* name, const std::string& text) {
+    std::filesystem::create_directories((root.path() / name).parent_path());
+    std::ofstream(root.path() / name) << text;
+  };
+  write("proc/meminfo", "MemTotal: 4096 kB\nHugePages_Total: 0\nMemAvailable: 3000 kB\n");
+  EXPECT_EQ(MachineMemory::read(root.path()).limit_bytes, 4 * kMiB);
+  EXPECT_EQ(MachineMemory::read(root.path()).free_bytes, 3000 * kKiB);
+  write("proc/self/cgroup", "0::/outer/inner\n");
+  write("proc/self/mountinfo", "30 24 0:26 / /cg rw - cgroup2 cgroup2 rw\n");
+  write("cg/outer/memory.max", "2000000\n");
+  write("cg/outer/memory.stat", "anon 500000\n");
+  write("cg/outer/inner/memory.max", "max\n");
+  EXPECT_EQ(MachineMemory::read(root.path()).limit_bytes, 2'000'000U);
+  EXPECT_EQ(MachineMemory::read(root.path()).free_bytes, 1'500'000U);
+}
+
+}  // namespace
+}  // namespace farheap::server
