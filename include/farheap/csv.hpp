@@ -31,9 +31,9 @@ using CsvProgressCallback = std::function<void(const CsvProgress&)>;
 struct CsvReadOptions {
   /// Zero means whichever of comma, semicolon, tab and '|' the first line has most of.
   char delimiter = 0;
-  /// '.' or ','. Zero means whichever the numbers show, and an error if they could be either.
+  /// '.' or ','. Zero means whichever the numbers show.
   char decimal = 0;
-  /// What separates the thousands in numbers, if anything does.
+  /// What separates the thousands in numbers. Zero means whatever they show.
   char thousands = 0;
   /// Any name that iconv knows, such as "UTF-16" or "WINDOWS-1252".
   std::string encoding = "UTF-8";
@@ -43,15 +43,22 @@ struct CsvReadOptions {
   std::vector<std::string> column_names;
   /// A column that is not here, or in the frame already, gets the type that all its cells fit.
   std::map<std::string, ColumnType> types;
-  /// Like "%d/%m/%Y %H:%M", for timestamps that are not ISO 8601.
+  /// Like "%d/%m/%Y %H:%M", for timestamps in any column whose form the file leaves in doubt.
   std::string timestamp_format;
-  /// These are null, except in a string column. An empty cell with no quotes is always null.
+  /// These are null. In a string column they are text, unless they have no quotes and all its other
+  /// text does. An empty cell with no quotes is always null.
   std::vector<std::string> null_words = {"NA", "N/A", "n/a", "#N/A", "NULL", "null", "NaN", "nan"};
   /// Whether a line of nothing but delimiters is a row of nulls. Blank lines are always skipped.
   bool keep_empty_rows = false;
   /// Removes the apostrophe that the writer's option of this name adds.
-  bool guard_formulas = true;
+  bool guard_formulas = false;
   CsvProgressCallback on_progress;
+  /// Makes these columns timestamps, each with a format of its own.
+  std::map<std::string, std::string> timestamp_formats;
+  /// Makes a null word with no quotes null in every string column.
+  bool null_words_in_strings = false;
+  /// Accepts strings that are not UTF-8, and keeps their bytes.
+  bool raw_bytes = false;
 };
 
 struct CsvWriteOptions {
@@ -60,12 +67,16 @@ struct CsvWriteOptions {
   /// Puts an apostrophe before text that a spreadsheet would run as a formula.
   bool guard_formulas = true;
   CsvProgressCallback on_progress;
+  /// Writes strings that are not UTF-8, which is otherwise an error.
+  bool raw_bytes = false;
 };
 
 struct CsvSummary {
   std::uint64_t rows = 0;
   /// Lines that were skipped for being blank, or nothing but delimiters.
   std::uint64_t empty_rows = 0;
+  /// Why each column that starts with numbers or times was loaded as text, with the line.
+  std::vector<std::string> notes;
 };
 
 CsvSummary read_csv(DataFrame& frame, const std::filesystem::path& file,

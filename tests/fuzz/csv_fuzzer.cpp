@@ -31,23 +31,39 @@ void parse(std::string_view input, const CsvReadOptions& options) {
     out += input.substr(0, 61);
     input.remove_prefix(std::min<std::size_t>(input.size(), 61));
   };
-  frame::Blocks blocks(read, options);
-  const frame::CellParser cells(options, blocks.delimiter());
+  frame::Blocks blocks(read, options, kMaxChunkBytes);
+  const frame::CellParser cells(options);
   frame::Block block;
   const std::vector<frame::CsvColumn> columns =
       frame::read_header(blocks, block, cells, options, {});
-  frame::BlockParser parser(options, blocks.delimiter(), cells, columns);
+  const auto make_parser = [&] {
+    return frame::BlockParser(options, blocks.delimiter(), cells, columns);
+  };
+  frame::BlockParser whole = make_parser();
+  std::vector<frame::Block> all;
   do {
-    for (int type = 0; type <= static_cast<int>(ColumnType::kLast); ++type) {
-      const Schema schema(columns.size(), {"", static_cast<ColumnType>(type)});
-      check_guess(parser, block, {schema, block.line % 2 == 0 ? '.' : ','});
+    for (const frame::Reading reading :
+         {frame::number_reading(frame::Grouping::kNone, frame::Fraction::kNone),
+          frame::number_reading(frame::Grouping::kComma, frame::Fraction::kPoint),
+          frame::Reading::kDayFirst, frame::Reading::kBool, frame::Reading::kText}) {
+      frame::BlockParser parser = make_parser();
+      check_guess(parser, block, frame::CsvFormat(columns.size(), reading));
     }
+    all.push_back(block);
+    const frame::CsvFormat* none = nullptr;
+    whole.survey(block, none);
   } while (blocks.next(1, block));
-  Schema schema;
-  for (const frame::CsvColumn& column : columns) {
-    schema.push_back({column.name, parser.inference().type_of(schema.size(), column.name)});
-  }
-  parser.inference().decimal_mark(schema, blocks.delimiter());
+
+  // Every cell must fit the format that is inferred from them all.
+  std::vector<std::string> notes;
+  const frame::CsvFormat format =
+      frame::infer_format(columns, whole.tallies(), options, blocks.delimiter(), notes);
+  bool converted = false;
+  accepts([&] {
+    for (frame::Block& each : all) whole.convert(each, format);
+    converted = true;
+  });
+  FARHEAP_CHECK(converted);
 }
 
 }  // namespace

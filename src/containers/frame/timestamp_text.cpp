@@ -1,7 +1,7 @@
 #include "containers/frame/timestamp_text.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/time/civil_time.h>
+#include <absl/time/time.h>
 #include <fmt/compile.h>
 
 #include <array>
@@ -27,6 +27,11 @@ class Cursor {
     rest_.remove_prefix(1);
     return true;
   }
+  bool take(std::string_view expected) {
+    if (!rest_.starts_with(expected)) return false;
+    rest_.remove_prefix(expected.size());
+    return true;
+  }
   void require(bool condition) { ok_ = ok_ && condition; }
   int number(int least_digits, int most_digits, int most) {
     int value = 0;
@@ -44,7 +49,7 @@ class Cursor {
   bool ok_ = true;
 };
 
-chrono::microseconds parse_time_of_day(Cursor& text) {
+chrono::microseconds parse_clock(Cursor& text) {
   chrono::microseconds time = chrono::hours(text.number(1, 2, 23));
   text.require(text.take(':'));
   time += chrono::minutes(text.number(2, 2, 59));
@@ -59,7 +64,7 @@ chrono::microseconds parse_time_of_day(Cursor& text) {
 }
 
 chrono::minutes parse_offset(Cursor& text) {
-  if (text.at_end() || text.take('Z')) return {};
+  if (text.at_end() || text.take('Z') || text.take("UTC") || text.take("GMT")) return {};
   const bool behind = text.take('-');
   text.require(behind || text.take('+'));
   chrono::minutes offset = chrono::hours(text.number(2, 2, 23));
@@ -67,26 +72,85 @@ chrono::minutes parse_offset(Cursor& text) {
   return behind ? -offset : offset;
 }
 
+/// All that follows a date, as the time from the start of that date in UTC.
+std::optional<chrono::microseconds> parse_time_of_day(Cursor& text) {
+  using namespace std::chrono_literals;
+  chrono::microseconds time{};
+  if (text.take(' ') || text.take('T') || text.take(", ")) {
+    time = parse_clock(text);
+    if (!text.at_end()) {
+      text.take(' ');
+      const bool afternoon = text.take("PM") || text.take("pm");
+      if (afternoon || text.take("AM") || text.take("am")) {
+        text.require(time >= 1h && time < 13h);
+        time = time % 12h + (afternoon ? 12h : 0h);
+        text.take(' ');
+      }
+      time -= parse_offset(text);
+    }
+  }
+  return text.ok() && text.at_end() ? std::optional(time) : std::nullopt;
+}
+
+/// Takes the mark between the parts of a date.
+char take_date_mark(Cursor& text) {
+  for (const char mark : {'-', '/', '.'}) {
+    if (text.take(mark)) return mark;
+  }
+  text.require(false);
+  return 0;
+}
+
+std::optional<Timestamp> on_date(int year, int month, int day,
+                                 std::optional<chrono::microseconds> time) {
+  const chrono::year_month_day date = chrono::year(year) / month / day;
+  if (!time || !date.ok()) return std::nullopt;
+  return chrono::sys_days(date) + *time;
+}
+
+/// What `format_timestamp` gives for a year outside 0 to 9999.
+std::optional<Timestamp> parse_distant_timestamp(std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime("%Y-%m-%d %H:%M:%E*S", {text.data(), text.size()}, &time, nullptr)) {
+    return std::nullopt;
+  }
+  const Timestamp parsed{chrono::microseconds(absl::ToUnixMicros(time))};
+  std::string written;
+  format_timestamp(parsed, written);
+  return written == text ? std::optional(parsed) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
   Cursor cursor(text);
-  const chrono::year year(cursor.number(4, 4, 9999));
-  const char separator = cursor.take('/') ? '/' : '-';
-  cursor.require(separator == '/' || cursor.take('-'));
-  const chrono::month month(static_cast<unsigned>(cursor.number(1, 2, 12)));
-  cursor.require(cursor.take(separator));
-  const chrono::day day(static_cast<unsigned>(cursor.number(1, 2, 31)));
-  const chrono::year_month_day date(year, month, day);
-  if (!cursor.ok() || !date.ok()) return std::nullopt;
-
-  Timestamp time = chrono::sys_days(date);
-  if (cursor.take(' ') || cursor.take('T')) {
-    time += parse_time_of_day(cursor);
-    time -= parse_offset(cursor);
+  const int year = cursor.number(4, 4, 9999);
+  if (!cursor.ok() || cursor.at_digit()) {
+    return cursor.at_digit() || text.starts_with('-') ? parse_distant_timestamp(text) : std::nullopt;
   }
-  if (!cursor.ok() || !cursor.at_end()) return std::nullopt;
-  return time;
+  const char mark = take_date_mark(cursor);
+  cursor.require(mark != '.');  // Versions are written like 2023.01.05 too.
+  const int month = cursor.number(1, 2, 12);
+  cursor.require(cursor.take(mark));
+  const int day = cursor.number(1, 2, 31);
+  const std::optional<chrono::microseconds> time = parse_time_of_day(cursor);
+  return on_date(year, month, day, time);
+}
+
+LocalTimestamp parse_local_timestamp(std::string_view text) {
+  // Versions and codes are written like 1.13.2600 too.
+  constexpr int kFirstYear = 1500;
+  constexpr int kLastYear = 2199;
+  Cursor cursor(text);
+  const int first = cursor.number(1, 2, 31);
+  const char mark = take_date_mark(cursor);
+  const int second = cursor.number(1, 2, 31);
+  cursor.require(cursor.take(mark));
+  const int year = cursor.number(4, 4, 9999);
+  const bool means_never = year == 9999;
+  cursor.require(mark == '/' || means_never || (year >= kFirstYear && year <= kLastYear));
+  const std::optional<chrono::microseconds> time = parse_time_of_day(cursor);
+  return {on_date(year, second, first, time), on_date(year, first, second, time)};
 }
 
 void format_timestamp(Timestamp time, std::string& out) {

@@ -3,6 +3,15 @@
 #include <fmt/format.h>
 
 namespace farheap::frame {
+namespace {
+
+Readings readings_wanted(const CsvColumn& column) {
+  const Readings text = column.quotes_text ? set_of(Reading::kQuotedText) : 0;
+  if (!column.type) return (kEveryReading & ~kTextReadings) | text;
+  return column.type == ColumnType::kString ? text : readings_of(*column.type);
+}
+
+}  // namespace
 
 BlockParser::BlockParser(const CsvReadOptions& options, char delimiter, const CellParser& cells,
                          const std::vector<CsvColumn>& columns)
@@ -10,18 +19,25 @@ BlockParser::BlockParser(const CsvReadOptions& options, char delimiter, const Ce
       delimiter_(delimiter),
       cells_(cells),
       columns_(columns),
-      inference_(columns.size()),
-      rows_(columns.size()) {}
+      tallies_(columns.size()),
+      rows_(columns.size()) {
+  for (const CsvColumn& column : columns) wanted_.push_back(readings_wanted(column));
+}
 
 template <class Visit>
 CsvSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Visit visit) {
   agents::clear_rows(rows_);
   for (std::size_t i = 0; format != nullptr && i < rows_.size(); ++i) {
-    rows_[i].type = format->schema[i].type;
+    rows_[columns_[i].place].type = type_of((*format)[i]);
   }
   CsvSummary summary;
-  Records records(block, delimiter_, options_.encoding);
+  Records records(block, delimiter_, options_);
   for (Record record; records.next(record);) {
+    // Some programs end each row with a delimiter.
+    if (record.size() == columns_.size() + 1 && record.is_null(columns_.size()) &&
+        columns_.back().ends_with_delimiter) {
+      record.cells.pop_back();
+    }
     const bool fits = record.size() == columns_.size();
     const bool only_spaces = !fits && record.size() == 1 &&
                              record.cells[0].find_first_not_of(" \t") == std::string_view::npos;
@@ -41,33 +57,46 @@ CsvSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Visi
   return summary;
 }
 
+inline CellValue BlockParser::classify(const Record& record, std::size_t cell) const {
+  return cells_.classify(record.cells[cell], record.is_quoted(cell),
+                         columns_[cell].time_format.get());
+}
+
+inline bool BlockParser::push(const Record& record, std::size_t cell, const CellValue& value,
+                              Reading reading) {
+  Column& column = rows_[columns_[cell].place];
+  if (column.type == ColumnType::kString) {
+    cells_.push_text(record.cells[cell], record.is_quoted(cell), reading, column);
+    return true;
+  }
+  if ((value.readings & set_of(reading)) == 0) return false;
+  push_value(value, reading, column);
+  return true;
+}
+
 CsvSummary BlockParser::convert(Block& block, const CsvFormat& format) {
   return for_each_row(block, &format, [&](const Record& record) {
-    for (std::size_t i = 0; const std::string_view text : record.cells) {
-      if (!cells_.push(text, format.decimal, rows_[i])) {
-        throw_at_line(record.line,
-                      fmt::format("{:?} does not fit the column {:?}, whose type is {}",
-                                  text.substr(0, 60), columns_[i].name, type_name(rows_[i].type)));
+    for (std::size_t i = 0; i < record.size(); ++i) {
+      const bool is_text = (set_of(format[i]) & kTextReadings) != 0;
+      if (!push(record, i, is_text ? CellValue() : classify(record, i), format[i])) {
+        throw_misfit(record.line, record.cells[i], columns_[i], type_of(format[i]));
       }
-      ++i;
     }
   });
 }
 
 CsvSummary BlockParser::survey(Block& block, const CsvFormat*& guess) {
   return for_each_row(block, guess, [&](const Record& record) {
-    for (std::size_t i = 0; const std::string_view text : record.cells) {
-      // A column that is known to hold floating point still has a say in the decimal mark.
-      CellValue value;
-      if (columns_[i].type.value_or(ColumnType::kFloat64) == ColumnType::kFloat64) {
-        value = cells_.classify(text);
-        inference_.observe(i, value.kind, record.line, text);
+    for (std::size_t i = 0; i < record.size(); ++i) {
+      Tally& tally = tallies_[i];
+      const bool open = tally.allows_any(wanted_[i]);
+      const CellValue value = open ? classify(record, i) : CellValue();
+      if (open) tally.observe(value.readings, record.line, record.cells[i]);
+      if (const std::optional<ColumnType> type = columns_[i].type;
+          !tally.allows_any(wanted_[i]) && type && type != ColumnType::kString) {
+        throw_misfit(record.line, record.cells[i], columns_[i], *type);
       }
-      if (guess != nullptr && !push_classified(value, guess->decimal, rows_[i]) &&
-          !cells_.push(text, guess->decimal, rows_[i])) {
-        guess = nullptr;
-      }
-      ++i;
+      if (guess != nullptr && !push(record, i, value, (*guess)[i])) guess = nullptr;
     }
   });
 }

@@ -1,8 +1,7 @@
-// Turns a block of CSV text into typed rows, tallies the kinds of its cells, or does both at once.
+// Turns a block of CSV text into typed rows, tallies what its cells allow, or does both at once.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "agents/columns.hpp"
@@ -10,14 +9,6 @@
 #include "containers/frame/csv/inference.hpp"
 
 namespace farheap::frame {
-
-/// How the cells of a file become values.
-struct CsvFormat {
-  Schema schema;
-  char decimal = 0;
-
-  bool operator==(const CsvFormat&) const = default;
-};
 
 /// One for each thread. Malformed text throws `InvalidArgument`, with its line.
 class BlockParser {
@@ -28,22 +19,29 @@ class BlockParser {
 
   /// Converts the block into `rows()`. A cell that does not fit is an error.
   CsvSummary convert(Block& block, const CsvFormat& format);
-  /// Adds the block's cells to `inference()`. With a `guess` it converts them too, and clears the
+  /// Adds the block's cells to `tallies()`. With a `guess` it converts them too, and clears the
   /// guess on meeting a cell that does not fit.
   CsvSummary survey(Block& block, const CsvFormat*& guess);
 
+  /// In the frame's order of columns.
   const agents::Columns& rows() const { return rows_; }
-  Inference& inference() { return inference_; }
+  /// In the file's.
+  const std::vector<Tally>& tallies() const { return tallies_; }
 
  private:
   template <class Visit>
   CsvSummary for_each_row(Block& block, const CsvFormat* format, Visit visit);
+  CellValue classify(const Record& record, std::size_t cell) const;
+  /// Returns false, having added nothing, if the cell does not allow the reading.
+  bool push(const Record& record, std::size_t cell, const CellValue& value, Reading reading);
 
   const CsvReadOptions& options_;
   char delimiter_;
   const CellParser& cells_;
   const std::vector<CsvColumn>& columns_;
-  Inference inference_;
+  /// For each column, the readings that its cells are still worth classifying for.
+  std::vector<Readings> wanted_;
+  std::vector<Tally> tallies_;
   agents::Columns rows_;
 };
 

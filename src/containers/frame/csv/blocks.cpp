@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
+#include <vector>
+
+#include "containers/frame/csv/byte_marks.hpp"
 
 namespace farheap::frame {
 namespace {
 
-constexpr std::size_t kMaxRecordBytes = std::size_t{16} << 20;
 /// The delimiter is chosen from this much of the first line.
 constexpr std::size_t kStartBytes = std::size_t{32} << 10;
 constexpr std::string_view kLineEnds = "\r\n";
@@ -19,11 +22,17 @@ char detect_delimiter(std::string_view text) {
   constexpr std::string_view kCandidates = "\t;|,";
   std::array<std::size_t, kCandidates.size()> counts{};
   bool quoted = false;
+  bool may_open = true;
   for (const char c : text.substr(std::min(text.size(), text.find_first_not_of(" \r\n")))) {
-    quoted = quoted != (c == '"');
-    if (quoted) continue;
+    if (c == '"' && (quoted || may_open)) {
+      quoted = !quoted;
+      continue;
+    }
+    if (quoted || c == ' ') continue;
     if (c == '\r' || c == '\n') break;
-    if (const std::size_t at = kCandidates.find(c); at != std::string_view::npos) ++counts[at];
+    const std::size_t at = kCandidates.find(c);
+    may_open = at != std::string_view::npos;
+    if (may_open) ++counts[at];
   }
   const auto* most = std::ranges::max_element(counts);
   return *most == 0 ? ',' : kCandidates[most - counts.begin()];
@@ -42,16 +51,60 @@ std::uint64_t count_where(std::size_t end, Test test) {
   return total;
 }
 
-/// Where the last record that is surely whole ends, or zero if none ends after `from`. `quoted`
-/// says whether the text ends inside quotes.
-std::size_t last_record_end(std::string_view text, std::size_t from, bool quoted) {
-  for (std::size_t end = text.size(); end > from; --end) {
-    const char c = text[end - 1];
-    quoted = quoted != (c == '"');
-    if (!quoted && (c == '\n' || (c == '\r' && end < text.size()))) return end;
+/// Follows the quotes of a text that starts at a record, and may grow.
+class QuoteTracker {
+ public:
+  explicit QuoteTracker(char delimiter) : delimiter_(delimiter) {}
+
+  /// Where the last record that is surely whole ends, or zero if none ends in what is new.
+  std::size_t last_record_end(std::string_view text) {
+    const std::size_t from = std::exchange(seen_, text.size());
+    literal_.clear();
+    for (std::size_t start = text.find('"', from); start < text.size();
+         start = text.find('"', start + kWindowBytes)) {
+      for (std::uint64_t quotes = find_bytes(text, start, '"'); quotes != 0; quotes &= quotes - 1) {
+        pass_quote(text, start + static_cast<std::size_t>(std::countr_zero(quotes)));
+      }
+    }
+    bool quoted = quoted_;
+    for (std::size_t end = text.size(); end > from; --end) {
+      const char c = text[end - 1];
+      if (!literal_.empty() && literal_.back() == end - 1) {
+        literal_.pop_back();
+      } else if (c == '"') {
+        quoted = !quoted;
+      } else if (!quoted && (c == '\n' || (c == '\r' && end < text.size()))) {
+        return end;
+      }
+    }
+    return 0;
   }
-  return 0;
-}
+
+ private:
+  void pass_quote(std::string_view text, std::size_t at) {
+    if (quoted_) {
+      quoted_ = false;
+      after_close_ = at + 1;
+    } else if (at == after_close_ || starts_cell(text, at)) {
+      quoted_ = true;
+    } else {
+      literal_.push_back(at);
+    }
+  }
+
+  bool starts_cell(std::string_view text, std::size_t at) const {
+    while (at > 0 && text[at - 1] == ' ' && delimiter_ != ' ') --at;
+    return at == 0 || text[at - 1] == delimiter_ || text[at - 1] == '\n' || text[at - 1] == '\r';
+  }
+
+  const char delimiter_;
+  std::size_t seen_ = 0;
+  bool quoted_ = false;
+  /// A quote here is the second of a doubled pair.
+  std::size_t after_close_ = 0;
+  /// Where the quotes are that are part of an unquoted cell.
+  std::vector<std::size_t> literal_;
+};
 
 /// CR, LF and CRLF each count once. The text ends with one.
 std::uint64_t count_line_ends(std::string_view text) {
@@ -64,8 +117,8 @@ std::uint64_t count_line_ends(std::string_view text) {
 
 }  // namespace
 
-Blocks::Blocks(ReadBytes read, const CsvReadOptions& options)
-    : input_(std::move(read), options.encoding), delimiter_(options.delimiter) {
+Blocks::Blocks(ReadBytes read, const CsvReadOptions& options, std::size_t most_record_bytes)
+    : input_(std::move(read), options.encoding), most_record_bytes_(most_record_bytes), delimiter_(options.delimiter) {
   skip_lines(options.skip_lines);
   input_.append(kStartBytes, rest_);
   if (rest_.starts_with(kDelimiterHint) &&
@@ -97,17 +150,14 @@ bool Blocks::next(std::size_t bytes, Block& block) {
   text = rest_;
   block.line = line_;
   block.fault = Block::Fault::kNone;
-  bool quoted = false;
-  for (std::size_t seen = 0; input_.append(bytes, text); seen = text.size()) {
-    const auto is_quote = [at = text.data() + seen](std::size_t i) { return at[i] == '"'; };
-    quoted = quoted != (count_where(text.size() - seen, is_quote) % 2 == 1);
-    if (const std::size_t end = last_record_end(text, seen, quoted); end > 0) {
+  for (QuoteTracker quotes(delimiter_); input_.append(bytes, text);) {
+    if (const std::size_t end = quotes.last_record_end(text); end > 0) {
       rest_.assign(text, end);
       text.resize(end);
       line_ += count_line_ends(text);
       return true;
     }
-    if (text.size() > kMaxRecordBytes) {
+    if (text.size() > most_record_bytes_) {
       block.fault = Block::Fault::kLongRow;
       break;
     }

@@ -1,8 +1,7 @@
 // Cuts CSV text into blocks of whole records, so that threads can parse them apart.
 //
-// Quoting is strict, so a line's end is a record's end when an even number of quotes precede it.
-// After a misplaced quote the cuts may be wrong, but the block that has it starts rightly and
-// fails.
+// A line's end is a record's end unless it is inside a quoted cell. After a malformed cell the cuts
+// may be wrong, but the block that has it starts rightly and fails.
 #pragma once
 
 #include <cstddef>
@@ -25,8 +24,9 @@ struct Block {
 
 class Blocks {
  public:
-  /// Skips the lines that the options say to, and finds the delimiter.
-  Blocks(ReadBytes read, const CsvReadOptions& options);
+  /// Skips the lines that the options say to, and finds the delimiter. A record that is longer
+  /// than `most_record_bytes` ends the text.
+  Blocks(ReadBytes read, const CsvReadOptions& options, std::size_t most_record_bytes);
 
   /// Replaces `block` with one of about `bytes`, reusing its buffer. False at the end.
   bool next(std::size_t bytes, Block& block);
@@ -36,6 +36,7 @@ class Blocks {
   void skip_lines(std::uint64_t count);
 
   TextInput input_;
+  std::size_t most_record_bytes_;
   /// What has been read and not yet given, and the line that it starts on.
   std::string rest_;
   std::uint64_t line_ = 1;

@@ -23,6 +23,7 @@ class CsvSource {
   void read(std::size_t bytes, std::string& out);
   /// After the end has been read.
   void rewind();
+  bool keeps_copy() const { return copy_.has_value(); }
   /// Says that there will be no `rewind`.
   void keep_no_copy() { copy_.reset(); }
 

@@ -1,6 +1,7 @@
-// The names of a CSV file's columns, and those of their types that are known before its rows.
+// A CSV file's columns, and what is known of them before most of its rows are read.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,7 +13,14 @@ namespace farheap::frame {
 
 struct CsvColumn {
   std::string name;
+  /// Among the frame's columns.
+  std::size_t place = 0;
   std::optional<ColumnType> type;
+  std::shared_ptr<const TimeFormat> time_format;
+  /// Its name or one of its first cells has quotes that it did not need, as R gives to all text.
+  bool quotes_text = false;
+  /// It is the last, and each of the first rows has a delimiter after it that the header lacks.
+  bool ends_with_delimiter = false;
 };
 
 /// Whether it has nothing but delimiters.

@@ -2,112 +2,199 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
-#include "containers/frame/csv/records.hpp"
+#include <optional>
 
 namespace farheap::frame {
 namespace {
 
-/// One cell in this many, or fewer, is a stray. So is a lone one.
-constexpr std::uint64_t kStrayOdds = 20;
+constexpr Reading kPlainInteger = number_reading(Grouping::kNone, Fraction::kNone);
+constexpr Reading kPlainPoint = number_reading(Grouping::kNone, Fraction::kPoint);
+constexpr Reading kPlainComma = number_reading(Grouping::kNone, Fraction::kComma);
 
-constexpr std::size_t index(CellKind kind) { return static_cast<std::size_t>(kind); }
+/// The ways to write numbers where the decimal mark is a point, and where it is a comma.
+constexpr Readings kPointStyles = numbers_with(Fraction::kPoint) | numbers_with(Grouping::kComma);
+constexpr Readings kCommaStyles = numbers_with(Fraction::kComma) | numbers_with(Grouping::kPoint);
+constexpr Readings kImpossible = kPointStyles & kCommaStyles;
 
-/// Numbers are all float64 here.
-ColumnType family_of(std::size_t kind) {
-  if (kind == index(CellKind::kTimestamp) || kind == index(CellKind::kLocalDate))
-    return ColumnType::kTimestamp;
-  if (kind == index(CellKind::kBool)) return ColumnType::kBool;
-  return kind < index(CellKind::kTimestamp) ? ColumnType::kFloat64 : ColumnType::kString;
-}
+/// The decimal marks that the file's columns show beyond doubt.
+struct MarksShown {
+  bool point = false;
+  bool comma = false;
+};
+
+class ColumnJudge {
+ public:
+  ColumnJudge(const CsvColumn& column, const Tally& tally, const CsvReadOptions& options,
+              char delimiter)
+      : column_(column), tally_(tally), options_(options), delimiter_(delimiter) {}
+
+  void show_mark(MarksShown& shown) const {
+    if (!may_be(kNumberReadings) || !number_reading_given({})) return;
+    const bool point = tally_.allows_any(kPointStyles & ~kImpossible);
+    const bool comma = tally_.allows_any(kCommaStyles & ~kImpossible);
+    shown.point = shown.point || (point && !comma);
+    shown.comma = shown.comma || (comma && !point);
+  }
+
+  Reading choose(MarksShown shown, std::vector<std::string>& notes) const {
+    if (column_.type == ColumnType::kString) return text_reading();
+    if (!column_.type && tally_.allows(Reading::kBlank)) {
+      return tally_.allows(Reading::kMissing) ? *number_reading_as(ColumnType::kFloat64, shown)
+                                              : text_reading();
+    }
+    // A format such as "%Y%m%d" outranks the number that it looks like.
+    if (may_be(set_of(Reading::kTime))) return Reading::kTime;
+    if (may_be(kTimeReadings)) {
+      if (!tally_.allows(Reading::kMonthFirst)) return Reading::kDayFirst;
+      if (!tally_.allows(Reading::kDayFirst)) return Reading::kMonthFirst;
+      return in_doubt(Reading::kTime, "could start with the day or the month",
+                      "`timestamp_format` or `timestamp_formats`", notes);
+    }
+    if (may_be(kNumberReadings)) {
+      if (const auto reading = number_reading_as(column_.type, shown)) return *reading;
+      return in_doubt(kPlainInteger, "has a mark whose meaning is in doubt",
+                      "`decimal` or `thousands`", notes);
+    }
+    if (may_be(set_of(Reading::kBool))) return Reading::kBool;
+    if (column_.type == ColumnType::kBool && may_be(kBoolReadings)) return Reading::kBoolOrDigit;
+    if (column_.type) refuse(readings_of(*column_.type), *column_.type);
+    if (tally_.allows(Reading::kNearlyTime)) refuse(set_of(Reading::kTime), ColumnType::kTimestamp);
+    note_stray_cell(notes);
+    return text_reading();
+  }
+
+ private:
+  bool may_be(Readings readings) const {
+    return tally_.allows_any(column_.type ? readings & readings_of(*column_.type) : readings);
+  }
+
+  Reading text_reading() const {
+    return column_.quotes_text && tally_.allows(Reading::kQuotedText) ? Reading::kQuotedText
+                                                                      : Reading::kText;
+  }
+
+  /// What the marks mean is settled first, so that a column of integers never takes 1.234 for 1234.
+  std::optional<Reading> number_reading_as(std::optional<ColumnType> type, MarksShown shown) const {
+    std::optional<Reading> reading = number_reading_given(shown);
+    if (reading && options_.thousands != 0) {
+      reading = number_reading(grouping_by(options_.thousands), fraction_of(*reading));
+    }
+    if (!reading || !type || type_of(*reading) == *type) return reading;
+    if (*type == ColumnType::kInt64) refuse(set_of(kPlainInteger), *type);
+    for (const Fraction fraction : {Fraction::kPoint, Fraction::kComma}) {
+      const Reading real = number_reading(grouping_of(*reading), fraction);
+      const bool ruled_out = fraction == Fraction::kPoint &&
+                             (options_.decimal == ',' || options_.thousands == '.');
+      if (!ruled_out && tally_.allows(real)) return real;
+    }
+    refuse(numbers_with(grouping_of(*reading)) & kFloatReadings, *type);
+  }
+
+  /// Empty if it is in doubt.
+  std::optional<Reading> number_reading_given(MarksShown shown) const {
+    if (tally_.allows(kPlainInteger)) return kPlainInteger;
+    const bool only_points = shown.point && !shown.comma;
+    const bool only_commas = shown.comma && !shown.point;
+    // Between semicolons, a point is as likely to separate thousands as to start a fraction.
+    const bool semicolons = delimiter_ == ';';
+    if (tally_.allows(kPlainPoint)) {
+      const bool sure = tally_.allows(kPlainComma) || !grouped_by(Grouping::kPoint);
+      if (sure || (semicolons ? only_points : !shown.comma)) return kPlainPoint;
+      return semicolons && only_commas ? grouped_by(Grouping::kPoint) : std::nullopt;
+    }
+    const bool told = options_.decimal != 0 || options_.thousands != 0 || column_.type;
+    if (tally_.allows(kPlainComma)) {
+      // Between commas, "1,5" may well be a list.
+      if (only_commas || (!grouped_by(Grouping::kComma) && (told || delimiter_ != ','))) {
+        return kPlainComma;
+      }
+      return !semicolons && only_points ? grouped_by(Grouping::kComma) : std::nullopt;
+    }
+    using enum Grouping;
+    for (const Grouping grouping : {kComma, kPoint, kNoBreak, kSpace, kApostrophe, kOther}) {
+      const std::optional<Reading> reading = grouped_by(grouping);
+      if (!reading) continue;
+      // Phone numbers and codes are written like 555 123 456 and 1.234.567 too.
+      const bool like_code = grouping == kSpace || (grouping == kPoint && !semicolons);
+      const bool sure = told || !like_code || fraction_of(*reading) != Fraction::kNone;
+      return sure ? reading : std::nullopt;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Reading> grouped_by(Grouping grouping) const {
+    for (const Fraction fraction : {Fraction::kNone, Fraction::kPoint, Fraction::kComma}) {
+      const Reading reading = number_reading(grouping, fraction);
+      if (tally_.allows(reading)) return reading;
+    }
+    return std::nullopt;
+  }
+
+  /// `plain` is the reading that the first doubtful cell ruled out.
+  Reading in_doubt(Reading plain, std::string_view doubt, std::string_view options,
+                   std::vector<std::string>& notes) const {
+    const Tally::Witness& cell = tally_.witness_against(set_of(plain));
+    if (column_.type) {
+      throw_at_line(cell.line, fmt::format("{:?} in the column {:?} {}; set the option {}",
+                                           cell.text, column_.name, doubt, options));
+    }
+    notes.push_back(
+        fmt::format("line {}: the column {:?} is text, because {:?} {}; see the option {}",
+                    cell.line, column_.name, cell.text, doubt, options));
+    return text_reading();
+  }
+
+  void note_stray_cell(std::vector<std::string>& notes) const {
+    const Tally::Witness& stray =
+        tally_.witness_against(kNumberReadings | kTimeReadings | set_of(Reading::kBool));
+    if (stray.line == tally_.witness_against(set_of(Reading::kBlank)).line) return;
+    notes.push_back(
+        fmt::format("line {}: the column {:?} is text, because {:?} is unlike the cells above it; "
+                    "if that means no value, add it to `null_words`",
+                    stray.line, column_.name, stray.text));
+  }
+
+  [[noreturn]] void refuse(Readings ruled_out, ColumnType type) const {
+    const Tally::Witness& cell = tally_.witness_against(ruled_out);
+    throw_misfit(cell.line, cell.text, column_, type);
+  }
+
+  const CsvColumn& column_;
+  const Tally& tally_;
+  const CsvReadOptions& options_;
+  char delimiter_;
+};
 
 }  // namespace
 
-void Inference::merge(const Inference& other) {
-  for (std::size_t column = 0; column < tallies_.size(); ++column) {
-    for (std::size_t kind = 0; Seen & mine : tallies_[column]) {
-      const Seen& theirs = other.tallies_[column][kind++];
-      const std::uint64_t count = mine.count + theirs.count;
-      if (theirs.line < mine.line) mine = theirs;
-      mine.count = count;
-    }
-  }
-}
-
-ColumnType Inference::type_of(std::size_t column, std::string_view name) const {
-  const Tally& tally = tallies_[column];
-  const auto count = [&](CellKind kind) { return tally[index(kind)].count; };
-  std::array<std::uint64_t, static_cast<std::size_t>(ColumnType::kLast) + 1> families{};
-  std::uint64_t values = 0;
-  for (std::size_t kind = index(CellKind::kInteger); kind < tally.size(); ++kind) {
-    families[static_cast<std::size_t>(family_of(kind))] += tally[kind].count;
-    values += tally[kind].count;
-  }
-  if (values == 0) return ColumnType::kFloat64;
-  const auto* commonest = std::ranges::max_element(families);
-  const auto family = static_cast<ColumnType>(commonest - families.begin());
-  const std::uint64_t strays = values - *commonest;
-  const bool mixed = strays * kStrayOdds > values && (strays > 1 || values < 4);
-  if (family == ColumnType::kString || count(CellKind::kCode) > 0 || mixed) {
-    return ColumnType::kString;
-  }
-  if (strays > 0) {
-    Seen first;
-    for (std::size_t kind = index(CellKind::kInteger); kind < tally.size(); ++kind) {
-      if (family_of(kind) != family && tally[kind].line < first.line) first = tally[kind];
-    }
-    throw_at_line(
-        first.line,
-        fmt::format("{:?} is not a {}, as {} other cells of the column {:?} are; correct "
-                    "it, add it to `null_words`, or make the column a string in `types`",
-                    first.text, family == ColumnType::kFloat64 ? "number" : type_name(family),
-                    *commonest, name));
-  }
-  for (const auto& [kind, option] : {std::pair(CellKind::kGrouped, "thousands"),
-                                     std::pair(CellKind::kLocalDate, "timestamp_format")}) {
-    const Seen& seen = tally[index(kind)];
-    if (seen.count == 0) continue;
-    throw_at_line(
-        seen.line,
-        fmt::format(
-            "to read {:?}, set the option `{}`, or make the column {:?} a string in `types`",
-            seen.text, option, name));
-  }
-  if (count(CellKind::kInteger) + count(CellKind::kHugeInteger) == values)
-    return ColumnType::kInt64;
-  return count(CellKind::kHugeInteger) > 0 ? ColumnType::kString : family;
-}
-
-char Inference::decimal_mark(const Schema& schema, char delimiter) const {
-  const auto first = [&](CellKind kind) {
-    Seen earliest;
-    for (std::size_t column = 0; column < schema.size(); ++column) {
-      const Seen& seen = tallies_[column][index(kind)];
-      const bool counts = schema[column].type == ColumnType::kFloat64;
-      if (counts && seen.line < earliest.line) earliest = seen;
-    }
-    return earliest;
+CsvFormat infer_format(std::span<const CsvColumn> columns, std::span<const Tally> tallies,
+                       const CsvReadOptions& options, char delimiter,
+                       std::vector<std::string>& notes) {
+  const auto judge = [&](std::size_t i) {
+    return ColumnJudge(columns[i], tallies[i], options, delimiter);
   };
-  const Seen point = first(CellKind::kPointDecimal);
-  const Seen comma = first(CellKind::kCommaDecimal);
-  if (point.count > 0 && comma.count > 0) {
-    throw_at_line(comma.line, fmt::format("{:?} has a decimal comma, but {:?} on line {} has a "
-                                          "point; set the option `decimal`",
-                                          comma.text, point.text, point.line));
+  MarksShown shown;
+  for (std::size_t i = 0; i < columns.size(); ++i) judge(i).show_mark(shown);
+  CsvFormat format;
+  for (std::size_t i = 0; i < columns.size(); ++i) format.push_back(judge(i).choose(shown, notes));
+  return format;
+}
+
+void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& column,
+                  ColumnType type) {
+  std::string hint;
+  if (type == ColumnType::kTimestamp && column.time_format) {
+    hint = fmt::format(
+        " and whose format is {:?}; %Y needs four digits, %Z needs UTC, GMT or an offset, and a "
+        "fraction must end at microseconds",
+        column.time_format->text());
+  } else if (type == ColumnType::kTimestamp) {
+    hint = "; set the option `timestamp_format` or `timestamp_formats`";
+  } else if (trim(text).find_first_not_of("+-.0123456789") == std::string_view::npos) {
+    hint = "; to keep its digits as they are, the column must be a string";
   }
-  // Where the semicolon is the delimiter, a point is as likely to separate thousands.
-  const bool is_comma = comma.count > 0;
-  const bool is_point = !is_comma && (point.count > 0 || delimiter != ';');
-  for (const Seen& doubtful : {is_point ? Seen() : first(CellKind::kPointOrThousands),
-                               is_comma ? Seen() : first(CellKind::kCommaOrThousands)}) {
-    if (doubtful.count == 0) continue;
-    throw_at_line(doubtful.line,
-                  fmt::format("the mark in {:?} could start a fraction or separate thousands; set "
-                              "the option `decimal` or `thousands`",
-                              doubtful.text));
-  }
-  return is_comma ? ',' : '.';
+  throw_at_line(line, fmt::format("{:?} does not fit the column {:?}, whose type is {}{}",
+                                  excerpt(text), column.name, type_name(type), hint));
 }
 
 }  // namespace farheap::frame

@@ -1,47 +1,30 @@
-// Chooses each column's type, and the decimal mark, from every cell of a CSV file.
+// Chooses how to read each column of a CSV file, from the tally of all its cells.
 //
-// A column gets a type only if all its cells fit it, and is otherwise text. It is an error if all
-// but a few fit, because those few are usually a footer or a typing mistake.
+// A column gets a type only if all its cells fit it and their meaning is in no doubt. Otherwise it
+// is text, or an error if it has to have another type.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
-#include "containers/frame/csv/cells.hpp"
+#include "containers/frame/csv/header.hpp"
+#include "containers/frame/csv/tally.hpp"
 
 namespace farheap::frame {
 
-class Inference {
- public:
-  explicit Inference(std::size_t columns) : tallies_(columns) {}
+/// A reading for each column, in the file's order.
+using CsvFormat = std::vector<Reading>;
 
-  void observe(std::size_t column, CellKind kind, std::uint64_t line, std::string_view text) {
-    Seen& seen = tallies_[column][static_cast<std::size_t>(kind)];
-    if (seen.count++ > 0) return;
-    seen.line = line;
-    seen.text = text.substr(0, kExampleBytes);
-  }
-  /// Takes in the tally of other lines of the file. Each tally must see its own in order.
-  void merge(const Inference& other);
+/// Throws `InvalidArgument` with a line, the value there, and the option that settles it. Adds to
+/// `notes` why each column that starts with numbers or times is text.
+CsvFormat infer_format(std::span<const CsvColumn> columns, std::span<const Tally> tallies,
+                       const CsvReadOptions& options, char delimiter,
+                       std::vector<std::string>& notes);
 
-  /// These throw `InvalidArgument` with a line, the value there, and the option that settles it.
-  ColumnType type_of(std::size_t column, std::string_view name) const;
-  char decimal_mark(const Schema& schema, char delimiter) const;
-
- private:
-  static constexpr std::size_t kExampleBytes = 60;
-
-  /// The cells of one kind, and the first of them.
-  struct Seen {
-    std::uint64_t count = 0;
-    std::uint64_t line = UINT64_MAX;
-    std::string text;
-  };
-  using Tally = std::array<Seen, static_cast<std::size_t>(CellKind::kLast) + 1>;
-
-  std::vector<Tally> tallies_;
-};
+[[noreturn]] void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& column,
+                               ColumnType type);
 
 }  // namespace farheap::frame

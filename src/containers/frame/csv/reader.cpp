@@ -25,6 +25,8 @@ namespace {
 constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
 /// A thread holds two blocks and what they encode to, and the rows of one at 9 bytes a cell.
 constexpr std::size_t kMemoryABlockByte = 12;
+/// The largest row there can be, if it is all quotes.
+constexpr std::size_t kMaxRecordBytes = 2 * kMaxObjectBytes;
 
 void check_options(const CsvReadOptions& options) {
   if (std::string_view("\"\r\n").find(options.delimiter) != std::string_view::npos) {
@@ -45,21 +47,24 @@ class Loader {
         resources_(frame.internal().start().resources),
         source_(input, file_bytes, frame.space()),
         blocks_(open_blocks()),
-        cells_(options, blocks_->delimiter()),
+        cells_(options),
         columns_(read_header(*blocks_, first_, cells_, options, frame.schema())),
         threads_(resources_.threads) {}
 
   CsvSummary run() {
+    const std::optional<CsvFormat> guess = guess_format();
     const bool typed = std::ranges::all_of(columns_, [](auto& c) { return c.type.has_value(); });
-    if (typed && cells_.only_decimal_mark() != 0) {
+    if (typed && guess && source_.keeps_copy() && blocks_->delimiter() == ',') {
+      // To spare the pool, the first rows settle the format, and a later one that differs fails.
       source_.keep_no_copy();
-      convert(format_from(Inference(0)));
-    } else if (const CsvFormat format = survey(); !out_) {
+      convert(*guess);
+    } else if (const CsvFormat format = survey(guess); !out_) {
       source_.rewind();
       blocks_ = open_blocks();
-      read_header(*blocks_, first_ = {}, cells_, options_, format.schema);
+      read_header(*blocks_, first_ = {}, cells_, options_, schema_of(format));
       convert(format);
     }
+    summary_.notes = std::move(notes_);
     progress_.fraction = 1;
     if (options_.on_progress) options_.on_progress(progress_);
     out_->commit();
@@ -77,19 +82,17 @@ class Loader {
   };
 
   std::unique_ptr<Blocks> open_blocks() {
-    return std::make_unique<Blocks>(std::bind_front(&CsvSource::read, &source_), options_);
+    return std::make_unique<Blocks>(std::bind_front(&CsvSource::read, &source_), options_,
+                                    std::min(frame_.space().local_budget_bytes() / 4, kMaxRecordBytes));
   }
   BlockParser make_parser() const { return {options_, blocks_->delimiter(), cells_, columns_}; }
 
-  CsvFormat format_from(const Inference& inference) const {
-    CsvFormat format{.decimal = cells_.only_decimal_mark()};
-    for (const auto& [name, type] : columns_) {
-      format.schema.push_back({name, type ? *type : inference.type_of(format.schema.size(), name)});
+  Schema schema_of(const CsvFormat& format) const {
+    Schema schema(columns_.size());
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      schema[columns_[i].place] = {columns_[i].name, type_of(format[i])};
     }
-    if (format.decimal == 0) {
-      format.decimal = inference.decimal_mark(format.schema, blocks_->delimiter());
-    }
-    return format;
+    return schema;
   }
 
   std::optional<CsvFormat> guess_format() const {
@@ -98,16 +101,16 @@ class Loader {
       Block sample = first_;
       const CsvFormat* none = nullptr;
       parser.survey(sample, none);
-      return format_from(parser.inference());
+      std::vector<std::string> notes;
+      return infer_format(columns_, parser.tallies(), options_, blocks_->delimiter(), notes);
     } catch (const InvalidArgument&) {
       return std::nullopt;  // The whole file may settle it, or will give the error again.
     }
   }
 
   /// Gives the file's format. If the guess was right, it leaves the rows in `out_`.
-  CsvFormat survey() {
-    const std::optional<CsvFormat> guess = guess_format();
-    if (guess) out_ = std::make_unique<Appender>(frame_.space(), guess->schema);
+  CsvFormat survey(const std::optional<CsvFormat>& guess) {
+    if (guess) out_ = std::make_unique<Appender>(frame_.space(), schema_of(*guess));
     std::atomic<bool> refuted = !guess;
     parse_all([&](Thread& thread, Block& block) {
       const CsvFormat* tried = refuted ? nullptr : &*guess;
@@ -116,17 +119,19 @@ class Loader {
       if (tried != nullptr) parsed.rows = pack_rows(thread.parser.rows(), thread.encoder);
       return parsed;
     });
-    Inference inference(columns_.size());
+    std::vector<Tally> tallies(columns_.size());
     for (const std::unique_ptr<Thread>& thread : threads_) {
-      if (thread) inference.merge(thread->parser.inference());
+      for (std::size_t i = 0; thread && i < tallies.size(); ++i) {
+        tallies[i].merge(thread->parser.tallies()[i]);
+      }
     }
-    CsvFormat format = format_from(inference);
+    CsvFormat format = infer_format(columns_, tallies, options_, blocks_->delimiter(), notes_);
     if (format != guess) out_.reset();
     return format;
   }
 
   void convert(const CsvFormat& format) {
-    out_ = std::make_unique<Appender>(frame_.space(), format.schema);
+    out_ = std::make_unique<Appender>(frame_.space(), schema_of(format));
     parse_all([&](Thread& thread, Block& block) {
       return Parsed{thread.parser.convert(block, format),
                     pack_rows(thread.parser.rows(), thread.encoder)};
@@ -192,6 +197,7 @@ class Loader {
 
   std::unique_ptr<Appender> out_;
   CsvSummary summary_;
+  std::vector<std::string> notes_;
   std::uint64_t done_bytes_ = 0;
   CsvProgress progress_;
 };

@@ -38,7 +38,6 @@ bool Converter::convert(std::string_view& bytes, std::string& out) {
 }
 
 std::size_t sound_text_bytes(std::string_view text) {
-  text = text.substr(0, text.find('\0'));
   std::optional<Converter> checker;
   std::string unused;
   for (std::size_t at = 0; at < text.size();) {

@@ -36,7 +36,7 @@ inline bool is_ascii(std::string_view text) {
   return bits < 0x80;
 }
 
-/// How much of the text comes before a NUL, or anything that is not UTF-8.
+/// How much of the text comes before anything that is not UTF-8.
 std::size_t sound_text_bytes(std::string_view text);
 
 /// Text that is said to be UTF-8 passes unchecked, because checking can be done in parallel.

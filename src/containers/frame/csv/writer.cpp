@@ -12,7 +12,10 @@
 #include <system_error>
 
 #include "base/random_id.hpp"
+#include "containers/frame/binder.hpp"
 #include "containers/frame/csv/cells.hpp"
+#include "containers/frame/csv/text_input.hpp"
+#include "containers/frame/operators.hpp"
 #include "containers/frame/row_scan.hpp"
 #include "containers/frame/timestamp_text.hpp"
 
@@ -29,7 +32,7 @@ constexpr std::string_view kDelimiters = ",;\t|";
 bool needs_quotes(std::string_view text) {
   static constexpr auto kSpecial = [] {
     std::array<std::uint8_t, 256> special{};
-    for (const char c : std::string_view("\"\r\n")) special[static_cast<unsigned char>(c)] = 1;
+    for (const char c : std::string_view("\"\r\n\0", 4)) special[static_cast<unsigned char>(c)] = 1;
     for (const char c : kDelimiters) special[static_cast<unsigned char>(c)] = 1;
     return special;
   }();
@@ -37,10 +40,19 @@ bool needs_quotes(std::string_view text) {
                              [](char c) { return kSpecial[static_cast<unsigned char>(c)] != 0; });
 }
 
-void format_text(std::string_view text, const CsvWriteOptions& options, std::string& out) {
+/// Text that a reader would take for a null, or for a line about the file.
+bool is_reserved_word(std::string_view text) {
+  constexpr std::size_t kLongestBytes = 5;
+  if (text.size() > kLongestBytes) return false;
+  static const std::vector<std::string> null_words = CsvReadOptions().null_words;
+  return text.empty() || text.starts_with("sep=") || std::ranges::count(null_words, text) > 0;
+}
+
+void format_text(std::string_view text, bool always_quoted, const CsvWriteOptions& options,
+                 std::string& out) {
   std::string guarded;
   if (options.guard_formulas && looks_like_formula(text)) text = (guarded = "'").append(text);
-  if (!text.empty() && !needs_quotes(text)) {
+  if (!always_quoted && !is_reserved_word(text) && !needs_quotes(text)) {
     out += text;
     return;
   }
@@ -49,7 +61,7 @@ void format_text(std::string_view text, const CsvWriteOptions& options, std::str
   out.resize(before + csv_write(&out[before], out.size() - before, text.data(), text.size()));
 }
 
-void format_cell(const Column& column, std::size_t row, const CsvWriteOptions& options,
+void format_cell(const Column& column, std::size_t row, bool always_quoted, const CsvWriteOptions& options,
                  std::string& out) {
   if (column.is_null(row)) return;
   std::array<char, 32> digits;  // NOLINT(*-member-init)
@@ -62,7 +74,7 @@ void format_cell(const Column& column, std::size_t row, const CsvWriteOptions& o
   const auto is_whole = [](char c) { return c == '-' || (c >= '0' && c <= '9'); };
   switch (column.type) {
     case ColumnType::kString:
-      return format_text(column.text(row), options, out);
+      return format_text(column.text(row), always_quoted, options, out);
     case ColumnType::kTimestamp:
       return format_timestamp(Timestamp(std::chrono::microseconds(column.ints[row])), out);
     case ColumnType::kBool:
@@ -72,27 +84,56 @@ void format_cell(const Column& column, std::size_t row, const CsvWriteOptions& o
       put(column.ints[row]);
       return;
     case ColumnType::kFloat64:
-      if (std::ranges::all_of(put(column.floats[row]), is_whole)) out += ".0";
+      if (const std::string_view text = put(column.floats[row]);
+          std::ranges::all_of(text, is_whole)) {
+        out += ".0";
+      } else if (options.delimiter == ';' && text.size() > 4 && text[text.size() - 4] == '.' &&
+                 text.find('e') == std::string_view::npos) {
+        out += '0';  // Between semicolons, 1.234 could mean 1234.
+      }
       return;
   }
 }
 
-std::string format_rows(const Columns& columns, const CsvWriteOptions& options) {
-  // Readers skip a line of nothing but delimiters, so a row of nulls quotes one cell. That stays
-  // null in any column but one of strings.
-  const auto quotable = static_cast<std::size_t>(
-      std::ranges::find_if(columns, [](auto& c) { return c.type != ColumnType::kString; }) -
-      columns.begin());
+/// How to write a row of nothing but nulls, since readers skip a line of only delimiters.
+struct NullRow {
+  std::size_t column = 0;
+  std::string_view cell = "\"\"";
+  /// In a string column, only a null word can stand for null, and only if all its text is quoted.
+  bool quotes_column = false;
+};
+
+NullRow choose_null_row(Job job) {
+  const auto other =
+      std::ranges::find_if(job.schema, [](auto& f) { return f.type != ColumnType::kString; });
+  if (other != job.schema.end()) return {static_cast<std::size_t>(other - job.schema.begin())};
+  if (job.schema.empty()) return {};
+  constexpr std::size_t kMostColumnsTested = 16;
+  for (std::size_t i = 0; i < std::min(job.schema.size(), kMostColumnsTested); ++i) {
+    Binder(job.schema, job.plan).add_filter(col(job.schema[i].name).is_null());
+  }
+  const bool found = aggregate(std::move(job), {{"rows", count_rows()}}).columns[0].ints[0] > 0;
+  return found ? NullRow{0, "NA", true} : NullRow{};
+}
+
+std::string format_rows(const Columns& columns, const NullRow& null_row,
+                        const CsvWriteOptions& options) {
   std::string out;
   for (std::size_t row = 0; row < agents::row_count(columns); ++row) {
     const std::size_t before = out.size();
     for (const Column& column : columns) {
-      format_cell(column, row, options, out);
+      format_cell(column, row, null_row.quotes_column && &column == columns.data(), options, out);
       out += options.delimiter;
     }
     out.back() = '\n';
-    if (out.size() - before == columns.size())
-      out.insert(before + quotable % columns.size(), "\"\"");
+    if (out.size() - before == columns.size()) out.insert(before + null_row.column, null_row.cell);
+  }
+  if (const std::size_t sound = options.raw_bytes ? out.size() : sound_text_bytes(out);
+      sound < out.size()) {
+    constexpr std::size_t kContextBytes = 30;
+    throw InvalidArgument(fmt::format(
+        "a string is not UTF-8, near {:?}; to write it as it is, set the option `raw_bytes`",
+        out.substr(sound - std::min(sound, kContextBytes), 2 * kContextBytes)));
   }
   return out;
 }
@@ -107,6 +148,7 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   }
   const frame::Job job = rows.internal().start();
   const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
+  const frame::NullRow null_row = frame::choose_null_row(job);
   CsvProgress progress;
   const auto write = [&](std::string_view text, std::size_t count, bool is_last) {
     output.write(text.data(), std::ssize(text));
@@ -122,10 +164,10 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   if (options.header && !job.schema.empty()) {
     agents::Columns names(job.schema.size(), {.type = ColumnType::kString});
     for (std::size_t i = 0; i < names.size(); ++i) names[i].push_text(job.schema[i].name);
-    write(frame::format_rows(names, options), 0, false);
+    write(frame::format_rows(names, null_row, options), 0, false);
   }
   frame::scan_rows(job, [&](unsigned /*thread*/, const agents::Columns& batch) {
-    return [&write, text = frame::format_rows(batch, options), count = agents::row_count(batch)] {
+    return [&write, text = frame::format_rows(batch, null_row, options), count = agents::row_count(batch)] {
       write(text, count, false);
     };
   });

@@ -1,0 +1,85 @@
+#include "containers/frame/csv/time_format.hpp"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::frame {
+namespace {
+
+constexpr std::string_view kSoundFields = "%AaBbcDdeFfHhIMmnpRrSsTtXxYyZz";
+
+/// Replaces %Z with `zone`, and makes a year take four digits. Lists the letters in `fields`.
+std::string exact_format(std::string_view format, std::string_view zone, std::string& fields) {
+  std::string exact;
+  for (std::size_t at = 0; at < format.size();) {
+    if (format[at] != '%') {
+      exact += format[at++];
+      continue;
+    }
+    const std::size_t last = std::min(format.find_first_not_of("EO*:0123456789", at + 1), format.size());
+    const std::string_view field = format.substr(at, last + 1 - at);
+    if (last == format.size() || kSoundFields.find(field.back()) == std::string_view::npos) {
+      throw InvalidArgument(fmt::format("the timestamp format {:?} has {:?}, which is not supported",
+                                        format, field));
+    }
+    fields += field.back();
+    if (field.back() == 'Y') {
+      exact += "%E4Y";
+    } else if (field == "%F") {
+      exact += "%E4Y-%m-%d";
+    } else if (field == "%f") {
+      exact += "%E*f";
+    } else {
+      exact += field.back() == 'Z' ? zone : field;
+    }
+    at = last + 1;
+  }
+  return exact;
+}
+
+std::optional<absl::Time> parse_as(const std::string& format, std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(format, {text.data(), text.size()}, &time, nullptr) ||
+      time == absl::InfiniteFuture() || time == absl::InfinitePast()) {
+    return std::nullopt;
+  }
+  return time;
+}
+
+}  // namespace
+
+TimeFormat::TimeFormat(std::string format) : format_(std::move(format)) {
+  std::string fields;
+  const auto has = [&](char field) { return fields.find(field) != std::string::npos; };
+  exact_formats_.push_back(exact_format(format_, "UTC", fields));
+  if (has('I') != has('p')) {
+    throw InvalidArgument(fmt::format(
+        "the timestamp format {:?} needs both %I and %p for a 12-hour clock, or else %H", format_));
+  }
+  if (!has('Z')) return;
+  // Beside an offset, a zone's name adds nothing. Alone, a name such as CST has several meanings.
+  for (const char* zone : {"GMT", has('z') ? "%Z" : "%Ez"}) {
+    exact_formats_.push_back(exact_format(format_, zone, fields));
+  }
+}
+
+std::optional<Timestamp> TimeFormat::parse(std::string_view text) const {
+  for (const std::string& format : exact_formats_) {
+    const std::optional<absl::Time> time = parse_as(format, text);
+    if (!time) continue;
+    const std::int64_t micros = absl::ToUnixMicros(*time);
+    if (absl::FromUnixMicros(micros) == *time) return Timestamp(std::chrono::microseconds(micros));
+  }
+  return std::nullopt;
+}
+
+bool TimeFormat::resembles(std::string_view text) const {
+  return parse_as(format_, text) || parse_as(exact_formats_.front(), text);
+}
+
+}  // namespace farheap::frame

@@ -1,0 +1,222 @@
+// What CSV cells mean: typed where the file leaves no doubt, and otherwise unchanged.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "frame/csv_fixture.hpp"
+
+namespace farheap::testing {
+namespace {
+
+using namespace std::chrono;
+using namespace std::string_literals;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+Timestamp at(year_month_day date, microseconds time = {}) { return sys_days(date) + time; }
+
+class CsvCellsTest : public CsvTest {
+ protected:
+  /// Loads the cells as the first column of a file.
+  Row column(const std::vector<std::string>& cells, char delimiter = ',',
+             const CsvReadOptions& options = {}) {
+    std::string text = "a"s + delimiter + "b\n";
+    for (const std::string& cell : cells) text += '"' + cell + '"' + delimiter + "x\n";
+    Row values;
+    for (const Row& row : rows(text, options)) values.push_back(row[0]);
+    return values;
+  }
+  void expect_text(const std::vector<std::string>& cells, char delimiter = ',') {
+    EXPECT_EQ(column(cells, delimiter), Row(cells.begin(), cells.end()));
+  }
+};
+
+TEST_F(CsvCellsTest, NoLoadChangesACellsDigitsWhateverFixedItsType) {
+  const std::vector<std::pair<std::string, std::vector<std::string>>> misfits = {
+      {"10001", {"02134", "-007", "+14155550123", "1.234", "\"1,234\"", "99999999999999999999"}},
+      {"0.5",
+       {"02134", "00.5", "+14155550123", "9007199254740993", "99999999999999999999", "1e-999",
+        "1234567890123456.78"}}};
+  const std::filesystem::path file = pool().folder() / "second.csv";
+  for (const auto& [first, cells] : misfits) {
+    DataFrame frame = load("k,zip\na," + first + "\n");
+    for (const std::string& cell : cells) {
+      for (const int before : {0, 40'000}) {
+        const std::string text = "k,zip\n" + repeat("a,1\n", before) + "b," + cell + "\n";
+        const auto names_line = HasSubstr("line " + std::to_string(before + 2) + ": ");
+        std::ofstream(file) << text;
+        EXPECT_THAT(refusal([&] { read_csv(frame, file); }), names_line) << cell;
+        EXPECT_THAT(refusal([&] { append(frame, text); }), names_line) << cell;
+        EXPECT_THAT(fault(text, {.types = {{"zip", frame.schema()[1].type}}}), names_line) << cell;
+      }
+    }
+    EXPECT_EQ(frame.size(), 1);
+  }
+  expect_text({"0.5", "1234567890123456.78"});
+  EXPECT_EQ(column({"0.5", "9007199254740994", "0.33333333333333333333", "0e0"}),
+            (Row{0.5, 9007199254740994.0, 1.0 / 3, 0.0}));
+}
+
+TEST_F(CsvCellsTest, AFormatGivesTheRightInstantOrAnError) {
+  const auto parsed = [&](const std::string& format, const std::string& cell) {
+    return column({cell}, ',', {.timestamp_format = format})[0];
+  };
+  const Cell noon = at(2023y / January / 9, 12h);
+  EXPECT_EQ(parsed("%m/%d/%y %I:%M %p", "1/9/23 12:00 PM"), noon);
+  EXPECT_EQ(parsed("%Y%m%d%H", "2023010912"), noon);
+  EXPECT_EQ(parsed("%d %b %Y %T.%f", "9 Jan 2023 12:00:00.000"), noon);
+  EXPECT_EQ(parsed("%m/%d/%Y %T %z (%Z", "1/9/2023 07:00:00 -0500 (EST"), noon);
+  for (const std::string zone : {"12:00:00 UTC", "12:00:00 GMT", "13:00:00 +01:00"}) {
+    EXPECT_EQ(parsed("%m/%d/%Y %T %Z", "1/9/2023 " + zone), noon);
+  }
+  for (const auto& [format, cell] : std::vector<std::pair<std::string, std::string>>{
+           {"%m/%d/%Y", "1/9/23"},
+           {"%F", "23-01-09"},
+           {"%m/%d/%Y %H:%M:%S %Z", "1/9/2023 12:00:00 EST"},
+           {"%m/%d/%Y %H:%M:%E*S", "1/9/2023 12:00:00.0000001"}}) {
+    EXPECT_THAT(fault("t\n" + cell, {.timestamp_format = format}), StartsWith("line 2: ")) << cell;
+    EXPECT_THAT(fault("t\n" + cell, {.timestamp_formats = {{"t", format}}}), StartsWith("line 2: "));
+  }
+  for (const char* format : {"%Y %j", "%G-%V", "%F %H:%M %p", "%F %I:%M", "%F %"}) {
+    EXPECT_THAT(fault("t\n", {.timestamp_format = format}), HasSubstr("the timestamp format"));
+  }
+}
+
+TEST_F(CsvCellsTest, FormulaGuardsAreRemovedOnlyWhenAsked) {
+  const std::string text = "'=a\n'-5 is cold'\n";
+  EXPECT_EQ(rows(text)[0], Row{"'-5 is cold'"});
+  EXPECT_EQ(load(text).schema()[0].name, "'=a");
+  EXPECT_EQ(rows(text, {.guard_formulas = true})[0], Row{"-5 is cold'"});
+}
+
+TEST_F(CsvCellsTest, ANullWordIsNullAmongQuotedText) {
+  EXPECT_TRUE(same_rows(rows("\"sex\"\n\"f\"\nNA\n\"NA\"\n"), {{"f"}, {Cell{}}, {"NA"}}));
+  EXPECT_TRUE(same_rows(rows("NULL\n\"f\"\n", {.column_names = {"sex"}}), {{Cell{}}, {"f"}}));
+  DataFrame frame = load("n,sex\n1,f\n");
+  append(frame, "\"n\",\"sex\"\nNA,NA\n");
+  EXPECT_EQ(table_of(frame)[1], Row(2));
+
+  EXPECT_EQ(rows("country\nNA\n\"Korea, South\"\n")[0], Row{"NA"});
+  EXPECT_EQ(rows("\"country\"\n" + repeat("NA\n", 100'000) + "FR\n")[0], Row{"NA"});
+  EXPECT_EQ(rows("country\n\"NA\"\n")[0], Row{"NA"});
+  EXPECT_EQ(rows("sex\nNA\nf\n", {.null_words_in_strings = true})[0], Row(1));
+}
+
+TEST_F(CsvCellsTest, EachColumnOfDatesHasItsOwnOrder) {
+  const Cell second = at(2023y / January / 2);
+  const Cell later = at(2023y / January / 19);
+  const Table dates = rows("us,de,either\n" + repeat("1/2/2023,02.01.2023,1/2/2023\n", 20'000) +
+                           "1/19/2023,19.01.2023,1/3/2023\n");
+  EXPECT_EQ(dates.front(), (Row{second, second, "1/2/2023"}));
+  EXPECT_EQ(dates.back(), (Row{later, later, "1/3/2023"}));
+  EXPECT_EQ(rows("a,b\n1/2/2023,2/1/23\n",
+                 {.timestamp_formats = {{"a", "%m/%d/%Y"}, {"b", "%d/%m/%y"}}})[0],
+            (Row{second, second}));
+  EXPECT_EQ(column({"1/19/2023 12:05 AM", "1/19/2023 12:05:00 PM", "1/19/2023, 1:05 pm",
+                    "2023-01-19 01:05:00 UTC"}),
+            (Row{at(2023y / 1 / 19, 5min), at(2023y / 1 / 19, 12h + 5min),
+                 at(2023y / 1 / 19, 13h + 5min), at(2023y / 1 / 19, 1h + 5min)}));
+  EXPECT_EQ(column({"1/1/2023"}), Row{at(2023y / 1 / 1)});
+  expect_text({"1/19/2023", "19/1/2023"});
+  for (const char* cell : {"1/19/23", "2/30/2023", "1/19/2023 12:00 EST", "1/19/2023 13:00 PM",
+                           "1.13.2600", "2023.01.05"}) {
+    expect_text({cell});
+  }
+}
+
+TEST_F(CsvCellsTest, MarksInNumbersAreReadWhereTheFileShowsTheirMeaning) {
+  EXPECT_EQ(column({"1,234", "-1,234,567", "12"}), (Row{1234, -1234567, 12}));
+  EXPECT_EQ(column({"1,234", "1,234.5"}), (Row{1234.0, 1234.5}));
+  EXPECT_EQ(column({"1.234", "1.234,5"}), (Row{1234.0, 1234.5}));
+  EXPECT_EQ(column({"1.234", "1.234.567"}, ';'), (Row{1234, 1234567}));
+  EXPECT_EQ(column({"1,234", "0,5"}, ';'), (Row{1.234, 0.5}));
+  EXPECT_EQ(column({"1 234,5", "1\u00A0234"}, ';'), (Row{1234.5, 1234.0}));
+  EXPECT_EQ(column({"1'234.50"}, ';'), Row{1234.5});
+  EXPECT_EQ(column({"1.234"}), Row{1.234});
+  EXPECT_EQ(rows("a,b\n\"1,234\",0.5\n")[0], (Row{1234, 0.5}));
+  EXPECT_EQ(rows("a;b;c\n1.234;0,5;1,234\n")[0], (Row{1234, 0.5, 1.234}));
+  EXPECT_EQ(rows("a;b\n1.5;2,5\n")[0], (Row{1.5, 2.5}));
+  for (const char* cell : {"1,234", "1,5", "555 123 456", "1.234.567", "01,234,567", "1,23,456"}) {
+    expect_text({cell});
+  }
+  for (const char* cell : {"1.234", "1,234", "192.168.100.200"}) expect_text({cell}, ';');
+  expect_text({"1.5", "1,5"}, ';');
+
+  DataFrame frame = load("a\n1\n");
+  append(frame, "a\n" + repeat("1\n", 100'000) + "\"1,234\"\n", {.thousands = ','});
+  EXPECT_EQ(table_of(frame).back(), Row{1234});
+}
+
+TEST_F(CsvCellsTest, AStrayCellMakesItsColumnTextAndLeavesANote) {
+  const std::string text = "district,n,name\n" + repeat("1.50,2,x\n", 50'000) + "At-Large,-,7\n";
+  auto frame = heap().temporary<DataFrame>();
+  EXPECT_THAT(append(frame, text).notes,
+              ElementsAre(StartsWith("line 50002: the column \"district\" is text"),
+                          StartsWith("line 50002: the column \"n\" is text")));
+  EXPECT_EQ(table_of(frame).front(), (Row{"1.50", "2", "x"}));
+  EXPECT_EQ(table_of(frame).back(), (Row{"At-Large", "-", "7"}));
+  EXPECT_EQ(rows(text, {.null_words = {"-"}}).back(), (Row{"At-Large", {}, "7"}));
+}
+
+TEST_F(CsvCellsTest, ColumnsAreKnownByTheirNames) {
+  DataFrame frame = load("x,y,x,x_2\n1,a,2,3\n");
+  EXPECT_EQ(frame.schema()[2].name, "x_3");
+  append(frame, "y,x_2,x,x\nb,6,4,5\n");
+  append(frame, "x_3;x_2;y;x\n8;9;c;7;\n");
+  EXPECT_TRUE(same_rows(table_of(frame), {{1, "a", 2, 3}, {4, "b", 5, 6}, {7, "c", 8, 9}}));
+  EXPECT_THAT(fault("a,b\n1,2\n1,2,\n"), StartsWith("line 3: the row has 3 cells"));
+}
+
+// The text is long enough to be cut into many blocks, and each cut depends on the quotes before it.
+TEST_F(CsvCellsTest, AQuoteInsideACellIsPartOfIt) {
+  const std::vector<std::pair<std::string, std::string>> forms = {
+      {"12\" pipe", "12\" pipe"},       {"6'2\"", "6'2\""},   {"\"Al\" Y", "\"Al\" Y"},
+      {"\"a\n\"\"b\"\",\"", "a\n\"b\","}, {" \"a\nb\" ", "a\nb"}, {"a\"\"", "a\"\""},
+      {"\"a \"b\" c\"", "\"a \"b\" c\""}, {"\"\"", ""}};
+  Dice dice(3);
+  std::string text = "size 1\";b\n";
+  Table expected(60'000);
+  for (Row& row : expected) {
+    for (const char end : {';', '\n'}) {
+      const auto& [written, meant] = forms[dice.below(forms.size())];
+      text += written + end;
+      row.emplace_back(meant);
+    }
+  }
+  EXPECT_TRUE(same_rows(rows(text), expected));
+}
+
+TEST_F(CsvCellsTest, WhateverWasWrittenLoadsAgain) {
+  using enum ColumnType;
+  const std::vector<std::pair<Schema, Table>> frames = {
+      {{{"a", kString}, {"b", kString}}, {{"x", {}}, {{}, {}}, {"NA", ""}, {"", "NA"}}},
+      {{{"sep=x", kString}}, {{Cell{}}, {"a\0b"s}, {" "}}},
+      {{{"a", kString}}, {{"NA"}}},
+      {{{"a", kString}}, {{"1"}, {"2"}, {"3"}, {"4"}, {"x"}}},
+      {{{"a", kString}, {"b", kString}}, {{"01/02/2024", "1,234"}}},
+      {{{"a", kFloat64}, {"b", kFloat64}}, {{1.234, 9007199254740994.0}, {-1.5e-7, 0.1 + 0.2}}},
+      {{{"a", kFloat64}, {"b", kInt64}}, {{1.234, INT64_MIN}}},
+      {{{"a", kTimestamp}}, {{Timestamp::max()}, {Timestamp::min()}, {at(year(-1) / 1 / 1)}}},
+      {{{" a", kInt64}, {"a", kInt64}, {"", kInt64}, {"-b", kInt64}}, {{1, 2, 3, 4}}}};
+  for (const auto& [schema, table] : frames) {
+    for (const char delimiter : {',', ';', '\t'}) {
+      auto frame = heap().temporary<DataFrame>();
+      frame.append(batch_of(schema, table));
+      std::ostringstream text;
+      write_csv(frame, text, {.delimiter = delimiter});
+      EXPECT_TRUE(same_rows(rows(text.str()), table)) << text.str();
+      auto typed = heap().temporary<DataFrame>(schema);
+      append(typed, text.str());
+      EXPECT_TRUE(same_rows(table_of(typed), table)) << text.str();
+    }
+  }
+  const DataFrame bytes = load("a\ncaf\xE9\n", {.raw_bytes = true});
+  std::ostringstream text;
+  EXPECT_THAT(refusal([&] { write_csv(bytes, text); }), HasSubstr("not UTF-8"));
+  write_csv(bytes, text = {}, {.raw_bytes = true});
+  EXPECT_EQ(text.str(), "a\ncaf\xE9\n");
+}
+
+}  // namespace
+}  // namespace farheap::testing
