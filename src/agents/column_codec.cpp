@@ -117,7 +117,8 @@ bool find_codes(const Column& column, std::size_t begin, std::size_t rows, Codec
 /// A list of texts, and then a code for each row unless the list is the rows themselves.
 void encode_strings(const Column& column, std::size_t begin, std::size_t rows,
                     CodecScratch& scratch, std::string& out) {
-  const bool coded = begin + rows <= UINT32_MAX && find_codes(column, begin, rows, scratch);
+  const bool coded =
+      rows > 1 && begin + rows <= UINT32_MAX && find_codes(column, begin, rows, scratch);
   const std::span<std::int64_t> ends =
       take_scratch(scratch.ints, coded ? scratch.first_rows.size() : rows);
   const std::int64_t start = begin == 0 ? 0 : column.ints[begin - 1];

@@ -27,8 +27,10 @@ class Grouper final : public Reducer {
     return bytes;
   }
 
+  std::size_t rows() const override { return key_types_.empty() ? 1 : table_.size(); }
+
   Columns take() override {
-    const std::size_t count = groups();
+    const std::size_t count = rows();
     Columns state = table_.take_keys();
     for (Accumulator& accumulator : accumulators_) {
       accumulator.resize(count);
@@ -38,13 +40,11 @@ class Grouper final : public Reducer {
   }
 
  private:
-  std::size_t groups() const { return key_types_.empty() ? 1 : table_.size(); }
-
   void fold(Rows rows, void (Accumulator::*take_in)(const Column&, Indices)) {
     if (row_count(rows) == 0) return;
     if (!key_types_.empty()) table_.insert(rows.first(key_types_.size()), ids_);
     for (std::size_t column = key_types_.size(); Accumulator & accumulator : accumulators_) {
-      accumulator.resize(groups());
+      accumulator.resize(this->rows());
       (accumulator.*take_in)(*rows[column++], ids_);
     }
   }

@@ -41,7 +41,7 @@ struct Layout {
   Shape shape = Shape::kRowGroups;
   std::vector<FieldLayout> columns;  // Row groups describe themselves, and need none.
   /// For row groups, anything above one lets the rows that a `Select` keeps of several objects
-  /// share a piece. Version 0.1.0 ignores that.
+  /// share a piece.
   std::uint32_t chunk_records = 1;
   std::uint64_t records = 0;  // The vector's size, past which a chunk holds garbage.
   FARHEAP_FIELDS(shape, columns, chunk_records, records)

@@ -1,6 +1,7 @@
 // Top-k. Once k rows are known, a block is first tested on its leading sort key alone, so the other
 // columns are decoded only for the few rows that might still qualify.
 #include <algorithm>
+#include <utility>
 
 #include "agents/reducer.hpp"
 #include "agents/row_order.hpp"
@@ -48,15 +49,17 @@ class Ranker final : public Reducer {
 
   std::size_t memory_bytes() const override { return decoded_bytes(best_); }
 
+  std::size_t rows() const override { return row_count(best_); }
+
   void tighten(Plan& plan) const override {
     std::get<TopK>(plan.reduction).worst_prefix = worst_prefix_;
   }
 
   Columns take() override {
     trim();
-    Columns state = best_;
-    clear_rows(best_);
-    return state;
+    Types types;
+    for (const Column& column : best_) types.push_back(column.type);
+    return std::exchange(best_, empty_columns(types));
   }
 
  private:

@@ -24,6 +24,8 @@ class Reducer {
   /// Takes in another reducer's state, or part of it.
   virtual void merge(Rows state) = 0;
   virtual std::size_t memory_bytes() const = 0;
+  /// How many rows the state has.
+  virtual std::size_t rows() const = 0;
   /// Adds to a plan whatever this has learnt that can save another reducer work.
   virtual void tighten(Plan& /*plan*/) const {}
   /// Gives the state, and starts again from nothing.

@@ -215,8 +215,10 @@ EncodedGroup GroupEncoder::encode_next(Rows rows, std::size_t begin, std::size_t
     while (count > 1 && decoded_bytes(rows, begin, begin + count) > kMaxDecodedBytes) {
       count = count * 3 / 4;
     }
+    // Growing the buffer of a long row would copy it, and double its memory.
     const std::size_t likely_bytes =
-        (limit + limit / 8) * count / rows_a_group_ + rows.size() * kBytesOfAnyColumn;
+        count == 1 ? decoded_bytes(rows, begin, begin + 1) + (rows.size() + 1) * kBytesOfAnyColumn
+                   : (limit + limit / 8) * count / rows_a_group_ + rows.size() * kBytesOfAnyColumn;
     std::string bytes =
         assemble(count, rows.size(), likely_bytes, [&](std::size_t i, std::string& out) {
           if (i + 1 < rows.size()) prefetch_start(*rows[i + 1], begin, count);

@@ -76,7 +76,8 @@ TEST_F(CsvCellsTest, AFormatGivesTheRightInstantOrAnError) {
            {"%m/%d/%Y %H:%M:%S %Z", "1/9/2023 12:00:00 EST"},
            {"%m/%d/%Y %H:%M:%E*S", "1/9/2023 12:00:00.0000001"}}) {
     EXPECT_THAT(fault("t\n" + cell, {.timestamp_format = format}), StartsWith("line 2: ")) << cell;
-    EXPECT_THAT(fault("t\n" + cell, {.timestamp_formats = {{"t", format}}}), StartsWith("line 2: "));
+    EXPECT_THAT(fault("t\n" + cell, {.timestamp_formats = {{"t", format}}}),
+                StartsWith("line 2: "));
   }
   for (const char* format : {"%Y %j", "%G-%V", "%F %H:%M %p", "%F %I:%M", "%F %"}) {
     EXPECT_THAT(fault("t\n", {.timestamp_format = format}), HasSubstr("the timestamp format"));
@@ -171,9 +172,14 @@ TEST_F(CsvCellsTest, ColumnsAreKnownByTheirNames) {
 // The text is long enough to be cut into many blocks, and each cut depends on the quotes before it.
 TEST_F(CsvCellsTest, AQuoteInsideACellIsPartOfIt) {
   const std::vector<std::pair<std::string, std::string>> forms = {
-      {"12\" pipe", "12\" pipe"},       {"6'2\"", "6'2\""},   {"\"Al\" Y", "\"Al\" Y"},
-      {"\"a\n\"\"b\"\",\"", "a\n\"b\","}, {" \"a\nb\" ", "a\nb"}, {"a\"\"", "a\"\""},
-      {"\"a \"b\" c\"", "\"a \"b\" c\""}, {"\"\"", ""}};
+      {"12\" pipe", "12\" pipe"},
+      {"6'2\"", "6'2\""},
+      {"\"Al\" Y", "\"Al\" Y"},
+      {"\"a\n\"\"b\"\",\"", "a\n\"b\","},
+      {" \"a\nb\" ", "a\nb"},
+      {"a\"\"", "a\"\""},
+      {"\"a \"b\" c\"", "\"a \"b\" c\""},
+      {"\"\"", ""}};
   Dice dice(3);
   std::string text = "size 1\";b\n";
   Table expected(60'000);

@@ -197,7 +197,8 @@ TEST_F(CsvTest, WritesWhatReadsBackExactlyAndReportsProgress) {
               table.size());
     expect_steady_progress();
     auto back = heap().temporary<DataFrame>();
-    EXPECT_EQ(read_csv(back, file, {.guard_formulas = true, .on_progress = record}).rows, table.size());
+    EXPECT_EQ(read_csv(back, file, {.guard_formulas = true, .on_progress = record}).rows,
+              table.size());
     expect_steady_progress();
     EXPECT_EQ(back.schema(), sample_schema());
     EXPECT_TRUE(same_rows(table_of(back), table));

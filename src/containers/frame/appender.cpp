@@ -120,12 +120,14 @@ void Appender::add(PackedRows rows) {
 void Appender::add(const Job& job, std::uint64_t limit) {
   if (limit != UINT64_MAX) {
     visit_rows(job, [&](const Columns& rows) {
+      if (const std::size_t count = agents::row_count(rows); count < limit) {
+        limit -= count;
+        return add(rows);
+      }
       Columns first = agents::empty_columns(header_.types);
-      agents::append_range(first, agents::borrow(rows), 0,
-                           std::min<std::uint64_t>(limit, agents::row_count(rows)));
+      agents::append_range(first, agents::borrow(rows), 0, limit);
       add(first);
-      limit -= agents::row_count(first);
-      if (limit == 0) throw StopScan();
+      throw StopScan();
     });
     return;
   }
@@ -142,7 +144,7 @@ void Appender::commit() {
 
   Header header{.stored = writer_->stored(), .names = header_.names, .types = header_.types};
   const std::string tail = extend_tail(header, last);
-  space_.put(kHeaderKey, protocol::encode(header) + tail);
+  space_.put(kHeaderKey, protocol::encode(header) + encode_longest_row(header.stored) + tail);
   committed_ = true;
   if (reserved_groups_ == 0) return;
   try {
@@ -182,8 +184,10 @@ ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(A
   if (schema.empty()) return space;
   state_of(space)->swept = true;
   Appender appender(space, schema);
-  fill(appender);
-  appender.commit();
+  job.source.explain_budget_errors([&] {
+    fill(appender);
+    appender.commit();
+  });
   return space;
 }
 

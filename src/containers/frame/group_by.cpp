@@ -70,15 +70,15 @@ class Grouping {
     const auto spill = [&](const Columns& state) {
       if (const std::scoped_lock lock(making); !partitions) {
         const std::uint64_t bound =
-            job.source.is_map() ? UINT64_MAX
+            job.source.is_map() ? Job::kUnknownBytes
                                 : job.source.extent.rows *
                                       (agents::decoded_bytes(state) / agents::row_count(state));
-        partitions.emplace(job, state_schema_, fan_out(resources, bound));
+        partitions.emplace(job, state_schema_, fan_out(resources, bound, job.source.extent.rows));
       }
       const std::vector<const Column*> rows = agents::borrow(state);
       partitions->add_by_hash(rows, std::span(rows).first(keys_), level);
     };
-    const std::size_t limit = std::max(resources.thread_bytes() / 3, kMaxChunkBytes);
+    const std::size_t limit = std::max(resources.spare_thread_bytes() / 3, kMaxChunkBytes);
     Columns state = level < kMaxLevel ? reduce(job, limit, spill) : reduce(job);
     if (!partitions) return emit(std::move(state), out);
     spill(std::exchange(state, {}));
@@ -86,7 +86,7 @@ class Grouping {
     std::vector<Job> parts = partitions->finish();
     for (Job& part : parts) part.plan.reduction = merging();
     const auto fits = [&](std::size_t i) {
-      return parts[i].source.extent.decoded_bytes <= leaf_bytes(resources);
+      return parts[i].parts() <= 1 || parts[i].source.extent.decoded_bytes <= leaf_bytes(resources);
     };
     const auto finish = [&](std::size_t i) {
       parts[i].resources = parts[i].resources.one_thread();
@@ -94,8 +94,10 @@ class Grouping {
       discard(parts[i]);
       return nullptr;
     };
-    for_each_partition(parts.size(), resources.threads, fits, finish,
-                       [&](std::size_t i) { run(parts[i], level + 1, out); });
+    for_each_partition(parts.size(), resources.threads, fits, finish, [&](std::size_t i) {
+      run(parts[i], level + 1, out);
+      discard(parts[i]);
+    });
   }
 
  private:
@@ -157,6 +159,7 @@ ObjectSpace group_by(Job job, const std::vector<std::string>& keys,
                      const std::vector<NamedAggregate>& aggregates) {
   if (keys.empty()) throw InvalidArgument("group_by needs a key; with none, call aggregate");
   const Grouping grouping(job, keys, aggregates);
+  make_room_for_rows(job);
   return make_result(job, grouping.schema(), [&](Appender& out) { grouping.run(job, 0, out); });
 }
 

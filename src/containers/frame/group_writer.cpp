@@ -12,6 +12,10 @@ using agents::EncodedGroup;
 using agents::row_count;
 using agents::Rows;
 
+namespace {
+constexpr std::size_t kMostSliceBytes = 2 * agents::kMaxDecodedBytes;
+}  // namespace
+
 PackedRows pack_rows(Rows rows, agents::GroupEncoder& encoder) {
   if (encoder.fills_group(rows, 0)) return {.groups = encoder.encode_all(rows)};
   PackedRows packed;
@@ -31,15 +35,32 @@ GroupWriter::GroupWriter(ObjectSpace space, const agents::Types& types, Extent s
 void GroupWriter::add(Rows rows) {
   // A slice at a time, so that a huge batch is never copied whole.
   const std::size_t end = row_count(rows);
-  for (std::size_t begin = 0; begin < end; begin += agents::kMaxGroupRows) {
-    agents::append_range(pending_, rows, begin, std::min(end, begin + agents::kMaxGroupRows));
+  for (std::size_t begin = 0, count = 0; begin < end; begin += count) {
+    count = std::min(end - begin, agents::kMaxGroupRows);
+    while (count > 1 && agents::decoded_bytes(rows, begin, begin + count) > kMostSliceBytes) {
+      count /= 2;
+    }
+    if (count == 1 && put_if_long(rows, begin)) continue;
+    agents::append_range(pending_, rows, begin, begin + count);
     put_full_groups();
   }
 }
 
 void GroupWriter::add_picked(Rows rows, agents::Indices picked) {
+  if (picked.size() == 1 && put_if_long(rows, picked.front())) return;
   agents::append_picked(pending_, rows, picked);
   put_full_groups();
+}
+
+bool GroupWriter::put_if_long(Rows rows, std::size_t row) {
+  std::size_t text_bytes = 0;
+  for (const Column* column : rows) {
+    if (column->type == ColumnType::kString) text_bytes += column->text(row).size();
+  }
+  if (text_bytes <= kMaxChunkBytes) return false;
+  put(finish());
+  put(encoder_.encode_next(rows, row, row + 1));
+  return true;
 }
 
 void GroupWriter::add(PackedRows rows) {
@@ -51,7 +72,8 @@ void GroupWriter::add(PackedRows rows) {
 void GroupWriter::put_full_groups() {
   const std::vector<const Column*> rows = agents::borrow(pending_);
   std::size_t done = 0;
-  while (encoder_.fills_group(rows, done)) {
+  while (encoder_.fills_group(rows, done) ||
+         agents::decoded_bytes(rows, done, row_count(rows)) > most_waiting_bytes_) {
     EncodedGroup group = encoder_.encode_next(rows, done, row_count(rows));
     done += group.rows;
     put(std::move(group));
@@ -65,6 +87,15 @@ void GroupWriter::put_full_groups() {
     column.clear();
     agents::append_range(column, rest, 0, rest.size());
   }
+  release_spare_text();
+}
+
+// Otherwise each of hundreds of partitions would keep room for the most text that it ever held.
+void GroupWriter::release_spare_text() {
+  std::size_t capacity = 0;
+  for (const Column& column : pending_) capacity += column.chars.capacity();
+  if (capacity <= 2 * most_waiting_bytes_) return;
+  for (Column& column : pending_) column.chars.shrink_to_fit();
 }
 
 EncodedGroup GroupWriter::finish() {
@@ -88,6 +119,9 @@ void GroupWriter::put(EncodedGroup group) {
   ++stored_.objects;
   stored_.rows += group.rows;
   stored_.decoded_bytes += group.decoded_bytes;
+  if (group.decoded_bytes > agents::kMaxDecodedBytes) {
+    stored_.longest_row_bytes = std::max(stored_.longest_row_bytes, group.decoded_bytes);
+  }
 }
 
 }  // namespace farheap::frame

@@ -28,6 +28,9 @@ class GroupWriter {
   GroupWriter(ObjectSpace space, const agents::Types& types, Extent stored,
               std::function<void(const Extent&)> before_put = {});
 
+  /// Stores rows once this many bytes of them wait, even if they fill no group.
+  void limit_waiting_bytes(std::size_t bytes) { most_waiting_bytes_ = bytes; }
+
   void add(agents::Rows rows);
   void add_picked(agents::Rows rows, agents::Indices picked);
   void add(PackedRows rows);
@@ -39,13 +42,17 @@ class GroupWriter {
   const Extent& stored() const { return stored_; }
 
  private:
+  /// Stores a row that fills a group by itself, without copying it first.
+  bool put_if_long(agents::Rows rows, std::size_t row);
   void put_full_groups();
+  void release_spare_text();
 
   ObjectSpace space_;
   Extent stored_;
   std::function<void(const Extent&)> before_put_;
   agents::GroupEncoder encoder_;
   agents::Columns pending_;
+  std::size_t most_waiting_bytes_ = agents::kMaxDecodedBytes;
 };
 
 }  // namespace farheap::frame

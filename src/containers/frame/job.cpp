@@ -10,6 +10,13 @@ namespace {
 
 constexpr std::size_t kLeastThreadBytes = std::size_t{1} << 20;
 constexpr unsigned kMaxThreads = 256;
+/// A thread decodes a row, adds it to a batch and encodes it. An operator may keep two more.
+constexpr std::size_t kPassingCopies = 3;
+constexpr std::size_t kWorkingCopies = kPassingCopies + 2;
+/// The runtime holds a row as an object, and again on its way to or from each server.
+constexpr std::size_t kRuntimeCopies = 3;
+/// Long rows are mostly copied, and this many threads do that faster than the pool moves them.
+constexpr std::size_t kMostLongRowThreads = 4;
 
 Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
   auto memory = std::make_shared<WorkingMemory>(space, options.memory_bytes);
@@ -22,7 +29,67 @@ Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
           std::move(memory)};
 }
 
+/// What to allow for one row of the job's output. It is zero if that has no text.
+std::size_t output_row_bytes(const Job& job) {
+  const auto is_text = [&](agents::Register reg) {
+    return job.plan.program[reg].type == ColumnType::kString;
+  };
+  if (job.source.row_bytes() <= kMaxChunkBytes) return 0;
+  const auto texts = std::ranges::count_if(job.plan.outputs, is_text);
+  const auto stored = std::ranges::count(job.source.schema, ColumnType::kString, &Field::type);
+  if (texts == 0 || stored == 0) return 0;
+  return job.source.row_bytes() * static_cast<std::size_t>((texts + stored - 1) / stored);
+}
+
+/// `stored_bytes` is the largest object that the query reads or writes.
+void limit_threads(Resources& resources, std::size_t row_bytes, std::size_t stored_bytes,
+                   std::size_t budget_bytes) {
+  if (stored_bytes <= kMaxChunkBytes) return;
+  std::size_t most = budget_bytes / (4 * kRuntimeCopies * stored_bytes);
+  if (row_bytes > 0) {
+    // Buffers of such varied sizes leave the allocator with as much in gaps as in use.
+    const std::size_t limit_bytes = resources.memory->limit_bytes();
+    const std::size_t least_bytes = kWorkingCopies * row_bytes;
+    resources.memory_bytes = std::max(limit_bytes / 2, std::min(least_bytes, limit_bytes));
+    most = std::min({most, kMostLongRowThreads,
+                     resources.memory_bytes / (2 * std::max(least_bytes, kLeastThreadBytes))});
+  }
+  resources.threads = static_cast<unsigned>(std::clamp<std::size_t>(most, 1, resources.threads));
+  resources.long_row_bytes = row_bytes;
+}
+
+void make_room(Job& job, std::size_t row_bytes, std::size_t stored_bytes) {
+  const std::size_t budget_bytes = job.source.space.local_budget_bytes();
+  Resources& resources = job.resources;
+  if (row_bytes > 0) {
+    if (kWorkingCopies * row_bytes + kRuntimeCopies * stored_bytes > budget_bytes / 8 * 7) {
+      throw_rows_too_long(stored_bytes, budget_bytes);
+    }
+    resources.memory->allow_long_rows(kWorkingCopies * row_bytes);
+    resources.memory->expect(kWorkingCopies * row_bytes);
+  }
+  limit_threads(resources, row_bytes, stored_bytes, budget_bytes);
+}
+
 }  // namespace
+
+std::size_t Resources::spare_thread_bytes() const {
+  return thread_bytes() - std::min(thread_bytes() / 4 * 3, kPassingCopies * long_row_bytes);
+}
+
+void make_room_for_rows(Job& job) {
+  const std::size_t row_bytes = output_row_bytes(job);
+  make_room(job, row_bytes, std::max(row_bytes, job.source.row_bytes()));
+}
+
+void make_room_for_joined_rows(Job& left, Job& right) {
+  const std::size_t left_bytes = output_row_bytes(left);
+  const std::size_t right_bytes = output_row_bytes(right);
+  make_room(
+      left, std::max(left_bytes, right_bytes),
+      std::max({left_bytes + right_bytes, left.source.row_bytes(), right.source.row_bytes()}));
+  right.resources = left.resources;
+}
 
 std::vector<std::uint64_t> Job::list_parts(std::uint64_t begin, std::uint64_t end) const {
   std::vector<std::uint64_t> list;
@@ -74,6 +141,12 @@ Job plain_job(Source source, const Resources& resources) {
 Job View::start() const {
   Job job = start({});
   job.resources = resolve(options, job.source.space);
+  const std::size_t budget_bytes = job.source.space.local_budget_bytes();
+  const std::size_t row_bytes = output_row_bytes(job);
+  if (row_bytes > 0) {
+    job.resources.memory->allow_long_rows(std::min(kPassingCopies * row_bytes, budget_bytes / 2));
+  }
+  limit_threads(job.resources, row_bytes, job.source.row_bytes(), budget_bytes);
   return job;
 }
 

@@ -19,10 +19,14 @@ struct Resources {
   unsigned threads = 1;
   std::size_t memory_bytes = 0;
   std::shared_ptr<WorkingMemory> memory;
+  /// What to allow for one of the query's rows, if they are longer than a chunk, and else zero.
+  std::size_t long_row_bytes = 0;
 
   std::size_t thread_bytes() const { return memory_bytes / threads; }
+  /// What is left of that beside the copies of the row that is passing through.
+  std::size_t spare_thread_bytes() const;
   /// One thread's share, for work that runs beside other work.
-  Resources one_thread() const { return {placement, 1, thread_bytes(), memory}; }
+  Resources one_thread() const { return {placement, 1, thread_bytes(), memory, long_row_bytes}; }
 };
 
 struct Job {
@@ -45,6 +49,11 @@ struct Job {
   /// A bound on what its rows take when decoded, if one can be had without reading them.
   std::uint64_t most_bytes() const;
 };
+
+/// These run before an operator that keeps rows, such as a sort. They cut the job's threads and
+/// raise its memory until its longest row fits, or throw `BudgetExceeded` with that row's size.
+void make_room_for_rows(Job& job);
+void make_room_for_joined_rows(Job& left, Job& right);
 
 /// Every column of every row.
 Job plain_job(Source source, const Resources& resources);

@@ -56,11 +56,15 @@ class Joiner {
   void run(const Job& left, const Job& right, unsigned level) const {
     const Resources& resources = left.resources;
     const std::size_t limit_bytes = resources.memory_bytes / kMemoryShare;
-    if (smaller(left, right) <= limit_bytes) return join_in_memory(left, right);
+    if (smaller(left, right) <= std::max(limit_bytes, resources.long_row_bytes)) {
+      return join_in_memory(left, right);
+    }
     if (may_fit(right, limit_bytes) && hold_right(left, right, limit_bytes)) return;
     if (may_fit(left, limit_bytes) && hold_left(left, right, limit_bytes)) return;
 
-    const std::size_t count = fan_out(resources, smaller(left, right) * 2);
+    const std::size_t count =
+        fan_out(resources, smaller(left, right) * 2,
+                std::max(left.source.extent.rows, right.source.extent.rows) * 2);
     std::vector<Job> rights = deal(right, shape_.build_keys, false, count, level);
     std::vector<Job> lefts = deal(left, shape_.probe_keys, keep_unmatched_, count, level);
     const auto fits = [&](std::size_t i) {
@@ -114,9 +118,10 @@ class Joiner {
     Columns rows = agents::empty_columns(build.plan.output_types());
     const bool complete = visit_rows(build, [&](Columns& batch) {
       if (outer != Outer::kBuild) drop_null_keys(batch, shape.build_keys);
+      const std::size_t bytes = agents::decoded_bytes(rows) + agents::decoded_bytes(batch);
+      if (bytes > limit_bytes) throw StopScan();
+      resources.memory->expect(bytes * kMemoryShare);
       agents::append_all(rows, borrow(batch));
-      resources.memory->expect(agents::decoded_bytes(rows) * kMemoryShare);
-      if (agents::decoded_bytes(rows) > limit_bytes) throw StopScan();
     });
     if (!complete) return false;
     if (agents::row_count(rows) == 0 && outer != Outer::kProbe) return true;
@@ -152,7 +157,9 @@ class Joiner {
       });
     };
     visit_rows(right, [&](const Columns& batch) {
-      if (agents::decoded_bytes(block) > left.resources.memory_bytes / kMemoryShare) {
+      if (agents::row_count(block) > 0 &&
+          agents::decoded_bytes(block) + agents::decoded_bytes(batch) >
+              left.resources.memory_bytes / kMemoryShare) {
         join_block(false);
       }
       agents::append_all(block, borrow(batch));
@@ -162,7 +169,7 @@ class Joiner {
 
   void probe(const JoinTable& table, const Columns& left, const Resources& resources,
              agents::GroupEncoder& encoder, FunctionRef<bool(std::size_t, bool)> keep) const {
-    table.probe(left, std::max(resources.thread_bytes() / 4, kMaxChunkBytes), keep,
+    table.probe(left, std::max(resources.spare_thread_bytes() / 4, kMaxChunkBytes), keep,
                 [&](agents::Rows joined) { out_.add(pack_rows(joined, encoder)); });
   }
 
@@ -183,8 +190,7 @@ class Joiner {
 
 }  // namespace
 
-ObjectSpace join(const Job& left, const Job& right, const std::vector<std::string>& keys,
-                 JoinKind kind) {
+ObjectSpace join(Job left, Job right, const std::vector<std::string>& keys, JoinKind kind) {
   if (keys.empty()) throw InvalidArgument("a join needs at least one key");
   JoinShape shape;
   for (const std::string& key : keys) {
@@ -208,6 +214,7 @@ ObjectSpace join(const Job& left, const Job& right, const std::vector<std::strin
     Field& field = schema.emplace_back(right.schema[column]);
     if (std::ranges::count(left.schema, field.name, &Field::name) > 0) field.name += "_right";
   }
+  make_room_for_joined_rows(left, right);
   return make_result(left, schema,
                      [&](Appender& out) { Joiner(shape, kind, out).run(left, right, 0); });
 }

@@ -21,7 +21,6 @@ ObjectSpace group_by(Job job, const std::vector<std::string>& keys,
                      const std::vector<NamedAggregate>& aggregates);
 ObjectSpace sort(Job job, const std::vector<SortKey>& keys);
 ObjectSpace top_k(Job job, std::uint64_t k, const std::vector<SortKey>& keys);
-ObjectSpace join(const Job& left, const Job& right, const std::vector<std::string>& keys,
-                 JoinKind kind);
+ObjectSpace join(Job left, Job right, const std::vector<std::string>& keys, JoinKind kind);
 
 }  // namespace farheap::frame

@@ -18,13 +18,16 @@ constexpr int kPartitionKeyShift = 48;
 }  // namespace
 
 std::size_t leaf_bytes(const Resources& resources) {
-  return std::min(resources.thread_bytes() / 3, kMaxLeafBytes);
+  return std::min(resources.spare_thread_bytes() / 3, kMaxLeafBytes);
 }
 
-std::size_t fan_out(const Resources& resources, std::uint64_t decoded_bytes) {
-  // Each partition holds rows that it has not yet stored, on average under half a full group.
+std::size_t fan_out(const Resources& resources, std::uint64_t decoded_bytes, std::uint64_t rows) {
+  // Each partition holds rows that it has not yet stored, unless one row nearly fills a group.
+  const bool rows_wait = rows == 0 || decoded_bytes / rows < kMaxChunkBytes / 2;
   const std::size_t most =
-      std::clamp<std::size_t>(resources.memory_bytes / agents::kMaxDecodedBytes, 4, kMaxFanOut);
+      rows_wait ? std::clamp<std::size_t>(resources.memory_bytes / agents::kMaxDecodedBytes, 4,
+                                          kMaxFanOut)
+                : kMaxFanOut;
   return std::clamp<std::size_t>(
       decoded_bytes / std::min(leaf_bytes(resources) / 2 + 1, kAimedPartitionBytes), 2, most);
 }
@@ -33,8 +36,11 @@ Partitions::Partitions(const Job& job, const Schema& schema, std::size_t count)
     : space_(job.source.space.make_temporary()), schema_(schema), resources_(job.resources) {
   resources_.placement = Placement::kLocal;
   resources_.memory->expect(SIZE_MAX);
+  const std::size_t waiting_bytes = std::min(
+      resources_.spare_thread_bytes() * resources_.threads / 3 / count, agents::kMaxDecodedBytes);
   for (std::uint64_t part = 0; part < count; ++part) {
-    parts_.emplace_back(space_, agents::types_of(schema), part << kPartitionKeyShift);
+    parts_.emplace_back(space_, agents::types_of(schema), part << kPartitionKeyShift)
+        .writer.limit_waiting_bytes(waiting_bytes);
   }
 }
 

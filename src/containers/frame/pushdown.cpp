@@ -57,6 +57,18 @@ bool gives_few_rows(const agents::Plan& plan) {
                              : std::holds_alternative<agents::TopK>(plan.reduction);
 }
 
+/// Whether the servers would only copy each object's text into a reply.
+bool gives_long_rows_back(const Job& job) {
+  const Source& source = job.source;
+  const auto is_text = [&](std::uint32_t column) {
+    return source.schema[column].type == ColumnType::kString;
+  };
+  return job.resources.long_row_bytes > 0 && job.plan.filters.empty() &&
+         source.extent.rows <= 2 * source.parts() &&
+         std::ranges::count_if(job.plan.loaded_columns(), is_text) ==
+             std::ranges::count(source.schema, ColumnType::kString, &Field::type);
+}
+
 agents::Partial decode_partial(std::string_view bytes) {
   pause_point("agent.replied");
   std::optional<agents::Partial> partial = protocol::decode<agents::Partial>(bytes);
@@ -90,6 +102,7 @@ Pushdown::Mode Pushdown::first_mode() const {
   }
   if (placement == Placement::kServers || job_.source.is_map()) return Mode::kRunPlan;
   if (job_.parts() < kLeastParts) return Mode::kFetch;
+  if (gives_long_rows_back(job_)) return Mode::kFetch;
   if (!plan.filters.empty() || plan.rows ||
       !std::holds_alternative<agents::Select>(plan.reduction)) {
     return Mode::kRunPlan;
@@ -152,19 +165,11 @@ std::vector<std::uint64_t> Pushdown::copy_columns(std::span<const std::uint64_t>
                                                   const Visitor& visitor) {
   agents::Plan plan = plain_job({.schema = job_.source.schema}, {}).plan;
   plan.outputs = columns_;
-  std::vector<std::uint64_t> unplaced;
   Outcome outcome = call(std::move(plan), parts, visitor.on_resident, [&](agents::Piece& piece) {
     const agents::RowGroup group(piece.group);
-    // A server of version 0.1.0 does not say where the rows are in the frame.
-    if (const std::uint64_t part = job_.source.extent.object_of(piece.key);
-        part > 0 && group.first_row() == 0) {
-      unplaced.push_back(part);
-      return move_on(Mode::kFetch);
-    }
     visitor.on_copy(piece.key, group.spread(columns_, job_.source.schema.size()));
   });
   learn(Mode::kCopyColumns, outcome);
-  outcome.rest.insert(outcome.rest.end(), unplaced.begin(), unplaced.end());
   return std::move(outcome.rest);
 }
 

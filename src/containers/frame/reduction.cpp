@@ -51,7 +51,8 @@ class ThreadReducer {
   void spill_if_full() {
     const std::size_t bytes = reducer_->memory_bytes();
     resources_.memory->expect(bytes * resources_.threads * kGrowthFactor);
-    if (bytes > limit_bytes_) spill_(take());
+    // One row cannot be divided, however long it is.
+    if (bytes > limit_bytes_ && reducer_->rows() > 1) spill_(take());
   }
 
   const Resources& resources_;
@@ -88,6 +89,14 @@ Columns reduce(const Job& job) {
 Columns reduce(const Job& job, std::size_t limit_bytes, Spill spill) {
   Pushdown pushdown(job, Pushdown::Replies::kStreamed, job.resources.thread_bytes() / 4);
   ThreadReducer total(job, limit_bytes, spill);
+  if (pushdown.claimants() == 1 && !job.source.is_map()) {
+    agents::Plan plan = job.plan;
+    for (std::vector<std::uint64_t> parts; !(parts = pushdown.claim_parts()).empty();) {
+      total.tighten(plan);
+      take_parts(job, plan, std::move(parts), pushdown, total);
+    }
+    return total.take();
+  }
   if (job.source.is_map()) {
     pushdown.run_on_map([&](const agents::Piece& piece) { total.add_piece(piece); });
     return total.take();

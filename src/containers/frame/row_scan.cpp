@@ -27,8 +27,9 @@ constexpr std::uint64_t kLeastPartBytes = std::uint64_t{128} << 10;
 /// About what one part's rows take as the job's columns.
 std::uint64_t part_bytes(const Job& job) {
   const std::uint64_t widening = (job.schema.size() - 1) / job.source.schema.size() + 1;
-  return widening *
-         std::max(job.source.extent.decoded_bytes / (job.source.parts() + 1), kLeastPartBytes);
+  return std::max(widening * std::max(job.source.extent.decoded_bytes / (job.source.parts() + 1),
+                                      kLeastPartBytes),
+                  job.resources.long_row_bytes);
 }
 
 std::uint64_t part_rows(const Job& job) {

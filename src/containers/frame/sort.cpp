@@ -2,6 +2,8 @@
 // one thread or split again. A row's number is its last key. That makes the sort stable, and means
 // that a range can always be split, however many rows have the same value.
 #include <algorithm>
+#include <bit>
+#include <numeric>
 
 #include "agents/evaluator.hpp"
 #include "agents/row_group.hpp"
@@ -26,11 +28,17 @@ using agents::RowOrder;
 constexpr std::size_t kSamplePartsARange = 2;
 constexpr std::size_t kSampleRowsAPart = 32;
 constexpr std::size_t kMostNarrowColumns = 48;
+/// A part of long rows has only one or two, so it takes more parts to make a fair sample.
+constexpr std::size_t kSampleLongPartsARange = 4;
+constexpr std::size_t kLeastSampledTextBytes = 64;
 
 /// Dealing wide rows among many ranges would give each only a few cells of a column at a time. So
 /// their ranges are few and large, and all the threads share one, a column each.
 bool is_wide(const Job& range) { return range.schema.size() > kMostNarrowColumns; }
-std::size_t shared_leaf_bytes(const Resources& resources) { return resources.memory_bytes / 3; }
+std::size_t shared_leaf_bytes(const Resources& resources) {
+  return resources.spare_thread_bytes() * resources.threads / 3;
+}
+bool has_long_rows(const Job& range) { return range.resources.long_row_bytes > 0; }
 
 /// Adds the row number as the job's last column, and returns the order with it as the last key.
 std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys) {
@@ -54,13 +62,21 @@ PackedRows pack_without_numbers(Columns rows) {
   return pack_rows(rows, encoder);
 }
 
+void append_cut(Column& to, const Column& from, std::size_t most_text_bytes) {
+  if (to.type != ColumnType::kString) return agents::append_range(to, from, 0, from.size());
+  for (std::size_t row = 0; row < from.size(); ++row) {
+    from.is_null(row) ? to.push_null() : to.push_text(from.text(row).substr(0, most_text_bytes));
+  }
+}
+
 class Sorter {
  public:
   Sorter(std::vector<agents::OrderKey> order, Appender& out)
       : order_(std::move(order)), out_(out) {}
 
   /// At level 0 the one range is the caller's frame, and at the others the ranges are partitions.
-  void run(std::vector<Job> ranges, unsigned level) const {
+  /// `parent_rows` is how many they have together.
+  void run(std::vector<Job> ranges, unsigned level, std::uint64_t parent_rows) const {
     const Resources resources = ranges.front().resources;
     const auto fits = [&](std::size_t i) {
       return ranges[i].parts() <= 1 || ranges[i].most_bytes() <= leaf_bytes(resources);
@@ -72,13 +88,19 @@ class Sorter {
     };
     const auto split_range = [&](std::size_t i) {
       std::vector<Job> smaller;
-      if (is_wide(ranges[i]) && ranges[i].most_bytes() <= shared_leaf_bytes(resources)) {
+      const std::uint64_t rows = ranges[i].source.extent.rows;
+      const bool fits_whole = ranges[i].most_bytes() <= shared_leaf_bytes(resources);
+      if (fits_whole && is_wide(ranges[i])) {
         finish_together(ranges[i]);
+      } else if (fits_whole && has_long_rows(ranges[i]) && level > 0) {
+        finish(ranges[i])();
       } else {
-        smaller = split(ranges[i]);
+        // The starts of long keys nearly always tell them apart. Whole keys are sure to.
+        const bool starts_failed = level > 0 && rows * 2 > parent_rows;
+        smaller = split(ranges[i], has_long_rows(ranges[i]) && !starts_failed);
       }
       if (level > 0) discard(ranges[i]);
-      if (!smaller.empty()) run(std::move(smaller), level + 1);
+      if (!smaller.empty()) run(std::move(smaller), level + 1, rows);
     };
     for_each_partition(ranges.size(), resources.threads, fits, finish_range, split_range);
   }
@@ -94,7 +116,8 @@ class Sorter {
     } else {
       visit_rows(range, [&](const Columns& batch) { agents::append_all(rows, borrow(batch)); });
     }
-    return [this, packed = pack_without_numbers(order_.sorted(borrow(rows)))]() mutable {
+    rows = order_.sorted(borrow(rows));
+    return [this, packed = pack_without_numbers(std::move(rows))]() mutable {
       out_.add(std::move(packed));
     };
   }
@@ -114,17 +137,33 @@ class Sorter {
                 [&](PackedRows slice) { out_.add(std::move(slice)); });
   }
 
-  /// Rows spread through the range, in order. There are at least two.
-  Columns sample(const Job& range, std::size_t ranges) const {
-    const std::uint64_t count = std::min(range.parts(), ranges * kSamplePartsARange);
+  /// The keys of rows spread through the range. There are at least two.
+  Columns sample(const Job& range, std::size_t ranges, bool cuts_keys) const {
+    const std::uint64_t count =
+        std::min(range.parts(),
+                 ranges * (has_long_rows(range) ? kSampleLongPartsARange : kSamplePartsARange));
+    const std::size_t limit_bytes = shared_leaf_bytes(range.resources) / 2;
+    const std::size_t rows_a_part =
+        std::min(kSampleRowsAPart, range.source.extent.rows / range.parts() + 1);
+    const std::size_t text_bytes =
+        cuts_keys ? std::max(limit_bytes / (count * rows_a_part), kLeastSampledTextBytes)
+                  : SIZE_MAX;
+    // Every other column becomes the row number, which costs nothing to read.
+    agents::Plan plan = range.plan;
+    plan.outputs.assign(plan.outputs.size(), plan.outputs.back());
+    for (const agents::OrderKey& key : order_.keys()) {
+      plan.outputs[key.column] = range.plan.outputs[key.column];
+    }
     std::vector<std::uint64_t> parts(count);
-    for (std::uint64_t i = 0; i < count; ++i) parts[i] = i * range.parts() / count;
-    agents::Evaluator evaluator(range.plan);
-    Columns rows = agents::empty_columns(range.plan.output_types());
-    range.source.read(parts, [&](std::string_view key, std::string_view value) {
-      if (row_count(rows) >= 2 && agents::decoded_bytes(rows) > range.resources.memory_bytes / 4) {
-        return;
-      }
+    // In this order, a sample that ends early is still spread out.
+    std::vector<std::uint64_t> steps(count);
+    std::iota(steps.begin(), steps.end(), 0);
+    std::ranges::stable_sort(steps, std::greater(), std::countr_zero<std::uint64_t>);
+    for (std::uint64_t i = 0; i < count; ++i) parts[i] = steps[i] * range.parts() / count;
+    agents::Evaluator evaluator(plan);
+    Columns rows = agents::empty_columns(plan.output_types());
+    const auto add_part = [&](std::string_view key, std::string_view value) {
+      if (row_count(rows) >= 2 && agents::decoded_bytes(rows) > limit_bytes) throw StopScan();
       evaluator.reader().feed(key, value);
       evaluator.filter();
       const std::size_t size = evaluator.reader().rows();
@@ -133,19 +172,25 @@ class Sorter {
         picked.push_back(row);
       }
       evaluator.narrow(picked);
-      agents::append_all(rows, evaluator.outputs());
-    });
-    return order_.sorted(borrow(rows));
+      for (std::size_t i = 0; const Column* column : evaluator.outputs()) {
+        append_cut(rows[i++], *column, text_bytes);
+      }
+    };
+    try {
+      range.source.read(parts, add_part);
+    } catch (const StopScan&) {  // NOLINT(bugprone-empty-catch): a smaller sample will do.
+    }
+    return rows;
   }
 
-  std::vector<Job> split(const Job& range) const {
-    std::size_t wanted = fan_out(range.resources, range.most_bytes());
+  std::vector<Job> split(const Job& range, bool cuts_keys) const {
+    std::size_t wanted = fan_out(range.resources, range.most_bytes(), range.source.extent.rows);
     if (is_wide(range)) {
       // The sample is small, so ranges aim at two thirds of what fits.
       wanted =
           std::min(wanted, range.most_bytes() * 3 / 2 / shared_leaf_bytes(range.resources) + 1);
     }
-    const Splitters splitters(order_, sample(range, wanted), wanted);
+    const Splitters splitters(order_, sample(range, wanted, cuts_keys), wanted);
     Partitions partitions(range, range.schema, splitters.ranges());
     scan_unordered(range, [&](unsigned /*thread*/, const Columns& batch) {
       const std::vector<const Column*> rows = borrow(batch);
@@ -163,7 +208,7 @@ Columns rank(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
   job.plan.reduction = agents::TopK{k, number_rows(job, keys)};
   if (k == 0) return agents::empty_columns(job.plan.output_types());
   const auto give_up = [](const Columns& /*state*/) { throw StopScan(); };
-  return reduce(job, job.resources.thread_bytes() / 2, give_up);
+  return reduce(job, job.resources.spare_thread_bytes() / 3, give_up);
 }
 
 /// Many more than k rows are among the best so far at some time, and reading their other columns is
@@ -203,13 +248,15 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
       job.source.layout.shape != agents::Shape::kRowGroups) {
     job = plain_job(snapshot_table(collect(job)), job.resources);
   }
+  make_room_for_rows(job);
   job.resources.memory->expect(job.most_bytes() * 3);
   const std::vector<agents::OrderKey> order = number_rows(job, keys);
-  return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}, 0); });
+  return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}, 0, 0); });
 }
 
 ObjectSpace top_k(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
   for (const SortKey& key : keys) agents::find_field(job.schema, key.column);
+  make_room_for_rows(job);
   return make_result(job, job.schema, [&](Appender& out) {
     try {
       if (should_rank_keys_alone(job, k, keys)) return out.add(rank_and_gather(job, k, keys));

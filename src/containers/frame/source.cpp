@@ -1,7 +1,11 @@
 #include "containers/frame/source.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "agents/column_codec.hpp"
+#include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/space.hpp"
 
@@ -33,12 +37,13 @@ void warm(const ObjectSpace& space, std::string_view key, agents::Evaluator& eva
 
 void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
                   agents::Evaluator* evaluator) const {
-  const std::size_t ahead = std::clamp<std::size_t>(
-      space.local_budget_bytes() / kBudgetShare / kMaxChunkBytes, 2, kMaxAhead);
+  const std::size_t object_bytes = std::max(row_bytes(), kMaxChunkBytes);
+  const std::size_t ahead =
+      std::min(space.local_budget_bytes() / kBudgetShare / object_bytes, kMaxAhead);
   agents::StoredValue next;
   std::size_t asked = 0;
   for (std::size_t i = 0; i < parts.size(); ++i) {
-    if (asked < parts.size() && asked <= i + ahead / 2) {
+    if (ahead > 1 && asked < parts.size() && asked <= i + ahead / 2) {
       const std::size_t end = std::min(parts.size(), i + ahead);
       prefetch(*this, parts.subspan(asked, end - asked));
       asked = end;
@@ -51,13 +56,30 @@ void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
     if (evaluator != nullptr && i + 1 < parts.size()) {
       warm(space, extent.key(parts[i + 1]), *evaluator, next);
     }
-    const ReadPin pin = space.read(key, Access::kOnce);
+    ReadPin pin;
+    explain_budget_errors([&] { pin = space.read(key, Access::kOnce); });
     if (pin) {
       visit(key, pin.bytes());
     } else if (layout.shape == agents::Shape::kRowGroups) {
       throw_missing_object();  // A vector, on the other hand, may have shrunk.
     }
   }
+}
+
+void Source::explain_budget_errors(FunctionRef<void()> call) const {
+  try {
+    call();
+  } catch (const BudgetExceeded&) {
+    if (row_bytes() <= agents::kMaxDecodedBytes) throw;
+    throw_rows_too_long(row_bytes(), space.local_budget_bytes());
+  }
+}
+
+void throw_rows_too_long(std::size_t row_bytes, std::size_t budget_bytes) {
+  throw BudgetExceeded(fmt::format(
+      "this query has rows of up to {}, which need a local budget of about ten times that, and it "
+      "is {}; select fewer columns, or raise the budget",
+      format_bytes(row_bytes), format_bytes(budget_bytes)));
 }
 
 void throw_missing_object() {

@@ -2,6 +2,7 @@
 // operator's own, a vector's chunks or a map's entries.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -22,6 +23,8 @@ struct Extent {
   std::uint64_t rows = 0;
   std::uint64_t decoded_bytes = 0;
   FARHEAP_FIELDS(first_key, objects, rows, decoded_bytes)
+  /// The longest row that outgrew a group, when decoded, or else zero. A header stores it apart.
+  std::uint64_t longest_row_bytes = 0;
 
   std::string key(std::uint64_t object) const { return protocol::encode(first_key + object); }
   /// Not below `objects` if the key is no object's.
@@ -43,12 +46,20 @@ struct Source {
 
   bool is_map() const { return layout.shape == agents::Shape::kEntries; }
   std::uint64_t parts() const { return extent.objects + tail.size(); }
+  /// What to allow for one row in memory: the longest if that is known, and else the average.
+  std::uint64_t row_bytes() const {
+    return std::max(extent.longest_row_bytes,
+                    extent.decoded_bytes / std::max<std::uint64_t>(extent.rows, 1));
+  }
   /// Visits these objects or tail groups in order, non-temporally, fetching ahead. If the
   /// visits feed an `evaluator`, that gets to prefetch from each object during the visit before.
   void read(std::span<const std::uint64_t> parts, VisitObject visit,
             agents::Evaluator* evaluator = nullptr) const;
+  /// If the call runs out of budget and the rows are long, the error names their size.
+  void explain_budget_errors(FunctionRef<void()> call) const;
 };
 
+[[noreturn]] void throw_rows_too_long(std::size_t row_bytes, std::size_t budget_bytes);
 [[noreturn]] void throw_missing_object();
 
 }  // namespace farheap::frame

@@ -5,15 +5,19 @@
 #include <ranges>
 
 namespace farheap::frame {
+namespace {
+constexpr std::size_t kMostStartBytes = 4096;
+}  // namespace
 
 Splitters::Splitters(const agents::RowOrder& order, const agents::Columns& sample,
                      std::size_t most_ranges)
     : order_(order) {
   const std::size_t sampled = agents::row_count(sample);
   const std::size_t ranges = std::min(most_ranges, sampled);
+  const std::vector<std::uint32_t> sorted = order.positions(agents::borrow(sample));
   std::vector<std::uint32_t> picked;
   for (std::size_t i = 1; i < ranges; ++i) {
-    picked.push_back(static_cast<std::uint32_t>(i * sampled / ranges));
+    picked.push_back(sorted[i * sampled / ranges]);
   }
   for (const Column& column : sample) {
     agents::append_picked(rows_.emplace_back(Column{.type = column.type}), column, picked);
@@ -22,7 +26,7 @@ Splitters::Splitters(const agents::RowOrder& order, const agents::Columns& sampl
   if (key.type == ColumnType::kString) {
     std::size_t last = key.size() - 1;
     while (last > 0 && key.is_null(last)) --last;
-    usual_start_ = agents::common_start(key.text(0), key.text(last));
+    usual_start_ = agents::common_start(key.text(0).substr(0, kMostStartBytes), key.text(last));
   }
   order.prefixes(key, prefixes_, usual_start_);
   prefixes_.resize(std::bit_ceil(ranges), UINT64_MAX);

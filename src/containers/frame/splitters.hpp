@@ -15,7 +15,7 @@ namespace farheap::frame {
 
 class Splitters {
  public:
-  /// The sample is in order, and has at least two rows. The order must outlive this.
+  /// The sample has at least two rows. The order must outlive this.
   Splitters(const agents::RowOrder& order, const agents::Columns& sample, std::size_t most_ranges);
 
   std::size_t ranges() const { return agents::row_count(rows_) + 1; }

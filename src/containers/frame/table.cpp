@@ -102,6 +102,11 @@ Header parse_header(protocol::WireReader& input) {
   return header;
 }
 
+std::string encode_longest_row(const Extent& stored) {
+  if (stored.longest_row_bytes == 0) return {};
+  return protocol::encode(protocol::encode(stored.longest_row_bytes));
+}
+
 Schema read_schema(const ObjectSpace& space) {
   const ReadPin pin = space.read(kHeaderKey);
   if (!pin) return {};
@@ -118,7 +123,14 @@ Source snapshot_table(const ObjectSpace& space, Header* header) {
   source.extent.rows += parsed.tail_rows;
   source.extent.decoded_bytes += parsed.tail_decoded_bytes;
   while (!input.rest().empty()) {
-    if (!input.get(source.tail.emplace_back())) throw_not_a_frame();
+    std::string entry;
+    if (!input.get(entry)) throw_not_a_frame();
+    if (entry.size() == sizeof(std::uint64_t)) {
+      source.extent.longest_row_bytes = parsed.stored.longest_row_bytes =
+          protocol::load<std::uint64_t>(entry.data());
+    } else {
+      source.tail.push_back(std::move(entry));
+    }
   }
   if (header != nullptr) *header = std::move(parsed);
   return source;

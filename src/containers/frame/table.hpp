@@ -20,7 +20,8 @@ inline constexpr std::string_view kHeaderKey = "h";
 inline constexpr std::uint64_t kPageGroups = 1024;
 inline constexpr std::size_t kMaxColumns = 2048;
 
-/// The tail's groups follow it in the same object, each as a string.
+/// The tail's groups follow it in the same object, each as a string. A string of 8 bytes among them
+/// is no group, but `stored.longest_row_bytes`.
 struct Header {
   /// The rows in groups of their own.
   Extent stored;
@@ -35,6 +36,8 @@ struct Header {
 
 /// Leaves the tail in `input`.
 Header parse_header(protocol::WireReader& input);
+/// What goes between the header and its tail.
+std::string encode_longest_row(const Extent& stored);
 /// A frame with no header has no columns.
 Schema read_schema(const ObjectSpace& space);
 Source snapshot_table(const ObjectSpace& space, Header* header = nullptr);

@@ -126,7 +126,8 @@ std::optional<Timestamp> parse_timestamp(std::string_view text) {
   Cursor cursor(text);
   const int year = cursor.number(4, 4, 9999);
   if (!cursor.ok() || cursor.at_digit()) {
-    return cursor.at_digit() || text.starts_with('-') ? parse_distant_timestamp(text) : std::nullopt;
+    return cursor.at_digit() || text.starts_with('-') ? parse_distant_timestamp(text)
+                                                      : std::nullopt;
   }
   const char mark = take_date_mark(cursor);
   cursor.require(mark != '.');  // Versions are written like 2023.01.05 too.

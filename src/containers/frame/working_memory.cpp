@@ -1,5 +1,7 @@
 #include "containers/frame/working_memory.hpp"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <bit>
 #include <mutex>
@@ -25,7 +27,16 @@ WorkingMemory::WorkingMemory(ObjectSpace space, std::size_t wanted_bytes)
   limit_bytes_ = std::min(wanted_bytes != 0 ? wanted_bytes : share_bytes, kMaxBytes);
 }
 
-WorkingMemory::~WorkingMemory() { --running; }
+WorkingMemory::~WorkingMemory() {
+  // The allocator would keep their buffers, outside the budget.
+  if (held_long_rows_ && reserved_bytes_ > limit_bytes_ / 2) malloc_trim(0);
+  --running;
+}
+
+void WorkingMemory::allow_long_rows(std::size_t bytes) {
+  held_long_rows_ = true;
+  limit_bytes_ = std::max(limit_bytes_, bytes);
+}
 
 void WorkingMemory::expect(std::uint64_t bytes) {
   bytes = std::min<std::uint64_t>(bytes, limit_bytes_);

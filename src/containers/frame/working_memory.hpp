@@ -26,12 +26,16 @@ class WorkingMemory {
   std::size_t limit_bytes() const { return limit_bytes_; }
   /// Makes room for a total of this much, or of the limit if that is less.
   void expect(std::uint64_t bytes);
+  /// Raises the limit to this much if it is less, for rows so long that each copy counts. No other
+  /// thread may be using the memory.
+  void allow_long_rows(std::size_t bytes);
 
  private:
   static inline std::atomic<std::size_t> running{0};
 
   ObjectSpace space_;
   std::size_t limit_bytes_ = 0;
+  bool held_long_rows_ = false;
   std::atomic<std::size_t> reserved_bytes_{0};
   Mutex mutex_;
   std::vector<std::shared_ptr<void>> reservations_;

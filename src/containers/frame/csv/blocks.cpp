@@ -118,7 +118,9 @@ std::uint64_t count_line_ends(std::string_view text) {
 }  // namespace
 
 Blocks::Blocks(ReadBytes read, const CsvReadOptions& options, std::size_t most_record_bytes)
-    : input_(std::move(read), options.encoding), most_record_bytes_(most_record_bytes), delimiter_(options.delimiter) {
+    : input_(std::move(read), options.encoding),
+      most_record_bytes_(most_record_bytes),
+      delimiter_(options.delimiter) {
   skip_lines(options.skip_lines);
   input_.append(kStartBytes, rest_);
   if (rest_.starts_with(kDelimiterHint) &&

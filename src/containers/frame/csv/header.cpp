@@ -39,8 +39,9 @@ void number_repeats(std::vector<CsvColumn>& columns) {
 std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
                                   const Places& places) {
   if (header.size() > kMaxColumns) {
-    throw_at_line(header.line, fmt::format("the header has {} cells, and a frame may have {} columns",
-                                           header.size(), kMaxColumns));
+    throw_at_line(header.line,
+                  fmt::format("the header has {} cells, and a frame may have {} columns",
+                              header.size(), kMaxColumns));
   }
   std::vector<CsvColumn> columns;
   std::size_t named = 0;

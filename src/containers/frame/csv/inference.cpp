@@ -83,8 +83,8 @@ class ColumnJudge {
     if (*type == ColumnType::kInt64) refuse(set_of(kPlainInteger), *type);
     for (const Fraction fraction : {Fraction::kPoint, Fraction::kComma}) {
       const Reading real = number_reading(grouping_of(*reading), fraction);
-      const bool ruled_out = fraction == Fraction::kPoint &&
-                             (options_.decimal == ',' || options_.thousands == '.');
+      const bool ruled_out =
+          fraction == Fraction::kPoint && (options_.decimal == ',' || options_.thousands == '.');
       if (!ruled_out && tally_.allows(real)) return real;
     }
     refuse(numbers_with(grouping_of(*reading)) & kFloatReadings, *type);

@@ -58,8 +58,9 @@ CellValue parse_plain(std::string_view number) {
     if (number.front() == '+' && digits >= kLeastPhoneDigits) return {};
     if (std::from_chars(bare.begin(), bare.end(), value.whole).ec != std::errc()) return {};
     value.real = std::copysign(static_cast<double>(value.whole), number.front() == '-' ? -1 : 1);
-    const bool exact = std::abs(value.real) < 0x1p53 ||
-                       (value.real < 0x1p63 && static_cast<std::int64_t>(value.real) == value.whole);
+    const bool exact =
+        std::abs(value.real) < 0x1p53 ||
+        (value.real < 0x1p63 && static_cast<std::int64_t>(value.real) == value.whole);
     value.readings = exact ? kNumberReadings : kIntegerReadings;
     return value;
   }

@@ -25,6 +25,8 @@ namespace {
 constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
 /// A thread holds two blocks and what they encode to, and the rows of one at 9 bytes a cell.
 constexpr std::size_t kMemoryABlockByte = 12;
+/// A long row is held as text, which grows by doubling, as a cell, and as a row group.
+constexpr std::size_t kMemoryALongRowByte = 4;
 /// The largest row there can be, if it is all quotes.
 constexpr std::size_t kMaxRecordBytes = 2 * kMaxObjectBytes;
 
@@ -82,8 +84,9 @@ class Loader {
   };
 
   std::unique_ptr<Blocks> open_blocks() {
-    return std::make_unique<Blocks>(std::bind_front(&CsvSource::read, &source_), options_,
-                                    std::min(frame_.space().local_budget_bytes() / 4, kMaxRecordBytes));
+    return std::make_unique<Blocks>(
+        std::bind_front(&CsvSource::read, &source_), options_,
+        std::min(frame_.space().local_budget_bytes() / 8, kMaxRecordBytes));
   }
   BlockParser make_parser() const { return {options_, blocks_->delimiter(), cells_, columns_}; }
 
@@ -147,7 +150,7 @@ class Loader {
     std::deque<Block> ring(std::size_t{resources_.threads} * 2);
     std::swap(ring.front(), first_);
     std::size_t count = 0;
-    run_stream(resources_.threads, [&]() -> WorkItem {
+    const auto next_block = [&]() -> Block* {
       Block& block = ring[count % ring.size()];
       // They start small, so that a small file is shared out too.
       const std::size_t bytes = std::min<std::uint64_t>(block_bytes, source_.position() / 2);
@@ -155,17 +158,36 @@ class Loader {
       resources_.memory->expect(
           std::min<std::uint64_t>(source_.position(), block_bytes * resources_.threads) *
           kMemoryABlockByte);
-      return [&, end = source_.position()](unsigned index) -> Delivery {
-        std::unique_ptr<Thread>& thread = threads_[index];
-        if (!thread) thread = std::make_unique<Thread>(Thread{make_parser()});
-        try {
-          return [this, end, parsed = parse(*thread, block)]() mutable { deliver(parsed, end); };
-        } catch (const InvalidArgument&) {
-          // Thrown in its turn, so that the error names the first bad line.
-          return [error = std::current_exception()] { std::rethrow_exception(error); };
-        }
-      };
-    });
+      return &block;
+    };
+    // A block with a row too long for one thread's memory is parsed alone, and then let go.
+    const std::size_t long_bytes = std::max(resources_.thread_bytes() / 6, 4 * kMaxChunkBytes);
+    for (Block* block = nullptr;;) {
+      run_stream(resources_.threads, [&]() -> WorkItem {
+        block = next_block();
+        return block != nullptr && block->text.size() <= long_bytes ? work_on(*block, parse)
+                                                                    : nullptr;
+      });
+      if (block == nullptr) return;
+      resources_.memory->allow_long_rows(block->text.size() * kMemoryALongRowByte);
+      resources_.memory->expect(block->text.size() * kMemoryALongRowByte);
+      const Delivery delivery = work_on(*block, parse)(0);
+      std::string().swap(block->text);
+      delivery();
+    }
+  }
+
+  WorkItem work_on(Block& block, FunctionRef<Parsed(Thread&, Block&)> parse) {
+    return [this, &block, parse, end = source_.position()](unsigned index) -> Delivery {
+      std::unique_ptr<Thread>& thread = threads_[index];
+      if (!thread) thread = std::make_unique<Thread>(Thread{make_parser()});
+      try {
+        return [this, end, parsed = parse(*thread, block)]() mutable { deliver(parsed, end); };
+      } catch (const InvalidArgument&) {
+        // Thrown in its turn, so that the error names the first bad line.
+        return [error = std::current_exception()] { std::rethrow_exception(error); };
+      }
+    };
   }
 
   void deliver(Parsed& parsed, std::uint64_t end) {

@@ -34,7 +34,9 @@ Records::Records(Block& block, char delimiter, const CsvReadOptions& options)
   find_marks();
 }
 
-void Records::find_marks() { marks_ = find_bytes(block_.text, window_, delimiter_, '"', '\r', '\n'); }
+void Records::find_marks() {
+  marks_ = find_bytes(block_.text, window_, delimiter_, '"', '\r', '\n');
+}
 
 inline std::size_t Records::next_mark() {
   while (marks_ == 0) {

@@ -21,11 +21,12 @@ std::string exact_format(std::string_view format, std::string_view zone, std::st
       exact += format[at++];
       continue;
     }
-    const std::size_t last = std::min(format.find_first_not_of("EO*:0123456789", at + 1), format.size());
+    const std::size_t last =
+        std::min(format.find_first_not_of("EO*:0123456789", at + 1), format.size());
     const std::string_view field = format.substr(at, last + 1 - at);
     if (last == format.size() || kSoundFields.find(field.back()) == std::string_view::npos) {
-      throw InvalidArgument(fmt::format("the timestamp format {:?} has {:?}, which is not supported",
-                                        format, field));
+      throw InvalidArgument(
+          fmt::format("the timestamp format {:?} has {:?}, which is not supported", format, field));
     }
     fields += field.back();
     if (field.back() == 'Y') {

@@ -61,8 +61,8 @@ void format_text(std::string_view text, bool always_quoted, const CsvWriteOption
   out.resize(before + csv_write(&out[before], out.size() - before, text.data(), text.size()));
 }
 
-void format_cell(const Column& column, std::size_t row, bool always_quoted, const CsvWriteOptions& options,
-                 std::string& out) {
+void format_cell(const Column& column, std::size_t row, bool always_quoted,
+                 const CsvWriteOptions& options, std::string& out) {
   if (column.is_null(row)) return;
   std::array<char, 32> digits;  // NOLINT(*-member-init)
   const auto put = [&](auto number) {
@@ -167,9 +167,8 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
     write(frame::format_rows(names, null_row, options), 0, false);
   }
   frame::scan_rows(job, [&](unsigned /*thread*/, const agents::Columns& batch) {
-    return [&write, text = frame::format_rows(batch, null_row, options), count = agents::row_count(batch)] {
-      write(text, count, false);
-    };
+    return [&write, text = frame::format_rows(batch, null_row, options),
+            count = agents::row_count(batch)] { write(text, count, false); };
   });
   write("", 0, true);
   return progress.rows;
