@@ -89,11 +89,10 @@ Engine::Help Engine::help(Instant now, int most_helpers) {
   return evictor_.step(now, thread_number()) ? Help::kGiven : Help::kNotNeeded;
 }
 
-void Engine::grow_index() {
-  index_fitter_.fit_now([this] {
-    while (store_.arena.room() < 0 && evictor_.step(Clock::now(), thread_number())) {
-    }
-  });
+void Engine::grow_index(bool found_no_room) {
+  index_fitter_.help(found_no_room);
+  if (index_fitter_.has_work()) background_.keep_awake(*this);
+  if (store_.arena.room() < 0) evictor_.step(Clock::now(), thread_number());
 }
 
 void Engine::follow_memory_limit() {

@@ -55,8 +55,12 @@ class Engine final : public Backlog, private Job {
   bool paces_writes() const { return pacer_.is_on(); }
   /// Waits a little, while the pool is behind, for the new room that this thread has dirtied.
   void wait_for_pacer();
-  /// For an insert that found its partition full.
-  void grow_index();
+  /// After an insert into the index, or a try that found no room: a step toward a larger one.
+  void grow_index(bool found_no_room);
+  void grow_index_if_crowded() {
+    if (store_.index.is_crowded()) [[unlikely]]
+      grow_index(false);
+  }
 
   WriteBackRoom& write_back() { return write_back_; }
   Store& store() { return store_; }

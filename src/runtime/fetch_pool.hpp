@@ -15,6 +15,7 @@
 #include "base/spin_lock.hpp"
 #include "client/reader/read.hpp"
 #include "runtime/memory/arena.hpp"
+#include "runtime/memory/log.hpp"
 #include "runtime/memory/lookahead.hpp"
 
 namespace farheap::runtime {
@@ -25,6 +26,7 @@ struct alignas(kCacheLineBytes) Fetch : client::Read {
   Space* space = nullptr;
   /// A larger value is not worth a stream.
   std::size_t most_bytes = 0;
+  Queue queue = Queue::kProbation;
   FetchEnd end;
 };
 

@@ -24,7 +24,7 @@ class IndexFitterTest : public testing::Test {
   }
   void insert(std::uint32_t number) {
     while (!Index::Locked(store_.index, hash_of(number)).insert(content_of(number))) {
-      fitter_.fit_now([] {});
+      fitter_.help(true);
     }
   }
   bool erase(std::uint32_t number) {
@@ -50,7 +50,7 @@ TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
   while (count < 500'000) insert(count++);
   settle();
   settle();
-  while (!store_.index.is_crowded()) insert(count++);
+  while (count % 1000 != 0 || store_.index.load() < 0.66) insert(count++);
   const std::size_t crowded_bytes = store_.arena.committed_bytes();
   do {
     const std::size_t before = store_.arena.committed_bytes();

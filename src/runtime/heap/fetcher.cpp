@@ -49,8 +49,8 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
       };
       wait({retry, this, patience.deadline, &heap_});
     }
-    const Index::Locked partition(store_.index, hash);
-    const Index::Slot* slot = find(partition, space.index(), key);
+    const Index::Locked home(store_.index, hash);
+    const Index::Slot* slot = find(home, space.index(), key);
     content = slot != nullptr ? slot->load() : 0;
   }
   if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, patience.deadline);
@@ -88,8 +88,8 @@ void Fetcher::warm(std::span<const Lookahead::Fetching> arrivals) {
   }
 }
 
-Index::Slot* Fetcher::find(const Index::Locked& partition, SpaceIndex space, std::string_view key) {
-  return partition.find([&](std::uint64_t content) {
+Index::Slot* Fetcher::find(const Index::Locked& home, SpaceIndex space, std::string_view key) {
+  return home.find([&](std::uint64_t content) {
     if (!Index::is_fetch(content)) return store_.index.entry_of(content)->is(space, key);
     const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
     return fetch.space->index() == space && fetch.key == key;
@@ -110,16 +110,18 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
   fetch->key.assign(object.key);
   fetch->space = &space;
   fetch->most_bytes = object.most_bytes;
+  fetch->queue = queue_for(object.hash, access);
   const std::uint32_t generation = fetch->end.generation();
-  for (;; engine_.grow_index()) {
-    Index::Locked partition(store_.index, object.hash);
-    if (find(partition, space.index(), object.key) != nullptr) {
+  for (;; engine_.grow_index(true)) {
+    Index::Locked home(store_.index, object.hash);
+    if (find(home, space.index(), object.key) != nullptr) {
       fetch->release();
       return Start::kPresent;
     }
     const std::uint32_t number = engine_.fetches().number_of(*fetch);
-    if (partition.insert(Index::content_of_fetch(number, object.hash))) break;
+    if (home.insert(Index::content_of_fetch(number, object.hash))) break;
   }
+  engine_.grow_index_if_crowded();
   space.count_references(1);
   if (store_.evicted.rules_out(store_.record_of(space.index()), object.hash) &&
       !heap_.outbox().has_failed()) {
@@ -135,11 +137,12 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
 
 bool Fetcher::insert_over_fetch(Entry& entry, std::uint64_t hash) {
   const std::uint64_t content = store_.index.content_of(entry, hash);
-  for (;; engine_.grow_index()) {
-    Index::Locked partition(store_.index, hash);
-    Index::Slot* slot = find(partition, entry.space(), entry.key());
+  engine_.grow_index_if_crowded();
+  for (;; engine_.grow_index(true)) {
+    Index::Locked home(store_.index, hash);
+    Index::Slot* slot = find(home, entry.space(), entry.key());
     if (slot == nullptr) {
-      if (partition.insert(content)) return true;
+      if (home.insert(content)) return true;
       continue;
     }
     if (!Index::is_fetch(*slot)) return false;
@@ -150,29 +153,21 @@ bool Fetcher::insert_over_fetch(Entry& entry, std::uint64_t hash) {
 
 Queue Fetcher::queue_for(std::uint64_t hash, Access access) {
   if (access == Access::kOnce) return Queue::kOnce;
-  return store_.ghosts.take(hash) ? Queue::kMain : Queue::kProbation;
+  return store_.index.take_ghost(hash) ? Queue::kMain : Queue::kProbation;
 }
 
 Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) {
-  return {queue_for(fetch.hash, fetch.bulk ? Access::kOnce : Access::kNormal), Urgency::kReadMiss,
-          fetch.space->index(), fetch.key, value_bytes};
+  return {fetch.queue, Urgency::kReadMiss, fetch.space->index(), fetch.key, value_bytes};
 }
 
 void Fetcher::expect(const client::Read& read) {
-  store_.index.prefetch_slots(read.hash);
-  store_.ghosts.prefetch(read.hash);
+  store_.index.prefetch_change(read.hash);
   prefetch_for_read(&static_cast<const Fetch&>(read).end);  // NOLINT(*-downcast)
 }
 
 void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
   absl::InlinedVector<Arrival, 32> arrivals;
-  // Locks are few, so one that was fetched much earlier would have been taken away again.
-  constexpr std::size_t kLocksAhead = 3;
-  std::size_t locks = 0;
   for (const auto& [read, exists, value] : answers) {
-    for (; locks < std::min(answers.size(), arrivals.size() + kLocksAhead); ++locks) {
-      store_.index.prefetch_lock(answers[locks].read->hash);
-    }
     Fetch& fetch = as_fetch(*read);
     pause_point("fetch.answered");
     if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
@@ -195,9 +190,9 @@ Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
   add_unshared(counters.miss_ns, (now - fetch.started).count());
   value.copy(entry.value_data(), value.size());
   const Arrival arrival{&fetch, entry.whereabouts()};
-  const Index::Locked partition(store_.index, fetch.hash);
+  const Index::Locked home(store_.index, fetch.hash);
   const std::uint32_t number = engine_.fetches().number_of(fetch);
-  if (Index::Slot* slot = partition.find_content(Index::content_of_fetch(number, fetch.hash))) {
+  if (Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash))) {
     const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
     if (exists) ++counters.objects_added;
     entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);
@@ -229,10 +224,10 @@ void Fetcher::fail(Fetch& fetch, std::exception_ptr error) {
 
 void Fetcher::withdraw(Fetch& fetch) {
   {
-    Index::Locked partition(store_.index, fetch.hash);
+    Index::Locked home(store_.index, fetch.hash);
     const std::uint32_t number = engine_.fetches().number_of(fetch);
-    if (Index::Slot* slot = partition.find_content(Index::content_of_fetch(number, fetch.hash))) {
-      partition.erase(*slot);
+    if (Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash))) {
+      home.erase(*slot);
     }
   }
   fetch.space->count_references(-1);

@@ -92,7 +92,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Start start(Space& space, const Wanted& object, Access access, Instant now);
   void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline);
   void warm(std::span<const Lookahead::Fetching> arrivals);
-  Index::Slot* find(const Index::Locked& partition, SpaceIndex space, std::string_view key);
+  Index::Slot* find(const Index::Locked& home, SpaceIndex space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
   Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value,

@@ -98,7 +98,6 @@ WritePin Space::create(std::string_view key, std::string_view value) {
 WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
                              std::optional<std::string_view> value, Queue queue) {
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
-  store_.index.prefetch_lock(lookup.hash);
   Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index_, lookup.key,
                             value ? value->size() : 0});
   if (value) value->copy(entry.value_data(), value->size());

@@ -1,6 +1,7 @@
 // How a space finds and pins its objects.
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 #include "farheap/errors.hpp"
@@ -18,6 +19,11 @@ constexpr std::size_t kPrefetchBatch = 64;
 std::string_view key_bytes(std::string_view key) { return key; }
 std::string_view key_bytes(const std::uint64_t& number) {
   return {reinterpret_cast<const char*>(&number), sizeof number};
+}
+
+template <class Visit>
+void for_each_bit(std::uint64_t bits, Visit visit) {
+  for (; bits != 0; bits &= bits - 1) visit(static_cast<std::size_t>(std::countr_zero(bits)));
 }
 
 // So hot an object is in this core's cache, or in use on another, which a prefetch would hold up.
@@ -197,6 +203,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
 std::uint64_t Space::prefetch(std::span<const std::string_view> keys, Access access,
                               std::size_t most_bytes) {
   check_open();
+  if (keys.empty()) return 0;
   const std::uint64_t remote =
       prefetch_batch(keys.first(std::min(keys.size(), kPrefetchBatch)), access, most_bytes);
   for (std::size_t at = kPrefetchBatch; at < keys.size(); at += kPrefetchBatch) {
@@ -211,31 +218,40 @@ std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Acce
                                     std::size_t most_bytes) {
   // NOLINTBEGIN(*-member-init)
   std::array<std::uint64_t, kPrefetchBatch> hashes;
-  std::array<std::uint64_t, kPrefetchBatch> resident;
+  std::array<const Index::Bucket*, kPrefetchBatch> homes;
+  std::array<std::uint64_t, kPrefetchBatch> contents;
   std::array<Fetcher::Wanted, kPrefetchBatch> missing;
   // NOLINTEND(*-member-init)
+  const Index& index = store_.index;
   for (std::size_t i = 0; i < keys.size(); ++i) {
     hashes[i] = hash(keys[i]);
-    store_.index.prefetch(hashes[i]);
+    homes[i] = &index.home_of(hashes[i]);
+    prefetch_for_read(homes[i]);
   }
-  std::uint64_t remote = 0;
-  std::size_t hits = 0;
-  std::size_t misses = 0;
+  std::uint64_t unfound = 0;
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    const std::uint64_t content = store_.index.peek(hashes[i]);
-    if (content != 0 && !Index::is_fetch(content)) {
-      resident[hits++] = content;
-      continue;
-    }
-    remote |= std::uint64_t{1} << i;
-    if (content != 0 || keys[i].size() > kMaxKeyBytes) continue;
+    contents[i] = Index::peek_in(*homes[i], hashes[i]);
+    unfound |= static_cast<std::uint64_t>(contents[i] == 0 || Index::is_fetch(contents[i])) << i;
+  }
+  for_each_bit(unfound, [&](std::size_t i) {
+    prefetch_for_read(homes[i] + (homes[i]->spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
     heap_.fetcher().expect_start(hashes[i]);
-    missing[misses++] = {keys[i], hashes[i], most_bytes};
-  }
+  });
   const bool for_write = counters(Scheduler::pins()).writes_often();
-  for (const std::uint64_t content : std::span(resident).first(hits)) {
-    if (!was_just_seen(content)) store_.index.whereabouts_of(content).prefetch(for_write);
-  }
+  const auto load = [&](std::uint64_t content) {
+    if (!was_just_seen(content)) index.whereabouts_of(content).prefetch(for_write);
+  };
+  for_each_bit(~unfound & (~std::uint64_t{0} >> (kPrefetchBatch - keys.size())),
+               [&](std::size_t i) { load(contents[i]); });
+  std::uint64_t remote = 0;
+  std::size_t misses = 0;
+  for_each_bit(unfound, [&](std::size_t i) {
+    const std::uint64_t content = index.peek(hashes[i]);
+    if (content != 0 && !Index::is_fetch(content)) return load(content);
+    remote |= std::uint64_t{1} << i;
+    if (content == 0 && keys[i].size() <= kMaxKeyBytes)
+      missing[misses++] = {keys[i], hashes[i], most_bytes};
+  });
   if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);
   return remote;
 }

@@ -237,7 +237,7 @@ void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
     if ((state & State::kDirty) != 0) store_.dirty.prefetch(*entry);
     if ((state & State::kDirty) != 0 && !sweep.promoting) continue;
     store_.index.prefetch_change(resident.hash);
-    sweep.promoting ? entry->whereabouts().prefetch(false) : store_.ghosts.prefetch(resident.hash);
+    if (sweep.promoting) entry->whereabouts().prefetch(false);
   }
   save_dirty(sweep, slice);
   for (const Tenant resident : slice) {
@@ -332,8 +332,7 @@ Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
     return dirty ? Fate::kRefused : Fate::kUnsaved;
   }
   const bool was_new = queue == Queue::kProbation || queue == Queue::kBorrowed;
-  if (was_new && resident.rent.remembered) store_.ghosts.add(resident.hash);
-  store_.drop(entry, resident.hash);
+  store_.drop(entry, resident.hash, was_new && resident.rent.remembered);
   return Fate::kGone;
 }
 

@@ -1,24 +1,38 @@
 #include "runtime/memory/index.hpp"
 
+#include <absl/cleanup/cleanup.h>
+#include <sched.h>
+
 #include <algorithm>
-#include <bit>
+#include <limits>
 
 #include "base/check.hpp"
 
 namespace farheap::runtime {
 namespace {
 
-constexpr std::size_t kBudgetBytesPerPartition = std::size_t{1} << 20;
+// Small enough that moving one partition takes tens of microseconds.
+constexpr std::size_t kBudgetBytesPerPartition = std::size_t{2} << 20;
 constexpr std::size_t kSmallestEntryBytes = Entry::bytes_for(0, 0);
 
-// Loads of the fullest partition, in percent.
-constexpr std::uint32_t kSparseLoad = 25;
-constexpr std::uint32_t kFittedLoad = 62;
-constexpr std::uint32_t kCrowdedLoad = 78;
-constexpr std::uint32_t kFullLoad = 90;
+// How many buckets an insert passes before it asks for growth, and before it gives up.
+constexpr std::uint32_t kCrowdedDistance = 4;
+constexpr std::uint32_t kLongestDistance = 32;
+// A partition never shrinks to fewer buckets than give each this many entries.
+constexpr std::size_t kMostEntriesPerBucket = 5;
 
 std::size_t partitions_for(std::size_t budget_bytes) {
-  return std::bit_floor(std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerPartition, 16, 4096));
+  return std::bit_floor(
+      std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerPartition, 16, 65536));
+}
+
+// It leaves the locks, which a thread that came too late may hold for a moment.
+void clear(Index::Bucket* begin, const Index::Bucket* end) {
+  for (; begin < end; ++begin) {
+    begin->spilled.store(0, std::memory_order_relaxed);
+    for (auto& ghost : begin->ghosts) ghost.store(0, std::memory_order_relaxed);
+    for (Index::Slot& slot : begin->slots) slot.store(0, std::memory_order_relaxed);
+  }
 }
 
 }  // namespace
@@ -28,24 +42,27 @@ Index::Index(std::span<char> memory, std::size_t budget_bytes)
       offset_mask_(memory.size() / Entry::kAlignment >> kLengthShift == 0
                        ? (std::uint64_t{1} << kLengthShift) - 1
                        : kFetchBit - 1),
-      locks_(partitions_for(budget_bytes)),
-      partition_mask_(locks_.size() - 1),
-      tables_(locks_.size()),
-      max_partition_slots_(
-          static_cast<std::uint32_t>(2 * budget_bytes / kSmallestEntryBytes / locks_.size())),
-      memory_(locks_.size() * max_partition_slots_ * sizeof(Slot),
+      tables_(partitions_for(budget_bytes)),
+      partition_mask_(tables_.size() - 1),
+      most_partition_buckets_(static_cast<std::uint32_t>(2 * budget_bytes / kSmallestEntryBytes /
+                                                         kBucketSlots / partitions())),
+      memory_(partitions() * most_partition_buckets_ * sizeof(Bucket),
               budget_bytes >= 32 * kHugePageBytes ? Mapping::Pages::kHuge : Mapping::Pages::kSmall,
               Mapping::Use::kAddresses),
-      first_slot_(reinterpret_cast<Slot*>(memory_.data())) {
+      first_bucket_(reinterpret_cast<Bucket*>(memory_.data())) {
+  open_.extend_to(partitions() * kMinPartitionBuckets * sizeof(Bucket));
   for (std::size_t partition = 0; partition < partitions(); ++partition) {
-    tables_[partition] = (partition * kMinPartitionSlots) << kTagBits | kMinPartitionSlots;
+    thaw(partition, {first_bucket_ + (partition * kMinPartitionBuckets), kMinPartitionBuckets});
   }
-  open_.extend_to(slots() * sizeof(Slot));
 }
 
 void Index::prepare(std::size_t first, std::size_t end) {
-  open_.extend_to(end * sizeof(Slot));
-  memory_.populate(first * sizeof(Slot), (end - first) * sizeof(Slot));
+  open_.extend_to(end * sizeof(Bucket));
+  memory_.populate(first * sizeof(Bucket), (end - first) * sizeof(Bucket));
+}
+
+void Index::release_from(std::size_t first) const {
+  memory_.release(first * sizeof(Bucket), memory_.size() - (first * sizeof(Bucket)));
 }
 
 Index::Slot& Index::Locked::slot_of(const Entry& entry) const {
@@ -56,102 +73,123 @@ Index::Slot& Index::Locked::slot_of(const Entry& entry) const {
   return *slot;
 }
 
+// Other homes spill into these buckets under other locks, so an empty slot has to be claimed.
 bool Index::Locked::insert(std::uint64_t content) {
-  const std::size_t partition = index_.partition_of(hash_);
-  const Table table = index_.table(partition);
-  std::atomic<std::uint32_t>& count = index_.locks_[partition].count;
-  const std::uint32_t used = count.load(std::memory_order_relaxed);
-  if (used * 100 >= table.size * kCrowdedLoad) {
-    if (!index_.is_crowded()) index_.crowded_.store(true, std::memory_order_relaxed);
-    if (used * 100 >= table.size * kFullLoad) return false;
+  Bucket* bucket = home_;
+  for (std::uint32_t distance = 0; distance < std::min(table_.size, kLongestDistance); ++distance) {
+    for (unsigned bits = slots_with(*bucket, 0); bits != 0; bits &= bits - 1) {
+      std::uint64_t empty = 0;
+      Slot& slot = bucket->slots[static_cast<std::size_t>(std::countr_zero(bits))];
+      if (!slot.compare_exchange_strong(empty, content)) continue;
+      for (Bucket* passed = home_; passed != bucket; passed = table_.after(passed))
+        ++passed->spilled;
+      return true;
+    }
+    if (distance + 1 == kCrowdedDistance && !index_.is_crowded()) index_.crowded_ = true;
+    bucket = table_.after(bucket);
   }
-  place(table, content);
-  count.store(used + 1, std::memory_order_relaxed);
-  return true;
+  return false;
 }
 
-// Shifts later slots back into the hole, so that probes stay short with no tombstones.
 void Index::Locked::erase(Slot& slot) {
-  const std::size_t partition = index_.partition_of(hash_);
-  const Table table = index_.table(partition);
-  auto hole = static_cast<std::uint32_t>(&slot - table.slots);
-  const auto distance = [&](std::uint32_t from, std::uint32_t to) {
-    return to >= from ? to - from : to + table.size - from;
-  };
-  for (std::uint32_t at = hole;;) {
-    if (++at == table.size) at = 0;
-    const std::uint64_t content = table.slots[at].load(std::memory_order_relaxed);
-    if (content == 0) break;
-    if (distance(home(content >> kTagShift, table.size), at) < distance(hole, at)) continue;
-    table.slots[hole].store(content, std::memory_order_release);
-    hole = at;
-  }
-  table.slots[hole].store(0, std::memory_order_release);
-  std::atomic<std::uint32_t>& count = index_.locks_[partition].count;
-  count.store(count.load(std::memory_order_relaxed) - 1, std::memory_order_relaxed);
-}
-
-void Index::place(Table table, std::uint64_t content) {
-  std::uint32_t at = home(content >> kTagShift, table.size);
-  while (table.slots[at].load(std::memory_order_relaxed) != 0) {
-    if (++at == table.size) at = 0;
-  }
-  table.slots[at].store(content, std::memory_order_release);
+  slot.store(0, std::memory_order_release);
+  const auto* own = reinterpret_cast<const Bucket*>(reinterpret_cast<std::uintptr_t>(&slot) &
+                                                    ~(sizeof(Bucket) - 1));
+  for (Bucket* passed = home_; passed != own; passed = table_.after(passed)) --passed->spilled;
 }
 
 void Index::replace(std::uint64_t hash, const Entry& old_entry, const Entry& new_entry) {
-  const Locked partition(*this, hash);
-  partition.slot_of(old_entry).store(content_of(new_entry, hash), std::memory_order_release);
+  const Locked home(*this, hash);
+  home.slot_of(old_entry).store(content_of(new_entry, hash), std::memory_order_release);
 }
 
-void Index::erase(std::uint64_t hash, const Entry& entry) {
-  Locked partition(*this, hash);
-  partition.erase(partition.slot_of(entry));
+// Whoever locks a bucket after this has been through it sees the mark, and lets go.
+Index::Table Index::freeze(std::size_t partition) {
+  std::uint64_t packed = 0;
+  while (((packed = tables_[partition].fetch_or(kFrozen)) & kFrozen) != 0) sched_yield();
+  const Table table = unpack(packed);
+  constexpr std::uint32_t kBucketsAhead = 16;
+  for (Bucket& bucket : std::span(table.buckets, table.size)) {
+    prefetch_for_write(&bucket + kBucketsAhead);
+    bucket.lock.lock();
+    bucket.lock.unlock();
+  }
+  return table;
+}
+
+void Index::thaw(std::size_t partition, Table table) {
+  const auto first = static_cast<std::uint64_t>(table.buckets - first_bucket_);
+  tables_[partition].store(first << kTagBits | table.size, std::memory_order_release);
+}
+
+void Index::wait_for_thaw(std::uint64_t hash) const {
+  while ((tables_[partition_of(hash)].load() & kFrozen) != 0) sched_yield();
+}
+
+void Index::list_contents(Table table, std::vector<std::uint64_t>& contents) const {
+  contents.resize((std::size_t{table.size} * kBucketSlots) + 1);
+  std::size_t count = 0;
+  for (const Bucket& bucket : std::span(table.buckets, table.size)) {
+    for (const Slot& slot : bucket.slots) {
+      contents[count] = slot.load(std::memory_order_relaxed);
+      count += contents[count] != 0 ? 1 : 0;
+    }
+  }
+  contents.resize(count);
 }
 
 void Index::for_each(std::size_t partition, FunctionRef<void(Entry&)> visit) {
-  const std::lock_guard lock(locks_[partition].lock);
-  const Table table = this->table(partition);
-  for (std::uint32_t at = 0; at < table.size; ++at) {
-    const std::uint64_t content = table.slots[at].load(std::memory_order_relaxed);
-    if (content != 0 && !is_fetch(content)) visit(*entry_of(content));
+  const Table table = freeze(partition);
+  const absl::Cleanup done = [&] { thaw(partition, table); };
+  std::vector<std::uint64_t> contents;
+  list_contents(table, contents);
+  std::erase_if(contents, is_fetch);
+  constexpr std::size_t kEntriesAhead = 32;
+  for (std::size_t at = 0; at < contents.size(); ++at) {
+    if (at + kEntriesAhead < contents.size())
+      prefetch_for_read(entry_of(contents[at + kEntriesAhead]));
+    visit(*entry_of(contents[at]));
   }
 }
 
-std::uint32_t Index::fitted_partition_slots(std::uint32_t present_slots) {
-  crowded_.store(false, std::memory_order_relaxed);
-  std::uint32_t fullest = 0;
-  for (const Partition& partition : locks_) fullest = std::max(fullest, partition.count.load());
-  const std::uint32_t load = fullest * 100 / present_slots;
-  if (load >= kSparseLoad && load < kCrowdedLoad) return present_slots;
-  // A small table costs little memory and fills quickly, so it grows in longer steps.
-  const bool small = present_slots < max_partition_slots_ / 32;
-  const std::uint32_t fitted = fullest * 100 / (small ? kFittedLoad * 2 / 3 : kFittedLoad);
-  return std::clamp(fitted, kMinPartitionSlots, max_partition_slots_);
+double Index::load() const {
+  constexpr std::size_t kPartitions = 16;
+  constexpr std::uint32_t kBucketsEach = 64;
+  std::size_t slots = 0;
+  std::size_t empty = 0;
+  for (std::size_t partition = 0; partition < partitions();
+       partition += partitions() / kPartitions) {
+    const Table table = unpack(tables_[partition].load());
+    for (const Bucket& bucket : std::span(table.buckets, std::min(table.size, kBucketsEach))) {
+      slots += kBucketSlots;
+      empty += static_cast<std::size_t>(std::popcount(slots_with(bucket, 0)));
+    }
+  }
+  return 1 - (static_cast<double>(empty) / static_cast<double>(slots));
 }
 
-std::size_t Index::move(std::size_t partition, std::size_t first_slot, std::uint32_t slots) {
-  const std::lock_guard lock(locks_[partition].lock);
-  const Table from = table(partition);
-  const std::uint32_t needed = (locks_[partition].count * 100 / kCrowdedLoad) + 1;
-  const Table to{first_slot_ + first_slot, std::max(slots, std::min(needed, from.size))};
-  moving_.clear();
-  for (const Slot& slot : std::span(from.slots, from.size)) {
-    if (const std::uint64_t content = slot.load(std::memory_order_relaxed))
-      moving_.push_back(content);
-  }
-  const auto clear = [](Slot* begin, const Slot* end) {
-    for (; begin < end; ++begin) begin->store(0, std::memory_order_relaxed);
-  };
+std::size_t Index::move(std::size_t partition, std::size_t first_bucket, std::uint32_t buckets) {
+  const Table from = freeze(partition);
+  list_contents(from, moving_);
+  const auto needed = static_cast<std::uint32_t>((moving_.size() / kMostEntriesPerBucket) + 1);
+  const Table to{first_bucket_ + first_bucket, std::max(buckets, std::min(needed, from.size))};
   // Lookups go on finding whatever does not have to make way.
-  Slot* const from_end = from.slots + from.size;
-  Slot* const to_end = to.slots + to.size;
-  clear(std::max(from.slots, to.slots), std::min(from_end, to_end));
-  for (const std::uint64_t content : moving_) place(to, content);
-  tables_[partition].store(first_slot << kTagBits | to.size, std::memory_order_release);
-  clear(from.slots, std::min(from_end, to.slots));
-  clear(std::max(from.slots, to_end), from_end);
-  return first_slot + to.size;
+  Bucket* const from_end = from.buckets + from.size;
+  Bucket* const to_end = to.buckets + to.size;
+  clear(std::max(from.buckets, to.buckets), std::min(from_end, to_end));
+  for (const std::uint64_t content : moving_) {
+    Bucket* bucket = to.home(content >> kTagShift);
+    for (; bucket->slots.back().load(std::memory_order_relaxed) != 0; bucket = to.after(bucket)) {
+      FARHEAP_CHECK(++bucket->spilled != std::numeric_limits<std::uint8_t>::max());
+    }
+    bucket->slots[static_cast<std::size_t>(std::countr_zero(slots_with(*bucket, 0)))].store(
+        content, std::memory_order_release);
+  }
+  tables_[partition].store(first_bucket << kTagBits | kFrozen | to.size, std::memory_order_release);
+  clear(from.buckets, std::min(from_end, to.buckets));
+  clear(std::max(from.buckets, to_end), from_end);
+  thaw(partition, to);
+  return first_bucket + to.size;
 }
 
 }  // namespace farheap::runtime

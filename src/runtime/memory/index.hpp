@@ -1,15 +1,17 @@
 // Finds resident entries, and fetches in progress, by hash. A remote object has no slot.
 //
-// The table is cut into partitions, each probed linearly and changed under its own lock. Lookups
-// take no lock: one may miss an entry that is being shifted, but never finds a wrong one.
-// Partitions move one at a time within memory that stays mapped, so a late reader finds only zeroes
-// or slots that are valid.
+// All that concerns one hash is in one cache line, its home bucket: the slots, the lock that guards
+// them, and the ghosts of objects that have left. A full bucket spills into the next ones. Slots
+// never shift, so a lookup takes no lock.
+//
+// The table is cut into partitions, which are resized one at a time within memory that stays
+// mapped. A lookup may then miss an entry, but finds only zeroes or slots that are valid.
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
-#include <mutex>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -26,32 +28,74 @@ class Index {
   /// 24 bits of the hash, a bit that marks a fetch, and an entry's offset or a fetch's number. If
   /// offsets leave room, three bits above them give the entry's rough length.
   using Slot = std::atomic<std::uint64_t>;
-  static constexpr std::uint32_t kMinPartitionSlots = 64;
+  static constexpr std::uint32_t kBucketSlots = 7;
+  static constexpr std::uint32_t kMinPartitionBuckets = 16;
 
-  /// A partition, locked.
+  struct alignas(kCacheLineBytes) Bucket {
+    /// Guards every slot whose hash has its home here, wherever that slot is.
+    SpinLock lock;
+    /// How many entries found this bucket full, and lie beyond it.
+    std::atomic<std::uint8_t> spilled;
+    /// Fingerprints of objects that were evicted lately. A newer one overwrites an older one.
+    std::array<std::atomic<std::uint16_t>, 3> ghosts;
+    std::array<Slot, kBucketSlots> slots;
+  };
+
+ private:
+  struct Table {
+    Bucket* after(Bucket* bucket) const { return ++bucket == buckets + size ? buckets : bucket; }
+    Bucket* home(std::uint64_t tag) const { return buckets + (tag * size >> kTagBits); }
+
+    Bucket* buckets;
+    std::uint32_t size;
+  };
+
+ public:
+  /// The slots of one hash, locked.
   class Locked {
    public:
-    Locked(Index& index, std::uint64_t hash)
-        : index_(index), hash_(hash), lock_(index.locks_[index.partition_of(hash)].lock) {}
+    Locked(Index& index, std::uint64_t hash) : index_(index), hash_(hash) {
+      while (!try_lock()) [[unlikely]]
+        index_.wait_for_thaw(hash_);
+    }
+    Locked(const Locked&) = delete;
+    Locked& operator=(const Locked&) = delete;
+    ~Locked() { home_->lock.unlock(); }
 
     /// Returns the first slot of this hash whose content `matches` accepts, or null.
     template <class Matches>
     Slot* find(Matches matches) const {
-      return index_.probe(hash_, [&](Slot&, std::uint64_t content) { return matches(content); });
+      return probe(table_, hash_, [&](Slot&, std::uint64_t content) { return matches(content); });
     }
     Slot* find_content(std::uint64_t content) const {
       return find([&](std::uint64_t other) { return other == content; });
     }
     /// The entry must be in the index.
     Slot& slot_of(const Entry& entry) const;
-    /// False if the partition is too full, and the index must grow first.
+    /// False if there is no room near, and the index must grow first.
     [[nodiscard]] bool insert(std::uint64_t content);
     void erase(Slot& slot);
+    void add_ghost() const {
+      ghost_of(*home_, hash_).store(print_of(hash_), std::memory_order_relaxed);
+    }
 
    private:
+    bool try_lock() {
+      const std::atomic<std::uint64_t>& word = index_.tables_[index_.partition_of(hash_)];
+      const std::uint64_t packed = word.load(std::memory_order_acquire);
+      if ((packed & kFrozen) != 0) return false;
+      table_ = index_.unpack(packed);
+      home_ = table_.home(tag_of(hash_));
+      home_->lock.lock();
+      if (word.load(std::memory_order_acquire) == packed) return true;
+      home_->lock.unlock();
+      return false;
+    }
+
     Index& index_;
     std::uint64_t hash_;
-    std::lock_guard<SpinLock> lock_;
+    Table table_{};
+    Bucket* home_ = nullptr;
   };
 
   /// Entries lie within `memory`.
@@ -80,7 +124,7 @@ class Index {
   [[gnu::always_inline]] Entry* protect(std::uint64_t hash, SpaceIndex space, std::string_view key,
                                         HazardSlot& hazard) const {
     Entry* entry = nullptr;
-    const Slot* found = probe(hash, [&](const Slot& slot, std::uint64_t content) {
+    const Slot* found = probe(table_of(hash), hash, [&](const Slot& slot, std::uint64_t content) {
       entry = protect(slot, content, hazard);
       return entry != nullptr && entry->is(space, key);
     });
@@ -89,76 +133,80 @@ class Index {
   /// The same for the entry that is very likely this key's. The caller compares the key.
   [[gnu::always_inline]] Entry* protect_likely(std::uint64_t hash, HazardSlot& hazard) const {
     std::uint64_t first = 0;
-    const Slot* slot =
-        probe(hash, [&](const Slot&, std::uint64_t content) { return (first = content) != 0; });
+    const Slot* slot = probe(table_of(hash), hash, [&](const Slot&, std::uint64_t content) {
+      return (first = content) != 0;
+    });
     return slot != nullptr ? protect(*slot, first, hazard) : nullptr;
   }
   /// The content of a slot that is very likely this key's, or zero. No key is compared.
   std::uint64_t peek(std::uint64_t hash) const {
     std::uint64_t first = 0;
-    probe(hash, [&](const Slot&, std::uint64_t content) { return (first = content) != 0; });
+    probe(table_of(hash), hash,
+          [&](const Slot&, std::uint64_t content) { return (first = content) != 0; });
     return first;
   }
+  /// The same in one bucket, with no branch that depends on what it holds.
+  static std::uint64_t peek_in(const Bucket& bucket, std::uint64_t hash) {
+    const std::uint64_t tag = tag_of(hash);
+    std::uint64_t found = 0;
+#pragma GCC unroll 7
+    for (const Slot& slot : bucket.slots) {
+      const std::uint64_t content = slot.load(std::memory_order_relaxed);
+      found = content >> kTagShift == tag ? content : found;
+    }
+    return found;
+  }
   bool contains(std::uint64_t hash, std::uint64_t content) const {
-    return probe(hash, [&](const Slot&, std::uint64_t other) { return other == content; }) !=
-           nullptr;
+    return probe(table_of(hash), hash,
+                 [&](const Slot&, std::uint64_t other) { return other == content; }) != nullptr;
   }
-  /// A probe often runs on into the next line, and a change more often.
-  void prefetch(std::uint64_t hash) const {
-    const Slot* home = home_of(hash);
-    prefetch_for_read(home);
-    prefetch_for_read(home + 4);
-  }
-  void prefetch_lock(std::uint64_t hash) const { prefetch_for_write(&locks_[partition_of(hash)]); }
-  void prefetch_slots(std::uint64_t hash) const {
-    const Slot* home = home_of(hash);
-    prefetch_for_write(home);
-    prefetch_for_write(home + 8);
-  }
-  void prefetch_change(std::uint64_t hash) const {
-    prefetch_slots(hash);
-    prefetch_lock(hash);
+  const Bucket& home_of(std::uint64_t hash) const { return *table_of(hash).home(tag_of(hash)); }
+  void prefetch(std::uint64_t hash) const { prefetch_for_read(&home_of(hash)); }
+  void prefetch_change(std::uint64_t hash) const { prefetch_for_write(&home_of(hash)); }
+
+  /// Whether an object with this hash was evicted lately. It forgets that.
+  bool take_ghost(std::uint64_t hash) const {
+    std::atomic<std::uint16_t>& ghost = ghost_of(*table_of(hash).home(tag_of(hash)), hash);
+    const std::uint16_t print = ghost.load(std::memory_order_relaxed);
+    ghost.store(print == print_of(hash) ? 0 : print, std::memory_order_relaxed);
+    return print == print_of(hash);
   }
 
-  /// These two are for the holder of the entry's write lock.
+  /// For the holder of the entry's write lock.
   void replace(std::uint64_t hash, const Entry& old_entry, const Entry& new_entry);
-  void erase(std::uint64_t hash, const Entry& entry);
-  /// Visits each entry with its partition locked, so `visit` must not use the index.
+  /// Visits each entry with its partition frozen, so `visit` must not use the index.
   void for_each(std::size_t partition, FunctionRef<void(Entry&)> visit);
-  std::size_t partitions() const { return locks_.size(); }
+  std::size_t partitions() const { return tables_.size(); }
   std::size_t partition_of(std::uint64_t hash) const { return hash >> kTagBits & partition_mask_; }
 
   /// Roughly, while the partitions are being moved.
-  std::size_t slots() const { return partitions() * table(0).size; }
+  std::size_t slots() const { return partitions() * table_of(0).size * kBucketSlots; }
+  /// Whether an insert has had to go far since the last call.
+  bool take_crowded() { return is_crowded() && crowded_.exchange(false); }
   bool is_crowded() const { return crowded_.load(std::memory_order_relaxed); }
 
   /// The rest are for the one thread at a time that resizes the table.
-  /// The size that would suit the partitions' contents. It resets `is_crowded`.
-  std::uint32_t fitted_partition_slots(std::uint32_t present_slots);
-  /// Gives a partition this many slots, or more if it needs them, but then no more than it has.
-  /// No other partition may lie there. Returns the slot after its last.
-  std::size_t move(std::size_t partition, std::size_t first_slot, std::uint32_t slots);
-  /// Makes the slots up to `end` usable, and faults in those from `first`.
+  /// The share of slots in use, from a sample.
+  double load() const;
+  std::uint32_t most_partition_buckets() const { return most_partition_buckets_; }
+  /// Gives a partition this many buckets, or more if it needs them, but then no more than it has.
+  /// No other partition may lie there. Returns the bucket after its last.
+  std::size_t move(std::size_t partition, std::size_t first_bucket, std::uint32_t buckets);
+  /// Makes the buckets up to `end` usable, and faults in those from `first`.
   void prepare(std::size_t first, std::size_t end);
-  const Mapping& memory() const { return memory_; }
+  /// Gives back the memory from this bucket on.
+  void release_from(std::size_t first) const;
 
  private:
   static constexpr int kTagShift = 40;
   static constexpr int kTagBits = 24;
   static constexpr std::uint64_t kFetchBit = std::uint64_t{1} << (kTagShift - 1);
   static constexpr int kLengthShift = kTagShift - 4;
+  /// In a partition's word: its slots must not change.
+  static constexpr std::uint64_t kFrozen = std::uint64_t{1} << (kTagBits - 1);
   /// Class 0 stands for an unknown length.
   static constexpr std::array<std::uint16_t, 8> kLengths = {
       Whereabouts::kUsualBytes, 48, 112, 192, 288, 400, 560, Whereabouts::kMostBytes};
-
-  struct alignas(kCacheLineBytes) Partition {
-    SpinLock lock;
-    std::atomic<std::uint32_t> count{0};
-  };
-  struct Table {
-    Slot* slots;
-    std::uint32_t size;
-  };
 
   static std::uint64_t length_class_of(const Entry& entry) {
     const std::size_t bytes = entry.bytes();
@@ -167,18 +215,20 @@ class Index {
       length_class += bytes > kLengths[i] ? 1 : 0;
     return length_class;
   }
-  // The pool's shards take the hash's top bits.
-  static std::uint64_t tag_of(std::uint64_t hash) { return hash & ((1U << kTagBits) - 1); }
-  static std::uint32_t home(std::uint64_t tag, std::uint32_t size) {
-    return static_cast<std::uint32_t>(tag * size >> kTagBits);
+  // The pool's shards take the hash's top bits. A tag is never that of an empty slot.
+  static std::uint64_t tag_of(std::uint64_t hash) { return (hash & ((1U << kTagBits) - 1)) | 1U; }
+  static std::uint16_t print_of(std::uint64_t hash) {
+    return static_cast<std::uint16_t>(hash >> 40) | 1U;
   }
-  Table table(std::size_t partition) const {
-    const std::uint64_t packed = tables_[partition].load(std::memory_order_acquire);
-    return {first_slot_ + (packed >> kTagBits), static_cast<std::uint32_t>(tag_of(packed))};
+  static std::atomic<std::uint16_t>& ghost_of(Bucket& home, std::uint64_t hash) {
+    return home.ghosts[(hash & 0xff) * home.ghosts.size() >> 8];
   }
-  const Slot* home_of(std::uint64_t hash) const {
-    const Table table = this->table(partition_of(hash));
-    return table.slots + home(tag_of(hash), table.size);
+  Table unpack(std::uint64_t packed) const {
+    return {first_bucket_ + (packed >> kTagBits),
+            static_cast<std::uint32_t>(packed & (kFrozen - 1))};
+  }
+  Table table_of(std::uint64_t hash) const {
+    return unpack(tables_[partition_of(hash)].load(std::memory_order_acquire));
   }
 
   [[gnu::always_inline]] Entry* protect(const Slot& slot, std::uint64_t content,
@@ -190,33 +240,49 @@ class Index {
     hazard.exchange(entry);
     return slot.load() == content ? entry : nullptr;
   }
+  /// A bit for each slot that has this tag. Zero gives the empty ones.
+  [[gnu::always_inline]] static unsigned slots_with(const Bucket& bucket, std::uint64_t tag) {
+    unsigned bits = 0;
+#pragma GCC unroll 7
+    for (std::uint32_t at = 0; at < kBucketSlots; ++at) {
+      bits |= static_cast<unsigned>(bucket.slots[at].load(std::memory_order_relaxed) >> kTagShift ==
+                                    tag)
+              << at;
+    }
+    return bits;
+  }
   template <class Matches>
-  [[gnu::always_inline]] Slot* probe(std::uint64_t hash, Matches matches) const {
-    const Table table = this->table(partition_of(hash));
+  [[gnu::always_inline]] static Slot* probe(Table table, std::uint64_t hash, Matches matches) {
     const std::uint64_t tag = tag_of(hash);
-    std::uint32_t at = home(tag, table.size);
-    for (std::uint32_t steps = table.size; steps != 0; --steps) {
-      const std::uint64_t content = table.slots[at].load(std::memory_order_acquire);
-      if (content == 0) break;
-      if (content >> kTagShift == tag && matches(table.slots[at], content)) return &table.slots[at];
-      if (++at == table.size) at = 0;
+    Bucket* bucket = table.home(tag);
+    for (std::uint32_t steps = table.size; steps != 0; --steps, bucket = table.after(bucket)) {
+      for (unsigned bits = slots_with(*bucket, tag); bits != 0; bits &= bits - 1) {
+        Slot& slot = bucket->slots[static_cast<std::size_t>(std::countr_zero(bits))];
+        const std::uint64_t content = slot.load(std::memory_order_acquire);
+        if (content >> kTagShift == tag && matches(slot, content)) return &slot;
+      }
+      if (bucket->spilled.load(std::memory_order_relaxed) == 0) break;
     }
     return nullptr;
   }
-  static void place(Table table, std::uint64_t content);
+  Table freeze(std::size_t partition);
+  void thaw(std::size_t partition, Table table);
+  void wait_for_thaw(std::uint64_t hash) const;
+  void list_contents(Table table, std::vector<std::uint64_t>& contents) const;
 
   char* base_;
   std::uint64_t offset_mask_;
-  std::vector<Partition> locks_;
+  std::vector<std::atomic<std::uint64_t>> tables_;  // The first bucket's number, and the size.
   std::size_t partition_mask_;
-  std::vector<std::atomic<std::uint64_t>> tables_;  // The first slot's number, and the size.
-  std::uint32_t max_partition_slots_;
+  std::uint32_t most_partition_buckets_;
   Mapping memory_;
   OpenRange open_{memory_};
-  Slot* first_slot_;
+  Bucket* first_bucket_;
 
   alignas(kCacheLineBytes) std::atomic<bool> crowded_{false};
   alignas(kCacheLineBytes) std::vector<std::uint64_t> moving_;
 };
+
+static_assert(sizeof(Index::Bucket) == kCacheLineBytes);
 
 }  // namespace farheap::runtime

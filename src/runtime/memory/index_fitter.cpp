@@ -8,97 +8,104 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kSlotsPerGhost = 2;
-constexpr std::size_t kSlotsToTakeAtOnce = 32768;
-constexpr std::size_t kSlotsToMoveAtOnce = 4096;
-constexpr Duration kTimeBetweenLooks = 1s;
-// Each step is followed by a rest of this many times its length.
-constexpr int kRestPerWork = 4;
-constexpr Duration kRestForEviction = 1ms;
+// Shares of the slots in use. Past the last, one lookup in five needs a second cache line.
+constexpr double kSparseLoad = 0.2;
+constexpr double kFittedLoad = 0.5;
+constexpr double kCrowdedLoad = 0.64;
 
-std::size_t bytes_for(std::size_t slots) {
-  return (slots * sizeof(Index::Slot)) + (slots / kSlotsPerGhost * sizeof(Ghosts::Print));
-}
+constexpr std::size_t kBucketsToTakeAtOnce = 4096;
+constexpr std::size_t kBucketsToMoveAtOnce = 512;
+constexpr Duration kTimeBetweenLooks = 1s;
+constexpr Duration kTimeBetweenHelpersLooks = 4ms;
+// Each step is followed by a rest of this many times its length.
+constexpr int kRestPerWork = 2;
 
 }  // namespace
 
 IndexFitter::IndexFitter(Store& store) : store_(store) {
-  pay_for(store_.index.slots());
-  store_.ghosts.resize(paid_slots_ / kSlotsPerGhost);
+  pay_for(store_.index.partitions() * Index::kMinPartitionBuckets);
 }
-
-std::size_t IndexFitter::bytes() const { return bytes_for(paid_slots_); }
 
 void IndexFitter::step(Instant now) {
-  if (now < next_step_ && (has_work() || !store_.index.is_crowded())) return;
+  if (now < next_step_ && (has_work() == was_resizing_)) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
-  const Duration least_rest = needs_memory() ? kRestForEviction : Duration{};
-  if (!has_work()) {
-    plan();
-  } else if (!needs_memory()) {
-    for (std::size_t slots = 0; slots < kSlotsToMoveAtOnce && has_work(); slots += most_slots_) {
-      move_partition();
-    }
-  } else {
-    take_memory([] {});
-  }
+  advance(false);
   const Instant done = Clock::now();
-  next_step_ =
-      done + (has_work() ? std::max(kRestPerWork * (done - now), least_rest) : kTimeBetweenLooks);
+  was_resizing_ = has_work();
+  next_step_ = done + (was_resizing_ ? kRestPerWork * (done - now) : kTimeBetweenLooks);
 }
 
-void IndexFitter::fit_now(FunctionRef<void()> make_room) {
-  const std::lock_guard lock(mutex_);
-  if (!has_work()) plan();
-  while (needs_memory()) take_memory(make_room);
-  while (has_work()) move_partition();
+void IndexFitter::help(bool found_no_room) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !(store_.index.take_crowded() || found_no_room)) return;
+  // Some inserts go far at any load.
+  const Instant now = Clock::now();
+  if (!has_work() && !found_no_room && now < helped_at_ + kTimeBetweenHelpersLooks) return;
+  helped_at_ = now;
+  advance(found_no_room);
 }
 
-void IndexFitter::plan() {
-  wanted_slots_ = store_.index.fitted_partition_slots(least_slots_);
-  resizing_ = wanted_slots_ != least_slots_;
+void IndexFitter::advance(bool must_grow) {
+  if (!has_work()) return plan(must_grow);
+  if (needs_memory()) {
+    // Eviction first makes up for the last step.
+    if (must_grow || store_.arena.room() >= 0) take_memory();
+    return;
+  }
+  for (std::size_t buckets = 0; buckets < kBucketsToMoveAtOnce && has_work();
+       buckets += most_buckets_) {
+    move_partition();
+  }
+}
+
+void IndexFitter::plan(bool must_grow) {
+  const Index& index = store_.index;
+  const double load = std::max(index.load(), must_grow ? kCrowdedLoad : 0);
+  if (load >= kSparseLoad && load < kCrowdedLoad) return;
+  // A small table costs little memory and fills quickly, so it grows in longer steps.
+  const bool small = least_buckets_ < index.most_partition_buckets() / 32;
+  const double fitted = least_buckets_ * load / (small ? kFittedLoad * 2 / 3 : kFittedLoad);
+  wanted_buckets_ = std::clamp(static_cast<std::uint32_t>(fitted), Index::kMinPartitionBuckets,
+                               index.most_partition_buckets());
+  resizing_ = wanted_buckets_ != least_buckets_;
   // So that every partition moves up, or stays.
-  if (wanted_slots_ > least_slots_) wanted_slots_ = std::max(wanted_slots_, most_slots_);
-  moved_ = packed_slots_ = 0;
+  if (wanted_buckets_ > least_buckets_) wanted_buckets_ = std::max(wanted_buckets_, most_buckets_);
+  moved_ = packed_buckets_ = 0;
 }
 
-void IndexFitter::take_memory(FunctionRef<void()> make_room) {
-  const std::size_t before = paid_slots_;
-  pay_for(std::min(before + kSlotsToTakeAtOnce, store_.index.partitions() * wanted_slots_));
-  make_room();
-  store_.index.prepare(before, paid_slots_);
-  store_.ghosts.prepare(paid_slots_ / kSlotsPerGhost);
+void IndexFitter::take_memory() {
+  const std::size_t before = paid_buckets_;
+  pay_for(std::min(before + kBucketsToTakeAtOnce, store_.index.partitions() * wanted_buckets_));
+  store_.index.prepare(before, paid_buckets_);
 }
 
 void IndexFitter::move_partition() {
   Index& index = store_.index;
-  const bool grows = wanted_slots_ > least_slots_;
+  const bool grows = wanted_buckets_ > least_buckets_;
   if (grows) {
     const std::size_t partition = index.partitions() - 1 - moved_;
-    index.move(partition, partition * wanted_slots_, wanted_slots_);
+    index.move(partition, partition * wanted_buckets_, wanted_buckets_);
   } else {
-    const std::size_t first = packed_slots_;
-    packed_slots_ = index.move(moved_, first, wanted_slots_);
-    most_slots_ =
-        std::max(moved_ == 0 ? 0 : most_slots_, static_cast<std::uint32_t>(packed_slots_ - first));
+    const std::size_t first = packed_buckets_;
+    packed_buckets_ = index.move(moved_, first, wanted_buckets_);
+    most_buckets_ = std::max(moved_ == 0 ? 0 : most_buckets_,
+                             static_cast<std::uint32_t>(packed_buckets_ - first));
   }
   if (++moved_ < index.partitions()) return;
   if (grows) {
-    most_slots_ = wanted_slots_;
+    most_buckets_ = wanted_buckets_;
   } else {
-    const std::size_t end = packed_slots_ * sizeof(Index::Slot);
-    index.memory().release(end, index.memory().size() - end);
-    pay_for(packed_slots_);
+    index.release_from(packed_buckets_);
+    pay_for(packed_buckets_);
   }
-  least_slots_ = wanted_slots_;
-  store_.ghosts.resize(paid_slots_ / kSlotsPerGhost);
+  least_buckets_ = wanted_buckets_;
   resizing_ = false;
 }
 
-void IndexFitter::pay_for(std::size_t slots) {
-  store_.arena.charge(static_cast<std::int64_t>(bytes_for(slots)) -
-                      static_cast<std::int64_t>(bytes_for(paid_slots_.exchange(slots))));
+void IndexFitter::pay_for(std::size_t buckets) {
+  const auto more = static_cast<std::int64_t>(buckets - paid_buckets_.exchange(buckets));
+  store_.arena.charge(more * std::int64_t{sizeof(Index::Bucket)});
 }
 
 }  // namespace farheap::runtime

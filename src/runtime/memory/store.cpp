@@ -15,7 +15,6 @@ Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
     : arena(budget_bytes),
       log(arena, std::move(on_pressure)),
       index({arena.whole().begin, arena.whole().bytes}, budget_bytes),
-      ghosts(budget_bytes / Entry::kHeaderBytes, arena.pages()),
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
       space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall, Mapping::Use::kAddresses) {
 }
@@ -46,7 +45,7 @@ void Store::remove_space(SpaceIndex space) {
 
 Entry* Store::protect_surely(std::uint64_t hash, SpaceIndex space, std::string_view key,
                              HazardSlot& hazard) {
-  const Index::Locked partition(index, hash);
+  const Index::Locked home(index, hash);
   return index.protect(hash, space, key, hazard);
 }
 
@@ -65,12 +64,16 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
   discard(old);
 }
 
-void Store::drop(Entry& entry, std::uint64_t hash) {
+void Store::drop(Entry& entry, std::uint64_t hash, bool remembered) {
   if (entry.has(State::kDirty)) dirty.clear(entry);
   const bool existed = !entry.has(State::kAbsent);
   if (existed) evicted.note_leaving(record_of(entry.space()), hash);
   EntryOwner& owner = owner_of(entry);
-  index.erase(hash, entry);
+  {
+    Index::Locked home(index, hash);
+    home.erase(home.slot_of(entry));
+    if (remembered) home.add_ghost();
+  }
   discard(entry);
   owner.on_dropped(existed);
 }

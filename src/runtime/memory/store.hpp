@@ -13,7 +13,6 @@
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/dirty_map.hpp"
 #include "runtime/memory/evicted_keys.hpp"
-#include "runtime/memory/ghosts.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/memory/log.hpp"
 
@@ -62,15 +61,14 @@ class Store {
   /// Puts `fresh` in the place of `old`, with its state. Both are write-locked, and `fresh` stays
   /// so.
   void supersede(Entry& old, Entry& fresh, std::uint64_t hash);
-  /// Removes a write-locked entry.
-  void drop(Entry& entry, std::uint64_t hash);
+  /// Removes a write-locked entry. One that is `remembered` skips probation if it comes back soon.
+  void drop(Entry& entry, std::uint64_t hash, bool remembered = false);
   /// Gives up an entry that never reached the index.
   static void discard(Entry& entry) { entry.state.store(State::kDead, std::memory_order_release); }
 
   Arena arena;
   Log log;
   Index index;
-  Ghosts ghosts;
   DirtyMap dirty;
   EvictedKeys evicted{arena};
 
