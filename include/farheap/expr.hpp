@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "farheap/batch.hpp"
+#include "farheap/detail/handle.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap {
@@ -108,7 +109,7 @@ class Expr {
     }
   }
 
-  std::shared_ptr<const frame::ExprNode> node_;
+  detail::Handle<const frame::ExprNode> node_;
 };
 
 Expr col(std::string name);

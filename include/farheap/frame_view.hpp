@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "farheap/batch.hpp"
+#include "farheap/detail/handle.hpp"
 #include "farheap/expr.hpp"
 #include "farheap/function_ref.hpp"
 
@@ -115,7 +116,7 @@ class FrameView {
   const frame::View& internal() const { return *view_; }
 
  private:
-  std::shared_ptr<const frame::View> view_;
+  detail::Handle<const frame::View> view_;
 };
 
 }  // namespace farheap

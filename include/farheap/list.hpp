@@ -16,6 +16,7 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/element_ref.hpp"
+#include "farheap/detail/handle.hpp"
 #include "farheap/detail/linked_nodes.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
@@ -172,7 +173,7 @@ class List {
   }
 
   ObjectSpace space_;
-  std::shared_ptr<Nodes> nodes_;
+  detail::Handle<Nodes> nodes_;
 };
 
 /// A constant iterator gives copies, and a mutable one gives `ElementRef`s.

@@ -65,9 +65,13 @@ TEST_F(MisuseTest, EmptyHandlesThrow) {
   OneOfEach handles(heap());
   ObjectScan scan = handles.map.space().scan();
   Runtime runtime({.budget_bytes = kSmallBudgetBytes});
-  const auto moved = std::tuple(std::move(handles), std::move(scan), std::move(runtime));
+  auto frame = heap().temporary<DataFrame>();
+  const auto moved =
+      std::tuple(std::move(handles), std::move(scan), std::move(runtime), std::move(frame));
   EXPECT_THROW(handles.map.get(1), UsageError);
   EXPECT_THROW(handles.map.size(), UsageError);
+  EXPECT_THROW(handles.list.push_back(1), UsageError);
+  EXPECT_THROW(frame.schema(), UsageError);
   EXPECT_THROW(scan.next(), UsageError);
   EXPECT_THROW(runtime.budget_bytes(), UsageError);
   EXPECT_THROW(Heap::open("other", {.runtime = runtime}), UsageError);

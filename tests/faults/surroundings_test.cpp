@@ -6,9 +6,11 @@
 #include <sys/socket.h>
 
 #include <filesystem>
+#include <set>
 
 #include "base/file_descriptor.hpp"
 #include "faults/fault_test.hpp"
+#include "transport/endpoint.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -17,15 +19,22 @@ using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 using Surroundings = FaultTest;
 
-/// Silently drops all that arrives on this process's present TCP connections. Returns how many.
-int forget_connections() {
+/// Silently drops all that arrives on this process's present TCP connections to these addresses.
+/// Returns how many there were.
+int forget_connections(const std::set<std::string>& addresses) {
   int forgotten = 0;
   for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int fd = std::stoi(file.path().filename());
     int protocol = 0;
     socklen_t length = sizeof protocol;
     getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &length);
-    if (protocol != IPPROTO_TCP || (fcntl(fd, F_GETFD) & FD_CLOEXEC) == 0) continue;
+    sockaddr_in6 storage{};
+    auto* const peer = reinterpret_cast<sockaddr*>(&storage);
+    length = sizeof storage;
+    if (protocol != IPPROTO_TCP || getpeername(fd, peer, &length) != 0 ||
+        !addresses.contains(transport::Endpoint(peer, length).to_string())) {
+      continue;
+    }
     sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
     const sock_fprog program{1, &drop};
     if (setsockopt(fd, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0) ++forgotten;
@@ -61,7 +70,9 @@ TEST_F(Surroundings, AFirewallThatForgetsIdleConnectionsCostsOneRedial) {
   const Ptr<std::string> large = heap().make<std::string>(std::string(200'000, 'x'));
   large.evict();
   std::this_thread::sleep_for(2s);
-  ASSERT_GE(forget_connections(), 3);
+  ASSERT_EQ(forget_connections({pool().pool(), pool().address(NodeKind::kServer, 0),
+                                pool().address(NodeKind::kServer, 1)}),
+            3);
   const Instant start = Clock::now();
   EXPECT_EQ(large.load().size(), 200'000U);
   RecordProperty("read_ms", static_cast<int>((Clock::now() - start) / 1ms));
