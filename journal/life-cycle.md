@@ -81,4 +81,5 @@ read. It now saves the rest and throws `DataLost`, once, so that the sound shard
 
 A link that is silent for 200 ms after being idle is dialled again, where it used to wait 10 s. Busy links keep
 the 10 s, so that a stalled server is not met with a handshake and a resend from every writer. "Idle" was first
-set at 1 s, and the test still failed. A heap that has just written goes on returning credit every 500 ms, so it is 250 ms.
+set at 1 s, and the test still failed. The likely cause is that a heap that has just written goes on returning credit every
+500 ms. At 250 ms the test's read takes 207 to 209 ms (three runs, on a busy machine).
