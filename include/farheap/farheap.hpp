@@ -10,6 +10,7 @@
 #include "farheap/heap.hpp"
 #include "farheap/list.hpp"
 #include "farheap/migrate.hpp"
+#include "farheap/owned.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/remote.hpp"

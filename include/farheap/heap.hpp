@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/owning_roots.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/runtime.hpp"
@@ -68,25 +69,35 @@ class Heap {
   /// Throws `TypeMismatch` if the name belongs to another type.
   template <Container C, class... Arguments>
   C root(std::string_view name, Arguments&&... arguments) {
-    return C(root_space(name, C::type_tag()), std::forward<Arguments>(arguments)...);
+    if constexpr (detail::OwningContainer<C>)
+      (void)&detail::kListedRootType<&C::type_tag, &open_owner<C>>;
+    return C(detail::for_container<C>(root_space(name, C::type_tag())),
+             std::forward<Arguments>(arguments)...);
   }
   /// The named single object, value-initialised on first use.
   template <class T>
     requires(!Container<T> && Storable<T>)
   Ptr<T> root(std::string_view name) {
     std::string scratch;
-    return Ptr<T>(root_object(name, type_tag<T>(), Stored<T>::bytes(T{}, scratch)));
+    const ObjectId id = root_object(name, type_tag<T>(), Stored<T>::bytes(T{}, scratch));
+    if constexpr (detail::HoldsClaims<T>) {
+      (void)&detail::kListedRootType<&type_tag<T>, &open_owner<T>>;
+      detail::drop_claims_when_freed(id, &detail::list_claims<T>);
+    }
+    return Ptr<T>(id);
   }
   /// An unnamed container, which is freed with its last handle, or after a crash.
   template <Container C, class... Arguments>
   C temporary(Arguments&&... arguments) {
-    return C(temporary_space(), std::forward<Arguments>(arguments)...);
+    return C(detail::for_container<C>(temporary_space()), std::forward<Arguments>(arguments)...);
   }
   std::vector<std::string> root_names() const;
-  /// Frees a root and its entries, but not the objects that they point to. Its handles then throw.
-  /// For a container it flushes, so the caller must hold no write guard, and no guard on its
-  /// entries.
+  /// Frees a root, its entries and what their owning fields own. Its handles then throw. For a
+  /// container it flushes, so the caller must hold no write guard, and no guard on its entries.
+  /// Throws `TypeMismatch` if the root has owning fields and this program lacks its type.
   void remove_root(std::string_view name);
+  /// The same for a root of any type, but what it owns stays allocated.
+  void abandon_root(std::string_view name);
 
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
@@ -133,6 +144,14 @@ class Heap {
   ObjectId make_bytes(std::string_view bytes);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
 
+  template <class Root>
+  static void open_owner(Heap& heap, std::string_view name) {
+    if constexpr (Container<Root>) {
+      detail::for_container<Root>(heap.root_space(name, Root::type_tag()));
+    } else {
+      heap.root<Root>(name);
+    }
+  }
   template <class T, class... Arguments>
   static T construct(Arguments&&... arguments) {
     if constexpr (std::is_aggregate_v<T>) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -21,7 +22,8 @@ struct Migration {
 bool migrate_container(const ObjectSpace& objects, const Migration& migration,
                        FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill);
 bool migrate_object(const ObjectSpace& objects, const Migration& migration,
-                    std::string_view initial, FunctionRef<std::string(ObjectId old)> convert);
+                    std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
+                    FunctionRef<void(ObjectId)> free_successor);
 
 }  // namespace detail
 
@@ -36,13 +38,15 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
 template <Container Old, Container New, class Convert, class... Arguments>
 bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Convert convert,
                   const Arguments&... arguments) {
-  return detail::migrate_container(heap.objects(),
-                                   {name, version, Old::type_tag(), New::type_tag()},
-                                   [&](ObjectSpace old_space, ObjectSpace new_space) {
-                                     Old old(std::move(old_space), arguments...);
-                                     New fresh(std::move(new_space), arguments...);
-                                     convert(old, fresh);
-                                   });
+  std::optional<detail::Succession> succession;
+  return detail::migrate_container(
+      heap.objects(), {name, version, Old::type_tag(), New::type_tag()},
+      [&](ObjectSpace old_space, ObjectSpace new_space) {
+        if constexpr (detail::OwningContainer<Old>) succession.emplace(heap.objects());
+        Old old(detail::for_container<Old>(std::move(old_space)), arguments...);
+        New fresh(detail::for_container<New>(std::move(new_space)), arguments...);
+        convert(old, fresh);
+      });
 }
 
 /// The same for a single object, with `New convert(Old)`. The result is a new object, and the old
@@ -50,13 +54,18 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
 template <class Old, class New, class Convert>
   requires(!Container<Old> && !Container<New> && Storable<Old> && Storable<New>)
 bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Convert convert) {
-  const auto bytes_of = [](const New& value) {
-    std::string scratch;
-    return std::string(Stored<New>::bytes(value, scratch));
+  std::optional<detail::Succession> succession;
+  const auto make_successor = [&](ObjectId old) {
+    if constexpr (detail::HoldsClaims<Old>) {
+      succession.emplace(heap.objects());
+      detail::drop_claims_when_freed(old, &detail::list_claims<Old>);
+    }
+    return heap.make<New>(New(convert(Ptr<Old>(old).load()))).id();
   };
-  return detail::migrate_object(
-      heap.objects(), {name, version, type_tag<Old>(), type_tag<New>()}, bytes_of(New{}),
-      [&](ObjectId old) { return bytes_of(convert(Ptr<Old>(old).load())); });
+  std::string scratch;
+  return detail::migrate_object(heap.objects(), {name, version, type_tag<Old>(), type_tag<New>()},
+                                Stored<New>::bytes(New{}, scratch), make_successor,
+                                [](ObjectId unused) { Ptr<New>(unused).free(); });
 }
 
 }  // namespace farheap

@@ -73,7 +73,10 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
   Ptr<T> into_counted() && {
     if (!holder_) return nullptr;
     const std::lock_guard lock(holder_->mutex);
-    if (holder_.use_count() == 1) return std::exchange(holder_->pointer, nullptr);
+    if (holder_.use_count() == 1) {
+      if (!holder_->alone) detail::prepare_for_field(this->id());
+      return std::exchange(holder_->pointer, nullptr);
+    }
     detail::add_owner(this->id());
     holder_->alone = false;
     return this->get();
@@ -100,7 +103,7 @@ class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharin
   void reset(SharedPtr<T> owner = nullptr) { this->replace_with(std::move(owner)); }
   /// A new owner of the object. From a copy whose object has been freed, it throws `NotFound`.
   SharedPtr<T> share() const {
-    if (*this) detail::add_owner(this->id());
+    if (*this) detail::add_local_owner(this->id());
     return SharedPtr<T>(this->get(), /*alone=*/false);
   }
   /// Throws `UsageError` if either is a copy.

@@ -127,19 +127,10 @@ void OwnerMarks::close_change(std::uint64_t object, bool in_doubt) {
   --shard.marks.at(object).open_changes;
 }
 
-void OwnerMarks::start_freeing(std::uint64_t object) {
-  const std::lock_guard lock(shard_of(object).mutex);
-  shard_of(object).being_freed.insert(object);
-}
-
-void OwnerMarks::end_freeing(std::uint64_t object) {
-  const std::lock_guard lock(shard_of(object).mutex);
-  shard_of(object).being_freed.erase(object);
-}
-
-bool OwnerMarks::is_being_freed(std::uint64_t object) {
-  const std::lock_guard lock(shard_of(object).mutex);
-  return shard_of(object).being_freed.contains(object);
+void OwnerMarks::put_in_doubt(std::uint64_t object) {
+  if (is_in_doubt(object)) return;
+  open_change(object);
+  close_change(object, /*in_doubt=*/true);
 }
 
 void OwnerMarks::hasten_barrier() {

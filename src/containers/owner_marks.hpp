@@ -15,6 +15,8 @@
 
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
+#include "containers/carried_claims.hpp"
+#include "containers/local_owners.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/task.hpp"
 
@@ -35,10 +37,12 @@ class OwnerMarks final : public detail::SharedState {
   /// Call it after closing changes, with no write pin. It sees that a barrier will erase the marks.
   void hasten_barrier();
 
-  /// A shared object loses its count before it goes. In between, no owner may be added.
-  void start_freeing(std::uint64_t object);
-  void end_freeing(std::uint64_t object);
-  bool is_being_freed(std::uint64_t object);
+  /// Marks the object for good.
+  void put_in_doubt(std::uint64_t object);
+
+  /// The rest of what the heap's owners share.
+  LocalOwners& local_owners() { return local_owners_; }
+  CarriedClaims& carried() { return carried_; }
 
   /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
   bool may_overdraw() { return unpaid_counts_++ < kMostUnpaidCounts; }
@@ -61,7 +65,6 @@ class OwnerMarks final : public detail::SharedState {
     Mutex mutex;
     absl::flat_hash_map<std::uint64_t, Mark> marks;
     absl::flat_hash_set<std::uint64_t> in_doubt;
-    absl::flat_hash_set<std::uint64_t> being_freed;
   };
 
   Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
@@ -84,6 +87,8 @@ class OwnerMarks final : public detail::SharedState {
   std::atomic<std::uint64_t> unpaid_counts_{0};
   alignas(kCacheLineBytes) std::atomic<std::size_t> marked_{0};
   std::array<Shard, 31> shards_;
+  LocalOwners local_owners_;
+  CarriedClaims carried_;
 };
 
 }  // namespace farheap::containers

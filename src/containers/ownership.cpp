@@ -1,18 +1,15 @@
-// Shared counts, and the freeing of what has lost its last owner.
-//
-// A count is a far object beside the one that it counts, and an absent one means one owner. It
-// changes only while its object is marked (owner_marks.hpp), so a crash never leaves it too low.
-#include <absl/cleanup/cleanup.h>
-
+// The freeing of what has lost its last owner.
 #include <algorithm>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
-#include "containers/bytes_of.hpp"
+#include "containers/carried_claims.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
-#include "farheap/detail/claims.hpp"
+#include "containers/shared_counts.hpp"
+#include "farheap/detail/owning_writes.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -20,61 +17,11 @@
 namespace farheap::detail {
 namespace {
 
-using containers::bytes_of;
+using containers::count_key;
 using containers::OpenClaims;
 using containers::OwnerMarks;
 
-constexpr std::uint64_t kUnknown = UINT64_MAX;
-// Version 0.1 kept a mark beside the count. A count with this bit has none there. That version
-// reads such a count as a huge one, and never frees the object.
-constexpr std::uint64_t kNoMarkBeside = std::uint64_t{1} << 63;
-
-std::string count_key(ObjectId id) { return std::string(id.key()) + 'c'; }
-std::string old_mark_key(ObjectId id) { return std::string(id.key()) + 'm'; }
-
-bool is_in_doubt(ObjectId id) { return OwnerMarks::of_heap(id.heap).is_in_doubt(id.number); }
-
-// Holds an object's count exclusively.
-class Count {
- public:
-  explicit Count(ObjectId id) : id_(id), space_(objects_of(id.heap)) {
-    if (is_in_doubt(id)) return;
-    pin_ = space_.write(count_key(id));
-    const std::uint64_t stored = pin_.exists() ? Stored<std::uint64_t>::load(pin_.view()) : 1;
-    if ((stored & kNoMarkBeside) != 0 || !space_.read(old_mark_key(id))) {
-      owners_ = stored & ~kNoMarkBeside;
-    }
-  }
-
-  std::uint64_t owners() const { return owners_; }
-  void set(std::uint64_t owners) {
-    if (owners_ == kUnknown) return;
-    OpenClaims::mark(id_);
-    const std::uint64_t stored = owners | kNoMarkBeside;
-    try {
-      pin_.assign(bytes_of(stored));
-    } catch (const PoolFull&) {
-      // Its object was made by version 0.1, or just before a crash, or as the pool filled.
-      if (!OwnerMarks::of_heap(id_.heap).may_overdraw()) throw;
-      space_.internal().resize(pin_, sizeof stored, bytes_of(stored), /*unpaid=*/true);
-    }
-  }
-  void erase() { pin_.erase(); }
-  /// A freed object has no count, and neither has an old one with one owner.
-  bool is_of_freed_object() const {
-    return owners_ == 1 && !pin_.exists() &&
-           (OwnerMarks::of_heap(id_.heap).is_being_freed(id_.number) ||
-            !space_.read(id_.key(), Access::kOnce));
-  }
-
- private:
-  ObjectId id_;
-  ObjectSpace space_;
-  WritePin pin_;
-  std::uint64_t owners_ = kUnknown;
-};
-
-// Adds the claims that the object held to `held`.
+// Adds the claims that the object held to `held`, unless it throws.
 void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   const ObjectSpace objects = objects_of(id.heap);
   if (list_held == nullptr) return objects.erase_last(id.key());
@@ -82,27 +29,25 @@ void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   objects.internal().heap().barrier().pace_erasures(objects.internal());
   WritePin pin = objects.write(id.key(), Access::kOnce);
   if (!pin.exists()) return;
-  list_held(pin.view(), held);
-  pin.erase_last();
-}
-
-void end_shared_claim(const Claim& claim, std::vector<Claim>& held) {
-  OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
-  {
-    Count count(claim.id);
-    if (count.owners() != 1) return count.set(count.owners() - 1);
-    count.erase();
-    marks.start_freeing(claim.id.number);
+  const std::size_t held_before = held.size();
+  try {
+    list_held(pin.view(), held);
+    pin.erase_last();
+  } catch (...) {
+    held.resize(held_before);
+    throw;
   }
-  const absl::Cleanup freed = [&] { marks.end_freeing(claim.id.number); };
-  free_object(claim.id, claim.list_held, held);
 }
 
-void end_claim(const Claim& claim, std::vector<Claim>& held) {
-  if (claim.sharing == Sharing::kShared) return end_shared_claim(claim, held);
-  if (is_in_doubt(claim.id)) return;
+// If it throws, it can be called again.
+void end_claim(Claim claim, std::vector<Claim>& held) {
+  if (OpenClaims::defer_if_moving(claim)) return;
+  const auto free = [&] { free_object(claim.id, claim.list_held, held); };
+  if (claim.sharing == Sharing::kShared) return containers::drop_owner(claim.id, free);
+  OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
+  if (marks.is_in_doubt(claim.id.number) || marks.carried().try_take(claim.id)) return;
   if (claim.sharing == Sharing::kAlone) objects_of(claim.id.heap).erase(count_key(claim.id));
-  free_object(claim.id, claim.list_held, held);
+  free();
 }
 
 // Starts fetching what ending these claims will read.
@@ -123,75 +68,90 @@ void prefetch_for(std::span<const Claim> claims) {
                                        Access::kOnce);
 }
 
-// A list of work and not recursion, so that a long chain of owners cannot overflow the stack.
+// A list of work and not recursion, so that a long chain of owners cannot overflow the stack. If it
+// throws, the claim that failed is the last in the list.
 void end_claims(std::vector<Claim>& waiting) {
-  constexpr std::size_t kBatch = 64;
-  for (std::vector<Claim> batch; !waiting.empty();) {
-    batch.assign(waiting.end() - static_cast<std::ptrdiff_t>(std::min(waiting.size(), kBatch)),
-                 waiting.end());
-    waiting.resize(waiting.size() - batch.size());
-    prefetch_for(batch);
-    for (const Claim& claim : batch) {
-      if (!OpenClaims::defer_if_moving(claim)) end_claim(claim, waiting);
+  std::size_t prefetched_from = SIZE_MAX;
+  while (!waiting.empty()) {
+    if (waiting.size() <= prefetched_from) {
+      prefetched_from = waiting.size() - std::min(waiting.size(), kDropsPerBatch);
+      prefetch_for(std::span(waiting).subspan(prefetched_from));
     }
+    const Claim claim = waiting.back();
+    waiting.pop_back();
+    const std::size_t first_held = waiting.size();
+    try {
+      end_claim(claim, waiting);
+    } catch (...) {
+      waiting.push_back(claim);
+      throw;
+    }
+    const std::size_t held = waiting.size() - first_held;
+    prefetch_for(std::span(waiting).last(std::min(held, kDropsPerBatch)));
+  }
+}
+
+// The pool is out of reach, or the caller has a read guard on the object. A background task keeps
+// trying, and `Heap::close` waits for it.
+void leave_to_background(std::vector<Claim> waiting) noexcept try {
+  runtime::OpenHeap& heap = objects_of(waiting.back().id.heap).internal().heap();
+  heap.catalog().spawn_chore([&heap, waiting = std::move(waiting)]() mutable {
+    while (!waiting.empty() && !heap.catalog().is_stopped()) {
+      try {
+        end_claims(waiting);
+      } catch (const Unavailable&) {
+        yield();
+      } catch (const std::exception&) {
+        waiting.pop_back();  // A leak is the safe way to fail.
+      }
+    }
+  });
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  // The heap has closed. `Heap::for_each_object` can find what is left.
+}
+
+void end_claims_now_or_later(std::vector<Claim> waiting) noexcept {
+  const runtime::ErrorsUnheard by_the_caller;
+  try {
+    end_claims(waiting);
+  } catch (const std::exception&) {
+    leave_to_background(std::move(waiting));
   }
 }
 
 }  // namespace
 
 void give_up(Claim claim) {
-  if (claim.id.number == 0 || OpenClaims::defer_if_moving(claim)) return;
+  if (claim.id.number == 0) return;
   std::vector<Claim> held;
   end_claim(claim, held);
-  end_claims(held);
+  if (!held.empty()) end_claims_now_or_later(std::move(held));
+}
+
+void give_up_quietly(Claim claim) noexcept {
+  if (claim.id.number == 0) return;
+  const runtime::ErrorsUnheard by_the_caller;
+  try {
+    give_up(claim);
+  } catch (const std::exception&) {
+    leave_to_background({claim});
+  }
+}
+
+void give_up_quietly(std::span<const Claim> claims) noexcept {
+  if (claims.size() == 1) return give_up_quietly(claims.front());
+  if (!claims.empty()) end_claims_now_or_later({claims.rbegin(), claims.rend()});
 }
 
 void free_with_owned(ObjectId id, ListClaims list_held) {
   std::vector<Claim> held;
   free_object(id, list_held, held);
-  end_claims(held);
-}
-
-void give_up_quietly(Claim claim) noexcept {
-  const runtime::ErrorsUnheard by_the_caller;
-  try {
-    give_up(claim);
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-    // A leak is the safe way to fail, and `Heap::for_each_object` can find it.
-  }
-}
-
-void give_up_quietly(std::span<const Claim> claims) noexcept {
-  if (claims.size() < 2) return claims.empty() ? void() : give_up_quietly(claims.front());
-  const runtime::ErrorsUnheard by_the_caller;
-  try {
-    std::vector<Claim> waiting(claims.rbegin(), claims.rend());
-    end_claims(waiting);
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-    // The rest leak, as above.
-  }
+  end_claims_now_or_later(std::move(held));
 }
 
 void start_move(ObjectId id) {
   OpenClaims::mark(id);
   if (OpenClaims* open = OpenClaims::find()) open->note_move();
 }
-
-void start_count(ObjectId id) {
-  if (id.number == 0) return;
-  try {
-    objects_of(id.heap).put(count_key(id), bytes_of(kNoMarkBeside | 1));
-  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
-    // Failing would free the object, and the count can also be made when it first changes.
-  }
-}
-
-void add_owner(ObjectId id) {
-  Count count(id);
-  if (count.is_of_freed_object()) throw_no_object();
-  count.set(count.owners() + 1);
-}
-
-std::uint64_t count_owners(ObjectId id) { return Count(id).owners(); }
 
 }  // namespace farheap::detail

@@ -12,6 +12,7 @@
 #include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::containers {
 
@@ -66,10 +67,7 @@ class OpenValue {
     gained_.push_back({field.claim, std::nullopt});
     return Source::kOtherWrite;
   }
-  void add_owner(const Claim& claim) {
-    detail::add_owner(claim.id);
-    gained_.push_back({claim, std::nullopt});
-  }
+  void note_gain(const Claim& claim) { gained_.push_back({claim, std::nullopt}); }
   void discard(const AnyOwningField& field) {
     if (was_made_here(*field.content) && redeem_ticket(*field.content)) {
       open_.release_later(field.claim);
@@ -150,6 +148,7 @@ namespace {
 
 using containers::OpenClaims;
 using containers::OpenValue;
+using containers::OwnerMarks;
 
 [[noreturn]] void throw_copy() {
   throw UsageError(
@@ -158,14 +157,24 @@ using containers::OpenValue;
       "reorder a sequence with sort() or inside rearrange()");
 }
 
+// Finds a claim for a copy, if it is one that may be stored.
+bool try_claim_for_copy(const AnyOwningField& field) {
+  const ObjectId id = field.claim.id;
+  containers::CarriedClaims& carried = OwnerMarks::of_heap(id.heap).carried();
+  if (field.claim.sharing == Sharing::kUnique) return carried.is_migrating() && carried.try_add(id);
+  // A ticket shows that this is one new value, which is being stored in several places.
+  if (!has_ticket(*field.content) && !carried.is_migrating()) return false;
+  add_owner(id);
+  return true;
+}
+
 // A copy has been written in place, beside the field that owns its object.
-void keep_for_copy(const Claim& claim) {
-  if (claim.sharing == Sharing::kShared) return add_owner(claim.id);
-  containers::OwnerMarks& marks = containers::OwnerMarks::of_heap(claim.id.heap);
-  if (marks.is_in_doubt(claim.id.number)) return;
-  if (!read_object(claim.id, Access::kOnce)) throw_no_object();
-  marks.open_change(claim.id.number);
-  marks.close_change(claim.id.number, /*in_doubt=*/true);
+void keep_for_copy(const AnyOwningField& field) {
+  const ObjectId id = field.claim.id;
+  if (try_claim_for_copy(field)) return;
+  if (field.claim.sharing == Sharing::kShared) return add_owner(id);
+  if (!read_object(id, Access::kOnce)) throw_no_object();
+  OwnerMarks::of_heap(id.heap).put_in_doubt(id.number);
 }
 
 }  // namespace
@@ -200,6 +209,20 @@ void take_claim(const AnyOwningField& field) {
   holder->decide(id, OpenValue::Fate::kTaken);
 }
 
+Succession::Succession(const ObjectSpace& objects) : heap_(objects.internal().heap().id()) {
+  OwnerMarks::of_heap(heap_).carried().start(objects);
+}
+
+Succession::~Succession() {
+  const runtime::ErrorsUnheard by_the_caller;
+  try {
+    OwnerMarks& marks = OwnerMarks::of_heap(heap_);
+    marks.carried().end([&](std::uint64_t object) { marks.put_in_doubt(object); });
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // The list stays in force.
+  }
+}
+
 ValueChange::ValueChange() : value_(std::make_unique<OpenValue>()) {}
 ValueChange::ValueChange(ValueChange&& other) noexcept = default;
 ValueChange& ValueChange::operator=(ValueChange&& other) noexcept = default;
@@ -213,9 +236,8 @@ void ValueChange::adopt(const AnyOwningField& field) {
   const OpenValue::Source source = value_->adopt(field);
   if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
   if (source == OpenValue::Source::kNone) {
-    // A ticket shows that this is one new value, which is being stored in several places.
-    if (field.claim.sharing != Sharing::kShared || !has_ticket(*field.content)) throw_copy();
-    value_->add_owner(field.claim);
+    if (!try_claim_for_copy(field)) throw_copy();
+    value_->note_gain(field.claim);
   }
   *field.content = field.claim.id;
 }
@@ -227,7 +249,7 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   if (has_ticket(*field.content)) *field.content = field.claim.id;
   try {
     if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
-    if (source == OpenValue::Source::kNone) keep_for_copy(field.claim);
+    if (source == OpenValue::Source::kNone) keep_for_copy(field);
   } catch (const std::exception&) {
     if (source == OpenValue::Source::kNone) *field.content = {};  // It would dangle.
   }

@@ -9,6 +9,7 @@
 #include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
+#include "farheap/migrate.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
@@ -250,6 +251,88 @@ TEST_F(OwningValuesTest, ACacheFreesWhatItEvictsAndWhatExpires) {
 TEST_F(OwningValuesTest, ClearFreesWhatValuesOwn) {
   std::apply([](auto... containers) { (containers.clear(), ...); }, fill_roots());
   EXPECT_EQ(heap().objects().count(), 0U);
+}
+
+TEST_F(OwningValuesTest, RemovingARootFreesWhatItOwnsThoughItWasNeverOpened) {
+  fill_roots();
+  heap().root<Note>("object").store(note(1));
+  close_heap();
+  for (const std::string& name : heap().root_names()) heap().remove_root(name);
+  EXPECT_EQ(heap().objects().count(), 0U);
+}
+
+TEST_F(OwningValuesTest, TemporariesFreeWhatTheyOwn) {
+  fill_temporaries();
+  close_heap();
+  EXPECT_EQ(objects(), 0U);
+  const auto outlive_the_heap = fill_temporaries();
+  close_heap();
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(OwningValuesTest, ARootThatOwnsIsNotRemovedWithoutItsType) {
+  using Unlisted = HashMap<char, Note>;
+  Unlisted(heap().root_space("owners", Unlisted::type_tag())).put('a', note(1));
+  heap().root<HashMap<char, Ptr<Note>>>("pointers");
+  heap().remove_root("pointers");
+  EXPECT_THROW(heap().remove_root("owners"), TypeMismatch);
+  heap().abandon_root("owners");
+  EXPECT_TRUE(heap().root_names().empty());
+  EXPECT_EQ(objects(), 2U);
+}
+
+TEST_F(OwningValuesTest, AMigrationKeepsWhatItCarriesOverAndFreesTheRest) {
+  using Titles = HashMap<int, Titled>;
+  for (int i = 0; i < 100; ++i) heap().root<Notes>("map").put(i, note(i));
+  heap().root<Note>("object").store(note(1));
+  bool fails = true;
+  const auto convert = [&](Notes& old, Titles& fresh) {
+    for (const auto& [key, value] : old) fresh.put(key, {"", key < 50 ? value.text : text(key)});
+    if (fails) throw std::runtime_error("undone");
+  };
+  EXPECT_THROW((migrate_root<Notes, Titles>(heap(), "map", 1, convert)), std::runtime_error);
+  for (const auto& [key, value] : heap().root<Notes>("map")) EXPECT_TRUE(is_whole(value));
+  EXPECT_EQ(objects(), 203U);
+
+  fails = false;
+  migrate_root<Notes, Titles>(heap(), "map", 1, convert);
+  migrate_root<Note, Folder>(heap(), "object", 1,
+                             [](const Note& old) { return Folder{{old}, {}}; });
+  for (const auto& [key, value] : heap().root<Titles>("map")) {
+    EXPECT_EQ(value.text.load(), std::to_string(key));
+  }
+  EXPECT_TRUE(is_whole(heap().root<Folder>("object")->notes[0]));
+  EXPECT_EQ(objects(), 103U);
+  heap().remove_root("map");
+  heap().remove_root("object");
+  EXPECT_EQ(heap().objects().count(), 0U);
+}
+
+TEST_F(OwningValuesTest, AFreeThatCannotBeMadeAtOnceIsMadeLater) {
+  auto map = heap().root<Notes>("map");
+  map.put(1, note(1));
+  {
+    const auto reading = map.get(1)->text.read();
+    map.erase(1);
+    EXPECT_EQ(*reading, "1");
+  }
+  close_heap();
+  EXPECT_EQ(heap().objects().count(), 0U);
+}
+
+TEST_F(OwningValuesTest, SharingForAMomentWritesNothing) {
+  auto map = heap().root<Notes>("map");
+  map.put(1, note(1));
+  heap().flush();
+  const std::uint64_t written = heap().stats().total.write_backs;
+  SharedPtr<std::string> style = map.find(1)->style.share();
+  EXPECT_EQ(map.find(1)->style.share().owners(), 3U);
+  heap().flush();
+  EXPECT_EQ(heap().stats().total.write_backs, written);
+  map.put(2, {2, text(2), std::move(style)});
+  close_heap();
+  heap().root<Notes>("map").erase(1);
+  EXPECT_TRUE(is_whole(*heap().root<Notes>("map").get(2)));
 }
 
 TEST_F(OwningValuesTest, FreeingAPtrFreesNestedOwners) {

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "farheap/object_id.hpp"
+#include "farheap/object_space.hpp"
 
 namespace farheap::containers {
 class OpenValue;
@@ -61,9 +62,10 @@ struct AnyOwningField {
   Claim claim;
 };
 
-/// Ends a claim. If it was the last, frees the object and ends the claims that that holds.
+/// Ends a claim, or throws. If it was the last, frees the object and ends the claims that that
+/// holds.
 void give_up(Claim claim);
-/// For destructors. If it fails, the objects stay allocated.
+/// For destructors. What these cannot do now, a background task does.
 void give_up_quietly(Claim claim) noexcept;
 void give_up_quietly(std::span<const Claim> claims) noexcept;
 /// Frees an object whoever owns it, and ends the claims that it holds.
@@ -83,8 +85,11 @@ void start_move(ObjectId id);
 
 /// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
 void start_count(ObjectId id);
-/// Throws `NotFound` if the object has been freed.
+/// These add a field and a local owner. They throw `NotFound` if the object has been freed.
 void add_owner(ObjectId id);
+void add_local_owner(ObjectId id);
+/// Call it before a local owner hands its claim to a field.
+void prepare_for_field(ObjectId id);
 /// `UINT64_MAX` if a crash has left the number unknown.
 std::uint64_t count_owners(ObjectId id);
 
@@ -116,6 +121,19 @@ class ValueChange {
 
  private:
   std::unique_ptr<containers::OpenValue> value_;
+};
+
+/// While it lasts, copies of a root's fields may be stored in the successor that a migration
+/// builds. One of the two must be dropped before it ends.
+class Succession {
+ public:
+  explicit Succession(const ObjectSpace& objects);
+  Succession(const Succession&) = delete;
+  Succession& operator=(const Succession&) = delete;
+  ~Succession();
+
+ private:
+  std::uint64_t heap_;
 };
 
 }  // namespace farheap::detail

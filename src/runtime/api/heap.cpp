@@ -163,7 +163,15 @@ ObjectSpace Heap::temporary_space() { return owned().catalog().make_temporary();
 
 std::vector<std::string> Heap::root_names() const { return owned().catalog().root_names(); }
 
-void Heap::remove_root(std::string_view name) { owned().catalog().remove_root(name); }
+void Heap::remove_root(std::string_view name) {
+  runtime::Catalog& catalog = owned().catalog();
+  detail::OwningRootType::open_if_listed(catalog.type_name_of(name), *this, name);
+  catalog.remove_root(name, runtime::Catalog::OwnedObjects::kFree);
+}
+
+void Heap::abandon_root(std::string_view name) {
+  owned().catalog().remove_root(name, runtime::Catalog::OwnedObjects::kLeave);
+}
 
 ObjectSpace Heap::objects() const { return opened().handle(owned().catalog().objects()); }
 

@@ -47,14 +47,15 @@ bool migrate_container(const ObjectSpace& objects, const Migration& migration,
 }
 
 bool migrate_object(const ObjectSpace& objects, const Migration& migration,
-                    std::string_view initial, FunctionRef<std::string(ObjectId old)> convert) {
+                    std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
+                    FunctionRef<void(ObjectId)> free_successor) {
   runtime::OpenHeap& heap = objects.internal().heap();
   const Catalog::Migration step = for_catalog(migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
   if (!old) return false;
-  const ObjectId successor = make_object(objects, convert({heap.id(), *old}));
+  const ObjectId successor = make_successor({heap.id(), *old});
   run_or_undo([&] { heap.catalog().finish_migration(step, *old, successor.number); },
-              [&] { objects.erase_last(successor.key()); });
+              [&] { free_successor(successor); });
   return true;
 }
 

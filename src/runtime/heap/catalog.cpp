@@ -170,15 +170,30 @@ std::vector<std::string> Catalog::root_names() {
   return names;
 }
 
-void Catalog::remove_root(std::string_view name) {
+std::string Catalog::type_name_of(std::string_view root) {
+  const std::optional<Root> found = find_root(root);
+  return found ? found->type.name : "";
+}
+
+void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
   const std::lock_guard lock(roots_mutex_);
   const std::optional<Root> root = find_root(name);
   if (!root) throw NotFound(fmt::format("heap \"{}\" has no root \"{}\"", heap_.name(), name));
+  if (owned == OwnedObjects::kFree && !owned_freer(root->id) && layouts_.has_owners(root->id)) {
+    throw TypeMismatch(fmt::format(
+        "root \"{}\" of heap \"{}\" owns objects that only its type, {}, can find; open "
+        "it as that first, or leave them allocated with abandon_root()",
+        name, heap_.name(), root->type.spell()));
+  }
   if (!root->type.is_object) {
-    return remove_container(name, heap_.space(root->id, name), [&] { roots_.erase(name); });
+    return remove_container(name, heap_.space(root->id, name), [&] {
+      roots_.erase(name);
+      if (owned == OwnedObjects::kLeave) forget_owned(root->id);
+    });
   }
   // With the name held, nothing can fail once the object has gone.
   WritePin named = roots_.write(name);
+  if (owned == OwnedObjects::kFree) free_owned(root->id, objects_);
   borrowed(objects_).erase_last(bytes_of(root->id));
   named.erase();
   layouts_.erase(root->id);
@@ -211,6 +226,7 @@ void Catalog::free_container(Space& space) {
     const ErrorsUnheard by_the_caller;
     heap_.barrier().flush();
     pause_point("root.freeing");
+    free_owned(space.id(), space);
     space.detach();
     space.clear_abandoned();
     layouts_.erase(space.id());
@@ -218,6 +234,27 @@ void Catalog::free_container(Space& space) {
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // Its name is gone, as the next flush makes sure. The next owner frees what is left of it.
   }
+}
+
+void Catalog::before_freeing(std::uint64_t id, FreeOwned free_owned) {
+  const std::lock_guard lock(mutex_);
+  owned_freers_.insert_or_assign(id, std::move(free_owned));
+}
+
+Catalog::FreeOwned Catalog::owned_freer(std::uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = owned_freers_.find(id);
+  return found == owned_freers_.end() ? nullptr : found->second;
+}
+
+void Catalog::free_owned(std::uint64_t id, Space& space) {
+  if (const auto free = owned_freer(id)) free(borrowed(space));
+  forget_owned(id);
+}
+
+void Catalog::forget_owned(std::uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  owned_freers_.erase(id);
 }
 
 void Catalog::mark_as_garbage(std::uint64_t container, std::string_view name) {
@@ -249,6 +286,7 @@ ObjectSpace Catalog::make_temporary() {
 
 void Catalog::recycle(Space& temporary) {
   spawn_chore([this, &temporary] {
+    free_owned(temporary.id(), temporary);
     temporary.detach();
     temporary.clear_abandoned();
     temporary.save_all();
@@ -279,6 +317,13 @@ void Catalog::free_leftovers() {
 
 void Catalog::finish() {
   heap_.wait_for_pool([this] { return is_idle(); });
+  // The next owner frees the temporaries that are still in use, but does not know their types.
+  for (const std::shared_ptr<Space>& space : heap_.spaces().all()) {
+    if (space->is_flushed() || !owned_freer(space->id())) continue;
+    heap_.barrier().flush();  // If the pool is out of reach, the heap stays open, and whole.
+    free_owned(space->id(), *space);
+    heap_.wait_for_pool([this] { return is_idle(); });
+  }
   std::vector<Space*> empty;
   {
     const std::lock_guard lock(mutex_);

@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -31,6 +33,9 @@ class Catalog {
   void finish();
   /// Starts nothing more.
   void stop() { stopped_ = true; }
+  bool is_stopped() const { return stopped_; }
+  /// Runs it in the background. Closing waits for it.
+  void spawn_chore(std::function<void()> chore);
   bool is_idle() const { return chores_ == 0; }
 
   Space& objects() const { return objects_; }
@@ -41,7 +46,14 @@ class Catalog {
   Space& root_space(std::string_view name, std::string_view tag);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
   std::vector<std::string> root_names();
-  void remove_root(std::string_view name);
+  /// Empty if there is no such root.
+  std::string type_name_of(std::string_view root);
+  enum class OwnedObjects : bool { kLeave, kFree };
+  void remove_root(std::string_view name, OwnedObjects owned);
+  /// It is given the container, or for a single object, the heap's objects.
+  using FreeOwned = std::function<void(const ObjectSpace&)>;
+  /// `free_owned` runs when the root or temporary with this ID is freed.
+  void before_freeing(std::uint64_t id, FreeOwned free_owned);
   ObjectSpace make_temporary();
 
   /// A migration builds a successor for a root, and then gives it the root's name.
@@ -82,7 +94,10 @@ class Catalog {
   void unmark(std::uint64_t container);
   void free_leftovers();
   void recycle(Space& temporary);
-  void spawn_chore(std::function<void()> chore);
+  /// Null unless the container or object has owning fields and has been opened.
+  FreeOwned owned_freer(std::uint64_t id);
+  void free_owned(std::uint64_t id, Space& space);
+  void forget_owned(std::uint64_t id);
 
   OpenHeap& heap_;
   Space& objects_;
@@ -100,6 +115,7 @@ class Catalog {
 
   std::mutex mutex_;
   std::vector<Space*> empty_temporaries_;
+  std::map<std::uint64_t, FreeOwned> owned_freers_;
   std::atomic<int> chores_{0};
   std::atomic<bool> stopped_{false};
 };

@@ -63,6 +63,7 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
   try {
     const ErrorsUnheard by_the_caller;
     if (!root->type.is_object) return unmark(successor);
+    free_owned(old, objects_);
     heap_.handle(objects_).erase_last(ObjectId{heap_.id(), old}.key());
     layouts_.erase(old);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)

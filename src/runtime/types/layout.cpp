@@ -111,6 +111,23 @@ Layout::Layout(std::string_view text) {
   }
 }
 
+bool Layout::has_owning_fields() const {
+  std::vector<bool> reached(types_.size());
+  for (std::vector<std::size_t> waiting{0}; !waiting.empty();) {
+    const Type& type = types_[waiting.back()];
+    waiting.pop_back();
+    if (type.kind == Kind::kFarPointer) {
+      if (type.name != "Ptr") return true;
+      continue;
+    }
+    for (const Part& part : type.parts) {
+      if (!reached[part.type]) waiting.push_back(part.type);
+      reached[part.type] = true;
+    }
+  }
+  return false;
+}
+
 std::string Layout::text() const {
   const auto or_dash = [](const std::string& cell) { return cell.empty() ? "-" : cell; };
   std::string text;

@@ -42,6 +42,8 @@ class Layout {
   explicit Layout(std::string_view text);
 
   std::string text() const;
+  /// Whether the root holds any itself, and not only behind a `Ptr`.
+  bool has_owning_fields() const;
   /// The root is type 0.
   const Type& operator[](std::size_t type) const { return types_[type]; }
   /// The type, much as a program would write it.

@@ -1,5 +1,7 @@
 #include "runtime/types/root_layouts.hpp"
 
+#include <absl/strings/str_split.h>
+
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
@@ -34,6 +36,19 @@ void RootLayouts::write(std::uint64_t root, const Record& record) const {
   std::string bytes;
   StoredLayouts::encode(record, bytes);
   settings_.put_first(layout_key(root), bytes);
+}
+
+bool RootLayouts::has_owners(std::uint64_t root) const {
+  Record record;
+  try {
+    record = read(root);
+  } catch (const DataLost&) {
+    return false;  // The root must still be removable.
+  }
+  for (const auto text : absl::StrSplit(record.first, "\n\n", absl::SkipEmpty())) {
+    if (Layout(std::string(text)).has_owning_fields()) return true;
+  }
+  return false;
 }
 
 void RootLayouts::erase(std::uint64_t root) const {

@@ -32,6 +32,8 @@ class RootLayouts {
   /// Each takes the ID of the root's container or object.
   Record read(std::uint64_t root) const;
   void write(std::uint64_t root, const Record& record) const;
+  /// Whether its values have owning fields, as far as the record shows.
+  bool has_owners(std::uint64_t root) const;
   /// It throws no `Error`.
   void erase(std::uint64_t root) const;
 

@@ -1,0 +1,130 @@
+#include "containers/shared_counts.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "containers/bytes_of.hpp"
+#include "containers/open_claims.hpp"
+#include "containers/owner_marks.hpp"
+#include "farheap/detail/claims.hpp"
+#include "farheap/ptr.hpp"
+#include "runtime/heap/space.hpp"
+
+namespace farheap::containers {
+namespace {
+
+using detail::objects_of;
+
+constexpr std::uint64_t kUnknown = UINT64_MAX;
+// Version 0.1 kept a mark beside the count. A count with this bit has none there. That version
+// reads such a count as a huge one, and never frees the object.
+constexpr std::uint64_t kNoMarkBeside = std::uint64_t{1} << 63;
+
+std::string old_mark_key(ObjectId id) { return std::string(id.key()) + 'm'; }
+
+LocalOwners& local_owners(ObjectId id) { return OwnerMarks::of_heap(id.heap).local_owners(); }
+
+// Holds an object's count exclusively.
+class Count {
+ public:
+  explicit Count(ObjectId id) : id_(id), space_(objects_of(id.heap)) {
+    if (OwnerMarks::of_heap(id.heap).is_in_doubt(id.number)) return;
+    pin_ = space_.write(count_key(id));
+    const std::uint64_t stored = pin_.exists() ? Stored<std::uint64_t>::load(pin_.view()) : 1;
+    if ((stored & kNoMarkBeside) != 0 || !space_.read(old_mark_key(id))) {
+      owners_ = stored & ~kNoMarkBeside;
+    }
+  }
+
+  std::uint64_t owners() const { return owners_; }
+  void set(std::uint64_t owners) {
+    if (owners_ == kUnknown) return;
+    OpenClaims::mark(id_);
+    const std::uint64_t stored = owners | kNoMarkBeside;
+    try {
+      pin_.assign(bytes_of(stored));
+    } catch (const PoolFull&) {
+      // Its object was made by version 0.1, or just before a crash, or as the pool filled.
+      if (!OwnerMarks::of_heap(id_.heap).may_overdraw()) throw;
+      space_.internal().resize(pin_, sizeof stored, bytes_of(stored), /*unpaid=*/true);
+    }
+  }
+  void erase() { pin_.erase(); }
+  /// A freed object has no count, and neither has an old one with one owner.
+  bool is_of_freed_object() const {
+    return owners_ == 1 && !pin_.exists() &&
+           (local_owners(id_).is_being_freed(id_.number) || !space_.read(id_.key(), Access::kOnce));
+  }
+
+ private:
+  ObjectId id_;
+  ObjectSpace space_;
+  WritePin pin_;
+  std::uint64_t owners_ = kUnknown;
+};
+
+}  // namespace
+
+void drop_owner(ObjectId id, FunctionRef<void()> free) {
+  LocalOwners& local = local_owners(id);
+  if (local.try_remove(id.number)) return;
+  {
+    Count count(id);
+    if (local.try_remove(id.number)) return;
+    if (count.owners() != 1) return count.set(count.owners() - 1);
+    count.erase();
+    local.set_being_freed(id.number, true);
+  }
+  const absl::Cleanup freed = [&] { local.set_being_freed(id.number, false); };
+  free();
+}
+
+}  // namespace farheap::containers
+
+namespace farheap::detail {
+
+using containers::Count;
+using containers::local_owners;
+
+void start_count(ObjectId id) {
+  if (id.number == 0) return;
+  try {
+    objects_of(id.heap).put(containers::count_key(id),
+                            containers::bytes_of(containers::kNoMarkBeside | 1));
+  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
+    // Failing would free the object, and the count can also be made when it first changes.
+  }
+}
+
+void add_owner(ObjectId id) {
+  Count count(id);
+  if (count.is_of_freed_object()) throw_no_object();
+  count.set(count.owners() + 1);
+}
+
+void add_local_owner(ObjectId id) {
+  const Count count(id);
+  if (count.is_of_freed_object()) throw_no_object();
+  local_owners(id).add(id.number);
+}
+
+// Even if the count already covers the caller, the field that it was counted for may still be
+// saved.
+void prepare_for_field(ObjectId id) {
+  Count count(id);
+  containers::OpenClaims::mark(id);
+  if (!local_owners(id).try_remove(id.number)) return;
+  try {
+    count.set(count.owners() + 1);
+  } catch (...) {
+    local_owners(id).add(id.number);
+    throw;
+  }
+}
+
+std::uint64_t count_owners(ObjectId id) {
+  const Count count(id);
+  if (count.owners() == containers::kUnknown) return count.owners();
+  return count.owners() + local_owners(id).count(id.number);
+}
+
+}  // namespace farheap::detail

@@ -1,0 +1,20 @@
+// How many owners a shared object has.
+//
+// Its count is a far object beside it, and an absent one means one owner. That covers every field.
+// It changes only while its object is marked (owner_marks.hpp), so a crash never leaves it too low.
+// Owners that `share()` has made since are counted in local memory alone (local_owners.hpp).
+#pragma once
+
+#include <string>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_id.hpp"
+
+namespace farheap::containers {
+
+inline std::string count_key(ObjectId id) { return std::string(id.key()) + 'c'; }
+
+/// Counts one owner less, and calls `free` if that was the last. If it throws, the owner remains.
+void drop_owner(ObjectId id, FunctionRef<void()> free);
+
+}  // namespace farheap::containers
