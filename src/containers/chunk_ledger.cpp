@@ -32,12 +32,33 @@ ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64
 }
 
 void ChunkLedger::finish_opening() const {
-  containers::free_strays(space_, held_.size() + (had_header_ ? 1 : 0), [&](std::string_view key) {
-    return key == kHeaderKey || (key.size() == sizeof(std::uint64_t) &&
-                                 held_.contains(Stored<std::uint64_t>::load(key)));
-  });
+  const std::uint64_t expected = held_.size() + (had_header_ ? 1 : 0);
+  // No crash has ever left anything in a temporary.
+  if (space_.internal().is_flushed() && !free_strays_near_the_ends(expected)) {
+    containers::free_strays(space_, expected, [&](std::string_view key) {
+      return key == kHeaderKey || (key.size() == sizeof(std::uint64_t) &&
+                                   held_.contains(Stored<std::uint64_t>::load(key)));
+    });
+  }
   // Paid for now, so that a flush never needs room in the pool.
   if (!had_header_) space_.put(kHeaderKey, bytes_of(published_));
+}
+
+// Pushes and pops that no flush covered leave their chunks just outside the ends, with gaps. So the
+// work follows their number, not the sequence's size. False once a scan of the keys would be as
+// quick.
+bool ChunkLedger::free_strays_near_the_ends(std::uint64_t expected_objects) const {
+  constexpr std::uint64_t kKeysScannedPerErase = 8;
+  for (std::uint64_t reach = 0;;) {
+    const std::uint64_t objects = space_.count();
+    if (objects <= expected_objects) return true;
+    const std::uint64_t next_reach = 2 * (reach + objects - expected_objects);
+    if (next_reach > held_.size() / kKeysScannedPerErase) return false;
+    for (; reach < next_reach; ++reach) {
+      space_.erase(bytes_of(held_.end + reach));
+      if (reach < held_.begin) space_.erase(bytes_of(held_.begin - reach - 1));
+    }
+  }
 }
 
 // An empty sequence that stands in the middle of a chunk keeps that chunk.
@@ -61,15 +82,15 @@ void ChunkLedger::put(std::uint64_t chunk, std::string_view bytes, Access access
                         : ItemRange{std::min(held_.begin, chunk), std::max(held_.end, chunk + 1)};
 }
 
-void ChunkLedger::publish(ItemRange positions, ItemRange unchanged) {
-  const ItemRange saved = overlap(positions, unchanged);
-  if (saved.empty()) {
-    save_first(positions);
-  } else {
-    save_first({positions.begin, saved.begin});
-    save_first({saved.end, positions.end});
-  }
-  write_header(positions, positions);
+void ChunkLedger::save_new(ItemRange positions, ItemRange saved) const {
+  saved = overlap(positions, saved);
+  if (saved.empty()) return save_first(positions);
+  save_first({positions.begin, saved.begin});
+  save_first({saved.end, positions.end});
+}
+
+void ChunkLedger::publish(ItemRange saved, ItemRange positions) {
+  write_header(overlap(saved, positions), positions);
 }
 
 void ChunkLedger::trim(ItemRange positions) {

@@ -28,17 +28,20 @@ class ChunkLedger {
 
   /// Gives a chunk its whole value. A new one must be next to those that exist.
   void put(std::uint64_t chunk, std::string_view bytes, Access access);
-  /// Makes `positions` what a restart sees once the header is saved, and frees the dead chunks.
-  /// `unchanged` are the published positions that have been neither removed nor refilled since.
-  void publish(ItemRange positions, ItemRange unchanged);
+  /// Makes those of `positions` that are also in `saved` what a restart sees once the header is
+  /// saved, and frees the dead chunks. `saved` have been saved first, and not refilled since.
+  void publish(ItemRange saved, ItemRange positions);
   /// Frees the dead chunks. It publishes removals only, so it sends no new element to the pool.
   void trim(ItemRange positions);
   void wait_for_header();
-  /// Saves these positions' chunks before any later write. Unlike the rest, it is thread-safe.
+  /// These two save the positions' chunks before any later write, the second leaving out those in
+  /// `saved`. Unlike the rest, they are thread-safe.
   void save_first(ItemRange positions) const;
+  void save_new(ItemRange positions, ItemRange saved) const;
 
  private:
   ItemRange chunks_of(ItemRange positions) const;
+  bool free_strays_near_the_ends(std::uint64_t expected_objects) const;
   void write_header(ItemRange header, ItemRange positions);
   void free_all_but(ItemRange chunks, ItemRange covered);
 

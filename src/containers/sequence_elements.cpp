@@ -51,59 +51,92 @@ void check_chunk(std::string_view bytes, const Packing& packing) {
 void warm_next_line(std::string_view chunk, std::uint64_t position, const Packing& packing) {
   const std::size_t offset = packing.line_offset(position);
   const std::size_t start = packing.chunk_offset(position) - offset;
-  const bool forward = 2 * offset < packing.line_bytes();
-  const std::size_t next = forward ? start + packing.line_bytes() : start - packing.line_bytes();
-  if (next >= chunk.size()) return;
-  for (std::size_t at = 0; at < packing.line_bytes(); at += kCacheLineBytes) {
-    prefetch_for_read(&chunk[next + at]);
-  }
+  const std::size_t next =
+      offset == 0 ? start + packing.line_bytes() : start - packing.line_bytes();
+  if (!packing.is_edge_of_line(offset) || next >= chunk.size()) return;
+  prefetch_bytes(&chunk[next], packing.line_bytes(), /*for_write=*/false);
 }
 
 }  // namespace
 
 class ChunkedSequence::WritableRun {
  public:
-  WritableRun(WritePin chunk, std::size_t offset, std::size_t bytes)
-      : chunk_(std::move(chunk)), offset_(offset), view_(chunk_.view().substr(offset, bytes)) {}
-  // It counts as a write pin, so a flush under it is refused, and owners' frees wait for its end.
-  WritableRun(ChunkedSequence& sequence, std::unique_lock<Mutex> stage, std::span<char> staged)
-      : stage_(std::move(stage)),
-        staged_in_(&sequence),
-        offset_(static_cast<std::size_t>(staged.data() - sequence.stage_.data())),
-        view_(staged.data(), staged.size()) {
-    sequence.stage_writer_.store(&runtime::Scheduler::pins(), std::memory_order_relaxed);
-    runtime::Scheduler::pins().begin_unpinned_write();
+  /// From `first` on: at least one element, and at most `most`.
+  [[gnu::always_inline]] WritableRun(ChunkedSequence& sequence, std::uint64_t first,
+                                     std::uint64_t most, Access access)
+      : sequence_(sequence),
+        wanted_{first, first + std::min(most, sequence.packing_.rest_of_chunk(first))},
+        chunk_(first < sequence.stored_end() ? sequence.write_chunk(first, access) : WritePin()) {
+    if (!try_use_chunk()) [[unlikely]] {
+      pin_slowly(access);
+    }
   }
   WritableRun(const WritableRun&) = delete;
   WritableRun& operator=(const WritableRun&) = delete;
   ~WritableRun() {
-    if (staged_in_ == nullptr) return;
-    staged_in_->stage_writer_.store(nullptr, std::memory_order_relaxed);
+    if (!stage_) return;
+    sequence_.stage_writer_.store(nullptr, std::memory_order_relaxed);
     stage_.unlock();
     runtime::Scheduler::pins().end_unpinned_write();
   }
 
-  std::string_view view() const { return view_; }
-  /// Marks the elements as changed.
-  char* data() {
-    return (staged_in_ != nullptr ? staged_in_->stage_.data() : chunk_.bytes().data()) + offset_;
+  std::string_view view() const {
+    if (stage_) return {sequence_.stage_.data() + offset_, bytes_};
+    return sequence_.packing_.packed() ? std::string_view(&chunk_.view()[offset_], bytes_)
+                                       : chunk_.view();
   }
+  /// Marks the elements as changed.
+  char* data() { return (stage_ ? sequence_.stage_.data() : chunk_.bytes().data()) + offset_; }
   /// For an element that is a chunk by itself.
   WritePin& chunk() { return chunk_; }
 
  private:
+  std::size_t bytes_before(std::uint64_t end) const {
+    return (std::min(wanted_.end, end) - wanted_.begin) * sequence_.packing_.element_bytes;
+  }
+  bool try_use_chunk() {
+    const std::uint64_t stored_end = sequence_.stored_end();
+    offset_ = sequence_.packing_.chunk_offset(wanted_.begin);
+    bytes_ = bytes_before(stored_end);
+    return chunk_.exists() && wanted_.begin < stored_end && !sequence_.must_wait_to_write(wanted_);
+  }
+  void pin_slowly(Access access) {
+    do {
+      chunk_.reset();
+      if (sequence_.must_wait_to_write(wanted_)) sequence_.wait_to_write(wanted_);
+      stage_ = sequence_.lock_if_staged(wanted_.begin);
+      if (!stage_) {
+        chunk_ = sequence_.write_chunk(wanted_.begin, access);
+      } else if (sequence_.must_wait_to_write(wanted_)) {
+        stage_.unlock();
+      } else {
+        return use_stage();
+      }
+    } while (!try_use_chunk());
+  }
+  // It counts as a write pin, so a flush under it is refused, and owners' frees wait for its end.
+  void use_stage() {
+    offset_ = (wanted_.begin - sequence_.stored_end()) * sequence_.packing_.element_bytes;
+    bytes_ = bytes_before(sequence_.end());
+    sequence_.stage_writer_.store(&runtime::Scheduler::pins(), std::memory_order_relaxed);
+    runtime::Scheduler::pins().begin_unpinned_write();
+  }
+
+  ChunkedSequence& sequence_;
+  const ItemRange wanted_;
   WritePin chunk_;
   std::unique_lock<Mutex> stage_;
-  ChunkedSequence* staged_in_ = nullptr;
-  std::size_t offset_;
-  std::string_view view_;
+  std::size_t offset_ = 0;
+  std::size_t bytes_ = 0;
 };
 
 void ChunkedSequence::require_elements_slowly(ItemRange positions) {
   require_open();
   if (elements_scrambled_) resume_undo();
   if (positions.begin >= begin() && !positions.empty() && positions.end <= end()) {
-    return drain_if_local();
+    // A loop that pushes and then uses the last element does best to leave it in the stage.
+    if (positions.begin + 1 != end()) drain_if_local();
+    return;
   }
   const std::uint64_t first =
       positions.size() > 1 && positions.begin < end() ? end() : positions.begin;
@@ -138,26 +171,6 @@ void ChunkedSequence::wait_to_write(ItemRange positions) {
   if (undo_pending_) resume_undo();
 }
 
-ChunkedSequence::WritableRun ChunkedSequence::pin_run(std::uint64_t first, std::uint64_t most,
-                                                      Access access) {
-  const ItemRange wanted{first, first + std::min(most, packing_.rest_of_chunk(first))};
-  const auto bytes_before = [&](std::uint64_t end) {
-    return (std::min(wanted.end, end) - first) * packing_.element_bytes;
-  };
-  for (;; wait_to_write(wanted)) {
-    if (std::unique_lock stage = lock_if_staged(first)) {
-      if (must_wait_to_write(wanted)) continue;
-      return {*this, std::move(stage), {staged(first, packing_), bytes_before(end())}};
-    }
-    WritePin chunk = write_chunk(first, access);
-    const std::uint64_t stored = stored_end();
-    if (first >= stored) throw_removed();
-    if (must_wait_to_write(wanted)) continue;
-    return {std::move(chunk), packing_.chunk_offset(first),
-            packing_.packed() ? bytes_before(stored) : std::string_view::npos};
-  }
-}
-
 Prefetcher& ChunkedSequence::own_prefetcher() const {
   return runtime::thread_prefetcher(id_, packing_.chunk_elements(), packing_.chunk_bytes());
 }
@@ -175,7 +188,7 @@ Access ChunkedSequence::look_ahead(Prefetcher& prefetcher, std::uint64_t positio
   return access;
 }
 
-// A run shows as a second access to a line, or as a first access at either edge of it.
+// A run shows as a second access to a line, or as a step into it from a line just visited.
 ChunkedSequence::Visit ChunkedSequence::visit(std::uint64_t position, Access access,
                                               Prefetcher* prefetcher) const {
   const auto ahead = [&] {
@@ -183,12 +196,15 @@ ChunkedSequence::Visit ChunkedSequence::visit(std::uint64_t position, Access acc
   };
   if (packing_.line_shift == 0) return {ahead()};
   const std::uint64_t name = (position >> packing_.line_shift) + id_;
-  LineCache::Tag& tag = own_lines().tags[LineCache::slot_of(name)];
-  if (tag.visited == name) return {std::max(access, tag.access), true};
-  tag.access = ahead();
-  tag.visited = name;
+  LineCache& lines = own_lines();
+  LineCache::Visit& last = lines.visit_of(name);
+  if (last.name == name) return {std::max(access, last.access), true};
   const std::size_t offset = packing_.line_offset(position);
-  return {tag.access, offset == 0 || offset + packing_.element_bytes == packing_.line_bytes()};
+  const std::uint64_t neighbour = offset == 0 ? name - 1 : name + 1;
+  const bool stepped_in =
+      packing_.is_edge_of_line(offset) && lines.visit_of(neighbour).name == neighbour;
+  last = {name, ahead()};
+  return {last.access, stepped_in};
 }
 
 ReadPin ChunkedSequence::read_chunk(std::uint64_t position, Access access) const {
@@ -224,13 +240,11 @@ void ChunkedSequence::read_stored(std::uint64_t position, Visit visit, Take take
   const char* const element = chunk.bytes().data() + packing_.chunk_offset(position);
   if (visit.in_run) {
     LineCache& lines = own_lines();
-    const std::size_t slot = LineCache::slot_of(line + id_);
+    const std::size_t slot = lines.take_slot(line + id_);
     std::memcpy(lines.bytes[slot].data(), element - packing_.line_offset(position),
                 packing_.line_bytes());
-    lines.tags[slot].name = line + id_;
-    lines.tags[slot].owner = id_;
-    lines.tags[slot].version = seen;
-    newest_line = {id_, line, &version(line), seen, lines.bytes[slot].data()};
+    lines.tags[slot] = {line + id_, seen};
+    newest_line = {line, seen, lines.bytes[slot].data()};
     warm_next_line(chunk.bytes(), position, packing_);
   }
   take({element, packing_.element_bytes});
@@ -239,7 +253,7 @@ void ChunkedSequence::read_stored(std::uint64_t position, Visit visit, Take take
 void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
   require_elements({position, position + 1});
   if (!packing_.packed()) return write_unpacked(position, element);
-  WritableRun run = pin_run(position, 1, visit(position, Access::kNormal).access);
+  WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
   store_one(run, position, element);
 }
 
@@ -247,7 +261,7 @@ void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view el
   const std::string_view key = bytes_of(position);
   if (space().is_local(key)) {
     for (runtime::Headroom headroom(space().internal(), key, element.size());; headroom.wait()) {
-      WritableRun run = pin_run(position, 1, Access::kNormal);
+      WritableRun run(*this, position, 1, Access::kNormal);
       if (space().internal().try_resize(run.chunk(), headroom, element)) return;
     }
   }
@@ -260,7 +274,7 @@ void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view el
 void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
   require_elements({position, position + 1});
-  WritableRun run = pin_run(position, 1, visit(position, Access::kNormal).access);
+  WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
   const std::string_view element = change(run.view());
   packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
 }
@@ -298,8 +312,8 @@ void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, 
   if (elements.empty()) return;
   require_elements({first, first + packing_.count(elements.size())});
   while (!elements.empty()) {
-    WritableRun run = pin_run(first, packing_.count(elements.size()),
-                              look_ahead(own_prefetcher(), first, access));
+    WritableRun run(*this, first, packing_.count(elements.size()),
+                    look_ahead(own_prefetcher(), first, access));
     const std::uint64_t count = packing_.count(run.view().size());
     elements.remove_prefix(elements.copy(run.data(), run.view().size()));
     invalidate({first, first + count});
@@ -317,7 +331,7 @@ std::uint64_t ChunkedSequence::update_some(std::uint64_t first, std::span<char> 
   std::optional<RangeLeases::Lease> lease;
   std::size_t bytes = 0;
   {
-    const WritableRun run = pin_run(first, most, look_ahead(own_prefetcher(), first, access));
+    const WritableRun run(*this, first, most, look_ahead(own_prefetcher(), first, access));
     bytes = run.view().copy(elements.data(), elements.size());
     lease.emplace(*leases_, ItemRange{first, first + packing_.count(bytes)},
                   RangeLeases::Kind::kRevocable);
@@ -333,7 +347,7 @@ void ChunkedSequence::write_changes(std::uint64_t first, std::string_view elemen
                                     std::string_view originals, Access access) {
   const std::size_t size = packing_.element_bytes;
   while (elements != originals) {
-    WritableRun run = pin_run(first, packing_.count(elements.size()), access);
+    WritableRun run(*this, first, packing_.count(elements.size()), access);
     const std::string_view present = run.view();
     const auto differs = [&](std::string_view bytes, std::size_t at) {
       return bytes.substr(at, size) != originals.substr(at, size);
@@ -368,10 +382,11 @@ void ChunkedSequence::store_one(WritableRun& run, std::uint64_t position,
   const std::uint64_t before = version(line).fetch_add(1, std::memory_order_acq_rel);
   if (packing_.line_shift == 0) return;
   LineCache& lines = own_lines();
-  const std::size_t slot = LineCache::slot_of(line + id_);
+  const std::size_t slot = lines.slot_of(line + id_);
   if (!holds(lines.tags[slot], line, before)) return;
   std::memcpy(&lines.bytes[slot][packing_.line_offset(position)], element.data(), element.size());
   lines.tags[slot].version = before + 1;
+  newest_line = {line, before + 1, lines.bytes[slot].data()};
 }
 
 void ChunkedSequence::invalidate(ItemRange positions) {

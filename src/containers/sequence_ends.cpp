@@ -1,10 +1,11 @@
-// Growing, shrinking and publishing a sequence. All of it runs under the sequence's lock.
+// Growing, shrinking and publishing a sequence. Each change runs under the sequence's lock.
 //
 // A chunk is made at its full size before anything is staged for it, so `PoolFull` goes to the
 // caller that adds an element and never to a flush.
 #include <optional>
 #include <stdexcept>
 
+#include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/chunk_ledger.hpp"
 #include "containers/deadlines.hpp"
@@ -35,7 +36,10 @@ ChunkedSequence::ChunkedSequence(const ObjectSpace& space, Packing packing, std:
       id_(containers::new_owner_id()),
       origin_(origin),
       leases_(std::make_unique<containers::RangeLeases>()),
-      pop_prefetcher_(packing.chunk_elements(), packing.chunk_bytes()) {}
+      pop_prefetcher_(packing.chunk_elements(), packing.chunk_bytes()) {
+  for (std::atomic<std::uint64_t>& version : versions_)
+    version.store(id_, std::memory_order_relaxed);
+}
 
 ChunkedSequence::~ChunkedSequence() = default;
 
@@ -46,8 +50,9 @@ void ChunkedSequence::open() {
   space().prefetch({&UndoCopy::kRecordKey, 1}, Access::kOnce);
   ledger_ = std::make_unique<containers::ChunkLedger>(space(), packing_, origin_);
   const ItemRange positions = ledger_->published();
-  begin_ = highest_begin_ = positions.begin;
-  end_ = stored_end_ = lowest_end_ = positions.end;
+  intact_ = positions;
+  begin_ = positions.begin;
+  end_ = stored_end_ = positions.end;
   undo_ = UndoCopy::left_in(*this);
   resume_undo();
   ledger_->finish_opening();
@@ -59,19 +64,39 @@ void ChunkedSequence::close() {
   for (std::atomic<std::uint64_t>& version : versions_) ++version;
 }
 
+// The slow parts run without the lock, so pushes and pops go on. Those that come after the snapshot
+// need not show in this flush's header.
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
-  flush_waits_ = true;
-  const std::lock_guard lock(mutex_);
-  flush_waits_ = false;
-  publish();
+  if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
+    space().write(containers::bytes_of(packing_.chunk_of(first_staged)));  // Only to fetch it.
+  }
+  std::unique_lock lock = lock_for_flush();
+  const ItemRange snapshot = take_snapshot();
+  const ItemRange saved = intact_;
+  lock.unlock();
+  pause_point("sequence.snapshot");
+  ledger_->save_new(snapshot, saved);
+  lock = lock_for_flush();
+  publish_snapshot();
 }
 
-void ChunkedSequence::publish() {
+std::unique_lock<Mutex> ChunkedSequence::lock_for_flush() {
+  flush_waits_ = true;
+  std::unique_lock lock(mutex_);
+  flush_waits_ = false;
+  return lock;
+}
+
+ItemRange ChunkedSequence::take_snapshot() {
+  drain();
+  return intact_since_snapshot_ = {begin(), end()};
+}
+
+void ChunkedSequence::publish_snapshot() {
   prepare_to_free();
-  ledger_->publish({begin(), end()}, {highest_begin_, lowest_end_});
-  highest_begin_ = begin();
-  lowest_end_ = end();
+  ledger_->publish(intact_since_snapshot_, {begin(), end()});
+  intact_ = ledger_->published();
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_after_flush() {
@@ -190,7 +215,9 @@ void ChunkedSequence::push_front(std::string_view element) {
   for (containers::Deposit deposit(space());; deposit.wait()) {
     const auto lock = lock_after_flush();
     const std::uint64_t position = begin() - 1;
-    highest_begin_ = std::max(highest_begin_, begin());
+    for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
+      intact->begin = std::max(intact->begin, begin());
+    }
     if (position >= stored_end()) {
       element.copy(staged(position, packing_), element.size());
     } else {

@@ -35,7 +35,8 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
     drain();
     // Under an older header, an element could move to a position that a restart does not see.
     if (space().internal().is_flushed()) {
-      publish();
+      ledger_->save_new(take_snapshot(), intact_);
+      publish_snapshot();
       ledger_->wait_for_header();
     }
   }

@@ -29,8 +29,8 @@ detail::LineCache& detail::make_thread_lines() {
 }
 
 std::uint64_t containers::new_owner_id() {
-  // An odd step visits every number once, and puts neighbours far apart.
-  constexpr std::uint64_t kStep = 0xD6E8FEB86659FD93ULL;
+  // An odd step visits every number once. The golden ratio keeps all IDs as far apart as can be.
+  constexpr std::uint64_t kStep = 0x9E3779B97F4A7C15ULL;
   static std::atomic<std::uint64_t> last{0};
   return last.fetch_add(kStep, std::memory_order_relaxed) + kStep;
 }

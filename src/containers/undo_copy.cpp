@@ -1,7 +1,9 @@
 #include "farheap/detail/undo_copy.hpp"
 
 #include <algorithm>
+#include <cstddef>
 #include <cstring>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
@@ -13,6 +15,8 @@ namespace farheap::detail {
 namespace {
 
 using containers::bytes_of;
+
+using PartLength = std::uint32_t;
 
 constexpr std::size_t kBlocksAhead = 16;
 
@@ -29,51 +33,109 @@ struct BlockKey {
 
 }  // namespace
 
-UndoCopy::UndoCopy(ChunkedSequence& sequence, ItemRange positions)
-    : sequence_(sequence), space_(sequence.space()), record_{positions} {}
+void UndoCopy::Writer::add(std::string_view part) {
+  if (!copy_.streamed_) return copy_.put(area_, part);
+  stream(bytes_of(static_cast<PartLength>(part.size())));
+  stream(part);
+}
 
+void UndoCopy::Writer::stream(std::string_view bytes) {
+  while (block_.size() + bytes.size() >= kMaxChunkBytes) {
+    const std::size_t fitting = kMaxChunkBytes - block_.size();
+    copy_.put(area_, block_.append(bytes.substr(0, fitting)));
+    block_.clear();
+    bytes.remove_prefix(fitting);
+  }
+  block_.append(bytes);
+}
+
+ItemRange UndoCopy::Writer::end_run() {
+  if (!block_.empty()) copy_.put(area_, block_);
+  block_.clear();
+  const std::uint64_t end = copy_.blocks_in_[area_];
+  return {std::exchange(run_begin_, end), end};
+}
+
+UndoCopy::Reader::Reader(const UndoCopy& copy, Area area, ItemRange blocks,
+                         std::size_t blocks_ahead)
+    : copy_(&copy),
+      area_(area),
+      unread_(blocks),
+      blocks_ahead_(blocks_ahead),
+      prefetched_end_(blocks.begin) {}
+
+std::optional<std::string_view> UndoCopy::Reader::next() {
+  if (unread_.empty() && taken_bytes_ == buffer_.size()) return std::nullopt;
+  if (copy_->streamed_) return take(Stored<PartLength>::load(take(sizeof(PartLength))));
+  append_block();
+  return take(buffer_.size());
+}
+
+std::string_view UndoCopy::Reader::take(std::size_t bytes) {
+  while (buffer_.size() - taken_bytes_ < bytes) append_block();
+  taken_bytes_ += bytes;
+  return std::string_view(buffer_).substr(taken_bytes_ - bytes, bytes);
+}
+
+void UndoCopy::Reader::append_block() {
+  if (prefetched_end_ <= unread_.begin + (blocks_ahead_ + 1) / 2) {
+    const std::uint64_t end = std::min(unread_.begin + 1 + blocks_ahead_, unread_.end);
+    copy_->prefetch(area_, {std::exchange(prefetched_end_, end), end});
+  }
+  const ReadPin block = unread_.empty()
+                            ? ReadPin()
+                            : copy_->space_.read(BlockKey(area_, unread_.begin), Access::kOnce);
+  if (!block)
+    throw DataLost("a sequence has lost part of the copy that it made to rearrange itself");
+  buffer_.erase(0, std::exchange(taken_bytes_, 0)).append(block.bytes());
+  ++unread_.begin;
+}
+
+UndoCopy::UndoCopy(ChunkedSequence& sequence, ItemRange positions)
+    : sequence_(sequence),
+      space_(sequence.space()),
+      record_{positions},
+      streamed_(!sequence.packing_.packed()) {}
+
+// Format 2 gave each element that is not packed a block of its own.
 std::unique_ptr<UndoCopy> UndoCopy::left_in(ChunkedSequence& sequence) {
   const ReadPin stored = sequence.space().read(kRecordKey, Access::kOnce);
   if (!stored) return nullptr;
   auto copy = std::make_unique<UndoCopy>(sequence, ItemRange{});
-  copy->record_ = Stored<Record>::load(stored.bytes());
+  stored.bytes().copy(reinterpret_cast<char*>(&copy->record_), sizeof(Record));
+  copy->streamed_ = copy->record_.stream_blocks != 0;
   copy->armed_ = copy->recorded_ = true;
   return copy;
 }
 
-std::uint64_t UndoCopy::blocks() const {
+std::uint64_t UndoCopy::parts() const {
   const Packing& packing = sequence_.packing_;
   return packing.chunk_of(record_.positions.size() + packing.chunk_elements() - 1);
 }
 
-ItemRange UndoCopy::positions_of(std::uint64_t block) const {
+ItemRange UndoCopy::positions_of(std::uint64_t part) const {
   const std::uint64_t elements = sequence_.packing_.chunk_elements();
-  const std::uint64_t first = record_.positions.begin + block * elements;
+  const std::uint64_t first = record_.positions.begin + part * elements;
   return {first, std::min(first + elements, record_.positions.end)};
 }
 
-void UndoCopy::read_elements(std::uint64_t block, Take take) {
-  const ItemRange positions = positions_of(block);
+void UndoCopy::read_elements(std::uint64_t part, Take take) {
+  const ItemRange positions = positions_of(part);
   if (!sequence_.packing_.packed()) return sequence_.read(positions.begin, Access::kOnce, take);
   buffer_.resize(positions.size() * sequence_.packing_.element_bytes);
   sequence_.read_run(positions.begin, buffer_, Access::kOnce);
   take(buffer_);
 }
 
-void UndoCopy::write_elements(std::uint64_t block, std::string_view bytes) {
-  sequence_.overwrite(positions_of(block), bytes);
+void UndoCopy::write_elements(std::uint64_t part, std::string_view bytes) {
+  sequence_.overwrite(positions_of(part), bytes);
   pause_point("undo.written");
 }
 
-void UndoCopy::put(Area area, std::uint64_t block, std::string_view bytes) {
-  blocks_made_[area] = std::max(blocks_made_[area], block + 1);
-  space_.put_first(BlockKey(area, block), bytes, Access::kOnce);
-}
-
-void UndoCopy::read(Area area, std::uint64_t block, Take take) const {
-  const ReadPin pin = space_.read(BlockKey(area, block), Access::kOnce);
-  if (!pin) throw DataLost("a sequence has lost part of the copy that it made to rearrange itself");
-  take(pin.bytes());
+void UndoCopy::put(Area area, std::string_view block) {
+  const std::uint64_t number = blocks_in_[area]++;
+  blocks_made_[area] = std::max(blocks_made_[area], number + 1);
+  space_.put_first(BlockKey(area, number), block, Access::kOnce);
 }
 
 void UndoCopy::prefetch(Area area, ItemRange blocks) const {
@@ -86,27 +148,38 @@ void UndoCopy::prefetch(Area area, ItemRange blocks) const {
   }
 }
 
-void UndoCopy::erase(Area area, std::uint64_t block) const { space_.erase(BlockKey(area, block)); }
+void UndoCopy::erase(Area area, ItemRange blocks) const {
+  for (; !blocks.empty(); ++blocks.begin) space_.erase(BlockKey(area, blocks.begin));
+}
+
+void UndoCopy::arm_as_they_stand() {
+  Writer writer(*this, 0);
+  for (std::uint64_t part = 0; part < parts(); ++part) {
+    read_elements(part, [&](std::string_view bytes) { writer.add(bytes); });
+  }
+  writer.end_run();
+  arm(0);
+}
 
 void UndoCopy::arm(Area area) {
   record_.area = area;
+  record_.stream_blocks = streamed_ ? blocks_in_[area] : 0;
   // No restart ever sees a temporary.
   if (space_.internal().is_flushed()) {
-    space_.put(kRecordKey, bytes_of(record_));
+    const std::size_t bytes = streamed_ ? sizeof(Record) : offsetof(Record, stream_blocks);
+    space_.put(kRecordKey, bytes_of(record_).substr(0, bytes));
     recorded_ = true;
     space_.evict(kRecordKey);
   }
   armed_ = true;
 }
 
-void UndoCopy::for_each_block(FunctionRef<void(std::uint64_t, std::string_view)> visit) {
-  const auto area = static_cast<Area>(record_.area);
-  for (std::uint64_t block = 0; block < blocks(); ++block) {
-    const std::size_t ahead = buffer_.size() > kMaxChunkBytes ? 1 : kBlocksAhead;
-    if (block % ahead == 0) prefetch(area, {block, std::min(block + 2 * ahead, blocks())});
-    read(area, block, [&](std::string_view bytes) { buffer_ = bytes; });
-    visit(block, buffer_);
-  }
+void UndoCopy::for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit) {
+  const bool blocks_are_small = streamed_ || sequence_.packing_.packed();
+  Reader reader(*this, static_cast<Area>(record_.area),
+                {0, streamed_ ? record_.stream_blocks : parts()},
+                blocks_are_small ? kBlocksAhead : 1);
+  for (std::uint64_t part = 0; const auto bytes = reader.next(); ++part) visit(part, *bytes);
 }
 
 // Elements that vary in size can take more room halfway than at the start or the end. Once they are
@@ -115,15 +188,15 @@ void UndoCopy::write_back_to_full_pool() {
   const ItemRange positions = record_.positions;
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.erase(bytes_of(at));
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.evict(bytes_of(at));
-  for_each_block([&](std::uint64_t block, std::string_view bytes) {
-    WritePin element = space_.write(bytes_of(positions.begin + block));
+  for_each_part([&](std::uint64_t part, std::string_view bytes) {
+    WritePin element = space_.write(bytes_of(positions.begin + part));
     space_.internal().resize(element, bytes.size(), bytes, /*unpaid=*/true);
   });
 }
 
 void UndoCopy::write_back() {
   try {
-    for_each_block([this](auto block, auto bytes) { write_elements(block, bytes); });
+    for_each_part([this](auto part, auto bytes) { write_elements(part, bytes); });
   } catch (const PoolFull&) {
     if (sequence_.packing_.packed()) throw;
     write_back_to_full_pool();
@@ -139,7 +212,7 @@ void UndoCopy::finish() {
     recorded_ = false;
   }
   for (const Area area : {0, 1}) {
-    for (std::uint64_t& made = blocks_made_[area]; made != 0; --made) erase(area, made - 1);
+    for (std::uint64_t& made = blocks_made_[area]; made != 0; --made) erase(area, {made - 1, made});
   }
 }
 

@@ -98,6 +98,37 @@ TEST_F(RearrangeTest, AWriteAfterASortIsNotUndone) {
   EXPECT_EQ(contents(successor.root<Vector<int>>("sequence")), (std::vector{7, 2, 3}));
 }
 
+TEST_F(RearrangeTest, TheCopyThatACrashLeftInFormatTwoIsWrittenBack) {
+  const auto bytes = [](const auto& numbers) {
+    return std::string(reinterpret_cast<const char*>(&numbers), sizeof numbers);
+  };
+  const std::vector<std::string> copied{"first", "", pattern(1, 100'000)};
+  open<std::string>().append({"half", "half", "sorted"});
+  const ObjectSpace space = open<std::string>().space();
+  for (std::uint64_t i = 0; i < copied.size(); ++i) space.put('\1' + bytes(i), copied[i]);
+  space.put("u", bytes(std::array<std::uint64_t, 3>{0, copied.size(), 1}));
+  close_heap();
+  EXPECT_TRUE(contents(open<std::string>()) == copied);
+  EXPECT_EQ(open<std::string>().space().count(), copied.size() + 1);
+}
+
+TEST_F(RearrangeTest, ElementsOfAnyLengthComeBackFromTheCopy) {
+  std::vector<std::string> model{"", pattern(0, 3 * kMaxChunkBytes), ""};
+  for (std::size_t less = 0; less < 12; ++less)
+    model.push_back(pattern(less, kMaxChunkBytes - less));
+  auto far = open<std::string>();
+  far.append(model);
+  const auto reverse_and_throw = [&] {
+    std::ranges::reverse(far);
+    throw std::runtime_error("cut short");
+  };
+  EXPECT_THROW(far.rearrange(reverse_and_throw), std::runtime_error);
+  EXPECT_TRUE(contents(far) == model);
+  far.sort();
+  std::ranges::sort(model);
+  EXPECT_TRUE(contents(far) == model);
+}
+
 TEST_F(RearrangeTest, AnExceptionLosesNoElement) {
   std::vector<int> model(1'000'000);
   std::iota(model.begin(), model.end(), 0);

@@ -1,6 +1,7 @@
 // After SIGKILL, a sequence has each element as of the last flush or later, and no other.
 #include <map>
 
+#include "base/pause_point.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/vector.hpp"
@@ -155,6 +156,63 @@ class SequenceCrashTest : public CrashTest {
 TEST_F(SequenceCrashTest, Vector) { check<Vector<Packed>>(kVector); }
 TEST_F(SequenceCrashTest, Queue) { check<Queue<Packed>>(kQueue); }
 TEST_F(SequenceCrashTest, QueueOfSeparateObjects) { check<Queue<Loose>>(kLooseQueue); }
+
+using Words = Queue<std::string>;
+
+TEST_F(SequenceCrashTest, PushesAndPopsDuringAFlushNeitherWaitNorShowUnsaved) {
+  auto words = heap().root<Words>("words");
+  words.append({"a", "b", "c", "d"});
+  {
+    PauseGate saving("sequence.snapshot");
+    const std::jthread flusher([&] { heap().flush(); });
+    saving.wait_until_reached();
+    EXPECT_EQ(words.pop_front(), "a");
+    EXPECT_EQ(words.pop_back(), "d");
+    words.push_front("later");
+    words.append({"later", "later"});
+    saving.release();
+  }
+  Heap successor = Heap::open("test", {.take_over = true});
+  EXPECT_TRUE(
+      std::ranges::equal(successor.root<Words>("words"), std::vector<std::string>{"b", "c"}));
+}
+
+TEST_F(SequenceCrashTest, AFlushThatASortOvertakesKeepsTheSortsEnds) {
+  auto words = heap().root<Words>("words");
+  words.append({"c", "d"});
+  std::optional<std::jthread> sorter;
+  std::atomic<bool> sorting = false;
+  {
+    const PauseAction overtake("sequence.snapshot", [&] {
+      if (sorter) return;
+      words.append({"a", "b"});
+      sorter.emplace([&] { words.sort([&](auto& a, auto& b) { return sorting = true, a < b; }); });
+      wait_until([&] { return sorting.load(); });
+    });
+    heap().flush();
+  }
+  sorter.reset();
+  Heap successor = Heap::open("test", {.take_over = true});
+  EXPECT_TRUE(std::ranges::equal(successor.root<Words>("words"),
+                                 std::vector<std::string>{"a", "b", "c", "d"}));
+}
+
+TEST_F(SequenceCrashTest, OpeningFreesUnflushedChunksWithoutListingTheRest) {
+  constexpr std::uint64_t kSize = 50'000;
+  auto words = heap().root<Words>("words");
+  for (std::uint64_t i = 0; i < kSize; ++i) words.push_back("flushed");
+  heap().flush();
+  for (int i = 0; i < 100; ++i) {
+    words.push_front("unflushed");
+    words.push_back("unflushed");
+    if (i % 10 == 9) words.front().evict(), words.back().evict();
+  }
+  Heap successor = Heap::open("test", {.take_over = true});
+  const auto found = successor.root<Words>("words");
+  EXPECT_LT(successor.stats().bytes_received, kSize * sizeof(std::uint64_t));
+  EXPECT_EQ(found.size(), kSize);
+  EXPECT_EQ(found.space().count(), kSize + 1);
+}
 
 }  // namespace
 }  // namespace farheap::testing::sequence_crash

@@ -70,7 +70,7 @@ class ChunkScan {
     using difference_type = std::int64_t;
 
     iterator() = default;
-    explicit iterator(ChunkScan& scan) : scan_(&scan), line_(scan.line_at(scan.buffered_.begin)) {}
+    explicit iterator(ChunkScan& scan) : scan_(&scan), line_(scan.go_to(scan.buffered_.begin)) {}
 
     const T& operator*() const {
       // Relaxed is enough: it decides only whether to use the scan's own buffer.
@@ -82,7 +82,7 @@ class ChunkScan {
     const T* operator->() const { return std::addressof(**this); }
     iterator& operator++() {
       if (++line_.at == line_.end) [[unlikely]] {
-        line_ = scan_->line_at(scan_->position_of(line_.at));
+        line_ = scan_->go_to(scan_->position_of(line_.at));
       }
       return *this;
     }
@@ -128,22 +128,23 @@ class ChunkScan {
     copied_at_ = stamps;
     return positions.begin + count;
   }
-  [[gnu::noinline]] Line line_at(std::uint64_t position) {
-    if (position >= end_) return {};
+  // These two return references, so that the iterator's own copy can stay in registers.
+  [[gnu::noinline]] const Line& go_to(std::uint64_t position) {
+    if (position >= end_) return line_ = {};
     if (position >= buffered_.end) {
       buffered_ = {position, position};
       buffered_.end = read({position, position + first_chunk_part<T>({position, end_})});
     }
     const T* const at = buffer_.first(0).data() + (position - buffered_.begin);
     const std::uint64_t line = position >> kLineShift;
-    return {at, at + (end_of_line(position) - position), ChunkedSequence::Stamp(*sequence_, line),
-            copied_at_[line % kChunkLines]};
+    return line_ = {at, at + (end_of_line(position) - position),
+                    ChunkedSequence::Stamp(*sequence_, line), copied_at_[line % kChunkLines]};
   }
-  [[gnu::noinline]] Line read_again(const T* element) {
+  [[gnu::noinline]] const Line& read_again(const T* element) {
     const std::uint64_t position = position_of(element);
     const std::uint64_t end = read({position, end_of_line(position)});
     if (end < end_of_line(position)) buffered_.end = end;
-    return line_at(position);
+    return go_to(position);
   }
 
   ChunkedSequence* sequence_;
@@ -152,6 +153,7 @@ class ChunkScan {
   Access access_;
   ElementBuffer<T> buffer_;
   std::array<std::uint64_t, kChunkLines> copied_at_{};
+  Line line_;
 };
 
 }  // namespace farheap::detail

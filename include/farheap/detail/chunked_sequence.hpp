@@ -69,6 +69,9 @@ struct Packing {
   constexpr std::size_t chunk_offset(std::uint64_t position) const {
     return (position & (chunk_elements() - 1)) * element_bytes;
   }
+  constexpr bool is_edge_of_line(std::size_t offset) const {
+    return offset == 0 || offset + element_bytes == line_bytes();
+  }
   constexpr std::size_t line_offset(std::uint64_t position) const {
     return (position & ((std::uint64_t{1} << line_shift) - 1)) * element_bytes;
   }
@@ -98,14 +101,11 @@ class ChunkedSequence final : public SharedState {
   /// Whether `newest_line` is a current copy of the element's line.
   template <Packing kPacking>
   [[gnu::always_inline]] bool is_in_newest_line(std::uint64_t position) const {
-    const NewestLine& newest = newest_line;
-    const std::uint64_t differences =
-        ((position >> kPacking.line_shift) ^ newest.line) | (newest.owner ^ id_);
+    const std::uint64_t line = position >> kPacking.line_shift;
     // The end is read before the version: an append raises the version, and then moves the end.
-    return kPacking.line_shift != 0 && __builtin_expect(differences == 0, 1) &&
-           __builtin_expect(position < stored_end(), 1) &&
-           __builtin_expect(
-               newest.version == newest.current_version->load(std::memory_order_acquire), 1);
+    if (kPacking.line_shift == 0 || __builtin_expect(position >= stored_end(), 0)) return false;
+    const std::uint64_t current = version(line).load(std::memory_order_acquire);
+    return __builtin_expect(((line ^ newest_line.line) | (current ^ newest_line.version)) == 0, 1);
   }
   /// The element's bytes if this thread has a current copy, or null.
   template <Packing kPacking>
@@ -113,10 +113,14 @@ class ChunkedSequence final : public SharedState {
     const LineCache* const lines = thread_lines;
     if (kPacking.line_shift == 0 || lines == nullptr || position >= stored_end()) return nullptr;
     const std::uint64_t line = position >> kPacking.line_shift;
-    const std::size_t slot = LineCache::slot_of(line + id_);
+    const std::size_t slot = lines->slot_of(line + id_);
     if (!holds(lines->tags[slot], line, version(line).load(std::memory_order_acquire)))
       return nullptr;
-    return lines->bytes[slot].data() + kPacking.line_offset(position);
+    const std::size_t offset = kPacking.line_offset(position);
+    if (kPacking.is_edge_of_line(offset)) [[unlikely]] {
+      newest_line = {line, lines->tags[slot].version, lines->bytes[slot].data()};
+    }
+    return lines->bytes[slot].data() + offset;
   }
   /// These two do the usual case of a push or a pop, or nothing and return false.
   template <Packing kPacking>
@@ -218,7 +222,7 @@ class ChunkedSequence final : public SharedState {
     return versions_[line % kVersions];
   }
   bool holds(const LineCache::Tag& tag, std::uint64_t line, std::uint64_t version) const {
-    return tag.name == line + id_ && tag.owner == id_ && tag.version == version;
+    return tag.name == line + id_ && tag.version == version;
   }
   char* staged(std::uint64_t position, Packing packing) {
     return stage_.data() + (position - stored_end()) * packing.element_bytes;
@@ -234,7 +238,9 @@ class ChunkedSequence final : public SharedState {
     if (new_end < stored_end()) {
       stored_end_.store(new_end, std::memory_order_release);
       stage_limit_ = 0;
-      lowest_end_ = std::min(lowest_end_, new_end);
+      for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
+        intact->end = std::min(intact->end, new_end);
+      }
     }
     count_removal();
   }
@@ -256,7 +262,6 @@ class ChunkedSequence final : public SharedState {
   void wait_to_write(ItemRange positions);
   /// Elements that lie together, and that no other caller can reach while this lasts.
   class WritableRun;
-  WritableRun pin_run(std::uint64_t first, std::uint64_t most, Access access);
   void write_unpacked(std::uint64_t position, std::string_view element);
   void write_changes(std::uint64_t first, std::string_view elements, std::string_view originals,
                      Access access);
@@ -275,7 +280,10 @@ class ChunkedSequence final : public SharedState {
   std::unique_lock<Mutex> lock_for_undo();
   /// The same as the first, once no other caller is rearranging the sequence.
   std::unique_lock<Mutex> lock_after_rearranging();
-  void publish();
+  std::unique_lock<Mutex> lock_for_flush();
+  /// These two need the lock. In between, the ledger's `save_new` does not.
+  ItemRange take_snapshot();
+  void publish_snapshot();
   void drain();
   void drain_if_local();
   void drain_into(WritePin& chunk);
@@ -317,9 +325,10 @@ class ChunkedSequence final : public SharedState {
   std::atomic<bool> flush_waits_{false};
   /// Positions below this fit the stage, and their chunk exists.
   std::uint64_t stage_limit_ = 0;
-  /// Since the last publication, stored positions outside these two may have been refilled.
-  std::uint64_t lowest_end_ = 0;
-  std::uint64_t highest_begin_ = 0;
+  /// The positions of the last publication, and of the last snapshot for one, less those that may
+  /// have been refilled since.
+  ItemRange intact_;
+  ItemRange intact_since_snapshot_;
   /// Of elements that are chunks by themselves, since dead chunks were last freed.
   std::uint64_t popped_bytes_ = 0;
   std::unique_ptr<containers::ChunkLedger> ledger_;

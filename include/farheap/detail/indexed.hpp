@@ -120,10 +120,7 @@ class Indexed {
   /// any. The other rules of `sort` apply.
   void rearrange(FunctionRef<void()> change) {
     sequence_->rearrange([&](UndoCopy& copy) {
-      for (std::uint64_t block = 0; block < copy.blocks(); ++block) {
-        copy.read_elements(block, [&](std::string_view bytes) { copy.put(0, block, bytes); });
-      }
-      copy.arm(0);
+      copy.arm_as_they_stand();
       const std::uint64_t owned_before = sum_of_owned();
       change();
       if (sum_of_owned() != owned_before) {

@@ -28,18 +28,18 @@ class MergeSort {
   void sort() {
     std::vector<ItemRange> runs = make_runs();
     const std::size_t most =
-        std::clamp<std::size_t>(memory_bytes_ / largest_block_bytes_, 2, kMostRuns);
+        std::clamp<std::size_t>(memory_bytes_ / bytes_per_cursor(), 2, kMostRuns);
     UndoCopy::Area area = 0;
     for (; runs.size() > most; area ^= 1) runs = merge_groups(area, runs, most);
     copy_.arm(area);
-    merge(area, runs,
-          [&](std::uint64_t block, std::string_view bytes) { copy_.write_elements(block, bytes); });
+    std::uint64_t part = 0;
+    merge(area, runs, [&](std::string_view bytes) { copy_.write_elements(part++, bytes); });
   }
 
  private:
-  static constexpr std::size_t kBlockItems = kPackingOf<T>.chunk_elements();
+  static constexpr std::size_t kPartItems = kPackingOf<T>.chunk_elements();
   static constexpr std::size_t kMostRuns = 256;
-  static constexpr std::size_t kMostBlocksAtOnce = Packed<T> ? 2 : 64;
+  static constexpr std::size_t kMostBlocksAhead = 16;
   static constexpr std::size_t kReserveStepBytes = std::size_t{256} << 10;
 
   /// Keeps `std::vector<bool>` away.
@@ -47,28 +47,33 @@ class MergeSort {
     T value;
   };
   struct Cursor {
-    ItemRange unread;
+    UndoCopy::Reader reader;
     std::vector<Item> items;
   };
-  using Write = FunctionRef<void(std::uint64_t block, std::string_view bytes)>;
+  using Write = FunctionRef<void(std::string_view part)>;
+
+  // A part as it is stored and as it is decoded, and what else came in its block.
+  std::size_t bytes_per_cursor() const {
+    return 2 * largest_part_bytes_ + (Packed<T> ? 0 : kMaxChunkBytes);
+  }
 
   // Returns about how much memory the new items take.
-  static std::size_t decode(std::string_view block, std::vector<Item>& items) {
+  static std::size_t decode(std::string_view part, std::vector<Item>& items) {
     if constexpr (Packed<T>) {
-      for (std::size_t at = 0; at < block.size(); at += sizeof(T)) {
-        items.push_back({Stored<T>::load({&block[at], sizeof(T)})});
+      for (std::size_t at = 0; at < part.size(); at += sizeof(T)) {
+        items.push_back({Stored<T>::load({&part[at], sizeof(T)})});
       }
-      return block.size();
+      return part.size();
     } else {
-      items.push_back({Stored<T>::load(block)});
-      return block.size() + 2 * sizeof(Item);
+      items.push_back({Stored<T>::load(part)});
+      return part.size() + 2 * sizeof(Item);
     }
   }
-  std::string_view encode(std::span<const Item> block) {
+  std::string_view encode(std::span<const Item> part) {
     if constexpr (Packed<T>) {
-      return as_chars(block);
+      return as_chars(part);
     } else {
-      return Stored<T>::bytes(block.front().value, scratch_);
+      return Stored<T>::bytes(part.front().value, scratch_);
     }
   }
 
@@ -76,15 +81,15 @@ class MergeSort {
     std::vector<ItemRange> runs;
     std::vector<Item> items;
     if constexpr (Packed<T>) {
-      items.reserve(
-          std::min(memory_bytes_ / sizeof(T) + kBlockItems, copy_.blocks() * kBlockItems));
+      items.reserve(std::min(memory_bytes_ / sizeof(T) + kPartItems, copy_.parts() * kPartItems));
     }
-    for (ItemRange run; run.end < copy_.blocks(); run.begin = run.end) {
+    UndoCopy::Writer writer(copy_, 0);
+    for (std::uint64_t part = 0; part < copy_.parts();) {
       items.clear();
-      for (std::size_t held = 0; held < memory_bytes_ && run.end < copy_.blocks(); ++run.end) {
-        copy_.read_elements(run.end, [&](std::string_view block) {
-          const std::size_t bytes = decode(block, items);
-          largest_block_bytes_ = std::max(largest_block_bytes_, bytes);
+      for (std::size_t held = 0; held < memory_bytes_ && part < copy_.parts(); ++part) {
+        copy_.read_elements(part, [&](std::string_view stored) {
+          const std::size_t bytes = decode(stored, items);
+          largest_part_bytes_ = std::max(largest_part_bytes_, bytes);
           held += bytes;
         });
         while ((room_.size() + 1) * kReserveStepBytes <= std::min(held, memory_bytes_)) {
@@ -93,11 +98,10 @@ class MergeSort {
       }
       std::sort(items.begin(), items.end(),
                 [this](const Item& a, const Item& b) { return less_(a.value, b.value); });
-      for (std::size_t at = 0; at < items.size(); at += kBlockItems) {
-        copy_.put(0, run.begin + at / kBlockItems,
-                  encode({&items[at], std::min(kBlockItems, items.size() - at)}));
+      for (std::size_t at = 0; at < items.size(); at += kPartItems) {
+        writer.add(encode({&items[at], std::min(kPartItems, items.size() - at)}));
       }
-      runs.push_back(run);
+      runs.push_back(writer.end_run());
     }
     return runs;
   }
@@ -105,16 +109,13 @@ class MergeSort {
   std::vector<ItemRange> merge_groups(UndoCopy::Area from, std::span<const ItemRange> runs,
                                       std::size_t group_runs) {
     std::vector<ItemRange> longer;
+    UndoCopy::Writer writer(copy_, from ^ 1);
     while (!runs.empty()) {
       const auto group = runs.first(std::min(group_runs, runs.size()));
       runs = runs.subspan(group.size());
-      merge(from, group, [&](std::uint64_t block, std::string_view bytes) {
-        copy_.put(from ^ 1, block, bytes);
-      });
-      const ItemRange merged =
-          longer.emplace_back(ItemRange{group.front().begin, group.back().end});
-      for (std::uint64_t block = merged.begin; block < merged.end; ++block)
-        copy_.erase(from, block);
+      merge(from, group, [&](std::string_view part) { writer.add(part); });
+      longer.push_back(writer.end_run());
+      copy_.erase(from, {group.front().begin, group.back().end});
     }
     return longer;
   }
@@ -122,9 +123,10 @@ class MergeSort {
   // A tree of losers, so that each element costs one comparison a level.
   void merge(UndoCopy::Area from, std::span<const ItemRange> runs, Write write) {
     const std::size_t count = runs.size();
-    const std::size_t at_once =
-        std::clamp<std::size_t>(memory_bytes_ / count / largest_block_bytes_, 1, kMostBlocksAtOnce);
-    std::vector<Cursor> cursors(count);
+    const std::size_t blocks_ahead =
+        std::clamp<std::size_t>(memory_bytes_ / count / kMaxChunkBytes / 2, 1, kMostBlocksAhead);
+    std::vector<Cursor> cursors;
+    cursors.reserve(count);
     std::vector<Item*> heads(count);  // Null once the run has ended.
     std::vector<std::size_t> losers(count, count);
     // Takes a run's head up the tree. While that is being filled, it stops at the first gap.
@@ -143,31 +145,25 @@ class MergeSort {
     };
     std::size_t winner = 0;
     for (std::size_t run = 0; run < count; ++run) {
-      cursors[run].unread = runs[run];
-      heads[run] = refill(from, cursors[run], at_once);
+      cursors.push_back({UndoCopy::Reader(copy_, from, runs[run], blocks_ahead), {}});
+      heads[run] = refill(cursors.back());
       winner = play(run);
     }
     std::vector<Item> output;
-    for (std::uint64_t block = runs.front().begin; heads[winner] != nullptr; ++block) {
+    while (heads[winner] != nullptr) {
       output.clear();
-      for (; output.size() < kBlockItems && heads[winner] != nullptr; winner = play(winner)) {
+      for (; output.size() < kPartItems && heads[winner] != nullptr; winner = play(winner)) {
         Item*& head = heads[winner];
         output.push_back(std::move(*head));
-        head = head != &cursors[winner].items.back() ? head + 1
-                                                     : refill(from, cursors[winner], at_once);
+        head = head != &cursors[winner].items.back() ? head + 1 : refill(cursors[winner]);
       }
-      write(block, encode(output));
+      write(encode(output));
     }
   }
 
-  Item* refill(UndoCopy::Area from, Cursor& cursor, std::size_t blocks) {
-    ItemRange& unread = cursor.unread;
-    const std::uint64_t end = std::min(unread.begin + blocks, unread.end);
-    copy_.prefetch(from, {unread.begin, std::min(end + blocks, unread.end)});
+  static Item* refill(Cursor& cursor) {
     cursor.items.clear();
-    for (; unread.begin < end; ++unread.begin) {
-      copy_.read(from, unread.begin, [&](std::string_view block) { decode(block, cursor.items); });
-    }
+    if (const auto part = cursor.reader.next()) decode(*part, cursor.items);
     return cursor.items.empty() ? nullptr : cursor.items.data();
   }
 
@@ -176,7 +172,7 @@ class MergeSort {
   Compare less_;
   const std::size_t memory_bytes_ = space_.local_budget_bytes() / 8;
   std::vector<std::shared_ptr<void>> room_;
-  std::size_t largest_block_bytes_ = 1;
+  std::size_t largest_part_bytes_ = 1;
   std::string scratch_;
 };
 

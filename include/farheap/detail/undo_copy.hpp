@@ -1,14 +1,19 @@
 // A copy of a sequence's elements that takes their place if a rearrangement is cut short.
 //
-// The copy is in blocks of one chunk's worth, in one of two areas so that a sort can merge from one
-// into the other. A record that names it is saved after the blocks and before any element changes,
-// and is erased after every change is saved. Whoever finds the record writes the copy back.
+// A part is one chunk's worth of packed elements, or one element of any other kind. The copy is in
+// blocks: a packed part is a block, and the others form one stream, each behind its length, that is
+// cut into blocks. There are two areas of blocks, so that a sort can merge from one into the other.
+//
+// A record that names an area is saved after its blocks and before any element changes, and is
+// erased after every change is saved. Whoever finds the record writes the copy back.
 // Not thread-safe.
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -22,21 +27,59 @@ class UndoCopy {
   using Area = std::uint8_t;
   static constexpr std::string_view kRecordKey = "u";
 
+  /// Fills an area from its first block on.
+  class Writer {
+   public:
+    Writer(UndoCopy& copy, Area area) : copy_(copy), area_(area) { copy.blocks_in_[area] = 0; }
+
+    void add(std::string_view part);
+    /// The blocks that hold the parts that were added since the last call.
+    ItemRange end_run();
+
+   private:
+    void stream(std::string_view bytes);
+
+    UndoCopy& copy_;
+    Area area_;
+    std::uint64_t run_begin_ = 0;
+    std::string block_;
+  };
+
+  /// Gives the parts of one run, or of several that lie end to end.
+  class Reader {
+   public:
+    Reader(const UndoCopy& copy, Area area, ItemRange blocks, std::size_t blocks_ahead);
+
+    /// Nothing at the end. The bytes last until the next call.
+    std::optional<std::string_view> next();
+
+   private:
+    void append_block();
+    std::string_view take(std::size_t bytes);
+
+    const UndoCopy* copy_;
+    Area area_;
+    ItemRange unread_;
+    std::size_t blocks_ahead_;
+    std::uint64_t prefetched_end_;
+    std::string buffer_;
+    std::size_t taken_bytes_ = 0;
+  };
+
   /// Of elements that are saved as they stand, or will be before any later write.
   UndoCopy(ChunkedSequence& sequence, ItemRange positions);
   /// The copy that a crash left in force, if any.
   static std::unique_ptr<UndoCopy> left_in(ChunkedSequence& sequence);
 
-  std::uint64_t blocks() const;
+  std::uint64_t parts() const;
   /// These two reach the sequence itself.
-  void read_elements(std::uint64_t block, Take take);
-  void write_elements(std::uint64_t block, std::string_view bytes);
+  void read_elements(std::uint64_t part, Take take);
+  void write_elements(std::uint64_t part, std::string_view bytes);
 
-  void put(Area area, std::uint64_t block, std::string_view bytes);
-  void read(Area area, std::uint64_t block, Take take) const;
-  void prefetch(Area area, ItemRange blocks) const;
-  void erase(Area area, std::uint64_t block) const;
+  void erase(Area area, ItemRange blocks) const;
 
+  /// Copies the elements in their present order, and arms that copy.
+  void arm_as_they_stand();
   /// The area has all the elements, in any order. Only after this may the sequence change.
   void arm(Area area);
   /// The sequence has all its elements again.
@@ -52,10 +95,14 @@ class UndoCopy {
   struct Record {
     ItemRange positions;
     std::uint64_t area = 0;
+    /// Zero, and not stored, if each part is a block.
+    std::uint64_t stream_blocks = 0;
   };
 
-  ItemRange positions_of(std::uint64_t block) const;
-  void for_each_block(FunctionRef<void(std::uint64_t, std::string_view)> visit);
+  ItemRange positions_of(std::uint64_t part) const;
+  void put(Area area, std::string_view block);
+  void prefetch(Area area, ItemRange blocks) const;
+  void for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit);
   void write_back_to_full_pool();
 
   ChunkedSequence& sequence_;
@@ -63,6 +110,9 @@ class UndoCopy {
   Record record_;
   bool armed_ = false;
   bool recorded_ = false;
+  bool streamed_;
+  /// For each area: the blocks that its last writer made, and the most that any has made.
+  std::array<std::uint64_t, 2> blocks_in_{};
   std::array<std::uint64_t, 2> blocks_made_{};
   std::string buffer_;
 };
