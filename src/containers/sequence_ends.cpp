@@ -59,8 +59,8 @@ void ChunkedSequence::open() {
   opened_.store(true, std::memory_order_release);
 }
 
-void ChunkedSequence::close() {
-  SharedState::close();
+void ChunkedSequence::refuse_calls() noexcept {
+  SharedState::refuse_calls();
   for (std::atomic<std::uint64_t>& version : versions_) ++version;
 }
 

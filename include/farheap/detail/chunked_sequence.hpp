@@ -203,7 +203,7 @@ class ChunkedSequence final : public SharedState {
   void prefetch(std::uint64_t position, Access access);
 
   void before_flush() override;
-  void close() override;
+  void refuse_calls() noexcept override;
 
  private:
   friend class UndoCopy;
