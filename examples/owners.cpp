@@ -9,12 +9,6 @@ struct Page {
   int number = 0;
   farheap::SharedField<std::string> style;
   farheap::UniqueField<Page> next;
-
-  // Freeing a page gives up what it owns.
-  void for_each_owned(auto visit) const {
-    visit(style);
-    visit(next);
-  }
 };
 
 int main() {

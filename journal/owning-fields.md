@@ -1,0 +1,45 @@
+# Owning fields: which copy is the owner
+
+## The problem
+
+An owning field is 16 trivially copyable bytes, so `Owner copy = *map.get(1); copy.text.reset();` freed the stored
+field's object. The reverse held too: nothing ran when a value was erased, overwritten or evicted, so a small cache
+leaked 981 of 1,000 objects. Both were documented, and both are wrong by default.
+
+## Options
+
+Only the last was built. The others fell on paper.
+
+| Option | Why not |
+|---|---|
+| Real copy and move constructors, and a destructor | The enclosing struct stops being trivially copyable, so it can no longer be packed, sorted as bytes or read by agents. And for a class with private members, nothing tells whether the rest of it may still be stored as bytes. |
+| `reset()` asks whether its own address is under a write pin | It misses `=`, `std::swap`, a `vector` that shrinks, and any field behind a `Codec`. |
+| Count every object, so that a stored copy is one more owner | Each free of a unique object would fetch a count. |
+| Each write compares the old value's fields with the new one's | Chosen. It needs the old value, so a `put` of an owning type is no longer blind. |
+
+The comparison settles what is dropped. It cannot tell whether a field that *appears* is new or a copy, so the claims
+of new fields are listed in a table until they are stored.
+
+- The first design keyed that table by object alone. With a shared object, one thread's `reset()` of a copy then takes
+  the claim that another thread is about to store.
+- A flag in the field is not enough either: a popped value that has been stored still has the flag, and its
+  destructor takes the other thread's claim. So the field carries a serial number in the unused top bits of its ID.
+  Stores clear it. `ThreadsPassValuesThatShareOneObject` is that race.
+- A stored copy of a shared field could simply add an owner. But `std::stable_sort` holds elements in a buffer of
+  copies, so it would free objects and then store them. Copies are therefore refused, which stops the algorithm at
+  its first write. `rearrange` turns the accounting off, and checks instead that the sum of the fields' hashes has
+  not changed, since `std::remove_if` inside it would double fields.
+- Claims that are still in the table could be freed when the heap closes. They are not, because a field inside a class
+  that the library cannot see into is stored without its knowledge. A leak is the safe way to be wrong.
+
+## Types that are not at hand
+
+`remove_root` has only a name. Each owning root type registers itself at start-up, from the instantiation of
+`Heap::root`. The stored layout tells a program without the type that it would leak, so it refuses.
+
+A migration stores copies on purpose, and a crash must leave either root whole. Each carried object is listed in a
+temporary container as having a second claim. Whichever root is dropped uses that up, so success and failure run the
+same code.
+
+After a crash, the objects of a temporary, or of a root that was half removed, leak: the next owner does not know the
+type. Emptying a root before it loses its name would avoid that, but a crash would then leave it half empty.
