@@ -72,6 +72,23 @@ TEST_F(BudgetTest, TheDefaultSurvivesASuddenEighthOfTheLimit) {
   EXPECT_NO_THROW(run(kBursting, 320 * kMiB));
 }
 
+TEST_F(BudgetTest, CoversContainersThatComeAndGo) {
+  Heap heap = Heap::open("roots", {.runtime = Runtime({.budget_bytes = 8 * kMiB})});
+  fill(heap, 16 * kMiB, kKiB);
+  const std::uint64_t before = anonymous_bytes();
+  constexpr std::uint64_t kRoots = 20'000;
+  for (std::uint64_t root = 0; root < kRoots; ++root) {
+    const std::string name = std::to_string(root);
+    heap.root<Blobs>(name).put(root, name);
+    if (root % 32 == 1) heap.remove_root(name);
+  }
+  EXPECT_LT(anonymous_bytes(), before + (6 * kMiB));
+  EXPECT_GE(heap.stats().total.accesses, kRoots);
+  for (std::uint64_t root = 0; root < kRoots; root += 32) {
+    EXPECT_EQ(heap.root<Blobs>(std::to_string(root)).get(root), std::to_string(root));
+  }
+}
+
 TEST_F(BudgetTest, HoldsWhenTheProgramLocksItsMemory) {
   for (const std::uint64_t locks_first : {0, 1}) {
     const std::uint64_t bytes = run(kLocking, locks_first);

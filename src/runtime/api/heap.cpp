@@ -152,7 +152,7 @@ OpenHeap& Heap::owned() const {
 void Heap::flush() { owned().flush(); }
 
 ObjectSpace Heap::root_space(std::string_view name, std::string_view tag) {
-  return opened().handle(owned().catalog().root_space(name, tag));
+  return owned().catalog().root_space(name, tag);
 }
 
 ObjectId Heap::root_object(std::string_view name, std::string_view tag, std::string_view initial) {

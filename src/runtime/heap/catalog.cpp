@@ -150,12 +150,12 @@ std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
     layouts_.erase(id.number);
     throw;
   }
-  if (!type.is_object) heap_.space(id.number, name).note_empty();
+  if (!type.is_object) heap_.spaces().open(id.number, name).internal().note_empty();
   return id.number;
 }
 
-Space& Catalog::root_space(std::string_view name, std::string_view tag) {
-  return heap_.space(open_root(name, RootType::from_tag(tag, false), {}), name);
+ObjectSpace Catalog::root_space(std::string_view name, std::string_view tag) {
+  return heap_.spaces().open(open_root(name, RootType::from_tag(tag, false), {}), name);
 }
 
 ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
@@ -186,7 +186,7 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
         name, heap_.name(), root->type.spell()));
   }
   if (!root->type.is_object) {
-    return remove_container(name, heap_.space(root->id, name), [&] {
+    return remove_container(name, heap_.spaces().open(root->id, name).internal(), [&] {
       roots_.erase(name);
       if (owned == OwnedObjects::kLeave) forget_owned(root->id);
     });
@@ -308,8 +308,7 @@ void Catalog::free_leftovers() {
       if (still_named) garbage_.erase(scan.key());
     }
     if (still_named) continue;
-    Space& space = heap_.space(id, "");
-    space.clear();
+    heap_.spaces().open(id, "").clear();
     if (!scan.value().empty()) layouts_.erase(id);
     unmark(id);
   }

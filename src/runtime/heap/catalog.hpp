@@ -43,7 +43,7 @@ class Catalog {
   const IdRuns& object_ids() const { return object_ids_; }
   ObjectId make_object(std::string_view bytes);
 
-  Space& root_space(std::string_view name, std::string_view tag);
+  ObjectSpace root_space(std::string_view name, std::string_view tag);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
   std::vector<std::string> root_names();
   /// Empty if there is no such root.

@@ -72,7 +72,8 @@ void LoneServer::apply() {
 bool LoneServer::tidy() {
   for (protocol::ShardIndex index = 0; index < kShards; ++index) {
     server::ShardCopy& shard = owner_.heap->shard(index);
-    for (bool more = shard.claim_forgetting(); more; serve_reads()) more = shard.forget_some(lane_);
+    for (bool more = shard.claim_forgetting(); more; serve_reads())
+      more = shard.forget_some(lane_).more;
   }
   lane_.quiesce();
   return lane_.tidy();
