@@ -19,6 +19,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/cache_core.hpp"
 #include "farheap/detail/cache_replacement.hpp"
+#include "farheap/detail/handle.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap {
@@ -144,7 +145,7 @@ class Cache {
   using Take = detail::CacheCore::Take;
 
   ObjectSpace space_;
-  std::shared_ptr<detail::CacheCore> core_;
+  detail::Handle<detail::CacheCore> core_;
   TimeToLive lifetime_;
 };
 

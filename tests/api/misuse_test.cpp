@@ -70,6 +70,9 @@ TEST_F(MisuseTest, EmptyHandlesThrow) {
       std::tuple(std::move(handles), std::move(scan), std::move(runtime), std::move(frame));
   EXPECT_THROW(handles.map.get(1), UsageError);
   EXPECT_THROW(handles.map.size(), UsageError);
+  EXPECT_THROW(handles.vector.at(0), UsageError);
+  EXPECT_THROW(handles.queue.pop_front(), UsageError);
+  EXPECT_THROW(handles.cache.get(1), UsageError);
   EXPECT_THROW(handles.list.push_back(1), UsageError);
   EXPECT_THROW(frame.schema(), UsageError);
   EXPECT_THROW(scan.next(), UsageError);

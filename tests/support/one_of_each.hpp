@@ -39,6 +39,7 @@ struct OneOfEach {
       }
       all = false;
     };
+    expect("Vector::at", [&] { vector.at(1); });
     expect("Vector::size", [&] { vector.size(); });
     expect("Vector::push_back", [&] { vector.push_back(2); });
     expect("Vector::operator[]", [&] { vector[1] = 2; });

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "farheap/detail/chunk_scan.hpp"
+#include "farheap/detail/handle.hpp"
 #include "farheap/detail/merge_sort.hpp"
 
 namespace farheap::detail {
@@ -178,7 +179,7 @@ class Indexed {
   }
 
   ObjectSpace space_;
-  std::shared_ptr<ChunkedSequence> sequence_;
+  Handle<ChunkedSequence> sequence_;
 };
 
 }  // namespace farheap::detail
