@@ -158,6 +158,11 @@ class Real {
   float value = 0;
   bool valid = false;
 };
+class Extended {
+ public:
+  Extended() = default;
+  long double value = 0;
+};
 struct Tagged {
   enum { kNumber, kReal } tag;
   union {
@@ -318,6 +323,7 @@ TEST(LayoutTest, RefusesTextThatIsNotALayout) {
 
 // Heaps keep this text, and every compiler must write the same.
 TEST(LayoutTest, TheTextIsFixed) {
+  EXPECT_THAT(type_of<Extended>().layouts, EndsWith(" 16 -\n\n"));
   const std::string text = type_of<Everything>().layouts;
   EXPECT_EQ(Layout(text).text() + "\n", text);
   EXPECT_EQ(text,

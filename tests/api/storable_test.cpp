@@ -71,6 +71,18 @@ class HiddenBits {
  private:
   std::uint64_t bits_ : 40;
 };
+struct TakesAnything {
+  TakesAnything() = default;
+  TakesAnything(const auto& /*anything*/) {}  // NOLINT(google-explicit-constructor)
+  void operator&() const = delete;
+  std::uint64_t value;
+};
+struct AnonymousStruct {
+  int tag;
+  __extension__ struct {
+    int x, y;
+  };
+};
 struct Interned {
   std::string_view text;
 };
@@ -179,7 +191,8 @@ static_assert(kFlatAnywhere<std::chrono::sys_seconds> && kFlatAnywhere<std::bits
 static_assert(kFlatAnywhere<std::complex<double>> && kFlatAnywhere<long double>);
 static_assert(Flat<With<Hiding<double>>> && Flat<Extending<HiddenBits>>);
 static_assert(Flat<With<std::atomic<long>>> == std::is_trivially_copyable_v<std::atomic<long>>);
-static_assert(Flat<With<char[8 << 20]>>);
+static_assert(Flat<With<char[8 << 20]>> && Flat<AnonymousStruct>);
+static_assert(kFlatAnywhere<TakesAnything> && detail::Reflectable<With<TakesAnything[2]>>);
 static_assert(kFlatAnywhere<Interned> && StorableKey<Interned>, "it has opted out");
 
 template <class T>

@@ -68,14 +68,14 @@ consteval bool any_holds_address(TypeList<Types...> /*types*/) {
 
 template <class T, std::size_t... kAt>
 consteval bool any_initialiser_holds_address(std::index_sequence<kAt...> /*positions*/) {
-  return (Arity<kAt>::template kTakes<T, FieldIf<FieldHoldsAddress, T>> || ...);
+  return (FieldPasses<T, kAt, FieldHoldsAddress> || ...);
 }
 
 template <class T>
 consteval bool shows_address() {
   if constexpr (!std::is_class_v<T> && !std::is_union_v<T> && !std::is_array_v<T>) {
     return std::is_pointer_v<T> || std::is_reference_v<T> || std::is_member_pointer_v<T>;
-  } else if constexpr (sizeof(T) < sizeof(void*)) {
+  } else if constexpr (!requires { requires sizeof(T) >= sizeof(void*); }) {
     return false;
   } else if constexpr (kFormOf<T> != Form::kWhole) {
     return any_holds_address(PartsOf<T>{});

@@ -9,6 +9,7 @@
 #pragma GCC diagnostic ignored "-Waddress-of-packed-member"
 #pragma GCC diagnostic ignored "-Wmissing-field-initializers"
 #pragma GCC diagnostic ignored "-Wmissing-braces"
+#pragma GCC diagnostic ignored "-Wignored-attributes"
 
 namespace farheap::detail {
 
@@ -117,7 +118,7 @@ constexpr decltype(auto) visit_copies(auto& visit, const auto&... fields) {
 #define FARHEAP_BRACES(i) {}
 #define FARHEAP_NAME(i) field##i
 #define FARHEAP_TYPE(i) decltype(field##i)
-#define FARHEAP_ADDRESS(i) &field##i
+#define FARHEAP_ADDRESS(i) __builtin_addressof(field##i)
 
 #define FARHEAP_ARITY(N)                                                                   \
   template <>                                                                              \

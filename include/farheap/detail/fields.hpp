@@ -62,6 +62,15 @@ struct FieldIf {
 };
 // NOLINTEND(google-explicit-constructor)
 
+/// Only a field whose constructor takes anything takes this.
+struct Inconvertible {};
+
+/// Whether the base or field at this position passes the test. An array's first element stands in
+/// for it.
+template <class T, std::size_t kAt, template <class, class> class Test>
+concept FieldPasses = Arity<kAt>::template kTakes<T, FieldIf<Test, T>> &&
+                      !Arity<kAt>::template kTakes<T, Inconvertible>;
+
 template <class Field, class T>
 struct IsUnnamed : std::bool_constant<UnnamedClass<Field>> {};
 template <class Field, class T>
@@ -73,15 +82,15 @@ struct IsEmptyBase : std::conjunction<std::is_base_of<Field, T>, std::is_empty<F
 template <class T, std::size_t kAt = 0, std::size_t kBases = 0>
 consteval std::size_t count_with_braces() {
   using Here = Arity<kAt>;
-  if constexpr (Here::template kTakes<T, FieldIf<IsUnnamed, T>>) {
+  if constexpr (FieldPasses<T, kAt, IsUnnamed>) {
     return kUncounted;
   } else if constexpr (kAt == kMaxFields) {
     return Here::template kTakes<T, AnyField> ? kUncounted : kAt - kBases;
   } else if constexpr (!Arity<kAt + 1>::template kTakes<T>) {
     return Here::template kTakes<T, AnyField> ? kUncounted : kAt - kBases;
-  } else if constexpr (kAt != kBases || !Here::template kTakes<T, FieldIf<IsBase, T>>) {
+  } else if constexpr (kAt != kBases || !FieldPasses<T, kAt, IsBase>) {
     return count_with_braces<T, kAt + 1, kBases>();
-  } else if constexpr (Here::template kTakes<T, FieldIf<IsEmptyBase, T>>) {
+  } else if constexpr (FieldPasses<T, kAt, IsEmptyBase>) {
     return count_with_braces<T, kAt + 1, kBases + 1>();
   } else {
     return kUncounted;
@@ -126,7 +135,7 @@ consteval std::size_t count_fields() {
   } else if constexpr (requires { T::kFarheapFields; }) {
     static_assert(T::kFarheapFields <= kMaxFields, "farheap sees at most 64 fields");
     return T::kFarheapFields;
-  } else if constexpr (!std::is_aggregate_v<T>) {
+  } else if constexpr (!std::is_aggregate_v<T> || UnnamedClass<T>) {
     return kUncounted;
   } else if constexpr (!Arity<0>::kTakes<T>) {
     return count_with_values<T, AnyField>();

@@ -119,7 +119,7 @@ template <class T, std::size_t kAt>
 constexpr Shape::Maker note_initialiser() {
   Shape::Maker noted = &unknown_shape;
   // GCC 12 crashes on a constant conversion to an anonymous union.
-  if constexpr (!Arity<kAt>::template kTakes<T, FieldIf<IsUnnamed, T>>) {
+  if constexpr (!FieldPasses<T, kAt, IsUnnamed>) {
     if constexpr (Arity<kAt>::template kTakes<T, TypeNoter>) {
       Arity<kAt>::template initialise<T>(TypeNoter{&noted});
     }
@@ -153,7 +153,8 @@ concept UsesByte = requires {
 template <class T>
 std::string used_bytes() {
   constexpr std::size_t kMaxProbedBytes = 128;
-  if constexpr (sizeof(T) > kMaxProbedBytes) {
+  // Compilers disagree on the bytes that a `long double` uses.
+  if constexpr (sizeof(T) > kMaxProbedBytes || alignof(T) >= alignof(long double)) {
     return {};
   } else if constexpr (std::has_unique_object_representations_v<T>) {
     return std::string(sizeof(T), 'x');
