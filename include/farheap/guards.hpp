@@ -6,7 +6,7 @@
 //   flat T           const T&               T&
 //   std::string      std::string_view       std::span<char>
 //   std::vector<E>   std::span<const E>     std::span<E>
-//   with a Codec     const T& (a copy)      none: call `update` or `store`
+//   any other        const T& (a copy)      none: call `update` or `store`
 #pragma once
 
 #include <concepts>
@@ -59,9 +59,18 @@ class ReadGuard {
   [[no_unique_address]] std::conditional_t<Flat<T>, Nothing, std::optional<View>> view_;
 };
 
+/// A string or vector that can grow in place, in time that depends only on what is added.
+template <class T>
+concept Appendable = Sequence<T> && !detail::HoldsClaims<T>;
+
+namespace detail {
+/// `bytes` may be a part of the pinned value.
+void append_pinned(WritePin& pin, std::string_view bytes);
+}  // namespace detail
+
 template <class T>
 class WriteGuard {
-  static_assert(Flat<T> || Sequence<T>, "a type with a Codec changes through update() or store()");
+  static_assert(Flat<T> || Sequence<T>, "this type changes through update() or store()");
 
  public:
   WriteGuard() = default;
@@ -102,6 +111,13 @@ class WriteGuard {
   {
     constexpr std::size_t kElementBytes = sizeof(typename T::value_type);
     pin_.resize(elements > SIZE_MAX / kElementBytes ? SIZE_MAX : elements * kElementBytes);
+  }
+  /// It creates the object if that does not exist.
+  void append(typename Stored<T>::In elements)
+    requires Appendable<T>
+  {
+    std::string scratch;
+    detail::append_pinned(pin_, Stored<T>::bytes(elements, scratch));
   }
 
   void reset() { pin_.reset(); }

@@ -100,12 +100,19 @@ class HashMap {
     return insert(key, *detail::Expiring(value));
   }
   /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result.
-  /// If anything throws, the entry is as it was.
+  /// If anything throws, the entry is as it was. It works on a copy, so a large value is changed
+  /// faster by `append` or `find_for_write`.
   template <class Change>
   auto update(Key key, Change&& change) {
     static_assert(std::is_default_constructible_v<V>, "use ref(key).update() for this type");
     WritePin pin = space_.write(KeyBytes(key));
     return detail::update_pinned<V>(pin, std::forward<Change>(change));
+  }
+  /// Adds to the end of a string or vector, which starts empty, without copying it.
+  void append(Key key, Value elements)
+    requires Appendable<V>
+  {
+    find_for_write(key).append(elements);
   }
   /// Returns whether the key was present.
   bool erase(Key key) {
@@ -179,9 +186,9 @@ class HashMap {
     return erased;
   }
 
-  /// These flush the heap first if the map has unsaved writes, so keep them out of tight loops.
+  /// These save the map's writes and ask the pool, unless what is resident gives the answer.
   std::uint64_t size() const { return space_.count(); }
-  bool empty() const { return size() == 0; }
+  bool empty() const { return space_.empty(); }
   void clear() {
     if constexpr (kValuesOwn) {
       detail::erase_each_owner(space_, &detail::list_claims<V>);

@@ -53,10 +53,17 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
     store(*detail::Expiring(value));
   }
   /// Calls `change(T&)` atomically, and returns its result. The value may change size.
+  /// It works on a copy, so a large value is changed faster by `append` or `write`.
   template <class Change>
   auto update(Change&& change) const {
     WritePin pin = pin_existing(Access::kNormal);
     return detail::update_pinned<T>(pin, std::forward<Change>(change));
+  }
+  /// Adds to the end of a string or vector, atomically and without copying it.
+  template <class Value = T>
+    requires Appendable<Value>
+  void append(typename Stored<Value>::In elements) const {
+    write().append(elements);
   }
 
   bool exists() const { return static_cast<bool>(self().pin(Access::kNormal)); }

@@ -25,9 +25,9 @@ std::uint64_t cost_to_resize(const Entry& entry, std::size_t value_bytes) {
 
 // Were each append to move its value, the dead copies would push live objects out of memory.
 bool looks_like_append(const Entry& entry, std::size_t value_bytes, const Arena& arena) {
-  constexpr std::size_t kLargestBudgetShare = 32;
+  constexpr std::size_t kLargestBudgetShare = 8;
   return value_bytes <= entry.value_bytes() + (entry.value_bytes() / Entry::kGrowthSteps / 2) &&
-         value_bytes <= std::min(arena.limit_bytes() / kLargestBudgetShare, kMaxObjectBytes / 2);
+         value_bytes <= arena.limit_bytes() / kLargestBudgetShare;
 }
 
 void check_no_reader(const PinTable& pins, const Entry& entry) {
