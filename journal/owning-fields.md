@@ -43,3 +43,33 @@ same code.
 
 After a crash, the objects of a temporary, or of a root that was half removed, leak: the next owner does not know the
 type. Emptying a root before it loses its name would avoid that, but a crash would then leave it half empty.
+
+## What a shared field costs
+
+Setting and resetting a `SharedField` took 66 to 90 times as long as copying a `std::shared_ptr`, which is two atomic
+operations. The first change to an object since the last barrier makes three writes to the pool: its mark, its count
+and the mark's erasure. The mark costs about as much as making an object. Later changes share it, and cost a fifth.
+
+These are nanoseconds of the calling thread's CPU time for each of 100,000 resident objects, as medians of nine passes.
+The machine was overloaded, and passes differed by a third, so only the large differences mean anything.
+
+| Operation | Writes | Time | With the mark's index slot prefetched |
+|---|---|---|---|
+| Set and reset | 3 | 1,903 | 1,840 |
+| Set | 3 | 1,575 | 1,351 |
+| Reset | 3 | 1,561 | 1,401 |
+| Set and reset, always on one object | 0 | 447 | 370 |
+| `share()`, and drop the result | 0 | 319 | 318 |
+
+`share()` used to make the same two changes as the first row. Its owners are now counted in local memory, and reach the
+stored count only if they become fields. That also ended a leak: a crash used to put in doubt, for good, every object
+that a reader had lately shared. The table belongs to the process and not to the heap. Otherwise an owner that outlives
+a reopening would take its claim from the stored count.
+
+The first row is still far from its floor. These ideas were not built:
+
+| Idea | Objection |
+|---|---|
+| Count a new field only when it is stored | The benchmark's field is never stored, so it would gain and programs would not. A field in a class that the library cannot see into would go uncounted, and dangle. |
+| One mark for 64 neighbouring IDs | It helps only changes in the order of making, and a crash leaks the neighbours. |
+| No marks: save an increment first, and write a decrement after the next barrier | The most promising, with one write for each change. A hot count needs a reserve, since saving one object first twice seals the batch, and closing needs a second barrier. |

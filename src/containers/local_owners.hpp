@@ -1,4 +1,5 @@
-// The owners of one heap's shared objects that the stored counts leave out. Thread-safe.
+// The owners of shared objects that the stored counts leave out. There is one table for the
+// process, since an owner may outlast one opening of its heap. Thread-safe.
 //
 // A reader that shares an object for a moment thus writes nothing to the pool, and a crash in that
 // moment leaks nothing. Claims are alike, so any claim that ends may take one of these with it.
@@ -10,55 +11,60 @@
 #include <array>
 #include <cstdint>
 #include <mutex>
+#include <utility>
 
 #include "base/spin_lock.hpp"
+#include "farheap/object_id.hpp"
 
 namespace farheap::containers {
 
 class LocalOwners {
  public:
-  std::uint64_t count(std::uint64_t object) {
+  std::uint64_t count(ObjectId object) {
     Shard& shard = shard_of(object);
     const std::lock_guard lock(shard.lock);
-    const auto found = shard.owners.find(object);
+    const auto found = shard.owners.find(key_of(object));
     return found == shard.owners.end() ? 0 : found->second;
   }
   /// The caller must hold the object's stored count, so that the last owner cannot go meanwhile.
-  void add(std::uint64_t object) {
+  void add(ObjectId object) {
     Shard& shard = shard_of(object);
     const std::lock_guard lock(shard.lock);
-    ++shard.owners[object];
+    ++shard.owners[key_of(object)];
   }
   /// False if there is none.
-  bool try_remove(std::uint64_t object) {
+  bool try_remove(ObjectId object) {
     Shard& shard = shard_of(object);
     const std::lock_guard lock(shard.lock);
-    const auto found = shard.owners.find(object);
+    const auto found = shard.owners.find(key_of(object));
     if (found == shard.owners.end()) return false;
     if (--found->second == 0) shard.owners.erase(found);
     return true;
   }
 
   /// An object loses its count before it goes. In between, no owner may be added.
-  void set_being_freed(std::uint64_t object, bool being_freed) {
+  void set_being_freed(ObjectId object, bool being_freed) {
     Shard& shard = shard_of(object);
     const std::lock_guard lock(shard.lock);
-    being_freed ? void(shard.being_freed.insert(object)) : void(shard.being_freed.erase(object));
+    being_freed ? void(shard.being_freed.insert(key_of(object)))
+                : void(shard.being_freed.erase(key_of(object)));
   }
-  bool is_being_freed(std::uint64_t object) {
+  bool is_being_freed(ObjectId object) {
     Shard& shard = shard_of(object);
     const std::lock_guard lock(shard.lock);
-    return shard.being_freed.contains(object);
+    return shard.being_freed.contains(key_of(object));
   }
 
  private:
+  using Key = std::pair<std::uint64_t, std::uint64_t>;
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
-    absl::flat_hash_map<std::uint64_t, std::uint64_t> owners;
-    absl::flat_hash_set<std::uint64_t> being_freed;
+    absl::flat_hash_map<Key, std::uint64_t> owners;
+    absl::flat_hash_set<Key> being_freed;
   };
 
-  Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
+  static Key key_of(ObjectId object) { return {object.heap, object.number}; }
+  Shard& shard_of(ObjectId object) { return shards_[object.number % shards_.size()]; }
 
   std::array<Shard, 31> shards_;
 };

@@ -26,6 +26,7 @@ constexpr Duration kUnpaidTime = 2s;
 // The barrier may be waiting for something that the caller holds.
 constexpr Duration kLongestPause = 1ms;
 constexpr std::size_t kErasuresPerTurn = 256;
+constexpr std::size_t kErasuresToWarm = 8;
 
 struct LastMarks {
   std::uint64_t heap = 0;
@@ -83,6 +84,10 @@ bool OwnerMarks::is_in_doubt(std::uint64_t object) {
   Shard& shard = shard_of(object);
   const std::lock_guard lock(shard.mutex);
   return shard.in_doubt.contains(object);
+}
+
+void OwnerMarks::expect_change(std::uint64_t object) const {
+  marks_.internal().expect_create(bytes_of(Key{object, period_}));
 }
 
 void OwnerMarks::open_change(std::uint64_t object) {
@@ -167,6 +172,9 @@ void OwnerMarks::before_flush() {
   }
   for (std::size_t i = 0; i < settled.size(); ++i) {
     if (i % kErasuresPerTurn == kErasuresPerTurn - 1) yield();
+    if (i + kErasuresToWarm < settled.size()) {
+      marks_.internal().expect_create(bytes_of(settled[i + kErasuresToWarm]));
+    }
     // `ObjectSpace::erase_last` would pace this on the barrier that is calling it.
     marks_.internal().overwrite(bytes_of(settled[i]), std::nullopt, Access::kOnce).erase_last();
   }

@@ -16,7 +16,6 @@
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 #include "containers/carried_claims.hpp"
-#include "containers/local_owners.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/task.hpp"
 
@@ -30,6 +29,8 @@ class OwnerMarks final : public detail::SharedState {
   explicit OwnerMarks(const ObjectSpace& objects);
 
   bool is_in_doubt(std::uint64_t object);
+  /// A hint that `open_change` is coming, so that its cache misses overlap the caller's own.
+  void expect_change(std::uint64_t object) const;
   /// Marks an object that is not in doubt. It works in a full pool.
   void open_change(std::uint64_t object);
   /// Call it when the change's writes have ended. `in_doubt` keeps the mark for good.
@@ -40,8 +41,7 @@ class OwnerMarks final : public detail::SharedState {
   /// Marks the object for good.
   void put_in_doubt(std::uint64_t object);
 
-  /// The rest of what the heap's owners share.
-  LocalOwners& local_owners() { return local_owners_; }
+  /// What a migration of one of the heap's roots has carried over.
   CarriedClaims& carried() { return carried_; }
 
   /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
@@ -87,7 +87,6 @@ class OwnerMarks final : public detail::SharedState {
   std::atomic<std::uint64_t> unpaid_counts_{0};
   alignas(kCacheLineBytes) std::atomic<std::size_t> marked_{0};
   std::array<Shard, 31> shards_;
-  LocalOwners local_owners_;
   CarriedClaims carried_;
 };
 

@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/fork.hpp"
 #include "containers/bytes_of.hpp"
+#include "containers/local_owners.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
 #include "farheap/detail/claims.hpp"
@@ -21,7 +23,7 @@ constexpr std::uint64_t kNoMarkBeside = std::uint64_t{1} << 63;
 
 std::string old_mark_key(ObjectId id) { return std::string(id.key()) + 'm'; }
 
-LocalOwners& local_owners(ObjectId id) { return OwnerMarks::of_heap(id.heap).local_owners(); }
+LocalOwners& local_owners() { return per_process<LocalOwners>(); }
 
 // Holds an object's count exclusively.
 class Count {
@@ -52,7 +54,7 @@ class Count {
   /// A freed object has no count, and neither has an old one with one owner.
   bool is_of_freed_object() const {
     return owners_ == 1 && !pin_.exists() &&
-           (local_owners(id_).is_being_freed(id_.number) || !space_.read(id_.key(), Access::kOnce));
+           (local_owners().is_being_freed(id_) || !space_.read(id_.key(), Access::kOnce));
   }
 
  private:
@@ -65,16 +67,17 @@ class Count {
 }  // namespace
 
 void drop_owner(ObjectId id, FunctionRef<void()> free) {
-  LocalOwners& local = local_owners(id);
-  if (local.try_remove(id.number)) return;
+  LocalOwners& local = local_owners();
+  if (local.try_remove(id)) return;
+  OwnerMarks::of_heap(id.heap).expect_change(id.number);
   {
     Count count(id);
-    if (local.try_remove(id.number)) return;
+    if (local.try_remove(id)) return;
     if (count.owners() != 1) return count.set(count.owners() - 1);
     count.erase();
-    local.set_being_freed(id.number, true);
+    local.set_being_freed(id, true);
   }
-  const absl::Cleanup freed = [&] { local.set_being_freed(id.number, false); };
+  const absl::Cleanup freed = [&] { local.set_being_freed(id, false); };
   free();
 }
 
@@ -96,6 +99,7 @@ void start_count(ObjectId id) {
 }
 
 void add_owner(ObjectId id) {
+  containers::OwnerMarks::of_heap(id.heap).expect_change(id.number);
   Count count(id);
   if (count.is_of_freed_object()) throw_no_object();
   count.set(count.owners() + 1);
@@ -104,19 +108,21 @@ void add_owner(ObjectId id) {
 void add_local_owner(ObjectId id) {
   const Count count(id);
   if (count.is_of_freed_object()) throw_no_object();
-  local_owners(id).add(id.number);
+  local_owners().add(id);
 }
 
 // Even if the count already covers the caller, the field that it was counted for may still be
 // saved.
 void prepare_for_field(ObjectId id) {
+  containers::OwnerMarks::of_heap(id.heap).expect_change(id.number);
   Count count(id);
+  if (count.is_of_freed_object()) throw_no_object();  // By another owner of the heap.
   containers::OpenClaims::mark(id);
-  if (!local_owners(id).try_remove(id.number)) return;
+  if (!local_owners().try_remove(id)) return;
   try {
     count.set(count.owners() + 1);
   } catch (...) {
-    local_owners(id).add(id.number);
+    local_owners().add(id);
     throw;
   }
 }
@@ -124,7 +130,7 @@ void prepare_for_field(ObjectId id) {
 std::uint64_t count_owners(ObjectId id) {
   const Count count(id);
   if (count.owners() == containers::kUnknown) return count.owners();
-  return count.owners() + local_owners(id).count(id.number);
+  return count.owners() + local_owners().count(id);
 }
 
 }  // namespace farheap::detail

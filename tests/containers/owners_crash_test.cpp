@@ -2,9 +2,12 @@
 #include <map>
 
 #include "containers/crash_test.hpp"
+#include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
+#include "farheap/vector.hpp"
 
 namespace farheap::testing::owners_crash {
 namespace {
@@ -62,7 +65,67 @@ void play_moves(Progress& progress, std::uint64_t round) {
 }
 const VictimRole kMoves("moves", play_moves);
 
+// Values are overwritten, erased, cut off, evicted and passed on, with no call to their fields.
+struct Stores {
+  explicit Stores(Heap& heap)
+      : map(heap.root<Holders>("holders")),
+        vector(heap.root<Vector<Holder>>("vector")),
+        list(heap.root<List<Holder>>("list")),
+        cache(heap.root<Cache<std::uint64_t, Holder>>("cache", 200 * sizeof(Holder))) {}
+
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [key, holder] : map) visit(holder);
+    for (const Holder& holder : vector) visit(holder);
+    for (const Holder& holder : list) visit(holder);
+    for (std::uint64_t key = 0; key < kHolders; ++key) visit(cache.get(key).value_or(Holder{}));
+  }
+
+  Holders map;
+  Vector<Holder> vector;
+  List<Holder> list;
+  Cache<std::uint64_t, Holder> cache;
+};
+
+void play_drops(Progress& progress, std::uint64_t round) {
+  constexpr std::uint64_t kLongest = 100;
+  Heap heap = open_small_heap();
+  Stores stores(heap);
+  Dice dice(round);
+  run_until_killed(heap, progress, kFlushPeriod, [&](std::uint64_t step) {
+    SharedPtr<std::uint64_t> owner;
+    if (const auto from = stores.map.find(dice.scaled(8))) owner = from->shared.share();
+    if (!owner || dice.one_in(3)) owner = make_shared<std::uint64_t>(heap, step);
+    const Holder fresh{std::move(owner), make_unique<std::uint64_t>(heap, step)};
+    const std::uint64_t key = dice.one_in(2) ? dice.scaled(8) : dice.below(kHolders);
+    dice.one_in(3) ? stores.cache.put(key, fresh) : stores.map.put(key, fresh);
+    if (dice.one_in(8)) stores.map.erase(dice.below(kHolders));
+    if (dice.one_in(4)) stores.vector.push_back(stores.map.take(key).value_or({}));
+    if (dice.one_in(8)) stores.list.push_front(stores.vector.pop_back().value_or({}));
+    if (stores.vector.size() > kLongest) stores.vector.resize(kLongest / 2);
+    if (stores.list.size() > kLongest) stores.list.pop_back();
+  });
+}
+const VictimRole kDrops("drops", play_drops);
+
 using OwnersCrashTest = CrashTest;
+
+TEST_F(OwnersCrashTest, DroppedValuesLeaveNoFieldDangling) {
+  for (std::uint64_t round = 0; round < kRounds / 2; ++round) {
+    SCOPED_TRACE(round);
+    crash(kDrops, round, kFlushPeriod);
+    Stores stores(heap());
+    // Whatever the crash has doubled loses one of its fields.
+    round % 2 == 0 ? stores.vector.clear() : stores.list.clear();
+    std::map<ObjectId, std::uint64_t> fields;
+    stores.for_each([&](const Holder& holder) {
+      if (!holder.unique) return;
+      ASSERT_TRUE(holder.unique.exists() && holder.shared.exists());
+      ++fields[holder.shared.id()];
+    });
+    for (const auto& [id, count] : fields) ASSERT_GE(detail::count_owners(id), count);
+  }
+}
 
 TEST_F(OwnersCrashTest, AFieldThatACrashDoubledCannotFreeTheOthersObject) {
   std::uint64_t doubled = 0;

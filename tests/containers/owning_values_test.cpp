@@ -330,7 +330,10 @@ TEST_F(OwningValuesTest, SharingForAMomentWritesNothing) {
   heap().flush();
   EXPECT_EQ(heap().stats().total.write_backs, written);
   map.put(2, {2, text(2), std::move(style)});
+  style = map.find(1)->style.share();
   close_heap();
+  heap();
+  style.reset();
   heap().root<Notes>("map").erase(1);
   EXPECT_TRUE(is_whole(*heap().root<Notes>("map").get(2)));
 }

@@ -92,6 +92,13 @@ void time_shared(Sheet& sheet, const Text& value) {
   sheet.once(
       "set and reset a field", [&](std::size_t i) { SharedField<Text>(far[i]).reset(); },
       copy_near);
+  std::vector<SharedField<Text>> fields(far.begin(), far.end());
+  sheet.heap().flush();
+  sheet.once(
+      "share a field", [&](std::size_t i) { sheet.expect(static_cast<bool>(fields[i].share())); },
+      copy_near);
+  for (SharedField<Text>& field : fields) field.reset();
+  sheet.heap().flush();
   time_owners(sheet, far, near);
 }
 
