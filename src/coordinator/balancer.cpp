@@ -1,8 +1,8 @@
 #include "coordinator/balancer.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
+#include <tuple>
 
 #include "coordinator/repair.hpp"
 
@@ -16,13 +16,9 @@ constexpr Duration kBalanceInterval = 250ms;
 /// Reports are taken at different instants, so a pool that is filling always looks uneven.
 constexpr Duration kUnevenFor = 1500ms;
 constexpr Duration kReportLag = 300ms;
-constexpr double kTolerance = 0.08;
+constexpr double kTolerance = PoolFullness::kTolerance;
 constexpr double kLeastGapBytes = 128 << 10;
 constexpr std::size_t kSourcesInOneRound = 32;
-
-double fullness(const Server& server, double more_bytes = 0) {
-  return (server.settled_bytes() + more_bytes) / server.capacity();
-}
 
 bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) {
   const auto amount = static_cast<double>(bytes);
@@ -34,11 +30,7 @@ std::vector<ShardIndex> movable_shards(Pool& pool, const Heap& heap, const Serve
   std::vector<ShardIndex> shards;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const Shard& shard = heap.record.shards[index];
-    if (shard.members.size() == 2 && shard.settled() && shard.holds(source.id()) &&
-        pool.roster.at(shard.members[0].server).audible &&
-        pool.roster.at(shard.members[1].server).audible) {
-      shards.push_back(index);
-    }
+    if (shard.holds(source.id()) && is_movable(pool, shard)) shards.push_back(index);
   }
   return shards;
 }
@@ -58,16 +50,10 @@ std::vector<std::pair<std::uint64_t, HeapId>> heaps_by_size(const Server& server
 
 void Balancer::survey() {
   ranked_.clear();
-  total_bytes_ = 0;
-  double capacity = 1;
   for (auto& [id, server] : pool_.roster.servers()) {
-    if (!server.takes_shards()) continue;
-    ranked_.push_back(&server);
-    total_bytes_ += server.settled_bytes();
-    capacity += server.capacity();
+    if (server.takes_shards()) ranked_.push_back(&server);
   }
-  taker_count_ = ranked_.size();
-  mean_fullness_ = total_bytes_ / capacity;
+  levels_ = PoolFullness(pool_.roster);
   std::ranges::stable_sort(ranked_, {}, [](const Server* server) { return fullness(*server); });
 }
 
@@ -107,12 +93,19 @@ void Balancer::tick() {
     return;
   }
   leave_out_unsteady();
-  if (ranked_.empty()) return;
+  if (!ranked_.empty()) even_out();
+  gatherer_.run();
+}
+
+// A server far below the mean, such as a new one, draws from every server above it.
+bool Balancer::has_vacant_server() const {
+  return fullness(*ranked_.front()) < levels_.mean * (1 - 2 * kTolerance);
+}
+
+void Balancer::even_out() {
   std::erase_if(overloaded_, [&](const auto& entry) { return !entry.second.active(pool_.now); });
   const double least = fullness(*ranked_.front());
-  // A server far below the mean, such as a new one, draws from every server above it.
-  const bool vacancy = least < mean_fullness_ * (1 - 2 * kTolerance);
-  const double ceiling = mean_fullness_ * (vacancy ? 1 : 1 + kTolerance);
+  const double ceiling = has_vacant_server() ? levels_.mean : levels_.balanced();
   std::size_t tried = 0;
   for (Server* source : std::views::reverse(ranked_)) {
     if (fullness(*source) <= ceiling) break;
@@ -120,7 +113,7 @@ void Balancer::tick() {
     Streak& streak = overloaded_[source->id()];
     if (streak.extend(pool_.now) < kUnevenFor || ++tried > kSourcesInOneRound) continue;
     // After a fruitless search, wait as long again before the next.
-    if (!unload(*source, fullness(*source) > kCrowded)) streak = {};
+    if (!unload(*source, false)) streak = {};
   }
 }
 
@@ -129,7 +122,8 @@ void Balancer::tick() {
 void Balancer::make_room_for_repair() {
   survey();
   for (Server* source : std::views::reverse(ranked_)) {
-    if (fullness(*source) > kCrowded && source->assigned.outgoing_bytes == 0) unload(*source, true);
+    if (fullness(*source) > PoolFullness::kLeastCrowded && source->assigned.outgoing_bytes == 0)
+      unload(*source, true);
   }
 }
 
@@ -153,36 +147,39 @@ bool Balancer::may_relieve_soon(const Server& server) const {
 }
 
 bool Balancer::unload(Server& source, bool urgent) {
-  bool moved = false;
+  const bool may_widen = urgent || fullness(source) > levels_.crowded();
   const auto heaps = heaps_by_size(source);
-  for (const bool whole : {true, false}) {
+  bool moved = false;
+  for (const Pass pass : {Pass::kGroups, Pass::kWithinHomes, Pass::kWidening}) {
+    if (pass == Pass::kWidening && !may_widen) break;
+    const double goal = pass == Pass::kWidening && !urgent ? levels_.comfortable() : levels_.mean;
     for (const auto& [bytes, id] : heaps) {
-      if (fullness(source) <= mean_fullness_ || busy_moving(source)) {
-        return moved;
-      }
+      if (fullness(source) <= goal || busy_moving(source)) break;
       Heap& heap = *pool_.catalog.find(id);
-      const bool overshoots =
-          fullness(source, -static_cast<double>(bytes)) < mean_fullness_ * (1 - kTolerance);
-      if ((whole && overshoots) || !pool_.confirmed(heap)) continue;
+      if (!pool_.confirmed(heap)) continue;
       const std::vector<ShardIndex> shards = movable_shards(pool_, heap, source);
-      if (whole ? move_group(source, heap, shards) : move_singly(source, heap, shards, urgent)) {
-        moved = true;
-      }
+      moved |= pass == Pass::kGroups ? move_group(source, heap, shards)
+                                     : move_singly(source, heap, shards, pass, goal);
     }
   }
   return moved;
 }
 
 bool Balancer::move_group(Server& source, Heap& heap, const std::vector<ShardIndex>& shards) {
-  if (shards.size() != source.assigned.copies_by_heap.at(heap.id())) return false;
+  if (shards.empty() || shards.size() != source.assigned.copies_by_heap.at(heap.id())) return false;
   std::uint64_t bytes = 0;
   for (const ShardIndex index : shards) bytes += pool_.shard_bytes(heap, index);
+  const auto amount = static_cast<double>(bytes);
+  // Nothing smaller can go to a new server without widening its heap.
+  if (fullness(source, -amount) < levels_.mean * (1 - kTolerance) && !has_vacant_server()) {
+    return false;
+  }
   Placer placer(pool_, heap);
   const auto target = std::ranges::find_if(ranked_, [&](const Server* server) {
     const auto suits = [&](ShardIndex index) {
       return placer.suits(*server, heap.record.shards[index], source.id(), bytes);
     };
-    return fullness(*server, static_cast<double>(bytes)) <= mean_fullness_ * (1 + kTolerance / 2) &&
+    return fullness(*server, amount) <= (levels_.mean + levels_.balanced()) / 2 &&
            evens_out(source, *server, bytes) && !placer.uses(*server) &&
            std::ranges::all_of(shards, suits);
   });
@@ -192,47 +189,33 @@ bool Balancer::move_group(Server& source, Heap& heap, const std::vector<ShardInd
 }
 
 bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards,
-                           bool urgent) {
-  Placer placer(pool_, heap, urgent);
-  const std::array widths{width_allowed(heap, Role::kPreferred),
-                          width_allowed(heap, Role::kSecond)};
+                           Pass pass, double goal) {
+  Placer placer(pool_, heap, pass == Pass::kWidening);
   bool moved = false;
   for (const ShardIndex index : shards) {
-    if (fullness(source) <= mean_fullness_ || busy_moving(source)) break;
+    if (fullness(source) <= goal || busy_moving(source)) break;
     const Shard& shard = heap.record.shards[index];
     const Role role = role_of(shard, source.id());
     const std::uint64_t bytes = pool_.shard_bytes(heap, index);
     const auto rank = [&](const Server& server) {
-      const bool widens = !placer.keeps_width(server, role, widths[static_cast<std::size_t>(role)]);
-      return std::pair(widens, fullness(server));
+      const bool fills_up = fullness(server, static_cast<double>(bytes)) > levels_.comfortable();
+      return std::tuple(fills_up, placer.widening(server, role),
+                        placer.spread().is_overweight(server.id(), role), fullness(server));
     };
     Server* best = nullptr;
     for (Server* server : ranked_) {
-      if (evens_out(source, *server, bytes) && (best == nullptr || rank(*server) < rank(*best)) &&
+      if (evens_out(source, *server, bytes) &&
+          (pass == Pass::kWidening || placer.widening(*server, role) == 0) &&
+          (best == nullptr || rank(*server) < rank(*best)) &&
           placer.suits(*server, shard, source.id(), bytes)) {
         best = server;
       }
     }
-    if (best == nullptr || (rank(*best).first && !urgent)) continue;
+    if (best == nullptr) continue;
     move_copy(pool_, placer, heap, index, source, *best);
     moved = true;
   }
   return moved;
-}
-
-std::size_t Balancer::width_allowed(const Heap& heap, Role role) const {
-  // A heap with a large share of the data needs as large a share of the servers, for the pool to be
-  // even. With few heaps in the pool, evenness is not worth the packets.
-  const double share = static_cast<double>(pool_.heap_bytes(heap)) / std::max(total_bytes_, 1.0);
-  const auto servers =
-      static_cast<std::size_t>(std::ceil(share * static_cast<double>(taker_count_)));
-  const std::size_t needed = (std::min(servers, pool_.catalog.names().size()) * 5 + 7) / 8;
-  const std::size_t read_width = pool_.policy.read_width;
-  if (role == Role::kPreferred) return std::max(needed, read_width);
-  // Second copies cost no read packets, so they spread a little if that puts every server to use.
-  const std::size_t scatter = pool_.policy.scatter_width;
-  const bool within_reach = taker_count_ <= read_width + scatter + scatter / 2;
-  return std::max(needed, within_reach ? taker_count_ : scatter);
 }
 
 }  // namespace farheap::coordinator

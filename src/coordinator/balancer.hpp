@@ -1,13 +1,15 @@
 // Moves shards from fuller servers to emptier ones, which is also how a new server gets its share
 // and how a heap that outgrows its servers widens.
 //
-// It moves all that a heap has on a server when it can, since that keeps the heap's width. Every
-// move leaves its target emptier than its source was, so moves end.
+// It moves all that a heap has on a server when it can, and otherwise single shards among the
+// heap's home servers, since both keep its width. Every move leaves its target emptier than its
+// source was, so moves end.
 #pragma once
 
 #include <map>
 #include <vector>
 
+#include "coordinator/gatherer.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/pool.hpp"
 
@@ -26,23 +28,27 @@ class Balancer {
   bool may_relieve_soon(const Server& server) const;
 
  private:
-  /// Returns whether the source was relieved of anything.
+  /// The kinds of move, from the most to the least welcome.
+  enum class Pass : std::uint8_t { kGroups, kWithinHomes, kWidening };
+
+  void even_out();
+  /// Returns whether the source was relieved of anything. With `urgent`, somebody waits for it.
   bool unload(Server& source, bool urgent);
   bool move_group(Server& source, Heap& heap, const std::vector<ShardIndex>& shards);
-  bool move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards, bool urgent);
-  std::size_t width_allowed(const Heap& heap, Role role) const;
+  bool move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards, Pass pass,
+                   double goal);
+  bool has_vacant_server() const;
   void make_room_for_repair();
   void survey();
   void leave_out_unsteady();
 
   Pool& pool_;
+  Gatherer gatherer_{pool_};
   Instant due_at_;
   std::map<ServerId, Streak> overloaded_;
-  /// From the last survey: the servers that take shards, emptiest first, and their totals.
+  /// From the last survey. The servers that take shards, emptiest first.
   std::vector<Server*> ranked_;
-  std::size_t taker_count_ = 0;
-  double total_bytes_ = 0;
-  double mean_fullness_ = 0;
+  PoolFullness levels_{pool_.roster};
 };
 
 }  // namespace farheap::coordinator

@@ -56,6 +56,7 @@ struct Heap {
   Streak contest;               // Someone keeps asking for the heap.
   bool owner_answered = false;
   Streak refusals;                        // The owner keeps being refused credit.
+  std::uint64_t refused_bytes = 0;        // The least that it has been refused in that time.
   Streak found_full;                      // It has been told that there is no room.
   std::map<ServerId, Streak> complaints;  // Servers that the owner cannot reach.
   std::map<ServerId, Streak> stalls;      // Servers whose fills get nowhere.

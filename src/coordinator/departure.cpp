@@ -17,12 +17,6 @@ bool drain_is_stuck(const Pool& pool, const Server& server) {
          pool.now - std::max(server.assigned.transferring_at, pool.elected_at) >= kStuckAfter;
 }
 
-/// The bytes of two copies of everything.
-std::uint64_t settled_bytes(Pool& pool, const Space& space) {
-  const PendingBytes pending = measure_pending(pool);
-  return excess(space.used_bytes + pending.incoming, pending.outgoing);
-}
-
 /// Another server that is on its way out, or has ended lately and has no successor yet.
 const Server* expected_back(Pool& pool, const Server& leaver) {
   for (const auto& [id, server] : pool.roster.servers()) {
@@ -41,7 +35,7 @@ const Server* expected_back(Pool& pool, const Server& leaver) {
 bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
   const Space space = measure_space(pool.roster, &leaver);
   return space.staying_servers >= 2 &&
-         settled_bytes(pool, space) + space.credit_bytes <= space.limit_bytes();
+         pool.two_copies_bytes() + space.credit_bytes <= space.limit_bytes();
 }
 
 /// The shards that keep the leaver from going. A lost one cannot move, and has nothing to lose.
@@ -68,7 +62,7 @@ std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suff
 
 bool pool_can_spare(Pool& pool, const Server& leaver) {
   const Space space = measure_space(pool.roster, &leaver);
-  return space.staying_servers >= 2 && settled_bytes(pool, space) <= space.capacity_bytes;
+  return space.staying_servers >= 2 && pool.two_copies_bytes() <= space.capacity_bytes;
 }
 
 std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {

@@ -6,6 +6,8 @@
 #include <tuple>
 #include <vector>
 
+#include "coordinator/ration.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
@@ -14,8 +16,15 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kComplaintsRememberedFor = 30s;
+constexpr std::uint32_t kMostTransfers = 32;
+constexpr std::uint32_t kMostSmallTransfers = 256;
+/// Each round of moves takes a heartbeat however small they are, and this much can be copied in
+/// one.
+constexpr std::uint64_t kSmallRoundBytes = std::uint64_t{32} << 20;
+constexpr double kMostUnevenDeal = 1.25;
 constexpr double kLeastNominalBytes = 4096;
-/// A repair lasts as long as its busiest target, so spreading it comes before evening the pool out.
+/// A repair or drain lasts as long as its busiest target, so spreading it comes before evening the
+/// pool out.
 constexpr double kIncomingWeight = 16;
 
 /// What a copy counts for besides its present size: new ones are empty, but will not stay so.
@@ -64,11 +73,21 @@ class Dealer {
       std::ranges::stable_sort(std::span(ranked_).first(both), {}, surplus_of_preferred);
     }
     preferred_ = std::span(ranked_).first(width);
+    for (const Server* server : preferred_) preferred_capacity_ += server->capacity();
     choose_seconds(width);
   }
 
-  Shard deal() const {
-    const Server* first = lightest(preferred_, [](const Server&) { return true; });
+  Shard deal(const Heap& heap) {
+    // Reads follow the preferred copies, so not even an empty server gets most of them, unless the
+    // pool is too small to even out its bytes in any other way.
+    const bool shares_roles = seconds_.size() == ranked_.size();
+    const auto has_less_than_its_share = [&](const Server& server) {
+      return shares_roles || preferred_dealt_[server.id()] * preferred_capacity_ <
+                                 kMostUnevenDeal * static_cast<double>(heap.record.shards.size()) *
+                                     server.capacity();
+    };
+    const Server* first = lightest(preferred_, has_less_than_its_share);
+    ++preferred_dealt_[first->id()];
     const auto apart = [&](const Server& server) { return !pool_.too_close(server, *first); };
     const Server* second = lightest(seconds_, apart);
     if (second == nullptr) second = lightest(ranked_, apart);
@@ -123,6 +142,8 @@ class Dealer {
   double nominal_bytes_;
   std::vector<Server*> ranked_;
   std::span<Server* const> preferred_;
+  double preferred_capacity_ = 0;
+  std::map<ServerId, double> preferred_dealt_;
   std::vector<Server*> seconds_;
 };
 
@@ -133,14 +154,16 @@ bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit) {
 
 }  // namespace
 
-Role role_of(const Shard& shard, ServerId server) {
-  return shard.members.front().server == server ? Role::kPreferred : Role::kSecond;
+bool busy_moving(const Server& server) {
+  const Assignment& assigned = server.assigned;
+  const bool small = assigned.incoming_bytes + assigned.outgoing_bytes < kSmallRoundBytes;
+  return assigned.transfers >= (small ? kMostSmallTransfers : kMostTransfers);
 }
 
 void place_new_heap(Pool& pool, Heap& heap) {
-  const Dealer dealer(pool);
+  Dealer dealer(pool);
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-    pool.catalog.set_shard(heap, index, dealer.deal());
+    pool.catalog.set_shard(heap, index, dealer.deal(heap));
   }
   dealer.mix_pairs(heap);
 }
@@ -151,14 +174,9 @@ Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
       // Whoever waits for room cannot also wait for old complaints to be forgotten.
       shun_for_(urgent || pool.stranded.active(pool.now) ? kComplaintsFreshFor
                                                          : kComplaintsRememberedFor),
-      nominal_bytes_(nominal_shard_bytes(pool.roster)) {
-  for (const Shard& shard : heap.record.shards) {
-    servers_by_role_[0].insert(shard.members.front().server);
-    servers_by_role_[1].insert(shard.members.back().server);
-  }
-  for (std::set<ServerId>& servers : servers_by_role_) {
-    std::erase_if(servers, [&](ServerId id) { return !pool.roster.at(id).takes_shards(); });
-  }
+      nominal_bytes_(nominal_shard_bytes(pool.roster)),
+      levels_(pool.roster),
+      spread_(pool, heap, levels_) {
   uses_whole_pool_ = std::ranges::all_of(pool.roster.servers(), [&](const auto& entry) {
     return !entry.second.takes_shards() || uses(entry.second);
   });
@@ -166,30 +184,32 @@ Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
 
 Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes, Need need) const {
   const Role role = role_of(shard, leaver);
-  const std::size_t width =
-      role == Role::kPreferred ? pool_.policy.read_width : pool_.policy.scatter_width;
-  const std::set<ServerId>& peers = servers_by_role_[static_cast<std::size_t>(role)];
-  // A planned move is in no hurry. Filling the emptiest server spares those that answer reads, and
-  // leaves nothing to even out.
-  const double incoming_weight = need == Need::kPlanned ? 0 : kIncomingWeight;
+  const auto group_bytes =
+      static_cast<double>(bytes * pool_.roster.at(leaver).assigned.copies_by_heap.at(heap_.id()));
   Server* best = nullptr;
-  std::optional<std::tuple<bool, bool, bool, bool, bool, double>> best_rank;
+  std::optional<std::tuple<bool, bool, bool, bool, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (!server.audible || shard.find_member(id) != nullptr || !has_room(server, bytes, false)) {
       continue;
     }
     const bool compromise = !suits(server, shard, leaver, bytes);
-    const bool crowded =
-        server.settled_bytes() + static_cast<double>(bytes) > kCrowded * server.capacity();
+    const bool crowded = fullness(server, static_cast<double>(bytes)) > levels_.crowded();
     // Roles are kept apart where there is a choice. A repair without one is spread all the same.
-    const bool fresh = !uses(server) || (uses_whole_pool_ && need != Need::kPlanned);
-    const bool narrow = peers.contains(id) || (peers.size() < width && fresh);
-    const double load =
-        load_of(server, nominal_bytes_) +
-        incoming_weight * static_cast<double>(server.assigned.incoming_bytes) / server.capacity();
-    const std::tuple rank(compromise,
-                          heap_.had_trouble_with(id, kComplaintsRememberedFor, pool_.now),
-                          shard.holds(id), crowded, !crowded && !narrow, load);
+    const bool mixes_roles =
+        uses(server) && !spread_.is_home(id, role) && !(uses_whole_pool_ && need != Need::kPlanned);
+    // A server that is new to the heap should have room for all that the leaver has of it.
+    const bool cramped = !uses(server) && fullness(server, group_bytes) > levels_.crowded();
+    const int widens =
+        crowded ? 0 : (2 * widening(server, role)) + (mixes_roles || cramped ? 1 : 0);
+    // A drain fills the emptiest server first, which leaves the least to even out, but queues no
+    // more there than one round of moves takes.
+    const std::uint64_t queued =
+        excess(server.assigned.incoming_bytes, need == Need::kPlanned ? kSmallRoundBytes : 0);
+    const double load = load_of(server, nominal_bytes_) +
+                        (kIncomingWeight * static_cast<double>(queued) / server.capacity());
+    const std::tuple rank(
+        compromise, heap_.had_trouble_with(id, kComplaintsRememberedFor, pool_.now),
+        shard.holds(id), crowded, widens, need == Need::kPlanned && busy_moving(server), load);
     const bool will_do =
         !compromise || need == Need::kDown ||
         (need == Need::kCutOff && !heap_.had_trouble_with(id, kComplaintsFreshFor, pool_.now));
@@ -208,17 +228,17 @@ bool Placer::suits(const Server& server, const Shard& shard, ServerId leaver,
          !shares_domain(server, shard, leaver);
 }
 
-bool Placer::keeps_width(const Server& server, Role role, std::size_t width) const {
-  const std::set<ServerId>& peers = servers_by_role_[static_cast<std::size_t>(role)];
-  return peers.contains(server.id()) || peers.size() < width;
+int Placer::widening(const Server& server, Role role) const {
+  if (spread_.has_vacancy(role) || spread_.is_home(server.id(), role)) return 0;
+  return spread_.copies(role).contains(server.id()) ? 1 : 2;
 }
 
 bool Placer::uses(const Server& server) const {
   return server.assigned.copies_by_heap.contains(heap_.id());
 }
 
-void Placer::book(Server& server, Role role, std::uint64_t bytes) {
-  servers_by_role_[static_cast<std::size_t>(role)].insert(server.id());
+void Placer::book(ServerId leaver, Server& server, Role role, std::uint64_t bytes) {
+  spread_.note_move(role, leaver, server.id());
   server.assigned.incoming_bytes += bytes;
   ++server.assigned.transfers;
   pool_.unsettled.insert(heap_.id());

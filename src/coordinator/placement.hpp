@@ -4,27 +4,22 @@
 // copies on a few others. Within that, servers fill in proportion to their capacity.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <set>
 
+#include "coordinator/heap_spread.hpp"
 #include "coordinator/pool.hpp"
 
 namespace farheap::coordinator {
 
-/// Above this share of its capacity, a server matters more than the width of the heaps on it.
-inline constexpr double kCrowded = 0.7;
-
 /// Keeps an owner that reaches few servers from sending its shards to and fro without a pause.
 inline constexpr Duration kComplaintsFreshFor = std::chrono::seconds(3);
-
-enum class Role : std::uint8_t { kPreferred, kSecond };
 
 /// Why a copy is leaving its server: by choice, because the heap's owner cannot reach the server,
 /// or because nobody can. In the last two cases saving waits until it has.
 enum class Need : std::uint8_t { kPlanned, kCutOff, kDown };
 
-Role role_of(const protocol::Shard& shard, ServerId server);
+/// Whether the server takes part in as many planned moves as it should. Repairs are not limited.
+bool busy_moving(const Server& server);
 
 /// Lays out a new heap's shards. Needs two servers that take shards.
 void place_new_heap(Pool& pool, Heap& heap);
@@ -42,11 +37,15 @@ class Placer {
   /// Whether `server` could take over from `leaver` with no such compromise.
   bool suits(const Server& server, const protocol::Shard& shard, ServerId leaver,
              std::uint64_t bytes) const;
-  /// Whether a copy there keeps the role on at most `width` servers, or on no more than now.
-  bool keeps_width(const Server& server, Role role, std::size_t width) const;
+  /// Zero if a copy there would be no stray, one if it would join other strays, and otherwise two.
+  int widening(const Server& server, Role role) const;
   bool uses(const Server& server) const;
   /// Notes a choice, so that the next one sees it.
-  void book(Server& server, Role role, std::uint64_t bytes);
+  void book(ServerId leaver, Server& server, Role role, std::uint64_t bytes);
+
+  HeapSpread& spread() { return spread_; }
+  const HeapSpread& spread() const { return spread_; }
+  const PoolFullness& levels() const { return levels_; }
 
  private:
   bool shares_domain(const Server& server, const protocol::Shard& shard, ServerId leaver) const;
@@ -55,7 +54,8 @@ class Placer {
   const Heap& heap_;
   Duration shun_for_;  // How long a complaint keeps planned moves away from a server.
   double nominal_bytes_;
-  std::array<std::set<ServerId>, 2> servers_by_role_;
+  PoolFullness levels_;
+  HeapSpread spread_;
   bool uses_whole_pool_;
 };
 

@@ -42,6 +42,20 @@ std::uint64_t Pool::heap_credit(const Heap& heap) const {
   return sum_reports(roster, heap, &protocol::HeapReport::credit_bytes);
 }
 
+std::uint64_t Pool::two_copies_bytes() {
+  auto& [bytes, summed_at] = two_copies;
+  if (now - summed_at < std::chrono::milliseconds(protocol::kHeartbeatIntervalMs)) return bytes;
+  bytes = 0;
+  summed_at = now;
+  for (const auto& [name, id] : catalog.names()) {
+    const Heap& heap = *catalog.find(id);
+    for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+      bytes += 2 * shard_bytes(heap, index);
+    }
+  }
+  return bytes;
+}
+
 bool Pool::confirmed(const Heap& heap) const {
   if (!standstill.empty()) return false;
   return std::ranges::all_of(heap.record.servers, [&](const protocol::ServerAddress& named) {

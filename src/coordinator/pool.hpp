@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "coordinator/catalog.hpp"
 #include "coordinator/policy.hpp"
@@ -39,6 +40,9 @@ struct Pool {
   /// The bytes that servers are about to drop, as moves and repairs end.
   std::map<ServerId, std::uint64_t> dropping;
 
+  /// The last answer of `two_copies_bytes()`, and when it was worked out.
+  std::pair<std::uint64_t, Instant> two_copies;
+
   /// Whether two copies of a shard should not be on these servers.
   bool too_close(const Server& one, const Server& other) const {
     return &one == &other || (spans_domains && one.shares_domain(other));
@@ -51,6 +55,9 @@ struct Pool {
   /// The heap's footprint, and the credit in its owner's hands, over all copies.
   std::uint64_t heap_bytes(const Heap& heap) const;
   std::uint64_t heap_credit(const Heap& heap) const;
+  /// The footprint of exactly two copies of every shard, as of the last heartbeat interval. Unlike
+  /// the servers' totals, it does not jump as moves and repairs begin and end.
+  std::uint64_t two_copies_bytes();
   /// Whether the record may be changed: every server that it names and that is up has shown that it
   /// holds nothing newer. Until then the store might be an old one.
   bool confirmed(const Heap& heap) const;

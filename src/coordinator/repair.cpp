@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "coordinator/shard_review.hpp"
 #include "coordinator/spans.hpp"
 
@@ -15,9 +16,6 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kSweepInterval = 250ms;
-constexpr std::uint32_t kMostTransfers = 32;
-constexpr std::uint32_t kMostSmallTransfers = 256;
-constexpr std::uint64_t kSmallRoundBytes = std::uint64_t{32} << 20;
 
 void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
   const Shard& shard = heap.record.shards[index];
@@ -49,20 +47,28 @@ bool spans_domains(Roster& roster) {
 
 }  // namespace
 
-bool busy_moving(const Server& server) {
-  // Each round of moves takes a heartbeat however small they are, so small ones go in crowds.
-  const Assignment& assigned = server.assigned;
-  const bool small = assigned.incoming_bytes + assigned.outgoing_bytes < kSmallRoundBytes;
-  return assigned.transfers >= (small ? kMostSmallTransfers : kMostTransfers);
+bool is_movable(Pool& pool, const Shard& shard) {
+  return shard.members.size() == 2 && shard.settled() &&
+         pool.roster.at(shard.members[0].server).audible &&
+         pool.roster.at(shard.members[1].server).audible;
 }
 
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
   Shard shard = heap.record.shards[index];
   const std::uint64_t bytes = pool.shard_bytes(heap, index);
-  placer.book(to, role_of(shard, from.id()), bytes);
+  placer.book(from.id(), to, role_of(shard, from.id()), bytes);
   from.assigned.outgoing_bytes += bytes;
   ++from.assigned.transfers;
   begin_move(shard, from.id(), to.id(), heap.next_epoch());
+  pool.catalog.set_shard(heap, index, std::move(shard));
+}
+
+void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index) {
+  Shard shard = heap.record.shards[index];
+  FARHEAP_CHECK(shard.members.size() == 2);
+  placer.spread().note_move(Role::kPreferred, shard.members[0].server, shard.members[1].server);
+  placer.spread().note_move(Role::kSecond, shard.members[1].server, shard.members[0].server);
+  std::swap(shard.members[0], shard.members[1]);
   pool.catalog.set_shard(heap, index, std::move(shard));
 }
 

@@ -11,8 +11,11 @@
 
 namespace farheap::coordinator {
 
-/// Whether the server takes part in as many planned moves as it should. Repairs are not limited.
-bool busy_moving(const Server& server);
+/// Whether the shard has just two copies, both complete and heard.
+bool is_movable(Pool& pool, const protocol::Shard& shard);
+
+/// Makes the second copy the preferred one, which moves no data and stalls no write.
+void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index);
 
 /// Starts a planned move of one copy.
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to);

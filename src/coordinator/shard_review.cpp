@@ -99,7 +99,11 @@ class Review {
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
     const bool others_suffice =
         covered(shard, [&](ServerId id) { return id != leaver && server(id).audible; });
-    if (!others_suffice && !gone(leaver)) return;
+    if (!others_suffice && !gone(leaver)) {
+      // Its fill may have stalled for want of room.
+      if (lasting(heap_.stalls, leaver)) pool_.stranded.extend(pool_.now);
+      return;
+    }
     if (shard.members.size() > 2) {
       if (gone(leaver) || ready_to_drop(shard, leaver)) oust(shard, leaver, 0, heap_.next_epoch());
       return;
@@ -111,7 +115,7 @@ class Review {
       pool_.stranded.extend(pool_.now);
       return;
     }
-    placer().book(*target, role_of(shard, leaver), bytes);
+    placer().book(leaver, *target, role_of(shard, leaver), bytes);
     oust(shard, leaver, target->id(), heap_.next_epoch());
   }
 
@@ -170,12 +174,13 @@ class Review {
   }
 
   void move_away(ShardIndex index, Server& leaver) {
-    if (busy_moving(leaver)) return;
+    // Only its targets limit a drain, so that as many as possible pull at once.
+    if (!leaver.assigned.draining && busy_moving(leaver)) return;
     const Shard& shard = heap_.record.shards[index];
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
     Server* target = placer().choose(shard, leaver.id(), bytes, Need::kPlanned);
     if (target != nullptr) {
-      move_copy(pool_, placer(), heap_, index, leaver, *target);
+      if (!busy_moving(*target)) move_copy(pool_, placer(), heap_, index, leaver, *target);
     } else if (leaver.assigned.draining) {
       pool_.stranded.extend(pool_.now);
     }

@@ -42,6 +42,19 @@ TEST_F(Spaces, AFullPoolSaysSoAndStillRepairs) {
   EXPECT_GE(status().used_bytes, 126 * 24 * kMiB);
 }
 
+TEST_F(Spaces, ALargeAllocationIsRefusedThoughSmallOnesKeepFindingRoom) {
+  start(4);
+  const HeapId heap = open("a", 22 * kMiB);
+  run_for(1s);
+  ReportFull large = refusal(heap, 1);
+  large.bytes = 100 * kMiB;
+  run_for(1s, [&] {
+    ask(large);
+    EXPECT_EQ(ask(refusal(heap, 1)).verdict, Verdict::kRetry);
+  });
+  EXPECT_EQ(ask(large).verdict, Verdict::kPoolFull);
+}
+
 TEST_F(Spaces, AFullPoolRepairsThoughItsOnlyRoomIsBesideTheOtherCopy) {
   constexpr std::uint64_t kShardBytes = 23 * kMiB / 2;  // Two such heaps are all that it allows.
   policy.rebalance = false;  // It would make the room by chance, or not, as the sizes fall.
