@@ -134,9 +134,12 @@ void Allowances::send_allowance(const Server& server) {
 protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_t bytes) {
   auto [reason, recalling] = obstacle(heap, server, bytes);
   if (reason.empty()) {
-    heap.refusals = {};
+    // Room for a small allocation says nothing of a larger one, which it may be queued behind.
+    if (bytes >= heap.refused_bytes) heap.refusals = {};
     return {.verdict = Verdict::kRetry, .message = "the pool is making room"};
   }
+  heap.refused_bytes =
+      heap.refusals.active(pool_.now) ? std::min(heap.refused_bytes, bytes) : bytes;
   // Others' credit is waited for once. What they hold after that, they are using.
   if (heap.found_full.within(kRecallTriedFor, pool_.now)) recalling = false;
   const bool certain =
