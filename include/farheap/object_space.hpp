@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -82,6 +83,8 @@ class ObjectSpace {
 
   ReadPin read(std::string_view key, Access access = Access::kNormal) const;
   WritePin write(std::string_view key, Access access = Access::kNormal) const;
+  /// The same, but it gives nothing where that would wait for the pool or for room.
+  std::optional<WritePin> write_if_local(std::string_view key) const;
 
   /// These set the value only if the object is absent, or only if it exists, and return whether
   /// they did. Like `put`, they hold no pin while they wait for the pool.

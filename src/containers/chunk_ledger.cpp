@@ -33,8 +33,7 @@ ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64
 
 void ChunkLedger::finish_opening() const {
   const std::uint64_t expected = held_.size() + (had_header_ ? 1 : 0);
-  // No crash has ever left anything in a temporary.
-  if (space_.internal().is_flushed() && !free_strays_near_the_ends(expected)) {
+  if (!free_strays_near_the_ends(expected)) {
     containers::free_strays(space_, expected, [&](std::string_view key) {
       return key == kHeaderKey || (key.size() == sizeof(std::uint64_t) &&
                                    held_.contains(Stored<std::uint64_t>::load(key)));

@@ -196,7 +196,7 @@ class Ring final : public LinkedNodes, public SharedState {
       for (; next < count; ++next) {
         if (next == remote) continue;
         std::optional<WritePin> node = tries < kTriesToPinTogether
-                                           ? space().internal().write_if_local(bytes_of(ids[next]))
+                                           ? space().write_if_local(bytes_of(ids[next]))
                                            : pin_for_write(ids[next]);
         if (!node) break;
         if (!node->exists()) throw_erased();

@@ -22,8 +22,8 @@ constexpr std::size_t kLookupBatch = 64;
 
 }  // namespace
 
-PendingPuts::PendingPuts(ObjectSpace space, Apply apply)
-    : space_(std::move(space)), apply_(std::move(apply)) {}
+PendingPuts::PendingPuts(runtime::Space& space, Apply apply)
+    : space_(space), apply_(std::move(apply)) {}
 
 bool PendingPuts::has_room(std::size_t bytes) const {
   return added_ - applied_ < kMostPuts && bytes_ + bytes <= kMostBytes;
@@ -45,9 +45,9 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   next.put.value = value;
   next.put.expires_ms = expires_ms;
   next.put.used = next.handed_over = false;
-  next.hash = space_.internal().hash(key);
+  next.hash = space_.hash(key);
   const std::uint64_t cost = protocol::footprint(key.size(), sizeof(EntryHeader) + value.size());
-  if (!space_.internal().heap().try_charge(next.hash, cost)) return false;
+  if (!space_.heap().try_charge(next.hash, cost)) return false;
   next.credit_bytes = cost;
   bytes_ += bytes;
   ++listed(next.hash);
@@ -65,12 +65,12 @@ void PendingPuts::start_lookups() {
   std::array<std::string_view, kLookupBatch> keys;
   const std::size_t count = std::min<std::uint64_t>(keys.size(), added_ - looked_up_);
   for (std::size_t i = 0; i < count; ++i) keys[i] = slot(looked_up_ + i).put.key;
-  space_.prefetch({keys.data(), count});
+  space_.prefetch({keys.data(), count}, Access::kNormal);
   looked_up_ += count;
 }
 
 bool PendingPuts::find_if_listed(std::string_view key, FunctionRef<void(Put&)> visit) {
-  const std::uint64_t hash = space_.internal().hash(key);
+  const std::uint64_t hash = space_.hash(key);
   if (listed(hash) == 0) return false;
   const std::lock_guard lock(add_mutex_);
   for (std::uint64_t end = added_; end > applied_; --end) {
@@ -90,7 +90,7 @@ const PendingPuts::Put& PendingPuts::hand_over() {
 }
 
 void PendingPuts::settle_if_listed(std::string_view key) {
-  const std::uint64_t hash = space_.internal().hash(key);
+  const std::uint64_t hash = space_.hash(key);
   if (listed(hash) == 0) return;
   std::unique_lock lock(add_mutex_);
   std::uint64_t end = added_;
@@ -103,7 +103,7 @@ void PendingPuts::settle_if_listed(std::string_view key) {
 void PendingPuts::apply_before(std::uint64_t number) {
   std::unique_lock applying(apply_mutex_, std::defer_lock);
   const auto ready = [&] { return applied_ >= number || applying || applying.try_lock(); };
-  runtime::OpenHeap& heap = space_.internal().heap();
+  runtime::OpenHeap& heap = space_.heap();
   for (std::uint64_t seen = applied_; !ready();) {
     if (runtime::wait({.ready = ready, .deadline = Clock::now() + heap.timeout()})) break;
     if (std::exchange(seen, applied_) == applied_) heap.throw_unavailable();
@@ -126,8 +126,7 @@ void PendingPuts::apply_first() {
   Slot& first = slot(applied_);
   std::exception_ptr lost;
   try {
-    runtime::Headroom headroom(space_.internal(), first.put.key,
-                               sizeof(EntryHeader) + first.put.value.size());
+    runtime::Headroom headroom(space_, first.put.key, sizeof(EntryHeader) + first.put.value.size());
     headroom.add_credit(first.credit_bytes);
     const absl::Cleanup keep_the_rest = [&] { first.credit_bytes = headroom.take_credit(); };
     apply_(first.put.key, headroom);
@@ -144,7 +143,7 @@ void PendingPuts::apply_first() {
 }
 
 void PendingPuts::refund(Slot& slot) {
-  space_.internal().heap().refund(slot.hash, std::exchange(slot.credit_bytes, 0));
+  space_.heap().refund(slot.hash, std::exchange(slot.credit_bytes, 0));
 }
 
 void PendingPuts::abandon() {

@@ -15,7 +15,7 @@
 #include <string_view>
 #include <vector>
 
-#include "farheap/object_space.hpp"
+#include "farheap/function_ref.hpp"
 #include "farheap/task.hpp"
 #include "runtime/heap/headroom.hpp"
 
@@ -35,7 +35,7 @@ class PendingPuts {
   /// other error it stays first in line.
   using Apply = std::function<void(std::string_view key, runtime::Headroom&)>;
 
-  PendingPuts(ObjectSpace space, Apply apply);
+  PendingPuts(runtime::Space& space, Apply apply);
 
   /// Returns false if the put should be made at once. `added` runs before a call on the key
   /// can go on.
@@ -79,7 +79,7 @@ class PendingPuts {
   void start_lookups();
   void refund(Slot& slot);
 
-  ObjectSpace space_;
+  runtime::Space& space_;
   Apply apply_;
   /// How many waiting puts have each hash, so that a call on another key seldom takes the lock.
   std::array<std::atomic<std::uint16_t>, 8 * kMostPuts> listed_{};

@@ -138,7 +138,7 @@ void ChunkedSequence::drain_if_local() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || stored_end() == end()) return;
   const std::uint64_t number = packing_.chunk_of(stored_end());
-  std::optional<WritePin> chunk = space().internal().write_if_local(containers::bytes_of(number));
+  std::optional<WritePin> chunk = space().write_if_local(containers::bytes_of(number));
   if (chunk && chunk->view().size() == packing_.chunk_bytes()) drain_into(*chunk);
 }
 

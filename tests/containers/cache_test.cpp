@@ -122,6 +122,18 @@ TEST_F(CacheTest, PutsThatDoNotWaitAreSeenInOrderAndCountedExactly) {
   EXPECT_EQ(cache.used_bytes(), bytes);
 }
 
+TEST_F(CacheTest, AStoreDoesNotGoRoundALineOfEntriesThatHaveAllBeenUsed) {
+  constexpr std::uint64_t kKeys = 20'000;
+  auto cache = heap().root<Blobs>("cache", kKeys * charge("value"));
+  for (std::uint64_t key = 0; key < kKeys; ++key) cache.put(key, "value");
+  for (std::uint64_t key = 0; key < kKeys; ++key) ASSERT_TRUE(cache.get(key));
+  std::uint64_t judged = 0;
+  const PauseAction count("cache.sweeping", [&] { ++judged; });
+  cache.put(kKeys, "value");
+  EXPECT_EQ(cache.size(), kKeys);
+  EXPECT_EQ(judged, 1025U);
+}
+
 TEST_F(CacheTest, PutsOfNewKeysSharePackets) {
   auto cache = heap().root<Blobs>("cache", 1U << 30);
   for (std::uint64_t key = 0; key < 20'000; ++key) cache.put(key, "value");

@@ -3,7 +3,10 @@
 #include <future>
 #include <numeric>
 
+#include "containers/bytes_of.hpp"
+#include "containers/cache_entry.hpp"
 #include "faults/fault_test.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::faults::paused_containers {
 namespace {
@@ -25,10 +28,17 @@ class PausedPool : public FaultTest {
   /// Its barrier stays stuck in the containers, with their locks held, after the call has failed.
   void leave_a_flush_stuck() { EXPECT_THROW(heap().flush(), Unavailable); }
   Texts cache() { return heap().root<Texts>("cache", 64 * kMiB); }
-  /// Keys 0 to 9 are saved and remote.
+  /// Keys 0 to 9 are saved and remote, and there is credit for a few puts of each.
   Texts reopened_cache() {
     for (std::uint32_t key = 0; key < 10; ++key) cache().put(key, "old");
     open({.timeout = kShortDeadline});
+    const ObjectSpace space = heap().root_space("cache", Texts::type_tag());
+    runtime::Space& objects = space.internal();
+    for (std::uint32_t key = 0; key < 10; ++key) {
+      const std::uint64_t hash = objects.hash(containers::EntryKey(containers::bytes_of(key)));
+      objects.heap().charge(objects, hash, kKiB);
+      objects.heap().refund(hash, kKiB);
+    }
     return cache();
   }
 };
@@ -125,7 +135,7 @@ TEST_F(PausedPool, ACachesLocalEntriesChangeInPlaceWhileAllElseIsDirty) {
   const auto stay_resident =
       heap()
           .root_space("cache", Texts::type_tag())
-          .read(std::string("e:") + std::string(sizeof(std::uint32_t), '\0'));
+          .read(containers::EntryKey(containers::bytes_of(std::uint32_t{0})));
   table().write(kKeys, 1);
   pause_the_pool();
   EXPECT_THROW(table().write(kManyKeys, 2), Error);

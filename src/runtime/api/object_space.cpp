@@ -53,6 +53,10 @@ void ObjectSpace::put(std::string_view key, std::string_view value, Access acces
   internal().overwrite(key, value, access);
 }
 
+std::optional<WritePin> ObjectSpace::write_if_local(std::string_view key) const {
+  return internal().write_if_local(key);
+}
+
 bool ObjectSpace::insert(std::string_view key, std::string_view value) const {
   return internal().assign_if(/*exists=*/false, key, value);
 }

@@ -1,0 +1,363 @@
+#include "containers/second_chance.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/pause_point.hpp"
+#include "base/random_id.hpp"
+#include "containers/bytes_of.hpp"
+#include "farheap/detail/owning_writes.hpp"
+#include "runtime/heap/space.hpp"
+
+namespace farheap::containers {
+namespace {
+
+// The records of erased entries are swept out once they outnumber the entries by this many.
+constexpr std::uint64_t kSpareRecords = 1024;
+// Otherwise one store would go round the whole line of a cache whose entries have all been used.
+constexpr int kMostSparedInARow = 1024;
+// So that a store of a large value does not wait long for the recount. Later stores make up for it.
+constexpr int kMostRecountStepsPerStore = 16;
+
+struct CacheSummary {
+  std::uint64_t entries = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t last_ticket = 0;
+  EvictionLog::Summary log;
+  /// Stored only while there is one.
+  CacheRecount::Progress recount;
+};
+constexpr std::size_t kShortSummaryBytes = offsetof(CacheSummary, recount);
+
+// The tickets that a crash left are unknown, so the next ones start at a random place among 2^61.
+std::uint64_t unused_ticket() { return (random_id() >> 3) | std::uint64_t{1} << 61; }
+
+std::string_view value_in(const WritePin& entry) {
+  return entry.view().substr(sizeof(EntryHeader));
+}
+
+void mark_used(WritePin& entry, std::uint64_t ticket) {
+  if (entry.exists() && EntryHeader::of(entry.view()).ticket == ticket) {
+    EntryHeader::in(entry).used = 1;
+  }
+}
+
+void fill_entry(WritePin& entry, const SecondChance::Value& value, bool added) {
+  FARHEAP_CHECK(entry.view().size() == sizeof(EntryHeader) + value.bytes.size());
+  std::ranges::copy(value.bytes, entry.bytes().begin() + sizeof(EntryHeader));
+  EntryHeader& header = EntryHeader::in(entry);
+  header.used = value.used || (!added && !header.expired()) ? 1 : 0;
+  header.expires_ms = value.expires_ms;
+}
+
+}  // namespace
+
+SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_claims)
+    : space_(space),
+      list_claims_(list_claims),
+      checkpoint_(space, kShortSummaryBytes),
+      recount_(space, last_ticket_),
+      log_(space) {}
+
+void SecondChance::recover() {
+  checkpoint_.recover([&](auto state, std::string_view summary) { restore(state, summary); });
+}
+
+void SecondChance::restore(Checkpoint::State state, std::string_view bytes) {
+  CacheSummary summary;
+  bytes.copy(reinterpret_cast<char*>(&summary), sizeof summary);
+  if (state != Checkpoint::State::kExact) {
+    log_.start_empty();
+    if (state == Checkpoint::State::kNew) return;
+    last_ticket_ = unused_ticket();
+    return recount_.start({0, last_ticket_, summary.used_bytes + summary.recount.uncounted_bytes});
+  }
+  log_.restore(summary.log);
+  entries_ = summary.entries;
+  used_bytes_ = summary.used_bytes;
+  last_ticket_ = summary.last_ticket;
+  if (bytes.size() > kShortSummaryBytes) recount_.start(summary.recount);
+}
+
+void SecondChance::before_flush() {
+  record_uses();
+  checkpoint_.save([&] {
+    const CacheSummary summary{entries_, used_bytes_, last_ticket_, log_.save(),
+                               recount_.progress()};
+    return std::string(
+        bytes_of(summary).substr(0, recount_.is_running() ? sizeof summary : kShortSummaryBytes));
+  });
+}
+
+// Returns false if there was nothing left to count.
+bool SecondChance::recount_some() {
+  if (!recount_.is_running()) return false;
+  const Checkpoint::Change change(checkpoint_);
+  const auto count = [&](std::string_view key, std::string_view entry) {
+    ++entries_;
+    used_bytes_ += entry_charge(key, entry.size());
+    log_.push(EntryHeader::of(entry).ticket, key);
+  };
+  const auto erase_old_log = [&](std::string_view key) {
+    if (!Checkpoint::owns(key) && !log_.owns(key)) space_.erase(key);
+  };
+  recount_.step(count, erase_old_log);
+  make_room_in_log_unless_full();
+  return true;
+}
+
+void SecondChance::recount_all() {
+  while (recount_some()) {
+  }
+}
+
+bool SecondChance::empty() {
+  while (entries_ == 0 && recount_some()) {
+  }
+  return entries_ == 0;
+}
+
+std::uint64_t SecondChance::size() {
+  recount_all();
+  return entries_;
+}
+
+std::uint64_t SecondChance::used_bytes() {
+  recount_all();
+  return used_bytes_;
+}
+
+void SecondChance::note_use(std::string_view key, std::uint64_t ticket) {
+  if (std::optional<WritePin> entry = space_.write_if_local(key)) return mark_used(*entry, ticket);
+  unrecorded_uses_.add(ticket, key);
+}
+
+void SecondChance::record_uses() {
+  for (std::size_t left = unrecorded_uses_.size(); left != 0; --left) {
+    const auto use = unrecorded_uses_.take();
+    if (!use) return;
+    try {
+      WritePin entry = space_.write(use->key);
+      mark_used(entry, use->ticket);
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // The next read of that key reports it.
+    }
+  }
+}
+
+void SecondChance::require_fit(std::string_view key, std::size_t stored_bytes) const {
+  const std::uint64_t charge = entry_charge(key, stored_bytes);
+  if (charge <= capacity_bytes_) return;
+  throw InvalidArgument(
+      fmt::format("an entry of {} bytes cannot fit a cache of {} bytes; raise its capacity", charge,
+                  capacity_bytes_.load()));
+}
+
+bool SecondChance::is_cleared(std::uint64_t ticket) const {
+  const std::uint64_t first = first_ticket_since_clear_;
+  return first != 0 && (ticket < first || ticket > last_ticket_);
+}
+
+bool SecondChance::is_counted(std::string_view key, const WritePin& entry) const {
+  return entry.exists() && recount_.is_counted(key, EntryHeader::of(entry.view()).ticket);
+}
+
+// It changes neither the totals nor the line, so the checkpoint stays exact.
+bool SecondChance::try_overwrite(WritePin& entry, const Value& value) const {
+  if (!entry.exists() || value_in(entry).size() != value.bytes.size() ||
+      is_cleared(EntryHeader::of(entry.view()).ticket)) {
+    return false;
+  }
+  fill_entry(entry, value, /*added=*/false);
+  return true;
+}
+
+void SecondChance::store(std::string_view key, runtime::Headroom& headroom, const Store& store) {
+  const std::uint64_t charge = entry_charge(key, headroom.value_bytes());
+  const Checkpoint::Change change(checkpoint_);
+  for (bool tidied = false;;) {
+    require_fit(key, headroom.value_bytes());
+    WritePin entry = space_.write(key);
+    const std::uint64_t old_charge =
+        is_counted(key, entry) ? entry_charge(key, entry.view().size()) : 0;
+    const std::uint64_t growth = charge - std::min(charge, old_charge);
+    if (growth != 0 && !std::exchange(tidied, true) &&
+        (has_many_dead_records() || recount_.is_behind())) {
+      entry.reset();
+      tidy();
+      continue;
+    }
+    if (!entry.exists() && !store.accepted && log_.needs_room()) {
+      entry.reset();
+      log_.make_room();
+      log_refused_ = false;
+      continue;
+    }
+    if (!store.proceed()) return;
+    // A put of the same size needs no room, even in a cache that is over its capacity.
+    if (charge != old_charge && !claim(growth)) {
+      entry.reset();
+      drop_until_room_for(growth);
+      continue;
+    }
+    absl::Cleanup unclaim = [&] { used_bytes_ -= growth; };
+    if (try_fill(key, entry, headroom, store)) {
+      std::move(unclaim).Cancel();
+      if (old_charge > charge) used_bytes_ -= old_charge - charge;
+      return recount_.note_added(growth);
+    }
+    std::move(unclaim).Invoke();
+    entry.reset();
+    headroom.wait();
+  }
+}
+
+bool SecondChance::has_many_dead_records() const {
+  return log_.size() > 2 * entries_ + kSpareRecords;
+}
+
+// Each store that adds bytes does a little of the cache's upkeep.
+void SecondChance::tidy() {
+  for (int i = 0; i < 2 && has_many_dead_records(); ++i) sweep(Sweep::kNothingElse);
+  for (int i = 0; i < kMostRecountStepsPerStore && recount_.is_behind(); ++i) recount_some();
+}
+
+bool SecondChance::has_room(std::uint64_t used, std::uint64_t bytes) const {
+  return used + recount_.uncounted_bytes() + bytes <= capacity_bytes_;
+}
+
+bool SecondChance::claim(std::uint64_t bytes) {
+  std::uint64_t used = used_bytes_;
+  do {
+    if (!has_room(used, bytes)) return false;
+  } while (bytes != 0 && !used_bytes_.compare_exchange_weak(used, used + bytes));
+  return true;
+}
+
+void SecondChance::drop_until_room_for(std::uint64_t bytes) {
+  record_uses();
+  for (int spared = 0; !has_room(used_bytes_, bytes) && bytes <= capacity_bytes_;) {
+    const Swept swept = sweep(spared < kMostSparedInARow ? Sweep::kUnused : Sweep::kAny);
+    spared = swept == Swept::kKept ? spared + 1 : 0;
+    // With nothing to count either, other callers hold the bytes or the records.
+    if (swept == Swept::kNoRecord && !recount_some()) yield();
+  }
+}
+
+// False if `headroom` has to wait.
+bool SecondChance::try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
+                            const Store& store) {
+  const bool added = !entry.exists();
+  if (store.replacement != nullptr) {
+    store.replacement->begin(added ? std::nullopt : std::optional(value_in(entry)));
+  }
+  const bool counted = is_counted(key, entry);
+  const bool joins_line = !counted || is_cleared(EntryHeader::of(entry.view()).ticket);
+  const std::size_t old_bytes = entry.view().size();
+  const std::size_t bytes = headroom.value_bytes();
+  if ((added || old_bytes != bytes) &&
+      !space_.internal().try_resize(entry, headroom, entry.view().substr(0, bytes))) {
+    return false;
+  }
+  if (!counted) ++entries_;
+  if (!counted && !added) recount_.note_gone(entry_charge(key, old_bytes));
+  fill_entry(entry, store.take_value(), added);
+  if (joins_line) EntryHeader::in(entry).ticket = log_.push_next(last_ticket_, key);
+  if (store.replacement != nullptr) store.replacement->commit();
+  return true;
+}
+
+bool SecondChance::erase(std::string_view key, FunctionRef<void()> pinned) {
+  const Checkpoint::Change change(checkpoint_);
+  WritePin entry = space_.write(key);
+  pinned();
+  if (!entry.exists()) return false;
+  const bool live = !EntryHeader::of(entry.view()).expired();
+  drop(key, entry);
+  return live;
+}
+
+void SecondChance::drop(std::string_view key, WritePin& entry) {
+  const std::uint64_t charge = entry_charge(key, entry.view().size());
+  const bool counted = is_counted(key, entry);
+  list_claims_ != nullptr ? detail::erase_owner(entry, value_in(entry), list_claims_)
+                          : entry.erase();
+  if (!counted) return recount_.note_gone(charge);
+  used_bytes_ -= charge;
+  --entries_;
+}
+
+// Whoever sweeps next drops the older entries, so none can slip past by going to the back.
+void SecondChance::clear() {
+  const std::uint64_t newest = last_ticket_;
+  for (std::uint64_t first = first_ticket_since_clear_; first <= newest;) {
+    if (first_ticket_since_clear_.compare_exchange_weak(first, newest + 1)) break;
+  }
+  sweep_whole_line();
+}
+
+// Every record that exists at the call has been judged, by someone, when it returns.
+void SecondChance::sweep_whole_line() {
+  recount_all();
+  const Checkpoint::Change change(checkpoint_);
+  std::uint64_t failed = 0;
+  do {
+    failed = failed_sweeps_;
+    log_.wait_for_popped();
+    const std::uint64_t end = log_.end_serial();
+    while (sweep(Sweep::kNothingElse, end) != Swept::kNoRecord) make_room_in_log_unless_full();
+    log_.wait_for_popped();
+  } while (failed != failed_sweeps_);
+}
+
+// Judges the oldest record.
+SecondChance::Swept SecondChance::sweep(Sweep what, std::uint64_t end_serial) {
+  const std::optional<EvictionLog::Record> record = log_.pop(end_serial);
+  if (!record) return Swept::kNoRecord;
+  {
+    const absl::Cleanup finish = [&] { log_.finish(*record); };
+    pause_point("cache.sweeping");
+    try {
+      if (!lives_on(*record, what)) return Swept::kGone;
+    } catch (...) {
+      log_.push(record->ticket, record->key);
+      ++failed_sweeps_;
+      throw;
+    }
+    log_.push(record->ticket, record->key);
+  }
+  make_room_in_log_unless_full();
+  return Swept::kKept;
+}
+
+bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
+  WritePin entry = space_.write(record.key, Access::kOnce);
+  if (!entry.exists()) return false;
+  const EntryHeader header = EntryHeader::of(entry.view());
+  if (header.ticket != record.ticket) return false;
+  if (what == Sweep::kAny || (what == Sweep::kUnused && header.used == 0) ||
+      is_cleared(header.ticket) || header.expired()) {
+    drop(record.key, entry);
+    return false;
+  }
+  if (what == Sweep::kUnused) EntryHeader::in(entry).used = 0;
+  return true;
+}
+
+void SecondChance::make_room_in_log_unless_full() {
+  try {
+    if (!log_refused_) log_.make_room();
+  } catch (const PoolFull&) {
+    // Sweeps must work in a full pool. The records stay local, and the next new key reports it.
+    log_refused_ = true;
+  }
+}
+
+}  // namespace farheap::containers

@@ -1,0 +1,113 @@
+// A cache's entries, their totals, and the policy that keeps them within the capacity.
+//
+// Every counted entry has exactly one record with its ticket, in the log or in the hands of one
+// sweeper. The totals change under the entry's write pin, and bytes are claimed before they are
+// stored, so the capacity is never passed. Entries stand alone, so after a crash they need only be
+// counted again, which stores do as they go (cache_recount.hpp).
+//
+// Keys are `EntryKey`s. Call `recover` before anything but `note_use`. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+
+#include "containers/cache_entry.hpp"
+#include "containers/cache_recount.hpp"
+#include "containers/checkpoint.hpp"
+#include "containers/eviction_log.hpp"
+#include "containers/unrecorded_uses.hpp"
+#include "farheap/detail/cache_core.hpp"
+#include "runtime/heap/headroom.hpp"
+
+namespace farheap::containers {
+
+class SecondChance {
+ public:
+  struct Value {
+    std::string_view bytes;
+    std::int64_t expires_ms = EntryHeader::kNever;
+    bool used = false;
+  };
+  /// The two functions run under the entry's write pin.
+  struct Store {
+    /// It may call the store off.
+    FunctionRef<bool()> proceed;
+    /// Runs once, when nothing more can fail.
+    FunctionRef<Value()> take_value;
+    detail::CacheCore::Replacement* replacement = nullptr;
+    /// Its caller has been told that it is stored, so a full pool cannot refuse it.
+    bool accepted = false;
+  };
+
+  SecondChance(const ObjectSpace& space, detail::ListClaims list_claims);
+
+  /// Reads the checkpoint, unless an earlier call has.
+  void recover();
+  void before_flush();
+
+  std::uint64_t capacity_bytes() const { return capacity_bytes_; }
+  void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
+  /// Throws `InvalidArgument` if an entry of this size is over the capacity by itself.
+  void require_fit(std::string_view key, std::size_t stored_bytes) const;
+  /// If so, the next store of a new key may throw `PoolFull`, unless it is `accepted`.
+  bool log_needs_room() const { return log_.needs_room(); }
+
+  /// These two never wait. The second does nothing, and returns false, if the sizes differ.
+  void note_use(std::string_view key, std::uint64_t ticket);
+  bool try_overwrite(WritePin& entry, const Value& value) const;
+  /// `headroom` has the size of the value with its header.
+  void store(std::string_view key, runtime::Headroom& headroom, const Store& store);
+  /// Returns whether there was an entry that had not expired. `pinned` runs under its write pin.
+  bool erase(std::string_view key, FunctionRef<void()> pinned);
+  void erase_expired() { sweep_whole_line(); }
+  void clear();
+
+  /// These three count what they need to of the entries that a crash left.
+  bool empty();
+  std::uint64_t size();
+  std::uint64_t used_bytes();
+
+ private:
+  /// What a sweep drops, besides entries that have expired or been cleared.
+  enum class Sweep : std::uint8_t { kNothingElse, kUnused, kAny };
+  enum class Swept : std::uint8_t { kNoRecord, kKept, kGone };
+
+  void restore(Checkpoint::State state, std::string_view bytes);
+  bool recount_some();
+  void recount_all();
+  void record_uses();
+
+  bool is_cleared(std::uint64_t ticket) const;
+  bool is_counted(std::string_view key, const WritePin& entry) const;
+  bool has_many_dead_records() const;
+  void tidy();
+  bool has_room(std::uint64_t used, std::uint64_t bytes) const;
+  bool claim(std::uint64_t bytes);
+  void drop_until_room_for(std::uint64_t bytes);
+  bool try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
+                const Store& store);
+  void drop(std::string_view key, WritePin& entry);
+
+  void sweep_whole_line();
+  Swept sweep(Sweep what, std::uint64_t end_serial = UINT64_MAX);
+  bool lives_on(const EvictionLog::Record& record, Sweep what);
+  void make_room_in_log_unless_full();
+
+  const ObjectSpace space_;
+  const detail::ListClaims list_claims_;
+  std::atomic<std::uint64_t> capacity_bytes_{0};
+  /// Zero if this process has not cleared the cache.
+  std::atomic<std::uint64_t> first_ticket_since_clear_{0};
+  std::atomic<bool> log_refused_{false};
+  std::atomic<std::uint64_t> failed_sweeps_{0};
+  UnrecordedUses unrecorded_uses_;
+  Checkpoint checkpoint_;
+  CacheRecount recount_;
+  EvictionLog log_;
+  std::atomic<std::uint64_t> last_ticket_{0};
+  std::atomic<std::uint64_t> entries_{0};
+  std::atomic<std::uint64_t> used_bytes_{0};
+};
+
+}  // namespace farheap::containers
