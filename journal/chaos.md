@@ -138,11 +138,73 @@ two fixes are for that. And the pool was over its own limit, into the room that 
 
 **The wrong guess was that the short test stood for the long run.** It takes the pool only 1 to 3% over. Chaos takes it 6 to
 11% over, and the survivors then cannot hold everything. So seed 15161 fails at the same two faults on all three
-commits: a kill and a pause, each one episode after another fault of a server. The cause of that excess is not known, nor whether it
-grows with the servers' size. Runs with 28 MiB servers have had no violation.
+commits: a kill and a pause, each one episode after another fault of a server. The cause of that excess was
+[found later](stopping.md). Runs with 28 MiB servers have had no violation.
 
 One miss took 4.95 s, in seed 15091 on 4cc6cde. The history of a clean run was not kept, so its cause is not known.
 In 17 more runs of 7 to 15 minutes, on 4cd053a and 5404efa, only seed 14215 had a violation.
+
+## Runs up to 202fcf5
+
+Each run had a virtual machine of 4 cores to itself, and used loopback. 4cc6cde, a831ccb and 89251a8 differ only
+in how the coordinator repairs a full pool. "Tiny" stands for `--scenario single --capacity 10MiB --only map`, and the
+rate is 8000 unless given.
+
+| Commit | Seed | Seconds | Options | Faults | Calls | Violations | Longest miss |
+|---|---|---|---|---|---|---|---|
+| 89251a8 | 17171 | 720 | | 264 | 21.9 M | 0 | 2.0 s |
+| | 17181 | 720 | `--rate 20000 --capacity 28MiB` | 239 | 10.3 M | 0 | 2.2 s |
+| | 17152 | 480 | `--scenario fill-pool` | 38 | 10.9 M | 0 | 1.4 s |
+| | 17191 | 720 | Tiny | 158 | 7.0 M | 0 | 1.8 s |
+| | 14215 | 900 | Tiny | 196 | 9.5 M | 0 | 3.2 s |
+| | 15161 | 900 | Tiny | 188 | 8.6 M | **3** | 3.2 s |
+| a831ccb | 16091 | 1800 | | 716 | 49.6 M | 0 | 2.5 s |
+| | 16101 | 1800 | `--rate 16000 --servers 5` | 697 | 72.4 M | 0 | 1.4 s |
+| | 16111 | 1800 | `--rate 20000 --capacity 28MiB` | 613 | 30.5 M | 0 | 2.7 s |
+| | 16132 | 600 | `--scenario fill-pool` | 47 | 14.3 M | 0 | 2.1 s |
+| | 16133 | 600 | `--scenario drain --capacity 40MiB --servers 5` | 182 | 8.0 M | 0 | 1.5 s |
+| | 16142 | 600 | `--servers 3 --lose-two` | 216 | 17.1 M | 0 | 1.9 s |
+| | 16121 | 1500 | Tiny | 336 | 14.9 M | **3** | 2.2 s |
+| | 14215 | 900 | Tiny | 194 | 9.1 M | **2** | 1.5 s |
+| | 15161 | 900 | Tiny | 188 | 8.3 M | **2** | 2.1 s |
+| 4cc6cde | 15091 | 1800 | | 722 | 51.4 M | 0 | 4.95 s |
+| | 15101 | 1800 | `--rate 16000 --servers 5` | 713 | 71.9 M | 0 | 1.9 s |
+| | 15111 | 1800 | `--servers 3 --lose-two` | 662 | 48.6 M | 0 | 1.3 s |
+| | 15121 | 1800 | `--rate 20000 --capacity 28MiB` | 489 | 23.3 M | 0 | 2.9 s |
+| | 15151 | 900 | `--rate 40000` | 360 | 57.0 M | 0 | 1.6 s |
+| | 15132 | 600 | `--scenario crash-loop` | 1,320 | 45.8 M | 0 | 0.03 s |
+| | 15133 | 600 | `--scenario fill-pool` | 50 | 13.4 M | 0 | 1.3 s |
+| | 15141 | 600 | `--scenario overlap --servers 6` | 310 | 14.3 M | 0 | 0.06 s |
+| | 15142 | 600 | `--scenario etcd-goes-back --servers 5` | 457 | 13.3 M | 0 | 0.05 s |
+| | 15143 | 400 | `--scenario nothing-saves` | 120 | 3.2 M | 0 | 0.02 s |
+| | 15161 | 900 | Tiny | 188 | 8.6 M | **3** | 2.0 s |
+
+No run saw a wrong, stale or lost value. Every violation is `unavailable`, from one fault: a tiny full pool
+went up to 11% over its limit, and when a server then failed, nothing was saved until it was back or replaced.
+[stopping.md](stopping.md) has the cause and the fix.
+
+The 5 s bound is for reads. With one fault at most, a flush that succeeded took up to 7.7 s in a full pool.
+
+### On separate machines
+
+These ran `work --rate 3000` at MTU 1500, with a round trip of about 2 ms, one machine for the clients, and others that each ran a
+server, or etcd and a coordinator.
+
+| Commit | Seed | Seconds | Pool | Faults | Calls | Violations | Longest miss |
+|---|---|---|---|---|---|---|---|
+| 4cc6cde | 15081 | 1500 | 5 servers, 3 coordinators | 34 of the pool, 108 of clients | 18.2 M | 0 outside three spans | 0.87 s |
+| 89251a8 | 17201 | 420 | 3 servers, 2 coordinators | 16 of the pool, 30 of clients | 5.4 M | 0 | 1.8 s |
+
+Both met one-way and two-way partitions and power loss. The first also met packet loss and five destroyed
+machines. Three spans of 26 s excuse delay in it: all coordinators lost power, the clients were cut off, and the pool
+was split in two. They were marked before the history was judged. Without them, 22 calls count as `unavailable` or `slow_miss`.
+In the second, each server ran 4cc6cde until its first power loss.
+
+### The upgrade
+
+From cd028a6, it passed to 4cc6cde and to 89251a8. Beside it, both builds read a frame of 900,000 rows with all five types and
+nulls, cell by cell and by queries. One of two runs to a831ccb stopped early, with clean histories,
+because `farheap status` said "degraded" 0.4 s after a paused owner had woken.
 
 ## What it cannot see
 

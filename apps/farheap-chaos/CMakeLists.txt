@@ -10,4 +10,4 @@ target_link_libraries(farheap_chaos PUBLIC farheap_cluster PRIVATE nlohmann_json
 
 add_executable(farheap-chaos main.cpp run.cpp)
 farheap_internal(farheap-chaos)
-target_link_libraries(farheap-chaos PRIVATE farheap_chaos CLI11::CLI11)
+target_link_libraries(farheap-chaos PRIVATE farheap_chaos farheap_server CLI11::CLI11)

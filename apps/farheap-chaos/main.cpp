@@ -18,12 +18,22 @@ namespace {
 constexpr int kViolated = 1;
 constexpr int kFailed = 2;
 
+void add_size(CLI::App& command, const char* name, std::uint64_t& bytes, const char* help) {
+  command.add_option_function<std::string>(
+      name, [&bytes](const std::string& text) { bytes = parse_bytes(text); }, help);
+}
+
 void add_workload_options(CLI::App& command, ClientOptions& options) {
   command.add_option("--seed", options.seed, "Chooses the calls and the faults");
   command.add_option("--only", options.only, "Use just this container")
       ->check(CLI::IsMember(container_names()));
   command.add_option("--rate", options.steps_per_s, "Steps a second for each client")
       ->check(CLI::Range(100, 10'000'000));
+  add_size(command, "--bulk", options.bulk.bytes, "Adds a map of this size, such as 2GiB");
+  command.add_option("--bulk-rate", options.bulk.accesses_per_s, "Its accesses a second")
+      ->check(CLI::Range(1000, 1'000'000'000));
+  command.add_option("--bulk-threads", options.bulk.threads, "The threads that query it")
+      ->check(CLI::Range(1, 256));
   command.add_option("--heap", options.heap, "What the heaps' names start with")
       ->check([](const std::string& name) {
         return name.find_first_of("/.*; \t\n") == std::string::npos
@@ -89,9 +99,10 @@ int run_command(int argc, char** argv) {
   app.add_option("--servers", options.servers)->check(CLI::Range(3, 64));
   app.add_option("--scenario", options.scenario, "Play only this one")
       ->check(CLI::IsMember(scenario_names()));
-  app.add_option_function<std::string>(
-      "--capacity", [&](const std::string& text) { options.capacity_bytes = parse_bytes(text); },
-      "Of each server, such as 32MiB, to run in a full pool");
+  add_size(app, "--capacity", options.capacity_bytes,
+           "Of each server, such as 32MiB, to run in a full pool");
+  add_size(app, "--server-memory", options.server_memory_bytes,
+           "Each server's memory limit (default: the bound for its capacity)");
   app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once");
 
   CLI::App* work = app.add_subcommand(

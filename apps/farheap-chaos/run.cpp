@@ -1,19 +1,24 @@
 #include "run.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/units.hpp"
+#include "cluster/memory_groups.hpp"
 #include "farheap/errors.hpp"
 #include "faults/inspection.hpp"
 #include "faults/scenarios.hpp"
+#include "server/store/memory_plan.hpp"
 
 namespace farheap::chaos {
 namespace {
 
 using namespace std::chrono_literals;
 using Clients = std::vector<std::unique_ptr<Supervisor>>;
+
+constexpr unsigned kWorkers = 2;
 
 Clients start_clients(const RunOptions& options, const std::vector<std::string>& environment,
                       Report& report) {
@@ -41,6 +46,7 @@ bool recover(Stage& stage, const Clients& clients, Report& report) {
   if (!settled || !crashes.empty()) return false;
   try {
     stage.wait_until_whole(kRecoveryLimit);
+    expect_within_limit(stage.pool(), report);
     return true;
   } catch (const Unavailable& error) {
     report.add(Violation::kHang,
@@ -77,6 +83,20 @@ void check_space_returns(cluster::LocalCluster& pool, const Clients& clients, Re
   expect_only_heaps_take_room(pool, report);
 }
 
+// Two servers can hold everything, so that the others can be stopped.
+std::uint64_t ample_capacity_bytes(const RunOptions& options) {
+  return options.clients * (192 * kMiB + options.client.bulk.bytes * 3 / 2 +
+                            (options.servers == 3 ? options.client.bulk.bytes * 3 / 2 : 0));
+}
+
+void limit_servers(std::optional<cluster::MemoryGroups>& groups, std::size_t servers,
+                   std::uint64_t limit_bytes, Report& report) try {
+  groups.emplace(servers, limit_bytes);
+  report.server_limit_bytes = limit_bytes;
+} catch (const Error& error) {
+  fmt::print(stderr, "The servers have no memory limit: {}.\n", error.what());
+}
+
 // Each episode has dice of its own, so that what one draws does not depend on how another went.
 Dice dice_for(const RunOptions& options, std::uint64_t episode) {
   return {options.client.seed, ~episode};
@@ -88,20 +108,33 @@ void run_with_faults(const RunOptions& options, Report& report) {
   const std::filesystem::path& folder = options.client.folder;
   const bool may_fill = options.capacity_bytes != 0;
   const std::uint64_t capacity_bytes =
-      may_fill ? options.capacity_bytes : options.clients * 192 * kMiB;
+      may_fill ? options.capacity_bytes : ample_capacity_bytes(options);
+  std::optional<cluster::MemoryGroups> groups;
+  limit_servers(groups, options.servers,
+                options.server_memory_bytes != 0
+                    ? options.server_memory_bytes
+                    : server::MemoryPlan::of(capacity_bytes, kWorkers).bound_bytes,
+                report);
+  const absl::Cleanup note_peak = [&] {
+    for (std::size_t i = 0; groups && i < options.servers; ++i)
+      report.server_peak_bytes = std::max(report.server_peak_bytes, groups->peak_bytes(i));
+  };
   if (may_fill) append_episode(folder, {.may_fill = true});
   Network network(folder / "network-rules");
-  cluster::LocalCluster pool(
-      {.etcd_members = 3,
-       .coordinators = 2,
-       .servers = options.servers,
-       .server = {.capacity_bytes = capacity_bytes, .workers = 2},
-       .folder = folder / "pool",
-       .before_launch = [&](cluster::Launch& launch) { network.connect(launch); }});
+  cluster::LocalCluster pool({.etcd_members = 3,
+                              .coordinators = 2,
+                              .servers = options.servers,
+                              .server = {.capacity_bytes = capacity_bytes, .workers = kWorkers},
+                              .folder = folder / "pool",
+                              .before_launch = [&](cluster::Launch& launch) {
+                                network.connect(launch);
+                                if (groups && launch.kind == cluster::NodeKind::kServer)
+                                  groups->confine(launch.command, launch.index);
+                              }});
   keep_logs(pool, folder);
   Stage stage(pool, network);
   Clients clients = start_clients(options, pool.client_environment(), report);
-  Chronicle chronicle;
+  Chronicle chronicle(/*sees_every_fault=*/true);
 
   bool recovered = recover(stage, clients, report);
   const Instant end = Clock::now() + options.seconds * 1s;
@@ -126,7 +159,7 @@ void run_with_faults(const RunOptions& options, Report& report) {
 
 void run_workload(const RunOptions& options, Report& report) {
   const Clients clients = start_clients(options, {}, report);
-  Chronicle chronicle;
+  Chronicle chronicle(/*sees_every_fault=*/false);
 
   bool recovered = settle(clients);
   const Instant end = Clock::now() + options.seconds * 1s;

@@ -17,6 +17,8 @@ struct RunOptions {
   std::size_t servers = 4;
   /// Of each server. Zero: ample, so that `PoolFull` is a violation.
   std::uint64_t capacity_bytes = 0;
+  /// Each server's memory limit. Zero: the bound that a server of its capacity keeps to.
+  std::uint64_t server_memory_bytes = 0;
   /// Empty: a random one for each episode.
   std::string scenario;
   /// Ends by killing two servers at once, which may lose data.

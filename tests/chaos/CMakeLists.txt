@@ -1,7 +1,19 @@
 farheap_test(chaos_test farheap_chaos)
 
-add_test(NAME Chaos.ShortRunHasNoViolation COMMAND farheap-chaos --seed 2 --seconds 15 --rate 3000)
-set_tests_properties(Chaos.ShortRunHasNoViolation PROPERTIES TIMEOUT 600)
+function(farheap_chaos_test name)
+  add_test(NAME Chaos.${name}HasNoViolation COMMAND farheap-chaos ${ARGN})
+  set_tests_properties(Chaos.${name}HasNoViolation PROPERTIES TIMEOUT 600)
+endfunction()
+farheap_chaos_test(ShortRun --seed 2 --seconds 15 --rate 3000)
+
+set(brief --seed 3 --seconds 1 --rate 2000 --clients 1 --only map)
+farheap_chaos_test(Fork ${brief} --scenario fork)
+farheap_chaos_test(Takeovers ${brief} --scenario takeovers)
+farheap_chaos_test(StopServers ${brief} --scenario stop-servers)
+farheap_chaos_test(RestartWhenFull ${brief} --scenario restart-when-full --capacity 32MiB)
+farheap_chaos_test(LargeObjects ${brief} --scenario large-objects --capacity 128MiB)
+farheap_chaos_test(Bulk ${brief} --scenario lose-leading-copy --bulk 16MiB --bulk-rate 20000
+                   --bulk-threads 1)
 
 # Both programs again, in bin/planted/, with safety rules that FARHEAP_PLANTED_BUG can break.
 foreach(package CLI11 nlohmann_json spdlog tomlplusplus)

@@ -76,6 +76,14 @@ TEST_F(CheckOutcomes, APoolThatWasFilledMustHaveRoomAgainAfterwards) {
   EXPECT_THAT(violations(), ElementsAre(Violation::kUnexpectedError, Violation::kUnexpectedError));
 }
 
+TEST_F(CheckOutcomes, NoFaultExcusesAChildThatFails) {
+  episodes = {{.end_us = 100 * kSecond, .excuses_delay = true}};
+  call(Call::kFork, 0);
+  EXPECT_THAT(violations(), IsEmpty());
+  call(Call::kFork, 1);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kForkedChild));
+}
+
 TEST_F(CheckOutcomes, NoFaultExcusesAWaitForALocalObject) {
   episodes = {{.end_us = 100 * kSecond, .excuses_delay = true}};
   call(Call::kLocal, 20);

@@ -10,8 +10,15 @@
 
 namespace farheap::chaos {
 
+/// Keys are judged apart, so threads can share them out.
+struct KeyShare {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+};
+
 /// Whether every value that a call saw was one that it was allowed to see.
-void check_values(std::string_view heap, std::span<const Event> events, Report& report);
+void check_values(std::string_view heap, std::span<const Event> events, KeyShare share,
+                  Report& report);
 
 /// Whether each chain's first element was where its pops had left it.
 void check_fronts(std::string_view heap, std::span<const Event> events, Report& report);
@@ -22,11 +29,15 @@ void check_guards(std::string_view heap, std::span<const Event> events, Report& 
 /// Whether a cache gave out an entry after its lifetime.
 void check_expiries(std::string_view heap, std::span<const Event> events, Report& report);
 
+/// Whether each deposed owner that could be reached was refused from then on.
+void check_fences(std::string_view heap, std::span<const Event> events,
+                  std::span<const Episode> episodes, Report& report);
+
 /// Whether every call ended in time, and every error had its cause.
 void check_outcomes(std::string_view heap, std::span<const Event> events,
                     std::span<const Episode> episodes, Report& report);
 
-/// All of the above.
+/// All of the above, on several threads if the history is long.
 void check_history(std::string_view heap, std::span<const Event> events,
                    std::span<const Episode> episodes, Report& report);
 

@@ -1,4 +1,6 @@
+#include <future>
 #include <system_error>
+#include <vector>
 
 #include "check/check.hpp"
 #include "farheap/errors.hpp"
@@ -8,11 +10,24 @@ namespace farheap::chaos {
 
 void check_history(std::string_view heap, std::span<const Event> events,
                    std::span<const Episode> episodes, Report& report) {
-  check_values(heap, events, report);
-  check_fronts(heap, events, report);
-  check_guards(heap, events, report);
-  check_expiries(heap, events, report);
-  check_outcomes(heap, events, episodes, report);
+  constexpr std::uint32_t kKeyShares = 8;
+  const std::launch launch = events.size() > 100'000 ? std::launch::async : std::launch::deferred;
+  std::vector<std::future<Report>> parts;
+  const auto start = [&](auto check, auto... arguments) {
+    parts.push_back(std::async(launch, [=] {
+      Report part;
+      check(heap, events, arguments..., part);
+      return part;
+    }));
+  };
+  for (std::uint32_t share = 0; share < kKeyShares; ++share)
+    start(check_values, KeyShare{share, kKeyShares});
+  start(check_fronts);
+  start(check_guards);
+  start(check_expiries);
+  start(check_fences, episodes);
+  start(check_outcomes, episodes);
+  for (std::future<Report>& part : parts) report.merge(part.get());
 }
 
 void check_folder(const std::filesystem::path& folder, Report& report) {

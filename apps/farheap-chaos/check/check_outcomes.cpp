@@ -1,8 +1,8 @@
 // Judges how each call ended and how long it took, given the faults that were in force.
+#include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "check/check.hpp"
 #include "check/tenure.hpp"
@@ -34,7 +34,7 @@ class OutcomeCheck {
 
   /// From `contested` on, another process may have taken the heap.
   void replay(const Tenure& tenure, Position contested, bool follows_failed_open) {
-    std::map<Position, WallTime> open_calls;
+    absl::btree_map<Position, WallTime> open_calls;
     for (Position position = tenure.first; position <= tenure.last; ++position) {
       const Event& event = events_[position];
       if (event.owner != tenure.owner || event.outcome == Outcome::kUnwritten) continue;
@@ -46,6 +46,7 @@ class OutcomeCheck {
         // An owner that is losing its heap is promised nothing but `Fenced` in the end.
         if (position < contested) check_time(position, events_[event.began].time, event.time);
         if (event.call == Call::kLocal) check_local_wait(position);
+        if (event.call == Call::kFork) check_children(position);
         check_error(position, position >= contested || follows_failed_open);
       }
     }
@@ -101,6 +102,16 @@ class OutcomeCheck {
     report_.longest_local_wait_ms = std::max(report_.longest_local_wait_ms, wait_ms);
     if (wait_ms > kLocalWaitLimitMs)
       flag(Violation::kLocalWait, position, static_cast<WallTime>(wait_ms) * 1000);
+  }
+
+  void check_children(Position position) {
+    const Event& event = events_[position];
+    if (event.outcome != Outcome::kOk) return;
+    ++report_.forks;
+    if (event.seen == 0) return;
+    report_.add(Violation::kForkedChild,
+                fmt::format("{}: a child of owner {} ended with status {}; see {}.log", heap_,
+                            event.owner, event.seen, heap_));
   }
 
   bool may_be_full(WallTime began, WallTime ended) const {

@@ -1,12 +1,12 @@
 // Replays one owner at a time through a model of each key, and hands the models to the next owner.
 // An owner that lives on after a takeover is replayed to its end first: its reads must still agree
 // with its own writes, and a save that it is told of binds its successor.
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "check/check.hpp"
 #include "check/key_model.hpp"
@@ -15,15 +15,21 @@
 namespace farheap::chaos {
 namespace {
 
+// Every share follows the other calls, and the first one judges them.
+constexpr bool is_on_one_key(Call call) {
+  return writes(call) || call == Call::kRead || call == Call::kScanned || call == Call::kSave;
+}
+
 class ValueCheck {
  public:
-  ValueCheck(std::string_view heap, std::span<const Event> events, Report& report)
-      : heap_(heap), events_(events), report_(report) {}
+  ValueCheck(std::string_view heap, std::span<const Event> events, KeyShare share, Report& report)
+      : heap_(heap), events_(events), share_(share), report_(report) {}
 
   void replay(const Tenure& tenure) {
     for (Position position = tenure.first; position <= tenure.last; ++position) {
       const Event& event = events_[position];
       if (event.owner != tenure.owner || event.outcome == Outcome::kUnwritten) continue;
+      if (is_on_one_key(event.call) && event.key.index % share_.count != share_.index) continue;
       if (event.outcome == Outcome::kBegun) {
         begin(position, event);
       } else {
@@ -66,11 +72,12 @@ class ValueCheck {
   }
 
   void succeed(Position position, const Event& event) {
+    if (event.call == Call::kFlush) flushed_ = std::max(flushed_, event.began);
+    if (!is_on_one_key(event.call) && share_.index != 0) return;
     if (event.seen == kTorn) flag(Violation::kTornValue, position);
     if (event.seen == kDangling) flag(Violation::kDanglingPointer, position);
     switch (event.call) {
       case Call::kFlush:
-        flushed_ = std::max(flushed_, event.began);
         ++report_.flushes;
         break;
       case Call::kSave:
@@ -122,21 +129,23 @@ class ValueCheck {
 
   std::string_view heap_;
   std::span<const Event> events_;
+  KeyShare share_;
   Report& report_;
   absl::flat_hash_map<std::uint32_t, KeyModel> keys_;
   absl::flat_hash_set<std::uint64_t> ids_;
-  std::set<Position> open_calls_;
+  absl::btree_set<Position> open_calls_;
   /// Where the owner's latest successful flush began.
   Position flushed_ = 0;
 };
 
 }  // namespace
 
-void check_values(std::string_view heap, std::span<const Event> events, Report& report) {
-  ValueCheck check(heap, events, report);
+void check_values(std::string_view heap, std::span<const Event> events, KeyShare share,
+                  Report& report) {
+  ValueCheck check(heap, events, share, report);
   for (const Tenure& tenure : find_tenures(events)) {
     if (tenure.opened == kNever) continue;
-    ++report.opens;
+    if (share.index == 0) ++report.opens;
     check.hand_over(tenure);
     check.replay(tenure);
   }

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+
+#include "base/units.hpp"
 
 namespace farheap::chaos {
 namespace {
@@ -43,13 +46,37 @@ std::string_view name_of(Violation violation) {
                                      "leak",
                                      "stolen_heap",
                                      "shared_write_guard",
-                                     "expired_value"};
+                                     "expired_value",
+                                     "unfenced_owner",
+                                     "forked_child",
+                                     "over_limit"};
   return kNames.at(static_cast<std::size_t>(violation));
 }
 
 void Report::add(Violation violation, std::string_view detail) {
   if (++counts[violation] > kExamplesOfEachKind) return;
   examples.push_back(fmt::format("{}: {}", name_of(violation), detail));
+}
+
+void Report::merge(const Report& other) {
+  for (const std::string& example : other.examples) {
+    const std::string kind = example.substr(0, example.find(':') + 1);
+    const std::uint64_t shown = std::ranges::count_if(
+        examples, [&](const std::string& earlier) { return earlier.starts_with(kind); });
+    if (shown < kExamplesOfEachKind) examples.push_back(example);
+  }
+  for (const auto& [kind, count] : other.counts) counts[kind] += count;
+  for (const auto& [kind, count] : other.container_operations) container_operations[kind] += count;
+  for (const auto& [kind, count] : other.errors) errors[kind] += count;
+  for (const auto sum : {&Report::operations, &Report::opens, &Report::flushes, &Report::evictions,
+                         &Report::reads_across_restarts, &Report::fenced_calls, &Report::forks}) {
+    this->*sum += other.*sum;
+  }
+  for (const auto most :
+       {&Report::longest_miss_us, &Report::longest_flush_us, &Report::longest_open_us}) {
+    this->*most = std::max(this->*most, other.*most);
+  }
+  longest_local_wait_ms = std::max(longest_local_wait_ms, other.longest_local_wait_ms);
 }
 
 std::uint64_t Report::violations() const {
@@ -70,6 +97,10 @@ std::string Report::json() const {
                                       {"flushes", flushes},
                                       {"evictions", evictions},
                                       {"reads_across_restarts", reads_across_restarts},
+                                      {"fenced_calls", fenced_calls},
+                                      {"forks", forks},
+                                      {"server_limit_mib", server_limit_bytes / kMiB},
+                                      {"server_peak_mib", server_peak_bytes / kMiB},
                                       {"violations_by_kind", by_name(counts)},
                                       {"operations_by_container", by_name(container_operations)},
                                       {"errors", by_name(errors)}};

@@ -34,12 +34,17 @@ enum class Violation : std::uint8_t {
   kStolenHeap,  // An open succeeded beside an owner that answers.
   kSharedWriteGuard,
   kExpiredValue,
+  kUnfencedOwner,  // A call was served after another owner's open had returned.
+  kForkedChild,    // It was not refused, or it hung, crashed or could not use a heap of its own.
+  kOverLimit,      // The pool holds more than leaves room for a repair.
 };
 
 std::string_view name_of(Violation violation);
 
 struct Report {
   void add(Violation violation, std::string_view detail);
+  /// Adds what a check of histories found.
+  void merge(const Report& other);
   std::uint64_t violations() const;
   /// One line.
   std::string json() const;
@@ -58,6 +63,13 @@ struct Report {
   std::uint64_t evictions = 0;
   /// Reads whose answer came from an earlier owner.
   std::uint64_t reads_across_restarts = 0;
+  /// Calls that a deposed owner began after its successor's open, and that were refused.
+  std::uint64_t fenced_calls = 0;
+  /// Times that an owner forked its round of children.
+  std::uint64_t forks = 0;
+  /// Zero if the servers ran under no limit.
+  std::uint64_t server_limit_bytes = 0;
+  std::uint64_t server_peak_bytes = 0;
   /// These leave out time in episodes that excuse delay.
   WallTime longest_miss_us = 0;
   WallTime longest_flush_us = 0;

@@ -8,32 +8,35 @@
 #include "cluster/local_cluster.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
-#include "workload/dice.hpp"
 
 namespace farheap::chaos {
 
 class Ballast {
  public:
-  Ballast(cluster::LocalCluster& pool, Report& report);
+  /// Its values' sizes are spread evenly between the two.
+  Ballast(cluster::LocalCluster& pool, const std::string& name, std::size_t least_bytes,
+          std::size_t most_bytes);
 
-  /// Stores values until `PoolFull`, which may not come while the pool has much room.
-  /// Credit counts as taken only as far as `clients` could have spent it on unsaved writes.
-  void fill(std::size_t clients, Dice& dice);
+  /// Stores more values until `PoolFull`, and flushes.
+  void fill();
+  /// Reads each value and overwrites it with one of the same size, which needs no room.
+  void read_and_rewrite();
   /// Every value that was accepted must be there.
-  void check_and_destroy();
+  void check_and_destroy(Report& report);
 
  private:
   using Values = HashMap<std::uint32_t, std::string>;
 
-  std::string value_at(std::uint32_t index) const;
+  std::string value_at(std::uint32_t index, std::uint32_t rewrites) const;
 
-  cluster::LocalCluster& pool_;
-  Report& report_;
+  std::size_t least_bytes_;
+  std::size_t most_bytes_;
   Heap heap_;
   /// A pool that is full already may refuse even the root.
   std::optional<Values> values_;
-  std::size_t value_bytes_ = 0;
   std::uint32_t count_ = 0;
+  std::uint32_t rewrites_ = 0;
+  std::uint32_t wrong_reads_ = 0;
 };
 
 }  // namespace farheap::chaos

@@ -10,8 +10,17 @@ namespace farheap::chaos {
 
 class Chronicle {
  public:
-  /// A second fault in one episode excuses delay.
+  /// `sees_every_fault`: nothing else breaks the pool, so a running owner can be reached.
+  explicit Chronicle(bool sees_every_fault) : sees_every_fault_(sees_every_fault) {}
+
+  /// A second failure in one episode excuses delay.
   void note(std::string fault);
+  /// The same for what is no failure, such as a fork, and so never excuses delay.
+  void mention(std::string event);
+  /// The pool is whole again, so the episode's next failure overlaps none.
+  void end_failures() { failing_ = false; }
+  /// The owner is running, and another is about to take its heap.
+  void depose(const std::string& heap, Owner owner);
   void excuse_delay() { episode_.excuses_delay = true; }
   /// A full pool is no failure, and excuses no delay.
   void begin_filling();
@@ -20,6 +29,8 @@ class Chronicle {
   void close(const std::filesystem::path& folder);
 
  private:
+  bool sees_every_fault_;
+  bool failing_ = false;
   Episode episode_;
 };
 

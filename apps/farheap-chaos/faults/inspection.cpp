@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -19,6 +20,10 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::json;
 
+/// Of the space outside the repair headroom.
+constexpr double kLeastFullness = 0.85;
+/// The pool's figures are up to a quarter of a second old.
+constexpr auto kStatusAge = 500ms;
 constexpr std::uint64_t kSettingsBytes = 1 * kKiB;
 /// Both copies of the mark that a crash can leave on an object. No call removes it.
 constexpr std::uint64_t kMarkBytes = 144;
@@ -26,6 +31,15 @@ constexpr std::uint64_t kMarkBytes = 144;
 json ask(cluster::LocalCluster& pool, const std::string& call,
          const json& arguments = json::object()) {
   return json::parse(pool.call(call, arguments.dump()));
+}
+
+double fullness(const cluster::ClusterStatus& status, std::uint64_t most_credit_bytes) {
+  const json figures = json::parse(status.json);
+  const auto bytes = [&](const char* name) { return figures.at(name).get<std::uint64_t>(); };
+  const std::uint64_t taken =
+      status.used_bytes + std::min(bytes("credit_bytes"), most_credit_bytes);
+  return static_cast<double>(taken) /
+         static_cast<double>(bytes("capacity_bytes") - bytes("headroom_bytes"));
 }
 
 /// `complaint` is empty once all is well. Reports its last one otherwise.
@@ -61,7 +75,7 @@ void expect_equal_copies(cluster::LocalCluster& pool, const std::string& heap, R
 Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions options) {
   options.pool = pool.pool();
   options.key_file = pool.key_file();
-  options.runtime = Runtime({.budget_bytes = 32 * kMiB});
+  if (!options.runtime) options.runtime = Runtime({.budget_bytes = 32 * kMiB});
   return Heap::open(name, options);
 }
 
@@ -82,6 +96,29 @@ void expect_in_use(cluster::LocalCluster& pool, const std::string& heap, Report&
   const bool expected = dynamic_cast<const HeapInUse*>(&error) != nullptr ||
                         dynamic_cast<const Unavailable*>(&error) != nullptr;
   if (!expected) report.add(Violation::kUnexpectedError, heap + "'s rival: " + error.what());
+}
+
+void expect_nearly_full(cluster::LocalCluster& pool, std::uint64_t unsaved_bytes, Report& report) {
+  std::this_thread::sleep_for(kStatusAge);
+  const double share = fullness(pool.status(), unsaved_bytes);
+  fmt::print(stderr, "  (PoolFull at {:.1f}%)\n", 100 * share);
+  if (share < kLeastFullness)
+    report.add(Violation::kEarlyPoolFull, fmt::format("refused at {:.1f}% full", 100 * share));
+}
+
+void expect_within_limit(cluster::LocalCluster& pool, Report& report) {
+  // A shard that is moving, or has just moved, has three copies in the figures.
+  double share = 0;
+  Instant still_since = Clock::now();
+  pool.wait_until(
+      [&](const cluster::ClusterStatus& status) {
+        share = fullness(status, 0);
+        if (status.moving_shards != 0 || !status.healthy) still_since = Clock::now();
+        return share <= 1 || Clock::now() - still_since > 2 * kStatusAge;
+      },
+      kRecoveryLimit);
+  if (share > 1)
+    report.add(Violation::kOverLimit, fmt::format("the pool holds {:.2f}% of it", 100 * share));
 }
 
 void expect_only_heaps_take_room(cluster::LocalCluster& pool, Report& report) {

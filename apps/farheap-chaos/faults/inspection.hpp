@@ -10,7 +10,7 @@
 
 namespace farheap::chaos {
 
-/// Opens a heap in this process, with a small runtime of its own.
+/// Opens a heap in this process, with a small runtime of its own unless `options` has one.
 Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions options);
 
 /// Repeats `call` while it throws `Unavailable`, for as long as a recovery may take.
@@ -18,6 +18,12 @@ void repeat_while_unavailable(FunctionRef<void()> call);
 
 /// The heap's owner must be running, so that an open has to fail.
 void expect_in_use(cluster::LocalCluster& pool, const std::string& heap, Report& report);
+
+/// `PoolFull` has just come, which it may not while the pool has much room. Credit counts as taken
+/// only as far as the clients could have spent it, on `unsaved_bytes`.
+void expect_nearly_full(cluster::LocalCluster& pool, std::uint64_t unsaved_bytes, Report& report);
+/// A whole pool stores no more than leaves its repair headroom.
+void expect_within_limit(cluster::LocalCluster& pool, Report& report);
 
 /// The rest need every heap to be closed, and no fault to be in force.
 /// No credit is held, and the servers store nothing but the heaps' own copies.

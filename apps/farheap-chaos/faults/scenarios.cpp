@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <array>
 
-#include "faults/ballast.hpp"
 #include "faults/inspection.hpp"
 
 namespace farheap::chaos {
@@ -12,23 +11,6 @@ namespace {
 
 using cluster::NodeKind;
 using namespace std::chrono_literals;
-
-void any_fault(const Scene& scene) {
-  const std::uint32_t roll = scene.dice.below(10);
-  if (roll < 4) {
-    fault_server(scene);
-  } else if (roll < 6) {
-    fault_client(scene.any_client(), scene.chronicle, scene.dice);
-  } else if (roll < 8) {
-    fault_control_plane(scene);
-  } else {
-    fault_network(scene);
-  }
-}
-
-// Many outlast the coordinators' patience, some the five seconds of a failover, and a few the
-// clients' deadline.
-void hold(const Scene& scene) { linger(scene.dice, 100, scene.dice.one_in(6) ? 13'000 : 5000); }
 
 void single(const Scene& scene) {
   any_fault(scene);
@@ -197,15 +179,46 @@ void nothing_saves(const Scene& scene) {
   linger(scene.dice, 3000, 13'000);
 }
 
-// Another heap takes all the room while something fails, and then gives it back.
-void fill_pool(const Scene& scene) {
-  scene.chronicle.begin_filling();
-  Ballast ballast(scene.stage.pool(), scene.report);
-  ballast.fill(scene.clients.size(), scene.dice);
-  linger(scene.dice, 0, 2000);
-  single(scene);
+// As an update of the operating system would. Each server comes back some time after it has gone.
+void stop_servers(const Scene& scene) {
+  std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  if (scene.dice.one_in(6)) {
+    kill(scene, servers.back());
+    linger(scene.dice, 1500, 2500);
+  }
+  servers.resize(scene.dice.one_in(4) ? 1 : 2);
+  std::string names;
+  for (const Node server : servers) names += (names.empty() ? "" : " and ") + server.name();
+  scene.chronicle.note("stop " + names);
+  for (const Node server : servers) scene.stage.ask_to_stop(server);
+  if (scene.dice.one_in(3)) any_fault(scene);
+  linger(scene.dice, 100, 3000);
   scene.stage.heal();
-  ballast.check_and_destroy();
+  for (const Instant deadline = Clock::now() + kRecoveryLimit; scene.stage.restart_stopped();) {
+    if (Clock::now() > deadline) return scene.report.add(Violation::kHang, names + " did not stop");
+    linger(scene.dice, 50, 500);
+  }
+}
+
+// The last child may still be there when its parent dies, or closes the heap.
+void fork_owner(const Scene& scene) {
+  if (scene.dice.one_in(4)) fault_server(scene);
+  Supervisor& client = scene.any_client();
+  scene.chronicle.mention("fork " + client.name());
+  client.fork();
+  if (scene.dice.one_in(2)) fault_client(client, scene.chronicle, scene.dice);
+  linger(scene.dice, 0, 2000);
+}
+
+// An owner that is busy soon learns of a takeover from a server. One that is quiet has to be told.
+void takeovers(const Scene& scene) {
+  Supervisor& client = scene.any_client();
+  for (int i = 0; i < 3; ++i) {
+    if (i == 0 || scene.dice.one_in(2)) client.quieten();
+    take_over(client, scene.chronicle);
+    if (!client.settle(Clock::now() + kRecoveryLimit)) return;
+    scene.chronicle.end_failures();
+  }
 }
 
 // Nothing but a takeover may part a running owner from its heap, whatever else has failed.
@@ -245,6 +258,11 @@ constexpr std::array kScenarios{
     Scenario{"drain", drain, 1},
     Scenario{"nothing-saves", nothing_saves, 1},
     Scenario{"fill-pool", fill_pool, 2},
+    Scenario{"restart-when-full", restart_when_full, 1},
+    Scenario{"large-objects", large_objects, 1},
+    Scenario{"stop-servers", stop_servers, 2},
+    Scenario{"fork", fork_owner, 2},
+    Scenario{"takeovers", takeovers, 1},
     Scenario{"rival", rival, 1},
     Scenario{"inspect", inspect, 2},
 };

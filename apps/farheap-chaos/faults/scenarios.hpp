@@ -33,6 +33,9 @@ void fault_client(Supervisor& client, Chronicle& chronicle, Dice& dice);
 void fault_server(const Scene& scene);
 void fault_control_plane(const Scene& scene);
 void fault_network(const Scene& scene);
+void any_fault(const Scene& scene);
+/// Lets the faults in force last for a while.
+void hold(const Scene& scene);
 
 /// These note the fault, and start it.
 void kill(const Scene& scene, Node node);
@@ -41,6 +44,12 @@ void block(const Scene& scene, const std::string& from, const std::string& to);
 void partition(const Scene& scene, const std::string& one, const std::string& other);
 void impair(const Scene& scene, const std::string& name);
 void crash(Supervisor& client, Chronicle& chronicle);
+void take_over(Supervisor& client, Chronicle& chronicle);
+
+/// The scenarios in which the pool is full.
+void fill_pool(const Scene& scene);
+void restart_when_full(const Scene& scene);
+void large_objects(const Scene& scene);
 
 /// Kills two servers at once, and notes the heaps that this entitles the pool to lose data from.
 void lose_two_servers(const Scene& scene);

@@ -88,6 +88,12 @@ void crash(Supervisor& client, Chronicle& chronicle) {
   client.start();
 }
 
+void take_over(Supervisor& client, Chronicle& chronicle) {
+  chronicle.note("take over from " + client.name());
+  chronicle.depose(client.heap(), client.owner());
+  client.depose(true);
+}
+
 void fault_client(Supervisor& client, Chronicle& chronicle, Dice& dice) {
   const std::uint32_t roll = dice.below(10);
   if (roll < 5) {
@@ -96,8 +102,7 @@ void fault_client(Supervisor& client, Chronicle& chronicle, Dice& dice) {
     chronicle.note("close " + client.name());
     client.close();
   } else if (roll < 7) {
-    chronicle.note("take over from " + client.name());
-    client.depose(true);
+    take_over(client, chronicle);
   } else {
     const bool replaces = roll > 7;
     chronicle.note((replaces ? "pause and replace " : "pause ") + client.name());
@@ -158,5 +163,22 @@ void fault_network(const Scene& scene) {
     cut(scene, client, roll < 9 ? "server-*" : "*");
   }
 }
+
+void any_fault(const Scene& scene) {
+  const std::uint32_t roll = scene.dice.below(10);
+  if (roll < 4) {
+    fault_server(scene);
+  } else if (roll < 6) {
+    fault_client(scene.any_client(), scene.chronicle, scene.dice);
+  } else if (roll < 8) {
+    fault_control_plane(scene);
+  } else {
+    fault_network(scene);
+  }
+}
+
+// Many outlast the coordinators' patience, some the five seconds of a failover, and a few the
+// clients' deadline.
+void hold(const Scene& scene) { linger(scene.dice, 100, scene.dice.one_in(6) ? 13'000 : 5000); }
 
 }  // namespace farheap::chaos

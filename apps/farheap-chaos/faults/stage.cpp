@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
+#include <thread>
 #include <utility>
 
 #include "farheap/errors.hpp"
@@ -22,6 +24,7 @@ std::vector<Node> Stage::shuffled(NodeKind kind, Dice& dice) const {
 void Stage::kill(Node node) {
   if (!dead_.insert(node).second) return;
   paused_.erase(node);
+  stopping_.erase(node);
   if (node.kind == NodeKind::kServer)
     lost_servers_.insert(server_ids_[pool_.address(node.kind, node.index)]);
   pool_.kill(node.kind, node.index);
@@ -31,6 +34,32 @@ void Stage::restart(Node node) {
   kill(node);
   dead_.erase(node);
   pool_.restart(node.kind, node.index);
+}
+
+void Stage::restart_unnoticed(Node server) {
+  constexpr auto kTimeToListen = std::chrono::milliseconds(150);
+  for (Node node{NodeKind::kCoordinator, 0}; node.index < pool_.count(node.kind); ++node.index)
+    pause(node);
+  restart(server);
+  std::this_thread::sleep_for(kTimeToListen);
+  for (Node node{NodeKind::kCoordinator, 0}; node.index < pool_.count(node.kind); ++node.index)
+    resume(node);
+}
+
+void Stage::ask_to_stop(Node server) {
+  if (dead_.contains(server) || pool_.exit_status(server.kind, server.index)) return;
+  stopping_.insert(server);
+  lost_servers_.insert(server_ids_[pool_.address(server.kind, server.index)]);
+  ::kill(pool_.pid(server.kind, server.index), SIGTERM);
+}
+
+bool Stage::restart_stopped() {
+  for (const Node server : std::set(stopping_)) {
+    const std::optional<int> status = pool_.exit_status(server.kind, server.index);
+    if (status) stopping_.erase(server);
+    if (status == 0) restart(server);  // Any other is a crash.
+  }
+  return !stopping_.empty();
 }
 
 void Stage::pause(Node node) {
@@ -70,8 +99,9 @@ std::vector<std::string> Stage::crashes() const {
   for (const NodeKind kind : {NodeKind::kEtcd, NodeKind::kCoordinator, NodeKind::kServer}) {
     for (Node node{kind, 0}; node.index < pool_.count(kind); ++node.index) {
       const std::optional<int> status = pool_.exit_status(kind, node.index);
-      if (status && !dead_.contains(node))
-        found.push_back(node.name() + " ended with status " + std::to_string(*status));
+      if (!status || dead_.contains(node)) continue;
+      found.push_back(fmt::format("{} ended with status {}{}", node.name(), *status,
+                                  *status == 128 + SIGKILL ? ", as over a memory limit" : ""));
     }
   }
   return found;

@@ -36,6 +36,13 @@ class Stage {
   bool may_lose_memory() const { return lost_servers_.empty(); }
   void kill(Node node);
   void restart(Node node);
+  /// The server is listening again before any coordinator can find its port closed.
+  void restart_unnoticed(Node server);
+  /// SIGTERM. No server may lose its memory afterwards, since this one may leave shards with one
+  /// copy.
+  void ask_to_stop(Node server);
+  /// Starts again each server that has stopped as asked. Returns whether any has yet to stop.
+  bool restart_stopped();
   void pause(Node node);
   void resume(Node node);
   /// Until `wait_until_whole`. A pool that lacks the room refuses, which is no error.
@@ -55,6 +62,7 @@ class Stage {
   Network& network_;
   std::set<Node> paused_;
   std::set<Node> dead_;
+  std::set<Node> stopping_;
   std::optional<Node> draining_;
   /// By address, the servers that were up when the pool was last whole.
   std::map<std::string, std::uint64_t> server_ids_;

@@ -10,6 +10,7 @@ namespace farheap::chaos {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
+constexpr auto kRequestPatience = std::chrono::seconds(60);
 constexpr int kMostStarts = 5;
 
 }  // namespace
@@ -43,6 +44,9 @@ void Supervisor::start() {
                   fmt::format("--owner={}", options_.owner),
                   fmt::format("--seed={}", options_.seed),
                   fmt::format("--rate={}", options_.steps_per_s),
+                  fmt::format("--bulk={}", options_.bulk.bytes),
+                  fmt::format("--bulk-rate={}", options_.bulk.accesses_per_s),
+                  fmt::format("--bulk-threads={}", options_.bulk.threads),
                   fmt::format("--create={}", options_.create),
                   fmt::format("--take-over={}",
                               std::exchange(options_.take_over, false) || !deposed_.empty()),
@@ -62,6 +66,21 @@ void Supervisor::close() {
 
 void Supervisor::pause() {
   if (alive(owner_)) owner_.process->pause();
+}
+
+void Supervisor::fork() { request(kForkSignal, Call::kFork); }
+
+void Supervisor::quieten() { request(kQuietSignal, Call::kTouch); }
+
+// An owner that does not answer shows in its history.
+void Supervisor::request(int signal, Call answer) {
+  if (!alive(owner_) || !owner_did(Call::kOpen, owner_started_)) return;
+  Position since = history_.end();
+  owner_.process->signal(signal);
+  for (const Instant deadline = Clock::now() + kRequestPatience;
+       alive(owner_) && !watch_for(answer, since) && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 void Supervisor::resume() {
@@ -85,13 +104,13 @@ void Supervisor::depose(bool take_over) {
 }
 
 bool Supervisor::wait_for_save(Instant deadline) {
-  const Position since = history_.end();
+  Position since = history_.end();
   for (int starts = 0; Clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
     if (!alive(owner_)) {
       if (++starts > kMostStarts) return false;
       start();
     }
-    if (!closing_ && owner_did(Call::kProbe, since)) return true;
+    if (!closing_ && watch_for(Call::kProbe, since)) return true;
   }
   return false;
 }
@@ -138,11 +157,20 @@ bool Supervisor::alive(Child& child) {
   return false;
 }
 
-bool Supervisor::owner_did(Call call, Position since) const {
-  for (const Position end = history_.end(); since < end; ++since) {
-    const Event event = history_.at(since);
-    if (event.owner == options_.owner && event.outcome == Outcome::kOk && event.call == call)
+bool Supervisor::owner_did(Call call, Position since) const { return watch_for(call, since); }
+
+bool Supervisor::watch_for(Call call, Position& since) const {
+  // An event that is further back than this and still unwritten is a dead or paused process's.
+  constexpr Position kMostBeingWritten = 100'000;
+  const Position end = history_.end();
+  for (Position at = since; at < end; ++at) {
+    const Event event = history_.at(at);
+    if (event.owner == options_.owner && event.outcome > Outcome::kBegun && event.call == call &&
+        (event.outcome == Outcome::kOk || call == Call::kFork)) {
       return true;
+    }
+    if (at == since && (event.outcome != Outcome::kUnwritten || end - at > kMostBeingWritten))
+      ++since;
   }
   return false;
 }

@@ -22,6 +22,8 @@ class Supervisor {
   Supervisor(ClientOptions options, std::vector<std::string> environment, Report& report);
 
   const std::string& heap() const { return options_.heap; }
+  Owner owner() const { return options_.owner; }
+  std::uint64_t budget_bytes() const { return options_.budget_bytes(); }
   /// What the network calls the present owner.
   std::string name() const;
 
@@ -32,6 +34,10 @@ class Supervisor {
   void close();
   void pause();
   void resume();
+  /// Has the owner fork its children, and returns when all but the last have ended.
+  void fork();
+  /// Returns when the owner has stopped using the pool. Depose it next.
+  void quieten();
   /// Starts a successor beside the owner, whether that is paused or running.
   void depose(bool take_over);
 
@@ -52,8 +58,11 @@ class Supervisor {
     std::unique_ptr<cluster::ChildProcess> process;
   };
 
+  void request(int signal, Call answer);
   bool alive(Child& child);
   bool owner_did(Call call, Position since) const;
+  /// The same, and moves `since` past the events that it has ruled out.
+  bool watch_for(Call call, Position& since) const;
   bool wait_for_exit(Child& child, Instant deadline);
 
   ClientOptions options_;

@@ -25,15 +25,15 @@ WallTime wall_time() {
 std::string_view name_of(Container container) {
   static constexpr std::array kNames{"map",    "pointers", "owners", "vector",   "cache",  "queues",
                                      "lists",  "frames",   "fields", "piles",    "orders", "sizes",
-                                     "swings", "locals",   "guards", "expiries", "young"};
+                                     "swings", "locals",   "guards", "expiries", "young",  "bulk"};
   return kNames.at(static_cast<std::size_t>(container));
 }
 
 std::string_view name_of(Call call) {
-  static constexpr std::array kNames{"open",  "flush",   "read",      "put",     "update",
-                                     "erase", "save",    "make",      "probe",   "other",
-                                     "scan",  "scanned", "rearrange", "sort",    "local",
-                                     "pop",   "front",   "share",     "exclude", "claim"};
+  static constexpr std::array kNames{"open",      "flush", "read",  "put",   "update", "erase",
+                                     "save",      "make",  "probe", "other", "scan",   "scanned",
+                                     "rearrange", "sort",  "local", "pop",   "front",  "share",
+                                     "exclude",   "claim", "fork",  "touch"};
   return kNames.at(static_cast<std::size_t>(call));
 }
 

@@ -49,6 +49,7 @@ enum class Container : std::uint8_t {
   kGuards,
   kExpiries,
   kYoung,
+  kBulk,
 };
 
 struct Key {
@@ -83,6 +84,8 @@ enum class Call : std::uint8_t {
   kShare,      // Lies wholly within the life of a read guard, and sees its value.
   kExclude,    // Lies wholly within the life of a write guard, or another exclusive section.
   kClaim,      // From inside an update's change until the update returns. Sees the old value.
+  kFork,       // Sees the exit status of the first child that failed.
+  kTouch,      // A call that needs only resident objects, none of which is a key.
 };
 
 enum class Outcome : std::uint8_t {
@@ -121,7 +124,8 @@ constexpr bool lies_within_call(Call call) {
 }
 
 constexpr bool in_container(Call call) {
-  return call != Call::kOpen && call != Call::kFlush && call != Call::kProbe;
+  return call != Call::kOpen && call != Call::kFlush && call != Call::kProbe &&
+         call != Call::kFork && call != Call::kTouch;
 }
 
 WallTime wall_time();

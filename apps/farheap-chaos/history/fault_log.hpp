@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "history/event.hpp"
@@ -25,6 +26,8 @@ struct Episode {
   bool may_fill = false;
   /// If not zero, the pool was filled on purpose from then until the episode's end.
   WallTime filled_us = 0;
+  /// Heaps and their owners that were running when another took over.
+  std::vector<std::pair<std::string, Owner>> deposed;
 };
 
 void append_episode(const std::filesystem::path& folder, const Episode& episode);

@@ -15,7 +15,7 @@
 namespace farheap::chaos {
 namespace {
 
-constexpr std::size_t kFileBytes = 32 * kGiB;
+constexpr std::size_t kFileBytes = 128 * kGiB;
 constexpr Position kCapacity = kFileBytes / sizeof(Event);
 
 Event* map_events(const std::filesystem::path& path) {

@@ -8,6 +8,8 @@
 
 #include "base/clock.hpp"
 #include "farheap/task.hpp"
+#include "workload/forks.hpp"
+#include "workload/spare_handles.hpp"
 #include "workload/subject.hpp"
 
 namespace farheap::chaos {
@@ -15,8 +17,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Past the five seconds of a failover, but short enough for overlapping faults to reach it.
-constexpr auto kDeadline = 10s;
 /// For each container, so that on a slow machine an owner still gets to write before it is killed.
 constexpr auto kAuditTime = 700ms;
 constexpr unsigned kThreads = 4;
@@ -24,6 +24,8 @@ constexpr unsigned kTasksPerThread = 4;
 constexpr unsigned kStepsPerBurst = 64;
 
 std::atomic<bool> terminated{false};
+std::atomic<bool> quietened{false};
+std::atomic<bool> asked_to_fork{false};
 
 struct SubjectKind {
   Container container;
@@ -74,10 +76,11 @@ class Client {
 
  private:
   Heap open() const {
-    return Heap::open(options_.heap, {.create = options_.create,
-                                      .take_over = options_.take_over,
-                                      .timeout = kDeadline,
-                                      .runtime = Runtime({.budget_bytes = kClientBudgetBytes})});
+    return Heap::open(options_.heap,
+                      {.create = options_.create,
+                       .take_over = options_.take_over,
+                       .timeout = kClientDeadline,
+                       .runtime = Runtime({.budget_bytes = options_.budget_bytes()})});
   }
 
   // Containers that order their writes hold back everything else while a copy lags, which hides
@@ -93,6 +96,8 @@ class Client {
         weighted_.insert(weighted_.end(), kind.weight, subjects_.back().get());
       }
     }
+    if (options_.bulk.bytes == 0 || subjects_.empty()) return;
+    insist(Call::kOther, [&] { subjects_.push_back(open_bulk(heap, recorder_, options_.bulk)); });
   }
 
   /// Repeats a call for as long as its error says that it may work later.
@@ -105,11 +110,13 @@ class Client {
     }
   }
 
-  bool running() const { return !terminated && !recorder_.fenced(); }
+  bool running() const { return !terminated && !quietened && !recorder_.fenced(); }
 
   void work(Heap& heap) {
+    for (const auto& subject : subjects_) subject->prepare();
     std::vector<std::jthread> threads;
-    threads.reserve(kThreads + subjects_.size());
+    threads.reserve(kThreads + subjects_.size() + 1);
+    threads.emplace_back([this, &heap] { fork_when_asked(heap); });
     for (unsigned i = 0; i < kThreads; ++i) {
       threads.emplace_back(
           [this, i, seed = dice_.below(UINT32_MAX)] { run_thread(seed, i % 2 == 0); });
@@ -127,6 +134,28 @@ class Client {
       if (longest_gap_ms == 0 || Clock::now() < next) continue;
       recorder_.act(Call::kFlush, {}, [&](Token) { heap.flush(); });
       next = Clock::now() + 1ms * dice_.below(longest_gap_ms);
+    }
+    threads.clear();
+    if (quietened) touch_until_fenced(heap);
+  }
+
+  void fork_when_asked(Heap& heap) {
+    for (Dice dice(options_.seed, ~std::uint64_t{options_.owner}); running();
+         std::this_thread::sleep_for(20ms)) {
+      if (asked_to_fork.exchange(false)) fork_children(heap, recorder_, dice);
+    }
+  }
+
+  // With no call to the pool, nothing but the takeover itself can tell this owner.
+  void touch_until_fenced(Heap& heap) {
+    std::optional<SpareHandles> handles;
+    if (!insist(Call::kOther, [&] { handles.emplace(heap); })) return;
+    Instant end = Clock::now() + kClientDeadline;
+    for (unsigned number = 0; !terminated && Clock::now() < end; ++number) {
+      recorder_.act(Call::kTouch, {}, [&](Token) { handles->call_locally(number); });
+      // Long enough for the successor's open to return.
+      if (recorder_.fenced()) end = std::min<Instant>(end, Clock::now() + 1s);
+      std::this_thread::sleep_for(100us);
     }
   }
 
@@ -180,6 +209,8 @@ std::vector<std::string> container_names() {
 
 void run_client(const ClientOptions& options) {
   std::signal(SIGTERM, [](int) { terminated = true; });
+  std::signal(kForkSignal, [](int) { asked_to_fork = true; });
+  std::signal(kQuietSignal, [](int) { quietened = true; });
   Client(options).run();
 }
 

@@ -1,7 +1,10 @@
 // One owner of a heap: a process that opens it, works on it from threads and tasks, and records
 // every call. It runs until it is killed, fenced or sent SIGTERM, which closes the heap.
+// `kForkSignal` and `kQuietSignal` are requests from its supervisor.
 #pragma once
 
+#include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -13,8 +16,23 @@
 namespace farheap::chaos {
 
 inline constexpr std::size_t kClientBudgetBytes = 8 * kMiB;
+/// Past the five seconds of a failover, but short enough for overlapping faults to reach it.
+inline constexpr std::chrono::seconds kClientDeadline{10};
+/// Fork a round of children.
+inline constexpr int kForkSignal = SIGUSR1;
+/// Make only calls that need no pool, until fenced.
+inline constexpr int kQuietSignal = SIGUSR2;
+
+/// One more map, which threads of its own query fast.
+struct BulkOptions {
+  std::uint64_t bytes = 0;
+  unsigned accesses_per_s = 1'000'000;
+  unsigned threads = 4;
+};
 
 struct ClientOptions {
+  std::uint64_t budget_bytes() const { return kClientBudgetBytes + bulk.bytes / 8; }
+
   std::filesystem::path folder;
   std::string heap;
   Owner owner = 1;
@@ -22,6 +40,7 @@ struct ClientOptions {
   unsigned steps_per_s = 10'000;
   /// The one container to use. Empty: all.
   std::string only;
+  BulkOptions bulk;
   bool create = false;
   bool take_over = false;
   /// Reads everything, closes the heap and exits.

@@ -8,6 +8,7 @@
 #include <string>
 #include <thread>
 
+#include "farheap/errors.hpp"
 #include "farheap/hash_map.hpp"
 #include "workload/subject.hpp"
 #include "workload/value.hpp"
@@ -104,7 +105,7 @@ class LocalSubject final : public Subject {
       read(key_at(wanted_));
   }
 
-  void count_ticks(const std::stop_token& stop) {
+  void count_ticks(const std::stop_token& stop) try {
     while (!stop.stop_requested()) {
       Use use = use_;
       std::this_thread::sleep_for(kTick);
@@ -112,6 +113,7 @@ class LocalSubject final : public Subject {
       ++later.ticks;
       if (cells_.ref(use.index).is_local()) use_.compare_exchange_strong(use, later);
     }
+  } catch (const Fenced&) {  // NOLINT(bugprone-empty-catch): the other threads record it.
   }
 
   Cells cells_;

@@ -72,15 +72,9 @@ class MapSubject final : public Subject {
 
   void update(Key key) {
     recorder().call(Call::kUpdate, key, [&](Token token) {
-      return Seen(
-          map_.update(key.index, [&](std::string& value) { return replace(key, value, token); }));
+      return Seen(map_.update(
+          key.index, [&](std::string& value) { return replace_value(key, value, token); }));
     });
-  }
-
-  static Token replace(Key key, std::string& value, Token token) {
-    const Token seen = value.empty() ? kAbsent : token_of(key, value);
-    value = make_value(key, token);
-    return seen;
   }
 
   // The value is wrong until the copy ends, so a write-back that ignored the guard would tear it.
@@ -172,7 +166,7 @@ class MapSubject final : public Subject {
       map_.update_many(indexes, [&](std::size_t i, std::string& value) {
         end_writes(Outcome::kOk);
         Event& write = writes.emplace_back(recorder().begin(Call::kUpdate, key_at(indexes[i])));
-        write.seen = replace(write.key, value, write.began);
+        write.seen = replace_value(write.key, value, write.began);
       });
     });
     end_writes(outcome == Outcome::kOk ? Outcome::kOk : Outcome::kUnknown);

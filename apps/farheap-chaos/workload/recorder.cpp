@@ -40,7 +40,8 @@ Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
     event.outcome = seen ? Outcome::kOk : Outcome::kDeclined;
   } catch (const std::exception& error) {
     event.outcome = outcome_of(error);
-    fmt::print(stderr, "{}: {}\n", describe(event.began, event), error.what());
+    if (event.outcome != Outcome::kFenced || !fenced_)
+      fmt::print(stderr, "{}: {}\n", describe(event.began, event), error.what());
   }
   end(event, event.outcome);
   return event.outcome;

@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "farheap/heap.hpp"
+#include "workload/client.hpp"
 #include "workload/dice.hpp"
 #include "workload/recorder.hpp"
 
@@ -23,6 +24,8 @@ class Subject {
   void step(Dice& dice) { step(key_at(dice.key(keys_)), dice); }
   /// Reads every key that it has time for, while nothing else runs.
   virtual void audit(Instant until);
+  /// Runs once, before an owner's first step.
+  virtual void prepare() {}
   /// Runs beside the steps on a thread of its own, which no other subject's miss can hold up.
   virtual void watch(Dice /*dice*/, FunctionRef<bool()> /*running*/) {}
 
@@ -79,5 +82,6 @@ std::unique_ptr<Subject> open_locals(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_guards(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_expiries(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_bulk(Heap& heap, Recorder& recorder, const BulkOptions& options);
 
 }  // namespace farheap::chaos

@@ -32,12 +32,12 @@ void fill(Key key, Token token, std::span<char> bytes) {
   const Header header{token, key.packed()};
   std::memcpy(bytes.data(), &header, sizeof header);
   Stream stream = stream_of(key, token);
-  for (bytes = bytes.subspan(sizeof header); !bytes.empty();) {
-    const std::uint64_t word = stream();
-    const std::size_t count = std::min(bytes.size(), sizeof word);
-    std::memcpy(bytes.data(), &word, count);
-    bytes = bytes.subspan(count);
+  std::uint64_t word = stream();
+  for (bytes = bytes.subspan(sizeof header); bytes.size() >= sizeof word; word = stream()) {
+    std::memcpy(bytes.data(), &word, sizeof word);
+    bytes = bytes.subspan(sizeof word);
   }
+  std::memcpy(bytes.data(), &word, bytes.size());
 }
 
 Header header_of(std::string_view value) {
@@ -63,6 +63,12 @@ Token token_of(Key key, std::string_view value) {
 Token token_of(Key key, std::string_view value, std::size_t bytes) {
   const Token token = header_of(value).token;
   return token != kAbsent && value == make_value(key, token, bytes) ? token : kTorn;
+}
+
+Token replace_value(Key key, std::string& value, Token token) {
+  const Token seen = value.empty() ? kAbsent : token_of(key, value);
+  value = make_value(key, token);
+  return seen;
 }
 
 Token claimed_token(std::string_view value) { return header_of(value).token; }

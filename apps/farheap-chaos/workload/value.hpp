@@ -17,6 +17,8 @@ Token token_of(Key key, std::string_view value);
 /// The same with a chosen size, of at least 16 bytes.
 std::string make_value(Key key, Token token, std::size_t bytes);
 Token token_of(Key key, std::string_view value, std::size_t bytes);
+/// Writes the value of `token` over `value`, and returns the token of that. Empty is `kAbsent`.
+Token replace_value(Key key, std::string& value, Token token);
 /// The token that a value names, with no check of its other bytes.
 Token claimed_token(std::string_view value);
 bool is_value_in(Container container, std::string_view bytes);
