@@ -38,6 +38,9 @@ class PostingSession final : public HeapSession {
     return purse_.try_spend(shard, bytes);
   }
   void refund(ShardIndex shard, std::uint64_t bytes) override { purse_.add(shard, bytes); }
+  void settle(std::vector<std::uint64_t> bytes) override {
+    call(&SessionCore::settle, std::move(bytes));
+  }
   void charge(ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name) override {
     call(&SessionCore::charge, shard, bytes, std::move(done), name);
   }

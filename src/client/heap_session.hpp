@@ -104,6 +104,8 @@ class HeapSession {
   /// the batch that names it is saved.
   virtual bool try_charge(protocol::ShardIndex shard, std::uint64_t bytes) = 0;
   virtual void refund(protocol::ShardIndex shard, std::uint64_t bytes) = 0;
+  /// Settles charges, by shard, that no batch names. What they paid for is saved.
+  virtual void settle(std::vector<std::uint64_t> bytes) = 0;
   /// Like `try_charge`, but asks for more credit. Fails with `PoolFull` when there is none.
   virtual void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
                       ChargeName name) = 0;

@@ -227,6 +227,11 @@ void SessionCore::charge(protocol::ShardIndex shard, std::uint64_t bytes, Done d
   if (admit(done)) credit_.charge(shard, bytes, std::move(done), name);
 }
 
+void SessionCore::settle(const std::vector<std::uint64_t>& bytes) {
+  for (protocol::ShardIndex shard = 0; shard < bytes.size(); ++shard)
+    credit_.settle(shard, bytes[shard]);
+}
+
 void SessionCore::write(WriteBatch batch, Done saved) {
   if (admit(saved)) replicator_.write(std::move(batch), std::move(saved));
 }

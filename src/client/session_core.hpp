@@ -45,6 +45,7 @@ class SessionCore {
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
               ChargeName name = nullptr);
   void overdraw(ChargeName name) { credit_.overdraw(name); }
+  void settle(const std::vector<std::uint64_t>& bytes);
   void write(WriteBatch batch, Done saved);
   void read(protocol::ContainerId container, std::string key, StreamReader::ValueReply reply,
             std::size_t expected_bytes = 0);

@@ -34,7 +34,7 @@ class Deposit {
       paid_ = {numbers.begin, numbers.begin};
       cost_ = cost;
     }
-    while (paid_.end < wanted_.end && space_.heap().try_charge(hash_of(paid_.end), cost_)) {
+    while (paid_.end < wanted_.end && space_.heap().try_charge(space_, hash_of(paid_.end), cost_)) {
       ++paid_.end;
     }
     return paid_.end >= wanted_.end;

@@ -14,11 +14,13 @@ namespace {
 
 const std::uint64_t kPageBytes = ::getpagesize();
 
-// Code, libraries and buffers. A sanitizer's shadow memory and quarantine come on top.
+// A sanitizer's shadow memory and quarantine.
 #ifdef FARHEAP_SANITIZED
-constexpr std::uint64_t kAllowanceBytes = kGiB;
+constexpr std::uint64_t kSanitizerBytes = kGiB;
+constexpr std::uint64_t kShadowFactor = 6;
 #else
-constexpr std::uint64_t kAllowanceBytes = 48 * kMiB;
+constexpr std::uint64_t kSanitizerBytes = 0;
+constexpr std::uint64_t kShadowFactor = 1;
 #endif
 
 std::string proc_file(pid_t pid, const char* name) {
@@ -59,13 +61,15 @@ std::vector<std::uint64_t> writable_pages(pid_t pid) {
 
 }  // namespace
 
-::testing::AssertionResult stayed_within(pid_t server, std::uint64_t capacity_bytes) {
+::testing::AssertionResult stayed_within(pid_t server, std::uint64_t capacity_bytes,
+                                         std::uint64_t margin_bytes) {
   std::ifstream status(proc_file(server, "status"));
   std::string word;
   while (status >> word && word != "VmHWM:") {
   }
   std::uint64_t peak_kib = 0;
-  if (status >> peak_kib && peak_kib * kKiB <= capacity_bytes + kAllowanceBytes)
+  if (status >> peak_kib &&
+      peak_kib * kKiB <= ((capacity_bytes + margin_bytes) * kShadowFactor) + kSanitizerBytes)
     return ::testing::AssertionSuccess();
   return ::testing::AssertionFailure() << "the server's peak was " << format_bytes(peak_kib * kKiB);
 }

@@ -97,6 +97,21 @@ TEST_F(Bound, AFullServerOverwritesALargeObjectButDoesNotGrowIt) {
   EXPECT_TRUE(owner.read("k") == patterned(2, 4 * kMiB));
 }
 
+TEST_F(Bound, ARefusedWriteCountsAsUsedUntilItIsTakenOrItsOwnerGoes) {
+  TestOwner owner = owner_at(1);
+  const std::uint64_t each = protocol::footprint(1, 5 * kMiB);
+  EXPECT_EQ(owner.write(1, {{"a", patterned(1, 5 * kMiB)}}), DataStatus::kOk);
+  EXPECT_EQ(owner.write(2, {{"b", patterned(2, 5 * kMiB)}}), DataStatus::kNoSpace);
+  EXPECT_EQ(used_bytes(1), 2 * each);
+  EXPECT_FALSE(server(1).holdings.ledger().has_room_to_repair());
+  EXPECT_EQ(owner.write(3, {{"a", std::nullopt}}), DataStatus::kOk);
+  EXPECT_EQ(owner.write(2, {{"b", patterned(2, 5 * kMiB)}}), DataStatus::kOk);
+  EXPECT_EQ(used_bytes(1), each);
+  EXPECT_EQ(owner.write(4, {{"c", patterned(3, 5 * kMiB)}}), DataStatus::kNoSpace);
+  owner.hang_up();
+  EXPECT_EQ(used_bytes(1), each);
+}
+
 TEST_F(Bound, ARepairWaitsForRoomForALargeObject) {
   owner_at(1).write(1, {{"k", patterned(1, 6 * kMiB)}}, 0);
   std::optional<MemoryBudget::Charge> rest = leave_room(5 * kMiB, 3);

@@ -103,6 +103,9 @@ void Barrier::run_round() {
   run_attachments();
   std::vector<Object> erasures = std::exchange(covered_, {});
   const absl::Cleanup uncount = [this] { held_.forget(std::exchange(covered_count_, 0)); };
+  const absl::Cleanup settle = [this, deposits = heap_.table_deposits().take()] {
+    if (!deposits.empty()) heap_.session().settle(deposits);
+  };
   pause_point("flush.started");
   save_dirty();
   pause_point("flush.queued");

@@ -9,7 +9,8 @@ bool Headroom::try_gather(std::uint64_t credit_bytes, bool needs_entry) {
   needed_credit_bytes_ = credit_bytes;
   needs_entry_ = needs_entry;
   if (credit_bytes > credit_bytes_) {
-    if (!space_.heap().try_charge(space_.hash(key_), credit_bytes - credit_bytes_)) return false;
+    if (!space_.heap().try_charge(space_, space_.hash(key_), credit_bytes - credit_bytes_))
+      return false;
     credit_bytes_ = credit_bytes;
   }
   if (!needs_entry || entry_ != nullptr) return true;

@@ -189,20 +189,29 @@ bool OpenHeap::is_guarded_by_caller(const Space* only) const {
 }
 
 void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
-  if (try_charge(hash, bytes)) return;
+  if (try_charge(space, hash, bytes)) return;
+  const protocol::ShardIndex shard = shard_of(hash);
+  const std::uint64_t deposit = space.paid_tables().due(shard);
   const PacedTime paced(space);
   try {
-    wait_for_credit(shard_of(hash), bytes);
+    wait_for_credit(shard, bytes + deposit);
   } catch (const PoolFull&) {
     // Unsaved frees, and blind puts over existing objects, give credit back once they are saved.
     if (!may_regain_credit_.exchange(false)) throw;
     GuardedWait guarded;
     barrier_.flush_unguarded(kSettlingTime, [&] { return guarded.must_end(); });
-    wait_for_credit(shard_of(hash), bytes);
+    wait_for_credit(shard, bytes + deposit);
   } catch (const Fenced&) {
     check_owned();
     throw;
   }
+  if (deposit != 0) note_deposit(space, shard, deposit);
+}
+
+void OpenHeap::note_deposit(Space& space, protocol::ShardIndex shard, std::uint64_t bytes) {
+  space.paid_tables().add(shard);
+  table_deposits_.add(shard, bytes);
+  expect_credit_back();
 }
 
 void OpenHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) {

@@ -58,8 +58,16 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   /// A handle that keeps this object alive.
   ObjectSpace handle(Space& space) { return ObjectSpace({shared_from_this(), &space}); }
 
+  /// Leaves the container's table unpaid.
   bool try_charge(std::uint64_t hash, std::uint64_t bytes) {
     return session_->try_charge(shard_of(hash), bytes);
+  }
+  bool try_charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
+    const protocol::ShardIndex shard = shard_of(hash);
+    const std::uint64_t deposit = space.paid_tables().due(shard);
+    if (!session_->try_charge(shard, bytes + deposit)) return false;
+    if (deposit != 0) note_deposit(space, shard, deposit);
+    return true;
   }
   /// Waits for credit. Throws `PoolFull`.
   void charge(Space& space, std::uint64_t hash, std::uint64_t bytes);
@@ -95,11 +103,13 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
   Barrier& barrier() { return barrier_; }
+  TableDeposits& table_deposits() { return table_deposits_; }
   Catalog& catalog() { return catalog_; }
 
  private:
   enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
 
+  void note_deposit(Space& space, protocol::ShardIndex shard, std::uint64_t bytes);
   void fence(std::exception_ptr error);
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
@@ -122,6 +132,7 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;
   std::atomic<bool> may_regain_credit_{false};
+  TableDeposits table_deposits_{shard_count_};
   Outbox outbox_;
   Barrier barrier_{*this};
   alignas(kCacheLineBytes) Instant next_read_poll_;

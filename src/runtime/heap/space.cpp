@@ -26,6 +26,7 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
       temporary_(temporary),
       heap_(heap),
       id_(id),
+      paid_tables_(heap.shard_count()),
       source_{id},
       name_(std::move(name)) {}
 
@@ -119,6 +120,7 @@ void Space::save_all() {
 void Space::note_empty() {
   store_.evicted.start(store_.record_of(index_));
   roster_.start();
+  paid_tables_.clear();
 }
 
 void Space::count_references(std::int64_t change) {

@@ -21,6 +21,7 @@
 #include "runtime/heap/headroom.hpp"
 #include "runtime/heap/object_watch.hpp"
 #include "runtime/heap/outbox.hpp"
+#include "runtime/heap/table_deposits.hpp"
 #include "runtime/memory/pin_table.hpp"
 
 namespace farheap::runtime {
@@ -126,6 +127,7 @@ class Space final : public EntryOwner {
 
   OpenHeap& heap() const { return heap_; }
   protocol::ContainerId id() const { return id_; }
+  PaidTables& paid_tables() { return paid_tables_; }
   std::uint64_t seed() const { return seed_; }
   SpaceIndex index() const { return index_; }
   std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
@@ -194,6 +196,7 @@ class Space final : public EntryOwner {
   ObjectWatch watch_;
   OpenHeap& heap_;
   const protocol::ContainerId id_;
+  PaidTables paid_tables_;
   SpaceCounters counters_{store_.arena};
 
   alignas(kCacheLineBytes) Outbox::Source source_;

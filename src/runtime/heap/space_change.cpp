@@ -58,7 +58,7 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
     } else {
       headroom.release();
       const std::uint64_t cost = value ? protocol::footprint(key.size(), value->size()) : 0;
-      if (!value || heap_.try_charge(lookup.hash, cost)) {
+      if (!value || heap_.try_charge(*this, lookup.hash, cost)) {
         absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
         pin = insert_blind(pins, lookup, value,
                            value ? heap_.fetcher().queue_for(lookup.hash, access) : Queue::kOnce);

@@ -19,7 +19,8 @@ HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& fir
       record_(std::make_shared<protocol::HeapRecord>()) {
   const auto count = static_cast<std::uint32_t>(first.shards.size());
   for (protocol::ShardIndex index = 0; index < count; ++index) {
-    shards_[index].emplace(store, id_, index, HashRange::of_shard(index, count));
+    shards_[index].emplace(store, ledger.refused_bytes(), id_, index,
+                           HashRange::of_shard(index, count));
   }
 }
 
@@ -87,6 +88,8 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   if (!is_owner(owner_epoch)) return false;
   FARHEAP_CHECK(owner_connections_ > 0);
   if (--owner_connections_ > 0) return false;
+  for (protocol::ShardIndex index = 0; index < shard_count(); ++index)
+    shard(index).forget_refusal();
   ledger_.cancel_credit(account_);
   changed_ = true;
   return true;

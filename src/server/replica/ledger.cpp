@@ -89,7 +89,7 @@ protocol::Balance Ledger::balance(const Account& account) {
 
 protocol::Balance Ledger::server_balance() {
   const std::lock_guard hold(lock_);
-  return balance_of({totals_.used_bytes + overhead(), totals_.credit_bytes});
+  return balance_of({totals_.used_bytes + overhead() + refused_bytes_, totals_.credit_bytes});
 }
 
 bool Ledger::has_room_to_repair() {
@@ -120,7 +120,8 @@ void Ledger::book(Account& account, std::int64_t used_change, std::int64_t credi
 }
 
 std::int64_t Ledger::committed_bytes() const {
-  return totals_.used_bytes + totals_.credit_bytes + capped(store_.discarded_bytes()) + overhead();
+  return totals_.used_bytes + totals_.credit_bytes + capped(store_.discarded_bytes()) + overhead() +
+         refused_bytes_;
 }
 
 // Half of the margin is left for prepaid writes to round up into.

@@ -48,6 +48,10 @@ class Ledger {
   /// A large value is in the store before it is booked. Meanwhile it is no overhead.
   void expect(std::int64_t change_bytes) { expected_bytes_ += change_bytes; }
 
+  /// The growth of writes that were refused and will be sent again. It counts as used, so that
+  /// repairs leave the room, and the pool moves shards to make it.
+  std::atomic<std::int64_t>& refused_bytes() { return refused_bytes_; }
+
   Account open(const std::string& tenant);
   void allow(const protocol::Allowance& allowance);
 
@@ -72,6 +76,7 @@ class Ledger {
   Store& store_;
   const std::int64_t capacity_bytes_;
   std::atomic<std::int64_t> expected_bytes_{0};
+  std::atomic<std::int64_t> refused_bytes_{0};
   SpinLock lock_;
   Totals totals_;
   std::int64_t limit_bytes_;

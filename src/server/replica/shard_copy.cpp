@@ -33,9 +33,10 @@ bool is_sound(std::uint64_t hash, const Object& object) {
   return object.erased() || checksum == object.checksum();
 }
 
-ShardCopy::ShardCopy(Store& store, protocol::HeapId heap, protocol::ShardIndex index,
-                     HashRange range)
+ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, protocol::HeapId heap,
+                     protocol::ShardIndex index, HashRange range)
     : store_(store),
+      all_refused_bytes_(refused_bytes),
       heap_(heap),
       index_(index),
       range_(range),
@@ -57,6 +58,7 @@ std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
   if (member != member_) ++generation_;
   member_ = member;
+  if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
   if (record.owner_epoch != epochs_.owner) usual_log_bytes_ = kUsualLogBytes + (2 * tail_.bytes());
   epochs_ = {.owner = record.removed ? 0 : record.owner_epoch, .shard = shard.epoch};
@@ -104,13 +106,16 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   Applied applied{check(epochs)};
   if (applied.status != DataStatus::kOk) return applied;
   raise_watermark(saved);
-  const bool crowded =
-      !room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_;
+  const bool closed =
+      !room.for_any ||
+      (!room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_);
   OpenTable open;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
     if (change.write.version <= saved_) continue;
-    if (crowded || !fits(change, room)) {
+    const std::int64_t unmet = unmet_growth(change, room);
+    if (unmet != 0 || change.write.version == refused_) note_refusal(change.write.version, unmet);
+    if (closed || unmet != 0) {
       applied.status = DataStatus::kNoSpace;
       break;
     }
@@ -128,7 +133,8 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   Applied applied;
   OpenTable open;
   for (const ContainerWrite& change : writes) {
-    if (!fits(change, room)) return {DataStatus::kNoSpace, applied.growth_bytes};
+    if (!room.for_any || unmet_growth(change, room) != 0)
+      return {DataStatus::kNoSpace, applied.growth_bytes};
     merge(lane, change, false, open, applied);
   }
   return applied;
@@ -212,18 +218,27 @@ Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container, Applied
 }
 
 // An erase is free, even if its tombstone needs a table, or a full server could not be emptied.
-bool ShardCopy::fits(const ContainerWrite& change, const Room& room) const {
+std::int64_t ShardCopy::unmet_growth(const ContainerWrite& change, const Room& room) const {
   const Write& write = change.write;
-  if (!room.for_any) return false;
   auto growth =
       static_cast<std::int64_t>(protocol::footprint(write.key.size(), write.value.size()));
-  if (growth <= room.growth_bytes || write.erased) return true;
+  if (growth <= room.growth_bytes || write.erased) return 0;
   const Table* table = tables_->find(change.container);
   if (const Object* old = table != nullptr ? table->find(write.hash, write.key) : nullptr) {
-    if (write.version <= old->version()) return true;
+    if (write.version <= old->version()) return 0;
     growth -= static_cast<std::int64_t>(old->footprint());
   }
-  return growth <= std::max<std::int64_t>(room.growth_bytes, 0);
+  return growth > std::max<std::int64_t>(room.growth_bytes, 0) ? growth : 0;
+}
+
+void ShardCopy::note_refusal(protocol::Version version, std::int64_t bytes) {
+  refused_ = version;
+  if (bytes != refused_bytes_) all_refused_bytes_ += bytes - std::exchange(refused_bytes_, bytes);
+}
+
+void ShardCopy::forget_refusal() {
+  const std::lock_guard hold(lock_);
+  note_refusal({}, 0);
 }
 
 void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
@@ -256,6 +271,7 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, Open
 void ShardCopy::raise_watermark(protocol::Version saved) {
   if (saved <= saved_) return;
   saved_ = saved;
+  if (refused_ <= saved_) note_refusal({}, 0);
   tail_.prefetch_ends();
   for (; !tail_.empty() && tail_.front().version <= saved_; tail_.pop()) {
     if (tail_.front().erased) saved_tombstones_.push(tail_.front());

@@ -53,7 +53,9 @@ class ShardCopy {
     protocol::Epoch epoch = 0;
   };
 
-  ShardCopy(Store& store, protocol::HeapId heap, protocol::ShardIndex index, HashRange range);
+  /// It adds the growth of the write that it last had no room for to `refused_bytes`.
+  ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, protocol::HeapId heap,
+            protocol::ShardIndex index, HashRange range);
 
   /// Follows a new record. `previous` is the epoch of the one before. Returns the bytes dropped.
   std::uint64_t adopt(Lane& lane, const protocol::HeapRecord& record, protocol::Epoch previous,
@@ -71,6 +73,8 @@ class ShardCopy {
   /// Applies part of the owner's stream. It stops at a write that there is no room for.
   Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
                 std::span<const ContainerWrite> writes, const Room& room);
+  /// For when the write that was refused will not come again.
+  void forget_refusal();
   /// Merges what a fill has pulled, unless the generation has changed since the fill began.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
                std::span<const ContainerWrite> writes, const Room& room);
@@ -102,7 +106,9 @@ class ShardCopy {
 
   protocol::DataStatus check(Epochs epochs) const;
   Table& table_for(Lane& lane, protocol::ContainerId container, Applied& applied);
-  bool fits(const ContainerWrite& change, const Room& room) const;
+  /// How much the write would grow, if that is more than there is room for, and otherwise zero.
+  std::int64_t unmet_growth(const ContainerWrite& change, const Room& room) const;
+  void note_refusal(protocol::Version version, std::int64_t bytes);
   void count_growth(std::int64_t bytes, Applied& applied);
   void merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
              Applied& applied);
@@ -114,6 +120,7 @@ class ShardCopy {
   std::atomic<const TableMap*> readable_{nullptr};
   std::atomic<const TableMap*> held_{nullptr};
   Store& store_;
+  std::atomic<std::int64_t>& all_refused_bytes_;
   const protocol::HeapId heap_;
   const protocol::ShardIndex index_;
   const HashRange range_;
@@ -129,6 +136,8 @@ class ShardCopy {
   std::atomic<std::uint64_t> bytes_{0};
   protocol::Version saved_;
   protocol::Version newest_;
+  protocol::Version refused_;
+  std::int64_t refused_bytes_ = 0;
   std::size_t usual_log_bytes_ = 0;  // Logs beyond this are long.
   KeyLog tail_;
   KeyLog saved_tombstones_;
