@@ -75,18 +75,17 @@ template <class T>
 consteval bool shows_address() {
   if constexpr (!std::is_class_v<T> && !std::is_union_v<T> && !std::is_array_v<T>) {
     return std::is_pointer_v<T> || std::is_reference_v<T> || std::is_member_pointer_v<T>;
-  } else if constexpr (!requires { requires sizeof(T) >= sizeof(void*); }) {
-    return false;
-  } else if constexpr (kFormOf<T> != Form::kWhole) {
-    return any_holds_address(PartsOf<T>{});
-  } else if constexpr (Initialisable<T>) {
-    return any_initialiser_holds_address<T>(std::make_index_sequence<kMaxFields>{});
-  } else if constexpr (alignof(T) < alignof(void*) || sizeof(T) > kMaxCastBytes ||
-                       !std::is_move_constructible_v<T>) {
-    return false;
-  } else {
-    return !CastsFromBytes<T>;
+  } else if constexpr (requires { requires sizeof(T) >= sizeof(void*); }) {
+    if constexpr (kFormOf<T> != Form::kWhole) {
+      return any_holds_address(PartsOf<T>{});
+    } else if constexpr (Initialisable<T>) {
+      return any_initialiser_holds_address<T>(std::make_index_sequence<kMaxFields>{});
+    } else if constexpr (alignof(T) >= alignof(void*) && sizeof(T) <= kMaxCastBytes &&
+                         std::is_move_constructible_v<T>) {
+      return !CastsFromBytes<T>;
+    }
   }
+  return false;
 }
 
 /// Also true of a class that cannot be taken apart and has a union, which might hold one.

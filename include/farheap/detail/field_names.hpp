@@ -38,10 +38,12 @@ inline constexpr T kMade{};
 
 /// Visiting a struct with bit-fields reads them, so its specimen needs values.
 template <class T>
+concept SpecimenHasValues =
+    kHasBitFields<T> && std::is_trivially_copyable_v<T> && ConstantByDefault<T>;
+
+template <class T>
 constexpr const T& specimen() {
-  if constexpr (!kHasBitFields<T>) {
-    return unmade<T>.value;
-  } else if constexpr (std::is_trivially_copyable_v<T> && ConstantByDefault<T>) {
+  if constexpr (SpecimenHasValues<T>) {
     return kMade<T>;
   } else {
     return unmade<T>.value;

@@ -78,23 +78,22 @@ struct IsBase : std::is_base_of<Field, T> {};
 template <class Field, class T>
 struct IsEmptyBase : std::conjunction<std::is_base_of<Field, T>, std::is_empty<Field>> {};
 
+template <class T, std::size_t kCount>
+concept TakesMoreBraces = (kCount < kMaxFields) && Arity<kCount + 1>::template kTakes<T>;
+
 /// Counts bases and fields with empty braces, of which an array takes one pair.
 template <class T, std::size_t kAt = 0, std::size_t kBases = 0>
 consteval std::size_t count_with_braces() {
-  using Here = Arity<kAt>;
-  if constexpr (FieldPasses<T, kAt, IsUnnamed>) {
-    return kUncounted;
-  } else if constexpr (kAt == kMaxFields) {
-    return Here::template kTakes<T, AnyField> ? kUncounted : kAt - kBases;
-  } else if constexpr (!Arity<kAt + 1>::template kTakes<T>) {
-    return Here::template kTakes<T, AnyField> ? kUncounted : kAt - kBases;
-  } else if constexpr (kAt != kBases || !FieldPasses<T, kAt, IsBase>) {
-    return count_with_braces<T, kAt + 1, kBases>();
-  } else if constexpr (FieldPasses<T, kAt, IsEmptyBase>) {
-    return count_with_braces<T, kAt + 1, kBases + 1>();
-  } else {
-    return kUncounted;
+  if constexpr (!FieldPasses<T, kAt, IsUnnamed>) {
+    if constexpr (!TakesMoreBraces<T, kAt>) {
+      if (!Arity<kAt>::template kTakes<T, AnyField>) return kAt - kBases;
+    } else if constexpr (kAt != kBases || !FieldPasses<T, kAt, IsBase>) {
+      return count_with_braces<T, kAt + 1, kBases>();
+    } else if constexpr (FieldPasses<T, kAt, IsEmptyBase>) {
+      return count_with_braces<T, kAt + 1, kBases + 1>();
+    }
   }
+  return kUncounted;
 }
 
 /// Converts to any field that a structured binding can name.
@@ -130,16 +129,16 @@ consteval std::size_t count_with_values() {
 
 template <class T>
 consteval std::size_t count_fields() {
-  if constexpr (requires { std::tuple_size<T>::value; }) {
-    return kUncounted;
-  } else if constexpr (requires { T::kFarheapFields; }) {
+  if constexpr (requires { T::kFarheapFields; }) {
     static_assert(T::kFarheapFields <= kMaxFields, "farheap sees at most 64 fields");
     return T::kFarheapFields;
-  } else if constexpr (!std::is_aggregate_v<T> || UnnamedClass<T>) {
+  } else if constexpr (!std::is_aggregate_v<T> || UnnamedClass<T> ||
+                       requires { std::tuple_size<T>::value; }) {
     return kUncounted;
-  } else if constexpr (!Arity<0>::kTakes<T>) {
-    return count_with_values<T, AnyField>();
-  } else if constexpr (count_with_braces<T>() != kUncounted) {
+  } else if constexpr (requires {
+                         requires Arity<0>::kTakes<T>;
+                         requires count_with_braces<T>() != kUncounted;
+                       }) {
     return count_with_braces<T>();
   } else {
     return count_with_values<T, AnyField>();

@@ -13,7 +13,7 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/claims.hpp"
-#include "farheap/detail/fields.hpp"
+#include "farheap/detail/parts.hpp"
 
 namespace farheap::detail {
 
@@ -25,36 +25,22 @@ concept IsOwningField = requires(const T& field) {
 template <class T>
 concept ListsOwned = requires(const T& value) { value.for_each_owned([](const auto&) {}); };
 
-template <class T, template <class...> class Template>
-inline constexpr bool kIsMadeFrom = false;
-template <template <class...> class Template, class... Arguments>
-inline constexpr bool kIsMadeFrom<Template<Arguments...>, Template> = true;
-
-template <class T>
-concept PairOrTuple = kIsMadeFrom<T, std::pair> || kIsMadeFrom<T, std::tuple>;
-
 /// `Outer` are the types that enclose `T`, which end the search in a recursive type.
 template <class T, class... Outer>
 consteval bool has_owning_fields() {
   using Plain = std::remove_cv_t<std::remove_all_extents_t<T>>;
-  [[maybe_unused]] const auto any_of =
-      []<template <class...> class List, class... Parts>(const List<Parts...>* /*parts*/) {
-        return (has_owning_fields<Parts, Plain, Outer...>() || ...);
-      };
-  if constexpr (!std::is_class_v<Plain> || (std::is_same_v<Plain, Outer> || ...)) {
-    return false;
-  } else if constexpr (IsOwningField<Plain> || ListsOwned<Plain>) {
-    return true;
-  } else if constexpr (PairOrTuple<Plain> || kIsMadeFrom<Plain, std::optional> ||
-                       kIsMadeFrom<Plain, std::variant>) {
-    return any_of(static_cast<const Plain*>(nullptr));
-  } else if constexpr (Reflectable<Plain>) {
-    return any_of(static_cast<const FieldTypes<Plain>*>(nullptr));
-  } else if constexpr (std::ranges::input_range<const Plain>) {
-    return has_owning_fields<std::ranges::range_value_t<const Plain>, Plain, Outer...>();
-  } else {
-    return false;
+  if constexpr (std::is_class_v<Plain> && !(std::is_same_v<Plain, Outer> || ...)) {
+    if constexpr (IsOwningField<Plain> || ListsOwned<Plain>) {
+      return true;
+    } else if constexpr (kFormOf<Plain> != Form::kWhole) {
+      return []<class... Types>(TypeList<Types...>) {
+        return (has_owning_fields<Types, Plain, Outer...>() || ...);
+      }(PartsOf<Plain>{});
+    } else if constexpr (std::ranges::input_range<const Plain>) {
+      return has_owning_fields<std::ranges::range_value_t<const Plain>, Plain, Outer...>();
+    }
   }
+  return false;
 }
 
 template <class T>
@@ -71,11 +57,11 @@ void for_each_owning_field(const T& value, const Visit& visit) {
     if (value) visit(value.as_any_field());
   } else if constexpr (ListsOwned<T>) {
     value.for_each_owned(enter);
-  } else if constexpr (PairOrTuple<T>) {
+  } else if constexpr (kFormOf<T> == Form::kTuple) {
     std::apply([&](const auto&... parts) { (enter(parts), ...); }, value);
-  } else if constexpr (kIsMadeFrom<T, std::optional>) {
+  } else if constexpr (kFormOf<T> == Form::kOptional) {
     if (value) enter(*value);
-  } else if constexpr (kIsMadeFrom<T, std::variant>) {
+  } else if constexpr (kFormOf<T> == Form::kVariant) {
     std::visit(enter, value);
   } else if constexpr (Reflectable<T>) {
     for_each_field(value, enter);

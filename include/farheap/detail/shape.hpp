@@ -107,9 +107,7 @@ struct TypeNoter {
 
 template <class T, std::size_t kAt = 0>
 consteval std::size_t count_initialisers() {
-  if constexpr (kAt < kMaxFields) {
-    if constexpr (Arity<kAt + 1>::template kTakes<T>) return count_initialisers<T, kAt + 1>();
-  }
+  if constexpr (TakesMoreBraces<T, kAt>) return count_initialisers<T, kAt + 1>();
   return kAt;
 }
 
@@ -154,17 +152,16 @@ template <class T>
 std::string used_bytes() {
   constexpr std::size_t kMaxProbedBytes = 128;
   // Compilers disagree on the bytes that a `long double` uses.
-  if constexpr (sizeof(T) > kMaxProbedBytes || alignof(T) >= alignof(long double)) {
-    return {};
-  } else if constexpr (std::has_unique_object_representations_v<T>) {
-    return std::string(sizeof(T), 'x');
-  } else if constexpr (!UsesByte<T, 0>) {
-    return {};
-  } else {
-    return []<std::size_t... kByte>(std::index_sequence<kByte...>) {
-      return std::string{(UsesByte<T, kByte> ? 'x' : '.')...};
-    }(std::make_index_sequence<sizeof(T)>{});
+  if constexpr (sizeof(T) <= kMaxProbedBytes && alignof(T) < alignof(long double)) {
+    if constexpr (std::has_unique_object_representations_v<T>) {
+      return std::string(sizeof(T), 'x');
+    } else if constexpr (UsesByte<T, 0>) {
+      return []<std::size_t... kByte>(std::index_sequence<kByte...>) {
+        return std::string{(UsesByte<T, kByte> ? 'x' : '.')...};
+      }(std::make_index_sequence<sizeof(T)>{});
+    }
   }
+  return {};
 }
 
 template <class T>

@@ -27,7 +27,7 @@ static_assert(kKindNames.size() == static_cast<std::size_t>(Shape::Kind::kFieldC
 
 std::string name_of_shape(const Shape& shape) {
   if (shape.pointer_type == nullptr) return {};
-  const std::string mangled = shape.pointer_type->name() + 1;  // Without the `P` of the pointer.
+  std::string mangled = shape.pointer_type->name() + 1;  // Without the `P` of the pointer.
   if (shape.kind != Shape::Kind::kStandard && shape.kind != Shape::Kind::kFarPointer)
     return mangled;
   const std::string plain = demangled(mangled);
