@@ -40,7 +40,7 @@ class List {
         update([&](T& stored) { stored = detail::copy_of<T>(value); });
       } else {
         std::string scratch;
-        nodes->update(id, [&](std::string_view) { return Stored<T>::bytes(value, scratch); });
+        nodes->write(id, Stored<T>::bytes(value, scratch));
       }
     }
     void update(FunctionRef<void(T&)> change) const {
@@ -136,16 +136,23 @@ class List {
   /// Each removes an element and returns it, or returns nothing if there is none.
   Taken<T> pop_front() { return pop(Side::kNext); }
   Taken<T> pop_back() { return pop(Side::kPrevious); }
-  /// Returns how many elements it erased.
+  /// Returns how many elements it erased. One that is written while `doomed` looks at it is looked
+  /// at again.
   template <class Predicate>
   size_type remove_if(Predicate doomed) {
     size_type erased = 0;
+    std::string seen;
     for (const_iterator at = cbegin(); at != cend();) {
-      if (doomed(*at)) {
-        at = erase(at);
-        ++erased;
-      } else {
+      const Nodes::Id id = id_of(at);
+      nodes_->read(id, Access::kNormal, [&](std::string_view bytes) { seen = bytes; });
+      if (!doomed(Stored<T>::load(seen))) {
         ++at;
+        continue;
+      }
+      const auto unlink = [&](Nodes::Take take) { return nodes_->erase_if_equal(id, seen, take); };
+      if (const std::optional<Nodes::Id> next = detail::drop<T>(unlink)) {
+        at = const_iterator({nodes_.get(), *next});
+        ++erased;
       }
     }
     return erased;

@@ -111,6 +111,17 @@ class Ring final : public LinkedNodes, public SharedState {
     require_element(id);
     take(pin(id, access).bytes().substr(sizeof(Links)));
   }
+  void write(Id id, std::string_view value) override {
+    require_element(id);
+    runtime::Space& objects = space().internal();
+    for (runtime::Headroom headroom(objects, bytes_of(id), sizeof(Links) + value.size());;
+         headroom.wait()) {
+      WritePin node = pin_for_write(id);
+      if (!objects.try_resize(node, headroom, node.view().substr(0, sizeof(Links)))) continue;
+      std::ranges::copy(value, node.bytes().begin() + sizeof(Links));
+      return;
+    }
+  }
   void update(Id id, FunctionRef<std::string_view(std::string_view)> change) override {
     require_element(id);
     WritePin node = pin_for_write(id);
@@ -144,25 +155,16 @@ class Ring final : public LinkedNodes, public SharedState {
       return added;
     }
   }
-  Id erase(Id id, Take take) override {
-    require_element(id);
-    const Checkpoint::Change change(checkpoint_);
-    std::size_t value_bytes = 0;
-    std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
-    const Id next = unlink(id, [&](std::string_view value) {
-      value_bytes = value.size();
-      take(value);
-    });
-    lock.unlock();
-    look_ahead(next, sizeof(Links) + value_bytes, Access::kNormal);
-    return next;
+  Id erase(Id id, Take take) override { return erase(id, std::nullopt, take).value_or(kEnd); }
+  std::optional<Id> erase_if_equal(Id id, std::string_view expected, Take take) override {
+    return erase(id, expected, take);
   }
   bool pop(Side side, Take take) override {
     if (size() == 0) return false;
     const Checkpoint::Change change(checkpoint_);
     const auto lock = containers::lock_with_deadline(space(), mutex_);
     const Id id = neighbour(kEnd, side, Access::kNormal);
-    if (id != kEnd) unlink(id, take);
+    if (id != kEnd) unlink(id, std::nullopt, take);
     return id != kEnd;
   }
 
@@ -214,11 +216,26 @@ class Ring final : public LinkedNodes, public SharedState {
     prefetch_chunks(space(), prefetcher.visit(id, {kEnd + 1, INT64_MAX}, space()), access);
   }
 
+  std::optional<Id> erase(Id id, std::optional<std::string_view> expected, Take take) {
+    require_element(id);
+    const Checkpoint::Change change(checkpoint_);
+    std::size_t value_bytes = 0;
+    std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
+    const std::optional<Id> next = unlink(id, expected, [&](std::string_view value) {
+      value_bytes = value.size();
+      take(value);
+    });
+    lock.unlock();
+    if (next) look_ahead(*next, sizeof(Links) + value_bytes, Access::kNormal);
+    return next;
+  }
   // All that can fail comes before the first change.
-  Id unlink(Id id, Take take) {
+  std::optional<Id> unlink(Id id, std::optional<std::string_view> expected, Take take) {
     const Links links = links_of(pin(id, Access::kNormal).bytes());
     auto [node, before, after] = pin_together(std::array{id, links.previous, links.next});
-    take(node.view().substr(sizeof(Links)));
+    const std::string_view value = node.view().substr(sizeof(Links));
+    if (expected && value != *expected) return std::nullopt;
+    take(value);
     node.erase_last();
     change_links(before).next = links.next;
     change_links(after.exists() ? after : before).previous = links.previous;

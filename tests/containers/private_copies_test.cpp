@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
@@ -117,6 +118,18 @@ TEST_F(PrivateCopyTest, SpansAndWritesOfTheSameElementsAllCount) {
     }
   });
   EXPECT_EQ(std::accumulate(numbers.cbegin(), numbers.cend(), std::uint64_t{0}), added);
+}
+
+TEST_F(PrivateCopyTest, RemovalLooksAgainAtAnElementThatWasWrittenMeanwhile) {
+  auto list = heap().temporary<List<int>>();
+  for (const int value : {1, -2, -3, 4}) list.push_back(value);
+  const auto rescued = std::next(list.begin());
+  const auto is_negative = [&](int value) {
+    if (value == -2) std::jthread([&] { *rescued = 2; }).join();
+    return value < 0;
+  };
+  EXPECT_EQ(list.remove_if(is_negative), 1U);
+  EXPECT_TRUE(std::ranges::equal(list.scan(), std::array{1, 2, 4}));
 }
 
 TEST_F(PrivateCopyTest, WritesAndPopsWaitForASortInsteadOfBeingUndone) {

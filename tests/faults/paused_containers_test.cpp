@@ -105,6 +105,20 @@ TEST_F(PausedPool, AListsNodesAreReadBesideAnErasureThatWaits) {
   stage().heal();
 }
 
+TEST_F(PausedPool, AListsElementIsReadBesideALargerValueThatWaitsForCredit) {
+  auto list = heap().root<List<std::string>>("list");
+  const auto element = list.push_back("old");
+  pause_the_pool();
+  auto write = std::async(std::launch::async, [&] { *element = std::string(3 * kMiB, 'x'); });
+  while (write.wait_for(10ms) == std::future_status::timeout) {
+    const auto start = std::chrono::steady_clock::now();
+    ASSERT_TRUE(*element == "old");
+    ASSERT_LT(std::chrono::steady_clock::now() - start, kShortDeadline / 2.0);
+  }
+  EXPECT_THROW(write.get(), Unavailable);
+  stage().heal();
+}
+
 TEST_F(PausedPool, ACacheAnswersFromPutsOverRemoteKeys) {
   Texts texts = reopened_cache();
   EXPECT_EQ(texts.get(0), "old");
