@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
@@ -20,6 +19,7 @@
 
 #include "farheap/detail/typed_bytes.hpp"
 #include "farheap/guards.hpp"
+#include "farheap/key_batch.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ref.hpp"
 
@@ -141,22 +141,15 @@ class HashMap {
 
   /// Starts fetching the remote keys in shared packets, and returns without waiting.
   void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
-    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) prefetch_batch(keys, at, access);
+    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
+      with_key_bytes(keys.subspan(at), [&](auto views) { space_.prefetch(views, access); });
+    }
   }
   /// Prefetches the keys, and calls `visit(index)` once for each, in no fixed order: local keys go
   /// first, while the others are on their way. `visit` makes the access, of any kind.
   template <class Visit>
   void for_each_ready(std::span<const K> keys, Visit visit, Access access = Access::kNormal) const {
-    std::uint64_t next_remote = prefetch_batch(keys, 0, access);
-    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
-      const std::uint64_t remote =
-          std::exchange(next_remote, prefetch_batch(keys, at + kBatchKeys, access));
-      const std::size_t count = std::min(keys.size() - at, kBatchKeys);
-      for (std::uint64_t bits : {~remote & (~std::uint64_t{0} >> (kBatchKeys - count)), remote}) {
-        for (; bits != 0; bits &= bits - 1)
-          visit(at + static_cast<std::size_t>(std::countr_zero(bits)));
-      }
-    }
+    visit_in_batches(keys, access, KeyBatch::Order::kLocalFirst, visit);
   }
   std::vector<std::optional<V>> get_many(std::span<const K> keys,
                                          Access access = Access::kNormal) const {
@@ -204,7 +197,7 @@ class HashMap {
   const ObjectSpace& space() const { return space_; }
 
  private:
-  static constexpr std::size_t kBatchKeys = 64;
+  static constexpr std::size_t kBatchKeys = KeyBatch::kMostKeys;
   static constexpr bool kValuesOwn = detail::HoldsClaims<V>;
 
   class KeyBytes {
@@ -217,26 +210,42 @@ class HashMap {
     std::string_view bytes_;
   };
 
-  // Returns a bit for each key from `first` on that is not yet local.
-  std::uint64_t prefetch_batch(std::span<const K> keys, std::size_t first, Access access) const {
-    if (first >= keys.size()) return 0;
-    std::array<std::string_view, kBatchKeys> views;
+  // Gives `use` the bytes of the first batch of keys.
+  template <class Use>
+  static void with_key_bytes(std::span<const K> keys, Use use) {
+    // Left unset, because a short batch would pay for all of them.
+    union Views {
+      Views() {}  // NOLINT(modernize-use-equals-default)
+      std::array<std::string_view, kBatchKeys> all;
+    } views;
     std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
-    const std::size_t count = std::min(keys.size() - first, kBatchKeys);
+    const std::size_t count = std::min(keys.size(), kBatchKeys);
     for (std::size_t i = 0; i < count; ++i) {
-      views[i] = Stored<K>::bytes(keys[first + i], scratch[i % scratch.size()]);
+      views.all[i] = Stored<K>::bytes(keys[i], scratch[i % scratch.size()]);
     }
-    return space_.prefetch({views.data(), count}, access);
+    use(std::span<const std::string_view>(views.all.data(), count));
   }
 
   // Keeps one to two batches of fetches ahead of the visits.
   template <class Visit>
-  void for_each_prefetched(std::span<const K> keys, Access access, Visit visit) const {
-    prefetch_batch(keys, 0, access);
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      if (i % kBatchKeys == 0) prefetch_batch(keys, i + kBatchKeys, access);
-      visit(i);
+  void visit_in_batches(std::span<const K> keys, Access access, KeyBatch::Order order,
+                        Visit& visit) const {
+    std::array<KeyBatch, 2> batches;
+    const auto batch_at = [&](std::size_t at) -> KeyBatch& { return batches[at / kBatchKeys % 2]; };
+    const auto look_up = [&](std::size_t at) {
+      if (at >= keys.size()) return;
+      with_key_bytes(keys.subspan(at),
+                     [&](auto views) { batch_at(at).look_up(space_, views, access); });
+    };
+    look_up(0);
+    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
+      look_up(at + kBatchKeys);
+      batch_at(at).visit(order, [&](std::size_t i) { visit(at + i); });
     }
+  }
+  template <class Visit>
+  void for_each_prefetched(std::span<const K> keys, Access access, Visit visit) const {
+    visit_in_batches(keys, access, KeyBatch::Order::kAsGiven, visit);
   }
 
   ObjectSpace space_;

@@ -58,6 +58,17 @@ TEST_P(ResidentMap, GivesEachEntryOnceIfSomeLeaveDuringALoop) {
   EXPECT_EQ(squares.size(), GetParam());
 }
 
+TEST_P(ResidentMap, IsNotEmptyWhileOneEntryIsLocal) {
+  make_map();
+  open({.timeout = kShortDeadline});
+  const Squares squares = heap().root<Squares>("squares");
+  ASSERT_EQ(squares.get(7), 49);
+  pause_the_pool();
+  EXPECT_FALSE(squares.empty());
+  EXPECT_THROW(squares.size(), Unavailable);
+  stage().heal();
+}
+
 // The first has a roster, and the second is found by walking the index.
 INSTANTIATE_TEST_SUITE_P(, ResidentMap, ::testing::Values(100, 10'000));
 

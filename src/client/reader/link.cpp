@@ -14,23 +14,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While a request is in flight, the next waits to gather more reads. A packet costs
-// several microseconds on each side, whatever it carries.
-
-constexpr double kGatherUsPerMillionReads = 200;
-constexpr double kMillionReadsNotWorthGathering = 0.07;
-constexpr double kMostGatherUs = 32;
-constexpr double kLongestGapUs = 200;
+constexpr Duration kLongestGap = 200us;
 constexpr std::size_t kFullRequestReads = 32;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
 // While small ordinary reads are frequent, a scan slows down: their threads have to unseal its
 // replies.
 constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
-
-// Others leave a link to the thread that has served it lately. The busier the link, the longer.
-constexpr Duration kShortestAttendance = 1us;
-constexpr Duration kLongestAttendance = 4us;
 
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kLongestRoundTrip = 200ms;
@@ -115,23 +105,26 @@ bool Link::is_due_to_send(Instant now, Duration least_gap) const {
           now >= last_sent_.load(std::memory_order_relaxed) + least_gap && has_mail());
 }
 
-bool Link::is_attended_by_other(Instant now) const {
-  return now < attended_until_.load(std::memory_order_relaxed) &&
-         attendant_.load(std::memory_order_relaxed) != &this_thread_mark;
+// Until it takes over, another thread reads no line that the attendant often writes.
+bool Link::try_attend(Instant now, Pace pace) {
+  if (attendant_.load(std::memory_order_relaxed) != &this_thread_mark) {
+    if (pace.patience == Pace::kEndless ||
+        now < attended_at_.load(std::memory_order_relaxed) + pace.patience ||
+        !(has_work_.load(std::memory_order_relaxed) || is_due_to_send(now, pace.gather_time))) {
+      return false;
+    }
+    attendant_.store(&this_thread_mark, std::memory_order_relaxed);
+  } else if (now < attended_at_.load(std::memory_order_relaxed)) {
+    return true;
+  }
+  // It is dated ahead, so that it is seldom written.
+  attended_at_.store(now + Pace::kLeastPatience / 2 + pace.gather_time / 4,
+                     std::memory_order_relaxed);
+  return true;
 }
 
-// A link that stays with one thread keeps its socket and cipher in that core's cache.
-void Link::attend(Instant now) {
-  store_if_changed<const void*>(attendant_, &this_thread_mark);
-  const Duration attendance = attendance_time_.load(std::memory_order_relaxed);
-  if (now + attendance / 2 >= attended_until_.load(std::memory_order_relaxed))
-    attended_until_.store(now + attendance, std::memory_order_relaxed);
-}
-
-bool Link::poll(Instant now, Duration least_gap) {
-  if (is_attended_by_other(now)) return false;
-  if (!has_work_.load(std::memory_order_relaxed) && !is_due_to_send(now, least_gap)) return false;
-  attend(now);
+bool Link::poll(Instant now, Pace pace) {
+  if (!try_attend(now, pace)) return false;
   std::size_t replies = 0;
   if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
     const std::lock_guard lock(receive_lock_, std::adopt_lock);
@@ -142,15 +135,16 @@ bool Link::poll(Instant now, Duration least_gap) {
   }
   // A reply may be waiting behind the ones just taken, so look again before calling it late.
   if (replies == 0 && now >= timers_at_.load(std::memory_order_relaxed)) run_timers(now);
-  send_ready(replies == 0 ? now : Clock::now(), least_gap);
+  send_due(replies == 0 ? now : Clock::now(), pace.gather_time);
   return replies != 0;
 }
 
-void Link::send_ready(Instant now, Duration least_gap) {
-  if (is_attended_by_other(now) || !is_due_to_send(now, least_gap)) return;
-  attend(now);
-  prefetch_for_write(&lock_);
-  if (!send_lock_.try_lock()) return;
+void Link::send_ready(Instant now, Pace pace) {
+  if (try_attend(now, pace)) send_due(now, pace.gather_time);
+}
+
+void Link::send_due(Instant now, Duration least_gap) {
+  if (!is_due_to_send(now, least_gap) || !send_lock_.try_lock()) return;
   const std::lock_guard lock(send_lock_, std::adopt_lock);
   RequestBuffer buffer;
   do {
@@ -165,7 +159,8 @@ Instant Link::urgent_may_go_at() const {
   if (urgent_.in_flight == 0) return Instant::min();
   if (urgent_.in_flight >= window_ || bytes_in_flight_ >= max_bytes_in_flight_)
     return Instant::max();
-  return urgent_.size() >= kFullRequestReads ? Instant::min() : urgent_.last_sent + gather_time_;
+  return urgent_.size() >= kFullRequestReads ? Instant::min()
+                                             : urgent_.last_sent + fastest_trip_ / 16;
 }
 
 Instant Link::bulk_may_go_at() const {
@@ -173,8 +168,7 @@ Instant Link::bulk_may_go_at() const {
                         bytes_in_flight_ + kAimedReplyBytes < max_bytes_in_flight_;
   if (used_slots_ == kAllSlots || (bulk_.in_flight != 0 && !has_room)) return Instant::max();
   const bool shared = bulk_.last_sent < urgent_.last_sent + kSharedTime &&
-                      mean_gap_us_ < kLongestGapUs / 2 &&
-                      urgent_.mean_item_bytes < kAimedReplyBytes / 8;
+                      mean_gap_ < kLongestGap / 2 && urgent_.mean_item_bytes < kAimedReplyBytes / 8;
   return shared ? bulk_.last_sent + kBulkGapWhenShared : Instant::min();
 }
 
@@ -224,7 +218,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
                      (request.bulk ? kForcedHedgeTime : Duration{});
   used_slots_ |= 1U << slot;
   ++queue->in_flight;
-  if (!request.bulk) adapt_gathering(builder.count(), now - queue->last_sent);
+  if (!request.bulk) mean_gap_ += (std::min(now - queue->last_sent, kLongestGap) - mean_gap_) / 32;
   queue->last_sent = now;
   hedge_tokens_ = std::min(hedge_tokens_ + 1, kMaxHedgeTokens);
   const std::string_view bytes = builder.finish(request.id);
@@ -232,23 +226,6 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   stats_.bytes_sent += bytes.size();
   publish_state();
   return bytes;
-}
-
-// Gathering saves the more packets, and is needed the more, the faster reads come.
-void Link::adapt_gathering(std::size_t reads, Duration since_last) {
-  constexpr double kWeight = 1.0 / 32;
-  mean_reads_ += (static_cast<double>(reads) - mean_reads_) * kWeight;
-  mean_gap_us_ +=
-      (std::min(std::chrono::duration<double, std::micro>(since_last).count(), kLongestGapUs) -
-       mean_gap_us_) *
-      kWeight;
-  const double reads_per_us = mean_reads_ / mean_gap_us_;
-  const std::chrono::duration<double, std::micro> by_rate(std::min<double>(
-      kGatherUsPerMillionReads * (reads_per_us - kMillionReadsNotWorthGathering), kMostGatherUs));
-  gather_time_ = std::max(std::chrono::duration_cast<Duration>(by_rate), fastest_trip_ / 16);
-  attendance_time_.store(
-      std::clamp<Duration>(gather_time_ / 6, kShortestAttendance, kLongestAttendance),
-      std::memory_order_relaxed);
 }
 
 void Link::on_reply(std::string_view reply, Instant now) {

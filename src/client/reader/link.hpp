@@ -1,7 +1,8 @@
 // The reads that are queued for, or in flight to, one worker of one server.
 //
-// All threads share a link, so their misses share packets. No thread owns it: whichever one polls
-// sends what is ready and takes in what has come. Each queued or sent read holds one reference.
+// All threads share a link, so their misses share packets. One of them, its attendant, sends what
+// is ready and takes in what has come, so the socket, the cipher and the queues stay in that core's
+// cache. Another takes over when it stays away. Each queued or sent read holds one reference.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -15,6 +16,7 @@
 
 #include "base/spin_lock.hpp"
 #include "client/read_routes.hpp"
+#include "client/reader/pace.hpp"
 #include "client/reader/read.hpp"
 #include "protocol/datagram_read.hpp"
 #include "transport/datagram_client.hpp"
@@ -47,15 +49,12 @@ class Link {
 
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read);
-  void prefetch_inbox(std::uint32_t lane) const {
-    prefetch_for_write(&inboxes_[lane % kInboxes]);
-    prefetch_state();
-  }
-  void prefetch_state() const { prefetch_for_read(&has_work_); }
+  void prefetch_inbox(std::uint32_t lane) const { prefetch_for_write(&inboxes_[lane % kInboxes]); }
+  void prefetch_attendance() const { prefetch_for_read(&attended_at_); }
   bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
-  void send_ready(Instant now, Duration least_gap);
+  void send_ready(Instant now, Pace pace);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
-  bool poll(Instant now, Duration least_gap);
+  bool poll(Instant now, Pace pace);
   /// Frees the socket, and returns the references that the link held.
   Reads close();
 
@@ -111,7 +110,7 @@ class Link {
     SpinLock lock;
     bool closed = false;
     std::atomic<std::uint8_t> count{0};
-    std::array<Read*, 7> reads{};
+    std::array<Read*, 15> reads{};
   };
   using Answers = absl::InlinedVector<Answer, 32>;
   using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
@@ -124,9 +123,8 @@ class Link {
   bool has_mail() const;
   void drain_inboxes();
   void drain(Inbox& inbox);
-  void adapt_gathering(std::size_t reads, Duration since_last);
-  bool is_attended_by_other(Instant now) const;
-  void attend(Instant now);
+  bool try_attend(Instant now, Pace pace);
+  void send_due(Instant now, Duration least_gap);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);
@@ -148,17 +146,16 @@ class Link {
   std::atomic<bool> suspect_{false};
   std::atomic<bool> backed_up_{false};
   std::atomic<std::uint8_t> load_{0};
+  std::atomic<const void*> attendant_{nullptr};
 
-  // What a poll checks before it takes any lock.
+  // What the attendant checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
   std::atomic<Instant> send_at_{Instant::max()};
   /// When reads in the inbox may go.
   std::atomic<Instant> open_at_{Instant::min()};
   std::atomic<Instant> last_sent_{};
   std::atomic<Instant> receive_at_{Instant::max()};
-  std::atomic<const void*> attendant_{nullptr};
-  std::atomic<Instant> attended_until_{};
-  std::atomic<Duration> attendance_time_{};
+  alignas(kCacheLineBytes) std::atomic<Instant> attended_at_{};
 
   std::array<Inbox, kInboxes> inboxes_;
   alignas(kCacheLineBytes) SpinLock send_lock_;
@@ -179,9 +176,7 @@ class Link {
   std::uint64_t next_serial_ = 1;
   int hedge_tokens_;
   Duration fastest_trip_{};
-  Duration gather_time_{};
-  double mean_reads_ = 1;
-  double mean_gap_us_ = 200;
+  Duration mean_gap_ = std::chrono::microseconds(200);  // Between ordinary requests.
   Instant last_reply_;
   Instant slowed_at_;
   Instant suspect_since_;

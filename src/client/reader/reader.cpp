@@ -143,16 +143,17 @@ void Reader::unlist(const Link& link) {
   at->store(link.next.load());
 }
 
-void Reader::send_ready(Instant now, Duration least_gap) {
-  for (Link* link = open_links_; link != nullptr; link = link->next)
-    link->send_ready(now, least_gap);
+void Reader::send_ready(Instant now, Pace pace) {
+  for (Link* link = open_links_; link != nullptr; link = link->next) link->send_ready(now, pace);
 }
 
-bool Reader::poll(Instant now, Duration least_gap) {
-  for (Link* link = open_links_; link != nullptr; link = link->next) link->prefetch_state();
+bool Reader::poll(Instant now, Pace pace) {
+  if (pace.patience != Pace::kEndless) {
+    for (Link* link = open_links_; link != nullptr; link = link->next) link->prefetch_attendance();
+  }
   bool replied = false;
   for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (link->poll(now, least_gap)) {
+    if (link->poll(now, pace)) {
       replied = true;
       now = Clock::now();
     }

@@ -25,10 +25,9 @@ class Reader final : private LinkOwner {
   void enqueue(Read& read) { reroute(read, nullptr); }
   /// A hint that a read with this hash is about to be queued.
   void expect(std::uint64_t hash, std::uint32_t lane) const;
-  /// A busy caller passes a `least_gap`, to send a server packets no more often than that.
-  void send_ready(Instant now, Duration least_gap = {});
+  void send_ready(Instant now, Pace pace = {});
   /// True if any reply came.
-  bool poll(Instant now, Duration least_gap = {});
+  bool poll(Instant now, Pace pace = {});
   bool has_work() const;
 
   Duration round_trip() const;

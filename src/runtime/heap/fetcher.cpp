@@ -12,8 +12,6 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kRememberedFailures = 64;
-// A thread this busy polls again before its reads would be due.
-constexpr Duration kGatherTimeToLeaveToPolls = std::chrono::microseconds(20);
 constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
 
 }  // namespace
@@ -24,8 +22,7 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
   for (const Wanted& object : objects) {
     if (start(space, object, access, now) == Start::kNoFetchFree) break;
   }
-  const Duration gather_time = Scheduler::of_this_thread().gather_time();
-  if (gather_time < kGatherTimeToLeaveToPolls) reader_.send_ready(now, gather_time);
+  reader_.send_ready(now, Scheduler::of_this_thread().next_pace(now));
   engine_.background().keep_awake(heap_);
   engine_.help_if_behind(now);
 }
@@ -41,7 +38,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
   if (!Index::is_fetch(content)) {
     Scheduler::pins().lookahead().clear();
     Start started = start(space, {key, hash}, access, now);
-    reader_.send_ready(now, Scheduler::of_this_thread().gather_time());
+    reader_.send_ready(now, Scheduler::of_this_thread().next_pace(now));
     engine_.help_if_behind(now);
     if (started == Start::kNoFetchFree) {
       const auto retry = [&] {
@@ -62,30 +59,42 @@ void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant 
   const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
   const std::uint32_t generation = fetch.end.generation();
   if (!store_.index.contains(hash, content)) return;
-  const auto ended = [&] { return fetch.end.has_come_since(generation); };
   const std::span upcoming = Scheduler::pins().lookahead().from(engine_.fetches().id(), hash);
   // A busy thread does best to come back to a task once, when all that it asked for is there.
   if (upcoming.size() > 1 && Scheduler::of_this_thread().has_other_tasks()) {
-    const auto all_ended = [&] {
-      return ended() && std::ranges::all_of(upcoming, &Lookahead::Fetching::has_ended);
-    };
-    wait({all_ended, this, std::min(deadline, now + kWaitForWholeBatch), &heap_});
+    wait_for_all(upcoming, std::min(deadline, now + kWaitForWholeBatch));
   }
+  wait_for_all(std::array{Lookahead::Fetching{hash, &fetch.end, generation}}, deadline);
   // A waiter polls for itself, so the background thread is needed only once it gives up.
-  if (!wait({ended, this, deadline, &heap_})) engine_.background().keep_awake(heap_);
-  warm(upcoming);
+  if (!fetch.end.has_come_since(generation)) engine_.background().keep_awake(heap_);
 }
 
-// Another core has probably installed them. Loading them together takes the time of one transfer.
-void Fetcher::warm(std::span<const Lookahead::Fetching> arrivals) {
-  for (const Lookahead::Fetching& each : arrivals) {
-    if (!each.has_ended()) continue;
-    const Whereabouts whereabouts = each.end->whereabouts();
-    if (whereabouts.entry == nullptr) continue;
-    store_.index.prefetch(each.hash);
-    whereabouts.prefetch(true);
-    store_.dirty.prefetch(*whereabouts.entry);
-  }
+void Fetcher::await_prefetched() {
+  if (!Scheduler::of_this_thread().has_other_tasks()) return;
+  wait_for_all(Scheduler::pins().lookahead().all(engine_.fetches().id()),
+               Clock::now() + kWaitForWholeBatch);
+}
+
+void Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline) {
+  Watch watch;
+  const auto all_ended = [&] {
+    for (const Lookahead::Fetching& each : fetches) prefetch_for_read(each.end);
+    for (; !fetches.empty() && fetches.front().has_ended(); fetches = fetches.subspan(1)) {
+      warm(fetches.front());
+    }
+    if (!fetches.empty()) watch = {&fetches.front().end->word(), fetches.front().generation};
+    return fetches.empty();
+  };
+  wait({all_ended, this, deadline, &heap_, &watch});
+}
+
+// Another core has probably installed it.
+void Fetcher::warm(const Lookahead::Fetching& arrival) const {
+  const Whereabouts whereabouts = arrival.end->whereabouts();
+  if (whereabouts.entry == nullptr) return;
+  store_.index.prefetch(arrival.hash);
+  whereabouts.prefetch(true);
+  store_.dirty.prefetch(*whereabouts.entry);
 }
 
 Index::Slot* Fetcher::find(const Index::Locked& home, SpaceIndex space, std::string_view key) {

@@ -45,15 +45,18 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
   void await(Space& space, std::string_view key, std::uint64_t hash, Access access,
              Patience& patience);
+  /// Waits a little for what the caller's last prefetch started, and loads it into this core's
+  /// cache.
+  void await_prefetched();
   /// Indexes a new entry, and cancels any fetch of it. False if the object is already resident.
   bool insert_over_fetch(Entry& entry, std::uint64_t hash);
   /// Where an object that is becoming resident should go.
   Queue queue_for(std::uint64_t hash, Access access);
 
-  bool poll(Instant now, Duration gather_time) override {
+  bool poll(Instant now, client::Pace pace) override {
     while (kept_bytes_.load(std::memory_order_relaxed) != 0 && install_kept(now)) {
     }
-    return reader_.poll(now, gather_time);
+    return reader_.poll(now, pace);
   }
   bool has_work() const { return kept_bytes_ != 0 || reader_.has_work(); }
   client::Reader& reader() { return reader_; }
@@ -90,8 +93,9 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
 
   Start start(Space& space, const Wanted& object, Access access, Instant now);
+  void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline);
-  void warm(std::span<const Lookahead::Fetching> arrivals);
+  void warm(const Lookahead::Fetching& arrival) const;
   Index::Slot* find(const Index::Locked& home, SpaceIndex space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);

@@ -173,7 +173,7 @@ Job::Progress OpenHeap::step(Instant now) {
   Progress progress = outbox_.pump(now);
   bool waiting = barrier_.tick(now);
   if (now >= next_read_poll_) {
-    if (fetcher_.poll(now, {})) progress = Progress::kWorked;
+    if (fetcher_.poll(now, {.patience = kReadPollPeriod / 2})) progress = Progress::kWorked;
     next_read_poll_ = now + kReadPollPeriod;
     waiting = waiting || fetcher_.has_work();
   }

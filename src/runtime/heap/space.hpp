@@ -153,8 +153,6 @@ class Space final : public EntryOwner {
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
-  std::uint64_t prefetch_batch(std::span<const std::string_view> keys, Access access,
-                               std::size_t most_bytes);
   ReadPin read_named(std::string_view key, Access access);
   /// A `Key` is a number or a string view.
   template <class Key>

@@ -1,10 +1,8 @@
 // How a space finds and pins its objects.
-#include <algorithm>
-#include <array>
-#include <bit>
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/found_key.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -14,23 +12,10 @@ namespace {
 
 // Most guards end within a microsecond, which is less than it costs to switch away and come back.
 constexpr int kSpinsForGuard = 64;
-constexpr std::size_t kPrefetchBatch = 64;
 
 std::string_view key_bytes(std::string_view key) { return key; }
 std::string_view key_bytes(const std::uint64_t& number) {
   return {reinterpret_cast<const char*>(&number), sizeof number};
-}
-
-template <class Visit>
-void for_each_bit(std::uint64_t bits, Visit visit) {
-  for (; bits != 0; bits &= bits - 1) visit(static_cast<std::size_t>(std::countr_zero(bits)));
-}
-
-// So hot an object is in this core's cache, or in use on another, which a prefetch would hold up.
-bool was_just_seen(std::uint64_t slot_content) {
-  constinit thread_local std::array<std::uint32_t, 32> seen{};
-  const auto place = static_cast<std::uint32_t>(slot_content);
-  return std::exchange(seen[place % seen.size()], place) == place;
 }
 
 }  // namespace
@@ -80,6 +65,16 @@ WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
   return pin;
 }
 
+template <class Key>
+[[gnu::always_inline]] static inline Entry* protect_likely(const Space& space, const Index& index,
+                                                           const Key& key, HazardSlot& hazard) {
+  if (FoundKey& found = FoundKey::of_this_thread; found.space == &space) {
+    found.space = nullptr;
+    if (Entry* entry = index.protect_again(*found.slot, found.content, hazard)) return entry;
+  }
+  return index.protect_likely(space.hash(key_bytes(key)), hazard);
+}
+
 // The usual cases of a read, with nothing that has to be kept across a call.
 template <class Key>
 [[gnu::always_inline]] inline ReadPin Space::read_any(Key key, Access access) {
@@ -89,7 +84,7 @@ template <class Key>
   HazardSlot* hazard = pins->free_slot();
   if (hazard == nullptr) [[unlikely]]
     return read_surely(key, access);
-  Entry* entry = store_.index.protect_likely(hash(key_bytes(key)), *hazard);
+  Entry* entry = protect_likely(*this, store_.index, key, *hazard);
   if (entry == nullptr || !entry->is(index_, key_bytes(key))) [[unlikely]] {
     hazard->store(nullptr, std::memory_order_release);
     return read_surely(key, access);
@@ -138,11 +133,16 @@ template <class Key>
   check_open();
   PinTable& pins = Scheduler::pins();
   count_access(pins);
-  const Lookup lookup{key, hash(key), access == Access::kNormal, true};
   counters(pins).count_write();
-  Pinned pinned = try_pin(pins, lookup, false);
+  const auto fetch = [&] {
+    return pin_fetched(pins, {key, hash(key), access == Access::kNormal, true}, access);
+  };
+  Pinned pinned{protect_likely(*this, store_.index, key, pins.lookup_slot()), kMissing};
+  if (pinned.entry != nullptr && pinned.entry->is(index_, key)) [[likely]]
+    pinned.pin = pins.try_write(*pinned.entry, access == Access::kNormal, false);
+  pins.lookup_slot().store(nullptr, std::memory_order_release);
   if (pinned.pin >= kMissing) [[unlikely]]
-    pinned = pin_fetched(pins, lookup, access);
+    pinned = fetch();
   if (!pinned.entry->has(State::kDirty)) {
     store_.dirty.prefetch(*pinned.entry);
     // It was fetched for this write. The thread's next miss pays, so that no local access waits.
@@ -151,7 +151,7 @@ template <class Key>
   }
   WritePin pin = make_write_pin(pins, pinned);
   while (pins.entry(pin.slot_).has(State::kBorrowed) && !leave_reserve(pin)) [[unlikely]]
-    pin = make_write_pin(pins, pin_fetched(pins, lookup, access));
+    pin = make_write_pin(pins, fetch());
   if (watch_.is_on()) [[unlikely]]
     ObjectWatch::follow(*this, key, pin.view().size(), access);
   return pin;
@@ -198,62 +198,6 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
     if (engine_.paces_writes()) pace(0);
   }
-}
-
-std::uint64_t Space::prefetch(std::span<const std::string_view> keys, Access access,
-                              std::size_t most_bytes) {
-  check_open();
-  if (keys.empty()) return 0;
-  const std::uint64_t remote =
-      prefetch_batch(keys.first(std::min(keys.size(), kPrefetchBatch)), access, most_bytes);
-  for (std::size_t at = kPrefetchBatch; at < keys.size(); at += kPrefetchBatch) {
-    prefetch_batch(keys.subspan(at, std::min(keys.size() - at, kPrefetchBatch)), access,
-                   most_bytes);
-  }
-  return remote;
-}
-
-// Each pass starts the cache misses that a later one needs.
-std::uint64_t Space::prefetch_batch(std::span<const std::string_view> keys, Access access,
-                                    std::size_t most_bytes) {
-  // NOLINTBEGIN(*-member-init)
-  std::array<std::uint64_t, kPrefetchBatch> hashes;
-  std::array<const Index::Bucket*, kPrefetchBatch> homes;
-  std::array<std::uint64_t, kPrefetchBatch> contents;
-  std::array<Fetcher::Wanted, kPrefetchBatch> missing;
-  // NOLINTEND(*-member-init)
-  const Index& index = store_.index;
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    hashes[i] = hash(keys[i]);
-    homes[i] = &index.home_of(hashes[i]);
-    prefetch_for_read(homes[i]);
-  }
-  std::uint64_t unfound = 0;
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    contents[i] = Index::peek_in(*homes[i], hashes[i]);
-    unfound |= static_cast<std::uint64_t>(contents[i] == 0 || Index::is_fetch(contents[i])) << i;
-  }
-  for_each_bit(unfound, [&](std::size_t i) {
-    prefetch_for_read(homes[i] + (homes[i]->spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
-    heap_.fetcher().expect_start(hashes[i]);
-  });
-  const bool for_write = counters(Scheduler::pins()).writes_often();
-  const auto load = [&](std::uint64_t content) {
-    if (!was_just_seen(content)) index.whereabouts_of(content).prefetch(for_write);
-  };
-  for_each_bit(~unfound & (~std::uint64_t{0} >> (kPrefetchBatch - keys.size())),
-               [&](std::size_t i) { load(contents[i]); });
-  std::uint64_t remote = 0;
-  std::size_t misses = 0;
-  for_each_bit(unfound, [&](std::size_t i) {
-    const std::uint64_t content = index.peek(hashes[i]);
-    if (content != 0 && !Index::is_fetch(content)) return load(content);
-    remote |= std::uint64_t{1} << i;
-    if (content == 0 && keys[i].size() <= kMaxKeyBytes)
-      missing[misses++] = {keys[i], hashes[i], most_bytes};
-  });
-  if (misses != 0) heap_.fetcher().prefetch(*this, {missing.data(), misses}, access);
-  return remote;
 }
 
 bool Space::is_local(std::string_view key) {

@@ -145,16 +145,22 @@ class Index {
           [&](const Slot&, std::uint64_t content) { return (first = content) != 0; });
     return first;
   }
-  /// The same in one bucket, with no branch that depends on what it holds.
-  static std::uint64_t peek_in(const Bucket& bucket, std::uint64_t hash) {
-    const std::uint64_t tag = tag_of(hash);
-    std::uint64_t found = 0;
-#pragma GCC unroll 7
-    for (const Slot& slot : bucket.slots) {
-      const std::uint64_t content = slot.load(std::memory_order_relaxed);
-      found = content >> kTagShift == tag ? content : found;
-    }
-    return found;
+  /// The slot of one bucket that is likeliest to be this key's, with no branch on what it holds.
+  static const Slot& likeliest_in(const Bucket& bucket, std::uint64_t hash) {
+    constexpr unsigned kLastSlot = 1U << (kBucketSlots - 1);
+    return bucket.slots[static_cast<std::size_t>(
+        std::countr_zero(slots_with(bucket, tag_of(hash)) | kLastSlot))];
+  }
+  /// Null unless a slot, in any bucket, has this hash's tag.
+  const Slot* likely_slot(std::uint64_t hash) const {
+    return probe(table_of(hash), hash, [](const Slot&, std::uint64_t) { return true; });
+  }
+  static bool is_entry_for(std::uint64_t content, std::uint64_t hash) {
+    return content >> (kTagShift - 1) == tag_of(hash) << 1;
+  }
+  /// Protects the entry of a slot, if the slot still has this content.
+  Entry* protect_again(const Slot& slot, std::uint64_t content, HazardSlot& hazard) const {
+    return protect(slot, content, hazard);
   }
   bool contains(std::uint64_t hash, std::uint64_t content) const {
     return probe(table_of(hash), hash,

@@ -4,13 +4,12 @@
 // together.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "runtime/memory/entry.hpp"
 
@@ -20,6 +19,7 @@ namespace farheap::runtime {
 class FetchEnd {
  public:
   std::uint32_t generation() const { return generation_.load(); }
+  const std::atomic<std::uint32_t>& word() const { return generation_; }
   bool has_come_since(std::uint32_t earlier) const {
     return generation_.load(std::memory_order_acquire) != earlier;
   }
@@ -54,22 +54,20 @@ class Lookahead {
   /// `pool` tells whose fetches these are, because a thread may outlive a runtime.
   void add(std::uint64_t pool, const Fetching& fetching) {
     if (std::exchange(pool_, pool) != pool) clear();
-    if (fetching_.size() < kMostFetches) fetching_.push_back(fetching);
+    fetching_.push_back(fetching);
   }
   /// The fetch with this hash and those after it, or none.
   std::span<const Fetching> from(std::uint64_t pool, std::uint64_t hash) const {
     if (pool != pool_) return {};
     return {std::ranges::find(fetching_, hash, &Fetching::hash), fetching_.end()};
   }
-  void prefetch_ends() const {
-    for (const Fetching& each : fetching_) prefetch_for_read(each.end);
+  std::span<const Fetching> all(std::uint64_t pool) const {
+    return pool == pool_ ? std::span<const Fetching>(fetching_) : std::span<const Fetching>();
   }
 
  private:
-  static constexpr std::size_t kMostFetches = 16;
-
   std::uint64_t pool_ = 0;
-  absl::InlinedVector<Fetching, kMostFetches> fetching_;
+  std::vector<Fetching> fetching_;
 };
 
 }  // namespace farheap::runtime

@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "base/clock.hpp"
+#include "client/reader/pace.hpp"
 
 namespace farheap::runtime {
 
@@ -35,11 +36,11 @@ class LoadMeter {
     total_ = total_ * 3 / 4;
   }
 
-  /// The least time between two packets to one server.
-  Duration gather_time() const { return gather_time_; }
-  /// A round takes cache lines from other cores, so a thread that is nearly full makes fewer.
-  Duration time_between_rounds() const {
-    return std::max(gather_time_ - kMostGather * 2 / 3, Duration{});
+  /// For a round. A look at other threads' links takes lines from them, so a busy thread makes few.
+  client::Pace next_pace(Instant now) {
+    if (now < looked_at_ + gather_time_ / 2) return {gather_time_, client::Pace::kEndless};
+    looked_at_ = now;
+    return {gather_time_, client::Pace::kLeastPatience + gather_time_};
   }
 
  private:
@@ -51,6 +52,7 @@ class LoadMeter {
 
   Spent spent_ = Spent::kElsewhere;
   Instant last_round_;
+  Instant looked_at_;
   Duration busy_{};
   Duration total_{};
   Duration gather_time_{};

@@ -79,7 +79,7 @@ void Scheduler::disown_tasks_in_child() {
     TaskGroup& group = *std::exchange(task->group, disowned);
     --group.running_;
     if (!group.error_) group.error_ = std::make_exception_ptr(Forked(kWaitedAcrossFork));
-    task->wait = &kForever;
+    task->wait_for(kForever);
   }
 }
 
@@ -88,6 +88,21 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
       stack_bytes(bytes),
       fiber(bytes, &Scheduler::task_main, this),
       pins(owner.own_pins_.thread()) {}
+
+void Scheduler::Task::wait_for(const Wait& next) {
+  wait = &next;
+  watch = next.watch != nullptr ? *next.watch : Watch{};
+  replies = next.replies;
+  backlog = next.backlog;
+  deadline = next.deadline;
+}
+
+bool Scheduler::Task::may_run(Instant now) {
+  if (watch.is_unchanged() && now < deadline) return false;
+  timed_out = !wait->ready();
+  if (wait->watch != nullptr) watch = *wait->watch;
+  return !timed_out || now >= deadline;
+}
 
 void Scheduler::task_main(void* argument) noexcept {
   Task& task = *static_cast<Task*>(argument);
@@ -131,7 +146,7 @@ bool Scheduler::wait(const Wait& wait) {
   if (wait.ready()) return true;
   if (running_ == nullptr) return wait_on_thread(wait);
   Task& task = *running_;
-  task.wait = &wait;
+  task.wait_for(wait);
   task.suspended = true;
   task.fiber.suspend();
   task.suspended = false;
@@ -174,7 +189,7 @@ bool Scheduler::wait_on_thread(const Wait& wait) {
     if (now >= wait.deadline) return false;
     if (round.help_if_idle(now)) idle_since = now;
     Instant deadline = wait.deadline;
-    for (const auto& task : waiting_) deadline = std::min(deadline, task->wait->deadline);
+    for (const auto& task : waiting_) deadline = std::min(deadline, task->deadline);
     if (round.replies_due && !waiter) waiter.emplace();
     back_off(now - idle_since, round.replies_due, waiter && waiter->has_company(), deadline - now);
   }
@@ -185,27 +200,24 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
   absl::InlinedVector<ReplySource*, 4> sources;
   if (own != nullptr && own->replies != nullptr) sources.push_back(own->replies);
   for (const auto& task : waiting_) {
-    if (round.backlog == nullptr) round.backlog = task->wait->backlog;
-    ReplySource* source = task->wait->replies;
+    if (round.backlog == nullptr) round.backlog = task->backlog;
+    ReplySource* source = task->replies;
     if (source == nullptr) continue;
-    task->pins.lookahead().prefetch_ends();
+    if (task->watch.word != nullptr) prefetch_for_read(task->watch.word);
     if (std::ranges::find(sources, source) == sources.end()) sources.push_back(source);
   }
   load_.start_round(now);
-  const Duration gather_time = this->gather_time();
-  next_round_in_burst_ =
-      now + load_.time_between_rounds() + kBurstTimePerSource * (std::ssize(sources) - 1);
+  const client::Pace pace = next_pace(now);
+  next_round_in_burst_ = now + kBurstTimePerSource * (std::ssize(sources) - 1);
   round.replies_due = !sources.empty();
-  for (ReplySource* source : sources)
-    round.replied = source->poll(now, gather_time) || round.replied;
+  for (ReplySource* source : sources) round.replied = source->poll(now, pace) || round.replied;
 
   // Oldest first. Tasks that are spawned meanwhile wait for the next round.
   bool ended = false;
   // NOLINTNEXTLINE(modernize-loop-convert): a task that runs may add to the vector.
   for (std::size_t i = 0, count = waiting_.size(); i < count; ++i) {
     Task& task = *waiting_[i];
-    task.timed_out = !task.wait->ready();
-    if (task.timed_out && now < task.wait->deadline) continue;
+    if (!task.may_run(now)) continue;
     run(task);
     round.ran = true;
     if (task.group != nullptr) continue;

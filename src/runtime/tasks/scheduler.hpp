@@ -4,6 +4,7 @@
 // only stores a word, so there are no cross-thread queues and no system calls on the miss path.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -20,8 +21,8 @@ namespace farheap::runtime {
 class ReplySource {
  public:
   virtual ~ReplySource() = default;
-  /// Sends reads, no more often than `gather_time`, and takes in replies. True if any came.
-  virtual bool poll(Instant now, Duration gather_time) = 0;
+  /// Sends reads, and takes in replies. True if any came.
+  virtual bool poll(Instant now, client::Pace pace) = 0;
 };
 
 /// Background work that a waiting thread may share in.
@@ -32,11 +33,23 @@ class Backlog {
   virtual bool use_spare_time(Instant now) = 0;
 };
 
+/// A counter, and the value that it had.
+struct Watch {
+  bool is_unchanged() const {
+    return word != nullptr && word->load(std::memory_order_relaxed) == seen;
+  }
+
+  const std::atomic<std::uint32_t>* word = nullptr;
+  std::uint32_t seen = 0;
+};
+
 struct Wait {
   FunctionRef<bool()> ready;
   ReplySource* replies = nullptr;
   Instant deadline = Instant::max();
   Backlog* backlog = nullptr;
+  /// If given, `ready` leaves here what must change before it is worth asking again.
+  const Watch* watch = nullptr;
 };
 
 /// The pins of the running task, or of the thread outside any task.
@@ -67,12 +80,23 @@ class Scheduler {
   void spawn(TaskGroup& group, std::function<void()> body);
   /// Runs each task that can go on, once. True if any did.
   bool poll();
-  Duration gather_time() const { return waiting_.empty() ? Duration{} : load_.gather_time(); }
+  client::Pace next_pace(Instant now) {
+    return waiting_.empty() ? client::Pace{} : load_.next_pace(now);
+  }
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
  private:
   struct Task {
     Task(Scheduler& owner, std::size_t bytes);
+    void wait_for(const Wait& next);
+    /// Whether its wait is over, one way or the other.
+    bool may_run(Instant now);
+
+    /// Copied from `wait`, so that a round need not touch the task's stack.
+    Watch watch;
+    ReplySource* replies = nullptr;
+    Backlog* backlog = nullptr;
+    Instant deadline;
 
     Scheduler& scheduler;
     std::size_t stack_bytes;

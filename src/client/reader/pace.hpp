@@ -1,0 +1,21 @@
+// How eagerly a thread that polls should serve the links. A busy thread does best to send fewer and
+// fuller packets, and to leave each link where it is.
+#pragma once
+
+#include <chrono>
+
+#include "base/clock.hpp"
+
+namespace farheap::client {
+
+struct Pace {
+  static constexpr Duration kLeastPatience = std::chrono::microseconds(2);
+  static constexpr Duration kEndless = Duration::max();
+
+  /// The least time between two packets to one server.
+  Duration gather_time{};
+  /// How long a link's attendant may stay away before the caller takes over.
+  Duration patience = kLeastPatience;
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,131 @@
+#include "farheap/key_batch.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "farheap/errors.hpp"
+#include "runtime/heap/found_key.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/space.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap {
+namespace {
+
+using runtime::FoundKey;
+using runtime::Index;
+using runtime::Scheduler;
+
+// Loading objects all at once would stall on the processor's queue of misses, and leave hot ones
+// time to be taken back by other cores. So a visit loads the one that comes this much later.
+constexpr std::size_t kKeysLoadedAhead = 7;
+
+constexpr std::uint64_t first_bits(std::size_t count) {
+  return count >= KeyBatch::kMostKeys ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
+}
+
+std::size_t take_lowest(std::uint64_t& bits) {
+  return static_cast<std::size_t>(std::countr_zero(std::exchange(bits, bits & (bits - 1))));
+}
+
+}  // namespace
+
+std::uint64_t runtime::Space::prefetch(std::span<const std::string_view> keys, Access access,
+                                       std::size_t most_bytes) {
+  check_open();
+  std::uint64_t first_remote = 0;
+  for (std::size_t at = 0; at < keys.size(); at += KeyBatch::kMostKeys) {
+    KeyBatch batch;
+    const std::size_t count = std::min(keys.size() - at, KeyBatch::kMostKeys);
+    batch.space_ = this;
+    batch.find_or_fetch(keys.subspan(at, count), access, most_bytes, count);
+    if (at == 0) first_remote = batch.remote_;
+  }
+  return first_remote;
+}
+
+void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_view> keys,
+                       Access access) {
+  space_ = &space.internal();
+  space_->check_open();
+  if (keys.size() > kMostKeys) throw InvalidArgument("a KeyBatch holds at most 64 keys");
+  space_->watch().stop(keys.size());
+  find_or_fetch(keys, access, kMaxObjectBytes, kKeysLoadedAhead);
+}
+
+// Each pass starts the cache misses that a later one needs.
+[[gnu::flatten]] void KeyBatch::find_or_fetch(std::span<const std::string_view> keys, Access access,
+                                              std::size_t most_bytes, std::size_t loaded_keys) {
+  // NOLINTBEGIN(*-member-init)
+  std::array<std::uint64_t, kMostKeys> hashes;
+  std::array<const Index::Bucket*, kMostKeys> homes;
+  // NOLINTEND(*-member-init)
+  const Index& index = space_->heap().engine().store().index;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    hashes[i] = space_->hash(keys[i]);
+    homes[i] = &index.home_of(hashes[i]);
+    prefetch_for_read(homes[i]);
+  }
+  const bool for_write = space_->counters(Scheduler::pins()).writes_often();
+  std::uint64_t unfound = 0;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const Index::Slot& slot = Index::likeliest_in(*homes[i], hashes[i]);
+    places_[i] = {&slot, slot.load(std::memory_order_relaxed)};
+    unfound |= static_cast<std::uint64_t>(!Index::is_entry_for(places_[i].content, hashes[i])) << i;
+  }
+  for (std::uint64_t bits = unfound; bits != 0;) {
+    const std::size_t i = take_lowest(bits);
+    prefetch_for_read(homes[i] + (homes[i]->spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
+    space_->heap().fetcher().expect_start(hashes[i]);
+  }
+  const auto load = [&](std::size_t i) {
+    index.whereabouts_of(places_[i].content).prefetch(for_write);
+  };
+  for (std::uint64_t bits = ~unfound & first_bits(std::min(keys.size(), loaded_keys)); bits != 0;)
+    load(take_lowest(bits));
+
+  count_ = keys.size();
+  remote_ = 0;
+  absl::InlinedVector<runtime::Fetcher::Wanted, kMostKeys> missing;
+  while (unfound != 0) {
+    const std::size_t i = take_lowest(unfound);
+    const Index::Slot* slot = index.likely_slot(hashes[i]);
+    places_[i] = {slot, slot != nullptr ? slot->load(std::memory_order_relaxed) : 0};
+    if (Index::is_entry_for(places_[i].content, hashes[i])) {
+      if (i < loaded_keys) load(i);
+      continue;
+    }
+    remote_ |= std::uint64_t{1} << i;
+    if (slot == nullptr && keys[i].size() <= kMaxKeyBytes)
+      missing.push_back({keys[i], hashes[i], most_bytes});
+  }
+  if (!missing.empty()) space_->heap().fetcher().prefetch(*space_, missing, access);
+}
+
+void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
+  if (count_ == 0) return;
+  const Index& index = space_->heap().engine().store().index;
+  const absl::Cleanup forget = [] { FoundKey::of_this_thread.space = nullptr; };
+  const bool for_write = space_->counters(Scheduler::pins()).writes_often();
+  const std::uint64_t local = ~remote_ & first_bits(count_);
+  const bool local_first = order == Order::kLocalFirst;
+  std::uint64_t unloaded = local & ~first_bits(kKeysLoadedAhead);
+  for (std::uint64_t bits = local_first ? local : first_bits(count_); bits != 0;) {
+    const std::size_t i = take_lowest(bits);
+    if (unloaded != 0) {
+      index.whereabouts_of(places_[take_lowest(unloaded)].content).prefetch(for_write);
+    }
+    FoundKey::of_this_thread = {(local >> i & 1) != 0 ? space_ : nullptr, places_[i].slot,
+                                places_[i].content};
+    visit(i);
+  }
+  if (!local_first || remote_ == 0) return;
+  FoundKey::of_this_thread.space = nullptr;
+  space_->heap().fetcher().await_prefetched();
+  for (std::uint64_t bits = remote_; bits != 0;) visit(take_lowest(bits));
+}
+
+}  // namespace farheap
