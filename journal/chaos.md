@@ -206,6 +206,38 @@ From cd028a6, it passed to 4cc6cde and to 89251a8. Beside it, both builds read a
 nulls, cell by cell and by queries. One of two runs to a831ccb stopped early, with clean histories,
 because `farheap status` said "degraded" 0.4 s after a paused owner had woken.
 
+## What small, slow runs hid
+
+Hours of clean runs on 202fcf5 missed its worst faults, because no run forked, asked a server to stop, limited a
+server's memory or stored a large object, and nothing asked when a deposed owner learnt of it. Each new
+scenario was first run against that release's library and servers. These are single runs on a busy machine.
+
+| Scenario | On 202fcf5 | After the fixes |
+|---|---|---|
+| `fork` | `forked_child` in the first round, and a `stale_read` in the parent: a stored key read as absent | 18 rounds clean |
+| `takeovers` | 27,844 `unfenced_owner` in three takeovers | 8,703 calls refused, and none served |
+| `stop-servers` | 17 shards lost at the first pair | 32 faults clean, on three servers |
+| `restart-when-full --capacity 32MiB` | 100.9%, 101.6% and 102.9% of the limit after three restarts | No restart added anything |
+| `large-objects --capacity 1GiB`, under 1,124 MiB | Two survivors killed for memory, and `DataLost` | A peak of 1,097 MiB |
+
+The check of the limit found one more fault, on the pool of 43da882: in two of four runs with 32 MiB servers, a
+plain fill with no failure ended at 103% and 106% of it.
+
+**A busy owner is poor evidence of a fence.** It learns of a takeover from a server within milliseconds, and
+then stops. So an owner can be told to go quiet, and make only local calls. The first version of that
+stopped 50 calls after its first `Fenced`, which was before the successor's open had returned: it passed with no
+call to judge. `fenced_calls` in the report showed that. It now goes on for a second.
+
+**A restart is made unnoticed by pausing the coordinators** for 150 ms, so that the race does not depend on how fast a
+server starts.
+
+**At full speed, the history stays.** A ledger of one version for each key, like the benchmark's, would need no
+disk. But a deposed owner and its successor would both write to it, and it would need a second model
+of what a restart may see, beside the one that has been tested against planted bugs. That was weighed, not built. The history
+costs about 70 B an access, and an owner made 0.4 to 0.5 million recorded accesses for each second of CPU.
+Keys are judged apart, so eight threads share them out: 18.7 million calls took 24 s to check on one thread and 10 s
+this way, with the same 21 s of CPU on a machine that had few cores to spare.
+
 ## What it cannot see
 
 Clean runs are evidence, not proof. Reading the runtime later found gaps in its ordering that an hour
