@@ -1,29 +1,68 @@
 #include "runtime/memory/hazards.hpp"
 
+#include <algorithm>
+#include <bit>
+#include <memory>
+
 namespace farheap::runtime {
 namespace {
 
-std::atomic<ThreadHazards*> all_records{nullptr};
+// Records come in groups, with a bit for each that is in use. So a search skips those of threads
+// that have ended, and reads the others' slots without following a chain.
+struct Group {
+  static constexpr std::uint32_t kRecords = 64;
+
+  std::atomic<std::uint64_t> in_use{0};
+  std::atomic<Group*> next{nullptr};
+  std::array<ThreadHazards, kRecords> records;
+};
+
+constinit Group first_group;
+
+Group& group_after(Group& group) {
+  Group* next = group.next;
+  if (next != nullptr) return *next;
+  auto made = std::make_unique<Group>();
+  return group.next.compare_exchange_strong(next, made.get()) ? *made.release() : *next;
+}
 
 }  // namespace
 
+constinit std::atomic<std::uint32_t> ThreadHazards::count_{0};
+
 ThreadHazards& ThreadHazards::acquire() {
-  for (ThreadHazards* record = all_records; record != nullptr; record = record->next_) {
-    if (!record->in_use_.exchange(true)) return *record;
+  ++count_;
+  std::uint32_t first_number = 0;
+  for (Group* group = &first_group;;
+       group = &group_after(*group), first_number += Group::kRecords) {
+    for (std::uint64_t bits = group->in_use; ~bits != 0;) {
+      const auto place = static_cast<std::uint32_t>(std::countr_one(bits));
+      if (!group->in_use.compare_exchange_weak(bits, bits | std::uint64_t{1} << place)) continue;
+      group->records[place].number_ = first_number + place;
+      return group->records[place];
+    }
   }
-  auto* record = new ThreadHazards;
-  record->next_ = all_records;
-  do {
-    record->number_ = record->next_ == nullptr ? 0 : record->next_->number_ + 1;
-  } while (!all_records.compare_exchange_weak(record->next_, record));
-  return *record;
+}
+
+void ThreadHazards::release() {
+  // A guard that outlives its thread's own objects still pins through its slot.
+  if (std::ranges::any_of(slots, [](const HazardSlot& slot) { return slot != nullptr; })) return;
+  Group* group = &first_group;
+  for (std::uint32_t skipped = number_ / Group::kRecords; skipped != 0; --skipped)
+    group = group->next;
+  group->in_use &= ~(std::uint64_t{1} << (number_ % Group::kRecords));
+  --count_;
 }
 
 bool ThreadHazards::any(FunctionRef<bool(const ThreadHazards&, std::uint32_t, Entry*)> matches) {
-  for (const ThreadHazards* record = all_records; record != nullptr; record = record->next_) {
-    for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
-      Entry* entry = record->slots[slot].load();
-      if (entry != nullptr && matches(*record, slot, entry)) return true;
+  for (const Group* group = &first_group; group != nullptr; group = group->next) {
+    for (std::uint64_t bits = group->in_use; bits != 0; bits &= bits - 1) {
+      const ThreadHazards& record =
+          group->records[static_cast<std::size_t>(std::countr_zero(bits))];
+      for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
+        Entry* entry = record.slots[slot].load();
+        if (entry != nullptr && matches(record, slot, entry)) return true;
+      }
     }
   }
   return false;

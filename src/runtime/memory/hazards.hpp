@@ -25,9 +25,11 @@ class ThreadHazards {
   /// Held only for the moment of a lookup. The others hold pins.
   static constexpr std::uint32_t kLookupSlot = 0;
 
-  /// Records outlive their threads, and are handed on to new ones.
+  /// Records outlive their threads, and the one with the lowest number is handed on first.
   static ThreadHazards& acquire();
-  void release() { in_use_.store(false, std::memory_order_release); }
+  void release();
+  /// Of the threads that have a record now.
+  static std::uint32_t count() { return count_.load(std::memory_order_relaxed); }
 
   /// Whether any slot of any thread holds an entry that `matches` accepts.
   static bool any(FunctionRef<bool(const ThreadHazards&, std::uint32_t slot, Entry*)> matches);
@@ -40,9 +42,9 @@ class ThreadHazards {
   alignas(kCacheLineBytes) std::array<const PinTable*, kSlots> holders{};
 
  private:
+  static std::atomic<std::uint32_t> count_;
+
   std::uint32_t number_ = 0;
-  alignas(kCacheLineBytes) std::atomic<bool> in_use_{true};
-  ThreadHazards* next_ = nullptr;
 };
 
 /// Clears a slot at the end of a scope.

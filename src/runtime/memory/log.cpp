@@ -50,7 +50,8 @@ Log::Log(Arena& arena, std::function<void()> on_taken)
       lane_mask_(static_cast<std::uint32_t>(std::bit_floor(std::clamp<std::size_t>(
                      arena.limit_bytes() / arena.segment_bytes() / 64, 1, 32))) -
                  1),
-      waste_(arena.most_segments()) {
+      waste_(arena.most_segments()),
+      places_(arena.most_segments()) {
   for (auto& lanes : lanes_) lanes = std::vector<Lane>(lane_mask_ + 1);
 }
 
@@ -195,6 +196,22 @@ void Log::requeue(Block block, Queue queue) {
   const std::lock_guard lock(lock_);
   fifo(queue).blocks.push_back({block, queue, now});
   fifo(queue).bytes += block.bytes;
+  note_place(fifo(queue), fifo(queue).blocks.size() - 1);
+}
+
+void Log::note_place(const Fifo& in, std::size_t index) {
+  const Block& block = in.blocks[index].block;
+  if (arena_.is_segment(block)) places_[segment_of(block.begin)] = in.first_place + index;
+}
+
+// The oldest block fills the hole, because closing it would take time in proportion to the budget.
+QueuedBlock Log::take_out(Fifo& from, std::size_t index) {
+  const QueuedBlock taken = std::exchange(from.blocks[index], from.blocks.front());
+  note_place(from, index);
+  from.blocks.pop_front();
+  ++from.first_place;
+  from.bytes -= taken.block.bytes;
+  return taken;
 }
 
 void Log::offer_gaps(Block segment, std::vector<Block> gaps) {
@@ -246,7 +263,10 @@ void Log::gather_emptied(Fifo& from) {
     from.bytes -= queued.block.bytes;
     return true;
   };
+  const auto first_moved = static_cast<std::size_t>(newest - from.blocks.begin());
   from.blocks.erase(std::remove_if(newest, from.blocks.end(), take_if_empty), from.blocks.end());
+  for (std::size_t index = first_moved; index < from.blocks.size(); ++index)
+    note_place(from, index);
 }
 
 // The main queue moves only when objects are promoted, so without this its waste could stay for
@@ -261,8 +281,7 @@ std::optional<QueuedBlock> Log::pop_wasteful() {
     QueuedBlock found = main.blocks[waste_cursor_];
     if (waste_in(found) < found.block.bytes / kWasteDivisor) continue;
     if (arena_.is_segment(found.block)) waste_of(found.block.begin) = 0;
-    main.blocks.erase(main.blocks.begin() + static_cast<std::ptrdiff_t>(waste_cursor_));
-    main.bytes -= found.block.bytes;
+    take_out(main, waste_cursor_);
     found.early = true;
     return found;
   }
@@ -287,14 +306,13 @@ std::optional<QueuedBlock> Log::pop_closing() {
 void Log::gather_closing(Block page) {
   seal_if([&](const Block& segment) { return page.contains(segment.begin); });
   const std::lock_guard lock(lock_);
-  for (Fifo& each : fifos_) {
-    std::erase_if(each.blocks, [&](const QueuedBlock& queued) {
-      if (!page.contains(queued.block.begin)) return false;
-      closing_.push_back(queued);
-      closing_.back().early = queued.queue == Queue::kMain;
-      each.bytes -= queued.block.bytes;
-      return true;
-    });
+  for (const char* segment = page.begin; segment != page.end(); segment += arena_.segment_bytes()) {
+    for (Fifo& each : fifos_) {
+      const std::size_t index = places_[segment_of(segment)] - each.first_place;
+      if (index >= each.blocks.size() || each.blocks[index].block.begin != segment) continue;
+      closing_.push_back(take_out(each, index));
+      closing_.back().early = closing_.back().queue == Queue::kMain;
+    }
   }
   has_closing_ = !closing_.empty();
 }
@@ -339,10 +357,7 @@ std::optional<QueuedBlock> Log::pop_borrowed() {
 std::optional<QueuedBlock> Log::pop_oldest(Queue queue) {
   Fifo& from = fifo(queue);
   if (from.blocks.empty()) return std::nullopt;
-  const QueuedBlock victim = from.blocks.front();
-  from.blocks.pop_front();
-  from.bytes -= victim.block.bytes;
-  return victim;
+  return take_out(from, 0);
 }
 
 }  // namespace farheap::runtime

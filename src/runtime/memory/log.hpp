@@ -93,6 +93,8 @@ class Log {
   struct Fifo {
     std::deque<QueuedBlock> blocks;
     std::size_t bytes = 0;
+    /// The place of the oldest block. Places count up for ever.
+    std::size_t first_place = 0;
   };
   struct Offer {
     Block segment;
@@ -110,10 +112,12 @@ class Log {
   void gather_closing(Block page);
   void gather_emptied(Fifo& from);
   std::size_t waste_in(const QueuedBlock& queued);
-  std::atomic<std::uint32_t>& waste_of(const char* address) {
-    return waste_[static_cast<std::size_t>(address - arena_.whole().begin) /
-                  arena_.segment_bytes()];
+  QueuedBlock take_out(Fifo& from, std::size_t index);
+  void note_place(const Fifo& in, std::size_t index);
+  std::size_t segment_of(const char* address) const {
+    return static_cast<std::size_t>(address - arena_.whole().begin) / arena_.segment_bytes();
   }
+  std::atomic<std::uint32_t>& waste_of(const char* address) { return waste_[segment_of(address)]; }
   Fifo& fifo(Queue queue) { return fifos_[static_cast<std::size_t>(queue)]; }
 
   Arena& arena_;
@@ -125,6 +129,8 @@ class Log {
 
   alignas(kCacheLineBytes) SpinLock lock_;
   std::array<Fifo, kQueues> fifos_;
+  /// Where each segment was last put in a queue.
+  std::vector<std::size_t> places_;
   std::atomic<char*> gathered_page_{nullptr};
   std::atomic<bool> has_closing_{false};
   std::vector<QueuedBlock> closing_;

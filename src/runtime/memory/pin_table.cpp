@@ -16,8 +16,18 @@ PinTable::Pin PinTable::remember(Entry& entry, bool write) {
   return pin;
 }
 
+// The write that ends a bias takes a cache line from every thread. So the more threads there are,
+// the fewer reads count toward one.
+std::uint32_t PinTable::draw_streak_step() {
+  constexpr std::uint32_t kGoldenRatio = 0x9E3779B9;
+  constexpr std::uint32_t kMostThreads = 64;
+  const std::uint64_t others = std::min(ThreadHazards::count(), kMostThreads) - 1;
+  return (streak_draw_ += kGoldenRatio) * others >> 32 == 0 ? State::kStreakUnit : 0;
+}
+
 PinTable::Pin PinTable::try_read(Entry& entry, bool counts_as_use) {
   std::uint32_t state = entry.state.load();
+  const std::uint32_t streak_step = draw_streak_step();
   std::uint32_t next = 0;
   do {
     if ((state & State::kDead) != 0) return kBusy;
@@ -31,8 +41,7 @@ PinTable::Pin PinTable::try_read(Entry& entry, bool counts_as_use) {
     next = state + 1;
     if (counts_as_use) {
       next = State::after_use(next);
-      next = (next & State::kStreak) == State::kStreak ? next | State::kBiased
-                                                       : next + State::kStreakUnit;
+      next = (next & State::kStreak) == State::kStreak ? next | State::kBiased : next + streak_step;
     } else {
       next &= ~State::kFresh;
     }

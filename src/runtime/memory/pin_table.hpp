@@ -97,6 +97,7 @@ class PinTable {
   bool others_hold_biased(const Entry& entry) const;
   std::uint32_t count_held(const Entry& entry, bool write) const;
   void run_after_writes();
+  std::uint32_t draw_streak_step();
 
   Pin remember(Entry& entry, bool write);
   void forget(Pin pin) {
@@ -113,6 +114,7 @@ class PinTable {
   std::vector<Held> held_;
   std::vector<Pin> holes_;
   std::uint32_t write_pins_ = 0;
+  std::uint32_t streak_draw_ = 0;
   const Entry* upgrading_ = nullptr;
   std::vector<std::function<void()>> after_writes_;
   std::vector<std::function<void()>> last_after_writes_;
