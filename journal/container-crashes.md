@@ -30,7 +30,14 @@ publishes removals only, and a chunk that no header has covered is erased plainl
 
 Chunks that were saved beyond the header are a leak. A saved bound on them would need an ordered
 write for every few chunks. Instead, opening compares the pool's count of objects with what the
-header implies, which is one round trip, and scans the keys only if they differ.
+header implies, which is one round trip. If they differ, it erases outward from both ends, twice as far each
+time, until they agree. It used to list every key, and still does if the strays are that far out. For 100
+strays beside 1.25 million strings, the caller's CPU time fell from 29 to 2 ms.
+
+A flush used to hold the lock while it saved the new chunks, so after a million unflushed strings a push
+waited 400 to 1,100 ms. It now notes the ends, saves without the lock, and publishes what is left of that
+snapshot: 0.1 ms. Publishing the present ends instead would need a second pass, as long as the first under
+steady pushes. A sort that starts in between takes a snapshot too, or the flush would shorten its header.
 
 ## List and Cache: rebuild what is derived
 
@@ -39,8 +46,10 @@ order are not, and keeping them so would take ordered writes in every operation.
 before the first change after a flush, and erased last by the next. A restart that finds it rebuilds.
 
 The price is one pass over the container after a crash, although the heap itself reopens at once. A
-cache serves reads before that pass, but its first store waits for it. Rebuilding a little in each
-store would hide it, and has not been built. `splice` is left out because nodes that change places
+cache spreads that over its stores ([cache-policy.md](cache-policy.md#counting-again-after-a-crash)). A list
+cannot, and its opening takes about 1 µs an element. A back link may name a node that no forward link
+reaches, and only a walk from the front can tell, so even `push_back` needs the whole pass. Avoiding it would
+take a record saved first for every change. `splice` is left out because nodes that change places
 could be saved as a cycle.
 
 ## Owners: marks
@@ -99,6 +108,10 @@ unsorted copy, the same code gives `rearrange`. Three orders matter:
 - Writing strings back can need more room halfway than at either end. In a full pool they are all
   erased first. Even that failed in the first test, because the room came back on other servers, so
   they are then written without credit.
+
+Strings first had one block each in the copy, which cost a put, a fetch and an erase for each element in every pass. They
+are now streamed through blocks of 32 KiB, which halved the caller's CPU time for a million of them, from 6.9
+to 3.3 µs each, on a busy machine.
 
 There are two prices. A vector that fills over half of the pool can no longer be sorted with `sort()`.
 And one that is resident takes 140 ns an element against 84, because it is saved twice before the call

@@ -66,6 +66,32 @@ then moves the end, so a reader could pass both and return the empty slot from i
 concurrent appends caught it once, under AddressSanitizer. `AnElementIsNeverSeenBeforeItsValue` catches
 it in every run.
 
+## Longer lines, and a shorter check
+
+A trip through the pin and the prefetcher for each line was still a large part of a loop's time. These are ns an
+element, measured as in [private-copies.md](private-copies.md).
+
+| | Forward | Backward | `v[i]` in order | Every ninth | At random |
+|---|---|---|---|---|---|
+| 32 lines of 1 KiB | 1.27 | 1.28 | 1.63 | 6.4 | 54 |
+| 16 lines of 4 KiB | 0.95 | 0.91 | 1.22 | 3.7 | 61 |
+
+The second row also has a shorter check. Each sequence's versions start at its ID, so an equal version implies the same
+sequence, and the loop has six loads for nine. Lines of 2 KiB gave 1.35 for `v[i]`, and nothing for the stride.
+
+- **The loop's place in memory matters as much as its length.** The same instructions took 0.95 or 1.5 ns,
+  apparently by where they crossed a 64-byte boundary. Joining two of the three tests made the slow case rarer.
+- **Dropping the prefetch of the next line was wrong**, although it had shown no gain with short lines. From
+  memory, a backward pass went from 1.35 to 1.9 ns without it.
+- **Copying at any edge hurt a binary search**, whose probes are powers of two: 690 ns became 1,100. A line is now
+  copied at first sight only if its neighbour was just visited.
+- With one slot for each line, two vectors read side by side could push each other out at every element, depending on
+  their IDs. That came from reading the code, and a line now has two slots to choose from.
+
+On remote data, iterators used 4.0 to 5.8 ns of CPU an element where spans used 3.1 to 4.6. That is 73% to 91% of the
+spans' rate, against 66% to 81% before, and the spread is the loop's place and the machine's load. So the goal of 80% is
+met only some of the time.
+
 ## Strings are one object each
 
 A chunk of variable-size elements needs either a fixed count, which lets 64 large strings pass the

@@ -50,8 +50,14 @@ overdrawing. The credit now goes straight into its `Headroom`.
 
 A cache's first hit marks the entry. With saving stalled, that write waited for room, so `get` failed where
 a map's read worked. Skipping the mark for any entry that is not local (73309d8) was wrong: a busy runtime
-uses the read reserve too, and the test of the exact policy failed. The mark is now given up only after a
-second with no room.
+uses the read reserve too, and the test of the exact policy failed. Waiting a second for room still broke P5.
+Such a hit is now noted in a small local table, which is applied before the next victim is picked.
+
+A read of a sequence's newest elements wrote too: it moved them into their chunk, which might be remote, under a lock
+that a stuck flush might hold. It still does when it can at once, since threads read a chunk faster. Otherwise the stage is
+used in place, under a second lock that is never held across a wait. Using the stage always was the simpler plan, but a
+small table that is never flushed would then take a lock for every read. Leaving just the last element there also took
+`push_back` followed by `back()` from 104 to 22 ns.
 
 ## Two heaps in one runtime
 

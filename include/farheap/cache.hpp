@@ -2,7 +2,8 @@
 //
 // An entry leaves when it is erased, when it expires, or by this policy. Entries wait in line in
 // the order that they were added. When a store needs room, the first in line is dropped, unless it
-// has been read or overwritten since its last turn, in which case it goes to the back.
+// has been read or overwritten since its last turn, in which case it goes to the back. At most
+// 1,024 in a row are spared in that way.
 //
 // A remote entry costs no local memory. A handle is cheap to copy, and every call is thread-safe
 // and atomic for its key.

@@ -64,14 +64,19 @@ UndoCopy::Reader::Reader(const UndoCopy& copy, Area area, ItemRange blocks,
       blocks_ahead_(blocks_ahead),
       prefetched_end_(blocks.begin) {}
 
-std::optional<std::string_view> UndoCopy::Reader::next() {
-  if (unread_.empty() && taken_bytes_ == buffer_.size()) return std::nullopt;
-  if (copy_->streamed_) return take(Stored<PartLength>::load(take(sizeof(PartLength))));
-  append_block();
-  return take(buffer_.size());
+bool UndoCopy::Reader::next(Take visit) {
+  if (unread_.empty() && taken_bytes_ == buffer_.size()) return false;
+  if (!copy_->streamed_) append_block();
+  visit(
+      take(copy_->streamed_ ? Stored<PartLength>::load(take(sizeof(PartLength))) : buffer_.size()));
+  if (taken_bytes_ >= kMaxChunkBytes / 2) {
+    buffer_.erase(0, std::exchange(taken_bytes_, 0)).shrink_to_fit();
+  }
+  return true;
 }
 
 std::string_view UndoCopy::Reader::take(std::size_t bytes) {
+  if (bytes > kMaxChunkBytes) buffer_.reserve(bytes + 2 * kMaxChunkBytes);
   while (buffer_.size() - taken_bytes_ < bytes) append_block();
   taken_bytes_ += bytes;
   return std::string_view(buffer_).substr(taken_bytes_ - bytes, bytes);
@@ -179,7 +184,9 @@ void UndoCopy::for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> 
   Reader reader(*this, static_cast<Area>(record_.area),
                 {0, streamed_ ? record_.stream_blocks : parts()},
                 blocks_are_small ? kBlocksAhead : 1);
-  for (std::uint64_t part = 0; const auto bytes = reader.next(); ++part) visit(part, *bytes);
+  std::uint64_t part = 0;
+  while (reader.next([&](std::string_view bytes) { visit(part++, bytes); })) {
+  }
 }
 
 // Elements that vary in size can take more room halfway than at the start or the end. Once they are

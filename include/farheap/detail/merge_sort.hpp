@@ -52,9 +52,9 @@ class MergeSort {
   };
   using Write = FunctionRef<void(std::string_view part)>;
 
-  // A part as it is stored and as it is decoded, and what else came in its block.
+  // A decoded part, and what else came in its block.
   std::size_t bytes_per_cursor() const {
-    return 2 * largest_part_bytes_ + (Packed<T> ? 0 : kMaxChunkBytes);
+    return largest_part_bytes_ + (Packed<T> ? 0 : kMaxChunkBytes);
   }
 
   // Returns about how much memory the new items take.
@@ -163,7 +163,7 @@ class MergeSort {
 
   static Item* refill(Cursor& cursor) {
     cursor.items.clear();
-    if (const auto part = cursor.reader.next()) decode(*part, cursor.items);
+    cursor.reader.next([&](std::string_view part) { decode(part, cursor.items); });
     return cursor.items.empty() ? nullptr : cursor.items.data();
   }
 

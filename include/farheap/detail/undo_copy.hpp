@@ -13,7 +13,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -50,8 +49,8 @@ class UndoCopy {
    public:
     Reader(const UndoCopy& copy, Area area, ItemRange blocks, std::size_t blocks_ahead);
 
-    /// Nothing at the end. The bytes last until the next call.
-    std::optional<std::string_view> next();
+    /// Lends the next part, or returns false at the end. It then keeps about a block at most.
+    bool next(Take visit);
 
    private:
     void append_block();
