@@ -23,6 +23,17 @@ constexpr Duration kLongestWatermarkDelay = 1s;
 constexpr Duration kFirstBackoff = 2ms;
 constexpr Duration kLongestBackoff = 100ms;
 
+/// `batch` must not be empty.
+std::vector<Run> runs_of(WriteBatch batch, Done saved) {
+  std::vector<RecordRun> records = batch.take_runs();
+  const auto pending = std::make_shared<PendingBatch>(
+      PendingBatch{std::move(batch.on_run_saved), std::move(saved), records.size()});
+  std::vector<Run> runs;
+  runs.reserve(records.size());
+  for (RecordRun& each : records) runs.push_back({std::move(each), pending});
+  return runs;
+}
+
 }  // namespace
 
 void Replicator::write(WriteBatch batch, Done saved) {
@@ -30,12 +41,10 @@ void Replicator::write(WriteBatch batch, Done saved) {
     saved(nullptr);
     return;
   }
-  const auto pending =
-      std::make_shared<PendingBatch>(PendingBatch{std::move(batch), std::move(saved)});
   ++unsaved_batches_;
-  const auto& parts = pending->records.parts();
-  for (ShardIndex shard = 0; shard < parts.size(); ++shard) {
-    if (parts[shard].record_count > 0) streams_[shard].append(pending, shard);
+  for (Run& run : runs_of(std::move(batch), std::move(saved))) {
+    ShardStream& stream = streams_[run.shard];
+    stream.append(std::move(run));
   }
 }
 
@@ -43,9 +52,8 @@ void Replicator::start(ShardIndex shard, WriteBatch levelling) {
   std::vector<Run> runs;
   if (!levelling.empty()) {
     ++unsaved_batches_;
-    const auto on_saved = [this](const std::exception_ptr&) { context_.routes_changed = true; };
-    cut_into_runs(std::make_shared<PendingBatch>(PendingBatch{std::move(levelling), on_saved}),
-                  shard, runs);
+    runs = runs_of(std::move(levelling),
+                   [this](const std::exception_ptr&) { context_.routes_changed = true; });
   }
   streams_[shard].start(std::move(runs));
   context_.routes_changed = true;
@@ -128,7 +136,7 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
     copy->told_saved = saved.number;
     if (run != nullptr) {
       ++copy->sent;
-      bytes += run->encoded_bytes;
+      bytes += run->bytes;
       passed = 0;
     }
     sent.push_back({shard, copy->attempt, copy->sent});
@@ -183,6 +191,7 @@ void Replicator::report_saved(ShardIndex shard) {
     if (context_.record.shards[shard].lost) ++context_.runs_to_lost_shards;
     credit_.settle(shard, run.charged_bytes);
     plan_watermarks();
+    if (run.batch->on_run_saved) run.batch->on_run_saved(shard);
     if (--run.batch->unsaved_runs > 0) continue;
     --unsaved_batches_;
     std::exchange(run.batch->saved, nullptr)(nullptr);

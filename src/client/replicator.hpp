@@ -1,7 +1,7 @@
 // Sends every shard's stream to its members, and reports each batch once all of it is saved.
 //
 // One frame carries runs of many shards. Each server has a window of its own, so a slow one holds
-// back only the saves that need it. Frames refer to their batches, and keep them alive.
+// back only the saves that need it. Frames refer to their records, and keep them alive.
 #pragma once
 
 #include <exception>
@@ -11,6 +11,7 @@
 #include "client/credit_book.hpp"
 #include "client/server_links.hpp"
 #include "client/shard_stream.hpp"
+#include "client/write_batch.hpp"
 
 namespace farheap::client {
 

@@ -7,34 +7,6 @@
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
-namespace {
-
-/// Only a run of one record is larger.
-constexpr std::size_t kRunBytes = std::size_t{48} << 10;
-
-}  // namespace
-
-void cut_into_runs(const std::shared_ptr<PendingBatch>& batch, protocol::ShardIndex shard,
-                   std::vector<Run>& runs) {
-  const WriteBatch::Part& part = batch->records.parts()[shard];
-  const std::size_t before = runs.size();
-  if (part.encoded_bytes <= kRunBytes) {
-    runs.push_back({batch, part.first, part.record_count, part.encoded_bytes});
-  } else {
-    std::uint32_t next = part.first;
-    for (std::uint32_t left = part.record_count; left > 0; --left) {
-      const std::uint32_t record = next;
-      const std::size_t bytes = batch->records.next_record(next).size();
-      if (runs.size() == before || runs.back().encoded_bytes + bytes > kRunBytes) {
-        runs.push_back({batch, record});
-      }
-      ++runs.back().record_count;
-      runs.back().encoded_bytes += bytes;
-    }
-  }
-  runs.back().charged_bytes = part.charged_bytes;
-  batch->unsaved_runs += runs.size() - before;
-}
 
 void ShardStream::follow(const protocol::Shard& shard) {
   if (shard.epoch == epoch_) return;
@@ -46,10 +18,9 @@ void ShardStream::follow(const protocol::Shard& shard) {
   }
 }
 
-void ShardStream::append(const std::shared_ptr<PendingBatch>& batch, protocol::ShardIndex shard) {
-  const std::size_t first = runs_.size();
-  cut_into_runs(batch, shard, runs_);
-  if (started_) number_from(first);
+void ShardStream::append(Run run) {
+  runs_.push_back(std::move(run));
+  if (started_) number_from(runs_.size() - 1);
 }
 
 void ShardStream::start(std::vector<Run> levelling) {

@@ -9,33 +9,27 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "client/heap_session.hpp"
-#include "client/write_batch.hpp"
+#include "client/record_run.hpp"
 #include "protocol/heap_record.hpp"
 
 namespace farheap::client {
 
+/// Whom to tell of a batch's progress.
 struct PendingBatch {
-  WriteBatch records;
+  std::function<void(protocol::ShardIndex)> on_run_saved;
   Done saved;
   std::size_t unsaved_runs = 0;
 };
 
-struct Run {
+struct Run : RecordRun {
   std::shared_ptr<PendingBatch> batch;
-  std::uint32_t first_record = 0;
-  std::uint32_t record_count = 0;
-  std::size_t encoded_bytes = 0;
-  std::uint64_t charged_bytes = 0;
   std::uint64_t first_number = 0;
 };
-
-/// Cuts one shard's part of a batch into runs that suit a frame, and appends them.
-void cut_into_runs(const std::shared_ptr<PendingBatch>& batch, protocol::ShardIndex shard,
-                   std::vector<Run>& runs);
 
 class ShardStream {
  public:
@@ -53,7 +47,7 @@ class ShardStream {
 
   void follow(const protocol::Shard& shard);
   /// Writes wait, unnumbered, until the levelling writes have been put before them.
-  void append(const std::shared_ptr<PendingBatch>& batch, protocol::ShardIndex shard);
+  void append(Run run);
   void start(std::vector<Run> levelling);
 
   bool started() const { return started_; }

@@ -22,7 +22,7 @@ std::vector<transport::SharedBytes> encode_write(std::uint64_t id,
   frame->reserve(kHeaderRoomBytes * (1 + sections.size()));
 
   std::vector<transport::SharedBytes> parts;
-  parts.reserve(1 + (2 * sections.size()));
+  parts.reserve(1 + (3 * sections.size()));
   std::size_t parted = 0;
   const auto end_part = [&] {
     if (parted < frame->size()) parts.push_back({std::string_view(*frame).substr(parted), frame});
@@ -35,18 +35,9 @@ std::vector<transport::SharedBytes> encode_write(std::uint64_t id,
   for (const auto& [header, run] : sections) {
     writer.put(header);
     if (run == nullptr) continue;
-    set_last_count(*frame, run->encoded_bytes);
-    const WriteBatch& records = run->batch->records;
-    std::uint32_t next = run->first_record;
+    set_last_count(*frame, run->bytes);
     end_part();
-    if (const auto whole = records.in_one_piece(next, run->encoded_bytes)) {
-      parts.emplace_back().bytes = *whole;
-    } else {
-      for (auto left = run->record_count; left > 0; --left) {
-        parts.emplace_back().bytes = records.next_record(next);
-      }
-    }
-    parts.back().owner = run->batch;
+    parts.insert(parts.end(), run->pieces.begin(), run->pieces.end());
   }
   end_part();
   return parts;

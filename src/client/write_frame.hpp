@@ -1,7 +1,4 @@
-// Encodes a `Write` request straight from batches, without first gathering each section's records.
-//
-// Records stay in their batch until they are encrypted. Only tiny ones are copied, because a part
-// for each would cost more.
+// Encodes a `Write` request around its runs, whose records stay where they lie until encrypted.
 #pragma once
 
 #include <cstddef>
@@ -9,15 +6,15 @@
 #include <span>
 #include <vector>
 
-#include "client/shard_stream.hpp"
+#include "client/record_run.hpp"
 #include "protocol/data_messages.hpp"
 #include "transport/shared_bytes.hpp"
 
 namespace farheap::client {
 
 struct PlannedSection {
-  protocol::WriteSection header;  // With no records.
-  const Run* run = nullptr;       // Null in a section that only moves the watermark.
+  protocol::WriteSection header;   // With no records.
+  const RecordRun* run = nullptr;  // Null in a section that only moves the watermark.
 };
 
 std::vector<transport::SharedBytes> encode_write(std::uint64_t id,

@@ -26,12 +26,13 @@ struct WriteRecord {
   std::size_t encoded_bytes() const { return kHeaderBytes + key.size() + value.size(); }
 
   /// Writes `encoded_bytes()` bytes.
-  void encode(char* at) const {
+  void encode(char* at) const { store_bytes(store_bytes(encode_header(at), key), value); }
+  /// Returns where the key goes.
+  char* encode_header(char* at) const {
     at = store(at, container);
     at = store(at, checksum);
     at = store(at, erased ? kErasedLength : static_cast<std::uint32_t>(value.size()));
-    at = store(at, static_cast<std::uint16_t>(key.size()));
-    store_bytes(store_bytes(at, key), value);
+    return store(at, static_cast<std::uint16_t>(key.size()));
   }
 
   /// Takes the first record off `records`. False if it is truncated or over the size limits.

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "client/write_batch.hpp"
 #include "protocol/checksum.hpp"
 #include "transport/send_queue.hpp"
 
@@ -13,21 +14,21 @@ constexpr protocol::HeapId kHeap = 9;
 
 TEST(WriteFrame, CarriesEachShardsRecordsInOrderWhateverTheirSizes) {
   const std::vector<std::size_t> sizes{0, 10, 100'000, 5, 20'000, 20'000, 20'000, 400'000, 7};
-  const auto batch = std::make_shared<PendingBatch>(PendingBatch{WriteBatch(kHeap, 3)});
+  WriteBatch batch(kHeap, 3);
   for (const std::size_t bytes : sizes) {
-    batch->records.put(2, 1, "key", std::string(bytes, 'v'), 10);
-    batch->records.erase(0, 1, "another shard's");
+    batch.put(2, 1, "key", std::string(bytes, 'v'), 10);
+    batch.erase(0, 1, "another shard's");
   }
-  std::vector<client::Run> runs;
-  cut_into_runs(batch, 2, runs);
+  std::vector<RecordRun> runs = batch.take_runs();
+  std::erase_if(runs, [](const RecordRun& run) { return run.shard != 2; });
   std::vector<PlannedSection> sections{{}};
   std::uint64_t charged_bytes = 0;
-  for (const client::Run& run : runs) {
+  for (const RecordRun& run : runs) {
+    EXPECT_TRUE(run.record_count == 1 || run.bytes <= RecordRun::kMostBytes);
     sections.push_back({{.shard = 2}, &run});
     charged_bytes += run.charged_bytes;
   }
   EXPECT_EQ(charged_bytes, 10 * sizes.size());
-  EXPECT_EQ(batch->unsaved_runs, runs.size());
 
   std::string frame;
   for (const transport::SharedBytes& part : encode_write(5, sections)) frame += part.bytes;
@@ -44,15 +45,13 @@ TEST(WriteFrame, CarriesEachShardsRecordsInOrderWhateverTheirSizes) {
   EXPECT_EQ(carried, sizes);
 }
 
-TEST(WriteFrame, KeepsItsBatchAliveUntilItsLastByteHasGone) {
-  auto batch = std::make_shared<PendingBatch>(PendingBatch{WriteBatch(kHeap, 2)});
+TEST(WriteFrame, KeepsItsRecordsAliveUntilItsLastByteHasGone) {
+  WriteBatch batch(kHeap, 2);
   for (int index = 0; index < 100; ++index) {
-    batch->records.put(0, 1, "tiny", "v", 0);
-    batch->records.put(1, 1, "usual", std::string(300, static_cast<char>(index)), 0);
+    batch.put(0, 1, "tiny", "v", 0);
+    batch.put(1, 1, "usual", std::string(300, static_cast<char>(index)), 0);
   }
-  std::vector<client::Run> runs;
-  cut_into_runs(batch, 0, runs);
-  cut_into_runs(batch, 1, runs);
+  std::vector<RecordRun> runs = batch.take_runs();
   auto parts = encode_write(5, std::array{PlannedSection{{.shard = 0}, &runs.at(0)},
                                           PlannedSection{{.shard = 1}, &runs.at(1)}});
   std::string expected;
@@ -60,7 +59,7 @@ TEST(WriteFrame, KeepsItsBatchAliveUntilItsLastByteHasGone) {
   transport::SendQueue queue;
   queue.push_frame(parts);
 
-  const std::weak_ptr<PendingBatch> watched = std::exchange(batch, nullptr);
+  const std::weak_ptr<const void> watched = runs.back().pieces.back().owner;
   runs.clear();
   parts.clear();
   std::string sent;

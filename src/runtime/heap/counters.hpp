@@ -33,6 +33,7 @@ struct alignas(kCacheLineBytes) Counters {
   std::atomic<std::uint64_t> objects_added{0};
   std::atomic<std::uint64_t> objects_removed{0};
   std::atomic<std::int64_t> paced_ns{0};
+  std::atomic<std::uint64_t> write_backs{0};
 };
 
 class SpaceCounters {

@@ -36,7 +36,16 @@ OpenHeap::OpenHeap(std::shared_ptr<Engine> engine, std::string_view name,
       session_(attach(options)),
       id_(session_->heap_id()),
       shard_count_(session_->shard_count()),
-      outbox_(*engine_, *this, *session_) {
+      outbox_(shard_count_, engine_->store().dirty, engine_->write_back(),
+              {.write =
+                   [this](client::WriteBatch batch, client::Done saved) {
+                     session_->write(std::move(batch), std::move(saved));
+                   },
+               .wake =
+                   [this](bool at_once) {
+                     Background& background = engine_->background();
+                     at_once ? background.wake(*this) : background.keep_awake(*this);
+                   }}) {
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
 }
 

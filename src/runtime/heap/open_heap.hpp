@@ -18,9 +18,9 @@
 #include "runtime/heap/barrier.hpp"
 #include "runtime/heap/catalog.hpp"
 #include "runtime/heap/fetcher.hpp"
-#include "runtime/heap/outbox.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/space_table.hpp"
+#include "runtime/write_back/outbox.hpp"
 
 namespace farheap::runtime {
 

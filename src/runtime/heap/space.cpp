@@ -32,16 +32,34 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
 
 void Space::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) {
   if (only_if_dirty && !entry.has(State::kDirty)) return;
-  heap_.outbox().append(std::array{Outbox::Copy({&entry, hash}, source_)}, saver, only_if_dirty);
+  Outbox::Copy copy{{&entry, hash}, &source_};
+  heap_.outbox().save({&copy, 1}, saver, only_if_dirty);
+  count_copies({&copy, 1});
 }
 
 void Space::save(std::span<const Resident> dirty, Saver saver) {
+  const auto owner_of = [this](const Resident& each) {
+    return &static_cast<Space&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
+  };
   absl::InlinedVector<Outbox::Copy, 32> copies;
-  for (const Resident& each : dirty) {
-    auto& owner = static_cast<Space&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
-    copies.emplace_back(each, owner.source_);
+  for (const Resident& each : dirty) copies.push_back({each, &owner_of(each)->source_});
+  heap_.outbox().save(copies, saver, true);
+  for (std::size_t first = 0, end = 0; first < copies.size(); first = end) {
+    while (end < copies.size() && copies[end].source == copies[first].source) ++end;
+    owner_of(copies[first])->count_copies(std::span(copies).subspan(first, end - first));
   }
-  heap_.outbox().append(copies, saver, true);
+}
+
+void Space::count_copies(std::span<const Outbox::Copy> copies) {
+  std::uint64_t copied = 0;
+  std::size_t cleaned_bytes = 0;
+  for (const Outbox::Copy& copy : copies) {
+    if (copy.was_copied) ++copied;
+    if (copy.was_dirty) cleaned_bytes += copy.entry->key().size() + copy.entry->value_bytes();
+  }
+  const PinTable& pins = Scheduler::pins();
+  counters(pins).write_backs += copied;
+  if (cleaned_bytes != 0) count_dirty(pins, -static_cast<std::int64_t>(cleaned_bytes));
 }
 
 bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
@@ -51,12 +69,15 @@ bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
   return true;
 }
 
-bool Space::is_saved(Ticket ticket) const { return heap_.outbox().is_saved(ticket); }
+bool Space::is_saved(const Resident& resident) const {
+  return heap_.outbox().is_saved(resident.entry->ticket, resident.hash);
+}
 
+// A ticket that is saved is closed, so any later copy changes the last ticket.
 std::optional<std::uint64_t> Space::saved_version() const {
-  const std::uint64_t version = source_.copies;
-  if (!is_saved(source_.last_ticket)) return std::nullopt;
-  return version;
+  const Ticket ticket = source_.last_ticket;
+  if (!heap_.outbox().is_saved(ticket)) return std::nullopt;
+  return ticket;
 }
 
 bool Space::is_awaited(const Entry& entry) const {
@@ -93,7 +114,7 @@ void Space::evict(std::string_view key) {
     WritePin pin = make_write_pin(pins, pinned);
     if (pins.is_reading(entry)) throw UsageError("evict() needs the caller's own guard released");
     const bool held = entry.has(State::kHeld);
-    if (!held && !entry.has(State::kDirty) && is_saved(entry.ticket)) {
+    if (!held && !entry.has(State::kDirty) && is_saved({&entry, lookup.hash})) {
       store_.log.note_waste(entry, entry.bytes());
       store_.drop(entry, lookup.hash);
       std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
@@ -229,12 +250,12 @@ void Space::refuse_calls_in_child() {
 }
 
 ContainerStats Space::stats() const {
-  ContainerStats stats{.name = name_, .write_backs = source_.copies};
+  ContainerStats stats{.name = name_, .write_backs = counters_.sum(&Counters::write_backs)};
   stats.accesses = counters_.sum(&Counters::accesses);
   stats.misses = counters_.sum(&Counters::misses);
   stats.miss_time = std::chrono::nanoseconds(counters_.sum(&Counters::miss_ns));
   stats.time_paced = std::chrono::nanoseconds(counters_.sum(&Counters::paced_ns));
-  const std::int64_t dirty_bytes = counters_.sum(&Counters::dirty_bytes) - source_.cleaned_bytes;
+  const std::int64_t dirty_bytes = counters_.sum(&Counters::dirty_bytes);
   stats.dirty_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(dirty_bytes, 0));
   return stats;
 }

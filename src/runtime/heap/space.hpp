@@ -20,9 +20,9 @@
 #include "runtime/heap/hash_roster.hpp"
 #include "runtime/heap/headroom.hpp"
 #include "runtime/heap/object_watch.hpp"
-#include "runtime/heap/outbox.hpp"
 #include "runtime/heap/table_deposits.hpp"
 #include "runtime/memory/pin_table.hpp"
+#include "runtime/write_back/outbox.hpp"
 
 namespace farheap::runtime {
 
@@ -99,14 +99,14 @@ class Space final : public EntryOwner {
   /// The same for pinned, dirty entries of any of the heap's containers.
   void save(std::span<const Resident> dirty, Saver saver);
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
-  bool is_saved(Ticket ticket) const override;
+  bool is_saved(const Resident& resident) const override;
   void on_dropped(bool existed) override;
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;
   /// Whether a barrier should save this container's entries.
   bool is_flushed() const { return !temporary_ || saving_all_; }
-  /// Changes whenever an entry is copied out.
-  std::uint64_t version() const { return source_.copies.load(); }
+  /// Differs from an earlier `saved_version` once an entry has been copied out.
+  std::uint64_t version() const { return source_.last_ticket.load(); }
   /// The version, if every copy so far is saved.
   std::optional<std::uint64_t> saved_version() const;
 
@@ -179,6 +179,7 @@ class Space final : public EntryOwner {
   void erase_unsaved();
   void cancel_hold(Entry& entry);
   void count_new_object(const PinTable& pins, std::uint64_t hash);
+  void count_copies(std::span<const Outbox::Copy> copies);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_sizes(std::string_view key, std::size_t value_bytes);
   [[noreturn]] void throw_closed() const;

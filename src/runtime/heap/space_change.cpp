@@ -299,10 +299,11 @@ void Space::erase_last(WritePin& pin) {
 
 void Space::save_first(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
-  const bool unsaved = pin.changed_ || entry.has(State::kDirty) || !is_saved(entry.ticket);
+  Outbox::Copy copy{{&entry, hash(entry.key())}, &source_};
+  const bool unsaved = pin.changed_ || entry.has(State::kDirty) || !is_saved(copy);
   if (temporary_ || !unsaved || entry.has(State::kHeld)) return;
-  heap_.outbox().append_first({{&entry, hash(entry.key())}, source_},
-                              pin.table_->thread().thread_number());
+  heap_.outbox().save_first(copy);
+  count_copies({&copy, 1});
   pin.changed_ = false;
   mark_unsaved();
 }

@@ -164,14 +164,14 @@ bool Evictor::is_held_back(Instant now) {
   return since > now - kLongestHoldBack;
 }
 
-// Batches are saved in order, so one entry speaks for the rest.
+// The entry that was copied last is usually the last to be saved.
 bool Evictor::still_waits_for_pool(Sweep& sweep, Instant now) {
   if (sweep.next != 0 || sweep.unsaved == nullptr) return false;
   Entry& entry = *sweep.unsaved;
   bool waits = false;
   if (now - sweep.started <= kUnsavedPatience && try_share(entry)) {
-    waits =
-        !entry.has(State::kDirty | State::kHeld) && !store_.owner_of(entry).is_saved(entry.ticket);
+    waits = !entry.has(State::kDirty | State::kHeld) &&
+            !store_.owner_of(entry).is_saved({&entry, store_.hash_of(entry)});
     unshare(entry);
   }
   if (!waits) sweep.unsaved = nullptr;
@@ -326,7 +326,7 @@ Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
   if (entry.has(State::kDirty)) try_save(owner, resident);
   const bool held = entry.has(State::kHeld);
   const bool dirty = entry.has(State::kDirty);
-  if (held || dirty || !owner.is_saved(entry.ticket)) {
+  if (held || dirty || !owner.is_saved(resident)) {
     entry.change_locked(0, State::kWriter);
     if (held) return Fate::kPinned;
     return dirty ? Fate::kRefused : Fate::kUnsaved;

@@ -31,7 +31,8 @@ class EntryOwner {
   /// Queues dirty entries of this owner's group for the pool, unless too much is queued already and
   /// they were not `admitted` beforehand.
   virtual bool try_save(std::span<const Resident> dirty, bool admitted) = 0;
-  virtual bool is_saved(Ticket ticket) const = 0;
+  /// Whether the entry's last copy is on both servers.
+  virtual bool is_saved(const Resident& resident) const = 0;
   /// One of its entries has left the index. The owner may end as soon as this returns.
   virtual void on_dropped(bool existed) = 0;
   /// Whether a barrier is under way that has yet to reach this dirty entry.

@@ -18,17 +18,18 @@ enum class Saver : std::uint8_t {
   kBarrier,
   kCaller,  // `make`, `evict`, and others that copy an object out at once.
 };
+inline constexpr std::size_t kSavers = 3;
 
 class WriteBackRoom {
  public:
   /// Indexed by `Saver`.
-  using Bytes = std::array<std::int64_t, 3>;
+  using Bytes = std::array<std::int64_t, kSavers>;
 
   /// Takes the allowance from the arena's budget.
   explicit WriteBackRoom(Arena& arena);
 
   std::size_t allowance_bytes() const { return static_cast<std::size_t>(allowance_bytes_); }
-  bool is_empty() const { return total_.load(std::memory_order_relaxed) == 0; }
+  bool is_empty() const { return total_.load(std::memory_order_relaxed) <= 0; }
   bool admits(Saver saver) const;
   bool is_half_full(Saver saver) const { return has_used_quarters(saver, 2); }
   bool is_nearly_full(Saver saver) const { return has_used_quarters(saver, 3); }
@@ -44,7 +45,7 @@ class WriteBackRoom {
   Arena& arena_;
   const std::int64_t allowance_bytes_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> total_{0};
-  std::array<std::atomic<std::int64_t>, 3> queued_{};
+  std::array<std::atomic<std::int64_t>, kSavers> queued_{};
 };
 
 }  // namespace farheap::runtime

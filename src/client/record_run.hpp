@@ -1,0 +1,83 @@
+// A few of one shard's records, encoded once for all of its copies, and the writer that makes them.
+//
+// Records lie end to end in pages from a process-wide pool, and are sent from where they lie. A
+// writer goes on filling its page after a run has ended, so no page is left part empty.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "base/spin_lock.hpp"
+#include "protocol/write_record.hpp"
+#include "transport/shared_bytes.hpp"
+
+namespace farheap::client {
+
+struct RecordRun {
+  /// Only a run of one record is larger.
+  static constexpr std::size_t kMostBytes = std::size_t{48} << 10;
+
+  protocol::ShardIndex shard = 0;
+  std::uint32_t record_count = 0;
+  std::size_t bytes = 0;
+  /// The credit that was spent on these objects since each was last in a run.
+  std::uint64_t charged_bytes = 0;
+  absl::InlinedVector<transport::SharedBytes, 2> pieces;
+};
+
+/// One thread at a time may use it.
+class RunWriter {
+ public:
+  bool is_empty() const { return record_count_ == 0; }
+  /// If not, the run must be finished first.
+  bool has_room_for(const protocol::WriteRecord& record) const {
+    return is_empty() || bytes_ + record.encoded_bytes() <= RecordRun::kMostBytes;
+  }
+  /// The key and the value must be within the limits in object.hpp.
+  void add(const protocol::WriteRecord& record, std::uint64_t charged_bytes) {
+    const std::size_t bytes = record.encoded_bytes();
+    if (bytes <= page_room_) [[likely]] {
+      record.encode(cursor_);
+      advance(bytes);
+    } else {
+      add_across_pages(record);
+    }
+    ++record_count_;
+    bytes_ += static_cast<std::uint32_t>(bytes);
+    charged_bytes_ += static_cast<std::uint32_t>(charged_bytes);
+  }
+  /// Where the next record will start.
+  const char* cursor() const { return cursor_; }
+
+  /// Ends the run, and starts the next.
+  RecordRun finish(protocol::ShardIndex shard);
+  /// For an empty writer that may stay so for long.
+  void release_page();
+
+ private:
+  void add_across_pages(const protocol::WriteRecord& record);
+  void append(std::string_view bytes);
+  void advance(std::size_t bytes) {
+    cursor_ += bytes;
+    page_room_ -= static_cast<std::uint32_t>(bytes);
+  }
+  void end_piece();
+  void turn_page(std::size_t wanted_bytes);
+
+  // What `add` uses comes first.
+  char* cursor_ = nullptr;
+  std::uint32_t page_room_ = 0;
+  std::uint32_t record_count_ = 0;
+  std::uint32_t bytes_ = 0;
+  std::uint32_t charged_bytes_ = 0;
+
+  const char* piece_start_ = nullptr;
+  std::shared_ptr<char> page_;
+  decltype(RecordRun::pieces) pieces_;
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,290 @@
+#include "runtime/write_back/outbox.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <mutex>
+#include <numeric>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "base/units.hpp"
+#include "protocol/checksum.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A batch that is not full waits this long for more, or longer behind others. Each one costs a send
+// to every server.
+constexpr Duration kGatherTime = 1ms;
+constexpr Duration kGatherTimeBehindOthers = 8ms;
+constexpr std::size_t kSmallBatchesInFlight = 2;
+constexpr std::size_t kBatchesInAllowance = 12;
+constexpr Duration kIdleTimeBeforeRelease = 10ms;
+// A lane tells the room of its copies in steps of this size, to keep off the room's cache line.
+constexpr std::uint32_t kCountingStepBytes = 2048;
+
+std::int64_t batch_bytes_for(const WriteBackRoom& room) {
+  return static_cast<std::int64_t>(
+      std::clamp(room.allowance_bytes() / kBatchesInAllowance, 128 * kKiB, kMiB));
+}
+
+}  // namespace
+
+Outbox::Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, Ports ports)
+    : shard_count_(shard_count),
+      batch_bytes_(batch_bytes_for(room)),
+      dirty_(dirty),
+      room_(room),
+      ports_(std::move(ports)),
+      lanes_(shard_count),
+      saved_by_shard_(shard_count),
+      unsaved_(shard_count) {}
+
+// A heap with nothing on its way has room for one batch, so one that is stuck cannot stop others.
+bool Outbox::has_room(Saver saver) const {
+  return !has_failed() && (room_.admits(saver) ||
+                           (saved_ticket() + 1 == open_ticket() && open_bytes_ < batch_bytes_));
+}
+
+// Each pass starts the cache misses that the next one needs.
+void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
+  for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch(Order::kOrdinary);
+  for (Copy& copy : copies) {
+    copy.checksum = protocol::object_checksum(copy.hash, copy.entry->value());
+    lanes_[shard_of(copy.hash)].prefetch_room(Order::kOrdinary, copy.entry->bytes());
+  }
+  WriteBackRoom::Bytes counted{};
+  for (Copy& copy : copies) {
+    ShardLane& lane = lanes_[shard_of(copy.hash)];
+    const std::lock_guard lock(lane.lock());
+    if (only_if_dirty && !copy.entry->has(State::kDirty)) continue;
+    append(lane, copy, saver, Order::kOrdinary, open_ticket(), counted);
+  }
+  count(counted);
+}
+
+void Outbox::save_first(Copy& copy) {
+  const Entry& entry = *copy.entry;
+  ShardLane& lane = lanes_[shard_of(copy.hash)];
+  lane.prefetch(Order::kFirst);
+  copy.checksum = protocol::object_checksum(copy.hash, entry.value());
+  lane.prefetch_room(Order::kFirst, entry.bytes());
+
+  // A dirty entry holds an ordinary write, which may refer to what earlier first copies carry.
+  const bool is_dirty = entry.has(State::kDirty);
+  const Ticket referable = referable_;
+  const bool waits = is_dirty && !is_saved(referable);
+  if (waits) close(referable);
+
+  WriteBackRoom::Bytes counted{};
+  {
+    const std::lock_guard lock(lane.lock());
+    // An older, ordinary copy in the same batch would arrive after this one.
+    if (entry.ticket == lane.part(Order::kOrdinary).ticket) close(entry.ticket);
+    const Ticket ticket = open_ticket();
+    append(lane, copy, Saver::kCaller, Order::kFirst, ticket, counted);
+    lane.part(Order::kFirst).waits |= waits;
+    if (!is_dirty) raise(referable_, ticket);
+  }
+  count(counted);
+}
+
+void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
+                    WriteBackRoom::Bytes& counted) {
+  Entry& entry = *copy.entry;
+  const std::uint32_t state = entry.state.load();
+  const bool is_erased = (state & State::kAbsent) != 0;
+  const protocol::WriteRecord record{.container = copy.source->container,
+                                     .checksum = is_erased ? 0 : copy.checksum,
+                                     .erased = is_erased,
+                                     .key = entry.key(),
+                                     .value = is_erased ? std::string_view() : entry.value()};
+  ShardLane::Part& part = lane.part(order);
+  if (!part.writer.is_empty() && (part.ticket != ticket || !part.writer.has_room_for(record))) {
+    lane.finish(order, shard_of(copy.hash), counted);
+  }
+  part.ticket = ticket;
+  part.writer.add(record, is_erased ? 0 : charged_bytes(entry));
+  part.end.store(part.writer.cursor(), std::memory_order_relaxed);
+  part.last_saver = saver;
+  part.uncounted_bytes += static_cast<std::uint32_t>(record.encoded_bytes());
+  if (part.uncounted_bytes >= kCountingStepBytes) part.count(counted);
+
+  // Before the entry looks clean, so that a barrier that finds it so seals this ticket.
+  if (raise(used_, ticket)) ports_.wake(false);
+  raise(copy.source->last_ticket, ticket);
+  entry.ticket.store(ticket, std::memory_order_relaxed);
+  copy.was_copied = true;
+  copy.was_dirty = (state & State::kDirty) != 0;
+  if (copy.was_dirty) dirty_.clear(entry);
+  entry.state.fetch_and(~(State::kDirty | State::kCharged | State::kHeld));
+}
+
+bool Outbox::raise(std::atomic<Ticket>& newest, Ticket ticket) const {
+  for (Ticket seen = newest.load(); !is_after(seen, ticket - 1);) {
+    if (newest.compare_exchange_weak(seen, ticket)) return true;
+  }
+  return false;
+}
+
+void Outbox::count(const WriteBackRoom::Bytes& bytes) {
+  const std::int64_t total = std::reduce(bytes.begin(), bytes.end());
+  if (total == 0) return;
+  room_.take(bytes);
+  const std::int64_t before = open_bytes_.fetch_add(total);
+  if (before < batch_bytes_ && before + total >= batch_bytes_) ports_.wake(true);
+}
+
+void Outbox::close(Ticket ticket) {
+  if (open_ticket() == ticket && open_.compare_exchange_strong(ticket, ticket + 1)) {
+    ports_.wake(true);
+  }
+}
+
+Ticket Outbox::seal() {
+  const Ticket ticket = used_;
+  close(ticket);
+  return ticket;
+}
+
+Job::Progress Outbox::pump(Instant now) {
+  close_if_due(now);
+  if (collected_ + 1 != open_ticket()) collect();
+  if (has_failed()) {
+    abandon_unsaved();
+    return Job::Progress::kIdle;
+  }
+  if (fully_sent_ < batches_.size() && send(batches_[fully_sent_])) {
+    ++fully_sent_;
+    retire_saved();
+    last_busy_ = now;
+    return Job::Progress::kWorked;
+  }
+  if (!batches_.empty() || open_since_ != Instant::max()) last_busy_ = now;
+  return holds_pages_at(now) ? Job::Progress::kWaiting : Job::Progress::kIdle;
+}
+
+void Outbox::close_if_due(Instant now) {
+  const Ticket open = open_ticket();
+  if (used_ != open || collected_ + 1 != open) {
+    open_since_ = Instant::max();
+    return;
+  }
+  open_since_ = std::min(open_since_, now);
+  const Duration patience =
+      batches_.size() < kSmallBatchesInFlight ? kGatherTime : kGatherTimeBehindOthers;
+  if (open_bytes_ < batch_bytes_ && now - open_since_ < patience) return;
+  open_since_ = Instant::max();
+  close(open);
+}
+
+// A copier reads the open ticket under its lane's lock. So once each lock has been taken here, no
+// copy can still join a closed batch.
+void Outbox::collect() {
+  const Ticket newest = open_ticket() - 1;
+  batches_.resize(newest - saved_ticket());
+  collected_ = newest;
+  open_bytes_ = 0;
+  for (ShardLane& lane : lanes_) lane.prefetch(Order::kFirst);
+  WriteBackRoom::Bytes counted{};
+  std::vector<QueuedRun> runs;
+  for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
+    lanes_[shard].take([&](Ticket ticket) { return !is_after(ticket, newest); }, shard, runs,
+                       counted);
+    const auto sending_order = [&](const QueuedRun& run) {
+      return std::pair(run.ticket - saved_ticket(), run.order != Order::kFirst);
+    };
+    if (!std::ranges::is_sorted(runs, {}, sending_order)) {
+      std::ranges::stable_sort(runs, {}, sending_order);
+    }
+    for (QueuedRun& run : runs) enqueue(std::move(run));
+    runs.clear();
+    publish_saved(shard);
+  }
+  room_.take(counted);
+}
+
+void Outbox::enqueue(QueuedRun run) {
+  Batch& batch = batches_.at(run.ticket - saved_ticket() - 1);
+  ++batch.unsaved_runs;
+  batch.first_waits |= run.waits;
+  unsaved_[run.records.shard].push_back({run.ticket, run.order, run.bytes});
+  std::vector<client::RecordRun>& runs = run.order == Order::kFirst ? batch.first : batch.ordinary;
+  if (runs.empty()) runs.reserve(shard_count_ - run.records.shard);
+  runs.push_back(std::move(run.records));
+}
+
+// True once the whole batch has gone.
+bool Outbox::send(Batch& batch) {
+  if (!batch.first.empty()) {
+    if (batch.first_waits && first_runs_in_flight_ != 0) return false;
+    first_runs_in_flight_ += batch.first.size();
+    write(batch.first);
+  }
+  if (batch.ordinary.empty()) return true;
+  if (first_runs_in_flight_ != 0) return false;
+  write(batch.ordinary);
+  return true;
+}
+
+void Outbox::write(std::vector<client::RecordRun>& runs) {
+  pause_point("outbox.send");
+  client::WriteBatch batch(std::exchange(runs, {}));
+  batch.on_run_saved = [this](protocol::ShardIndex shard) { on_run_saved(shard); };
+  ports_.write(std::move(batch), [this](const std::exception_ptr& error) {
+    if (error) fail(error);
+  });
+}
+
+void Outbox::on_run_saved(protocol::ShardIndex shard) {
+  if (has_failed()) return;
+  std::vector<Unsaved>& unsaved = unsaved_[shard];
+  const Unsaved run = unsaved.front();
+  unsaved.erase(unsaved.begin());
+  room_.give_back(run.bytes);
+  if (run.order == Order::kFirst) --first_runs_in_flight_;
+  --batches_[run.ticket - saved_ticket() - 1].unsaved_runs;
+  publish_saved(shard);
+  retire_saved();
+}
+
+void Outbox::publish_saved(protocol::ShardIndex shard) {
+  const std::vector<Unsaved>& unsaved = unsaved_[shard];
+  saved_by_shard_[shard].store(unsaved.empty() ? collected_ : unsaved.front().ticket - 1,
+                               std::memory_order_release);
+}
+
+void Outbox::retire_saved() {
+  while (fully_sent_ != 0 && batches_.front().unsaved_runs == 0) {
+    batches_.pop_front();
+    --fully_sent_;
+    ++saved_;
+  }
+}
+
+// The runs that are left keep their shards' tickets unsaved.
+void Outbox::abandon_unsaved() {
+  for (std::vector<Unsaved>& unsaved : unsaved_) {
+    for (Unsaved& run : unsaved) room_.give_back(std::exchange(run.bytes, {}));
+  }
+  for (Batch& batch : batches_) batch = {};
+}
+
+bool Outbox::holds_pages_at(Instant now) {
+  if (last_busy_ == Instant::max()) return false;
+  if (now - last_busy_ < kIdleTimeBeforeRelease) return true;
+  for (ShardLane& lane : lanes_) lane.release_pages();
+  last_busy_ = Instant::max();
+  return false;
+}
+
+void Outbox::fail(std::exception_ptr error) {
+  if (has_failed()) return;
+  failure_ = std::move(error);
+  failed_ = true;
+  ports_.wake(false);
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,167 @@
+// Copies of one heap's changed objects, on their way to the pool.
+//
+// Every copy gets the *ticket* that is open when it is made, and the entry remembers it. Each
+// shard's tickets are saved in order, so an acknowledgement touches no entry, and one comparison
+// says whether an entry may be dropped. A slow server holds back only its own shards' tickets.
+//
+// The copies of one ticket form a batch. Batches are sent in order, each with its first copies
+// ahead of its ordinary ones. No ordinary copy is sent until the first copies of its own and all
+// earlier batches are saved.
+//
+// Any thread may copy. The background thread closes batches, sends them and hears of their fate.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <exception>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "client/heap_session.hpp"
+#include "client/write_batch.hpp"
+#include "runtime/background.hpp"
+#include "runtime/memory/store.hpp"
+#include "runtime/memory/write_back_room.hpp"
+#include "runtime/write_back/shard_lane.hpp"
+
+namespace farheap::runtime {
+
+/// The credit that has been spent on an entry, and not yet named in a batch.
+inline std::uint64_t charged_bytes(const Entry& entry) {
+  return entry.has(State::kCharged) ? protocol::footprint(entry.key().size(), entry.value_bytes())
+                                    : 0;
+}
+
+class Outbox {
+ public:
+  /// All that the outbox needs of the world.
+  struct Ports {
+    /// As `HeapSession::write`. The answers must come on the thread that calls `pump`, later.
+    std::function<void(client::WriteBatch, client::Done)> write;
+    /// Asks for a `pump`: at once, or else within a millisecond.
+    std::function<void(bool at_once)> wake;
+  };
+
+  /// A container that copies come from.
+  struct Source {
+    protocol::ContainerId container;
+    std::atomic<Ticket> last_ticket{0};
+  };
+
+  /// A pinned entry to copy, and what became of it.
+  struct Copy : Resident {
+    Source* source;
+    bool was_copied = false;
+    bool was_dirty = false;
+    std::uint32_t checksum = 0;
+  };
+
+  Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, Ports ports);
+  Outbox(const Outbox&) = delete;
+  Outbox& operator=(const Outbox&) = delete;
+  ~Outbox() = default;
+
+  /// Savers ask before they copy, but the outbox never refuses a copy.
+  bool has_room(Saver saver) const;
+  /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
+  void save(std::span<Copy> copies, Saver saver, bool only_if_dirty);
+  /// The same for one entry that must be saved before every ordinary copy that is made later.
+  void save_first(Copy& copy);
+  /// Sends everything so far, and returns the ticket that covers it.
+  Ticket seal();
+
+  /// Whether all copies up to this ticket are saved.
+  bool is_saved(Ticket ticket) const { return !is_after(ticket, saved_ticket()); }
+  /// The same for those of one key's shard.
+  bool is_saved(Ticket ticket, std::uint64_t hash) const {
+    return is_saved(ticket) ||
+           !is_after(ticket, saved_by_shard_[shard_of(hash)].load(std::memory_order_acquire));
+  }
+  Ticket saved_ticket() const { return saved_.load(std::memory_order_acquire); }
+  Ticket open_ticket() const { return open_.load(); }
+  /// Why nothing more can ever be saved, or null.
+  std::exception_ptr failure() const { return failed_.load() ? failure_ : nullptr; }
+  bool has_failed() const { return failed_.load(); }
+
+  /// The rest are for the background thread.
+  Job::Progress pump(Instant now);
+  bool has_unsent() const { return open_ticket() - saved_ticket() - 1 > fully_sent_; }
+  /// Gives up on everything that is not yet saved.
+  void fail(std::exception_ptr error);
+
+ private:
+  struct Batch {
+    std::vector<client::RecordRun> first;
+    std::vector<client::RecordRun> ordinary;
+    /// The first runs, too, wait until every earlier one is saved.
+    bool first_waits = false;
+    std::size_t unsaved_runs = 0;
+  };
+  /// A run that has left its lane.
+  struct Unsaved {
+    Ticket ticket;
+    Order order;
+    WriteBackRoom::Bytes bytes;
+  };
+
+  /// Tickets wrap, so one that is not between `base` and the open ticket is an old one.
+  bool is_after(Ticket ticket, Ticket base) const {
+    return ticket - base - 1 < open_ticket() - base;
+  }
+  protocol::ShardIndex shard_of(std::uint64_t hash) const {
+    return protocol::shard_of(hash, shard_count_);
+  }
+  /// Returns whether `newest` had to change.
+  bool raise(std::atomic<Ticket>& newest, Ticket ticket) const;
+  void close(Ticket ticket);
+  /// Needs the lane's lock. Adds to `counted` what the room must be told.
+  void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
+              WriteBackRoom::Bytes& counted);
+  void count(const WriteBackRoom::Bytes& bytes);
+
+  void close_if_due(Instant now);
+  void collect();
+  void enqueue(QueuedRun run);
+  bool send(Batch& batch);
+  void write(std::vector<client::RecordRun>& runs);
+  void on_run_saved(protocol::ShardIndex shard);
+  void publish_saved(protocol::ShardIndex shard);
+  void retire_saved();
+  void abandon_unsaved();
+  bool holds_pages_at(Instant now);
+
+  const std::uint32_t shard_count_;
+  const std::int64_t batch_bytes_;
+  DirtyMap& dirty_;
+  WriteBackRoom& room_;
+  const Ports ports_;
+  std::vector<ShardLane> lanes_;
+  std::vector<std::atomic<Ticket>> saved_by_shard_;
+  std::atomic<bool> failed_{false};
+  std::exception_ptr failure_;
+
+  alignas(kCacheLineBytes) std::atomic<Ticket> saved_{0};
+  std::atomic<Ticket> open_{1};
+  /// The newest ticket that has a copy.
+  std::atomic<Ticket> used_{0};
+  /// The newest with a first copy of an entry that was not dirty, which others may refer to.
+  std::atomic<Ticket> referable_{0};
+  /// Roughly what has been copied since a batch was last collected.
+  alignas(kCacheLineBytes) std::atomic<std::int64_t> open_bytes_{0};
+
+  // The background thread's own.
+  alignas(kCacheLineBytes) Ticket collected_ = 0;
+  /// One for each ticket after `saved_`, up to `collected_`.
+  std::deque<Batch> batches_;
+  std::size_t fully_sent_ = 0;
+  std::size_t first_runs_in_flight_ = 0;
+  /// By shard, in the order of sending.
+  std::vector<std::vector<Unsaved>> unsaved_;
+  Instant open_since_ = Instant::max();
+  /// Or the maximum, once the lanes have given up their pages.
+  Instant last_busy_ = Instant::max();
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,113 @@
+// Where any thread copies one shard's objects, and the background thread takes them from.
+//
+// Each shard has its own lock, so copiers seldom meet, and its records are already end to end when
+// they are sent. All of one key's copies pass through one lane, which keeps them in order.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "base/spin_lock.hpp"
+#include "client/record_run.hpp"
+#include "farheap/function_ref.hpp"
+#include "runtime/memory/entry.hpp"
+#include "runtime/memory/write_back_room.hpp"
+
+namespace farheap::runtime {
+
+enum class Order : std::uint8_t {
+  kOrdinary,
+  /// No ordinary copy that is made later is sent until this one is saved.
+  kFirst,
+};
+
+/// A run of copies that have one ticket and one order.
+struct QueuedRun {
+  Ticket ticket = 0;
+  Order order = Order::kOrdinary;
+  /// For a first run: it, too, waits until all earlier first runs are saved.
+  bool waits = false;
+  WriteBackRoom::Bytes bytes{};
+  client::RecordRun records;
+};
+
+class ShardLane {
+ public:
+  /// The run that is being written, for one order.
+  struct alignas(kCacheLineBytes) Part {
+    /// Adds the bytes that the room has not been told of to `counted`.
+    void count(WriteBackRoom::Bytes& counted) {
+      const auto saver = static_cast<std::size_t>(last_saver);
+      bytes[saver] += uncounted_bytes;
+      counted[saver] += std::exchange(uncounted_bytes, 0);
+    }
+
+    /// The ordinary part's lock guards the whole lane. It is here to share the part's first line.
+    SpinLock lock;
+    bool waits = false;
+    Saver last_saver{};
+    Ticket ticket = 0;
+    /// What the room has been told of, by saver, and what it has not.
+    std::array<std::uint32_t, kSavers> bytes{};
+    std::uint32_t uncounted_bytes = 0;
+    /// A copy of the writer's cursor that needs no lock.
+    std::atomic<const char*> end{nullptr};
+    client::RunWriter writer;
+  };
+
+  SpinLock& lock() { return ordinary_.lock; }
+  Part& part(Order order) { return order == Order::kFirst ? first_ : ordinary_; }
+
+  /// These need no lock. Each starts the cache misses that the next step needs.
+  void prefetch(Order order) {
+    prefetch_for_write(&ordinary_);
+    if (order == Order::kFirst) prefetch_for_write(&first_);
+  }
+  void prefetch_room(Order order, std::size_t bytes) {
+    const char* end = part(order).end.load(std::memory_order_relaxed);
+    if (end != nullptr) prefetch_bytes(end, std::min<std::size_t>(bytes, 1024), true);
+  }
+
+  /// Needs the lock. Ends the run that is being written.
+  void finish(Order order, protocol::ShardIndex shard, WriteBackRoom::Bytes& counted) {
+    Part& open = part(order);
+    open.uncounted_bytes += sizeof(QueuedRun);
+    open.count(counted);
+    QueuedRun& run = finished_.emplace_back(QueuedRun{
+        open.ticket, order, std::exchange(open.waits, false), {}, open.writer.finish(shard)});
+    std::ranges::copy(std::exchange(open.bytes, {}), run.bytes.begin());
+  }
+
+  /// Moves the runs of closed tickets to `runs`. Those of one order keep their sequence.
+  void take(FunctionRef<bool(Ticket)> is_closed, protocol::ShardIndex shard,
+            std::vector<QueuedRun>& runs, WriteBackRoom::Bytes& counted) {
+    const std::lock_guard locked(lock());
+    for (const Order order : {Order::kFirst, Order::kOrdinary}) {
+      const Part& open = part(order);
+      if (!open.writer.is_empty() && is_closed(open.ticket)) finish(order, shard, counted);
+    }
+    for (QueuedRun& run : finished_) {
+      if (is_closed(run.ticket)) runs.push_back(std::move(run));
+    }
+    std::erase_if(finished_, [&](const QueuedRun& run) { return is_closed(run.ticket); });
+  }
+
+  void release_pages() {
+    const std::lock_guard locked(lock());
+    for (Part* each : {&ordinary_, &first_}) {
+      each->writer.release_page();
+      each->end.store(each->writer.cursor(), std::memory_order_relaxed);
+    }
+  }
+
+ private:
+  Part ordinary_;
+  Part first_;
+  std::vector<QueuedRun> finished_;
+};
+
+}  // namespace farheap::runtime
