@@ -13,7 +13,7 @@ waited with it. `put` knows its size, so it already let go of the key first. `up
 | Secure some headroom before taking the key | The new size is unknown, so no amount is enough. And an `update` that would not have grown then waits for the network, which breaks P5 for the usual case to mend it for the rare one. |
 | Give readers a copy of the old value | A read guard would no longer keep the writer out. A reader could follow an owning field that the writer then frees. |
 | Lend the unchanged object to readers, and take it back afterwards | Built in 4b2b278, and **wrong**. |
-| Stay exclusive once the program's code has run, and let go otherwise | Chosen. |
+| Stay exclusive once the program's code has run, and let go otherwise | Chosen first. It left a hole in P5, which the [overdraft](#the-overdraft) closed. |
 
 ## Why lending was wrong
 
@@ -33,6 +33,42 @@ program's. `kUpgrading` without `kWanted` marks that.
 Calls that know their size let go and wait. The first version tried again once and then waited under the
 lock, since another thread could take the credit or the room in between. `Headroom` instead keeps what it
 has gathered across tries, so it needs no such fallback.
+
+## The overdraft
+
+Staying exclusive meant that a reader of a resident object waited for the network, up to the 30 s timeout. We wrote
+that down as a limit, and it was a broken promise. It had a sibling that the note missed: `make` inside an `update`,
+which is the guide's first example, waits for credit and for the outbox under the same guard.
+
+The table above turned overdrafts down because a guard's end cannot throw `PoolFull`. That assumed an overdraft for
+every write. It is needed only while someone else is waiting, and only if the pool does not answer.
+
+| Option | Verdict |
+|---|---|
+| Fail the write with `Unavailable` when a reader comes | Every ordinary failover would throw from updates of hot keys. |
+| Overdraw whenever credit is short | A full pool would never say `PoolFull` in time. |
+| Overdraw once another has waited 1 ms, end the write, and then wait | Chosen. |
+
+A waiter sets one bit in the object's state. The bit is borrowed from the count of reads, which a write has just cleared.
+The writer still waits after its guard has ended, which bounds the debt to one object for each thread and timeout.
+Without that wait, a hot key that is appended to would use up any bound within one failover.
+
+Local room was harder than credit. Taking it from the reserve for read misses would stop reads while the pool is down,
+and raising the limit would hand the room to whichever writer polled first. So the overdrawn entry gets a block of its
+own, which is left uncounted and is booked as demand until eviction has made up for it.
+
+What is left: a value over a sixteenth of the budget cannot be overdrawn, so its write throws after 250 ms.
+
+## Answers from what is resident
+
+`empty()`, `size()` and loops went to the pool even for a map that had never left the process. A count of resident
+objects answers the first two. It is two rising counters for each thread, read removals first, because one signed
+sum can see an erasure without its insertion, and call a full map empty.
+
+A loop needs the keys. Walking the index costs time in proportion to everything resident, which is seconds for a map
+of ten entries in a 48 GB process. A list of hashes for every container costs 8 B an object for good. So the list is kept
+only while it is under a sixty-fourth of the index, and past that the walk costs at most 64 slots for each entry. Both go
+in the order of the index's partitions, so if an object leaves in mid-loop, the pool's scan can skip what was given.
 
 ## A container's lock
 
