@@ -54,6 +54,11 @@ class PostingSession final : public HeapSession {
     });
   }
 
+  void drop(ContainerId container, Done saved) override {
+    call(&SessionCore::drop, container, std::move(saved));
+  }
+  bool can_drop() const override { return driver_->core().can_drop(); }
+
   void read(ContainerId container, std::string key, std::size_t expected_bytes,
             Reply<std::optional<std::string_view>> reply) override {
     call(&SessionCore::read, container, std::move(key), std::move(reply), expected_bytes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/soundness.hpp"
+#include "protocol/container_drop.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
@@ -86,8 +87,16 @@ void Leveller::merge(Survey& survey, const protocol::ObjectPage& page) const {
 
 WriteBatch Leveller::rewrite(ShardIndex shard, const Survey& survey) const {
   WriteBatch batch(context_.record.heap, context_.shard_count());
+  // A rewrite would bring back what a drop has erased on the other copy.
+  std::map<protocol::ContainerId, protocol::Version> dropped_through;
+  for (const auto& [name, newest] : survey.objects) {
+    if (const auto drop = protocol::ContainerDrop::of(name.first, name.second)) {
+      dropped_through[drop->container] = std::max(dropped_through[drop->container], drop->through);
+    }
+  }
   for (const auto& [name, newest] : survey.objects) {
     if (!protocol::needs_levelling(newest.version, survey.saved)) continue;
+    if (newest.version <= dropped_through[name.first]) continue;
     if (newest.erased) {
       batch.erase(shard, name.first, name.second);
     } else {

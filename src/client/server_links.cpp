@@ -169,6 +169,13 @@ void ServerLinks::follow_record() {
     peers_.try_emplace(
         server, Peer{.address = address == nullptr ? "" : *address, .owing_since = context_.now});
   }
+  note_versions();
+}
+
+void ServerLinks::note_versions() const {
+  context_.can_drop = std::ranges::all_of(peers_, [](const auto& entry) {
+    return entry.second.version == protocol::kVersionWithDrops;
+  });
 }
 
 void ServerLinks::on_frame(LinkId link, std::string_view frame) {
@@ -207,7 +214,8 @@ void ServerLinks::greet(ServerId server, Peer& peer) {
     peer.dialled_at = context_.now;
   }
   const protocol::HeapRecord& record = context_.record;
-  const protocol::Hello hello{.server = server,
+  const protocol::Hello hello{.version = peer.version,
+                              .server = server,
                               .heap = record.heap,
                               .owner_epoch = record.owner_epoch,
                               .owner_token = record.owner_token};
@@ -229,6 +237,11 @@ void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
   }
   const auto* refusal = answer_in<protocol::Refusal>(&reply);
   const DataStatus status = refusal == nullptr ? DataStatus::kBadVersion : refusal->status;
+  if (status == DataStatus::kBadVersion && peer.version != protocol::kDataProtocolVersion) {
+    peer.version = protocol::kDataProtocolVersion;
+    note_versions();
+    return;
+  }
   if (status == DataStatus::kBehind) {
     back_off(peer);
     return;

@@ -13,6 +13,7 @@
 
 #include "client/coordinator_link.hpp"
 #include "client/session_context.hpp"
+#include "protocol/container_drop.hpp"
 #include "protocol/data_messages.hpp"
 
 namespace farheap::client {
@@ -69,6 +70,7 @@ class ServerLinks {
     std::string address;
     LinkId link = 0;
     bool welcomed = false;
+    std::uint32_t version = protocol::kVersionWithDrops;
     std::vector<protocol::ChannelOffer> channels;
     std::map<std::uint64_t, Pending> pending;
     std::size_t unanswered_bytes = 0;
@@ -99,6 +101,7 @@ class ServerLinks {
   bool needs_new_link(const Peer& peer);
   void greet(protocol::ServerId server, Peer& peer);
   void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
+  void note_versions() const;
   void back_off(Peer& peer) const;
   void disconnect(Peer& peer);
   void ping(protocol::ServerId server, Peer& peer);

@@ -140,6 +140,7 @@ void SessionCore::work() {
   if (context_.record.heap != 0) {
     links_.connect();
     leveller_.advance();
+    dropper_.advance();
     replicator_.advance();
     testator_.advance();
     credit_.advance(replicator_.idle());
@@ -202,6 +203,7 @@ void SessionCore::check_close() {
 void SessionCore::fail_requests() {
   requests_.fail_all(context_.failure);
   credit_.fail_all(context_.failure);
+  dropper_.fail_all(context_.failure);
   replicator_.fail_all(context_.failure);
 }
 
@@ -234,6 +236,10 @@ void SessionCore::settle(const std::vector<std::uint64_t>& bytes) {
 
 void SessionCore::write(WriteBatch batch, Done saved) {
   if (admit(saved)) replicator_.write(std::move(batch), std::move(saved));
+}
+
+void SessionCore::drop(ContainerId container, Done saved) {
+  if (admit(saved)) dropper_.drop(container, std::move(saved));
 }
 
 void SessionCore::read(ContainerId container, std::string key, StreamReader::ValueReply reply,

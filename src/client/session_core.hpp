@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/dropper.hpp"
 #include "client/leveller.hpp"
 #include "client/stream_reader.hpp"
 #include "client/testator.hpp"
@@ -37,7 +38,8 @@ class SessionCore {
 
   // The rest is for a session that has opened.
   const protocol::HeapRecord& record() const { return context_.record; }
-  /// These three are thread-safe.
+  /// These four are thread-safe.
+  bool can_drop() const { return context_.can_drop; }
   Purse& purse() { return credit_.purse(); }
   std::uint64_t pool_bytes() const { return credit_.pool_bytes(); }
   std::uint64_t runs_to_lost_shards() const { return context_.runs_to_lost_shards; }
@@ -47,6 +49,7 @@ class SessionCore {
   void overdraw(ChargeName name) { credit_.overdraw(name); }
   void settle(const std::vector<std::uint64_t>& bytes);
   void write(WriteBatch batch, Done saved);
+  void drop(protocol::ContainerId container, Done saved);
   void read(protocol::ContainerId container, std::string key, StreamReader::ValueReply reply,
             std::size_t expected_bytes = 0);
   void report_corrupt(protocol::ServerId server, protocol::ContainerId container, std::string key);
@@ -84,6 +87,7 @@ class SessionCore {
   CreditBook credit_;
   Replicator replicator_;
   Leveller leveller_;
+  Dropper dropper_{context_, replicator_};
   Testator testator_;
   ShardRequests requests_;
   StreamReader reader_;

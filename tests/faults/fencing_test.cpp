@@ -91,6 +91,18 @@ TEST_F(Fencing, WaitsForAnOldOwnerThatIsSlowToHear) {
   EXPECT_THROW(table().map().get(0), Fenced);
 }
 
+TEST_F(Fencing, ReachesAnOldOwnerThatHearsOnlyTheServers) {
+  start({.servers = 2, .server = {.workers = 2}});
+  open();
+  table().write(kKeys, 1);
+  heap().flush();
+  network().partition(kMe, kCoordinator.name());
+  const PauseAction slow("heap.fenced", [] { std::this_thread::sleep_for(50ms); });
+  OtherOwner other(pool());  // Its silence is enough.
+  other.run({"flush"});
+  EXPECT_THROW(table().map().get(0), Fenced);
+}
+
 TEST_F(Fencing, AQuietOwnerLosesNothing) {
   start(2);
   OtherOwner other(pool());

@@ -74,6 +74,8 @@ protocol::DataReply::Body TestOwner::ask(protocol::DataRequest::Body request) {
                            protocol::encode(protocol::DataRequest{9, std::move(request)}));
   while (server_.replica.work()) {
   }
+  // A greeting may be held for a while.
+  for (int steps = 0; steps < 100 && pool_.replies_.size() == before; ++steps) pool_.step();
   const auto reply = protocol::decode<protocol::DataReply>(pool_.replies_.at(before));
   if (!reply || reply->id != 9) throw std::runtime_error("the reply is malformed");
   return reply->body;

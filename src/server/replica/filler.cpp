@@ -24,12 +24,13 @@ constexpr int kMaxDoublings = 5;
 
 }  // namespace
 
-Filler::Filler(Holdings& holdings, std::size_t worker, Outputs& outputs)
+Filler::Filler(Holdings& holdings, std::size_t worker, Outputs& outputs, UpkeepQueue& upkeep)
     : ledger_(holdings.ledger()),
       board_(holdings.fills()),
       counts_(holdings.counts(worker)),
       lane_(holdings.store().lane(worker)),
       outputs_(outputs),
+      upkeep_(upkeep),
       run_(lane_, holdings.store().budget(), outputs) {}
 
 void Filler::tick(Instant now) {
@@ -137,7 +138,7 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   }
 }
 
-bool Filler::merge(const Fill& fill, PageDecoder& page) {
+bool Filler::merge(Fill& fill, PageDecoder& page) {
   const Room allowed{.growth_bytes = ledger_.strain().growth_bytes};
   // Even an empty page carries the watermark.
   for (bool more = true; more; more = page.has_objects()) {
@@ -155,6 +156,10 @@ bool Filler::merge(const Fill& fill, PageDecoder& page) {
     run_.clear();
     fill.heap->book_change(applied.growth_bytes);
     counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
+    if (applied.status == protocol::DataStatus::kBehind) {
+      upkeep_.offer(fill.heap, fill.shard);
+      fill.unanswered_since.reset();
+    }
     if (applied.status != protocol::DataStatus::kOk) return false;
     lane_.quiesce();
     outputs_.serve_reads();

@@ -38,8 +38,11 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
   const std::lock_guard hold(lock_);
   FARHEAP_CHECK(record.heap == id_ && record.epoch > record_->epoch);
   const protocol::Epoch owner_epoch = record.removed ? 0 : record.owner_epoch;
-  if (owner_epoch_.exchange(owner_epoch) != owner_epoch) {
-    owner_connections_ = 0;
+  if (const protocol::Epoch former = owner_epoch_.exchange(owner_epoch); former != owner_epoch) {
+    if (owner_connections_ > 0) {
+      deposed_epoch_ = former;
+      deposed_connections_ = std::exchange(owner_connections_, 0);
+    }
     ledger_.cancel_credit(account_);
   }
   std::uint64_t dropped_bytes = 0;
@@ -85,6 +88,7 @@ DataStatus HeapCopy::connect_owner(const protocol::Hello& hello) {
 
 bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   const std::lock_guard hold(lock_);
+  if (owner_epoch == deposed_epoch_ && deposed_connections_ > 0) --deposed_connections_;
   if (!is_owner(owner_epoch)) return false;
   FARHEAP_CHECK(owner_connections_ > 0);
   if (--owner_connections_ > 0) return false;
@@ -93,6 +97,16 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   ledger_.cancel_credit(account_);
   changed_ = true;
   return true;
+}
+
+bool HeapCopy::has_deposed_owner() const {
+  const std::lock_guard hold(lock_);
+  return deposed_connections_ > 0;
+}
+
+void HeapCopy::give_up_on_deposed_owner() {
+  const std::lock_guard hold(lock_);
+  deposed_connections_ = 0;
 }
 
 std::optional<protocol::CreditGrant> HeapCopy::ask_credit(protocol::Epoch owner_epoch,

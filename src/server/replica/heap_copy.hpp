@@ -38,6 +38,9 @@ class HeapCopy {
   protocol::DataStatus connect_owner(const protocol::Hello& hello);
   /// Returns true if that was the present owner's last connection.
   bool disconnect_owner(protocol::Epoch owner_epoch);
+  /// Whether the last owner to be deposed is still connected, and so may not know.
+  bool has_deposed_owner() const;
+  void give_up_on_deposed_owner();
   bool is_owner(protocol::Epoch owner_epoch) const {
     return owner_epoch_.load(std::memory_order_acquire) == owner_epoch;
   }
@@ -77,6 +80,8 @@ class HeapCopy {
   std::shared_ptr<const protocol::HeapRecord> record_;
   protocol::Testament testament_;
   std::size_t owner_connections_ = 0;
+  protocol::Epoch deposed_epoch_ = 0;
+  std::size_t deposed_connections_ = 0;
 };
 
 }  // namespace farheap::server

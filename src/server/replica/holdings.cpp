@@ -41,6 +41,7 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
   const bool held_before = !heap || heap->holds_any();
   if (!heap) heap = std::make_shared<HeapCopy>(store_, ledger_, record);
   heap->adopt(lane, record, self_);
+  if (heap->has_deposed_owner()) ++depositions_;
 
   const std::lock_guard hold(mutex_);
   heaps_[record.heap] = heap;

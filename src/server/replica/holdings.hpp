@@ -65,6 +65,8 @@ class Holdings {
   /// it.
   std::shared_ptr<HeapCopy> offer(Lane& lane, const protocol::HeapRecord& record);
   std::shared_ptr<HeapCopy> find(protocol::HeapId heap) const;
+  /// Changes when a record may have deposed an owner that is still connected.
+  std::uint64_t depositions() const { return depositions_.load(std::memory_order_acquire); }
   /// Includes heaps that were dropped lately.
   std::vector<std::shared_ptr<HeapCopy>> heaps() const;
 
@@ -77,6 +79,7 @@ class Holdings {
   Ledger ledger_;
   FillBoard fills_;
   std::vector<WorkerCounts> counts_;
+  std::atomic<std::uint64_t> depositions_{0};
 
   mutable std::mutex mutex_;
   std::map<protocol::HeapId, std::shared_ptr<HeapCopy>> heaps_;

@@ -24,7 +24,7 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
       outputs_(outputs),
       page_bytes_(page_bytes),
       writer_(holdings, worker, outputs),
-      filler_(holdings, worker, outputs) {
+      filler_(holdings, worker, outputs, upkeep_) {
   lane_.enter();
 }
 
@@ -39,7 +39,9 @@ void Replica::on_close(ConnectionId connection) {
   jobs_.drop(connection);
   pulls_.drop(connection);
   const Owner& owner = peer.mapped().owner;
-  if (owner.heap && owner.heap->disconnect_owner(owner.epoch)) outputs_.report_soon();
+  if (!owner.heap) return;
+  if (owner.heap->disconnect_owner(owner.epoch)) outputs_.report_soon();
+  if (peer.mapped().told_fenced) outputs_.wake_workers();  // One may hold a greeting for this.
 }
 
 void Replica::on_control(const protocol::ControlMessage& message) {
@@ -67,10 +69,12 @@ bool Replica::work(bool streams_idle, bool with_jobs) {
     if (did) outputs_.serve_reads();
     worked = worked || did;
   };
+  tell_deposed_owners();
+  answer_held_greetings();
   if (streams_idle || ++turns_without_pulls_ % kTurnsPerPullWhenBusy == 0)
     note(run_job(pulls_, true));
   if (streams_idle) note(filler_.use_idle_time());
-  note(forget_tombstones());
+  note(upkeep_.step(lane_));
   lane_.quiesce();
   note(lane_.tidy([this] { outputs_.serve_reads(); }));
   if (with_jobs) note(run_job(jobs_, worked));
@@ -86,9 +90,10 @@ void Replica::adopt(const protocol::HeapRecord& record) {
     return;
   }
   for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard) {
-    claim_forgetting(heap, shard);
+    upkeep_.offer(heap, shard);
   }
-  if (holdings_.fills().follow(heap, *held, holdings_.self())) outputs_.wake_workers();
+  const bool began_fills = holdings_.fills().follow(heap, *held, holdings_.self());
+  if (began_fills || holdings_.depositions() != depositions_seen_) outputs_.wake_workers();
 }
 
 void Replica::start_digest(const protocol::WantDigest& request) {
@@ -131,18 +136,27 @@ void Replica::expel(ConnectionId connection) {
   outputs_.close(connection);
 }
 
-void Replica::claim_forgetting(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard) {
-  if (heap->shard(shard).claim_forgetting()) forgetting_.push_back({heap, shard});
+// An owner that cannot hear the coordinator would otherwise go on answering from its own memory.
+void Replica::tell_deposed_owners() {
+  const std::uint64_t depositions = holdings_.depositions();
+  if (std::exchange(depositions_seen_, depositions) == depositions) return;
+  for (auto& [connection, peer] : peers_) {
+    if (!peer.owner.heap || peer.owner.heap->is_owner(peer.owner.epoch)) continue;
+    if (std::exchange(peer.told_fenced, true)) continue;
+    outputs_.send(connection, encode_refusal(0, protocol::DataStatus::kFenced));
+  }
 }
 
-bool Replica::forget_tombstones() {
-  if (forgetting_.empty()) return false;
-  ShardName next = std::move(forgetting_.front());
-  forgetting_.pop_front();
-  const auto [more, freed_bytes] = next.heap->shard(next.shard).forget_some(lane_);
-  if (freed_bytes != 0) next.heap->book_change(-static_cast<std::int64_t>(freed_bytes));
-  if (more) forgetting_.push_back(std::move(next));
-  return true;
+void Replica::answer_held_greetings() {
+  std::erase_if(held_greetings_, [this](const HeldGreeting& held) {
+    const auto peer = peers_.find(held.connection);
+    if (peer == peers_.end()) return true;
+    HeapCopy& heap = *peer->second.owner.heap;
+    if (now_ >= held.until) heap.give_up_on_deposed_owner();
+    if (heap.has_deposed_owner()) return false;
+    welcome({held.connection, peer->second, held.id, 0});
+    return true;
+  });
 }
 
 bool Replica::run_job(JobQueue& jobs, bool other_work) {

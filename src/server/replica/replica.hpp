@@ -5,10 +5,10 @@
 // `Reporter`. One thread uses a replica, and is inside its lane from construction.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "agents/registry.hpp"
 #include "server/replica/filler.hpp"
@@ -32,7 +32,9 @@ class Replica {
 
   /// Gives the time. Call it before other input, and every 20 ms or so while `wants_ticks()`.
   void tick(Instant now);
-  bool wants_ticks() const { return filler_.wants_ticks() || lane_.awaits_others(); }
+  bool wants_ticks() const {
+    return filler_.wants_ticks() || lane_.awaits_others() || !held_greetings_.empty();
+  }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
   /// Repairs give way unless the streams have nothing waiting.
   /// Scans and agents wait unless `with_jobs`.
@@ -44,6 +46,7 @@ class Replica {
     transport::Identity identity;
     Owner owner;             // Set by an owner's greeting.
     bool is_server = false;  // Set by another server's.
+    bool told_fenced = false;
   };
 
   struct Call {
@@ -53,9 +56,11 @@ class Replica {
     std::size_t bytes;
   };
 
-  struct ShardName {
-    std::shared_ptr<HeapCopy> heap;
-    protocol::ShardIndex shard;
+  /// A new owner's greeting, which waits until the owner that it deposed has hung up.
+  struct HeldGreeting {
+    ConnectionId connection;
+    std::uint64_t id;
+    Instant until;
   };
 
   void take_frame(ConnectionId connection, std::string_view frame);
@@ -73,6 +78,7 @@ class Replica {
   void serve(const Call& call, const protocol::ReadTail& request);
   void serve(const Call& call, const protocol::Pull& pull);
   void serve(const Call& call, const protocol::Testament& testament);
+  void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
 
   void reply(const Call& call, protocol::DataReply::Body body);
@@ -82,8 +88,8 @@ class Replica {
   void want_record(protocol::HeapId heap);
   void adopt(const protocol::HeapRecord& record);
   void start_digest(const protocol::WantDigest& request);
-  void claim_forgetting(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard);
-  bool forget_tombstones();
+  void tell_deposed_owners();
+  void answer_held_greetings();
   bool run_job(JobQueue& jobs, bool other_work);
 
   Holdings& holdings_;
@@ -95,11 +101,13 @@ class Replica {
   const std::size_t page_bytes_;
   std::map<ConnectionId, Peer> peers_;
   StreamWriter writer_;
+  UpkeepQueue upkeep_;
   Filler filler_;
   JobQueue jobs_{budget_};
   JobQueue pulls_{budget_};
   std::uint32_t turns_without_pulls_ = 0;
-  std::deque<ShardName> forgetting_;
+  std::uint64_t depositions_seen_ = 0;
+  std::vector<HeldGreeting> held_greetings_;
   std::set<protocol::HeapId> wanted_lately_;
   Instant wanted_since_;
   Instant now_;

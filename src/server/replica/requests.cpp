@@ -16,6 +16,8 @@ constexpr std::uint32_t kMostSectionsOrKeys = 4096;
 constexpr std::uint32_t kMostShards = 65536;
 /// What a waiting agent call keeps for each key, besides the key.
 constexpr std::size_t kBytesPerNamedKey = 64;
+/// An owner reports a server that has not welcomed it after 250 ms.
+constexpr Duration kDeposedOwnerPatience = std::chrono::milliseconds(200);
 
 template <class Request>
 bool is_kind(std::uint8_t kind) {
@@ -96,10 +98,11 @@ void Replica::dispatch(const Call& call, const Request& request) {
 }
 
 void Replica::serve(const Call& call, const protocol::Hello& hello) {
-  if (hello.version != protocol::kDataProtocolVersion) {
+  if (hello.version < protocol::kDataProtocolVersion ||
+      hello.version > protocol::kVersionWithDrops) {
     refuse(call, DataStatus::kBadVersion,
            fmt::format("the server speaks data protocol {} and its peer {}: upgrade the older one",
-                       protocol::kDataProtocolVersion, hello.version));
+                       protocol::kVersionWithDrops, hello.version));
   } else if (hello.server != holdings_.self()) {
     refuse(call, DataStatus::kWrongServer);
   } else if (call.peer.owner.heap || call.peer.is_server) {
@@ -110,10 +113,17 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
   } else if (const DataStatus status = greet_owner(call.peer, hello); status != DataStatus::kOk) {
     if (status == DataStatus::kBehind) want_record(hello.heap);
     refuse(call, status);
+  } else if (call.peer.owner.heap->has_deposed_owner()) {
+    held_greetings_.push_back({call.connection, call.id, now_ + kDeposedOwnerPatience});
   } else {
-    reply(call, protocol::Welcome{outputs_.open_channels(call.connection, call.peer.owner),
-                                  call.peer.owner.heap->testament()});
+    welcome(call);
   }
+}
+
+void Replica::welcome(const Call& call) {
+  const Owner& owner = call.peer.owner;
+  reply(call,
+        protocol::Welcome{outputs_.open_channels(call.connection, owner), owner.heap->testament()});
 }
 
 DataStatus Replica::greet_owner(Peer& peer, const protocol::Hello& hello) {
@@ -147,7 +157,7 @@ void Replica::serve(const Call& call, const protocol::Write& write) {
   for (std::size_t i = 0; i < write.sections.size(); ++i) {
     if (written.sections[i] == DataStatus::kBehind) want_record(owner.heap->id());
     if (write.sections[i].shard < owner.heap->shard_count()) {
-      claim_forgetting(owner.heap, write.sections[i].shard);
+      upkeep_.offer(owner.heap, write.sections[i].shard);
     }
   }
   reply(call, std::move(written));
@@ -202,7 +212,7 @@ void Replica::serve(const Call& call, const protocol::Mend& mend) {
   run.clear();
   owner.heap->book_change(applied.growth_bytes);
   counts_.mend_requests.add(1);
-  claim_forgetting(owner.heap, mend.shard);
+  upkeep_.offer(owner.heap, mend.shard);
   applied.status == DataStatus::kOk ? reply(call, protocol::Acknowledged{})
                                     : refuse(call, applied.status);
 }

@@ -41,7 +41,8 @@ ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, pro
       index_(index),
       range_(range),
       tail_(store.metadata()),
-      saved_tombstones_(store.metadata()) {}
+      saved_tombstones_(store.metadata()),
+      dropped_through_(&store.metadata()) {}
 
 std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
                                protocol::Epoch previous, protocol::ServerId self) {
@@ -51,7 +52,7 @@ std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   const std::optional<protocol::Epoch> start = span_start(shard, self);
   // A span that starts after the last record seen here is a new one. The old data may have been
   // dropped in a record that never arrived, and could bring back objects erased since.
-  const std::uint64_t dropped_bytes = !start || *start > previous ? drop(lane) : 0;
+  const std::uint64_t dropped_bytes = !start || *start > previous ? discard_all(lane) : 0;
   if (start && !tables_) tables_ = std::make_unique<TableMap>(store_.metadata());
 
   const protocol::Member* found = shard.find_member(self);
@@ -66,11 +67,11 @@ std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   held_.store(tables_.get(), std::memory_order_release);
   const bool serves = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
   readable_.store(serves ? tables_.get() : nullptr, std::memory_order_release);
-  offer_forgetting();
+  offer_upkeep();
   return dropped_bytes;
 }
 
-std::uint64_t ShardCopy::drop(Lane& lane) {
+std::uint64_t ShardCopy::discard_all(Lane& lane) {
   if (!tables_) return 0;
   readable_ = nullptr;
   held_ = nullptr;
@@ -79,6 +80,8 @@ std::uint64_t ShardCopy::drop(Lane& lane) {
   saved_ = newest_ = {};
   tail_.clear();
   saved_tombstones_.clear();
+  dropped_through_.clear();
+  sweeps_.clear();
   return bytes_.exchange(0);
 }
 
@@ -120,6 +123,10 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
       break;
     }
     merge(lane, change, false, open, applied);
+    if (change.container == protocol::kDropsContainer && !sweeps_.empty()) {
+      applied.status = DataStatus::kNoSpace;
+      break;
+    }
   }
   tail_.free_if_empty();
   return applied;
@@ -137,6 +144,7 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
       return {DataStatus::kNoSpace, applied.growth_bytes};
     merge(lane, change, false, open, applied);
   }
+  if (!sweeps_.empty()) applied.status = DataStatus::kBehind;
   return applied;
 }
 
@@ -155,7 +163,7 @@ Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Versi
   Applied applied;
   OpenTable open;
   merge(lane, sound, true, open, applied);
-  offer_forgetting();
+  offer_upkeep();
   return applied;
 }
 
@@ -174,25 +182,28 @@ DataStatus ShardCopy::read_tail(Epochs epochs, std::optional<std::uint64_t>& cur
   return DataStatus::kOk;
 }
 
-ShardCopy::Forgotten ShardCopy::forget_some(Lane& lane) {
+ShardCopy::Upkeep ShardCopy::keep_up(Lane& lane) {
   const std::lock_guard hold(lock_);
   Applied applied;
+  sweeps_.empty() ? forget_some(lane, applied) : sweep_some(lane, applied);
+  in_upkeep_ = needs_upkeep();
+  return {in_upkeep_, static_cast<std::uint64_t>(-applied.growth_bytes)};
+}
+
+void ShardCopy::forget_some(Lane& lane, Applied& applied) {
   prefetch_tombstones();
   for (int i = 0; i < kTombstonesPerSlice && settled_ && !saved_tombstones_.empty(); ++i) {
     const KeyLog::Entry entry = saved_tombstones_.front();
     if (Table* table = tables_->find(entry.container)) {
-      table->forget(lane, table->hash_of(entry.key), entry.key, entry.version);
-      if (table->live_count() + table->tombstone_count() == 0) {
-        const std::uint64_t before = tables_->footprint();
-        tables_->discard(lane, entry.container);
-        count_growth(static_cast<std::int64_t>(tables_->footprint() - before), applied);
-      }
+      const std::uint64_t hash = table->hash_of(entry.key);
+      table->forget(lane, hash, entry.key, entry.version);
+      const auto drop = protocol::ContainerDrop::of(entry.container, entry.key);
+      if (drop && table->find(hash, entry.key) == nullptr) forget_drop(*drop);
+      if (table->empty()) discard_table(lane, entry.container, applied);
     }
     saved_tombstones_.pop();
   }
   saved_tombstones_.free_if_empty();
-  forgetting_ = settled_ && !saved_tombstones_.empty();
-  return {forgetting_, static_cast<std::uint64_t>(-applied.growth_bytes)};
 }
 
 void ShardCopy::prefetch_tombstones() const {
@@ -222,7 +233,7 @@ std::int64_t ShardCopy::unmet_growth(const ContainerWrite& change, const Room& r
   const Write& write = change.write;
   auto growth =
       static_cast<std::int64_t>(protocol::footprint(write.key.size(), write.value.size()));
-  if (growth <= room.growth_bytes || write.erased) return 0;
+  if (growth <= room.growth_bytes || write.erased || was_dropped(change)) return 0;
   const Table* table = tables_->find(change.container);
   if (const Object* old = table != nullptr ? table->find(write.hash, write.key) : nullptr) {
     if (write.version <= old->version()) return 0;
@@ -250,6 +261,11 @@ void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
 void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
                       Applied& applied) {
   const Write& write = change.write;
+  if (was_dropped(change)) return;
+  if (const auto drop = protocol::ContainerDrop::of(change.container, write.key)) {
+    open.writer.reset();
+    apply_drop(lane, *drop, applied);
+  }
   if (!open.writer || open.container != change.container) {
     open.writer.reset();
     open.writer.emplace(table_for(lane, change.container, applied));
@@ -276,13 +292,13 @@ void ShardCopy::raise_watermark(protocol::Version saved) {
   for (; !tail_.empty() && tail_.front().version <= saved_; tail_.pop()) {
     if (tail_.front().erased) saved_tombstones_.push(tail_.front());
   }
-  offer_forgetting();
+  offer_upkeep();
 }
 
-void ShardCopy::offer_forgetting() {
-  if (forgetting_ || !settled_ || saved_tombstones_.empty()) return;
-  forgetting_ = true;
-  forgetting_due_ = true;
+void ShardCopy::offer_upkeep() {
+  if (in_upkeep_ || !needs_upkeep()) return;
+  in_upkeep_ = true;
+  upkeep_due_ = true;
 }
 
 }  // namespace farheap::server

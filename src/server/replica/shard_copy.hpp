@@ -8,9 +8,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <span>
+#include <vector>
 
+#include "protocol/container_drop.hpp"
 #include "protocol/heap_record.hpp"
 #include "server/replica/key_log.hpp"
 #include "server/replica/table_map.hpp"
@@ -76,6 +79,7 @@ class ShardCopy {
   /// For when the write that was refused will not come again.
   void forget_refusal();
   /// Merges what a fill has pulled, unless the generation has changed since the fill began.
+  /// `kBehind` means that a drop is still being applied, so the page must be pulled again.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
                std::span<const ContainerWrite> writes, const Room& room);
   Applied mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
@@ -86,22 +90,28 @@ class ShardCopy {
   protocol::DataStatus read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
                                  TakeObject take);
 
-  /// True for one caller when there are tombstones to forget. That caller then calls
-  /// `forget_some()` until it returns false.
-  bool claim_forgetting() {
-    return forgetting_due_.load(std::memory_order_relaxed) && forgetting_due_.exchange(false);
+  /// True for one caller when there are tombstones to forget or tables to sweep. That caller then
+  /// calls `keep_up()` until there is no more.
+  bool claim_upkeep() {
+    return upkeep_due_.load(std::memory_order_relaxed) && upkeep_due_.exchange(false);
   }
-  struct Forgotten {
+  struct Upkeep {
     bool more = false;
-    std::uint64_t freed_bytes = 0;  // Of tables that became empty.
+    std::uint64_t freed_bytes = 0;
   };
-  Forgotten forget_some(Lane& lane);
+  Upkeep keep_up(Lane& lane);
 
  private:
   /// The table that a run of writes last went to, which stays locked for the next.
   struct OpenTable {
     protocol::ContainerId container = 0;
     std::optional<Table::Writer> writer;
+  };
+
+  struct Sweep {
+    protocol::ContainerId container = 0;
+    protocol::Version through;
+    std::uint64_t next_hash = 0;
   };
 
   protocol::DataStatus check(Epochs epochs) const;
@@ -113,9 +123,18 @@ class ShardCopy {
   void merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
              Applied& applied);
   void raise_watermark(protocol::Version saved);
-  void offer_forgetting();
+  bool needs_upkeep() const { return !sweeps_.empty() || (settled_ && !saved_tombstones_.empty()); }
+  void offer_upkeep();
+  void forget_some(Lane& lane, Applied& applied);
   void prefetch_tombstones() const;
-  std::uint64_t drop(Lane& lane);
+  std::uint64_t discard_all(Lane& lane);
+
+  // In shard_drops.cpp.
+  bool was_dropped(const ContainerWrite& change) const;
+  void apply_drop(Lane& lane, const protocol::ContainerDrop& drop, Applied& applied);
+  void forget_drop(const protocol::ContainerDrop& drop);
+  void sweep_some(Lane& lane, Applied& applied);
+  void discard_table(Lane& lane, protocol::ContainerId container, Applied& applied);
 
   std::atomic<const TableMap*> readable_{nullptr};
   std::atomic<const TableMap*> held_{nullptr};
@@ -127,8 +146,8 @@ class ShardCopy {
 
   alignas(kCacheLineBytes) SpinLock lock_;
   bool settled_ = false;
-  bool forgetting_ = false;  // Offered or claimed.
-  std::atomic<bool> forgetting_due_{false};
+  bool in_upkeep_ = false;  // Offered or claimed.
+  std::atomic<bool> upkeep_due_{false};
   Epochs epochs_;
   std::optional<protocol::Member> member_;
   std::uint64_t generation_ = 0;
@@ -141,6 +160,9 @@ class ShardCopy {
   std::size_t usual_log_bytes_ = 0;  // Logs beyond this are long.
   KeyLog tail_;
   KeyLog saved_tombstones_;
+  /// The newest drop of each container, while its tombstone is kept.
+  std::pmr::map<protocol::ContainerId, protocol::Version> dropped_through_;
+  std::vector<Sweep> sweeps_;
 };
 
 /// Whether the stored bytes still match the client's checksum.

@@ -36,6 +36,10 @@ class WriteRun {
         write.version.owner_epoch > Object::kMaxOwnerEpoch) {
       return false;
     }
+    if (change.container == protocol::kDropsContainer) {
+      const auto drop = protocol::ContainerDrop::of(change.container, write.key);
+      if (!drop || !write.erased || write.version <= drop->through) return false;
+    }
     const TableMap* tables = heap.shard(shard).held();
     tables_[size_] = tables != nullptr ? tables->find(change.container) : nullptr;
     if (tables_[size_] != nullptr) tables_[size_]->prefetch_top(write.hash);

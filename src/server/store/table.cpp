@@ -59,6 +59,10 @@ Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
 
   const Object* object = Object::make(lane, id_, write);
   count(*object, 1);
+  if (newest() < write.version) {
+    newest_epoch_ = static_cast<std::uint32_t>(write.version.owner_epoch);
+    newest_number_ = write.version.number;
+  }
   auto growth = static_cast<std::int64_t>(object->footprint());
   if (old == nullptr) {
     index_.insert(place, object);
@@ -74,11 +78,22 @@ Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
 void Table::forget(Lane& lane, std::uint64_t hash, std::string_view key,
                    protocol::Version version) {
   const std::lock_guard hold(lock_);
-  const auto [entry, object] = search(index_.place_of(position_of(hash)), key);
-  if (object == nullptr || !object->erased() || version < object->version()) return;
-  index_.remove(lane, position_of(hash), *entry);
-  count(*object, -1);
-  object->retire(lane);
+  const Found found = search(index_.place_of(position_of(hash)), key);
+  if (found.object != nullptr && found.object->erased() && found.object->version() <= version) {
+    remove_locked(lane, hash, found);
+  }
+}
+
+void Table::remove(Lane& lane, std::uint64_t hash, std::string_view key) {
+  const std::lock_guard hold(lock_);
+  const Found found = search(index_.place_of(position_of(hash)), key);
+  if (found.object != nullptr) remove_locked(lane, hash, found);
+}
+
+void Table::remove_locked(Lane& lane, std::uint64_t hash, Found found) {
+  index_.remove(lane, position_of(hash), *found.entry);
+  count(*found.object, -1);
+  found.object->retire(lane);
 }
 
 std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
@@ -160,7 +175,7 @@ bool Table::dismantle(Lane& lane, std::size_t limit) {
   if (place.leaf != nullptr) lane.retire(place.leaf);
   dismantled_in_leaf_ = 0;
   dismantled_to_ = next.value_or(0);
-  FARHEAP_CHECK(next || (live_count() == 0 && tombstone_count() == 0 && footprint() == 0));
+  FARHEAP_CHECK(next || (empty() && footprint() == 0));
   return !next;
 }
 

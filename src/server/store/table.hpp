@@ -89,6 +89,8 @@ class Table {
   }
   /// Removes the key's tombstone if that is no newer than `version`.
   void forget(Lane& lane, std::uint64_t hash, std::string_view key, protocol::Version version);
+  /// Removes the key's object or tombstone, and leaves no trace of it.
+  void remove(Lane& lane, std::uint64_t hash, std::string_view key);
 
   /// Lists up to about 50 objects and tombstones, from `from_hash` on, in order. Returns the hash
   /// to go on from. An object that is present throughout a scan is listed exactly once.
@@ -97,6 +99,9 @@ class Table {
   std::uint64_t hash_of(std::string_view key) const { return protocol::key_hash(seed_, key); }
   std::uint64_t live_count() const { return live_.load(std::memory_order_relaxed); }
   std::uint64_t tombstone_count() const { return tombstones_.load(std::memory_order_relaxed); }
+  bool empty() const { return live_count() + tombstone_count() == 0; }
+  /// Of all that it has ever taken. For the one thread that merges.
+  protocol::Version newest() const { return {newest_epoch_, newest_number_}; }
   std::uint64_t footprint() const { return footprint_.load(std::memory_order_relaxed); }
 
  private:
@@ -119,6 +124,7 @@ class Table {
     return {entry, entry != nullptr ? match : nullptr};
   }
   Change merge_locked(Lane& lane, const Write& write, bool force);
+  void remove_locked(Lane& lane, std::uint64_t hash, Found found);
   void count(const Object& object, std::int64_t sign);
 
   /// Moves the slot if it is in use here, and returns its size if so.
@@ -138,9 +144,11 @@ class Table {
   // On a line of its own, so that writes do not evict what other cores read.
   alignas(kCacheLineBytes) SpinLock lock_;
   bool closed_ = false;
+  std::uint16_t dismantled_in_leaf_ = 0;
+  std::uint32_t newest_epoch_ = 0;
+  std::uint64_t newest_number_ = 0;
   Store& store_;
   std::uint64_t dismantled_to_ = 0;
-  std::size_t dismantled_in_leaf_ = 0;
   std::atomic<std::uint64_t> live_{0};
   std::atomic<std::uint64_t> tombstones_{0};
   std::atomic<std::uint64_t> footprint_{0};

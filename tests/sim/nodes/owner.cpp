@@ -73,6 +73,10 @@ void Owner::submit(const Ticket& ticket, const Purchase& purchase) {
   for (std::size_t index = 0; index < purchase.changes.size(); ++index) {
     const Key key = purchase.changes[index].key;
     const Value& value = purchase.values[index];
+    if (dropping_.contains(container_of(key))) {
+      core().purse().add(shard_of(key), purchase.charges[index]);
+      continue;
+    }
     if (value) {
       batch.put(shard_of(key), container_of(key), bytes_of(key), *value, purchase.charges[index]);
     } else {
@@ -86,6 +90,23 @@ void Owner::submit(const Ticket& ticket, const Purchase& purchase) {
     }
     finish(ticket, outcome_of(error));
   });
+}
+
+Ticket Owner::drop(protocol::ContainerId container) {
+  Ticket ticket = begin();
+  std::vector<std::pair<Key, Model::Moment>> erasures;
+  for (const Key key : model_.keys()) {
+    if (container_of(key) == container) erasures.emplace_back(key, model_.wrote(epoch(), key, {}));
+  }
+  const auto entry = dropping_.insert(container);
+  core().drop(container, [=, this](const std::exception_ptr& error) {
+    dropping_.erase(entry);
+    if (!error) {
+      for (const auto& [key, moment] : erasures) model_.saved(key, moment);
+    }
+    finish(ticket, outcome_of(error));
+  });
+  return ticket;
 }
 
 Ticket Owner::count(protocol::ContainerId container) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "sim/model.hpp"
@@ -34,6 +35,8 @@ class Owner final : public SessionNode {
 
   /// Pays for the changes, then writes them as one batch. Ends when that is saved.
   Ticket write(std::vector<Change> changes);
+  /// Erases every key of the container. Until that is saved, writes to it are left out.
+  Ticket drop(protocol::ContainerId container);
   /// Asks either copy by datagram, and falls back on a stream.
   Ticket read(Key key);
   /// Only the model hears the answers.
@@ -84,6 +87,7 @@ class Owner final : public SessionNode {
 
   Model& model_;
   FindServer find_server_;
+  std::multiset<protocol::ContainerId> dropping_;
   std::size_t pending_calls_ = 0;
   std::uint64_t credit_waits_ = 0;
 };

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "sim/nodes/names.hpp"
+
 namespace farheap::sim {
 namespace {
 
 constexpr std::size_t kMaxPendingCalls = 48;
 /// Too large for a datagram, or to be copied into a frame.
 constexpr std::size_t kLargeValueBytes = 60'000;
+constexpr std::uint64_t kWritesPerDrop = 60;
 constexpr std::size_t kBallastBytes = 8000;
 
 bool is_working(const std::unique_ptr<Owner>& owner) {
@@ -85,6 +88,10 @@ void Workload::make_call(Owner& owner) {
 }
 
 void Workload::write_some(Owner& owner) {
+  if (!ballast_ && world_.one_in(kWritesPerDrop)) {
+    owner.drop(container_of(random_key()));
+    return;
+  }
   std::vector<Change> changes(1 + world_.below(5));
   for (Change& change : changes) {
     change.key = random_key();

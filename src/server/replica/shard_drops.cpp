@@ -1,0 +1,60 @@
+// How a shard's copy empties a container. protocol/container_drop.hpp gives the rules.
+//
+// Usually the whole table goes at once, and is freed in the background. If it already has newer
+// objects, as when a repair brings the drop late, it is swept for the older ones. Until that ends,
+// the drop is not acknowledged and the repair does not finish, so nobody reads what is left.
+#include "server/replica/shard_copy.hpp"
+
+namespace farheap::server {
+
+bool ShardCopy::was_dropped(const ContainerWrite& change) const {
+  if (dropped_through_.empty()) return false;
+  const auto found = dropped_through_.find(change.container);
+  return found != dropped_through_.end() && change.write.version <= found->second;
+}
+
+void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop, Applied& applied) {
+  protocol::Version& through = dropped_through_[drop.container];
+  if (drop.through <= through) return;
+  through = drop.through;
+  const Table* table = tables_->find(drop.container);
+  if (table == nullptr) return;
+  if (table->newest() <= drop.through) {
+    discard_table(lane, drop.container, applied);
+  } else {
+    sweeps_.push_back({drop.container, drop.through});
+    offer_upkeep();
+  }
+}
+
+void ShardCopy::forget_drop(const protocol::ContainerDrop& drop) {
+  const auto found = dropped_through_.find(drop.container);
+  if (found != dropped_through_.end() && found->second <= drop.through) {
+    dropped_through_.erase(found);
+  }
+}
+
+void ShardCopy::sweep_some(Lane& lane, Applied& applied) {
+  Sweep& sweep = sweeps_.back();
+  std::optional<std::uint64_t> next;
+  if (Table* table = tables_->find(sweep.container)) {
+    std::vector<HashedObject> listed;
+    next = table->scan(sweep.next_hash, listed);
+    for (const auto& [hash, object] : listed) {
+      if (object->version() > sweep.through) continue;
+      count_growth(-static_cast<std::int64_t>(object->footprint()), applied);
+      table->remove(lane, hash, object->key());
+    }
+    if (table->empty()) discard_table(lane, sweep.container, applied);
+  }
+  sweep.next_hash = next.value_or(0);
+  if (!next) sweeps_.pop_back();
+}
+
+void ShardCopy::discard_table(Lane& lane, protocol::ContainerId container, Applied& applied) {
+  const std::uint64_t before = tables_->footprint() + tables_->find(container)->footprint();
+  tables_->discard(lane, container);
+  count_growth(static_cast<std::int64_t>(tables_->footprint() - before), applied);
+}
+
+}  // namespace farheap::server

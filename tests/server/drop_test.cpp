@@ -1,0 +1,117 @@
+// Emptying a container with one record, beside late writes and repairs.
+#include "protocol/container_drop.hpp"
+#include "server/replica_fixture.hpp"
+
+namespace farheap::server {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::DataStatus;
+
+constexpr protocol::ContainerId kOther = kContainer + 1;
+constexpr std::uint64_t kObjects = 2000;
+
+class Drop : public ReplicaTest {
+ protected:
+  /// Writes numbers 1 to `kObjects`.
+  static void fill(TestOwner& owner) {
+    std::vector<Change> changes{{"kept", "v", kOther}};
+    while (changes.size() < kObjects) changes.push_back({std::to_string(changes.size()), "old"});
+    ASSERT_EQ(owner.write(1, changes), DataStatus::kOk);
+  }
+  static Change drop_through(std::uint64_t number) {
+    return {protocol::ContainerDrop{kContainer, {1, number}}.key_in(kHeap, 0, 1), std::nullopt,
+            protocol::kDropsContainer};
+  }
+  static std::uint64_t count(TestOwner& owner) {
+    return owner.ask_for<protocol::CountResult>(protocol::Count{0, kContainer}).objects;
+  }
+};
+
+TEST_F(Drop, EmptiesOneContainerAtOnceAndReturnsItsCreditAndMemory) {
+  TestOwner owner = owner_at(1);
+  owner.ask(protocol::AskCredit{kMiB, kMiB});
+  fill(owner);
+  EXPECT_EQ(owner.write(kObjects + 1, {drop_through(kObjects)}), DataStatus::kOk);
+  EXPECT_EQ(owner.balance.used_bytes, protocol::footprint(4, 1));
+  EXPECT_EQ(owner.balance.credit_bytes, kMiB - protocol::footprint(4, 1));
+  EXPECT_EQ(count(owner), 0U);
+  EXPECT_EQ(owner.read("7"), std::nullopt);
+  EXPECT_EQ(owner.read("kept", kOther), "v");
+  EXPECT_EQ(owner.tail().size(), 2U);
+
+  owner.write(kObjects + 2, {{"kept", std::nullopt, kOther}});
+  owner.write(kObjects + 3, {}, kObjects + 2);
+  EXPECT_EQ(server(1).holdings.store().pages().taken_bytes(), 0U);
+}
+
+TEST_F(Drop, RepeatedOrLateRecordsChangeNothing) {
+  TestOwner owner = owner_at(1);
+  owner.write(kObjects + 1, {drop_through(kObjects)});
+  owner.write(kObjects + 2, {{"1", "new"}});
+  fill(owner);
+  owner.write(kObjects + 1, {drop_through(kObjects)});
+  EXPECT_EQ(count(owner), 1U);
+  EXPECT_EQ(owner.read("1"), "new");
+}
+
+TEST_F(Drop, ThatANewerWriteOvertookIsNotAcknowledgedUntilTheOlderOnesAreGone) {
+  TestOwner owner = owner_at(1);
+  fill(owner);
+  owner.write(kObjects + 2, {{"1", "new"}});
+  EXPECT_EQ(owner.write(kObjects + 1, {drop_through(kObjects)}), DataStatus::kNoSpace);
+  EXPECT_EQ(owner.write(kObjects + 1, {drop_through(kObjects)}), DataStatus::kOk);
+  EXPECT_EQ(count(owner), 1U);
+  EXPECT_EQ(owner.read("1"), "new");
+  EXPECT_EQ(used_bytes(1), protocol::footprint(4, 1) + protocol::footprint(1, 3));
+}
+
+TEST_F(Drop, DuringARepairKeepsOutWhatTheSourceHadBefore) {
+  TestOwner source = owner_at(1);
+  fill(source);
+  set_members({{1}, filling(3, 1)});
+  publish();
+  for (int i = 0; i < 6; ++i) step();
+  ASSERT_GT(used_bytes(3), 0U);
+  TestOwner target = owner_at(3);
+  target.write(kObjects + 1, {drop_through(kObjects)}, kObjects);
+  run_for(5s);
+  EXPECT_EQ(fill_state(3), protocol::FillState::kDone);
+  EXPECT_EQ(used_bytes(3), protocol::footprint(4, 1));
+}
+
+TEST_F(Drop, ReachesACopyThatMissedItAndWasAdmittedAgain) {
+  TestOwner steady = owner_at(1);
+  TestOwner absent = owner_at(2);
+  fill(steady);
+  fill(absent);
+  shard().ousted = {{2, 0, record.epoch + 1}};
+  set_members({{1}, filling(3, 0)});
+  publish();
+  steady.shard_epoch = shard().epoch;
+  steady.write(kObjects + 1, {drop_through(kObjects)}, kObjects);
+
+  set_members({{1}, filling(2, 1)});
+  publish();
+  for (TestOwner* owner : {&steady, &absent}) {
+    owner->shard_epoch = shard().epoch;
+    owner->write(kObjects + 2, {{"1", "new"}}, kObjects + 1);
+  }
+  run_for(1s);
+  ASSERT_EQ(fill_state(2), protocol::FillState::kDone);
+  shard().ousted.clear();
+  shard().members = {{1}, {2}};
+  publish();
+  EXPECT_EQ(count(absent), 1U);
+  EXPECT_EQ(used_bytes(2), used_bytes(1));
+}
+
+TEST_F(Drop, ThatIsMalformedOrReachesAheadOfItselfIsRefused) {
+  TestOwner owner = owner_at(1);
+  EXPECT_EQ(owner.write(1, {{"key", std::nullopt, protocol::kDropsContainer}}),
+            DataStatus::kBadRequest);
+  EXPECT_EQ(owner.write(1, {drop_through(1)}), DataStatus::kBadRequest);
+}
+
+}  // namespace
+}  // namespace farheap::server
