@@ -119,6 +119,9 @@ TEST_F(CsvCellsTest, EachColumnOfDatesHasItsOwnOrder) {
             (Row{at(2023y / 1 / 19, 5min), at(2023y / 1 / 19, 12h + 5min),
                  at(2023y / 1 / 19, 13h + 5min), at(2023y / 1 / 19, 1h + 5min)}));
   EXPECT_EQ(column({"1/1/2023"}), Row{at(2023y / 1 / 1)});
+  EXPECT_EQ(column({"2 Jan 2023", "02-JAN-2023", "January 2, 2023 12:00 AM"}), Row(3, second));
+  expect_text({"May"});
+  expect_text({"2 Janu 2023"});
   expect_text({"1/19/2023", "19/1/2023"});
   for (const char* cell : {"1/19/23", "2/30/2023", "1/19/2023 12:00 EST", "1/19/2023 13:00 PM",
                            "1.13.2600", "2023.01.05"}) {

@@ -1,6 +1,7 @@
 #include "containers/frame/timestamp_text.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/time/time.h>
 #include <fmt/compile.h>
 
@@ -31,6 +32,22 @@ class Cursor {
     if (!rest_.starts_with(expected)) return false;
     rest_.remove_prefix(expected.size());
     return true;
+  }
+  /// An English month's name, or its first three letters. Zero if there is none.
+  int month_name() {
+    static constexpr std::array<absl::string_view, 12> kNames = {
+        "January", "February", "March",     "April",   "May",      "June",
+        "July",    "August",   "September", "October", "November", "December"};
+    std::size_t letters = 0;
+    while (letters < rest_.size() && absl::ascii_isalpha(rest_[letters])) ++letters;
+    for (std::size_t i = 0; letters >= 3 && i < kNames.size(); ++i) {
+      if (!absl::EqualsIgnoreCase(kNames[i].substr(0, letters == 3 ? 3 : kNames[i].size()),
+                                  {rest_.data(), letters}))
+        continue;
+      rest_.remove_prefix(letters);
+      return static_cast<int>(i) + 1;
+    }
+    return 0;
   }
   void require(bool condition) { ok_ = ok_ && condition; }
   int number(int least_digits, int most_digits, int most) {
@@ -108,6 +125,21 @@ std::optional<Timestamp> on_date(int year, int month, int day,
   return chrono::sys_days(date) + *time;
 }
 
+/// 19 Jan 2023, 19-Jan-2023 or January 19, 2023.
+std::optional<Timestamp> parse_with_month_name(std::string_view text) {
+  Cursor cursor(text);
+  int month = cursor.month_name();
+  cursor.require(month == 0 || cursor.take(' '));
+  const int day = cursor.number(1, 2, 31);
+  if (month == 0) {
+    cursor.require(cursor.take(' ') || cursor.take('-'));
+    month = cursor.month_name();
+  }
+  cursor.require(cursor.take(", ") || cursor.take(' ') || cursor.take('-'));
+  const int year = cursor.number(4, 4, 9999);
+  return on_date(year, month, day, parse_time_of_day(cursor));
+}
+
 /// What `format_timestamp` gives for a year outside 0 to 9999.
 std::optional<Timestamp> parse_distant_timestamp(std::string_view text) {
   absl::Time time;
@@ -151,6 +183,10 @@ LocalTimestamp parse_local_timestamp(std::string_view text) {
   const bool means_never = year == 9999;
   cursor.require(mark == '/' || means_never || (year >= kFirstYear && year <= kLastYear));
   const std::optional<chrono::microseconds> time = parse_time_of_day(cursor);
+  if (!time) {
+    const std::optional<Timestamp> named = parse_with_month_name(text);
+    return {named, named};
+  }
   return {on_date(year, second, first, time), on_date(year, first, second, time)};
 }
 

@@ -14,7 +14,8 @@ namespace farheap::frame {
 /// Empty for anything else, and for a time that microseconds cannot hold exactly.
 std::optional<Timestamp> parse_timestamp(std::string_view text);
 
-/// A date such as 1/19/2023 or 19.01.2023, and then perhaps a time, under each order that fits.
+/// A date such as 1/19/2023, 19.01.2023 or 19 Jan 2023, and then perhaps a time, under each order
+/// that fits.
 struct LocalTimestamp {
   std::optional<Timestamp> day_first;
   std::optional<Timestamp> month_first;

@@ -52,8 +52,8 @@ CellValue classify_time(std::string_view text) {
 
 CellParser::CellParser(const CsvReadOptions& options) : options_(options), numbers_(options) {
   for (const std::string& word : options.null_words) may_be_null_word_[first_byte(word)] = true;
-  // Besides digits and signs: "inf", "nan", "true" and "false".
-  for (const char c : std::string_view("0123456789+-.,iInNtTfF")) {
+  // Besides digits and signs: "inf", "nan", "true", "false" and the months.
+  for (const char c : std::string_view("0123456789+-.,iInNtTfFJjMmAaSsOoDd")) {
     may_be_value_[static_cast<unsigned char>(c)] = true;
   }
 }
@@ -70,9 +70,9 @@ inline CellValue CellParser::classify_unformatted(std::string_view text) const {
     if (text.size() == 1 && value.whole <= 1) value.readings |= set_of(Reading::kBoolOrDigit);
     return value;
   }
-  if (!absl::ascii_isalpha(text.front())) return classify_time(text);
-  const std::optional<bool> truth = to_bool(text);
-  return {.readings = truth ? kBoolReadings : 0, .whole = truth == true ? 1 : 0};
+  if (const std::optional<bool> truth = to_bool(text))
+    return {.readings = kBoolReadings, .whole = *truth ? 1 : 0};
+  return classify_time(text);
 }
 
 CellValue CellParser::classify(std::string_view text, bool quoted, const TimeFormat* format) const {

@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <optional>
 #include <string>
@@ -15,6 +14,7 @@ namespace farheap::frame {
 namespace {
 
 constexpr std::size_t kLeastPhoneDigits = 8;
+constexpr std::size_t kMostInt64Digits = 19;
 /// With this many digits before its fraction, a double may not hold even the cents.
 constexpr std::size_t kLeastCheckedDigits = 14;
 
@@ -50,14 +50,20 @@ bool is_out_of_range(double value, std::string_view magnitude) {
 /// A number whose thousands are not separated.
 CellValue parse_plain(std::string_view number) {
   const std::string_view magnitude = without_sign(number);
-  const std::size_t digits = leading_digits(magnitude);
+  std::size_t digits = 0;
+  std::uint64_t whole = 0;
+  for (; digits < magnitude.size() && absl::ascii_isdigit(magnitude[digits]); ++digits) {
+    whole = whole * 10 + static_cast<std::uint64_t>(magnitude[digits] - '0');
+  }
   if (magnitude.empty() || (digits > 1 && magnitude.front() == '0')) return {};
   CellValue value;
-  const std::string_view bare = without_plus(number);
   if (digits == magnitude.size()) {
     if (number.front() == '+' && digits >= kLeastPhoneDigits) return {};
-    if (std::from_chars(bare.begin(), bare.end(), value.whole).ec != std::errc()) return {};
-    value.real = std::copysign(static_cast<double>(value.whole), number.front() == '-' ? -1 : 1);
+    const bool negative = number.front() == '-';
+    if (digits > kMostInt64Digits || whole > std::uint64_t{INT64_MAX} + (negative ? 1 : 0))
+      return {};
+    value.whole = static_cast<std::int64_t>(negative ? 0 - whole : whole);
+    value.real = std::copysign(static_cast<double>(value.whole), negative ? -1 : 1);
     const bool exact =
         std::abs(value.real) < 0x1p53 ||
         (value.real < 0x1p63 && static_cast<std::int64_t>(value.real) == value.whole);
@@ -66,6 +72,7 @@ CellValue parse_plain(std::string_view number) {
   }
   const char mark = magnitude[digits];
   if (mark == '-' || mark == '/') return {};
+  const std::string_view bare = without_plus(number);
   const auto [end, error] = fast_float::from_chars_advanced(
       bare.begin(), bare.end(), value.real,
       fast_float::parse_options(fast_float::chars_format::general, mark == ',' ? ',' : '.'));
