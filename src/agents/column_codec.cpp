@@ -53,20 +53,25 @@ std::span<const T> without_nulls(std::span<const T> values, std::span<const std:
   return filled;
 }
 
-/// Whether each value is exactly what decoding an integer with this divisor gives.
-bool to_decimals(std::span<const double> values, double divisor, std::int64_t* out) {
+/// Zero if the value is exactly what decoding `whole` with this divisor gives.
+inline std::uint64_t decimal_faults(double value, double divisor, std::uint64_t& whole) {
   // Adding this pushes the fraction out of the mantissa, and leaves the integer in its low bits.
-  static constexpr double kRounder = 0x1.8p52;
-  static constexpr std::uint64_t kLimit = std::uint64_t{1} << 50;
+  constexpr double kRounder = 0x1.8p52;
+  constexpr std::uint64_t kLimit = std::uint64_t{1} << 50;
+  constexpr auto kBits = [](double real) { return std::bit_cast<std::uint64_t>(real); };
+  const double shifted = value * divisor + kRounder;
+  whole = kBits(shifted) - kBits(kRounder);
+  return (kBits((shifted - kRounder) / divisor) ^ kBits(value)) | (whole + kLimit) / (2 * kLimit);
+}
+
+bool to_decimals(std::span<const double> values, double divisor, std::int64_t* out) {
   return with_wide_vectors([=] {
-    constexpr auto kBits = [](double value) { return std::bit_cast<std::uint64_t>(value); };
+    std::int64_t* __restrict to = out;
     std::uint64_t faults = 0;
     for (std::size_t i = 0; i < values.size(); ++i) {
-      const double shifted = values[i] * divisor + kRounder;
-      const std::uint64_t whole = kBits(shifted) - kBits(kRounder);
-      faults |= (kBits((shifted - kRounder) / divisor) ^ kBits(values[i])) |
-                (whole + kLimit) / (2 * kLimit);
-      out[i] = static_cast<std::int64_t>(whole);
+      std::uint64_t whole = 0;
+      faults |= decimal_faults(values[i], divisor, whole);
+      to[i] = static_cast<std::int64_t>(whole);
     }
     return faults == 0;
   });
@@ -74,9 +79,22 @@ bool to_decimals(std::span<const double> values, double divisor, std::int64_t* o
 
 void encode_floats(std::span<const double> values, CodecScratch& scratch, std::string& out) {
   const std::span<std::int64_t> ints = take_scratch(scratch.ints, values.size());
-  const auto few = values.first(std::min<std::size_t>(values.size(), 8));
-  const auto* power = std::ranges::find_if(kPowersOfTen, [&](double divisor) {
-    return to_decimals(few, divisor, ints.data()) && to_decimals(values, divisor, ints.data());
+  // A few values rule out most powers. A wide group has so few rows that this is much of the work.
+  const auto faults =
+      with_wide_vectors([few = values.first(std::min<std::size_t>(values.size(), 3))] {
+        static constexpr std::array<double, 8> kDivisors = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1};
+        std::array<std::uint64_t, kDivisors.size()> each{};
+        for (const double value : few) {
+#pragma GCC unroll 1
+          for (std::size_t i = 0; i < each.size(); ++i) {
+            std::uint64_t whole = 0;
+            each[i] |= decimal_faults(value, kDivisors[i], whole);
+          }
+        }
+        return each;
+      });
+  const auto* power = std::ranges::find_if(kPowersOfTen, [&](const double& divisor) {
+    return faults[&divisor - kPowersOfTen.data()] == 0 && to_decimals(values, divisor, ints.data());
   });
   const bool raw = power == kPowersOfTen.end();
   if (raw) std::memcpy(ints.data(), values.data(), values.size_bytes());

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
 #include <utility>
 
 #include "agents/wide_vectors.hpp"
@@ -43,6 +42,20 @@ class ExactDivisor {
   std::uint64_t most_;
 };
 
+/// Of numbers above zero. The standard library's branches on which is larger, and mispredicts.
+std::uint64_t branchless_gcd(std::uint64_t a, std::uint64_t b) {
+  const int twos = std::countr_zero(a | b);
+  a >>= std::countr_zero(a);
+  b >>= std::countr_zero(b);
+  while (a != b) {
+    const int zeros = std::countr_zero(a - b);
+    const std::uint64_t least = a < b ? a : b;
+    b = ((a ^ b ^ least) - least) >> zeros;
+    a = least;
+  }
+  return a << twos;
+}
+
 std::uint64_t common_step(std::span<const std::int64_t> values, std::uint64_t base,
                           std::uint64_t range) {
   if (range <= UINT8_MAX) return 1;
@@ -61,7 +74,7 @@ std::uint64_t common_step(std::span<const std::int64_t> values, std::uint64_t ba
       if (with_wide_vectors(all_fit)) break;
     }
     const std::uint64_t rest = (static_cast<std::uint64_t>(values[i]) - base) % step;
-    if (rest != 0) step = std::gcd(step, rest);
+    if (rest != 0) step = branchless_gcd(step, rest);
     if (step == 1) break;
   }
   return step;
