@@ -1,9 +1,10 @@
 // Expressions over a frame's columns, such as `col("tip") / col("fare") > 0.2`.
 //
 // An expression is an immutable value. Names and types are checked when a frame takes it, which
-// throws `InvalidArgument`. Integers become floating point where the two meet, and otherwise wrap
-// on overflow. A null operand gives null, except that `&&` and `||` follow SQL, and so does an
-// undefined result such as 0/0. A timestamp may be compared with ISO 8601 text.
+// throws `InvalidArgument`. Integers become floating point where the two meet. An integer result
+// or sum that overflows throws `InvalidArgument`. A null operand gives null, except that `&&` and
+// `||` follow SQL, and so does an undefined result such as 0/0. A timestamp may be compared with
+// ISO 8601 text.
 #pragma once
 
 #include <concepts>
@@ -13,6 +14,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "farheap/batch.hpp"
 #include "farheap/detail/handle.hpp"
@@ -39,10 +41,15 @@ class Expr {
   // NOLINTEND(google-explicit-constructor)
 
   Expr is_null() const;
+  /// Whether it equals any of these, none of which may be null. The list may be long.
+  Expr is_in(std::vector<Cell> values) const;
   Expr fill_null(const Expr& other) const;
   /// Rounds towards zero, and gives null if the result does not fit.
   Expr to_int() const;
   Expr to_float() const;
+
+  /// Lets the integer arithmetic in this expression wrap round on overflow, as in a hash.
+  Expr wrapping() const;
 
   Expr abs() const;
   Expr floor() const;

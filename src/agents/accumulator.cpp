@@ -1,8 +1,11 @@
 #include "agents/accumulator.hpp"
 
 #include <array>
+#include <bit>
 #include <functional>
 #include <utility>
+
+#include "farheap/errors.hpp"
 
 namespace farheap::agents {
 namespace {
@@ -20,7 +23,7 @@ void for_each_value(const Column& values, Indices groups, Visit visit) {
   }
 }
 
-/// `Sum` is unsigned for integers, so that they wrap.
+/// Integers must be known not to overflow.
 template <class Sum, class T, class Value>
 void add_up(const Column& values, Indices groups, std::vector<T>& sums, Value value) {
   T* sum = sums.data();
@@ -48,6 +51,24 @@ void add_up(const Column& values, Indices groups, std::vector<T>& sums, Value va
   for (; row < rows; ++row) total += term(row);
   for (const Sum lane : lanes) total += lane;
   add(0, total);
+}
+
+void add_up_integers(const Column& values, Indices groups, std::vector<std::int64_t>& sums) {
+  const std::int64_t* ints = values.ints.data();
+  bool overflowed = false;
+  if (groups.empty() &&
+      magnitude_bits(values) + static_cast<int>(std::bit_width(values.size())) < 63) {
+    const std::int64_t before = std::exchange(sums[0], 0);
+    add_up<std::int64_t>(values, groups, sums, [=](std::size_t row) { return ints[row]; });
+    overflowed = __builtin_add_overflow(before, sums[0], sums.data());
+  } else {
+    for_each_value(values, groups, [&, sum = sums.data()](std::size_t group, std::size_t row) {
+      std::int64_t total = 0;
+      overflowed |= __builtin_add_overflow(sum[group], ints[row], &total);
+      sum[group] = total;
+    });
+  }
+  if (overflowed) throw InvalidArgument("a sum overflows an int64; sum its to_float() instead");
 }
 
 template <class T, class Better>
@@ -85,7 +106,6 @@ void Accumulator::resize(std::size_t groups) {
 }
 
 void Accumulator::fold(Fold fold, const Column& values, Indices groups) {
-  const std::int64_t* ints = values.ints.data();
   const double* floats = values.floats.data();
   if (fold == Fold::kMin) {
     keep_best(values, groups, std::less());
@@ -96,7 +116,7 @@ void Accumulator::fold(Fold fold, const Column& values, Indices groups) {
   } else if (values.type == ColumnType::kFloat64) {
     add_up<double>(values, groups, state_.floats, [=](std::size_t row) { return floats[row]; });
   } else {
-    add_up<std::uint64_t>(values, groups, state_.ints, [=](std::size_t row) { return ints[row]; });
+    add_up_integers(values, groups, state_.ints);
   }
 }
 

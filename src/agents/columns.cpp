@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "agents/wide_vectors.hpp"
@@ -126,6 +127,15 @@ void reserve_rows(Columns& columns, std::size_t rows) {
 
 void clear_rows(Columns& columns) {
   for (Column& column : columns) column.clear();
+}
+
+int magnitude_bits(const Column& column) {
+  return std::bit_width(with_wide_vectors([values = std::span(column.ints)] {
+    std::uint64_t all = 0;
+    for (const std::int64_t value : values)
+      all |= static_cast<std::uint64_t>(value ^ (value >> 63));
+    return all;
+  }));
 }
 
 void null_nans(Column& column) {

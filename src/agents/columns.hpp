@@ -78,6 +78,8 @@ inline void append_all(Columns& to, Rows from) { append_range(to, from, 0, row_c
 void reserve_rows(Columns& columns, std::size_t rows);
 void clear_rows(Columns& columns);
 
+/// The least n such that all of its integers, even those of nulls, are in [-2^n, 2^n).
+int magnitude_bits(const Column& column);
 /// Makes each NaN null.
 void null_nans(Column& column);
 

@@ -132,11 +132,15 @@ void Evaluator::execute(const Instruction& instruction, Column& out) {
     for (std::size_t i = 0; i < selection_.count; ++i) {
       out.ints[i] = static_cast<std::int64_t>(first + selection_[i]);
     }
+  } else if (instruction.op == Op::kIsIn) {
+    const Column& cells = registers_[instruction.operands[0]];
+    sets_.try_emplace(&instruction, cells.type, instruction.text).first->second.test(cells, out);
   } else {
     Operands operands{};
     std::ranges::transform(instruction.inputs(), operands.begin(),
                            [&](Register input) { return &registers_[input]; });
     run_kernel(instruction.op, operands, out);
+    if (instruction.number == kRefuseOverflow) check_overflow(instruction.op, operands, out);
   }
 }
 

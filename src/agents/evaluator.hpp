@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -13,6 +14,7 @@
 
 #include "agents/plan.hpp"
 #include "agents/row_reader.hpp"
+#include "agents/value_set.hpp"
 
 namespace farheap::agents {
 
@@ -58,6 +60,8 @@ class Evaluator {
   Selection selection_;
   std::vector<std::uint32_t> picked_;
   std::vector<std::uint32_t> kept_;
+  /// Each is built when it is first used.
+  std::map<const Instruction*, ValueSet> sets_;
 };
 
 }  // namespace farheap::agents

@@ -1,5 +1,7 @@
 #include "agents/kernels.hpp"
 
+#include <fmt/format.h>
+
 #include <bit>
 #include <chrono>
 #include <cmath>
@@ -7,6 +9,7 @@
 
 #include "agents/columns.hpp"
 #include "agents/wide_vectors.hpp"
+#include "farheap/errors.hpp"
 
 namespace farheap::agents {
 namespace {
@@ -206,7 +209,32 @@ void is_null(Column& out, const Column& a) {
   map(out.ints, std::logical_not(), a.valid);
 }
 
+bool overflows(Op op, Int x, Int y) {
+  Int unused = 0;
+  if (op == Op::kAdd) return __builtin_add_overflow(x, y, &unused);
+  if (op == Op::kSubtract) return __builtin_sub_overflow(x, y, &unused);
+  return op == Op::kMultiply ? __builtin_mul_overflow(x, y, &unused) : x == INT64_MIN;
+}
+
 }  // namespace
+
+void check_overflow(Op op, const Operands& operands, const Column& out) {
+  const bool can_overflow = op == Op::kAdd || op == Op::kSubtract || op == Op::kMultiply ||
+                            op == Op::kNegate || op == Op::kAbs;
+  if (!can_overflow || out.type != ColumnType::kInt64) return;
+  const Column& a = *operands[0];
+  const Column& b = operands[1] != nullptr ? *operands[1] : a;
+  const int a_bits = magnitude_bits(a);
+  const int b_bits = magnitude_bits(b);
+  if ((op == Op::kMultiply ? a_bits + b_bits : std::max(a_bits, b_bits) + 1) < 63) return;
+  for (std::size_t i = 0; i < out.size(); ++i) {
+    if (out.is_null(i) || !overflows(op, a.ints[i], b.ints[i])) continue;
+    const std::string sum = operands[1] != nullptr
+                                ? fmt::format("{} {} {}", a.ints[i], op_name(op), b.ints[i])
+                                : fmt::format("{}({})", op_name(op), a.ints[i]);
+    throw InvalidArgument(sum + " overflows an int64; use to_float(), or wrapping() for a hash");
+  }
+}
 
 void run_kernel(Op op, const Operands& operands, Column& out) {
   using Date = std::chrono::year_month_day;
@@ -295,6 +323,7 @@ void run_kernel(Op op, const Operands& operands, Column& out) {
     case Op::kLoad:
     case Op::kConstant:
     case Op::kRowNumber:
+    case Op::kIsIn:
       return;
   }
 }

@@ -1,8 +1,8 @@
 // The operations of a program, each as a loop over whole columns.
 //
 // A null operand gives a null result, except where the operation is about nulls, and in `&&` and
-// `||`, which follow SQL. Integers wrap on overflow. A result that is undefined, such as 0/0, is
-// null. No input traps, including whatever lies under a null.
+// `||`, which follow SQL. Integers wrap, unless checked. A result that is undefined, such as 0/0,
+// is null. No input traps, including whatever lies under a null.
 #pragma once
 
 #include <array>
@@ -16,5 +16,7 @@ using Operands = std::array<const Column*, 3>;
 
 /// Replaces `out`, which has the result's type and is not an operand. `op` takes operands.
 void run_kernel(Op op, const Operands& operands, Column& out);
+/// After `run_kernel`. Throws `InvalidArgument` if an integer that is not null has wrapped.
+void check_overflow(Op op, const Operands& operands, const Column& out);
 
 }  // namespace farheap::agents

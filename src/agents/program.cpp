@@ -34,7 +34,7 @@ constexpr std::array<Signature, static_cast<std::size_t>(Op::kLast) + 1> kSignat
     {"weekday", "t", 'i'},   {"hour", "t", 'i'},
     {"minute", "t", 'i'},    {"-", "tt", 'f'},
     {"length", "s", 'i'},    {"starts_with", "ss", 'b'},
-    {"contains", "ss", 'b'},
+    {"contains", "ss", 'b'}, {"is_in", "*", 'b'},
 }};
 
 constexpr std::string_view kInitials = "ifstb";
@@ -75,7 +75,7 @@ bool is_well_typed(const Program& program) {
   if (program.size() > kMaxInstructions) return false;
   for (std::size_t index = 0; index < program.size(); ++index) {
     const Instruction& instruction = program[index];
-    if (instruction.text.size() > kMaxConstantBytes) return false;
+    if (instruction.op != Op::kIsIn && instruction.text.size() > kMaxConstantBytes) return false;
     if (instruction.op == Op::kLoad || instruction.op == Op::kConstant) continue;
     absl::InlinedVector<ColumnType, 3> types;
     for (const Register input : instruction.inputs()) {

@@ -60,8 +60,12 @@ enum class Op : std::uint8_t {
   kLength,
   kStartsWith,
   kContains,
-  kLast = kContains,
+  kIsIn,  // The values are in `text`: see value_set.hpp.
+  kLast = kIsIn,
 };
+
+/// As the `number` of an operation on integers. With any other, they wrap.
+inline constexpr std::int64_t kRefuseOverflow = 1;
 
 using Register = std::uint32_t;
 

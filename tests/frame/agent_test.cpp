@@ -153,7 +153,7 @@ TEST(ExprTest, ArithmeticNeverTraps) {
   const Schema schema = {{"a", ColumnType::kInt64}, {"b", ColumnType::kInt64}};
   const Table rows = {{INT64_MIN, -1}, {-7, 2}, {7, 0}, {0, 0}};
   EXPECT_EQ(evaluate(schema, rows, col("a") % col("b")), (Row{0, 1, {}, {}}));
-  EXPECT_EQ(evaluate(schema, rows, col("a") + col("b")), (Row{INT64_MAX, -5, 7, 0}));
+  EXPECT_EQ(evaluate(schema, rows, (col("a") + col("b")).wrapping()), (Row{INT64_MAX, -5, 7, 0}));
   EXPECT_EQ(evaluate(schema, rows, col("a") / col("b")), (Row{0x1p63, -3.5, INFINITY, {}}));
   EXPECT_EQ(evaluate(schema, rows, (col("a") / col("b")).to_int()), (Row{{}, -3, {}, {}}));
   EXPECT_EQ(evaluate(schema, rows, col("a") != col("b")), (Row{true, true, true, false}));

@@ -20,7 +20,8 @@ std::array<std::string, 2> make_valid_pair(int kind) {
         {row % 5 == 0 ? Cell{} : Cell(row * 300), row / 4.0, row % 2 == 0 ? "a" : text});
   }
   agents::Plan plan = frame::plain_job({.schema = batch.schema}, {}).plan;
-  frame::Binder(batch.schema, plan).add_filter(col("i") % 7 < col("f") || col("s") == "a");
+  frame::Binder(batch.schema, plan)
+      .add_filter(col("i") % 7 < col("f") || col("s").is_in({"a", "c", "d", "e"}));
   if (kind % 3 == 1) plan.reduction = agents::GroupBy{{agents::Fold::kSum, agents::Fold::kMax}};
   if (kind % 3 == 2) plan.reduction = agents::TopK{2, {{2}, {1}}};
   using enum detail::FieldEncoding;

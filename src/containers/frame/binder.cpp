@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
+#include "agents/value_set.hpp"
 #include "containers/frame/timestamp_text.hpp"
 
 namespace farheap::frame {
@@ -13,9 +15,27 @@ using agents::Instruction;
 using agents::Op;
 using agents::Register;
 
-Register Binder::bind(const Expr& expr) {
+namespace {
+
+/// Comparing with each is quicker than hashing, for this many values.
+constexpr std::size_t kMostComparedValues = 3;
+
+Timestamp timestamp_in(std::string_view text) {
+  const std::optional<Timestamp> time = parse_timestamp(text);
+  if (!time) {
+    throw InvalidArgument(
+        fmt::format("{:?} is not a timestamp; write it like \"2019-01-31 23:59:00\"", text));
+  }
+  return *time;
+}
+
+}  // namespace
+
+Register Binder::bind(const Expr& expr, bool wraps) {
   const ExprNode& node = expr.internal();
-  if (const auto found = bound_.find(&node); found != bound_.end()) return found->second.second;
+  wraps = wraps || node.wraps;
+  if (const auto found = bound_.find({&node, wraps}); found != bound_.end())
+    return found->second.second;
   if (node.op == Op::kLoad) {
     return plan_.outputs[agents::find_field(schema_, std::get<std::string>(node.value))];
   }
@@ -25,15 +45,17 @@ Register Binder::bind(const Expr& expr) {
   }
   std::vector<Register> operands;
   operands.reserve(node.operands.size());
-  for (const Expr& operand : node.operands) operands.push_back(bind(operand));
-  const Register reg = emit_operation(node.op, std::move(operands));
-  bound_.try_emplace(&node, expr, reg);
+  for (const Expr& operand : node.operands) operands.push_back(bind(operand, wraps));
+  const Register reg = node.op == Op::kIsIn ? emit_is_in(operands[0], node.list)
+                                            : emit_operation(node.op, std::move(operands), wraps);
+  bound_.try_emplace({&node, wraps}, expr, reg);
   return reg;
 }
 
-void Binder::add_filter(const Expr& condition) {
+void Binder::add_filter(const Expr& condition, bool wraps) {
+  wraps = wraps || condition.internal().wraps;
   std::vector<Register>& filters = plan_.filters;
-  const Register reg = bind(condition);
+  const Register reg = bind(condition, wraps);
   if (type_of(reg) != ColumnType::kBool) {
     throw InvalidArgument(fmt::format("a filter needs a condition, but this expression has type {}",
                                       type_name(type_of(reg))));
@@ -41,7 +63,7 @@ void Binder::add_filter(const Expr& condition) {
   if (filters.size() == agents::kMaxFilters) {
     filters.back() = emit_operation(Op::kAnd, {filters.back(), reg});
   } else if (condition.internal().op == Op::kAnd) {
-    for (const Expr& side : condition.internal().operands) add_filter(side);
+    for (const Expr& side : condition.internal().operands) add_filter(side, wraps);
   } else {
     filters.push_back(reg);
   }
@@ -66,7 +88,7 @@ Register Binder::emit_constant(const Cell& value) {
   return emit({.op = Op::kConstant, .type = cell.type, .number = number, .text = cell.chars});
 }
 
-Register Binder::emit_operation(Op op, std::vector<Register> operands) {
+Register Binder::emit_operation(Op op, std::vector<Register> operands, bool wraps) {
   const agents::Types given = types_of(operands);
   if (op == Op::kToFloat && given[0] == ColumnType::kFloat64) return operands[0];
   const bool has_time = std::ranges::count(given, ColumnType::kTimestamp) > 0;
@@ -86,8 +108,48 @@ Register Binder::emit_operation(Op op, std::vector<Register> operands) {
     throw InvalidArgument(fmt::format("{} does not apply to {}", agents::op_name(op), names));
   }
   Instruction instruction{.op = op, .type = *type};
+  if (*type == ColumnType::kInt64 && !wraps) instruction.number = agents::kRefuseOverflow;
   std::ranges::copy(operands, instruction.operands.begin());
   return emit(std::move(instruction));
+}
+
+Register Binder::emit_is_in(Register cell, const std::vector<Cell>& list) {
+  const ColumnType type = type_of(cell);
+  std::map<ColumnType, Column> by_type;
+  for (Cell value : list) {
+    if (const auto* text = std::get_if<std::string>(&value);
+        text != nullptr && type == ColumnType::kTimestamp) {
+      value = timestamp_in(*text);
+    }
+    auto own = static_cast<ColumnType>(value.index() - 1);
+    if (own == ColumnType::kInt64 && type == ColumnType::kFloat64) own = type;
+    by_type.try_emplace(own, Column{.type = own}).first->second.push_back(value);
+  }
+  std::optional<Register> any;
+  for (const auto& [own, values] : by_type) {
+    const Register test = emit_is_in(cell, values);
+    any = any ? emit_operation(Op::kOr, {*any, test}) : test;
+  }
+  return any ? *any : emit({.op = Op::kIsIn, .type = ColumnType::kBool, .operands = {cell}});
+}
+
+Register Binder::emit_is_in(Register cell, const Column& values) {
+  if (values.type == ColumnType::kFloat64) cell = as_float(cell);
+  const bool are_few =
+      values.size() <= kMostComparedValues && values.chars.size() <= agents::kMaxConstantBytes;
+  if (!are_few && values.type == type_of(cell)) {
+    return emit({.op = Op::kIsIn,
+                 .type = ColumnType::kBool,
+                 .operands = {cell},
+                 .text = agents::encode_value_set(values)});
+  }
+  // This also reports values of the wrong type.
+  const auto equals = [&](std::size_t i) {
+    return emit_operation(Op::kEqual, {cell, emit_constant(values.at(i))});
+  };
+  Register any = equals(0);
+  for (std::size_t i = 1; i < values.size(); ++i) any = emit_operation(Op::kOr, {any, equals(i)});
+  return any;
 }
 
 Register Binder::as_float(Register reg) {
@@ -100,12 +162,7 @@ Register Binder::as_float(Register reg) {
 Register Binder::as_timestamp(Register reg) {
   const Instruction& source = plan_.program[reg];
   if (source.type != ColumnType::kString || source.op != Op::kConstant) return reg;
-  const std::optional<Timestamp> time = parse_timestamp(source.text);
-  if (!time) {
-    throw InvalidArgument(
-        fmt::format("{:?} is not a timestamp; write it like \"2019-01-31 23:59:00\"", source.text));
-  }
-  return emit_constant(*time);
+  return emit_constant(timestamp_in(source.text));
 }
 
 agents::Types Binder::types_of(const std::vector<Register>& registers) const {

@@ -30,6 +30,14 @@ Expr node(Op op, std::vector<Expr> operands) {
   return Expr(std::make_shared<ExprNode>(ExprNode{op, {}, std::move(operands), depth}));
 }
 
+/// The column that an `==` or an `is_in` compares with constants, if that is all that it does.
+const Cell* listed_column(const ExprNode& test) {
+  const bool lists = test.op == Op::kIsIn ||
+                     (test.op == Op::kEqual && test.operands[1].internal().op == Op::kConstant);
+  if (!lists || test.operands[0].internal().op != Op::kLoad) return nullptr;
+  return &test.operands[0].internal().value;
+}
+
 }  // namespace
 
 Expr Expr::constant(Cell value) {
@@ -51,9 +59,25 @@ Expr if_else(const Expr& condition, const Expr& then, const Expr& otherwise) {
 }
 
 Expr Expr::is_null() const { return node(Op::kIsNull, {*this}); }
+Expr Expr::is_in(std::vector<Cell> values) const {
+  for (const Cell& value : values) {
+    const auto* real = std::get_if<double>(&value);
+    if (value.index() == 0 || (real != nullptr && std::isnan(*real))) {
+      throw InvalidArgument("is_in() cannot match a null; use is_null()");
+    }
+  }
+  auto test = std::make_shared<ExprNode>(node(Op::kIsIn, {*this}).internal());
+  test->list = std::move(values);
+  return Expr(std::move(test));
+}
 Expr Expr::fill_null(const Expr& other) const { return node(Op::kFillNull, {*this, other}); }
 Expr Expr::to_int() const { return node(Op::kToInt, {*this}); }
 Expr Expr::to_float() const { return node(Op::kToFloat, {*this}); }
+Expr Expr::wrapping() const {
+  auto copy = std::make_shared<ExprNode>(internal());
+  copy->wraps = true;
+  return Expr(std::move(copy));
+}
 Expr Expr::abs() const { return node(Op::kAbs, {*this}); }
 Expr Expr::floor() const { return node(Op::kFloor, {*this}); }
 Expr Expr::sqrt() const { return node(Op::kSqrt, {*this}); }
@@ -90,6 +114,17 @@ Expr operator!=(const Expr& a, const Expr& b) { return node(Op::kNotEqual, {a, b
 Expr operator<(const Expr& a, const Expr& b) { return node(Op::kLess, {a, b}); }
 Expr operator<=(const Expr& a, const Expr& b) { return node(Op::kLessEqual, {a, b}); }
 Expr operator&&(const Expr& a, const Expr& b) { return node(Op::kAnd, {a, b}); }
-Expr operator||(const Expr& a, const Expr& b) { return node(Op::kOr, {a, b}); }
+Expr operator||(const Expr& a, const Expr& b) {
+  // A chain of comparisons with one column becomes a list, which takes one look-up for each row.
+  const Cell* left = listed_column(a.internal());
+  const Cell* right = listed_column(b.internal());
+  if (left == nullptr || right == nullptr || *left != *right) return node(Op::kOr, {a, b});
+  std::vector<Cell> values;
+  for (const ExprNode* test : {&a.internal(), &b.internal()}) {
+    if (test->op == Op::kEqual) values.push_back(test->operands[1].internal().value);
+    values.insert(values.end(), test->list.begin(), test->list.end());
+  }
+  return a.internal().operands[0].is_in(std::move(values));
+}
 
 }  // namespace farheap

@@ -14,6 +14,10 @@ struct ExprNode {
   Cell value;
   std::vector<Expr> operands;
   unsigned depth = 0;
+  /// Whether integers may overflow, here and in all its operands.
+  bool wraps = false;
+  /// Of `is_in`.
+  std::vector<Cell> list;
 };
 
 }  // namespace farheap::frame
