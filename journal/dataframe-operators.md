@@ -92,6 +92,4 @@ process still grew to its whole budget, so I did not keep it.
   server would then fail the query.
 - **Wide tables** pay for each column of each group: 2,000 columns leave a group 32 rows. Joins and
   `distinct` still deal them out a few rows at a time.
-- **A list of values** is a chain of `||`, each over every row. With 200 it takes 3 times as long as
-  `isin` in pandas. A new operation would need every server to be upgraded first.
 - **Whatever stores a result pays to encode it**, where pandas only copies.

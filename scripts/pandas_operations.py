@@ -64,6 +64,7 @@ def mixed_calls(table: Any) -> Calls:
         "group_two": group("many", "few"),
         "distinct": table.drop_duplicates,
         "top_k": lambda: table.nsmallest(100, "real"),
+        "top_many": lambda: table.nsmallest(len(table) // 40, "real"),
         **{f"sort_{key}": sort(table, key) for key in ["id", "few", "name"]},
         "sort_narrow": sort(narrow, "price"),
         "join_small": join(table, words, "word"),
@@ -72,6 +73,7 @@ def mixed_calls(table: Any) -> Calls:
         "join_skewed_left": join(skewed, narrow, "id"),
         "join_skewed_right": join(narrow, skewed, "id"),
         "join_small_left": join(words, table, "word"),
+        "join_then_group": lambda: table.merge(table, on="id").groupby("few_x").price_y.sum(),
     }
 
 

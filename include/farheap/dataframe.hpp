@@ -5,6 +5,7 @@
 // frame is as it was. Appends to one frame take turns, and do not hold up queries.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -27,12 +28,19 @@ class DataFrame : public FrameView {
   /// Much slower for each row than a batch of thousands.
   void append_row(const std::vector<Cell>& cells);
 
-  const ObjectSpace& space() const { return space_; }
+  FrameView select(const std::vector<std::string>& names) const& {
+    return FrameView::select(names);
+  }
+  /// On the last handle of a join that has not yet run, this spares it the other columns.
+  FrameView select(const std::vector<std::string>& names) &&;
+
+  const ObjectSpace& space() const;
 
  private:
   friend class FrameView;
   /// A result, which inherits the options of its query.
   DataFrame(const QueryOptions& options, ObjectSpace space);
+  DataFrame(const QueryOptions& options, const std::shared_ptr<frame::DeferredJoin>& join);
 
   ObjectSpace space_;
 };

@@ -22,8 +22,9 @@
 namespace farheap {
 
 namespace frame {
+class DeferredJoin;
 struct View;
-}
+}  // namespace frame
 
 class DataFrame;
 
@@ -99,7 +100,8 @@ class FrameView {
   DataFrame top_k(std::uint64_t k, const std::vector<SortKey>& keys) const;
   /// Pairs rows whose `keys` columns are equal and not null, in no order. The result has this
   /// view's columns and then the others of `right`, with "_right" added to a name that both have.
-  /// A left join is fastest when `right` is the smaller.
+  /// A left join is fastest when `right` is the smaller. It joins the rows that are there now, but
+  /// the work waits for the first query of the result, and may skip the columns that it ignores.
   DataFrame join(const FrameView& right, const std::vector<std::string>& keys,
                  JoinKind kind = JoinKind::kInner) const;
 
@@ -116,6 +118,8 @@ class FrameView {
   const frame::View& internal() const { return *view_; }
 
  private:
+  friend class DataFrame;
+
   detail::Handle<const frame::View> view_;
 };
 

@@ -71,6 +71,8 @@ class SpaceAttachment {
 
   /// Runs in a background task at the start of each barrier. Its writes are part of that barrier.
   virtual void before_flush() {}
+  /// Runs before the container's root is removed. If it throws, the root stays.
+  virtual void before_removal() {}
   /// The heap has been taken over, or this is the child of a `fork()`: stop answering from local
   /// state. It may run during any other call, and must take no lock.
   virtual void refuse_calls() noexcept {}

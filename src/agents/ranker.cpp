@@ -39,6 +39,7 @@ class Ranker final : public Reducer {
       if (prefix <= worst_prefix_) contenders_.push_back(row);
       ++row;
     }
+    if (worst_text_) drop_beaten_texts(block.output(order_.first_column()));
     if (block.narrow(contenders_)) merge(block.outputs());
   }
 
@@ -68,12 +69,27 @@ class Ranker final : public Reducer {
     if (row_count(best_) < k_) return;
     order_.prefixes(best_[order_.first_column()], prefixes_);
     worst_prefix_ = std::min(worst_prefix_, prefixes_.back());
+    const Column& key = best_[order_.first_column()];
+    if (key.type == ColumnType::kString && !key.is_null(k_ - 1) &&
+        key.text(k_ - 1).size() <= kMaxConstantBytes) {
+      worst_text_ = key.text(k_ - 1);
+    }
+  }
+
+  /// Strings with a common start, such as URLs, all have the same prefix.
+  void drop_beaten_texts(const Column& key) {
+    const bool descending = order_.keys().front().descending;
+    std::erase_if(
+        contenders_, [&, worst = std::string_view(worst_text_.value())](std::uint32_t row) {
+          return key.is_null(row) || (descending ? key.text(row) < worst : key.text(row) > worst);
+        });
   }
 
   std::uint64_t k_;
   RowOrder order_;
   Columns best_;
   std::uint64_t worst_prefix_;
+  std::optional<std::string> worst_text_;
   std::vector<std::uint64_t> prefixes_;
   std::vector<std::uint32_t> contenders_;
 };

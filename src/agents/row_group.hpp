@@ -31,6 +31,8 @@ class RowGroup {
   /// The position of its first row in its frame.
   std::uint64_t first_row() const { return first_row_; }
   std::size_t rows() const { return rows_; }
+  /// As they are stored.
+  std::string_view column_bytes(std::size_t column) const;
   /// `out` must have the column's type.
   void decode(std::size_t column, Selection selection, Column& out) const;
   /// Appends its first columns, as many as `out` has.
@@ -47,7 +49,6 @@ class RowGroup {
   /// Takes the fields before the first column.
   void parse_head(std::string_view bytes);
   std::size_t columns() const { return ends_.size() / sizeof(std::uint32_t); }
-  std::string_view column_bytes(std::size_t column) const;
 
   std::uint64_t first_row_ = 0;
   std::uint32_t rows_ = 0;

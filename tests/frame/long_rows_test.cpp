@@ -29,7 +29,9 @@ const VictimRole kCappedQueries("capped-queries", [](Progress& progress, std::ui
       [&] { return frame.join(frame.select({"id"}), {"id"}); }};
   for (const auto& query : queries) {
     try {
-      if (query().size() != kCappedRows) throw Error("rows are missing");
+      const DataFrame result = query();
+      result.space();  // A join would otherwise leave out its text.
+      if (result.size() != kCappedRows) throw Error("rows are missing");
       ++progress.started;
     } catch (const BudgetExceeded& error) {
       if (std::string(error.what()).find(format_bytes(row_bytes)) == std::string::npos) throw;
@@ -104,8 +106,16 @@ TEST_F(LongRowsTest, ARowTooLongForTheBudgetIsNamedAfterARestart) {
       ::testing::ThrowsMessage<BudgetExceeded>(::testing::HasSubstr("rows of up to 3 MiB"));
   EXPECT_THAT([&] { frame.distinct(); }, names_the_row);
   EXPECT_THAT([&] { frame.sort({"id"}); }, names_the_row);
-  EXPECT_THAT([&] { frame.join(frame.select({"id"}), {"id"}); }, names_the_row);
+  EXPECT_THAT([&] { frame.join(frame.select({"id"}), {"id"}).head(1); }, names_the_row);
   EXPECT_EQ(frame.select({"id"}).sort({"id"}).size(), 1000);
+}
+
+TEST_F(LongRowsTest, ShortStringsBesideALongOneNeedNoMoreMemory) {
+  Heap heap = open_with_budget(16 * kMiB);
+  auto frame = heap.temporary<DataFrame>(
+      Schema{{"title", ColumnType::kString}, {"text", ColumnType::kString}});
+  for (const char* title : {"b", "a"}) frame.append_row({title, pattern(0, 3 * kMiB)});
+  EXPECT_TRUE(same_rows(table_of(frame.select({"title"}).sort({"title"})), {{"a"}, {"b"}}));
 }
 
 TEST_F(LongRowsTest, GoThroughCsv) {

@@ -1,4 +1,8 @@
 // Every query against the model, on a frame larger than the budget, wherever the work is placed.
+#include <gmock/gmock.h>
+
+#include <set>
+
 #include "frame/model.hpp"
 #include "support/small_heap.hpp"
 
@@ -84,6 +88,78 @@ TEST_P(QueryTest, SortsStablyAndRanks) {
                           {by_price.begin(), by_price.begin() + k}));
   }
   EXPECT_EQ(frame.filter(col("id") < 5).top_k(UINT64_MAX, {"time"}).size(), 5);
+}
+
+TEST_P(QueryTest, RanksManyRowsWhateverTheKeyAndItsSample) {
+  const FrameView frame = load_sample();
+  const auto expect_top = [](const FrameView& view, const SortKey& key, Table in_order,
+                             std::size_t k) {
+    in_order.resize(std::min(k, in_order.size()));
+    EXPECT_TRUE(same_rows(table_of(view.top_k(k, {key})), in_order)) << key.column << k;
+  };
+  for (const std::size_t column : {kId, kKind, kNote, kTime, kPaid}) {
+    SortKey key(sample_schema()[column].name);
+    key.descending = column % 2 == 0;
+    expect_top(frame, key, sorted(rows, {{column, key.descending}}), 3000);
+  }
+  // Only the first part, which is always sampled, has small keys, so the first bound is too tight.
+  Table misleading = projected(rows, {kId});
+  for (std::int64_t id = 200; id < kRows; ++id) misleading[id][0] = 1'000'000 - id;
+  const Expr id = col("id");
+  expect_top(frame.with_column("id", if_else(id < 200, id, 1'000'000 - id)).select({"id"}), "id",
+             sorted(misleading, {{0}}), 2500);
+  expect_top(frame.filter(id < 100), "id", {rows.begin(), rows.begin() + 100}, 5000);
+
+  Table urls;
+  for (std::int64_t i = 0; i < 30'000; ++i) {
+    urls.push_back(
+        {i, i % 9 == 0 ? Cell() : "https://example.com/" + std::to_string(i * 77 % 5000)});
+  }
+  const FrameView links =
+      load("urls", {{"id", ColumnType::kInt64}, {"url", ColumnType::kString}}, urls);
+  expect_top(links, "url", sorted(urls, {{1}}), 40);
+  expect_top(links, descending("url"), sorted(urls, {{1, true}}), 40);
+}
+
+TEST_P(QueryTest, TestsMembershipOfAList) {
+  const FrameView frame = load_sample();
+  for (const std::size_t column : {kUser, kPrice, kNote, kTime}) {
+    const Expr cell = col(sample_schema()[column].name);
+    for (const std::size_t count : {0, 2, 5000}) {
+      std::set<Cell> wanted;
+      for (std::size_t i = 0; i < count; ++i) wanted.insert(rows[i * 13][column]);
+      wanted.erase(Cell());
+      const Expr test = cell.is_in({wanted.begin(), wanted.end()});
+      const auto matches = [&](const Row& row) { return wanted.contains(row[column]); };
+      const auto misses = [&](const Row& row) { return !matches(row) && !is_null(row[column]); };
+      EXPECT_EQ(frame.filter(test).size(), std::ranges::count_if(rows, matches));
+      EXPECT_EQ(frame.filter(!test).size(), std::ranges::count_if(rows, misses));
+    }
+  }
+  // A chain of comparisons converts its constants as each would alone, and may be of any length.
+  Expr chain = col("id") == 0.5;
+  for (int id = 0; id < 1000; ++id)
+    chain = chain || (id % 2 == 0 ? col("id") == id : col("id") == id * 1.0);
+  EXPECT_EQ(frame.filter(chain || col("kind") == 12345).size(), 1000);
+  EXPECT_THAT(refusal([&] { frame.filter(col("id").is_in({"a", "b", "c", "d"})); }),
+              ::testing::HasSubstr("int64 and string"));
+}
+
+TEST_P(QueryTest, RefusesIntegersThatOverflow) {
+  const FrameView frame = load_sample();
+  const auto overflows = ::testing::HasSubstr("overflows an int64");
+  const Expr id = col("id");
+  for (const Expr& value : {id + INT64_MAX, INT64_MIN - id, id * (INT64_MAX / (kRows - 2)),
+                            -(id + INT64_MIN), (id + INT64_MIN).abs()}) {
+    EXPECT_THAT(refusal([&] { frame.aggregate(value.max()); }), overflows);
+    EXPECT_EQ(frame.aggregate(value.wrapping().count()), Cell(kRows));
+  }
+  EXPECT_EQ(frame.aggregate((id + INT64_MAX).wrapping().min()), Cell(INT64_MIN));
+  EXPECT_EQ(frame.filter(id < 2).aggregate((id * INT64_MAX).sum()), Cell(INT64_MAX));
+  EXPECT_EQ(frame.aggregate((id % 0 + INT64_MAX + INT64_MAX).count()), Cell(0));
+  const Aggregate total = (id + (std::int64_t{1} << 52)).sum();
+  EXPECT_THAT(refusal([&] { frame.aggregate(total); }), overflows);
+  EXPECT_THAT(refusal([&] { frame.group_by({"paid"}, {{"total", total}}); }), overflows);
 }
 
 TEST_P(QueryTest, SortsAndGathersHundredsOfColumns) {

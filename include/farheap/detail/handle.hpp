@@ -22,6 +22,7 @@ class Handle {
   }
   T* operator->() const { return get(); }
   T& operator*() const { return *get(); }
+  bool is_shared() const { return state_.use_count() > 1; }
 
  private:
   std::shared_ptr<T> state_;

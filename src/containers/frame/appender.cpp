@@ -10,6 +10,17 @@
 namespace farheap::frame {
 
 struct AppendState final : SpaceAttachment {
+  void before_removal() override {
+    std::unique_lock lock(readers_mutex);
+    const std::vector<std::weak_ptr<FrameReader>> waiting = readers;
+    lock.unlock();
+    for (const std::weak_ptr<FrameReader>& each : waiting) {
+      if (const std::shared_ptr<FrameReader> reader = each.lock()) reader->finish();
+    }
+  }
+
+  std::mutex readers_mutex;
+  std::vector<std::weak_ptr<FrameReader>> readers;
   Mutex turn;
   /// Whether this process has looked for what a crashed append left behind.
   bool swept = false;
@@ -117,20 +128,7 @@ void Appender::add(PackedRows rows) {
   writer_->add(std::move(rows));
 }
 
-void Appender::add(const Job& job, std::uint64_t limit) {
-  if (limit != UINT64_MAX) {
-    visit_rows(job, [&](const Columns& rows) {
-      if (const std::size_t count = agents::row_count(rows); count < limit) {
-        limit -= count;
-        return add(rows);
-      }
-      Columns first = agents::empty_columns(header_.types);
-      agents::append_range(first, agents::borrow(rows), 0, limit);
-      add(first);
-      throw StopScan();
-    });
-    return;
-  }
+void Appender::add(const Job& job) {
   std::vector<agents::GroupEncoder> encoders(job.resources.threads);
   scan_rows(job, [&](unsigned thread, const Columns& rows) -> Delivery {
     return [this, packed = pack_rows(rows, encoders[thread])]() mutable { add(std::move(packed)); };
@@ -144,7 +142,7 @@ void Appender::commit() {
 
   Header header{.stored = writer_->stored(), .names = header_.names, .types = header_.types};
   const std::string tail = extend_tail(header, last);
-  space_.put(kHeaderKey, protocol::encode(header) + encode_longest_row(header.stored) + tail);
+  space_.put(kHeaderKey, protocol::encode(header) + encode_long_rows(header.stored) + tail);
   committed_ = true;
   if (reserved_groups_ == 0) return;
   try {
@@ -179,16 +177,27 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
   return true;
 }
 
+void finish_before_removal(const ObjectSpace& frame, std::weak_ptr<FrameReader> reader) {
+  const std::shared_ptr<AppendState> state = state_of(frame);
+  const std::scoped_lock lock(state->readers_mutex);
+  std::erase_if(state->readers, [](const auto& other) { return other.expired(); });
+  state->readers.push_back(std::move(reader));
+}
+
 ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill) {
   ObjectSpace space = job.source.space.make_temporary();
-  if (schema.empty()) return space;
+  if (!schema.empty()) fill_result(job, space, schema, fill);
+  return space;
+}
+
+void fill_result(const Job& job, const ObjectSpace& space, const Schema& schema,
+                 FunctionRef<void(Appender&)> fill) {
   state_of(space)->swept = true;
   Appender appender(space, schema);
   job.source.explain_budget_errors([&] {
     fill(appender);
     appender.commit();
   });
-  return space;
 }
 
 }  // namespace farheap::frame

@@ -27,8 +27,8 @@ class Appender {
 
   void add(const agents::Columns& rows);
   void add(PackedRows rows);
-  /// Adds a job's rows in order, or only the first `limit` of them.
-  void add(const Job& job, std::uint64_t limit = UINT64_MAX);
+  /// Adds a job's rows in order.
+  void add(const Job& job);
   void commit();
 
  private:
@@ -53,7 +53,24 @@ class Appender {
 /// having done nothing, if they do not fit there or the frame does not have this schema.
 bool try_append_to_tail(const ObjectSpace& space, const Batch& rows);
 
+/// Work that has yet to read a frame.
+class FrameReader {
+ public:
+  FrameReader() = default;
+  FrameReader(const FrameReader&) = delete;
+  FrameReader& operator=(const FrameReader&) = delete;
+  virtual ~FrameReader() = default;
+
+  virtual void finish() = 0;
+};
+
+/// If the frame's root is removed while the reader lives, the reader finishes first.
+void finish_before_removal(const ObjectSpace& frame, std::weak_ptr<FrameReader> reader);
+
 /// A new temporary frame beside the job's source, with the rows that `fill` adds.
 ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill);
+/// The same, in a temporary container that is empty.
+void fill_result(const Job& job, const ObjectSpace& space, const Schema& schema,
+                 FunctionRef<void(Appender&)> fill);
 
 }  // namespace farheap::frame

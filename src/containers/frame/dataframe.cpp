@@ -7,14 +7,18 @@
 #include "containers/frame/appender.hpp"
 #include "containers/frame/bulk_rows.hpp"
 #include "containers/frame/check_batch.hpp"
+#include "containers/frame/deferred_join.hpp"
 
 namespace farheap {
 namespace {
 
 std::shared_ptr<const frame::View> view_of_table(const ObjectSpace& space,
-                                                 const QueryOptions& options) {
+                                                 const QueryOptions& options,
+                                                 std::shared_ptr<frame::DeferredJoin> join = {}) {
   return std::make_shared<frame::View>(
-      frame::View{[space] { return frame::snapshot_table(space); }, options});
+      frame::View{.snapshot = [space] { return frame::snapshot_table(space); },
+                  .options = options,
+                  .join = std::move(join)});
 }
 
 bool has_nan(const Column& column) {
@@ -34,6 +38,25 @@ DataFrame::DataFrame(ObjectSpace space, const Schema& schema)
 DataFrame::DataFrame(const QueryOptions& options, ObjectSpace space)
     : FrameView(view_of_table(space, options)), space_(std::move(space)) {}
 
+DataFrame::DataFrame(const QueryOptions& options, const std::shared_ptr<frame::DeferredJoin>& join)
+    : FrameView(view_of_table(join->result(), options, join)), space_(join->result()) {}
+
+const ObjectSpace& DataFrame::space() const {
+  if (internal().join) internal().join->finish();
+  return space_;
+}
+
+FrameView DataFrame::select(const std::vector<std::string>& names) && {
+  FrameView selected = FrameView::select(names);
+  // With this the only handle, nothing can ever read the other columns. The views of this handle
+  // and of `selected` each hold the join.
+  const std::shared_ptr<frame::DeferredJoin>& join = internal().join;
+  if (!join || join.use_count() > 2 || view_.is_shared()) return selected;
+  const std::shared_ptr<frame::DeferredJoin> narrow =
+      join->select(selected.internal().plan.value().outputs);
+  return narrow ? FrameView(view_of_table(narrow->result(), internal().options, narrow)) : selected;
+}
+
 void DataFrame::append(const Batch& rows) {
   frame::check_batch(rows);
   if (std::ranges::any_of(rows.columns, has_nan)) {
@@ -41,7 +64,7 @@ void DataFrame::append(const Batch& rows) {
     for (Column& column : cleaned.columns) agents::null_nans(column);
     return append(cleaned);
   }
-  if (frame::try_append_to_tail(space_, rows)) return;
+  if (frame::try_append_to_tail(space(), rows)) return;
   // A large batch is encoded before its turn, so that appending threads overlap.
   std::vector<frame::PackedRows> slices;
   if (rows.size() >= frame::slice_rows(rows.columns)) {
@@ -57,13 +80,13 @@ void DataFrame::append(const Batch& rows) {
 void DataFrame::append(const FrameView& rows) {
   const frame::Job job = rows.internal().start();
   if (job.schema.empty()) return;
-  frame::Appender appender(space_, job.schema);
+  frame::Appender appender(space(), job.schema);
   appender.add(job);
   appender.commit();
 }
 
 void DataFrame::append_row(const std::vector<Cell>& cells) {
-  Batch row(frame::read_schema(space_));
+  Batch row(frame::read_schema(space()));
   if (row.schema.empty()) {
     throw UsageError("the frame has no columns yet; open it with a schema, or append a batch");
   }

@@ -4,6 +4,7 @@
 
 #include "containers/frame/appender.hpp"
 #include "containers/frame/binder.hpp"
+#include "containers/frame/deferred_join.hpp"
 #include "containers/frame/operators.hpp"
 #include "containers/frame/row_scan.hpp"
 
@@ -18,7 +19,7 @@ using frame::View;
 FrameView derive(const View& from, FunctionRef<void(Schema&, agents::Plan&)> change) {
   auto view = std::make_shared<View>(from);
   if (!view->plan) {
-    Job job = from.start({});
+    Job job = from.describe();
     view->plan = std::move(job.plan);
     view->schema = std::move(job.schema);
   }
@@ -44,12 +45,16 @@ ObjectSpace frame::collect(const Job& job) {
   return make_result(job, job.schema, [&](Appender& out) { out.add(job); });
 }
 
-Schema FrameView::schema() const { return view_->plan ? view_->schema : view_->snapshot().schema; }
+Schema FrameView::schema() const {
+  if (view_->plan) return view_->schema;
+  return view_->join ? view_->join->schema() : view_->snapshot().schema;
+}
 
 std::uint64_t FrameView::size() const {
-  const Job job = view_->start({});
-  if (job.plan.filters.empty()) {
-    return job.source.is_map() ? job.source.space.count() : job.source.extent.rows;
+  if ((!view_->plan || view_->plan->filters.empty()) &&
+      (!view_->join || view_->join->is_finished())) {
+    const frame::Source source = view_->snapshot();
+    return source.is_map() ? source.space.count() : source.extent.rows;
   }
   return static_cast<std::uint64_t>(std::get<std::int64_t>(aggregate(count_rows())));
 }
@@ -100,18 +105,18 @@ FrameView FrameView::with_options(const QueryOptions& options) const {
 }
 
 Cell FrameView::aggregate(const Aggregate& aggregate) const {
-  return frame::aggregate(view_->start(), {{"the aggregate", aggregate}}).columns[0].at(0);
+  return frame::aggregate(*view_, {{"the aggregate", aggregate}}).columns[0].at(0);
 }
 
 Batch FrameView::aggregate(const std::vector<NamedAggregate>& aggregates) const {
-  return frame::aggregate(view_->start(), aggregates);
+  return frame::aggregate(*view_, aggregates);
 }
 
 DataFrame FrameView::collect() const { return {view_->options, frame::collect(view_->start())}; }
 
 DataFrame FrameView::group_by(const std::vector<std::string>& keys,
                               const std::vector<NamedAggregate>& aggregates) const {
-  return {view_->options, frame::group_by(view_->start(), keys, aggregates)};
+  return {view_->options, frame::group_by(*view_, keys, aggregates)};
 }
 
 DataFrame FrameView::distinct() const {
@@ -130,8 +135,7 @@ DataFrame FrameView::top_k(std::uint64_t k, const std::vector<SortKey>& keys) co
 
 DataFrame FrameView::join(const FrameView& right, const std::vector<std::string>& keys,
                           JoinKind kind) const {
-  const Job left = view_->start();
-  return {view_->options, frame::join(left, right.view_->start(left.resources), keys, kind)};
+  return {view_->options, frame::DeferredJoin::make(*view_, *right.view_, keys, kind)};
 }
 
 void FrameView::for_each_batch(FunctionRef<void(const Batch&)> visit) const {

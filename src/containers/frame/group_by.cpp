@@ -148,19 +148,25 @@ class Grouping {
 
 }  // namespace
 
-Batch aggregate(Job job, const std::vector<NamedAggregate>& aggregates) {
-  const Grouping grouping(job, {}, aggregates);
-  Batch result(grouping.schema());
-  result.columns = grouping.finalize(reduce(job));
+Batch aggregate(const View& view, const std::vector<NamedAggregate>& aggregates) {
+  std::optional<Grouping> grouping;
+  Job job = view.open_unordered(
+      [&](Job& rows) { grouping.emplace(rows, std::vector<std::string>(), aggregates); });
+  allot_resources(job, view.options);
+  Batch result(grouping.value().schema());
+  result.columns = grouping.value().finalize(reduce(job));
   return result;
 }
 
-ObjectSpace group_by(Job job, const std::vector<std::string>& keys,
+ObjectSpace group_by(const View& view, const std::vector<std::string>& keys,
                      const std::vector<NamedAggregate>& aggregates) {
   if (keys.empty()) throw InvalidArgument("group_by needs a key; with none, call aggregate");
-  const Grouping grouping(job, keys, aggregates);
+  std::optional<Grouping> grouping;
+  Job job = view.open_unordered([&](Job& rows) { grouping.emplace(rows, keys, aggregates); });
+  allot_resources(job, view.options);
   make_room_for_rows(job);
-  return make_result(job, grouping.schema(), [&](Appender& out) { grouping.run(job, 0, out); });
+  return make_result(job, grouping.value().schema(),
+                     [&](Appender& out) { grouping.value().run(job, 0, out); });
 }
 
 }  // namespace farheap::frame

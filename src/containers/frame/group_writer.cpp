@@ -120,7 +120,14 @@ void GroupWriter::put(EncodedGroup group) {
   stored_.rows += group.rows;
   stored_.decoded_bytes += group.decoded_bytes;
   if (group.decoded_bytes > agents::kMaxDecodedBytes) {
-    stored_.longest_row_bytes = std::max(stored_.longest_row_bytes, group.decoded_bytes);
+    Extent::LongRows& long_rows = stored_.long_rows;
+    long_rows.bytes = std::max(long_rows.bytes, static_cast<std::uint32_t>(group.decoded_bytes));
+    const agents::RowGroup row(group.bytes);
+    for (std::size_t i = 0; i < pending_.size(); ++i) {
+      if (row.column_bytes(i).size() * pending_.size() >= agents::kMaxDecodedBytes / 2) {
+        long_rows.columns |= Extent::LongRows::bit_of(i);
+      }
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/cpus.hpp"
+#include "containers/frame/deferred_join.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -29,6 +30,13 @@ Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
           std::move(memory)};
 }
 
+Job job_on(const View& view, Source source) {
+  if (!view.plan) return plain_job(std::move(source), {});
+  Job job{std::move(source), *view.plan, view.schema};
+  job.plan.layout = job.source.layout;
+  return job;
+}
+
 /// What to allow for one row of the job's output. It is zero if that has no text.
 std::size_t output_row_bytes(const Job& job) {
   const auto is_text = [&](agents::Register reg) {
@@ -38,6 +46,11 @@ std::size_t output_row_bytes(const Job& job) {
   const auto texts = std::ranges::count_if(job.plan.outputs, is_text);
   const auto stored = std::ranges::count(job.source.schema, ColumnType::kString, &Field::type);
   if (texts == 0 || stored == 0) return 0;
+  const auto is_long = [&](std::uint32_t column) { return job.source.extent.may_be_long(column); };
+  if (job.source.row_bytes() > agents::kMaxDecodedBytes &&
+      std::ranges::none_of(job.plan.loaded_columns(), is_long)) {
+    return agents::kMaxDecodedBytes;
+  }
   return job.source.row_bytes() * static_cast<std::size_t>((texts + stored - 1) / stored);
 }
 
@@ -62,7 +75,8 @@ void make_room(Job& job, std::size_t row_bytes, std::size_t stored_bytes) {
   const std::size_t budget_bytes = job.source.space.local_budget_bytes();
   Resources& resources = job.resources;
   if (row_bytes > 0) {
-    if (kWorkingCopies * row_bytes + kRuntimeCopies * stored_bytes > budget_bytes / 8 * 7) {
+    const std::size_t needed_bytes = kWorkingCopies * row_bytes + kRuntimeCopies * stored_bytes;
+    if (row_bytes > agents::kMaxDecodedBytes && needed_bytes > budget_bytes / 8 * 7) {
       throw_rows_too_long(stored_bytes, budget_bytes);
     }
     resources.memory->allow_long_rows(kWorkingCopies * row_bytes);
@@ -98,14 +112,23 @@ std::vector<std::uint64_t> Job::list_parts(std::uint64_t begin, std::uint64_t en
   return list;
 }
 
+void Job::keep_outputs(const std::vector<std::size_t>& columns) {
+  const Schema fields = std::exchange(schema, {});
+  const std::vector<agents::Register> outputs = std::exchange(plan.outputs, {});
+  for (const std::size_t column : columns) {
+    schema.push_back(fields[column]);
+    plan.outputs.push_back(outputs[column]);
+  }
+}
+
 bool Job::is_plain() const {
   if (source.layout.shape != agents::Shape::kRowGroups || !plan.filters.empty() || plan.rows ||
       plan.outputs.size() != source.schema.size()) {
     return false;
   }
-  // The first registers are the source's columns.
   for (std::size_t i = 0; i < plan.outputs.size(); ++i) {
-    if (plan.outputs[i] != i) return false;
+    const agents::Instruction& output = plan.program[plan.outputs[i]];
+    if (output.op != agents::Op::kLoad || std::cmp_not_equal(output.number, i)) return false;
   }
   return true;
 }
@@ -138,8 +161,7 @@ Job plain_job(Source source, const Resources& resources) {
   return {std::move(source), std::move(plan), std::move(schema), resources};
 }
 
-Job View::start() const {
-  Job job = start({});
+void allot_resources(Job& job, const QueryOptions& options) {
   job.resources = resolve(options, job.source.space);
   const std::size_t budget_bytes = job.source.space.local_budget_bytes();
   const std::size_t row_bytes = output_row_bytes(job);
@@ -147,14 +169,40 @@ Job View::start() const {
     job.resources.memory->allow_long_rows(std::min(kPassingCopies * row_bytes, budget_bytes / 2));
   }
   limit_threads(job.resources, row_bytes, job.source.row_bytes(), budget_bytes);
+}
+
+Job View::start() const {
+  if (join) join->finish();
+  Job job = job_on(*this, snapshot());
+  allot_resources(job, options);
   return job;
 }
 
-Job View::start(const Resources& resources) const {
-  Source source = snapshot();
-  if (!plan) return plain_job(std::move(source), resources);
-  Job job{std::move(source), *plan, schema, resources};
-  job.plan.layout = job.source.layout;
+Job View::describe() const {
+  return job_on(*this,
+                join ? Source{.space = join->result(), .schema = join->schema()} : snapshot());
+}
+
+Job View::open_unordered(FunctionRef<void(Job&)> shape) const {
+  Job job = describe();
+  shape(job);
+  if (!join) return job;
+  agents::Plan& plan = job.plan;
+  plan.prune();
+  const bool numbers_rows =
+      std::ranges::count(plan.program, agents::Op::kRowNumber, &agents::Instruction::op) > 0;
+  std::optional<DeferredJoin::Part> part =
+      numbers_rows ? std::nullopt : join->part_with(plan.loaded_columns());
+  if (!part) {
+    join->finish();
+    job.source = snapshot();
+    return job;
+  }
+  for (agents::Instruction& load : plan.program) {
+    if (load.op != agents::Op::kLoad) continue;
+    load.number = std::ranges::lower_bound(part->columns, load.number) - part->columns.begin();
+  }
+  job.source = std::move(part->rows);
   return job;
 }
 

@@ -14,6 +14,8 @@
 
 namespace farheap::frame {
 
+class DeferredJoin;
+
 struct Resources {
   Placement placement = Placement::kAuto;
   unsigned threads = 1;
@@ -41,6 +43,8 @@ struct Job {
   std::uint64_t parts() const { return only ? only->size() : source.parts(); }
   /// The source's numbers for parts [begin, end) of the job.
   std::vector<std::uint64_t> list_parts(std::uint64_t begin, std::uint64_t end) const;
+  /// Keeps only these outputs, in this order.
+  void keep_outputs(const std::vector<std::size_t>& columns);
   /// Whether it gives the stored rows just as they are.
   bool is_plain() const;
 
@@ -50,6 +54,7 @@ struct Job {
   std::uint64_t most_bytes() const;
 };
 
+void allot_resources(Job& job, const QueryOptions& options);
 /// These run before an operator that keeps rows, such as a sort. They cut the job's threads and
 /// raise its memory until its longest row fits, or throw `BudgetExceeded` with that row's size.
 void make_room_for_rows(Job& job);
@@ -66,9 +71,15 @@ struct View {
   std::optional<agents::Plan> plan;
   Schema schema;
 
+  /// If set, it must finish before `snapshot` is called.
+  std::shared_ptr<DeferredJoin> join;
+
   Job start() const;
-  /// As part of a query that has its resources already.
-  Job start(const Resources& resources) const;
+  /// The same with no resources. It runs no join, so its source may lack its rows.
+  Job describe() const;
+  /// For a query that cannot see the order of the rows. `shape` sets the outputs that it needs, and
+  /// a join then yields no others. The job has no resources.
+  Job open_unordered(FunctionRef<void(Job&)> shape) const;
 };
 
 }  // namespace farheap::frame

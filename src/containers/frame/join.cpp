@@ -1,14 +1,13 @@
 // Hash join. A side that fits in memory is probed by all threads as the other streams past.
 // Otherwise both sides are dealt out by key, and each pair of partitions is joined on its own. If
 // one key has too many rows for that to help, the right side is taken a block at a time.
+#include "containers/frame/join.hpp"
+
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "containers/frame/appender.hpp"
-#include "containers/frame/join_table.hpp"
-#include "containers/frame/operators.hpp"
 #include "containers/frame/partitions.hpp"
 #include "containers/frame/row_scan.hpp"
 
@@ -46,6 +45,19 @@ bool may_fit(const Job& side, std::size_t limit_bytes) {
          side.most_bytes() == Job::kUnknownBytes;
 }
 
+/// One thread indexes the side that is held. If that would be most of the work, and partitions
+/// would stay in memory, it is quicker to deal both sides out among all the threads.
+std::size_t most_held_bytes(const Job& left, const Job& right) {
+  constexpr std::uint64_t kAlwaysHeldBytes = std::uint64_t{4} << 20;
+  constexpr std::uint64_t kLeastThreads = 3;
+  constexpr std::uint64_t kProbedAHeldByte = 4;
+  const Resources& resources = left.resources;
+  const std::uint64_t both_bytes = left.most_bytes() + right.most_bytes();
+  const std::uint64_t room_bytes = resources.memory_bytes / kMemoryShare;
+  if (resources.threads < kLeastThreads || both_bytes > resources.memory_bytes) return room_bytes;
+  return std::min(room_bytes, std::max(kAlwaysHeldBytes, both_bytes / (kProbedAHeldByte + 1)));
+}
+
 constexpr auto kKeepAll = [](std::size_t /*row*/, bool /*matched*/) { return true; };
 
 class Joiner {
@@ -55,7 +67,8 @@ class Joiner {
 
   void run(const Job& left, const Job& right, unsigned level) const {
     const Resources& resources = left.resources;
-    const std::size_t limit_bytes = resources.memory_bytes / kMemoryShare;
+    const std::size_t limit_bytes =
+        level == 0 ? most_held_bytes(left, right) : resources.memory_bytes / kMemoryShare;
     if (smaller(left, right) <= std::max(limit_bytes, resources.long_row_bytes)) {
       return join_in_memory(left, right);
     }
@@ -190,33 +203,36 @@ class Joiner {
 
 }  // namespace
 
-ObjectSpace join(Job left, Job right, const std::vector<std::string>& keys, JoinKind kind) {
+JoinSpec specify_join(const Schema& left, const Schema& right, const std::vector<std::string>& keys,
+                      JoinKind kind) {
   if (keys.empty()) throw InvalidArgument("a join needs at least one key");
   JoinShape shape;
   for (const std::string& key : keys) {
-    const Field& mine =
-        left.schema[shape.probe_keys.emplace_back(agents::find_field(left.schema, key))];
-    const Field& theirs =
-        right.schema[shape.build_keys.emplace_back(agents::find_field(right.schema, key))];
+    const Field& mine = left[shape.probe_keys.emplace_back(agents::find_field(left, key))];
+    const Field& theirs = right[shape.build_keys.emplace_back(agents::find_field(right, key))];
     if (mine != theirs) {
       throw InvalidArgument(
           fmt::format("the key {:?} has type {} on the left and {} on the right; convert one", key,
                       type_name(mine.type), type_name(theirs.type)));
     }
   }
-  Schema schema = left.schema;
+  Schema schema = left;
   for (std::size_t column = 0; column < schema.size(); ++column) {
     shape.outputs.push_back({.from_build = false, .column = column});
   }
-  for (std::size_t column = 0; column < right.schema.size(); ++column) {
+  for (std::size_t column = 0; column < right.size(); ++column) {
     if (std::ranges::count(shape.build_keys, column) > 0) continue;
     shape.outputs.push_back({.from_build = true, .column = column});
-    Field& field = schema.emplace_back(right.schema[column]);
-    if (std::ranges::count(left.schema, field.name, &Field::name) > 0) field.name += "_right";
+    Field& field = schema.emplace_back(right[column]);
+    if (std::ranges::count(left, field.name, &Field::name) > 0) field.name += "_right";
   }
+  check_schema(schema);
+  return {std::move(shape), std::move(schema), kind};
+}
+
+void run_join(Job left, Job right, const JoinSpec& spec, Appender& out) {
   make_room_for_joined_rows(left, right);
-  return make_result(left, schema,
-                     [&](Appender& out) { Joiner(shape, kind, out).run(left, right, 0); });
+  Joiner(spec.shape, spec.kind, out).run(left, right, 0);
 }
 
 }  // namespace farheap::frame

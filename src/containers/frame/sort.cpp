@@ -1,4 +1,4 @@
-// Sort and top-k. A sample picks splitters, rows are dealt into ranges, and each range is sorted on
+// Sort. A sample picks splitters, rows are dealt into ranges, and each range is sorted on
 // one thread or split again. A row's number is its last key. That makes the sort stable, and means
 // that a range can always be split, however many rows have the same value.
 #include <algorithm>
@@ -13,7 +13,6 @@
 #include "containers/frame/bulk_rows.hpp"
 #include "containers/frame/operators.hpp"
 #include "containers/frame/partitions.hpp"
-#include "containers/frame/reduction.hpp"
 #include "containers/frame/row_scan.hpp"
 #include "containers/frame/splitters.hpp"
 
@@ -40,22 +39,6 @@ std::size_t shared_leaf_bytes(const Resources& resources) {
 }
 bool has_long_rows(const Job& range) { return range.resources.long_row_bytes > 0; }
 
-/// Adds the row number as the job's last column, and returns the order with it as the last key.
-std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys) {
-  if (keys.empty()) throw InvalidArgument("sorting needs at least one key");
-  std::vector<agents::OrderKey> order;
-  for (const SortKey& key : keys) {
-    const auto column = static_cast<std::uint32_t>(agents::find_field(job.schema, key.column));
-    if (std::ranges::count(order, column, &agents::OrderKey::column) > 0) continue;
-    order.push_back({column, key.descending});
-  }
-  order.push_back({static_cast<std::uint32_t>(job.schema.size())});
-  const Expr number = job.source.is_map() ? Expr(0) : row_number();
-  job.plan.outputs.push_back(Binder(job.schema, job.plan).bind(number));
-  job.schema.push_back({"", ColumnType::kInt64});
-  return order;
-}
-
 PackedRows pack_without_numbers(Columns rows) {
   rows.pop_back();
   agents::GroupEncoder encoder;
@@ -75,14 +58,20 @@ class Sorter {
       : order_(std::move(order)), out_(out) {}
 
   /// At level 0 the one range is the caller's frame, and at the others the ranges are partitions.
-  /// `parent_rows` is how many they have together.
-  void run(std::vector<Job> ranges, unsigned level, std::uint64_t parent_rows) const {
+  /// `parent_rows` is how many they have together, and only the first `limit` are wanted.
+  void run(std::vector<Job> ranges, unsigned level, std::uint64_t parent_rows,
+           std::uint64_t limit) const {
+    std::vector<std::uint64_t> limits;
+    for (std::size_t i = 0; i < ranges.size() && limit > 0; ++i) {
+      limits.push_back(limit);
+      limit -= std::min(limit, ranges[i].source.extent.rows);
+    }
     const Resources resources = ranges.front().resources;
     const auto fits = [&](std::size_t i) {
       return ranges[i].parts() <= 1 || ranges[i].most_bytes() <= leaf_bytes(resources);
     };
     const auto finish_range = [&](std::size_t i) {
-      Delivery delivery = finish(ranges[i]);
+      Delivery delivery = finish(ranges[i], limits[i]);
       if (level > 0) discard(ranges[i]);
       return delivery;
     };
@@ -91,22 +80,22 @@ class Sorter {
       const std::uint64_t rows = ranges[i].source.extent.rows;
       const bool fits_whole = ranges[i].most_bytes() <= shared_leaf_bytes(resources);
       if (fits_whole && is_wide(ranges[i])) {
-        finish_together(ranges[i]);
+        finish_together(ranges[i], limits[i]);
       } else if (fits_whole && has_long_rows(ranges[i]) && level > 0) {
-        finish(ranges[i])();
+        finish(ranges[i], limits[i])();
       } else {
         // The starts of long keys nearly always tell them apart. Whole keys are sure to.
         const bool starts_failed = level > 0 && rows * 2 > parent_rows;
         smaller = split(ranges[i], has_long_rows(ranges[i]) && !starts_failed);
       }
       if (level > 0) discard(ranges[i]);
-      if (!smaller.empty()) run(std::move(smaller), level + 1, rows);
+      if (!smaller.empty()) run(std::move(smaller), level + 1, rows, limits[i]);
     };
-    for_each_partition(ranges.size(), resources.threads, fits, finish_range, split_range);
+    for_each_partition(limits.size(), resources.threads, fits, finish_range, split_range);
   }
 
  private:
-  Delivery finish(Job& range) const {
+  Delivery finish(Job& range, std::uint64_t limit) const {
     range.resources = range.resources.one_thread();
     Columns rows = agents::empty_columns(range.plan.output_types());
     if (range.is_plain()) {
@@ -116,13 +105,13 @@ class Sorter {
     } else {
       visit_rows(range, [&](const Columns& batch) { agents::append_all(rows, borrow(batch)); });
     }
-    rows = order_.sorted(borrow(rows));
+    rows = order_.sorted(borrow(rows), limit);
     return [this, packed = pack_without_numbers(std::move(rows))]() mutable {
       out_.add(std::move(packed));
     };
   }
 
-  void finish_together(const Job& range) const {
+  void finish_together(const Job& range, std::uint64_t limit) const {
     std::vector<Columns> runs;
     Columns keys = agents::empty_columns(range.plan.output_types());
     visit_rows(range, [&](Columns& run) {
@@ -133,8 +122,8 @@ class Sorter {
       runs.push_back(std::move(run));
     });
     const unsigned threads = range.resources.threads;
-    pack_slices(pick_from_runs(std::move(runs), order_.positions(borrow(keys)), threads), threads,
-                [&](PackedRows slice) { out_.add(std::move(slice)); });
+    pack_slices(pick_from_runs(std::move(runs), order_.positions(borrow(keys), limit), threads),
+                threads, [&](PackedRows slice) { out_.add(std::move(slice)); });
   }
 
   /// The keys of rows spread through the range. There are at least two.
@@ -203,44 +192,24 @@ class Sorter {
   Appender& out_;
 };
 
-/// The first k rows, with their numbers. Throws `StopScan` if they do not fit in memory.
-Columns rank(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
-  job.plan.reduction = agents::TopK{k, number_rows(job, keys)};
-  if (k == 0) return agents::empty_columns(job.plan.output_types());
-  const auto give_up = [](const Columns& /*state*/) { throw StopScan(); };
-  return reduce(job, job.resources.spare_thread_bytes() / 3, give_up);
-}
-
-/// Many more than k rows are among the best so far at some time, and reading their other columns is
-/// wasted. But only a frame's rows are sure to be the same when they are read again.
-bool should_rank_keys_alone(const Job& job, std::uint64_t k, const std::vector<SortKey>& keys) {
-  return job.source.layout.shape == agents::Shape::kRowGroups && job.schema.size() > keys.size() &&
-         k < job.parts();
-}
-
-Job keys_alone(const Job& job, const std::vector<SortKey>& keys) {
-  Job narrow = job;
-  narrow.schema.clear();
-  narrow.plan.outputs.clear();
-  for (const SortKey& key : keys) {
-    if (std::ranges::count(narrow.schema, key.column, &Field::name) > 0) continue;
-    const std::size_t column = agents::find_field(job.schema, key.column);
-    narrow.schema.push_back(job.schema[column]);
-    narrow.plan.outputs.push_back(job.plan.outputs[column]);
-  }
-  return narrow;
-}
-
-Columns rank_and_gather(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
-  const Column numbers = rank(keys_alone(job, keys), k, keys).back();
-  job.plan.filters.clear();
-  const std::vector<std::uint64_t> rows(numbers.ints.begin(), numbers.ints.end());
-  return gather(job, rows, job.resources.memory_bytes / 4).columns;
-}
-
 }  // namespace
 
-ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
+std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys) {
+  if (keys.empty()) throw InvalidArgument("sorting needs at least one key");
+  std::vector<agents::OrderKey> order;
+  for (const SortKey& key : keys) {
+    const auto column = static_cast<std::uint32_t>(agents::find_field(job.schema, key.column));
+    if (std::ranges::count(order, column, &agents::OrderKey::column) > 0) continue;
+    order.push_back({column, key.descending});
+  }
+  order.push_back({static_cast<std::uint32_t>(job.schema.size())});
+  const Expr number = job.source.is_map() ? Expr(0) : row_number();
+  job.plan.outputs.push_back(Binder(job.schema, job.plan).bind(number));
+  job.schema.push_back({"", ColumnType::kInt64});
+  return order;
+}
+
+ObjectSpace sort(Job job, const std::vector<SortKey>& keys, std::uint64_t limit) {
   for (const SortKey& key : keys) agents::find_field(job.schema, key.column);
   // Stored rows have a known size, and can be sampled.
   const Schema schema = job.schema;
@@ -251,20 +220,8 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys) {
   make_room_for_rows(job);
   job.resources.memory->expect(job.most_bytes() * 3);
   const std::vector<agents::OrderKey> order = number_rows(job, keys);
-  return make_result(job, schema, [&](Appender& out) { Sorter(order, out).run({job}, 0, 0); });
-}
-
-ObjectSpace top_k(Job job, std::uint64_t k, const std::vector<SortKey>& keys) {
-  for (const SortKey& key : keys) agents::find_field(job.schema, key.column);
-  make_room_for_rows(job);
-  return make_result(job, job.schema, [&](Appender& out) {
-    try {
-      if (should_rank_keys_alone(job, k, keys)) return out.add(rank_and_gather(job, k, keys));
-      return out.add(pack_without_numbers(rank(job, k, keys)));
-    } catch (const StopScan&) {  // NOLINT(bugprone-empty-catch): k rows do not fit in memory.
-    }
-    out.add(plain_job(snapshot_table(sort(job, keys)), job.resources), k);
-  });
+  return make_result(job, schema,
+                     [&](Appender& out) { Sorter(order, out).run({job}, 0, 0, limit); });
 }
 
 }  // namespace farheap::frame

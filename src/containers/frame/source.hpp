@@ -23,9 +23,20 @@ struct Extent {
   std::uint64_t rows = 0;
   std::uint64_t decoded_bytes = 0;
   FARHEAP_FIELDS(first_key, objects, rows, decoded_bytes)
-  /// The longest row that outgrew a group, when decoded, or else zero. A header stores it apart.
-  std::uint64_t longest_row_bytes = 0;
+  /// Rows that outgrew a group. A header stores this apart.
+  struct LongRows {
+    /// The longest when decoded, or zero if there are none.
+    std::uint32_t bytes = 0;
+    /// A bit for each column, modulo 32, that is a large part of one.
+    std::uint32_t columns = 0;
+    FARHEAP_FIELDS(bytes, columns)
 
+    static std::uint32_t bit_of(std::size_t column) { return std::uint32_t{1} << (column % 32); }
+  } long_rows;
+
+  bool may_be_long(std::size_t column) const {
+    return long_rows.columns == 0 || (long_rows.columns & LongRows::bit_of(column)) != 0;
+  }
   std::string key(std::uint64_t object) const { return protocol::encode(first_key + object); }
   /// Not below `objects` if the key is no object's.
   std::uint64_t object_of(std::string_view key) const {
@@ -48,8 +59,8 @@ struct Source {
   std::uint64_t parts() const { return extent.objects + tail.size(); }
   /// What to allow for one row in memory: the longest if that is known, and else the average.
   std::uint64_t row_bytes() const {
-    return std::max(extent.longest_row_bytes,
-                    extent.decoded_bytes / std::max<std::uint64_t>(extent.rows, 1));
+    return std::max<std::uint64_t>(extent.long_rows.bytes,
+                                   extent.decoded_bytes / std::max<std::uint64_t>(extent.rows, 1));
   }
   /// Visits these objects or tail groups in order, non-temporally, fetching ahead. If the
   /// visits feed an `evaluator`, that gets to prefetch from each object during the visit before.

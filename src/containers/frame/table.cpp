@@ -102,9 +102,9 @@ Header parse_header(protocol::WireReader& input) {
   return header;
 }
 
-std::string encode_longest_row(const Extent& stored) {
-  if (stored.longest_row_bytes == 0) return {};
-  return protocol::encode(protocol::encode(stored.longest_row_bytes));
+std::string encode_long_rows(const Extent& stored) {
+  if (stored.long_rows.bytes == 0) return {};
+  return protocol::encode(protocol::encode(stored.long_rows));
 }
 
 Schema read_schema(const ObjectSpace& space) {
@@ -125,9 +125,10 @@ Source snapshot_table(const ObjectSpace& space, Header* header) {
   while (!input.rest().empty()) {
     std::string entry;
     if (!input.get(entry)) throw_not_a_frame();
-    if (entry.size() == sizeof(std::uint64_t)) {
-      source.extent.longest_row_bytes = parsed.stored.longest_row_bytes =
-          protocol::load<std::uint64_t>(entry.data());
+    if (const auto long_rows = entry.size() == sizeof(Extent::LongRows)
+                                   ? protocol::decode<Extent::LongRows>(entry)
+                                   : std::nullopt) {
+      source.extent.long_rows = parsed.stored.long_rows = *long_rows;
     } else {
       source.tail.push_back(std::move(entry));
     }

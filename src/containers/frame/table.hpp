@@ -21,7 +21,7 @@ inline constexpr std::uint64_t kPageGroups = 1024;
 inline constexpr std::size_t kMaxColumns = 2048;
 
 /// The tail's groups follow it in the same object, each as a string. A string of 8 bytes among them
-/// is no group, but `stored.longest_row_bytes`.
+/// is no group, but `stored.long_rows`.
 struct Header {
   /// The rows in groups of their own.
   Extent stored;
@@ -37,7 +37,7 @@ struct Header {
 /// Leaves the tail in `input`.
 Header parse_header(protocol::WireReader& input);
 /// What goes between the header and its tail.
-std::string encode_longest_row(const Extent& stored);
+std::string encode_long_rows(const Extent& stored);
 /// A frame with no header has no columns.
 Schema read_schema(const ObjectSpace& space);
 Source snapshot_table(const ObjectSpace& space, Header* header = nullptr);

@@ -206,6 +206,7 @@ void Catalog::remove_container(std::string_view name, Space& space, FunctionRef<
     throw UsageError(
         "a root cannot be removed while the caller holds a guard on one of its entries");
   }
+  if (const auto attachment = space.attachment()) attachment->before_removal();
   try {
     mark_as_garbage(space.id(), name);
   } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)

@@ -109,6 +109,12 @@ void time_scans(Stopwatch& watch, const DataFrame& frame) {
   watch.time("mixed.gather", positions.size(), [&] { return frame.gather(positions).size(); });
 }
 
+/// Counting alone would let a join leave out its columns.
+std::uint64_t stored_rows(const DataFrame& joined) {
+  joined.head(1);
+  return joined.size();
+}
+
 void time_reorderings(Stopwatch& watch, const DataFrame& frame) {
   const std::uint64_t rows = frame.size();
   const auto group = [&](const char* name, const std::vector<std::string>& keys,
@@ -127,6 +133,7 @@ void time_reorderings(Stopwatch& watch, const DataFrame& frame) {
   watch.time("mixed.distinct", rows, [&] { return frame.distinct().size(); });
 
   watch.time("mixed.top_k", 100, [&] { return frame.top_k(100, {"real"}).size(); });
+  watch.time("mixed.top_many", rows / 40, [&] { return frame.top_k(rows / 40, {"real"}).size(); });
   for (const char* key : {"id", "few", "name"}) {
     watch.time(fmt::format("mixed.sort_{}", key), rows, [&] { return frame.sort({key}).size(); });
   }
@@ -139,14 +146,18 @@ void time_reorderings(Stopwatch& watch, const DataFrame& frame) {
   const auto join = [&](const char* name, const FrameView& left, const FrameView& right,
                         const char* key) {
     watch.time(fmt::format("mixed.join_{}", name), rows,
-               [&] { return left.join(right, {key}).size(); });
+               [&] { return stored_rows(left.join(right, {key})); });
   };
   join("small", frame, words, "word");
   join("large", narrow, frame.select({"id", "real"}), "id");
   join("name", frame.select({"name", "price"}), names, "name");
   join("skewed_left", skewed, narrow, "id");
   join("skewed_right", narrow, skewed, "id");
-  watch.time("mixed.join_small_left", rows, [&] { return words.join(frame, {"word"}).size(); });
+  watch.time("mixed.join_small_left", rows,
+             [&] { return stored_rows(words.join(frame, {"word"})); });
+  watch.time("mixed.join_then_group", kFewKeys, [&] {
+    return frame.join(frame, {"id"}).group_by({"few"}, {{"sum", col("price_right").sum()}}).size();
+  });
 }
 
 void time_wide(Stopwatch& watch, const DataFrame& frame) {

@@ -12,10 +12,8 @@
 #include <system_error>
 
 #include "base/random_id.hpp"
-#include "containers/frame/binder.hpp"
 #include "containers/frame/csv/cells.hpp"
 #include "containers/frame/csv/text_input.hpp"
-#include "containers/frame/operators.hpp"
 #include "containers/frame/row_scan.hpp"
 #include "containers/frame/timestamp_text.hpp"
 
@@ -103,17 +101,17 @@ struct NullRow {
   bool quotes_column = false;
 };
 
-NullRow choose_null_row(Job job) {
+NullRow choose_null_row(FrameView rows) {
+  const Schema schema = rows.schema();
   const auto other =
-      std::ranges::find_if(job.schema, [](auto& f) { return f.type != ColumnType::kString; });
-  if (other != job.schema.end()) return {static_cast<std::size_t>(other - job.schema.begin())};
-  if (job.schema.empty()) return {};
+      std::ranges::find_if(schema, [](auto& f) { return f.type != ColumnType::kString; });
+  if (other != schema.end()) return {static_cast<std::size_t>(other - schema.begin())};
+  if (schema.empty()) return {};
   constexpr std::size_t kMostColumnsTested = 16;
-  for (std::size_t i = 0; i < std::min(job.schema.size(), kMostColumnsTested); ++i) {
-    Binder(job.schema, job.plan).add_filter(col(job.schema[i].name).is_null());
+  for (std::size_t i = 0; i < std::min(schema.size(), kMostColumnsTested); ++i) {
+    rows = rows.filter(col(schema[i].name).is_null());
   }
-  const bool found = aggregate(std::move(job), {{"rows", count_rows()}}).columns[0].ints[0] > 0;
-  return found ? NullRow{0, "NA", true} : NullRow{};
+  return rows.size() > 0 ? NullRow{0, "NA", true} : NullRow{};
 }
 
 std::string format_rows(const Columns& columns, const NullRow& null_row,
@@ -148,7 +146,7 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   }
   const frame::Job job = rows.internal().start();
   const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
-  const frame::NullRow null_row = frame::choose_null_row(job);
+  const frame::NullRow null_row = frame::choose_null_row(rows);
   CsvProgress progress;
   const auto write = [&](std::string_view text, std::size_t count, bool is_last) {
     output.write(text.data(), std::ssize(text));

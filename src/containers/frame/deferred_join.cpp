@@ -1,0 +1,149 @@
+#include "containers/frame/deferred_join.hpp"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "runtime/heap/space.hpp"
+
+namespace farheap::frame {
+namespace {
+
+/// Joins run their sides recursively, perhaps on a task's small stack.
+constexpr unsigned kMostNestedJoins = 4;
+
+/// A view of the rows that this one has now.
+View frozen(const View& view) {
+  View copy = view;
+  Job job = view.describe();
+  copy.plan = std::move(job.plan);
+  copy.schema = std::move(job.schema);
+  if (view.join && !view.join->is_finished()) {
+    copy.snapshot = [join = view.join] { return join->rows(); };
+  } else {
+    copy.join = nullptr;
+    copy.snapshot = [source = view.snapshot()] { return source; };
+  }
+  return copy;
+}
+
+/// The columns of one side that a join reads. It renumbers them in the shape.
+std::vector<std::size_t> take_used_columns(JoinShape& shape, bool build) {
+  std::vector<std::size_t> used;
+  const auto renumber = [&](std::size_t& column) {
+    const auto found = std::ranges::find(used, column);
+    const auto place = static_cast<std::size_t>(found - used.begin());
+    if (found == used.end()) used.push_back(column);
+    column = place;
+  };
+  for (JoinShape::Output& output : shape.outputs) {
+    if (output.from_build == build) renumber(output.column);
+  }
+  for (std::size_t& key : build ? shape.build_keys : shape.probe_keys) renumber(key);
+  return used;
+}
+
+Job open_side(const View& side, JoinShape& shape, bool build) {
+  return side.open_unordered([&](Job& job) {
+    // With every column in its place, the stored rows can be read as they are.
+    JoinShape narrow = shape;
+    const std::vector<std::size_t> used = take_used_columns(narrow, build);
+    if (used.size() == job.schema.size()) return;
+    shape = std::move(narrow);
+    job.keep_outputs(used);
+  });
+}
+
+}  // namespace
+
+DeferredJoin::DeferredJoin(View left, View right, JoinSpec spec, ObjectSpace result)
+    : spec_(std::move(spec)),
+      result_(std::move(result)),
+      depth_(
+          std::max(left.join ? left.join->depth_ + 1 : 0, right.join ? right.join->depth_ + 1 : 0)),
+      sides_(Sides{std::move(left), std::move(right)}) {}
+
+std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& right,
+                                                 const std::vector<std::string>& keys,
+                                                 JoinKind kind) {
+  const Job lefts = left.describe();
+  const Job rights = right.describe();
+  JoinSpec spec = specify_join(lefts.schema, rights.schema, keys, kind);
+  auto join = std::make_shared<DeferredJoin>(frozen(left), frozen(right), std::move(spec),
+                                             lefts.source.space.make_temporary());
+  const bool may_wait =
+      lefts.source.layout.shape == agents::Shape::kRowGroups &&
+      rights.source.layout.shape == agents::Shape::kRowGroups &&
+      &lefts.source.space.internal().heap() == &rights.source.space.internal().heap() &&
+      join->depth_ < kMostNestedJoins;
+  if (may_wait) return announced(std::move(join));
+  join->finish();
+  return join;
+}
+
+std::shared_ptr<DeferredJoin> DeferredJoin::announced(std::shared_ptr<DeferredJoin> join) {
+  // No other thread knows of the join until the first announcement.
+  const Sides sides = join->sides_.value();
+  for (const View* side : {&sides.left, &sides.right}) {
+    if (!side->join) finish_before_removal(side->snapshot().space, join);
+  }
+  return join;
+}
+
+Source DeferredJoin::rows() {
+  const std::scoped_lock lock(mutex_);
+  if (!whole_) {
+    whole_ = run(sides_.value(), spec_, result_);
+    finished_ = true;
+    sides_.reset();
+    part_.reset();
+  }
+  return *whole_;
+}
+
+std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint32_t> columns) {
+  const std::scoped_lock lock(mutex_);
+  if (!sides_) return std::nullopt;
+  if (part_ && std::ranges::includes(part_->columns, columns)) return part_;
+  if (columns.empty()) {
+    // Only the number of rows matters, and a key is read anyway.
+    const auto key = std::ranges::find_if(spec_.shape.outputs, [&](JoinShape::Output output) {
+      return !output.from_build && output.column == spec_.shape.probe_keys.front();
+    });
+    columns.push_back(
+        static_cast<std::uint32_t>((key - spec_.shape.outputs.begin()) % std::ssize(spec_.schema)));
+  }
+  // Partial runs stop before they have cost as much together as the whole one does.
+  const std::size_t keys = spec_.shape.probe_keys.size();
+  if (spent_ + columns.size() + keys >= spec_.schema.size() + keys) return std::nullopt;
+  spent_ += columns.size() + keys;
+  part_.reset();
+  Source rows = run(*sides_, spec_of(columns), result_.make_temporary());
+  return part_ = Part{std::move(columns), std::move(rows)};
+}
+
+std::shared_ptr<DeferredJoin> DeferredJoin::select(const std::vector<std::uint32_t>& columns) {
+  const std::scoped_lock lock(mutex_);
+  if (!sides_) return nullptr;
+  return announced(std::make_shared<DeferredJoin>(sides_->left, sides_->right, spec_of(columns),
+                                                  result_.make_temporary()));
+}
+
+JoinSpec DeferredJoin::spec_of(const std::vector<std::uint32_t>& columns) const {
+  JoinSpec spec{.shape = {spec_.shape.probe_keys, spec_.shape.build_keys, {}}, .kind = spec_.kind};
+  for (const std::uint32_t column : columns) {
+    spec.shape.outputs.push_back(spec_.shape.outputs[column]);
+    spec.schema.push_back(spec_.schema[column]);
+  }
+  return spec;
+}
+
+Source DeferredJoin::run(const Sides& sides, JoinSpec spec, const ObjectSpace& into) {
+  Job left = open_side(sides.left, spec.shape, false);
+  const Job right = open_side(sides.right, spec.shape, true);
+  allot_resources(left, sides.left.options);
+  fill_result(left, into, spec.schema, [&](Appender& out) { run_join(left, right, spec, out); });
+  return snapshot_table(into);
+}
+
+}  // namespace farheap::frame
