@@ -51,6 +51,8 @@ Engine::~Engine() { background_.stop(); }
 Job::Progress Engine::step(Instant now) {
   index_fitter_.step(now);
   repay_overdraft();
+  evictor_.forget_large_objects(now);
+  const bool dropped = orphans_.step(now);
   store_.arena.limit_closing_time(now);
   const bool pool_is_behind = write_back_.is_nearly_full(Saver::kEviction);
   if (pool_is_behind) pool_behind_at_ = now;
@@ -61,8 +63,9 @@ Job::Progress Engine::step(Instant now) {
                                           !evictor_.has_lost_eighths(4));
   while (steps < (sending ? 1 : kEvictionStepsPerTurn) && evictor_.step(now, thread_number()))
     ++steps;
-  if (steps != 0 || store_.arena.prepare_segments()) return Progress::kWorked;
-  return evictor_.has_work() || index_fitter_.has_work() ? Progress::kWaiting : Progress::kIdle;
+  if (steps != 0 || dropped || store_.arena.prepare_segments()) return Progress::kWorked;
+  return evictor_.has_work() || index_fitter_.has_work() || orphans_.has_work() ? Progress::kWaiting
+                                                                                : Progress::kIdle;
 }
 
 void Engine::wait_for_pacer() {
@@ -87,6 +90,12 @@ Engine::Help Engine::help(Instant now, int most_helpers) {
   const absl::Cleanup leave = [this] { --helpers_; };
   if (helpers_++ >= most_helpers) return Help::kLeftToOthers;
   return evictor_.step(now, thread_number()) ? Help::kGiven : Help::kNotNeeded;
+}
+
+void Engine::abandon(std::span<const SpaceIndex> spaces) {
+  for (const SpaceIndex space : spaces) orphans_.adopt(space);
+  evictor_.wait_for_steps();
+  background_.wake(*this);
 }
 
 void Engine::grow_index(bool found_no_room) {

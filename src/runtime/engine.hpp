@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "base/fork.hpp"
 #include "farheap/runtime.hpp"
@@ -13,6 +14,7 @@
 #include "runtime/memory/evictor.hpp"
 #include "runtime/memory/index_fitter.hpp"
 #include "runtime/memory/memory_limit.hpp"
+#include "runtime/memory/orphans.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
 #include "runtime/memory/write_pacer.hpp"
@@ -62,6 +64,9 @@ class Engine final : public Backlog, private Job {
       grow_index(false);
   }
 
+  /// Lets the entries of these spaces leave in the background. Their owners may end on return.
+  void abandon(std::span<const SpaceIndex> spaces);
+
   WriteBackRoom& write_back() { return write_back_; }
   Store& store() { return store_; }
   FetchPool& fetches() { return fetches_; }
@@ -82,6 +87,7 @@ class Engine final : public Backlog, private Job {
   Store store_;
   WriteBackRoom write_back_;
   Evictor evictor_;
+  Orphans orphans_{store_};
   WritePacer pacer_;
   alignas(kCacheLineBytes) FetchPool fetches_;
   const int most_helpers_;

@@ -89,6 +89,25 @@ TEST_F(BudgetTest, CoversContainersThatComeAndGo) {
   }
 }
 
+TEST_F(BudgetTest, IsWholeAgainAfterAClosedHeapAndALargeObject) {
+  const Runtime runtime({.budget_bytes = 32 * kMiB});
+  const auto resident_bytes_after_filling = [&](bool has_a_past) {
+    Heap heap = Heap::open("past", {.runtime = runtime});
+    if (has_a_past) {
+      heap.root<Blobs>("large").put(0, std::string(4 * kMiB, 'x'));
+      heap.root<Blobs>("large").erase(0);
+      sleep_for(std::chrono::milliseconds(1500));
+    }
+    fill(heap, 96 * kMiB, kKiB);
+    const std::uint64_t bytes = heap.residency().value_bytes;
+    heap.root<Blobs>("unsaved").put(0, "left dirty");
+    heap.destroy();
+    return bytes;
+  };
+  const std::uint64_t at_first = resident_bytes_after_filling(false);
+  EXPECT_GT(resident_bytes_after_filling(true), at_first / 10 * 9);
+}
+
 TEST_F(BudgetTest, HoldsWhenTheProgramLocksItsMemory) {
   for (const std::uint64_t locks_first : {0, 1}) {
     const std::uint64_t bytes = run(kLocking, locks_first);

@@ -88,7 +88,6 @@ void OpenHeap::close(Ending ending) {
     return ended.ready() && fetcher_.is_drained() && !barrier_.is_running() && catalog_.is_idle();
   });
   for (const auto& space : spaces) space->detach();
-  drop_resident();
   spaces_.leave_runtime();
   background.call([&] {
     outbox_.seal();
@@ -157,23 +156,6 @@ void OpenHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
   for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
     store.index.for_each(partition, [&](const Entry& entry) {
       if (store.group_of(entry) == this) visit(entry);
-    });
-  }
-}
-
-void OpenHeap::drop_resident() {
-  Store& store = engine_->store();
-  std::vector<Entry*> locked;
-  for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
-    wait_until([&] {
-      bool all = true;
-      locked.clear();
-      store.index.for_each(partition, [&](Entry& entry) {
-        if (store.group_of(entry) != this) return;
-        try_lock_unused(entry) ? locked.push_back(&entry) : static_cast<void>(all = false);
-      });
-      for (Entry* entry : locked) store.drop(*entry, store.hash_of(*entry));
-      return all;
     });
   }
 }

@@ -116,7 +116,6 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   bool use_spare_time(Instant now) override;
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
-  void drop_resident();
 
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};

@@ -63,7 +63,8 @@ void SpaceTable::retire_idle() {
     } else {
       forgotten_ += row.space->stats();
       row.space->close();
-      leave_runtime(*row.space);
+      heap_.engine().store().remove_space(row.space->index());
+      heap_.engine().store().arena.charge(-kBytesPerSpace);
       heap_.barrier().keep_through_round(std::move(row.space));
       rows_.erase(found);
     }
@@ -102,13 +103,10 @@ SpaceTable::Spaces SpaceTable::close() {
 }
 
 void SpaceTable::leave_runtime() {
-  for (const auto& space : all()) leave_runtime(*space);
-}
-
-void SpaceTable::leave_runtime(Space& space) {
-  Store& store = heap_.engine().store();
-  store.remove_space(space.index());
-  store.arena.charge(-kBytesPerSpace);
+  std::vector<SpaceIndex> indexes;
+  for (const auto& space : all()) indexes.push_back(space->index());
+  heap_.engine().abandon(indexes);
+  heap_.engine().store().arena.charge(-kBytesPerSpace * std::ssize(indexes));
 }
 
 }  // namespace farheap::runtime

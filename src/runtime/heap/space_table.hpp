@@ -35,7 +35,7 @@ class SpaceTable {
   void refuse_calls_in_child();
   /// Forgets no more, and returns all.
   Spaces close();
-  /// For when nothing of the heap is resident.
+  /// Leaves what is still resident to the runtime. Nothing can be saved any more.
   void leave_runtime();
 
  private:
@@ -46,7 +46,6 @@ class SpaceTable {
   };
 
   void release(protocol::ContainerId id);
-  void leave_runtime(Space& space);
 
   OpenHeap& heap_;
   mutable std::mutex mutex_;

@@ -25,6 +25,9 @@ constexpr Duration kUnsavedPatience = 250ms;
 constexpr std::size_t kSetAsideDivisor = 16;
 constexpr std::size_t kSlackDivisor = 64;
 constexpr std::size_t kEntriesPerStep = 32;
+// After this, another thread may go on with a sweep.
+constexpr Duration kLongestAbsence = 100us;
+constexpr Duration kLargeObjectMemory = 1s;
 
 // Visits entries from `at` until `visit` returns false, and returns where the next one starts.
 template <class Visit>
@@ -82,27 +85,59 @@ double Evictor::shortage() const {
 }
 
 void Evictor::expect_large_object(std::size_t bytes) {
-  if (bytes > largest_object_bytes_.load(std::memory_order_relaxed)) largest_object_bytes_ = bytes;
+  const std::size_t largest = largest_object_bytes_.load(std::memory_order_relaxed);
+  if (bytes >= largest / 2) largest_object_at_ = Clock::now();
+  if (bytes > largest) largest_object_bytes_ = bytes;
+}
+
+void Evictor::forget_large_objects(Instant now) {
+  if (largest_object_bytes_ != 0 && now >= largest_object_at_.load() + kLargeObjectMemory) {
+    largest_object_bytes_ = 0;
+  }
 }
 
 bool Evictor::step(Instant now, std::uint32_t thread_number) {
-  SweepPtr sweep = take_sweep(now);
-  if (!sweep) return false;
-  if (still_waits_for_pool(*sweep, now)) {
-    const Instant until = now + std::max(kSaveTime, (now - sweep->started) / 8);
-    set_aside(set_aside_, std::move(sweep), until);
-    return true;
+  Seat& seat = seats_[thread_number % seats_.size()];
+  if (!seat.lock.try_lock()) return false;
+  const std::lock_guard lock(seat.lock, std::adopt_lock);
+  if (!seat.sweep) {
+    SweepPtr sweep = take_sweep(now);
+    if (!sweep) return false;
+    if (still_waits_for_pool(*sweep, now)) {
+      const Instant until = now + std::max(kSaveTime, (now - sweep->started) / 8);
+      set_aside(set_aside_, std::move(sweep), until);
+      return true;
+    }
+    seat.sweep = std::move(sweep);
+    ++under_way_count_;
   }
-  sweep = advance(std::move(sweep), now, thread_number);
-  if (sweep) {
-    const std::lock_guard lock(lock_);
-    under_way_.push_back(std::move(sweep));
-    under_way_count_.store(under_way_.size(), std::memory_order_relaxed);
-  }
+  seat.sweep = advance(std::move(seat.sweep), now, thread_number);
+  seat.left_at.store(seat.sweep ? now : Instant::max(), std::memory_order_relaxed);
+  if (!seat.sweep) --under_way_count_;
   return true;
 }
 
+void Evictor::wait_for_steps() {
+  for (Seat& seat : seats_) const std::lock_guard lock(seat.lock);
+}
+
+Evictor::SweepPtr Evictor::adopt_sweep(Instant now) {
+  if (under_way_count_.load(std::memory_order_relaxed) == 0) return nullptr;
+  for (Seat& seat : seats_) {
+    if (seat.left_at.load(std::memory_order_relaxed) > now - kLongestAbsence ||
+        !seat.lock.try_lock())
+      continue;
+    const std::lock_guard lock(seat.lock, std::adopt_lock);
+    if (!seat.sweep) continue;
+    seat.left_at = Instant::max();
+    --under_way_count_;
+    return std::move(seat.sweep);
+  }
+  return nullptr;
+}
+
 bool Evictor::recycle_borrowed(Instant now, std::uint32_t thread_number) {
+  const std::lock_guard seat(seats_[thread_number % seats_.size()].lock);
   const std::optional<QueuedBlock> victim = store_.log.pop_borrowed();
   if (!victim) return false;
   for (SweepPtr sweep = start(*victim, now); sweep;) {
@@ -112,23 +147,15 @@ bool Evictor::recycle_borrowed(Instant now, std::uint32_t thread_number) {
 }
 
 Evictor::SweepPtr Evictor::resume_sweep(Instant now, bool admitted) {
-  if (under_way_count_.load(std::memory_order_relaxed) == 0 && set_aside_bytes_ == 0)
-    return nullptr;
+  if (set_aside_bytes_ == 0) return nullptr;
   const std::lock_guard lock(lock_);
-  SweepPtr sweep;
-  if (!under_way_.empty()) {
-    sweep = std::move(under_way_.back());
-    under_way_.pop_back();
-    under_way_count_.store(under_way_.size(), std::memory_order_relaxed);
-    return sweep;
-  }
   const auto is_due = [now](const std::deque<SweepPtr>& list) {
     return !list.empty() && now >= list.front()->retry_at;
   };
   const bool refused = (admitted && !refused_.empty()) || is_due(refused_);
   if (!refused && !is_due(set_aside_)) return nullptr;
   std::deque<SweepPtr>& list = refused ? refused_ : set_aside_;
-  sweep = std::move(list.front());
+  SweepPtr sweep = std::move(list.front());
   list.pop_front();
   set_aside_bytes_ -= sweep->victim.block.bytes;
   sweep->admitted = admitted;
@@ -137,6 +164,7 @@ Evictor::SweepPtr Evictor::resume_sweep(Instant now, bool admitted) {
 
 Evictor::SweepPtr Evictor::take_sweep(Instant now) {
   const bool admitted = write_back_.admits(Saver::kEviction);
+  if (SweepPtr sweep = adopt_sweep(now)) return sweep;
   if (SweepPtr sweep = resume_sweep(now, admitted)) return sweep;
   if (const auto victim = store_.log.pop_closing()) return start(*victim, now);
   // Erasures that wait for the pool must leave room to set other blocks aside.
@@ -190,17 +218,18 @@ void Evictor::set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant unti
 Evictor::SweepPtr Evictor::start(const QueuedBlock& victim, Instant now) {
   auto sweep =
       std::make_unique<Sweep>(Sweep{.victim = victim, .walked_to = victim.first(), .started = now});
-  sweep->left.reserve(512);
+  sweep->left.reserve(1024);
   return sweep;
 }
 
 Evictor::SweepPtr Evictor::advance(SweepPtr sweep, Instant now, std::uint32_t thread_number) {
-  if (sweep->walked_to < sweep->victim.last()) walk_slice(*sweep);
+  // Each step starts the cache misses of the slice that the next one settles.
+  const std::size_t ahead = sweep->next + (2 * kEntriesPerStep);
+  while (sweep->walked_to < sweep->victim.last() && sweep->left.size() < ahead) walk_slice(*sweep);
+  prepare(*sweep, std::min(ahead, sweep->left.size()));
   settle_slice(*sweep, thread_number);
-  if (sweep->next < sweep->left.size()) return sweep;
+  if (sweep->next < sweep->left.size() || sweep->walked_to < sweep->victim.last()) return sweep;
   sweep->left.resize(sweep->kept);
-  sweep->next = sweep->kept;
-  if (sweep->walked_to < sweep->victim.last()) return sweep;
   return end_pass(std::move(sweep), now);
 }
 
@@ -224,21 +253,31 @@ void Evictor::walk_slice(Sweep& sweep) {
   if (queue == Queue::kProbation) rents_.learn(total_burden, sweep.left.size() - before);
 }
 
-// Each pass over the slice starts the cache misses that a later one needs.
+void Evictor::prepare(Sweep& sweep, std::size_t end) const {
+  // Only the first pass has just read the headers.
+  const bool just_walked = sweep.passes == 0;
+  for (; sweep.prepared < end; ++sweep.prepared) {
+    const Tenant& resident = sweep.left[sweep.prepared];
+    const Entry& entry = *resident.entry;
+    if (just_walked) {
+      const std::uint32_t state = entry.state.load(std::memory_order_relaxed);
+      if (resident.rent.is_covered_by(state)) continue;
+      (state & State::kDirty) != 0 ? store_.dirty.prefetch(entry)
+                                   : store_.index.prefetch_change(resident.hash);
+    } else {
+      store_.index.prefetch_change(resident.hash);
+    }
+    prefetch_for_write(&entry.state);
+    if (!sweep.promoting) continue;
+    Whereabouts{&entry, Whereabouts::kUsualBytes}.prefetch(false);
+    store_.dirty.prefetch(entry);
+  }
+}
+
 void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
   const std::size_t count = std::min(sweep.left.size() - sweep.next, kEntriesPerStep);
   const std::span slice = std::span(sweep.left).subspan(sweep.next, count);
   sweep.next += count;
-  for (const Tenant& resident : slice) prefetch_for_write(&resident.entry->state);
-  for (const Tenant& resident : slice) {
-    const Entry* entry = resident.entry;
-    const std::uint32_t state = entry->state.load(std::memory_order_relaxed);
-    if (resident.rent.is_covered_by(state) && !sweep.promoting) continue;
-    if ((state & State::kDirty) != 0) store_.dirty.prefetch(*entry);
-    if ((state & State::kDirty) != 0 && !sweep.promoting) continue;
-    store_.index.prefetch_change(resident.hash);
-    if (sweep.promoting) entry->whereabouts().prefetch(false);
-  }
   save_dirty(sweep, slice);
   for (const Tenant resident : slice) {
     const Fate fate = sweep.promoting ? promote(resident, sweep.victim.queue, thread_number)
@@ -280,7 +319,8 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   const auto bit = [](Fate fate) { return 1U << static_cast<unsigned>(fate); };
   const unsigned fates = std::exchange(sweep->fates, 0);
   const Block block = sweep->victim.block;
-  sweep->next = sweep->kept = 0;
+  sweep->next = sweep->kept = sweep->prepared = 0;
+  ++sweep->passes;
   // Hot entries move last, so that the room they take is given back at once.
   sweep->promoting = fates == bit(Fate::kHot);
   if (sweep->promoting) {

@@ -4,6 +4,7 @@
 // background thread normally does all of this, and a thread that needs room joins in.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -29,6 +30,8 @@ class Evictor {
   }
   /// Frees one block of the reserve for read misses. True if there was one.
   bool recycle_borrowed(Instant now, std::uint32_t thread_number);
+  /// Returns once each step that was under way has ended.
+  void wait_for_steps();
   /// Whether `step` will have more to do later.
   bool has_work() const {
     return set_aside_bytes_.load() != 0 || under_way_count_.load() != 0 ||
@@ -37,6 +40,8 @@ class Evictor {
 
   /// Copies of a large object pass through other memory on their way to and from the pool.
   void expect_large_object(std::size_t bytes);
+  /// Gives up the room that is kept for that, once none has come for a while.
+  void forget_large_objects(Instant now);
 
  private:
   struct Tenant : Resident {
@@ -50,7 +55,10 @@ class Evictor {
     /// The present pass over `left`: how far it is, how many it has kept, and their fates.
     std::size_t next = 0;
     std::size_t kept = 0;
+    /// The cache misses of those before this have been started.
+    std::size_t prepared = 0;
     unsigned fates = 0;
+    unsigned passes = 0;
     bool promoting = false;
     /// There was room to save its entries when it began or resumed, so they need not ask again.
     bool admitted = false;
@@ -60,6 +68,12 @@ class Evictor {
     Instant retry_at;
   };
   using SweepPtr = std::unique_ptr<Sweep>;
+  /// Whoever takes a step holds a seat. A sweep stays with its seat, and so in one core's cache.
+  struct alignas(kCacheLineBytes) Seat {
+    SpinLock lock;
+    SweepPtr sweep;
+    std::atomic<Instant> left_at{Instant::max()};
+  };
   /// An unsaved entry is on its way to the pool. A refused one found no room in the outbox.
   enum class Fate : std::uint8_t { kGone, kHot, kPinned, kUnsaved, kRefused };
 
@@ -67,6 +81,7 @@ class Evictor {
   bool is_short_of(std::int64_t slack_bytes) const;
   double shortage() const;
   SweepPtr take_sweep(Instant now);
+  SweepPtr adopt_sweep(Instant now);
   bool is_held_back(Instant now);
   bool still_waits_for_pool(Sweep& sweep, Instant now);
   void set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant until);
@@ -75,6 +90,7 @@ class Evictor {
   /// Returns the sweep if its pass has more to do.
   SweepPtr advance(SweepPtr sweep, Instant now, std::uint32_t thread_number);
   void walk_slice(Sweep& sweep);
+  void prepare(Sweep& sweep, std::size_t end) const;
   void settle_slice(Sweep& sweep, std::uint32_t thread_number);
   void save_dirty(const Sweep& sweep, std::span<const Tenant> slice);
   SweepPtr end_pass(SweepPtr sweep, Instant now);
@@ -87,6 +103,7 @@ class Evictor {
   Store& store_;
   const WriteBackRoom& write_back_;
   std::atomic<std::size_t> largest_object_bytes_{0};
+  std::atomic<Instant> largest_object_at_{};
   alignas(kCacheLineBytes) std::atomic<std::size_t> set_aside_bytes_{0};
   std::atomic<std::size_t> under_way_count_{0};
   std::atomic<Instant> held_back_since_{Instant::max()};
@@ -95,7 +112,7 @@ class Evictor {
   std::deque<SweepPtr> set_aside_;
   /// Those that the outbox had no room for. They get it before any new block, oldest first.
   std::deque<SweepPtr> refused_;
-  std::vector<SweepPtr> under_way_;
+  std::array<Seat, 16> seats_;
 };
 
 }  // namespace farheap::runtime

@@ -49,6 +49,10 @@ class Store {
   /// `group` tells whose an entry is without touching its owner. Remove a space's entries first.
   SpaceIndex add_space(EntryOwner& owner, const void* group, std::uint64_t seed);
   void remove_space(SpaceIndex space);
+  void hand_over_space(SpaceIndex space, EntryOwner& owner, const void* group) {
+    spaces()[space].group = group;
+    spaces()[space].owner = &owner;
+  }
   EntryOwner& owner_of(const Entry& entry) const { return *spaces()[entry.space()].owner.load(); }
   const void* group_of(const Entry& entry) const { return spaces()[entry.space()].group.load(); }
   std::uint64_t hash_of(const Entry& entry) const {
