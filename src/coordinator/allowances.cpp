@@ -101,6 +101,7 @@ void Allowances::divide_pool() {
     demands.push_back({server->id(), server->committed_bytes(), room_on(*server)});
   }
   const PendingBytes pending = measure_pending(pool_);
+  moving_ = pending.outgoing > 0;
   pool_ration_.divide(excess(space_.limit_bytes() + pending.outgoing, pending.incoming), demands,
                       pool_.now);
 }
@@ -182,7 +183,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
     return {fmt::format("the pool has used {} of the {} bytes that it does not keep for repair; "
                         "free some objects, or add a server",
                         space_.used_bytes + space_.credit_bytes, budget),
-            worth_recalling(excess(space_.credit_bytes, own_credit), budget)};
+            worth_recalling(excess(space_.credit_bytes, moving_ ? 0 : own_credit), budget)};
   }
   if (room_on(server) < bytes) {
     const protocol::HeapReport* own = server.report_on(heap.id());

@@ -70,7 +70,8 @@ class Allowances {
   Balancer& balancer_;
   std::map<ServerId, Account> accounts_;
   Recall recall_{pool_};
-  Space space_;  // As of the last round.
+  Space space_;          // As of the last round.
+  bool moving_ = false;  // Some credit is then held on three members, and will come back by itself.
   Ration pool_ration_;
   std::map<std::string, Ration> tenant_rations_;
   Streak removal_;

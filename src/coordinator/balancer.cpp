@@ -16,6 +16,7 @@ constexpr Duration kBalanceInterval = 250ms;
 /// Reports are taken at different instants, so a pool that is filling always looks uneven.
 constexpr Duration kUnevenFor = 1500ms;
 constexpr Duration kReportLag = 300ms;
+constexpr Duration kMoveForLoadStandsFor = 1h;
 constexpr double kTolerance = PoolFullness::kTolerance;
 constexpr double kLeastGapBytes = 128 << 10;
 constexpr std::size_t kSourcesInOneRound = 32;
@@ -146,20 +147,26 @@ bool Balancer::may_relieve_soon(const Server& server) const {
   });
 }
 
+double Balancer::goal_of(Pass pass, bool urgent) const {
+  return pass == Pass::kWidening && !urgent ? levels_.comfortable() : levels_.mean;
+}
+
 bool Balancer::unload(Server& source, bool urgent) {
   const bool may_widen = urgent || fullness(source) > levels_.crowded();
   const auto heaps = heaps_by_size(source);
   bool moved = false;
   for (const Pass pass : {Pass::kGroups, Pass::kWithinHomes, Pass::kWidening}) {
     if (pass == Pass::kWidening && !may_widen) break;
-    const double goal = pass == Pass::kWidening && !urgent ? levels_.comfortable() : levels_.mean;
     for (const auto& [bytes, id] : heaps) {
-      if (fullness(source) <= goal || busy_moving(source)) break;
+      if (fullness(source) <= goal_of(pass, urgent) || busy_moving(source)) break;
       Heap& heap = *pool_.catalog.find(id);
-      if (!pool_.confirmed(heap)) continue;
+      // Otherwise the move that cooled a server would be the first to be undone.
+      const bool stays = !may_widen && heap.moved_for_load_at != Instant{} &&
+                         pool_.now - heap.moved_for_load_at < kMoveForLoadStandsFor;
+      if (stays || !pool_.confirmed(heap)) continue;
       const std::vector<ShardIndex> shards = movable_shards(pool_, heap, source);
       moved |= pass == Pass::kGroups ? move_group(source, heap, shards)
-                                     : move_singly(source, heap, shards, pass, goal);
+                                     : move_singly(source, heap, shards, pass, urgent);
     }
   }
   return moved;
@@ -189,11 +196,11 @@ bool Balancer::move_group(Server& source, Heap& heap, const std::vector<ShardInd
 }
 
 bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards,
-                           Pass pass, double goal) {
-  Placer placer(pool_, heap, pass == Pass::kWidening);
+                           Pass pass, bool urgent) {
+  Placer placer(pool_, heap, urgent);
   bool moved = false;
   for (const ShardIndex index : shards) {
-    if (fullness(source) <= goal || busy_moving(source)) break;
+    if (fullness(source) <= goal_of(pass, urgent) || busy_moving(source)) break;
     const Shard& shard = heap.record.shards[index];
     const Role role = role_of(shard, source.id());
     const std::uint64_t bytes = pool_.shard_bytes(heap, index);

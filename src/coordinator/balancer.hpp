@@ -36,7 +36,9 @@ class Balancer {
   bool unload(Server& source, bool urgent);
   bool move_group(Server& source, Heap& heap, const std::vector<ShardIndex>& shards);
   bool move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards, Pass pass,
-                   double goal);
+                   bool urgent);
+  /// The fullness at which a pass stops.
+  double goal_of(Pass pass, bool urgent) const;
   bool has_vacant_server() const;
   void make_room_for_repair();
   void survey();

@@ -59,7 +59,7 @@ bool Heap::had_trouble_with(ServerId server, Duration within, Instant now) const
     const auto found = streaks.find(server);
     return found != streaks.end() && found->second.within(within, now);
   };
-  return lately(complaints) || lately(stalls);
+  return lately(complaints) || lately(stalls) || lately(slow_reports);
 }
 
 Catalog::Catalog(Roster& roster, Actions& actions, std::mt19937_64& random)

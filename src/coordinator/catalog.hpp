@@ -55,11 +55,13 @@ struct Heap {
   Epoch leaver_changed_in = 0;  // The last in which a move was told to drop another member.
   Streak contest;               // Someone keeps asking for the heap.
   bool owner_answered = false;
-  Streak refusals;                        // The owner keeps being refused credit.
-  std::uint64_t refused_bytes = 0;        // The least that it has been refused in that time.
-  Streak found_full;                      // It has been told that there is no room.
-  std::map<ServerId, Streak> complaints;  // Servers that the owner cannot reach.
-  std::map<ServerId, Streak> stalls;      // Servers whose fills get nowhere.
+  Streak refusals;                          // The owner keeps being refused credit.
+  std::uint64_t refused_bytes = 0;          // The least that it has been refused in that time.
+  Streak found_full;                        // It has been told that there is no room.
+  std::map<ServerId, Streak> complaints;    // Servers that the owner cannot reach.
+  std::map<ServerId, Streak> stalls;        // Servers whose fills get nowhere.
+  std::map<ServerId, Streak> slow_reports;  // Servers that keep the owner waiting.
+  Instant moved_for_load_at;
 
   HeapId id() const { return record.heap; }
   /// Whether the owner has failed to reach the server, or a fill there has stalled, so lately.

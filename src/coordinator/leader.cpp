@@ -74,6 +74,8 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
         if (other.report_on(id) != nullptr) reconcile(pool_, other, id);
       }
     });
+  } else if (auto* load = std::get_if<protocol::ReadLoad>(&message)) {
+    load_spreader_.note(server, std::move(*load));
   } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {
     desk_.digest_arrived(server, *digest);
   }
@@ -105,6 +107,7 @@ void Leader::link_closed(LinkId link) {
 void Leader::tick() {
   repairer_.tick();
   balancer_.tick();
+  load_spreader_.tick();
   allowances_.tick();
 }
 
@@ -187,6 +190,27 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Repor
   }
   reply.request = request.request;
   pool_.actions.send(link, std::move(reply));
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportSlow& request) {
+  Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  Server* server = pool_.roster.find(request.server);
+  if (server != nullptr && server->assigned.copies_by_heap.contains(heap->id())) {
+    repairer_.note_slow(*heap, *server);
+  }
+  pool_.actions.send(link, HeapReply{.request = request.request});
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::DropOusted& request) {
+  Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  if (pool_.confirmed(*heap)) {
+    for (const ShardIndex index : request.shards) {
+      if (index < heap->record.shards.size()) repairer_.drop_ousted(*heap, index);
+    }
+  }
+  pool_.actions.send(link, HeapReply{.request = request.request});
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request) {

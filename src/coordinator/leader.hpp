@@ -9,6 +9,7 @@
 
 #include "coordinator/allowances.hpp"
 #include "coordinator/balancer.hpp"
+#include "coordinator/load_spreader.hpp"
 #include "coordinator/operator_desk.hpp"
 #include "coordinator/pool.hpp"
 #include "coordinator/repair.hpp"
@@ -48,12 +49,15 @@ class Leader {
   void serve(LinkId link, const std::string& tenant, const protocol::Watch& request);
   void serve(LinkId link, const std::string& tenant, const protocol::ReportUnreachable& request);
   void serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::ReportSlow& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::DropOusted& request);
   void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);
   void serve(LinkId link, const std::string& tenant, const protocol::OwnerPing& request);
 
   Pool pool_;
   Repairer repairer_{pool_};
   Balancer balancer_{pool_};
+  LoadSpreader load_spreader_{pool_};
   Allowances allowances_{pool_, balancer_};
   OperatorDesk desk_{pool_, repairer_, allowances_};
   std::map<LinkId, std::set<HeapId>> heaps_by_link_;

@@ -65,6 +65,8 @@ void add_server(Series& series, const ServerStatus& server) {
   series.add("farheap_pool_server_up", "Whether the server answers.", server.state == "up", labels);
   series.add("farheap_pool_server_draining", "Whether it is being emptied.", server.draining,
              labels);
+  series.add("farheap_pool_server_avoided", "Whether it has lately been slow or flapping.",
+             server.avoided, labels);
   series.add("farheap_pool_server_shards", "Copies of shards on it.", server.shards, labels);
   series.add("farheap_pool_server_used_bytes", "Its footprint.", server.used_bytes, labels);
   series.add("farheap_pool_server_capacity_bytes", "Its capacity.", server.capacity_bytes, labels);

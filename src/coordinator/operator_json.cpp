@@ -11,6 +11,7 @@ Json server_json(const ServerStatus& server) {
           {"failure_domain", server.failure_domain},
           {"state", server.state},
           {"draining", server.draining},
+          {"avoided", server.avoided},
           {"workers", server.workers},
           {"capacity_bytes", server.capacity_bytes},
           {"used_bytes", server.used_bytes},

@@ -63,6 +63,10 @@ class Dealer {
     for (auto& [id, server] : pool.roster.servers()) {
       if (server.takes_shards()) ranked_.push_back(&server);
     }
+    const auto avoided = [&](const Server* server) { return pool.now < server->avoided_until; };
+    if (std::ssize(ranked_) - std::ranges::count_if(ranked_, avoided) >= 2) {
+      std::erase_if(ranked_, avoided);
+    }
     shuffle(ranked_.size(), pool.random,
             [&](std::size_t i, std::size_t j) { std::swap(ranked_[i], ranked_[j]); });
     std::ranges::stable_sort(ranked_, {}, [&](const Server* server) { return load(*server); });
@@ -171,9 +175,7 @@ void place_new_heap(Pool& pool, Heap& heap) {
 Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
     : pool_(pool),
       heap_(heap),
-      // Whoever waits for room cannot also wait for old complaints to be forgotten.
-      shun_for_(urgent || pool.stranded.active(pool.now) ? kComplaintsFreshFor
-                                                         : kComplaintsRememberedFor),
+      pressed_(urgent || pool.stranded.active(pool.now)),
       nominal_bytes_(nominal_shard_bytes(pool.roster)),
       levels_(pool.roster),
       spread_(pool, heap, levels_) {
@@ -207,9 +209,8 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
         excess(server.assigned.incoming_bytes, need == Need::kPlanned ? kSmallRoundBytes : 0);
     const double load = load_of(server, nominal_bytes_) +
                         (kIncomingWeight * static_cast<double>(queued) / server.capacity());
-    const std::tuple rank(
-        compromise, heap_.had_trouble_with(id, kComplaintsRememberedFor, pool_.now),
-        shard.holds(id), crowded, widens, need == Need::kPlanned && busy_moving(server), load);
+    const std::tuple rank(compromise, is_doubted(server), shard.holds(id), crowded, widens,
+                          need == Need::kPlanned && busy_moving(server), load);
     const bool will_do =
         !compromise || need == Need::kDown ||
         (need == Need::kCutOff && !heap_.had_trouble_with(id, kComplaintsFreshFor, pool_.now));
@@ -223,9 +224,17 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
 
 bool Placer::suits(const Server& server, const Shard& shard, ServerId leaver,
                    std::uint64_t bytes) const {
+  // Whoever waits for room cannot also wait for old trouble to be forgotten.
+  const bool shunned = pressed_
+                           ? heap_.had_trouble_with(server.id(), kComplaintsFreshFor, pool_.now)
+                           : is_doubted(server);
   return server.takes_shards() && !shard.holds(server.id()) && has_room(server, bytes, true) &&
-         !heap_.had_trouble_with(server.id(), shun_for_, pool_.now) &&
-         !shares_domain(server, shard, leaver);
+         !shunned && !shares_domain(server, shard, leaver);
+}
+
+bool Placer::is_doubted(const Server& server) const {
+  return pool_.now < server.avoided_until ||
+         heap_.had_trouble_with(server.id(), kComplaintsRememberedFor, pool_.now);
 }
 
 int Placer::widening(const Server& server, Role role) const {

@@ -48,11 +48,13 @@ class Placer {
   const PoolFullness& levels() const { return levels_; }
 
  private:
+  /// Whether the server has lately been out of the owner's reach, slow or flapping.
+  bool is_doubted(const Server& server) const;
   bool shares_domain(const Server& server, const protocol::Shard& shard, ServerId leaver) const;
 
   Pool& pool_;
   const Heap& heap_;
-  Duration shun_for_;  // How long a complaint keeps planned moves away from a server.
+  bool pressed_;  // An allocation, a repair or a drain is waiting for room.
   double nominal_bytes_;
   PoolFullness levels_;
   HeapSpread spread_;

@@ -48,6 +48,10 @@ struct Pool {
     return &one == &other || (spans_domains && one.shares_domain(other));
   }
 
+  void note_drop(ServerId server, const Heap& heap, ShardIndex index) {
+    dropping[server] += roster.at(server).bytes_in(heap.id(), index);
+  }
+
   /// Whether each running server has had time to send this leader a heartbeat.
   bool has_heard_every_server() const;
   /// The largest footprint that any holder of the shard has reported.

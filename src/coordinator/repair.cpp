@@ -16,6 +16,7 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kSweepInterval = 250ms;
+constexpr Duration kOneSlowServerIn = 30s;
 
 void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
   const Shard& shard = heap.record.shards[index];
@@ -111,6 +112,44 @@ void Repairer::complain(Heap& heap, Server& server) {
     // The fault is not this heap's alone, and the roster will deal with it.
     heap.complaints.erase(server.id());
   }
+}
+
+void Repairer::note_slow(Heap& heap, Server& server) {
+  // If several are slow, the cause is likelier to be load, which repairs would add to.
+  const bool another_was = slow_server_ != server.id() && slow_server_ != 0 &&
+                           pool_.now - slow_reported_at_ < kOneSlowServerIn;
+  if (another_was || pool_.roster.swamped()) return;
+  slow_server_ = server.id();
+  slow_reported_at_ = pool_.now;
+  pool_.roster.avoid(server, "is slow");
+  heap.slow_reports[server.id()].extend(pool_.now);
+  review(heap.id());
+}
+
+void Repairer::drop_ousted(Heap& heap, ShardIndex index) {
+  Shard shard = heap.record.shards[index];
+  const auto suffices = [&](const Member& member) {
+    return member.complete() && pool_.roster.at(member.server).audible;
+  };
+  if (std::ranges::none_of(shard.members, suffices)) return;
+  // A member's own earlier span is in the same memory, and so is levelled with the rest.
+  const auto former = [&](const protocol::OustedCopy& copy) {
+    return shard.find_member(copy.server) == nullptr;
+  };
+  if (std::ranges::none_of(shard.ousted, former)) return;
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    if (former(copy)) pool_.note_drop(copy.server, heap, index);
+  }
+  std::erase_if(shard.ousted, former);
+  for (Member& member : shard.members) {
+    if (member.complete()) continue;
+    member.source =
+        best_source(shard, member, [&](ServerId id) { return pool_.roster.at(id).up(); });
+  }
+  // The owner reads tails at this epoch, and so only from members that pull from them no more.
+  shard.epoch = heap.next_epoch();
+  pool_.catalog.set_shard(heap, index, std::move(shard));
+  review(heap.id());
 }
 
 void Repairer::tick() {

@@ -1,7 +1,8 @@
 // Brings each shard back to two complete copies in different domains, on servers that are staying.
 //
-// A copy is dropped only when every member is complete, and a member that may still be alive is
-// ousted only when live copies add up to a complete one. So no verdict, however wrong, loses data.
+// A copy is dropped only when every member is complete, or at a new owner's request when one is. A
+// member that may still be alive is ousted only when live copies add up to a complete one. So no
+// verdict, however wrong, loses data.
 #pragma once
 
 #include <set>
@@ -30,6 +31,10 @@ class Repairer {
   void note_fills(const Server& server);
   /// The heap's owner cannot reach the server.
   void complain(Heap& heap, Server& server);
+  /// The server answers the heap's owner, but slowly.
+  void note_slow(Heap& heap, Server& server);
+  /// Gives up the copies on former members, if the shard has a complete member that is heard.
+  void drop_ousted(Heap& heap, ShardIndex index);
   void tick();
   /// Carries out the reviews that are due.
   void run();
@@ -40,6 +45,8 @@ class Repairer {
 
   Pool& pool_;
   std::set<HeapId> due_;
+  ServerId slow_server_ = 0;
+  Instant slow_reported_at_;
   bool recount_due_ = false;
   Instant sweep_at_;
 };

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/units.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
@@ -14,6 +16,9 @@ constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(protocol::kHea
 constexpr Duration kAudibleFor = 2 * kHeartbeatInterval + 50ms;
 /// A longer gap between ticks was this coordinator's own stall.
 constexpr Duration kLongestTick = 100ms;
+constexpr Duration kFlappingWithin = 5min;
+constexpr Duration kFirstAvoidance = 1min;
+constexpr Duration kLongestAvoidance = 1h;
 constexpr Duration kSuspectedFor = 2s;
 constexpr Duration kSummonedFor = 1s;
 /// A dead server's last heartbeats may come late, but not one after another for this long.
@@ -82,6 +87,8 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
     blend(rates.reads_per_s, last.objects_read, heartbeat.objects_read, elapsed_s);
     blend(rates.writes_per_s, last.objects_written, heartbeat.objects_written, elapsed_s);
     blend(rates.repaired_bytes_per_s, last.repaired_bytes, heartbeat.repaired_bytes, elapsed_s);
+    rates.busy_share +=
+        std::min(2 * elapsed_s, 1.0) * ((heartbeat.busy_percent / 100.0) - rates.busy_share);
   } else {
     server.heaps.clear();
     changes_.push_back(server.id());
@@ -135,6 +142,18 @@ void Roster::suspect(Server& server) {
   if (server.up() && !swamped() && server.silence >= policy_.server_timeout / 4) {
     set_liveness(server, Liveness::kDown, "is silent, and a client cannot reach it");
   }
+}
+
+void Roster::avoid(Server& server, const std::string& reason) {
+  if (ticked_at_ < server.avoided_until) return;
+  const bool relapse =
+      server.avoided_for > Duration{} && ticked_at_ - server.avoided_until < kLongestAvoidance;
+  server.avoided_for =
+      relapse ? std::min(2 * server.avoided_for, kLongestAvoidance) : kFirstAvoidance;
+  server.avoided_until = ticked_at_ + server.avoided_for;
+  actions_.events.push_back(fmt::format("server {} at {} {}, and is avoided for {}",
+                                        hex_id(server.id()), server.about.address, reason,
+                                        format_duration(server.avoided_for)));
 }
 
 void Roster::declare_gone(Server& server, const std::string& reason) {
@@ -224,6 +243,9 @@ void Roster::set_liveness(Server& server, Liveness liveness, const std::string& 
   changes_.push_back(server.id());
   actions_.events.push_back(
       fmt::format("server {} at {} {}", hex_id(server.id()), server.about.address, reason));
+  if (liveness != Liveness::kDown || server.superseded) return;
+  const Instant last = std::exchange(server.went_down_at, ticked_at_);
+  if (last != Instant{} && ticked_at_ - last < kFlappingWithin) avoid(server, "is flapping");
 }
 
 Server* Roster::find(ServerId id) {

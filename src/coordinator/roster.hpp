@@ -47,6 +47,7 @@ struct Rates {
   double reads_per_s = 0;
   double writes_per_s = 0;
   double repaired_bytes_per_s = 0;
+  double busy_share = 0;  // Of its workers' time, over about the last two heartbeats.
 };
 
 /// The roll that a server last showed.
@@ -71,6 +72,9 @@ struct Server {
   Instant suspected_until;  // A client has lately failed to reach it.
   Instant summoned_until;   // The leader is waiting for it, whether or not it holds copies.
   std::optional<Instant> stop_asked_at;  // It wants to leave.
+  Instant went_down_at;
+  Instant avoided_until;   // It has been slow or flapping, and gets shards only in need.
+  Duration avoided_for{};  // The last time.
   Duration silence{};
   Echo echo;
   protocol::Heartbeat latest;  // Less its heaps.
@@ -106,6 +110,8 @@ class Roster {
   void summon(const protocol::ServerAddress& named, Instant now);
   /// A client cannot reach it.
   void suspect(Server& server);
+  /// Keeps shards away from it for a minute, and for twice as long each time that it relapses.
+  void avoid(Server& server, const std::string& reason);
   /// So many servers are suspected at once that overload is likelier than failure. Replacing them
   /// would only add to it.
   bool swamped() const { return ticked_at_ < swamped_until_; }

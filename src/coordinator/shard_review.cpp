@@ -51,8 +51,14 @@ class Review {
     return found != streaks.end() && found->second.length(pool_.now) >= patience;
   }
 
+  bool slow(ServerId id) const {
+    const auto found = heap_.slow_reports.find(id);
+    return found != heap_.slow_reports.end() && found->second.active(pool_.now);
+  }
+
   bool failed(const Member& member) const {
-    return !server(member.server).up() || lasting(heap_.complaints, member.server) ||
+    return !server(member.server).up() || slow(member.server) ||
+           lasting(heap_.complaints, member.server) ||
            (!member.complete() && lasting(heap_.stalls, member.server));
   }
 
@@ -112,7 +118,7 @@ class Review {
     Server* target = placer().choose(shard, leaver, bytes, need_to_leave(leaver));
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) {
-      pool_.stranded.extend(pool_.now);
+      if (!slow(leaver)) pool_.stranded.extend(pool_.now);
       return;
     }
     placer().book(leaver, *target, role_of(shard, leaver), bytes);
@@ -150,11 +156,10 @@ class Review {
       return;
     }
     for (const OustedCopy& copy : std::exchange(shard.ousted, {})) {
-      if (shard.find_member(copy.server) != nullptr) continue;
-      pool_.dropping[copy.server] += server(copy.server).bytes_in(heap_.id(), index);
+      if (shard.find_member(copy.server) == nullptr) pool_.note_drop(copy.server, heap_, index);
     }
     if (shard.members.size() > 2 && ready_to_drop(shard, shard.members[1].server)) {
-      pool_.dropping[shard.members[1].server] += pool_.shard_bytes(heap_, index);
+      pool_.note_drop(shard.members[1].server, heap_, index);
       shard.members.erase(shard.members.begin() + 1);
     }
   }

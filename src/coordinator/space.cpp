@@ -8,7 +8,8 @@
 namespace farheap::coordinator {
 namespace {
 
-/// The shards of which the server is still a member, and the owner's credit there. A new leader may
+/// The shards of which the server is still a member, and the owner's credit there,
+/// which will be claimed on its replacements. A new leader may
 /// have heard from no holder of a shard, and then goes by the heap's others, which are about as
 /// large. Empty if it has heard of none.
 std::optional<std::uint64_t> bytes_to_replace(Pool& pool, const Heap& heap, const Server& server) {
@@ -29,10 +30,9 @@ std::optional<std::uint64_t> bytes_to_replace(Pool& pool, const Heap& heap, cons
     bytes += size;
     unknown += known ? 0 : 1;
   }
-  if (members == 0) return 0;
-  if (!largest) return std::nullopt;
+  if (members > 0 && !largest) return std::nullopt;
   const protocol::HeapReport* report = server.report_on(heap.id());
-  return bytes + (unknown * *largest) + (report != nullptr ? report->credit_bytes : 0);
+  return bytes + (unknown * largest.value_or(0)) + (report != nullptr ? report->credit_bytes : 0);
 }
 
 }  // namespace

@@ -65,6 +65,25 @@ struct ReportUnreachable {
   FARHEAP_FIELDS(request, owner, server)
 };
 
+/// A member answers, but for over a second has kept the owner waiting far longer than the others.
+/// It is replaced in this heap, if a sound server can take its place. Repeat it while that lasts.
+struct ReportSlow {
+  std::uint64_t request = 0;
+  Ownership owner;
+  ServerId server = 0;
+  FARHEAP_FIELDS(request, owner, server)
+};
+
+/// These shards have ousted copies that may hold an earlier owner's unsaved writes, and the owner
+/// cannot wait for the repair. Where a complete member is heard, the leader drops those copies and
+/// raises the shard's epoch. Repeat it until the record shows that.
+struct DropOusted {
+  std::uint64_t request = 0;
+  Ownership owner;
+  std::vector<ShardIndex> shards;
+  FARHEAP_FIELDS(request, owner, shards)
+};
+
 /// A member has refused `bytes` of credit that an allocation in `shard` is waiting for. `kRetry`:
 /// room is being made, by a larger allowance or a move, so ask the shard's members again and report
 /// again if refused. `kPoolFull`: throw, with the reply's message. Also a `Watch`.

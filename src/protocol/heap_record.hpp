@@ -48,8 +48,9 @@ struct OustedCopy {
 };
 
 struct Shard {
-  /// The record's epoch when the set of members last changed. A member that becomes complete, or a
-  /// change of order, source or ousted copies, leaves it alone and so stalls no write.
+  /// The record's epoch when the set of members last changed, or a `DropOusted` took effect. A
+  /// member that becomes complete, or any other change of order, source or ousted copies, leaves it
+  /// alone and so stalls no write.
   Epoch epoch = 0;
   /// Two, or three during a planned move. Reads prefer the first complete one.
   std::vector<Member> members;

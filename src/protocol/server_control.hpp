@@ -93,6 +93,21 @@ struct Heartbeat {
                  busy_percent, heaps, fills)
 };
 
+struct HeapLoad {
+  HeapId heap = 0;
+  std::uint32_t millicores = 0;  // What its reads are estimated to have taken.
+  FARHEAP_FIELDS(heap, millicores)
+};
+
+/// A server that is busier than this may have reads moved away.
+inline constexpr std::uint32_t kHotPercent = 50;
+
+/// Follows each regular heartbeat of a server that is hot, and covers the time since the last.
+struct ReadLoad {
+  std::vector<HeapLoad> heaps;
+  FARHEAP_FIELDS(heaps)
+};
+
 /// Either way. From a server: a peer has named a heap or an epoch that it does not know. A
 /// coordinator with a record answers `RecordUpdate`; ask again if none does. From a coordinator:
 /// the server answers `RecordUpdate` with the record that it holds.

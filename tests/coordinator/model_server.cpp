@@ -51,7 +51,8 @@ std::uint64_t ModelServer::used_bytes(const ShardSizes& sizes) const {
 
 Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
                                  std::map<HeapId, HeapReport>& told) const {
-  Heartbeat beat{.used_bytes = used_bytes(sizes), .credit_bytes = credit_bytes};
+  Heartbeat beat{
+      .used_bytes = used_bytes(sizes), .credit_bytes = credit_bytes, .busy_percent = busy_percent};
   for (const auto& [heap, holding] : holdings_) {
     const HeapRecord& record = records.at(heap);
     HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners};

@@ -1,0 +1,151 @@
+// Hot servers, and those that are slow or flapping.
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace protocol;
+
+class Load : public ModelPool {
+ protected:
+  /// What each heap wants of the server, if all reads go to the first complete copy.
+  std::map<HeapId, double> cores_on(ServerId id) {
+    std::map<HeapId, double> wanted;
+    for (const auto& [heap, held] : server(id).records) {
+      for (const Shard& shard : held.shards) {
+        if (std::ranges::find_if(shard.members, &Member::complete)->server != id) continue;
+        wanted[heap] += cores[heap] / static_cast<double>(held.shards.size());
+      }
+    }
+    return wanted;
+  }
+
+  double demand_on(ServerId id) {
+    double sum = 0;
+    for (const auto& [heap, wanted] : cores_on(id)) sum += wanted;
+    return sum;
+  }
+
+  double hottest() {
+    double most = 0;
+    for (ServerId id = 1; id <= servers.size(); ++id) most = std::max(most, demand_on(id));
+    return most;
+  }
+
+  /// Each server has one core, and reports as a real one would.
+  void serve_for(Duration duration) {
+    run_for(duration, [&] {
+      for (ServerId id = 1; id <= servers.size(); ++id) {
+        const double demand = demand_on(id);
+        server(id).busy_percent = static_cast<std::uint32_t>(100 * std::min(demand, 1.0));
+        if (server(id).busy_percent < kHotPercent || (now - Instant{}) % 250ms != 0ms) continue;
+        ReadLoad load;
+        for (const auto& [heap, wanted] : cores_on(id)) {
+          load.heaps.push_back(
+              {heap, static_cast<std::uint32_t>(1000 * wanted / std::max(demand, 1.0))});
+        }
+        leader().machine->receive(id, load, now);
+      }
+    });
+  }
+
+  /// Only the heaps that read from the server are busy, and they want 1.3 times what it can serve.
+  void heat(ServerId id) {
+    for (const HeapId heap : heaps) cores[heap] = members(heap, 0).contains(id) ? 1 : 0;
+    const double scale = 1.3 / demand_on(id);
+    for (auto& [heap, wanted] : cores) wanted *= scale;
+  }
+
+  void open_heaps(std::size_t count) {
+    while (heaps.size() < count) heaps.push_back(open(std::to_string(heaps.size()), 16 * kKiB));
+    run_for(5s);
+  }
+
+  std::size_t moves() {
+    return std::ranges::count_if(heaps,
+                                 [&](HeapId heap) { return record(heap).shards[0].epoch > 1; });
+  }
+
+  std::vector<HeapId> heaps;
+  std::map<HeapId, double> cores;
+};
+
+TEST_F(Load, AHotServerIsCooledBySwapsAloneAgainAndAgain) {
+  policy = {.read_width = 1, .scatter_width = 1, .shard_count = 4};
+  start(4);
+  open_heaps(100);
+  for (const ServerId id : {1, 2, 3, 1}) {
+    heat(id);
+    serve_for(1s);
+    EXPECT_LT(hottest(), 0.9) << "server " << id;
+    serve_for(2s);
+    EXPECT_LT(hottest(), 0.75) << "server " << id;
+  }
+  EXPECT_EQ(moves(), 0U);
+}
+
+TEST_F(Load, SwapsKeepHeapsNarrowAndThenStop) {
+  start(16);
+  open_heaps(40);
+  heat(1);
+  serve_for(20s);
+  EXPECT_LT(hottest(), 0.6);
+  for (const HeapId heap : heaps) EXPECT_LE(members(heap, 0).size(), 4U);
+  const std::size_t before = transactions_with_writes;
+  serve_for(20s);
+  EXPECT_EQ(transactions_with_writes, before);
+}
+
+TEST_F(Load, ShardsMoveWhenBothCopiesAreHotAndStayMoved) {
+  policy = {.read_width = 1, .scatter_width = 1, .shard_count = 4};
+  start(2);
+  open_heaps(8);
+  for (const HeapId heap : heaps) cores[heap] = 0.22;
+  for (int added = 0; added < 4; ++added) add_server("", 2 * kMiB);
+  serve_for(30s);
+  EXPECT_LT(hottest(), 0.5);
+  const std::size_t before = transactions_with_writes;
+  serve_for(60s);
+  EXPECT_EQ(transactions_with_writes, before);
+}
+
+TEST_F(Load, APoolThatIsHotEverywhereIsLeftAlone) {
+  start(8);
+  open_heaps(16);
+  for (const HeapId heap : heaps) cores[heap] = 0.45;
+  const std::size_t before = transactions_with_writes;
+  serve_for(20s);
+  EXPECT_EQ(transactions_with_writes, before);
+}
+
+TEST_F(Load, AServerThatFlapsGetsNoShardsBackForAWhile) {
+  start(4);
+  const HeapId heap = open("a", kMiB);
+  const auto go_down_and_return = [&] {
+    server(1).state = ModelServer::State::kPaused;
+    run_for(4s);
+    server(1).state = ModelServer::State::kRunning;
+    run_for(20s);
+  };
+  go_down_and_return();
+  EXPECT_TRUE(members(heap).contains(1));
+  go_down_and_return();
+  EXPECT_FALSE(members(heap).contains(1));
+  EXPECT_FALSE(members(open("b")).contains(1));
+  run_for(60s);
+  EXPECT_TRUE(members(heap).contains(1));
+}
+
+TEST_F(Load, OnlyOneServerAtATimeIsReplacedForBeingSlow) {
+  start(6);
+  const HeapId heap = open("a", kMiB);
+  for (const ServerId id : {1, 2}) {
+    ask(ReportSlow{.owner = owner(heap), .server = id});
+    run_for(2s);
+  }
+  EXPECT_FALSE(members(heap).contains(1));
+  EXPECT_TRUE(members(heap).contains(2));
+}
+
+}  // namespace
+}  // namespace farheap::coordinator
