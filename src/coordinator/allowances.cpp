@@ -156,7 +156,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
   if (!pool_.catalog_checked) return {};
   // It is refusing writes that were paid for elsewhere, which must be saved however full the pool.
   if (server.latest.used_bytes > server.about.capacity_bytes) balancer_.relieve(server);
-  // The last crumbs are not worth a round trip each.
+  // Under 1% of the budget counts as none, since each small grant would take a round trip.
   const auto exhausted = [&](const Ration& ration, std::uint64_t budget) {
     return ration.spare_bytes() / 2 < std::max(bytes, budget / 256);
   };

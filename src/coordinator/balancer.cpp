@@ -65,7 +65,7 @@ void Balancer::leave_out_unsteady() {
     const Assignment& assigned = server->assigned;
     return assigned.transfers > 0 || pool_.now - assigned.transferring_at < kReportLag;
   };
-  // One that is being unloaded need not prove its case again.
+  // A server stays counted as overloaded while its moves run, so it does not wait again after them.
   for (auto& [id, streak] : overloaded_) {
     const Server* server = pool_.roster.find(id);
     if (server != nullptr && unsteady(server)) streak.extend(pool_.now);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::coordinator {
@@ -30,6 +31,12 @@ template <class Visit>
 void for_each_holder(const Shard& shard, Visit visit) {
   for (const Member& member : shard.members) visit(member.server);
   for (const protocol::OustedCopy& copy : shard.ousted) visit(copy.server);
+}
+
+/// Whether some copy goes back to the shard's start. No change may drop the last that does.
+bool has_earliest_writes(const Shard& shard) {
+  return std::ranges::any_of(shard.members, &Member::complete) ||
+         std::ranges::count(shard.ousted, Epoch{0}, &protocol::OustedCopy::since) > 0;
 }
 
 bool same_members(const Shard& one, const Shard& other) {
@@ -127,6 +134,8 @@ void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
   if (shard == heap.record.shards[index]) return;
   HeapRecord& record = edit(heap);
   Shard& current = record.shards[index];
+  FARHEAP_CHECK(shard.members.size() >= 2);
+  FARHEAP_CHECK(has_earliest_writes(shard) || !has_earliest_writes(current));
   if (!same_members(shard, current)) shard.epoch = record.epoch;
   count_copies(heap.id(), shard, 1);
   count_copies(heap.id(), current, -1);
@@ -140,7 +149,7 @@ void Catalog::remove(Heap& heap) {
   record.owner_token = 0;
   record.shards.clear();
   record.ancestors.clear();
-  bury(heap.id());
+  remember_removed(heap.id());
 }
 
 Heap& Catalog::adopt(HeapRecord record, Instant now) {
@@ -160,7 +169,7 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   if (!heap.record.removed) {
     names_.emplace(std::pair(heap.record.tenant, heap.record.name), heap.id());
   } else if (!was_removed) {
-    bury(heap.id());
+    remember_removed(heap.id());
   }
   return heap;
 }
@@ -172,7 +181,7 @@ void Catalog::uninstall(Heap& heap) {
   if (at != last) names_.erase(at);
 }
 
-void Catalog::bury(HeapId heap) {
+void Catalog::remember_removed(HeapId heap) {
   removed_.push_back(heap);
   if (removed_.size() <= kRemovedHeapsKept) return;
   const HeapId oldest = removed_.front();
@@ -187,6 +196,7 @@ void Catalog::count_copies(HeapId heap, const Shard& shard, int step) {
   roster_.at(shard.members.front().server).assigned.preferred += static_cast<std::uint64_t>(step);
   for_each_holder(shard, [&](ServerId id) {
     Assignment& assigned = roster_.at(id).assigned;
+    FARHEAP_CHECK(step > 0 || assigned.copies > 0);
     assigned.copies += static_cast<std::uint64_t>(step);
     std::uint32_t& of_heap = assigned.copies_by_heap[heap];
     of_heap += static_cast<std::uint32_t>(step);
@@ -258,6 +268,8 @@ StoreEntry Catalog::seal(Heap& heap) {
     record.servers.clear();
     for (const ServerId id : named) record.servers.push_back({id, roster_.at(id).about.address});
   }
+  // No leader could start on a store that held a malformed record.
+  FARHEAP_CHECK(well_formed(record));
   heap.queued = heap.draft = false;
   update_digest(heap);
   sealed_[record.heap] = record;

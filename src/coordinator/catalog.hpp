@@ -116,7 +116,7 @@ class Catalog {
   StoreEntry seal(Heap& heap);
   void update_digest(Heap& heap);
   void publish(HeapRecord record);
-  void bury(HeapId heap);
+  void remember_removed(HeapId heap);
 
   Roster& roster_;
   Actions& actions_;

@@ -170,7 +170,7 @@ void Leader::serve(LinkId link, const std::string& tenant,
   }
   // The owner is sent each change anyway, and a flood of complaints must stay cheap.
   HeapReply reply{.request = request.request};
-  if (pool_.roster.swamped()) {
+  if (pool_.roster.overloaded()) {
     reply.verdict = Verdict::kRetry;
     reply.message = "the pool is overloaded";
   } else {

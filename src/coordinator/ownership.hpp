@@ -1,5 +1,6 @@
 // Opens and closes heaps. A heap has one owner at a time, and each new one gets a higher owner
-// epoch, by which servers refuse the last. Judging an owner dead is a courtesy, not what is safe.
+// epoch, by which servers refuse the last. Safety rests on that alone, not on the guess that
+// the last owner has died.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +12,8 @@ namespace farheap::coordinator {
 
 enum class OwnerState : std::uint8_t { kAbsent, kAnswering, kNotYetKnown };
 
-/// Asks after the heap's owner. Call it again, within a second, while it is `kNotYetKnown`.
+/// Finds out whether the heap's owner is alive. Call it again, within a second, while it is
+/// `kNotYetKnown`.
 OwnerState contest_owner(Pool& pool, Heap& heap);
 
 /// The record is sent once it is in the store, and a refusal at once. Returns the heap if opened.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "protocol/server_control.hpp"
 
 namespace farheap::coordinator {
@@ -47,6 +48,7 @@ void Ration::divide(std::uint64_t budget_bytes, const std::vector<Demand>& deman
                (has < due - due / 4 || has < std::min(share.wanted, due))) {
       const std::uint64_t held = std::max(share.claimed, demand.committed_bytes);
       share.limit = std::min(demand.committed_bytes + due, held + unclaimed);
+      FARHEAP_CHECK(excess(share.limit, held) <= unclaimed);
       unclaimed -= excess(share.limit, held);
       share.claimed = std::max(share.claimed, share.limit);
     }

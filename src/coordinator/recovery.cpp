@@ -20,7 +20,7 @@ std::ptrdiff_t holders_of(Roster& roster, const HeapRecord& record) {
   });
 }
 
-/// With no ancestors, the record contradicts none of a lower epoch.
+/// Gives the record no ancestors, so that every node with a lower epoch accepts it.
 void start_history(Pool& pool, HeapRecord& record, Epoch epoch) {
   record.epoch = epoch;
   record.id = pool.random();
@@ -83,7 +83,7 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   return &pool.catalog.adopt(std::move(offered), pool.now);
 }
 
-void outrun_lost_records(Pool& pool) {
+void skip_lost_epochs(Pool& pool) {
   // Adopting a record changes the list.
   for (const auto& [name, id] : std::multimap(pool.catalog.names())) {
     Heap& heap = *pool.catalog.find(id);

@@ -14,6 +14,6 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered);
 
 /// Records have been lost that no server holds, but an owner may. Moves every heap past their
 /// epochs, so that none is used twice and the owners accept what comes next.
-void outrun_lost_records(Pool& pool);
+void skip_lost_epochs(Pool& pool);
 
 }  // namespace farheap::coordinator

@@ -107,7 +107,7 @@ void Repairer::complain(Heap& heap, Server& server) {
     heap.complaints[server.id()].extend(pool_.now);
     // In a flood of complaints, the sweep is soon enough.
     pool_.unsettled.insert(heap.id());
-    if (!pool_.roster.swamped()) review(heap.id());
+    if (!pool_.roster.overloaded()) review(heap.id());
   } else {
     // The fault is not this heap's alone, and the roster will deal with it.
     heap.complaints.erase(server.id());
@@ -118,7 +118,7 @@ void Repairer::note_slow(Heap& heap, Server& server) {
   // If several are slow, the cause is likelier to be load, which repairs would add to.
   const bool another_was = slow_server_ != server.id() && slow_server_ != 0 &&
                            pool_.now - slow_reported_at_ < kOneSlowServerIn;
-  if (another_was || pool_.roster.swamped()) return;
+  if (another_was || pool_.roster.overloaded()) return;
   slow_server_ = server.id();
   slow_reported_at_ = pool_.now;
   pool_.roster.avoid(server, "is slow");

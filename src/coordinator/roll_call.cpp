@@ -48,15 +48,15 @@ void RollCall::start_ballot(Pool& pool) {
 }
 
 void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
-  server.echo = {roll.term, roll.number,
-                 roll.term == server.echo.term ? server.echo.term_since : now};
+  server.shown_roll = {roll.term, roll.number,
+                       roll.term == server.shown_roll.term ? server.shown_roll.term_since : now};
   highest_generation_ = std::max(highest_generation_, latest_generation_in(roll));
   // Another has led since, or etcd has forgotten one that did.
   const bool outranked = roll.term != term_ && latest_generation_in(roll) >= stored_.generation();
   const bool news = roll.number > heard_.number;
   if (news) heard_ = std::move(roll);
   if (pool == nullptr) return;
-  const bool overlooked = news && step_ > Step::kInquest && heard_.number > stored_.number;
+  const bool overlooked = news && step_ > Step::kCheckingCatalog && heard_.number > stored_.number;
   if (outranked || overlooked) start_ballot(*pool);
 }
 
@@ -69,8 +69,8 @@ void RollCall::tick(Pool& pool) {
     pool.actions.events.push_back(pool.standstill);
     logged_at_ = pool.now;
   }
-  if (step_ == Step::kInquest) {
-    inquire(pool, true);
+  if (step_ == Step::kCheckingCatalog) {
+    check_catalog(pool, true);
   } else if (step_ == Step::kWitnessing && pool.now - step_since_ >= kWitnessesLateAfter) {
     const ServerList silent = awaited(pool);
     if (silent.empty()) return;
@@ -87,22 +87,22 @@ void RollCall::choose(Pool& pool) {
   witnesses_change_ = true;
 }
 
-void RollCall::inquire(Pool& pool, bool thorough) {
-  if (auto doubt = inquest(pool).doubt(thorough)) {
-    pool.standstill = std::move(*doubt);
+void RollCall::check_catalog(Pool& pool, bool thorough) {
+  if (auto reason = catalog_check(pool).reason_to_wait(thorough)) {
+    pool.standstill = std::move(*reason);
     return;
   }
   step_ = Step::kFirstRollDue;
-  if (!inquest(pool).etcd_went_back()) return;
-  const bool whole = inquest(pool).catalog_matches();
+  if (!catalog_check(pool).etcd_went_back()) return;
+  const bool whole = catalog_check(pool).catalog_matches();
   pool.actions.events.emplace_back(whole
                                        ? "etcd had gone back, and has caught up with the servers"
                                        : "etcd had gone back, and no server has all that it lost");
-  if (!whole) outrun_lost_records(pool);
+  if (!whole) skip_lost_epochs(pool);
 }
 
 bool RollCall::advance(Pool& pool) {
-  if (step_ == Step::kInquest) inquire(pool, false);
+  if (step_ == Step::kCheckingCatalog) check_catalog(pool, false);
   if (step_ != Step::kWitnessing || !awaited(pool).empty()) return false;
   step_ = Step::kIdle;
   witnesses_change_ = !std::exchange(witnesses_.former, {}).empty();
@@ -113,9 +113,9 @@ bool RollCall::advance(Pool& pool) {
 
 ServerList RollCall::awaited(Pool& pool) const {
   for (const ServerList* group : {&witnesses_.present, &witnesses_.former}) {
-    summon(pool, *group);
+    keep_watching(pool, *group);
     Poll poll(pool.roster, *group, [&](const Server& server) {
-      return server.echo.term == term_ && server.echo.number >= offered_.number;
+      return server.shown_roll.term == term_ && server.shown_roll.number >= offered_.number;
     });
     if (!poll.half_of_the_living()) return std::move(poll.silent);
   }
@@ -131,7 +131,7 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
   if (step_ == Step::kBallotDue) {
     step_ = Step::kStoringBallot;
   } else if (step_ == Step::kFirstRollDue && pool.catalog.all_taken()) {
-    witnesses_ = Witnesses::of(inquest(pool).newest());
+    witnesses_ = Witnesses::of(catalog_check(pool).newest());
     draw_up(pool);
   } else if (step_ == Step::kIdle && (has_writes || witnesses_change_)) {
     draw_up(pool);
@@ -144,7 +144,7 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
 void RollCall::draw_up(Pool& pool) {
   // A pool that has never had a heap stays at zero, below the roll of any that it turns out to be.
   const std::uint64_t generation = stored_.generation();
-  const bool blank = inquest(pool).newest().number == 0 && pool.catalog.digest() == 0;
+  const bool blank = catalog_check(pool).newest().number == 0 && pool.catalog.digest() == 0;
   const std::uint64_t number =
       blank ? 0 : std::max(stored_.number + 1, generation << kGenerationShift);
   // Any server can then tell a leader with an empty etcd whom to ask.
@@ -163,7 +163,7 @@ void RollCall::stored(Pool& pool) {
     offered_ = heard_;
     offered_.move_to_term(term_, stored_.generation());
     for_every_server_ = true;
-    step_ = Step::kInquest;
+    step_ = Step::kCheckingCatalog;
   } else if (step_ == Step::kStoringRoll) {
     offered_ = stored_;
     list_holders(pool.roster, offered_);

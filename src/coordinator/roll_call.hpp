@@ -3,7 +3,8 @@
 //
 // Each transaction raises a number in the leader's claim. The leader then sends a roll with that
 // number to the witnesses, and publishes the transaction's records once enough of them hold it. A
-// term starts with a ballot, after which servers obey no earlier leader, and an inquest.
+// term starts with a ballot, after which servers obey no earlier leader, and a check of the
+// catalog.
 //
 // Whatever is sent has been stored first, and one roll is under way at a time.
 #pragma once
@@ -11,8 +12,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "coordinator/catalog_check.hpp"
 #include "coordinator/election.hpp"
-#include "coordinator/inquest.hpp"
 
 namespace farheap::coordinator {
 
@@ -38,16 +39,16 @@ class RollCall {
   enum class Step : std::uint8_t {
     kBallotDue,
     kStoringBallot,
-    kInquest,
-    kFirstRollDue,  // Once all that the inquest recovered is in etcd.
+    kCheckingCatalog,
+    kFirstRollDue,  // Once all that the check recovered is in etcd.
     kStoringRoll,
     kWitnessing,
     kIdle,
   };
 
   void start_ballot(Pool& pool);
-  void inquire(Pool& pool, bool thorough);
-  Inquest inquest(Pool& pool) const { return {pool, term_, stored_, heard_}; }
+  void check_catalog(Pool& pool, bool thorough);
+  CatalogCheck catalog_check(Pool& pool) const { return {pool, term_, stored_, heard_}; }
   void choose(Pool& pool);
   void draw_up(Pool& pool);
   /// The witnesses to wait for, or none once the roll has enough.

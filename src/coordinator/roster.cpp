@@ -20,11 +20,11 @@ constexpr Duration kFlappingWithin = 5min;
 constexpr Duration kFirstAvoidance = 1min;
 constexpr Duration kLongestAvoidance = 1h;
 constexpr Duration kSuspectedFor = 2s;
-constexpr Duration kSummonedFor = 1s;
+constexpr Duration kWatchedFor = 1s;
 /// A dead server's last heartbeats may come late, but not one after another for this long.
 constexpr Duration kSteadyFor = 4 * kHeartbeatInterval;
 /// More servers than one cut-off owner has, and more than a rack.
-constexpr std::size_t kLeastSwampedServers = 24;
+constexpr std::size_t kLeastOverloadedServers = 24;
 
 /// Averages over about a second, however often heartbeats come.
 void blend(double& rate, std::uint64_t before, std::uint64_t after, double elapsed_s) {
@@ -126,10 +126,10 @@ void Roster::mention(const protocol::ServerAddress& named, Instant now) {
   servers_.emplace(named.server, std::move(server));
 }
 
-void Roster::summon(const protocol::ServerAddress& named, Instant now) {
+void Roster::keep_watching(const protocol::ServerAddress& named, Instant now) {
   mention(named, now);
   Server& server = at(named.server);
-  server.summoned_until = now + kSummonedFor;
+  server.watched_until = now + kWatchedFor;
   // Its successor may have been silent when it was first mentioned.
   if (server.link == 0 && !server.superseded) server.superseded = hears_at(named.address);
 }
@@ -139,7 +139,7 @@ void Roster::suspect(Server& server) {
       std::exchange(server.suspected_until, ticked_at_ + kSuspectedFor) <= ticked_at_;
   // Not left to the next tick, which a flood of complaints can hold up for seconds.
   if (fresh) count_suspects(ticked_at_);
-  if (server.up() && !swamped() && server.silence >= policy_.server_timeout / 4) {
+  if (server.up() && !overloaded() && server.silence >= policy_.server_timeout / 4) {
     set_liveness(server, Liveness::kDown, "is silent, and a client cannot reach it");
   }
 }
@@ -167,7 +167,7 @@ void Roster::tick(Instant now) {
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
     return !server.up() && server.link == 0 && server.assigned.copies == 0 &&
-           now >= server.summoned_until && now - server.heard_at > kExpectedBackFor;
+           now >= server.watched_until && now - server.heard_at > kExpectedBackFor;
   });
 }
 
@@ -191,12 +191,12 @@ void Roster::count_silence(Duration elapsed, Instant now) {
 void Roster::count_suspects(Instant now) {
   const auto suspects = static_cast<std::size_t>(std::ranges::count_if(
       servers_, [&](const auto& entry) { return now < entry.second.suspected_until; }));
-  if (suspects < std::max(kLeastSwampedServers, servers_.size() / 4)) return;
-  if (!swamped()) {
+  if (suspects < std::max(kLeastOverloadedServers, servers_.size() / 4)) return;
+  if (!overloaded()) {
     actions_.events.push_back(fmt::format(
         "clients cannot reach {} servers, so the pool is taken to be overloaded", suspects));
   }
-  swamped_until_ = now + kSuspectedFor;
+  overloaded_until_ = now + kSuspectedFor;
 }
 
 // Joins do not always show it: the successor may have been silent when this one was first
@@ -228,7 +228,7 @@ void Roster::judge(Server& server, Instant now) {
   if (server.up() && server.silence >= policy_.server_timeout) {
     set_liveness(server, Liveness::kDown, "is silent");
   }
-  const bool matters = server.up() || server.assigned.copies > 0 || now < server.summoned_until;
+  const bool matters = server.up() || server.assigned.copies > 0 || now < server.watched_until;
   if (matters && (server.link == 0 || !server.up()) && now >= server.probe_at) {
     actions_.probes.push_back({server.id(), server.about.address});
     // A dying process may close its link a moment before its port.

@@ -51,7 +51,7 @@ struct Rates {
 };
 
 /// The roll that a server last showed.
-struct Echo {
+struct ShownRoll {
   std::uint64_t term = 0;
   std::uint64_t number = 0;
   Instant term_since;
@@ -70,13 +70,13 @@ struct Server {
   Instant audible_since;
   Instant probe_at;
   Instant suspected_until;  // A client has lately failed to reach it.
-  Instant summoned_until;   // The leader is waiting for it, whether or not it holds copies.
+  Instant watched_until;    // The leader is waiting for it, whether or not it holds copies.
   std::optional<Instant> stop_asked_at;  // It wants to leave.
   Instant went_down_at;
   Instant avoided_until;   // It has been slow or flapping, and gets shards only in need.
   Duration avoided_for{};  // The last time.
   Duration silence{};
-  Echo echo;
+  ShownRoll shown_roll;
   protocol::Heartbeat latest;  // Less its heaps.
   std::unordered_map<HeapId, protocol::HeapReport> heaps;
   Rates rates;
@@ -107,14 +107,14 @@ class Roster {
   /// Makes sure that a server named in a record is known.
   void mention(const protocol::ServerAddress& named, Instant now);
   /// The same, and goes on watching for its death for a while.
-  void summon(const protocol::ServerAddress& named, Instant now);
+  void keep_watching(const protocol::ServerAddress& named, Instant now);
   /// A client cannot reach it.
   void suspect(Server& server);
   /// Keeps shards away from it for a minute, and for twice as long each time that it relapses.
   void avoid(Server& server, const std::string& reason);
   /// So many servers are suspected at once that overload is likelier than failure. Replacing them
   /// would only add to it.
-  bool swamped() const { return ticked_at_ < swamped_until_; }
+  bool overloaded() const { return ticked_at_ < overloaded_until_; }
   void declare_gone(Server& server, const std::string& reason);
   void tick(Instant now);
 
@@ -139,7 +139,7 @@ class Roster {
   std::map<ServerId, Server> servers_;
   std::vector<ServerId> changes_;
   Instant ticked_at_;
-  Instant swamped_until_;
+  Instant overloaded_until_;
 };
 
 /// How IDs appear in logs, status and store keys.

@@ -20,7 +20,7 @@ using protocol::Shard;
 
 /// How long complaints about a server that the coordinator hears must last to be believed.
 constexpr Duration kComplaintsBelievedAfter = 2s;
-constexpr Duration kWhenSwamped = 20s;
+constexpr Duration kWhenOverloaded = 20s;
 
 class Review {
  public:
@@ -47,7 +47,8 @@ class Review {
 
   bool lasting(const std::map<ServerId, Streak>& streaks, ServerId id) const {
     const auto found = streaks.find(id);
-    const Duration patience = pool_.roster.swamped() ? kWhenSwamped : kComplaintsBelievedAfter;
+    const Duration patience =
+        pool_.roster.overloaded() ? kWhenOverloaded : kComplaintsBelievedAfter;
     return found != streaks.end() && found->second.length(pool_.now) >= patience;
   }
 

@@ -4,6 +4,8 @@
 #include <limits>
 #include <tuple>
 
+#include "base/check.hpp"
+
 namespace farheap::coordinator {
 
 using protocol::Epoch;
@@ -31,13 +33,16 @@ Epoch reach(const Shard& shard, Epoch since, const ServerTest& usable) {
 }
 
 /// Each span may yet bridge a gap, but a server that comes and goes must not swell the record for
-/// ever. Its oldest always stays, since the server goes by that.
+/// ever. Its oldest always stays, since the server goes by that, and so does a complete one.
 void keep_span(Shard& shard, const OustedCopy& span) {
   shard.ousted.push_back(span);
   const auto its = [&](const OustedCopy& copy) { return copy.server == span.server; };
   if (std::ranges::count_if(shard.ousted, its) <= kMostSpansOfAServer) return;
   const auto oldest = std::ranges::find_if(shard.ousted, its);
-  shard.ousted.erase(std::find_if(oldest + 1, shard.ousted.end(), its));
+  const auto spare = std::find_if(oldest + 1, shard.ousted.end(), [&](const OustedCopy& copy) {
+    return its(copy) && copy.since > 0;
+  });
+  if (spare != shard.ousted.end()) shard.ousted.erase(spare);
 }
 
 }  // namespace
@@ -91,6 +96,7 @@ void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Ep
 
 void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
+  FARHEAP_CHECK(member != shard.members.end());
   keep_span(shard, {server, member->since, epoch});
   if (replacement == 0) {
     shard.members.erase(member);
@@ -100,6 +106,7 @@ void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {
+  FARHEAP_CHECK(shard.members.size() == 2 && shard.holds(from) && !shard.holds(to));
   const bool preferred = shard.members.front().server == from;
   // Reads go to the first member, so the second is the one with time to be a source.
   const Member newcomer{to, epoch, shard.members.back().server};

@@ -72,7 +72,7 @@ ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint
   for (const bool newcomer : {false, true}) {
     for (const auto& [id, server] : roster.servers()) {
       const bool serving = lists(present, id);
-      const bool fit = serving ? server.up() : server.audible && server.echo.term == term;
+      const bool fit = serving ? server.up() : server.audible && server.shown_roll.term == term;
       if (!fit || serving == newcomer) continue;
       chosen.push_back({in_domain[server.about.failure_domain]++, newcomer, &server});
     }

@@ -14,7 +14,7 @@
 
 namespace farheap::coordinator {
 
-struct Inquest {
+struct CatalogCheck {
   Pool& pool;
   std::uint64_t term;            // Only servers that follow it count.
   const protocol::Roll& stored;  // In etcd, with the witnesses alone.
@@ -27,11 +27,11 @@ struct Inquest {
 
   /// Why the catalog cannot be trusted yet, if it cannot. Hearing every server is slow, so without
   /// `thorough` the reason may be only that this has yet to be done.
-  std::optional<std::string> doubt(bool thorough) const;
+  std::optional<std::string> reason_to_wait(bool thorough) const;
 };
 
 /// Keeps servers on the roster and under watch, so that they are found dead or can be forgotten.
-void summon(Pool& pool, const ServerList& servers);
+void keep_watching(Pool& pool, const ServerList& servers);
 
 /// Says whom the pool is waiting for, and what an operator can do.
 std::string describe_wait(const std::string& cause, const ServerList& servers);

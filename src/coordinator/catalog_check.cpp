@@ -1,4 +1,4 @@
-#include "coordinator/inquest.hpp"
+#include "coordinator/catalog_check.hpp"
 
 #include <fmt/core.h>
 
@@ -12,20 +12,20 @@ constexpr const char* kChecking = "etcd is being checked against the servers";
 
 /// Whether the server has reported since it stopped obeying earlier leaders, and holds no record
 /// that the catalog lacks.
-bool accounted_for(const Inquest& inquest, const Server& server) {
-  return server.echo.term == inquest.term && server.reported &&
-         server.heard_at > server.echo.term_since &&
+bool accounted_for(const CatalogCheck& check, const Server& server) {
+  return server.shown_roll.term == check.term && server.reported &&
+         server.heard_at > server.shown_roll.term_since &&
          std::ranges::all_of(server.heaps, [&](const auto& entry) {
-           const Heap* heap = inquest.pool.catalog.find(entry.first);
+           const Heap* heap = check.pool.catalog.find(entry.first);
            return heap != nullptr && !contradicts(server, heap->record);
          });
 }
 
-ServerList possible_holders(const Inquest& inquest) {
-  ServerList holders = inquest.newest().servers;
+ServerList possible_holders(const CatalogCheck& check) {
+  ServerList holders = check.newest().servers;
   // An old etcd names servers that gave up their shards long ago.
-  if (inquest.etcd_went_back()) return holders;
-  for (const auto& [id, server] : inquest.pool.roster.servers()) {
+  if (check.etcd_went_back()) return holders;
+  for (const auto& [id, server] : check.pool.roster.servers()) {
     if (server.assigned.copies > 0 && !lists(holders, id)) {
       holders.push_back({id, server.about.address});
     }
@@ -36,16 +36,16 @@ ServerList possible_holders(const Inquest& inquest) {
 bool gone(const Server& server) { return server.liveness == Liveness::kGone; }
 
 /// The servers that could be hiding a record that matters.
-ServerList unheard_holders(const Inquest& inquest) {
-  Pool& pool = inquest.pool;
-  ServerList unheard = possible_holders(inquest);
-  summon(pool, unheard);
+ServerList unheard_holders(const CatalogCheck& check) {
+  Pool& pool = check.pool;
+  ServerList unheard = possible_holders(check);
+  keep_watching(pool, unheard);
   const auto server = [&](const auto& named) -> const Server& {
     return pool.roster.at(named.server);
   };
-  std::erase_if(unheard, [&](const auto& named) { return accounted_for(inquest, server(named)); });
+  std::erase_if(unheard, [&](const auto& named) { return accounted_for(check, server(named)); });
   // Nothing is saved under a record until two servers hold it.
-  const bool whole = inquest.catalog_matches();
+  const bool whole = check.catalog_matches();
   if (unheard.size() == 1 && (whole || gone(server(unheard.front())))) return {};
   std::erase_if(unheard, [&](const auto& named) { return server(named).forgotten; });
   // The dead will never answer, so they need an operator only if something is missing.
@@ -54,12 +54,12 @@ ServerList unheard_holders(const Inquest& inquest) {
 
 }  // namespace
 
-bool Inquest::catalog_matches() const {
+bool CatalogCheck::catalog_matches() const {
   return pool.catalog.all_taken() &&
          pool.catalog.digest() == newest().note(protocol::Roll::Note::kDigest);
 }
 
-std::optional<std::string> Inquest::doubt(bool thorough) const {
+std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
   const std::string cause =
       etcd_went_back() ? "etcd has gone back, and servers that may hold newer records have not "
                          "reported"
@@ -70,8 +70,9 @@ std::optional<std::string> Inquest::doubt(bool thorough) const {
   if (witnesses.present.empty() && !pool.has_heard_every_server()) return kChecking;
   bool vouched = !etcd_went_back() || (!witnesses.present.empty() && catalog_matches());
   for (const ServerList* group : {&witnesses.present, &witnesses.former}) {
-    summon(pool, *group);
-    const Poll poll(pool.roster, *group, [&](const Server& one) { return one.echo.term == term; });
+    keep_watching(pool, *group);
+    const Poll poll(pool.roster, *group,
+                    [&](const Server& one) { return one.shown_roll.term == term; });
     if (group->empty() || poll.most()) continue;
     if (!poll.silent.empty()) return describe_wait(cause, poll.silent);
     vouched = false;
@@ -82,8 +83,8 @@ std::optional<std::string> Inquest::doubt(bool thorough) const {
   return unheard.empty() ? std::nullopt : std::optional(describe_wait(cause, unheard));
 }
 
-void summon(Pool& pool, const ServerList& servers) {
-  for (const protocol::ServerAddress& named : servers) pool.roster.summon(named, pool.now);
+void keep_watching(Pool& pool, const ServerList& servers) {
+  for (const protocol::ServerAddress& named : servers) pool.roster.keep_watching(named, pool.now);
 }
 
 std::string describe_wait(const std::string& cause, const ServerList& servers) {
