@@ -84,6 +84,20 @@ groups:
         annotations:
           summary: "The workers of server {{ $labels.server }} are nearly always busy."
 
+      - alert: FarheapServerAvoided
+        expr: farheap_pool_server_avoided > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} keeps being slow or going down."
+
+      - alert: FarheapBadPath
+        expr: farheap_pool_server_bad_paths > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} heaps lose {{ $labels.lost }} UDP datagrams to or from {{ $labels.server }}."
+
       - alert: FarheapCorruptObjects
         expr: sum by (instance) (increase(farheap_server_mend_requests_total[10m])) > 0
         labels: {severity: warning}

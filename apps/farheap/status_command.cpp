@@ -27,6 +27,14 @@ std::string health_of(const Json& status) {
     return fmt::format("DEGRADED: {} shards have fewer than two usable copies",
                        text_of(status["degraded_shards"]));
   }
+  for (const Json& server : status["servers"]) {
+    for (const auto& [field, lost] : {std::pair("no_datagram_heaps", "UDP datagrams"),
+                                      std::pair("small_datagram_heaps", "large UDP datagrams")}) {
+      if (server.value(field, 0) == 0) continue;
+      return fmt::format("SLOW: {} are lost between {} and the owners of {} heaps", lost,
+                         text_of(server["address"]), text_of(server[field]));
+    }
+  }
   return "healthy: everything is on two copies";
 }
 
@@ -66,7 +74,8 @@ std::string describe(const Json& status) {
       {"SERVER", "ID", "STATE", "DOMAIN", "USED", "FULL", "SHARDS", "READS/S", "WRITES/S", "BUSY"}};
   for (const Json& server : status["servers"]) {
     servers.push_back({text_of(server["address"]), text_of(server["id"]),
-                       text_of(server["state"]) + (server["draining"] == true ? ", draining" : ""),
+                       text_of(server["state"]) + (server["draining"] == true ? ", draining" : "") +
+                           (server.value("avoided", false) ? ", avoided" : ""),
                        text_of(server["failure_domain"]), size_of(server["used_bytes"]),
                        percent_of(server["used_bytes"], server["capacity_bytes"]),
                        text_of(server["shards"]), text_of(server["reads_per_s"]),

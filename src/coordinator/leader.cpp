@@ -126,6 +126,12 @@ void Leader::attach_owner(Heap& heap, LinkId link) {
   heaps_by_link_[link].insert(heap.id());
 }
 
+Server* Leader::holder_of(const Heap& heap, ServerId id) {
+  Server* server = pool_.roster.find(id);
+  return server != nullptr && server->assigned.copies_by_heap.contains(heap.id()) ? server
+                                                                                  : nullptr;
+}
+
 template <class Request>
 Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& request) {
   HeapReply reply = check_owner(pool_, tenant, request.owner);
@@ -164,10 +170,7 @@ void Leader::serve(LinkId link, const std::string& tenant,
                    const protocol::ReportUnreachable& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
-  Server* server = pool_.roster.find(request.server);
-  if (server != nullptr && server->assigned.copies_by_heap.contains(heap->id())) {
-    repairer_.complain(*heap, *server);
-  }
+  if (Server* server = holder_of(*heap, request.server)) repairer_.complain(*heap, *server);
   // The owner is sent each change anyway, and a flood of complaints must stay cheap.
   HeapReply reply{.request = request.request};
   if (pool_.roster.overloaded()) {
@@ -182,10 +185,9 @@ void Leader::serve(LinkId link, const std::string& tenant,
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
-  Server* server = pool_.roster.find(request.server);
+  Server* server = holder_of(*heap, request.server);
   HeapReply reply{.verdict = Verdict::kRetry, .message = "the shard is changing servers"};
-  if (server != nullptr && server->audible &&
-      server->assigned.copies_by_heap.contains(heap->id())) {
+  if (server != nullptr && server->audible) {
     reply = allowances_.refused(*heap, *server, request.bytes);
   }
   reply.request = request.request;
@@ -195,9 +197,15 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Repor
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportSlow& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
-  Server* server = pool_.roster.find(request.server);
-  if (server != nullptr && server->assigned.copies_by_heap.contains(heap->id())) {
-    repairer_.note_slow(*heap, *server);
+  if (Server* server = holder_of(*heap, request.server)) repairer_.note_slow(*heap, *server);
+  pool_.actions.send(link, HeapReply{.request = request.request});
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportBadPath& request) {
+  const Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  if (Server* server = holder_of(*heap, request.server)) {
+    server->bad_paths[heap->id()] = {pool_.now, request.only_large};
   }
   pool_.actions.send(link, HeapReply{.request = request.request});
 }

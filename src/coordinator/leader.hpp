@@ -45,11 +45,15 @@ class Leader {
   template <class Request>
   Heap* owned(LinkId link, const std::string& tenant, const Request& request);
 
+  /// Null unless the server holds a copy of one of the heap's shards.
+  Server* holder_of(const Heap& heap, ServerId id);
+
   void serve(LinkId link, const std::string& tenant, const protocol::OpenHeap& request);
   void serve(LinkId link, const std::string& tenant, const protocol::Watch& request);
   void serve(LinkId link, const std::string& tenant, const protocol::ReportUnreachable& request);
   void serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request);
   void serve(LinkId link, const std::string& tenant, const protocol::ReportSlow& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::ReportBadPath& request);
   void serve(LinkId link, const std::string& tenant, const protocol::DropOusted& request);
   void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);
   void serve(LinkId link, const std::string& tenant, const protocol::OwnerPing& request);

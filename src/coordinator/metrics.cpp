@@ -72,6 +72,13 @@ void add_server(Series& series, const ServerStatus& server) {
   series.add("farheap_pool_server_capacity_bytes", "Its capacity.", server.capacity_bytes, labels);
   series.add("farheap_pool_server_busy_ratio", "The share of its workers' time in use.",
              server.busy_percent / 100.0, labels);
+  for (const auto& [lost, heaps] : {std::pair("all", server.no_datagram_heaps),
+                                    std::pair("large", server.small_datagram_heaps)}) {
+    Labels with_kind = labels;
+    with_kind.push_back({"lost", lost});
+    series.add("farheap_pool_server_bad_paths", "Heaps whose datagrams to it get no answer.", heaps,
+               std::move(with_kind));
+  }
 }
 
 void add_tenant(Series& series, const TenantStatus& tenant) {

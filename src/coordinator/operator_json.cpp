@@ -18,6 +18,8 @@ Json server_json(const ServerStatus& server) {
           {"credit_bytes", server.credit_bytes},
           {"shards", server.shards},
           {"heaps", server.heaps},
+          {"no_datagram_heaps", server.no_datagram_heaps},
+          {"small_datagram_heaps", server.small_datagram_heaps},
           {"busy_percent", server.busy_percent},
           {"reads_per_s", std::llround(server.reads_per_s)},
           {"writes_per_s", std::llround(server.writes_per_s)}};

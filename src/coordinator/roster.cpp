@@ -16,6 +16,7 @@ constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(protocol::kHea
 constexpr Duration kAudibleFor = 2 * kHeartbeatInterval + 50ms;
 /// A longer gap between ticks was this coordinator's own stall.
 constexpr Duration kLongestTick = 100ms;
+constexpr Duration kBadPathShownFor = 3s;
 constexpr Duration kFlappingWithin = 5min;
 constexpr Duration kFirstAvoidance = 1min;
 constexpr Duration kLongestAvoidance = 1h;
@@ -163,7 +164,12 @@ void Roster::declare_gone(Server& server, const std::string& reason) {
 void Roster::tick(Instant now) {
   count_silence(std::min(now - std::exchange(ticked_at_, now), kLongestTick), now);
   count_suspects(now);
-  for (auto& [id, server] : servers_) judge(server, now);
+  for (auto& [id, server] : servers_) {
+    judge(server, now);
+    std::erase_if(server.bad_paths, [&](const auto& path) {
+      return now - path.second.reported_at >= kBadPathShownFor;
+    });
+  }
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
     return !server.up() && server.link == 0 && server.assigned.copies == 0 &&

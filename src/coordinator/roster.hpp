@@ -57,6 +57,12 @@ struct ShownRoll {
   Instant term_since;
 };
 
+/// An owner's last word that its datagrams to a server get no answer.
+struct BadPath {
+  Instant reported_at;
+  bool only_large = false;
+};
+
 struct Server {
   protocol::Join about;  // Only the ID and address, for a server known from records alone.
   LinkId link = 0;
@@ -79,6 +85,7 @@ struct Server {
   ShownRoll shown_roll;
   protocol::Heartbeat latest;  // Less its heaps.
   std::unordered_map<HeapId, protocol::HeapReport> heaps;
+  std::map<HeapId, BadPath> bad_paths;  // Each is forgotten 3 s after its last report.
   Rates rates;
   Assignment assigned;
 

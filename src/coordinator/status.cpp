@@ -37,6 +37,9 @@ ServerStatus describe(const Server& server, const Pool& pool) {
   status.busy_percent = server.latest.busy_percent;
   status.reads_per_s = server.rates.reads_per_s;
   status.writes_per_s = server.rates.writes_per_s;
+  for (const auto& [heap, path] : server.bad_paths) {
+    ++(path.only_large ? status.small_datagram_heaps : status.no_datagram_heaps);
+  }
   return status;
 }
 
@@ -75,6 +78,7 @@ PoolStatus survey_pool(Pool& pool) {
     status.servers.push_back(describe(server, pool));
     if (answering(server, pool)) {
       ++status.servers_up;
+      status.bad_paths += server.bad_paths.size();
       status.transfer_bytes_left += server.assigned.incoming_bytes;
       status.transfer_bytes_per_s += server.rates.repaired_bytes_per_s;
     } else {

@@ -27,6 +27,9 @@ struct ServerStatus {
   std::uint32_t busy_percent = 0;
   double reads_per_s = 0;
   double writes_per_s = 0;
+  /// The heaps whose owners get no datagram from it, and those that get only small ones.
+  std::uint64_t no_datagram_heaps = 0;
+  std::uint64_t small_datagram_heaps = 0;
 };
 
 struct TenantStatus {
@@ -53,6 +56,7 @@ struct PoolStatus {
   std::uint64_t used_bytes = 0;
   std::uint64_t credit_bytes = 0;
   ShardCounts shards;
+  std::uint64_t bad_paths = 0;
   std::uint64_t transfer_bytes_left = 0;
   double transfer_bytes_per_s = 0;
   std::string standstill;  // Why no heap opens and no shard moves, or empty.
@@ -60,7 +64,8 @@ struct PoolStatus {
   std::vector<TenantStatus> tenants;
 
   bool healthy() const {
-    return standstill.empty() && servers_up >= 2 && shards.degraded == 0 && shards.lost == 0;
+    return standstill.empty() && servers_up >= 2 && shards.degraded == 0 && shards.lost == 0 &&
+           bad_paths == 0;
   }
 };
 

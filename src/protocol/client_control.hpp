@@ -74,6 +74,16 @@ struct ReportSlow {
   FARHEAP_FIELDS(request, owner, server)
 };
 
+/// A member answers on its stream, but not the owner's datagrams. Repeat it every second while that
+/// lasts. It changes no record, and only shows in the status.
+struct ReportBadPath {
+  std::uint64_t request = 0;
+  Ownership owner;
+  ServerId server = 0;
+  bool only_large = false;  // Small datagrams get through.
+  FARHEAP_FIELDS(request, owner, server, only_large)
+};
+
 /// These shards have ousted copies that may hold an earlier owner's unsaved writes, and the owner
 /// cannot wait for the repair. Where a complete member is heard, the leader drops those copies and
 /// raises the shard's epoch. Repeat it until the record shows that.

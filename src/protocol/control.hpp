@@ -15,7 +15,8 @@ namespace farheap::protocol {
 using ControlMessage =
     std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
-                 OperatorCall, OperatorReply, Roll, DropOusted, ReportSlow, ReadLoad>;
+                 OperatorCall, OperatorReply, Roll, DropOusted, ReportSlow, ReadLoad,
+                 ReportBadPath>;
 
 std::string encode_control(const ControlMessage& message);
 

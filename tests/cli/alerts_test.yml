@@ -30,6 +30,8 @@ tests:
       - {series: farheap_pool_headroom_bytes, values: 25x20}
       - {series: 'farheap_pool_server_up{server="a", id="1"}', values: 0x20}
       - {series: 'farheap_pool_server_busy_ratio{server="b", id="2"}', values: 1x20}
+      - {series: 'farheap_pool_server_avoided{server="b", id="2"}', values: 1x20}
+      - {series: 'farheap_pool_server_bad_paths{server="b", id="2", lost="all"}', values: 3x20}
       - {series: 'farheap_tenant_committed_bytes{tenant="t"}', values: 95x20}
       - {series: 'farheap_tenant_quota_bytes{tenant="t"}', values: 100x20}
       - {series: farheap_server_repaired_bytes_total, values: 7x20}
@@ -37,4 +39,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
-        exp_samples: [{labels: '{}', value: 11}]
+        exp_samples: [{labels: '{}', value: 13}]

@@ -136,6 +136,17 @@ TEST_F(Load, AServerThatFlapsGetsNoShardsBackForAWhile) {
   EXPECT_TRUE(members(heap).contains(1));
 }
 
+TEST_F(Load, ABadPathShowsInTheStatusWhileItIsReported) {
+  start(3);
+  const HeapId heap = open("a");
+  ask(ReportBadPath{.owner = owner(heap), .server = 1, .only_large = true});
+  EXPECT_FALSE(status().healthy());
+  EXPECT_EQ(status().servers[0].small_datagram_heaps, 1U);
+  run_for(4s);
+  EXPECT_TRUE(status().healthy());
+  EXPECT_EQ(record(heap).epoch, 1U);
+}
+
 TEST_F(Load, OnlyOneServerAtATimeIsReplacedForBeingSlow) {
   start(6);
   const HeapId heap = open("a", kMiB);
