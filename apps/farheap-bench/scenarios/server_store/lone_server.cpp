@@ -72,8 +72,7 @@ void LoneServer::apply() {
 bool LoneServer::tidy() {
   for (protocol::ShardIndex index = 0; index < kShards; ++index) {
     server::ShardCopy& shard = owner_.heap->shard(index);
-    for (bool more = shard.claim_forgetting(); more; serve_reads())
-      more = shard.forget_some(lane_).more;
+    for (bool more = shard.claim_upkeep(); more; serve_reads()) more = shard.keep_up(lane_).more;
   }
   lane_.quiesce();
   return lane_.tidy();
