@@ -1,5 +1,7 @@
 #include "client/reader/link.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <bit>
 #include <chrono>
@@ -26,8 +28,6 @@ constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kLongestRoundTrip = 200ms;
 constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 constexpr Duration kPatiencePerLoad = 4us;
-
-constinit thread_local const char this_thread_mark = 0;
 
 transport::ReceiveBuffer& receive_buffer() { return per_thread<transport::ReceiveBuffer>(); }
 
@@ -105,15 +105,16 @@ bool Link::is_due_to_send(Instant now, Duration least_gap) const {
           now >= last_sent_.load(std::memory_order_relaxed) + least_gap && has_mail());
 }
 
-// Until it takes over, another thread reads no line that the attendant often writes.
+// Until it takes over, another core reads no line that the attendant often writes.
 bool Link::try_attend(Instant now, Pace pace) {
-  if (attendant_.load(std::memory_order_relaxed) != &this_thread_mark) {
+  const int core = sched_getcpu();
+  if (attendant_.load(std::memory_order_relaxed) != core) {
     if (pace.patience == Pace::kEndless ||
         now < attended_at_.load(std::memory_order_relaxed) + pace.patience ||
         !(has_work_.load(std::memory_order_relaxed) || is_due_to_send(now, pace.gather_time))) {
       return false;
     }
-    attendant_.store(&this_thread_mark, std::memory_order_relaxed);
+    attendant_.store(core, std::memory_order_relaxed);
   } else if (now < attended_at_.load(std::memory_order_relaxed)) {
     return true;
   }

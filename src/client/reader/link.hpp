@@ -1,7 +1,7 @@
 // The reads that are queued for, or in flight to, one worker of one server.
 //
-// All threads share a link, so their misses share packets. One of them, its attendant, sends what
-// is ready and takes in what has come, so the socket, the cipher and the queues stay in that core's
+// All threads share a link, so their misses share packets. One core, its attendant, sends what is
+// ready and takes in what has come, so the socket, the cipher and the queues stay in its
 // cache. Another takes over when it stays away. Each queued or sent read holds one reference.
 #pragma once
 
@@ -146,7 +146,7 @@ class Link {
   std::atomic<bool> suspect_{false};
   std::atomic<bool> backed_up_{false};
   std::atomic<std::uint8_t> load_{0};
-  std::atomic<const void*> attendant_{nullptr};
+  std::atomic<int> attendant_{-1};
 
   // What the attendant checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};

@@ -16,22 +16,33 @@ namespace farheap::runtime {
 
 class CoreWaiter {
  public:
-  CoreWaiter() : count_(cores[static_cast<std::size_t>(sched_getcpu()) % cores.size()].waiters) {
+  CoreWaiter() : count_(count_here()) {
     count_.fetch_add(1, std::memory_order_relaxed);
+    ++of_this_thread;
   }
   CoreWaiter(const CoreWaiter&) = delete;
   CoreWaiter& operator=(const CoreWaiter&) = delete;
-  ~CoreWaiter() { count_.fetch_sub(1, std::memory_order_relaxed); }
+  ~CoreWaiter() {
+    count_.fetch_sub(1, std::memory_order_relaxed);
+    --of_this_thread;
+  }
 
-  /// A hint, since threads move.
-  bool has_company() const { return count_.load(std::memory_order_relaxed) > 1; }
+  /// Whether another thread waits on the caller's core. A hint, since threads move.
+  static bool has_company() {
+    return count_here().load(std::memory_order_relaxed) > of_this_thread;
+  }
 
  private:
   struct alignas(kCacheLineBytes) Core {
     std::atomic<int> waiters;
   };
 
+  static std::atomic<int>& count_here() {
+    return cores[static_cast<std::size_t>(sched_getcpu()) % cores.size()].waiters;
+  }
+
   static inline std::array<Core, 512> cores{};
+  static inline constinit thread_local int of_this_thread = 0;
 
   std::atomic<int>& count_;
 };

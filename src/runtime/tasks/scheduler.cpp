@@ -25,6 +25,9 @@ constexpr const char* kWaitedAcrossFork =
 // Each source costs a system call. Were all polled at each spawn, late replies would slow a thread
 // that serves many heaps until it never caught up.
 constexpr Duration kBurstTimePerSource = 4us;
+// Threads that take turns on a core keep it as busy as tasks would, and gain as much by fewer
+// packets.
+constexpr client::Pace kPaceOnASharedCore{.gather_time = 32us, .patience = 10us};
 
 // Spins at first, then lets other threads have the core, and at last sleeps, for a time that is
 // small beside how long the wait has already been.
@@ -174,6 +177,11 @@ bool Scheduler::poll() {
   return round.ran;
 }
 
+client::Pace Scheduler::next_pace(Instant now) {
+  if (!waiting_.empty()) return load_.next_pace(now);
+  return CoreWaiter::has_company() ? kPaceOnASharedCore : client::Pace{};
+}
+
 bool Scheduler::wait_on_thread(const Wait& wait) {
   const ProcessMark process;
   std::optional<CoreWaiter> waiter;
@@ -191,7 +199,8 @@ bool Scheduler::wait_on_thread(const Wait& wait) {
     Instant deadline = wait.deadline;
     for (const auto& task : waiting_) deadline = std::min(deadline, task->deadline);
     if (round.replies_due && !waiter) waiter.emplace();
-    back_off(now - idle_since, round.replies_due, waiter && waiter->has_company(), deadline - now);
+    back_off(now - idle_since, round.replies_due, waiter && CoreWaiter::has_company(),
+             deadline - now);
   }
 }
 
