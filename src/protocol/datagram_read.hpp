@@ -1,7 +1,7 @@
 // The fast path of a miss: one datagram names objects, and one sealed message returns them.
 //
 //   request: u64 id | u16 count | count x (u64 container | u16 key length | key)
-//   reply:   u64 id | u16 count | u16 window | u8 load | count x item
+//   reply:   u64 id | u16 count | u16 window | u8 load | count x item | [u8 busy]
 //   item:    u8 status | if found: u32 checksum | u32 length | value
 //                      | if too large: u32 length
 //
@@ -57,7 +57,9 @@ struct ReadItem {
 /// How a server steers its clients.
 struct LoadSignal {
   std::uint16_t window = 0;  // The requests that this client may have in flight here, at least 1.
-  std::uint8_t load = 0;     // From 0 (idle) to 255 (saturated).
+  std::uint8_t load = 0;     // From 0 (no queue) to 255 (a long one).
+  /// How much of the last few milliseconds the worker spent working. A reply may leave it out.
+  std::uint8_t busy_percent = 0;
 };
 
 /// Fills a buffer of at most `kMaxReadRequestBytes`.
@@ -156,7 +158,9 @@ class ReadReplyBuilder {
 
   std::string_view finish(std::uint64_t id, LoadSignal signal) {
     store(store(store(store(buffer_.data(), id), count_), signal.window), signal.load);
-    return {buffer_.data(), size_};
+    if (signal.busy_percent == 0 || size_ == buffer_.size()) return {buffer_.data(), size_};
+    store(buffer_.data() + size_, signal.busy_percent);
+    return {buffer_.data(), size_ + 1};
   }
 
  private:
@@ -176,7 +180,12 @@ class ReadReplyParser {
   bool valid() const { return valid_; }
   std::uint64_t id() const { return id_; }
   std::size_t count() const { return count_; }
+  /// Without `busy_percent`, which follows the items.
   LoadSignal signal() const { return signal_; }
+  /// Call it after the last item.
+  std::uint8_t busy_percent() const {
+    return reader_.rest().empty() ? 0 : load<std::uint8_t>(reader_.rest().data());
+  }
 
   /// Call it `count()` times. False if the reply is malformed.
   [[nodiscard]] bool next(ReadItem& item) {

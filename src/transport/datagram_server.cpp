@@ -42,6 +42,7 @@ bool commit_delayed(PacketQueue& queue, ReturnPath path, Duration delay) {
 /// Queues a packet as many times, and as late, as the dice say.
 void queue_impaired(PacketQueue& queue, std::span<const char> packet, const ReturnPath& path,
                     LinkFaults& faults, const Impairment& way) {
+  if (packet.size() > way.longest_datagram_bytes) return;
   for (int copies = faults.draw_copies(way); copies > 0; --copies) {
     std::ranges::copy(packet, queue.stage(packet.size()).begin());
     commit_delayed(queue, path, faults.draw_packet_delay(way));

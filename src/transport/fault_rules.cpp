@@ -36,6 +36,7 @@ Impairment& Impairment::operator+=(const Impairment& other) {
   loss = either(loss, other.loss);
   duplicate = either(duplicate, other.duplicate);
   reorder = either(reorder, other.reorder);
+  longest_datagram_bytes = std::min(longest_datagram_bytes, other.longest_datagram_bytes);
   return *this;
 }
 
@@ -72,10 +73,13 @@ void FaultRules::apply_setting(const std::string& word, Rule& rule) {
     rule.impairment.duplicate = parse_chance(value);
   } else if (name == "reorder") {
     rule.impairment.reorder = parse_chance(value);
+  } else if (name == "longest_datagram") {
+    rule.impairment.longest_datagram_bytes = parse_bytes(value);
   } else if (name != "seed" || !absl::SimpleAtoi(value, &seed_)) {
     throw InvalidArgument(
         fmt::format("\"{}\" is not a fault setting: use from=, to=, between=, and=, block, "
-                    "round_trip=, delay=, jitter=, loss=, duplicate=, reorder= or seed=",
+                    "round_trip=, delay=, jitter=, loss=, duplicate=, reorder=, "
+                    "longest_datagram= or seed=",
                     word));
   }
 }

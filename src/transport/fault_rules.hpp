@@ -22,6 +22,8 @@ struct Impairment {
   double loss = 0;
   double duplicate = 0;
   double reorder = 0;
+  /// Longer datagrams vanish.
+  std::uint64_t longest_datagram_bytes = UINT64_MAX;
 };
 
 class FaultRules {

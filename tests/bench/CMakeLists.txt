@@ -13,8 +13,11 @@ farheap_bench_test(MainJob main-job ${small} ${short} --servers 3
                    --rate 2e4,max,dependent-tasks@2e4,plain-threads@2e4,far@2e4,failure@2e4)
 farheap_bench_test(MainJobOnLargeValues main-job ${small} ${short} --servers 3 --value 2KiB
                    --rate all-writes@2e4,dependent-batches@2e4,sleeping-threads@2e4,pause@2e4)
+farheap_bench_test(MainJobBesideASlowServer main-job ${small} ${short} --servers 3
+                   --rate stutter@2e4,slow-link@2e4)
 farheap_bench_test(BulkLoad bulk-load ${small} --servers 3 --preallocate)
 farheap_bench_test(LoneMiss lone-miss --data 256KiB --rounds 2)
+farheap_bench_test(LoneMissWithoutUdp lone-miss --data 256KiB --rounds 2 --longest-datagram 0)
 farheap_bench_test(MainJobInRam main-job --store ram ${small} --seconds 0.2 --rate 2e4)
 farheap_bench_test(MainJobOnMemcached main-job --store memcached ${small} ${short} --servers 2
                    --rate max)
@@ -32,6 +35,8 @@ farheap_bench_test(Features features --sizes 8,64KiB --threads 2 --scale 0.01 --
 farheap_bench_test(HotServer hot-server --clients 40 --rate 4000 --workers 2 --second-workers 1
                    --cores 1 --background-cores 1 --light --heavy 2 --data 8MiB --warm-up 0.2
                    --seconds 1)
+farheap_bench_test(HotSetMoves hot-server --clients 10 --rate 4000 --workers 1 --cores 1
+                   --background-cores 1 --data 8MiB --warm-up 0.2 --seconds 1.2 --moves 2)
 farheap_bench_test(HotMemcached hot-server --store memcached --clients 10 --rate 2000 --workers 1
                    --cores 1 --background-cores 1 --data 4MiB --warm-up 0.2 --seconds 0.5)
 farheap_bench_test(ServerStore server-store --data 16MiB)

@@ -1,4 +1,5 @@
-// Which copy a heap's reads go to, given the load that each server reports.
+// Which copy a heap's reads go to, given the load that each server reports and the state of its
+// path.
 #include "client/reader/reader.hpp"
 
 #include <gtest/gtest.h>
@@ -7,6 +8,8 @@
 #include <chrono>
 #include <deque>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "transport/datagram_server.hpp"
 
@@ -25,6 +28,7 @@ struct LoadedServer {
 
   void serve() {
     for (const transport::DatagramRequest& request : socket.receive()) {
+      if (request.message.size() > longest_request) continue;
       const protocol::ReadRequestParser parser(request.message);
       std::array<char, 256> buffer;
       protocol::ReadReplyBuilder reply(buffer, parser.count());
@@ -33,7 +37,8 @@ struct LoadedServer {
       }
       last_id = parser.id();
       socket.reply(request.path,
-                   reply.finish(id_to_echo.value_or(last_id), {.window = 32, .load = load}));
+                   reply.finish(id_to_echo.value_or(last_id),
+                                {.window = 32, .load = load, .busy_percent = busy_percent}));
       reads += parser.count();
     }
     socket.flush();
@@ -42,6 +47,8 @@ struct LoadedServer {
   transport::ChannelKeys keys;
   transport::DatagramServer socket{transport::Endpoint::loopback()};
   std::uint8_t load = 0;
+  std::uint8_t busy_percent = 0;
+  std::size_t longest_request = SIZE_MAX;
   std::size_t reads = 0;
   std::uint64_t last_id = 0;
   std::optional<std::uint64_t> id_to_echo;
@@ -59,11 +66,20 @@ class ReaderTest : public testing::Test, private ReadSink {
 
   ReadSink& sink() { return *this; }
 
-  Read& start_read() {
+  Read& queue_read() {
     Read& read = reads_.emplace_back();
-    read.started = now += 1s;
+    read.started = now;
+    read.key = key;
     read.retain();
     reader.enqueue(read);
+    return read;
+  }
+
+  /// `reads_at_once` start together, and the last is returned.
+  Read& start_read() {
+    now += gap;
+    for (int i = 1; i < reads_at_once; ++i) queue_read();
+    Read& read = queue_read();
     reader.send_ready(now);
     return read;
   }
@@ -71,15 +87,25 @@ class ReaderTest : public testing::Test, private ReadSink {
   double share_of_second(std::size_t count) {
     second.reads = 0;
     for (std::size_t i = 0; i < count; ++i) {
+      const std::size_t firsts_before = first.reads;
       const Read& read = start_read();
       for (const Instant deadline = Clock::now() + 60s; !read.is_claimed();) {
         if (Clock::now() > deadline) return -1;
         first.serve();
         second.serve();
-        reader.poll(now + kTrip);
+        reader.poll(now + (first.reads != firsts_before ? first_trip : kTrip));
       }
     }
-    return static_cast<double>(second.reads) / static_cast<double>(count);
+    return static_cast<double>(second.reads) / static_cast<double>(count * reads_at_once);
+  }
+
+  /// Lets the reader's clock run. The servers answer at once, if at all.
+  void pass(Duration time) {
+    for (const Instant end = now + time; now < end; now += 250us) {
+      reader.poll(now);
+      first.serve();
+      second.serve();
+    }
   }
 
   bool is_hedged_after(Duration wait) {
@@ -91,25 +117,140 @@ class ReaderTest : public testing::Test, private ReadSink {
   LoadedServer second{2};
   Reader reader{*this};
   Instant now = Clock::now() + 1h;
+  Duration gap = 1ms;
+  Duration first_trip = kTrip;
+  int reads_at_once = 1;
+  std::string key;
+  bool may_use_streams = false;
+  std::size_t stream_reads = 0;
+  std::vector<PathFault> faults;
 
  private:
   void expect(const Read& /*read*/) override {}
   void answered(std::span<const Answer> /*answers*/, Instant /*now*/) override {}
-  void needs_stream(Read& /*read*/, std::size_t /*value_bytes*/) override { ADD_FAILURE(); }
+  void needs_stream(Read& /*read*/, std::size_t /*value_bytes*/) override {
+    EXPECT_TRUE(may_use_streams);
+    ++stream_reads;
+  }
   void corrupt(protocol::ServerId /*server*/, const Read& /*read*/) override { ADD_FAILURE(); }
-  void silent(protocol::ServerId /*server*/) override {}
+  void silent(protocol::ServerId /*server*/, PathFault fault) override { faults.push_back(fault); }
 
   std::deque<Read> reads_;
 };
 
-TEST_F(ReaderTest, ASaturatedServerShedsHalfOfItsReadsUnlessTheOtherCopyIsSaturatedToo) {
+TEST_F(ReaderTest, AllReadsLeaveAServerWithAQueueAndComeBackWhenItHasNone) {
   EXPECT_EQ(share_of_second(100), 0);
   first.load = 255;
-  EXPECT_NEAR(share_of_second(2000), 0.5, 0.06);
-  second.load = 255;
-  EXPECT_NEAR(share_of_second(2000), 0.06, 0.04);
-  second.load = 0;
-  EXPECT_NEAR(share_of_second(2000), 0.5, 0.08);
+  share_of_second(200);
+  EXPECT_GT(share_of_second(1000), 0.97);
+  first.load = 0;
+  share_of_second(3000);
+  EXPECT_EQ(share_of_second(100), 0);
+}
+
+TEST_F(ReaderTest, ASaturatedSecondCopyIsSpared) {
+  first.load = second.load = 255;
+  EXPECT_LT(share_of_second(2000), 0.06);
+}
+
+TEST_F(ReaderTest, ReadsLeaveABusyServerBeforeItHasAQueue) {
+  first.busy_percent = 40;
+  EXPECT_EQ(share_of_second(500), 0);
+  first.busy_percent = 80;
+  share_of_second(500);
+  EXPECT_GT(share_of_second(500), 0.97);
+}
+
+TEST_F(ReaderTest, AHeapWhoseMissesSharePacketsStaysWithABusyServer) {
+  gap = 60us;
+  reads_at_once = 4;
+  share_of_second(200);
+  first.busy_percent = 80;
+  EXPECT_EQ(share_of_second(3000), 0);
+}
+
+TEST_F(ReaderTest, CopiesThatAreSwappedKeepTheirShares) {
+  first.busy_percent = 90;
+  share_of_second(500);
+  reader.set_routes({.servers = {first.route(), second.route()}, .shards = {{2, {1, 0}}}});
+  EXPECT_GT(share_of_second(100), 0.97);
+}
+
+TEST_F(ReaderTest, ReadsLeaveASlowPathAndComeBackWhenItIsFast) {
+  gap = 2ms;
+  share_of_second(10);
+  first_trip = 1ms;
+  share_of_second(200);
+  EXPECT_GT(share_of_second(1000), 0.97);
+  first_trip = kTrip;
+  share_of_second(2000);
+  EXPECT_EQ(share_of_second(100), 0);
+}
+
+// Each server's report trails its load, as a real one's does.
+TEST(SteeringTest, ManyClientsSettleOnEqualLoadsAndDoNotSwing) {
+  constexpr float kDemand = 1.3F;
+  constexpr float kEasy = 0.4F;
+  std::vector<Steering> clients(1000);
+  std::array<float, 2> reported{};
+  Instant now{};
+  for (int step = 0; step < 1000; ++step, now += 2ms) {
+    float moved = 0;
+    for (const Steering& client : clients) moved += kDemand * client.share() / 1000;
+    const std::array<float, 2> load{kDemand - moved, moved};
+    if (step > 250) {
+      EXPECT_NEAR(load[0], load[1], 0.07) << step;
+    }
+    EXPECT_LT(load[1], 0.7) << step;
+    for (Steering& client : clients) {
+      client.revise(now, {std::max(reported[0] - kEasy, 0.0F)},
+                    {std::max(reported[1] - kEasy, 0.0F)});
+    }
+    for (const int i : {0, 1}) reported[i] += (std::min(load[i], 1.0F) - reported[i]) / 5;
+  }
+}
+
+class BadPathTest : public ReaderTest, public testing::WithParamInterface<PathFault> {};
+
+TEST_P(BadPathTest, ItIsLearntOnceAndReportedAndDatagramsResumeWhenItHeals) {
+  may_use_streams = true;
+  key.assign(500, 'k');
+  first.longest_request = second.longest_request =
+      GetParam() == PathFault::kLosesLargeDatagrams ? 400 : 0;
+  start_read();
+  pass(1s);
+  ASSERT_EQ(stream_reads, 1U);
+  ASSERT_FALSE(faults.empty());
+  EXPECT_EQ(faults.back(), GetParam());
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_TRUE(start_read().is_claimed());
+    pass(50ms);
+  }
+  EXPECT_EQ(stream_reads, 21U);
+
+  second.longest_request = SIZE_MAX;
+  pass(300ms);
+  may_use_streams = false;
+  EXPECT_NEAR(share_of_second(100), 1, 0.05);  // The path's trials count too.
+  first.longest_request = SIZE_MAX;
+  pass(300ms);
+  EXPECT_EQ(share_of_second(100), 0);
+  EXPECT_FALSE(reader.has_work());
+}
+
+INSTANTIATE_TEST_SUITE_P(Reader, BadPathTest,
+                         testing::Values(PathFault::kLosesLargeDatagrams,
+                                         PathFault::kLosesAllDatagrams));
+
+TEST_F(ReaderTest, OneLostRequestDoesNotMakeAPathBad) {
+  share_of_second(10);
+  first.longest_request = 0;
+  start_read();
+  pass(1ms);
+  first.longest_request = SIZE_MAX;
+  pass(1s);
+  EXPECT_TRUE(faults.empty());
+  EXPECT_EQ(share_of_second(100), 0);
 }
 
 TEST_F(ReaderTest, AReplyToOtherKeysIsNotTakenThoughItsRequestHadTheSameNumber) {
@@ -147,6 +288,7 @@ TEST_F(ReaderTest, ASaturatedServerGetsLongerBeforeAHedge) {
 }
 
 TEST_F(ReaderTest, ReadsOfALoneCopyGoToAnotherWorkerWhileItsFirstIsSilent) {
+  gap = 1s;
   LoadedServer stalled(3);
   ReadServer lone = stalled.route();
   lone.channels.push_back(second.route().channels.front());

@@ -78,8 +78,8 @@ double stream_ns_per_byte(const Cpus& cpus) {
 }  // namespace
 
 Histogram time_round_trips(std::size_t request_bytes, std::size_t reply_bytes, std::size_t count,
-                           const Cpus& cpus) {
-  const Ends ends = connected_pair(SOCK_DGRAM);
+                           const Cpus& cpus, Carrier carrier) {
+  const Ends ends = connected_pair(carrier == Carrier::kUdp ? SOCK_DGRAM : SOCK_STREAM);
   Histogram times;
   run_threads(2, cpus, [&](unsigned end) {
     std::vector<char> request(request_bytes);

@@ -3,15 +3,18 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "harness/cpus.hpp"
 #include "harness/histogram.hpp"
 
 namespace farheap::bench {
 
-/// UDP, between two polling threads on the first two of `cpus`.
+enum class Carrier : std::uint8_t { kUdp, kTcp };
+
+/// Between two polling threads on the first two of `cpus`.
 Histogram time_round_trips(std::size_t request_bytes, std::size_t reply_bytes, std::size_t count,
-                           const Cpus& cpus);
+                           const Cpus& cpus, Carrier carrier = Carrier::kUdp);
 
 struct TransportFloor {
   /// Between two polling threads on the first two of `cpus`.

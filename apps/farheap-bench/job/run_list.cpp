@@ -23,6 +23,8 @@ constexpr std::array kCompanions{
     Companion{.name = "no-flush", .mix = {.flush = false}},
     Companion{.name = "failure", .event = Companion::Event::kKillServer},
     Companion{.name = "pause", .event = Companion::Event::kPauseServer},
+    Companion{.name = "stutter", .event = Companion::Event::kStutterServer},
+    Companion{.name = "slow-link", .event = Companion::Event::kSlowLink},
     Companion{.name = "rolling-restart", .event = Companion::Event::kRollingRestart},
 };
 

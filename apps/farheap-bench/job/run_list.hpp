@@ -13,7 +13,14 @@
 namespace farheap::bench {
 
 struct Companion {
-  enum class Event : std::uint8_t { kNone, kKillServer, kPauseServer, kRollingRestart };
+  enum class Event : std::uint8_t {
+    kNone,
+    kKillServer,
+    kPauseServer,
+    kStutterServer,
+    kSlowLink,
+    kRollingRestart
+  };
 
   /// Throws `InvalidArgument`, listing the names.
   static Companion named(std::string_view name);

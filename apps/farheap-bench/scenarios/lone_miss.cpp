@@ -14,11 +14,17 @@ class LoneMiss : public Scenario {
     flags.add_bytes("--data", rig_.data_bytes, "Bytes of values; each round misses on every one");
     flags.add("--rounds", rounds_, "How often the misses and the bare round trips take turns");
     flags.add("--servers", rig_.servers, "Memory servers, with one core each");
+    flags.add("--longest-datagram", longest_datagram_,
+              "The path drops longer ones, or with 0 all, and the bare round trips go over TCP");
   }
 
   Report run() override {
     if (rounds_ == 0) throw InvalidArgument("--rounds must be at least 1");
-    return rig_.run({.measure = [&](Parent&) { return measure(); }});
+    const auto narrow_path = [&](cluster::ClusterOptions& pool) {
+      if (longest_datagram_.empty()) return;
+      pool.environment.push_back("FARHEAP_FAULT_RULES=longest_datagram=" + longest_datagram_);
+    };
+    return rig_.run({.measure = [&](Parent&) { return measure(); }, .shape_pool = narrow_path});
   }
 
   Report measure() const {
@@ -34,7 +40,8 @@ class LoneMiss : public Scenario {
     const std::uint64_t fetches_before = store.counters().misses;
     for (unsigned round = 0; round < rounds_; ++round) {
       run_threads(1, ends, [&](unsigned) { miss_on_each_key(store, job.checker(), misses); });
-      bare.merge(time_round_trips(kRequestBytes, kReplyBytes, job.checker().keys(), ends));
+      bare.merge(time_round_trips(kRequestBytes, kReplyBytes, job.checker().keys(), ends,
+                                  longest_datagram_.empty() ? Carrier::kUdp : Carrier::kTcp));
     }
     if (store.counters().misses - fetches_before < misses.count()) {
       throw Error("some of the timed reads were not misses");
@@ -65,6 +72,7 @@ class LoneMiss : public Scenario {
 
   Rig rig_{.data_bytes = 8 * kMiB, .cores = 4, .servers = 2, .delay = {}};
   unsigned rounds_ = 5;
+  std::string longest_datagram_;
 };
 
 const Registered<LoneMiss> kLoneMiss("lone-miss", "One miss at a time, beside a bare round trip");

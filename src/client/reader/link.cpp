@@ -29,6 +29,10 @@ constexpr Duration kLongestRoundTrip = 200ms;
 constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 constexpr Duration kPatiencePerLoad = 4us;
 
+// Below this, a server's queue is too short to be worth steering around.
+constexpr int kEasyPercent = 40;
+constexpr float kReadsInASharedPacket = 1.5F;
+
 transport::ReceiveBuffer& receive_buffer() { return per_thread<transport::ReceiveBuffer>(); }
 
 template <class T>
@@ -219,7 +223,10 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
                      (request.bulk ? kForcedHedgeTime : Duration{});
   used_slots_ |= 1U << slot;
   ++queue->in_flight;
-  if (!request.bulk) mean_gap_ += (std::min(now - queue->last_sent, kLongestGap) - mean_gap_) / 32;
+  if (!request.bulk) {
+    mean_gap_ += (std::min(now - queue->last_sent, kLongestGap) - mean_gap_) / 32;
+    mean_reads_ += (static_cast<float>(builder.count()) - mean_reads_) / 32;
+  }
   queue->last_sent = now;
   hedge_tokens_ = std::min(hedge_tokens_ + 1, kMaxHedgeTokens);
   const std::string_view bytes = builder.finish(request.id);
@@ -251,6 +258,7 @@ void Link::on_reply(std::string_view reply, Instant now) {
     }
   }
   sink_.answered(answers, now);
+  if (intact) store_if_changed(busy_percent_, parser.busy_percent());
   for (Read* read : reads) {
     if (read != nullptr) read->release();
   }
@@ -261,9 +269,10 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
   const std::lock_guard lock(lock_);
   ++stats_.replies;
   stats_.bytes_received += bytes;
-  last_reply_ = now;
+  const bool follows_a_pause = now > std::exchange(last_reply_, now) + Condition::kLifetime;
   window_ = std::max<std::uint16_t>(reply.signal().window, 1);
-  store_if_changed(load_, reply.signal().load);
+  load_ = reply.signal().load;
+  trial_.note_reply(reply.id());
   store_if_changed(suspect_, false);
 
   const std::size_t slot = reply.id() % kSlots;
@@ -279,18 +288,23 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
     const std::size_t item_bytes = bytes / reads.size();
     queue.mean_item_bytes =
         static_cast<std::uint32_t>((queue.mean_item_bytes * 3 + item_bytes) / 4);
-    // A sample is clipped, because a stall or a late poll says little about the next trip.
-    const Duration trip = std::max(now - request.sent, Duration(1us));
-    const Duration mean = round_trip();
-    round_trip_.store(measured_ ? mean + (std::min(trip, 2 * mean) - mean) / 8 : trip,
-                      std::memory_order_relaxed);
-    fastest_trip_ = measured_ ? std::min(trip, fastest_trip_ + fastest_trip_ / 256) : trip;
-    measured_ = true;
-  } else if (reply.count() != 0) {
+    note_trip(std::max(now - request.sent, Duration(1us)), follows_a_pause);
+  } else if (reply.count() != 0 && reply.id() != PathTrial::kRequestId) {
     note_forgotten_reply(now);
   }
   publish_state();
   return known;
+}
+
+// A sample is clipped, because a stall or a late poll says little about the next trip. A link that
+// has been left alone may have been slow only then.
+void Link::note_trip(Duration trip, bool follows_a_pause) {
+  const Duration mean = round_trip();
+  const bool afresh = !measured_ || (follows_a_pause && trip < mean);
+  round_trip_.store(afresh ? trip : mean + (std::min(trip, 2 * mean) - mean) / 8,
+                    std::memory_order_relaxed);
+  fastest_trip_ = measured_ ? std::min(trip, fastest_trip_ + fastest_trip_ / 256) : trip;
+  measured_ = true;
 }
 
 // The path is slower than any trip that can be timed. Unless the estimate grows, every read is
@@ -331,8 +345,9 @@ void Link::take_queued(Reads& out) {
 
 // Works out when a poll next has something to do, so that most polls take no lock.
 void Link::publish_state() {
-  Instant receive_at = is_suspect() ? Instant::min() : Instant::max();
-  Instant timers_at = is_suspect() ? probe_at_ : Instant::max();
+  const bool bad_path = trial_.path_is_bad();
+  Instant timers_at = std::min(is_suspect() ? probe_at_ : Instant::max(), trial_.next_try_at());
+  Instant receive_at = is_suspect() && !bad_path ? Instant::min() : timers_at;
   for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
     const Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
     receive_at =
@@ -348,14 +363,32 @@ void Link::publish_state() {
   store_if_changed(send_at_, send_at);
   store_if_changed(open_at_, open_at);
   store_if_changed(last_sent_, urgent_.last_sent);
-  store_if_changed(has_work_, used_slots_ != 0 || queued != 0 || is_suspect());
+  store_if_changed(has_work_,
+                   used_slots_ != 0 || queued != 0 || is_suspect() || trial_.is_running());
+  store_if_changed(bad_path_, bad_path);
+  store_if_changed(strained_, last_condition().may_call_for_steering());
   store_if_changed(backed_up_, queued != 0 && urgent_.in_flight + bulk_.in_flight >= window_);
 }
 
 // A server that says it has a queue is expected to be late. Hedging then would only add load.
 Duration Link::patience() const {
-  return 2 * round_trip() + kPatienceSlack +
-         kPatiencePerLoad * load_.load(std::memory_order_relaxed);
+  return 2 * round_trip() + kPatienceSlack + kPatiencePerLoad * load_;
+}
+
+// A heap whose misses share packets would only send more of them by spreading its reads. So it
+// moves for a queue, and not for a server that is merely busy.
+Condition Link::last_condition() const {
+  const bool shares_packets = mean_gap_ < kLongestGap / 2 && mean_reads_ >= kReadsInASharedPacket;
+  const int too_busy = std::max(busy_percent_.load(std::memory_order_relaxed) - kEasyPercent, 0);
+  const float pressure =
+      (static_cast<float>(load_) / 255) + (shares_packets ? 0 : static_cast<float>(too_busy) / 100);
+  return {pressure, round_trip()};
+}
+
+std::optional<Condition> Link::condition(Instant now) {
+  const std::lock_guard lock(lock_);
+  if (!measured_ || now > last_reply_ + Condition::kLifetime) return std::nullopt;
+  return last_condition();
 }
 
 Reads Link::close() {
@@ -369,6 +402,7 @@ Reads Link::close() {
   }
   requests_ = std::vector<Request>();
   used_slots_ = 0;
+  trial_ = {};
   suspect_.store(false, std::memory_order_relaxed);
   publish_state();
   return held;

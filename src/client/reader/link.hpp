@@ -11,13 +11,16 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/spin_lock.hpp"
 #include "client/read_routes.hpp"
 #include "client/reader/pace.hpp"
+#include "client/reader/path_trial.hpp"
 #include "client/reader/read.hpp"
+#include "client/reader/steering.hpp"
 #include "protocol/datagram_read.hpp"
 #include "transport/datagram_client.hpp"
 
@@ -62,12 +65,11 @@ class Link {
   bool is_suspect() const { return suspect_.load(std::memory_order_relaxed); }
   /// More is queued than the server will take.
   bool is_backed_up() const { return backed_up_.load(std::memory_order_relaxed); }
-  /// The more loaded the server says it is, the more reads go to the other copy, up to half.
-  bool sheds(std::uint8_t dice) const { return dice < load_.load(std::memory_order_relaxed) / 2; }
-  /// A loaded server is spared most of what the other copy sheds. The rest keeps its load known.
-  bool declines(std::uint8_t dice) const {
-    return dice < load_.load(std::memory_order_relaxed) * 7 / 8;
-  }
+  /// Its datagrams, or the large ones, get no answer. It takes no reads until they do again.
+  bool has_bad_path() const { return bad_path_.load(std::memory_order_relaxed); }
+  bool may_call_for_steering() const { return strained_.load(std::memory_order_relaxed); }
+  /// Empty if nothing has been heard lately.
+  std::optional<Condition> condition(Instant now);
   protocol::ServerId server() const { return server_; }
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
   void add_stats(LinkStats& total);
@@ -132,6 +134,10 @@ class Link {
   void judge(Read& read, const protocol::ReadItem& item, Answers& answers);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
+  void forget(Request& request, Instant now);
+  void send_probe(std::string_view request);
+  void note_trip(Duration trip, bool follows_a_pause);
+  Condition last_condition() const;
   void leave_window(const Request& request);
   void take_queued(Reads& out);
   void publish_state();
@@ -145,7 +151,9 @@ class Link {
   std::size_t max_bytes_in_flight_;
   std::atomic<bool> suspect_{false};
   std::atomic<bool> backed_up_{false};
-  std::atomic<std::uint8_t> load_{0};
+  std::atomic<bool> bad_path_{false};
+  std::atomic<bool> strained_{false};
+  std::atomic<std::uint8_t> busy_percent_{0};
   std::atomic<int> attendant_{-1};
 
   // What the attendant checks before it takes any lock.
@@ -169,6 +177,8 @@ class Link {
   bool closed_ = false;
   bool measured_ = false;
   std::uint16_t window_ = 4;
+  std::uint8_t load_ = 0;
+  float mean_reads_ = 1;  // In an ordinary request.
   std::uint32_t used_slots_ = 0;
   Queue urgent_;
   Queue bulk_;
@@ -182,6 +192,7 @@ class Link {
   Instant suspect_since_;
   Instant probe_at_;
   Instant report_at_;
+  PathTrial trial_;
   LinkStats stats_;
   std::vector<Request> requests_;
 };

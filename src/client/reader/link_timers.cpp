@@ -1,9 +1,12 @@
-// What a link does about requests that are late, and a server that is silent.
+// What a link does about requests that are late or lost, and a server that is silent.
 #include <algorithm>
 #include <bit>
 #include <chrono>
 #include <mutex>
+#include <optional>
+#include <string>
 
+#include "base/check.hpp"
 #include "client/reader/link.hpp"
 
 namespace farheap::client {
@@ -18,8 +21,9 @@ constexpr Duration kSilenceToReport = 250ms;
 
 void Link::run_timers(Instant now) {
   Reads to_reroute;
+  std::string lost_request;
   bool probe = false;
-  bool report = false;
+  std::optional<PathFault> report;
   {
     const std::lock_guard lock(lock_);
     if (closed_) return;
@@ -27,31 +31,52 @@ void Link::run_timers(Instant now) {
       Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
       if (now >= request.deadline) on_deadline(request, now, to_reroute);
     }
+    if (now >= trial_.next_try_at()) {
+      lost_request = trial_.try_again(now, patience());
+      probe = trial_.path_is_bad();
+      if (probe) take_queued(to_reroute);
+    }
     if (is_suspect() && now >= probe_at_) {
       probe = true;
       probe_at_ = now + std::clamp<Duration>((now - suspect_since_) / 2, 1ms, 100ms);
-      report = now >= report_at_;
-      if (report) report_at_ = now + kSilenceToReport;
+    }
+    if (probe && now >= report_at_) {
+      report_at_ = now + kSilenceToReport;
+      report = !trial_.path_is_bad()                  ? PathFault::kNotKnown
+               : now < last_reply_ + kSilenceToReport ? PathFault::kLosesLargeDatagrams
+                                                      : PathFault::kLosesAllDatagrams;
     }
     publish_state();
   }
   for (Read* read : to_reroute) owner_.reroute(*read, this);
-  if (report) sink_.silent(server_);
-  if (probe && send_lock_.try_lock()) {
-    const std::lock_guard lock(send_lock_, std::adopt_lock);
+  if (report) sink_.silent(server_, *report);
+  if (!lost_request.empty()) send_probe(lost_request);
+  RequestBuffer buffer;
+  if (probe) send_probe(protocol::ReadRequestBuilder(buffer).finish(0));
+}
+
+void Link::send_probe(std::string_view request) {
+  if (!send_lock_.try_lock()) return;
+  const std::lock_guard lock(send_lock_, std::adopt_lock);
+  if (socket_) socket_->send(request);
+}
+
+void Link::forget(Request& request, Instant now) {
+  if (!trial_.is_running()) {
     RequestBuffer buffer;
-    if (socket_) socket_->send(protocol::ReadRequestBuilder(buffer).finish(0));
+    protocol::ReadRequestBuilder again(buffer);
+    for (const Read* read : request.reads) FARHEAP_CHECK(again.add(read->container, read->key));
+    trial_.start(again.finish(PathTrial::kRequestId), request.id, now);
+    if (!is_suspect()) report_at_ = now + kSilenceToReport;
   }
+  for (Read* read : request.reads) read->release();
+  request.reads.clear();
+  used_slots_ &= ~(1U << request.id % kSlots);
 }
 
 // A late request is first overdue, then hedged as the budget allows, and at last forgotten.
 void Link::on_deadline(Request& request, Instant now, Reads& to_reroute) {
-  if (request.hedged) {
-    for (Read* read : request.reads) read->release();
-    request.reads.clear();
-    used_slots_ &= ~(1U << request.id % kSlots);
-    return;
-  }
+  if (request.hedged) return forget(request, now);
   const bool forced = request.overdue;
   if (!request.overdue) leave_window(request);
   request.overdue = true;

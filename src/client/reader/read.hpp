@@ -39,6 +39,9 @@ struct Answer {
   std::string_view value;
 };
 
+/// Why a server seems silent. One that has stopped looks the same as a path that loses everything.
+enum class PathFault : std::uint8_t { kNotKnown, kLosesLargeDatagrams, kLosesAllDatagrams };
+
 /// Called on any thread that polls. Each read gets one `answered` or one `needs_stream`.
 class ReadSink {
  public:
@@ -50,7 +53,7 @@ class ReadSink {
   /// `value_bytes` is zero if it is not known.
   virtual void needs_stream(Read& read, std::size_t value_bytes) = 0;
   virtual void corrupt(protocol::ServerId server, const Read& read) = 0;
-  virtual void silent(protocol::ServerId server) = 0;
+  virtual void silent(protocol::ServerId server, PathFault fault) = 0;
 };
 
 }  // namespace farheap::client

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <random>
 
 #include "farheap/errors.hpp"
 
@@ -10,20 +11,24 @@ namespace {
 
 // After this, a read goes over a stream, which survives any loss and knows why a copy is silent.
 constexpr int kMaxRetries = 6;
+constexpr Duration kUsualRoundTrip = std::chrono::microseconds(100);
 
-// Reads that start within about 16 us of each other throw alike, and so still share a packet.
-std::uint8_t dice_of(const Read& read, int throw_number) {
-  const auto moment = static_cast<std::uint64_t>(read.started.time_since_epoch().count()) >> 14;
-  return static_cast<std::uint8_t>((moment * 0x9E3779B97F4A7C15U) >> (56 - 8 * throw_number));
+// From 0 up to 1. A heap's reads that start within about 16 us of each other throw alike, and so
+// still share a packet.
+float throw_dice(Instant now, std::uint64_t salt) {
+  const auto moment = static_cast<std::uint64_t>(now.time_since_epoch().count()) >> 14;
+  return static_cast<float>(((moment + salt) * 0x9E3779B97F4A7C15U) >> 48) / (1 << 16);
 }
 
 }  // namespace
+
+Reader::Reader(ReadSink& sink) : sink_(sink), dice_salt_(std::random_device()()) {}
 
 void Reader::set_routes(const ReadRoutes& routes) {
   std::vector<Link*> dropped;
   {
     const std::lock_guard lock(mutex_);
-    if (shards_.empty()) shards_ = std::vector<ShardCopies>(routes.shards.size());
+    if (shards_.empty()) shards_ = std::vector<std::atomic<Pair*>>(routes.shards.size());
     std::vector<Copy*> current;
     for (const ReadServer& server : routes.servers) {
       const auto known = std::ranges::find_if(copies_, [&](const auto& copy) {
@@ -35,8 +40,14 @@ void Reader::set_routes(const ReadRoutes& routes) {
     }
     for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
       const ShardRoute route = shard < routes.shards.size() ? routes.shards[shard] : ShardRoute{};
-      for (std::size_t i = 0; i < route.servers.size(); ++i) {
-        shards_[shard][i].store(i < route.count ? current[route.servers[i]] : nullptr);
+      std::array<Copy*, 2> copies{};
+      for (std::size_t i = 0; i < route.count; ++i) copies[i] = current[route.servers[i]];
+      Pair& pair = pair_for(copies);
+      const Pair* before = shards_[shard].exchange(&pair);
+      // The coordinator has swapped copies that were sharing the load, which they go on doing.
+      if (before != nullptr && before != &pair && before->steering.share() > 0 &&
+          before->copies == std::array{copies[1], copies[0]}) {
+        pair.steering.set_share(1 - before->steering.share());
       }
     }
     for (const auto& copy : copies_) {
@@ -56,9 +67,17 @@ void Reader::set_routes(const ReadRoutes& routes) {
   if (!dropped.empty()) send_ready(Clock::now());
 }
 
-void Reader::expect(std::uint64_t hash, std::uint32_t lane) const {
+Reader::Pair& Reader::pair_for(std::array<Copy*, 2> copies) {
+  return pairs_.try_emplace(copies, copies).first->second;
+}
+
+Reader::Pair& Reader::pair_of(std::uint64_t hash) const {
   const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()));
-  const Copy* copy = shards_[shard].front().load(std::memory_order_acquire);
+  return *shards_[shard].load(std::memory_order_acquire);
+}
+
+void Reader::expect(std::uint64_t hash, std::uint32_t lane) const {
+  const Copy* copy = pair_of(hash).copies.front();
   const Link* link =
       copy != nullptr ? copy->links.front().load(std::memory_order_acquire) : nullptr;
   if (link != nullptr) link->prefetch_inbox(lane);
@@ -74,38 +93,51 @@ void Reader::reroute(Read& read, const Link* avoid) {
   read.release();
 }
 
-// The preferred copy's first worker, unless it is slow or full. Keeping to few links is what lets
-// misses share packets.
+// A copy's first worker, unless it is slow or full. Keeping to few links is what lets misses share
+// packets. Null means a stream.
 Link* Reader::choose(const Read& read, const Link* avoid) {
-  const auto shard = protocol::shard_of(read.hash, static_cast<std::uint32_t>(shards_.size()));
+  Pair& pair = pair_of(read.hash);
+  auto [first, second] = pair.copies;
+  if (second != nullptr && is_steered_to_second(pair, read.started)) std::swap(first, second);
   Link* backed_up = nullptr;
   Link* doubtful = nullptr;
-  bool shed = false;
-  for (const auto& slot : shards_[shard]) {
-    Copy* copy = slot.load(std::memory_order_acquire);
+  for (Copy* copy : {first, second}) {
     for (std::size_t channel = 0; copy != nullptr && channel < copy->links.size(); ++channel) {
       Link* link = copy->links[channel].load(std::memory_order_acquire);
       if (link == nullptr) link = open_link(*copy, channel);
-      if (link == nullptr) break;
+      if (link == nullptr || link->has_bad_path()) break;
       if (link->is_suspect() || (avoid != nullptr && avoid->server() == link->server())) {
         if (doubtful == nullptr || doubtful == avoid) doubtful = link;
         break;
       }
-      if (backed_up == nullptr && link->sheds(dice_of(read, 0))) {
-        backed_up = link;
-        shed = true;
-        break;
-      }
-      if (shed && link->declines(dice_of(read, 1))) return backed_up;
       if (!link->is_backed_up()) return link;
       if (backed_up == nullptr || (read.hash >> channel & 1U) != 0) backed_up = link;
     }
   }
   if (backed_up != nullptr) return backed_up;
-  Copy* first = shards_[shard].front().load(std::memory_order_acquire);
-  const bool alone = first != nullptr && shards_[shard].back().load() == nullptr;
-  Link* other = alone && doubtful != nullptr ? other_worker(*first, avoid) : nullptr;
+  Link* other = first != nullptr && second == nullptr ? other_worker(*first, avoid) : nullptr;
   return other != nullptr ? other : doubtful;
+}
+
+bool Reader::is_steered_to_second(Pair& pair, Instant now) {
+  const auto [first, second] = pair.copies;
+  Steering& steering = pair.steering;
+  const Link* preferred = first->links.front().load(std::memory_order_acquire);
+  if (steering.share() == 0 && (preferred == nullptr || !preferred->may_call_for_steering())) {
+    return false;
+  }
+  if (steering.is_due(now)) {
+    steering.revise(now, condition_of(*first, now), condition_of(*second, now));
+  }
+  return throw_dice(now, dice_salt_) < steering.share();
+}
+
+// A copy with no recent news is taken to be as good as any, so that it gets tried.
+Condition Reader::condition_of(const Copy& copy, Instant now) const {
+  Link* link = copy.links.front().load(std::memory_order_acquire);
+  if (link == nullptr) return {.round_trip = std::min(round_trip(), kUsualRoundTrip)};
+  const std::optional<Condition> heard = link->condition(now);
+  return heard ? *heard : Condition{.round_trip = round_trip()};
 }
 
 // A repair leaves one copy to read from, just when its workers stall on fresh memory. Any of them
@@ -114,7 +146,9 @@ Link* Reader::other_worker(Copy& copy, const Link* avoid) {
   for (std::size_t channel = 0; channel < copy.links.size(); ++channel) {
     Link* link = copy.links[channel].load(std::memory_order_acquire);
     if (link == nullptr) link = open_link(copy, channel);
-    if (link == nullptr || (link != avoid && !link->is_suspect())) return link;
+    if (link == nullptr || (link != avoid && !link->is_suspect() && !link->has_bad_path())) {
+      return link;
+    }
   }
   return nullptr;
 }
@@ -173,7 +207,7 @@ Duration Reader::round_trip() const {
   for (const Link* link = open_links_; link != nullptr; link = link->next) {
     shortest = std::min(shortest, link->round_trip());
   }
-  return shortest == Duration::max() ? std::chrono::microseconds(100) : shortest;
+  return shortest == Duration::max() ? kUsualRoundTrip : shortest;
 }
 
 LinkStats Reader::stats() const {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -16,7 +17,7 @@ namespace farheap::client {
 
 class Reader final : private LinkOwner {
  public:
-  explicit Reader(ReadSink& sink) : sink_(sink) {}
+  explicit Reader(ReadSink& sink);
 
   /// The first call comes before any read.
   void set_routes(const ReadRoutes& routes);
@@ -43,20 +44,32 @@ class Reader final : private LinkOwner {
     std::vector<std::atomic<Link*>> links;  // Each is made when it is first needed.
     bool dropped = false;
   };
-  using ShardCopies = std::array<std::atomic<Copy*>, 2>;
+  /// The copies of some shards, the preferred first. Either may be null. It is kept as they are.
+  struct Pair {
+    explicit Pair(std::array<Copy*, 2> both) : copies(both) {}
+
+    const std::array<Copy*, 2> copies;
+    Steering steering;
+  };
 
   void reroute(Read& read, const Link* avoid) override;
   Link* choose(const Read& read, const Link* avoid);
+  Pair& pair_for(std::array<Copy*, 2> copies);
+  Pair& pair_of(std::uint64_t hash) const;
+  bool is_steered_to_second(Pair& pair, Instant now);
+  Condition condition_of(const Copy& copy, Instant now) const;
   Link* other_worker(Copy& copy, const Link* avoid);
   Link* open_link(Copy& copy, std::size_t channel);
   void unlist(const Link& link);
 
   ReadSink& sink_;
-  std::vector<ShardCopies> shards_;
+  const std::uint64_t dice_salt_;
+  std::vector<std::atomic<Pair*>> shards_;
   std::atomic<Link*> open_links_{nullptr};
 
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<Copy>> copies_;
+  std::map<std::array<Copy*, 2>, Pair> pairs_;
   std::vector<std::unique_ptr<Link>> links_;
 };
 

@@ -258,7 +258,7 @@ void Fetcher::corrupt(protocol::ServerId server, const client::Read& read) {
   if (!stopped_) heap_.session().report_corrupt(server, read.container, read.key);
 }
 
-void Fetcher::silent(protocol::ServerId server) {
+void Fetcher::silent(protocol::ServerId server, client::PathFault /*fault*/) {
   if (!stopped_) heap_.session().report_silent(server);
 }
 

@@ -120,7 +120,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void answered(std::span<const client::Answer> answers, Instant now) override;
   void needs_stream(client::Read& read, std::size_t value_bytes) override;
   void corrupt(protocol::ServerId server, const client::Read& read) override;
-  void silent(protocol::ServerId server) override;
+  void silent(protocol::ServerId server, client::PathFault fault) override;
 
   OpenHeap& heap_;
   Engine& engine_;

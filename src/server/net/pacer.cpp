@@ -18,6 +18,8 @@ constexpr Duration kSteadyReadGap = 1ms;
 constexpr int kReadsPerWork = 3;
 constexpr Duration kYieldAfter = 30us;
 constexpr Duration kStall = 50us;
+constexpr Duration kBusyPeriod = 2ms;
+constexpr Duration kBusyMemory = 8ms;
 constexpr Duration kCheckEvery = 20ms;
 // The server's own other threads and the kernel's take the core a few times in each check.
 constexpr std::int64_t kUsualPreemptions = 10;
@@ -65,11 +67,19 @@ void Pacer::advance(Instant now, Duration poll_for) {
   const Duration took = now - std::exchange(now_, now);
   if (poll_for > Duration::zero()) {
     counts_.busy_ns.add(nanoseconds_in(took));
+    busy_since_then_ += took;
     yield_from_ = now + kYieldAfter;
     if (now >= sharing_until_) poll_until_ = std::max(poll_until_, now + poll_for);
   }
+  if (now >= busy_revised_at_ + kBusyPeriod) revise_busy_share();
   awake_ += took;
   if (awake_ >= kCheckEvery) check_for_rivals();
+}
+
+void Pacer::revise_busy_share() {
+  const std::chrono::duration<double> elapsed = now_ - std::exchange(busy_revised_at_, now_);
+  const double share = std::min(std::exchange(busy_since_then_, {}) / elapsed, 1.0);
+  busy_share_ += (share - busy_share_) * std::min(elapsed / kBusyMemory, 1.0);
 }
 
 void Pacer::check_for_rivals() {

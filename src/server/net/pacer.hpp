@@ -22,6 +22,8 @@ class Pacer {
   void looked_for_reads(Instant now, bool found);
   void worked(Instant now);
 
+  /// Over about the last 10 ms.
+  std::uint8_t busy_percent() const { return static_cast<std::uint8_t>(busy_share_ * 100); }
   bool should_sleep() const { return now_ >= poll_until_; }
   /// Reads go before all other work, until they have left it under a quarter of the core for a
   /// while.
@@ -69,6 +71,7 @@ class Pacer {
   void advance(Instant now, Duration poll_for);
   void add_read_credit(Duration amount);
   void count_read(Instant now);
+  void revise_busy_share();
   void check_for_rivals();
 
   WorkerCounts& counts_;
@@ -85,6 +88,9 @@ class Pacer {
   Instant yield_from_;
   Instant sharing_until_;
   Duration sharing_for_{};
+  Instant busy_revised_at_;
+  Duration busy_since_then_{};
+  double busy_share_ = 0;
   Duration awake_{};
   Duration cpu_time_{};
   std::int64_t preemptions_ = 0;

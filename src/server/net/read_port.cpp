@@ -49,6 +49,11 @@ void ReadPort::time_reads() {
   });
 }
 
+void ReadPort::set_busy_percent(std::uint8_t percent) {
+  if (busy_percent_.load(std::memory_order_relaxed) == percent) return;
+  busy_percent_.store(percent, std::memory_order_relaxed);
+}
+
 bool ReadPort::serve(Instant now) {
   if (has_reply_due(now)) socket_.flush();
   // Each write takes the line from the idle workers, which keep reading it.
@@ -140,7 +145,8 @@ void ReadPort::answer(std::span<const DatagramRequest> requests, ReadPort& by) {
         by.reads_.add(static_cast<Channel*>(requests[i].context)->owner, requests[i].message);
   }
 
-  const protocol::LoadSignal signal = shares_.signal();
+  protocol::LoadSignal signal = shares_.signal();
+  signal.busy_percent = busy_percent_.load(std::memory_order_relaxed);
   for (std::size_t i = 0; i < requests.size(); ++i) {
     const std::optional<std::size_t> number = numbers[i];
     if (!number) continue;

@@ -34,6 +34,8 @@ class ReadPort {
   /// Counts requests by their time in the server.
   void time_reads();
 
+  /// For the replies to carry.
+  void set_busy_percent(std::uint8_t percent);
   /// Answers a few requests, and sends what is due. Returns whether there was any request.
   bool serve(Instant now);
   /// The same for another worker's port, if nobody has looked at it lately.
@@ -67,6 +69,7 @@ class ReadPort {
   transport::DatagramServer socket_;
   WorkerCounts& counts_;
   DatagramReads reads_;
+  std::atomic<std::uint8_t> busy_percent_{0};
   /// When another worker should look, unless somebody has by then.
   alignas(kCacheLineBytes) std::atomic<Instant> look_by_{Instant::max()};
 

@@ -171,6 +171,7 @@ bool Worker::has_spare_time() { return pacer_.has_spare_time(Clock::now()); }
 
 bool Worker::look_for_reads() {
   if (has_port_changes_.load(std::memory_order_relaxed)) apply_port_changes();
+  port_.set_busy_percent(pacer_.busy_percent());
   const bool found = port_.serve(pacer_.now());
   pacer_.looked_for_reads(Clock::now(), found);
   return found;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "farheap/function_ref.hpp"
@@ -32,6 +33,8 @@ class HotClient {
   /// Touches all of its local memory, as a client that has been running for a while has.
   virtual void turn_over() {}
 };
+
+inline std::string heap_name_of(unsigned client) { return "client-" + std::to_string(client); }
 
 /// With a runtime, a heap and sockets of its own. Its background thread takes the caller's CPUs.
 std::unique_ptr<HotClient> open_farheap_client(unsigned number, bool heavy);

@@ -17,8 +17,8 @@ class FarheapClient final : public HotClient {
  public:
   FarheapClient(unsigned number, std::size_t budget_bytes)
       : budget_bytes_(budget_bytes),
-        heap_(Heap::open("client-" + std::to_string(number),
-                         {.runtime = Runtime({.budget_bytes = budget_bytes})})),
+        heap_(
+            Heap::open(heap_name_of(number), {.runtime = Runtime({.budget_bytes = budget_bytes})})),
         map_(heap_.root<Map>("values")) {}
 
   void read(Keys keys, Found found) override {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cluster/child_process.hpp"
@@ -32,10 +33,17 @@ class HotServer : public Scenario {
     flags.add_bytes("--data", load_.data_bytes, "Bytes of values that are read");
     flags.add("--warm-up", load_.warm_up_s, "Seconds before the timed ones");
     flags.add("--seconds", load_.seconds, "Seconds that are timed");
+    flags.add(
+        "--moves", load_.moves,
+        "Spreads the load over two like servers, then moves it all to each in turn this often");
   }
 
   Report run() override {
     check_flags();
+    if (load_.moves != 0) {
+      load_.clients *= 2;
+      second_workers_ = workers_;
+    }
     // Each client has about ten descriptors.
     rlimit files{};
     ::getrlimit(RLIMIT_NOFILE, &files);
@@ -59,6 +67,10 @@ class HotServer : public Scenario {
           "clients, objects, workers, cores, --rate and --seconds must be positive");
     }
     if (load_.heavy_clients > load_.clients) throw InvalidArgument("--heavy is over --clients");
+    if (load_.moves != 0 && (store_ != "farheap" || load_.heavy_clients != 0 ||
+                             load_.light_client || load_.seconds <= 1)) {
+      throw InvalidArgument("--moves needs --seconds over 1, and no --heavy, --light or --store");
+    }
   }
 
   /// Splits the CPUs in the given proportion. One CPU serves both.
@@ -86,24 +98,37 @@ class HotServer : public Scenario {
            (std::uint64_t{load_.clients} * (load_.objects_per_request + 16) * 256 * kKiB);
   }
 
+  static bool prefers_first_server(const cluster::LocalCluster& pool, const std::string& heap) {
+    const auto shown =
+        nlohmann::json::parse(pool.call("heap.show", nlohmann::json{{"heap", heap}}.dump()));
+    return shown.at("shards").at(0).at("copies").at(0).at("address") ==
+           pool.address(cluster::NodeKind::kServer, 0);
+  }
+
   Report on_farheap() {
     ChildProcess child([&](Parent& parent) {
       const auto open = [&](unsigned number) {
         return open_farheap_client(number, number < load_.heavy_clients);
       };
-      return run_hot_load(load_, open, [&] { return parent.ask("mark"); });
+      const auto is_first_preferred = [&](unsigned number) {
+        return parent.ask(heap_name_of(number)).number("prefers_hot") != 0;
+      };
+      return run_hot_load(load_, open, {[&] { return parent.ask("mark"); }, is_first_preferred});
     });
     ServerMeter hot;
     ServerMeter second;
     // A heap reads from one server, and the roomier one is always chosen.
+    const std::uint64_t hot_bytes = (load_.moves == 0 ? 8 : 1) * room_bytes();
     cluster::LocalCluster pool(
-        {.uneven_servers = {{8 * room_bytes(), workers_, hot_cpus_, {}, {hot.flag()}},
+        {.uneven_servers = {{hot_bytes, workers_, hot_cpus_, {}, {hot.flag()}},
                             {room_bytes(), second_workers_, second_cpus_, {}, {second.flag()}}},
          .control_cpus = plan_.control,
          .coordinator_flags = {"--read-width=1", "--rebalance=false",
                                fmt::format("--shards={}", shards_)}});
     pin_process(plan_.control);
-    return child.run(pool.client_environment(), [&](const std::string& /*mark*/) {
+    return child.run(pool.client_environment(), [&](const std::string& request) {
+      if (request != "mark")
+        return Report().set("prefers_hot", prefers_first_server(pool, request));
       return Report().set("hot_server", hot.read()).set("second_server", second.read());
     });
   }
@@ -112,9 +137,8 @@ class HotServer : public Scenario {
     const cluster::ReservedPort port;
     ChildProcess child([&](Parent& /*parent*/) {
       const auto server = transport::Endpoint::parse(port.address());
-      return run_hot_load(
-          load_, [&](unsigned /*number*/) { return open_memcached_client(server); },
-          [] { return Report(); });
+      return run_hot_load(load_, [&](unsigned /*number*/) { return open_memcached_client(server); },
+                          {});
     });
     const cluster::ChildProcess server(
         {.command = {"memcached", "--listen=" + port.address(), "--user=root",

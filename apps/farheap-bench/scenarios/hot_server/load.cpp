@@ -2,13 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
+#include <cmath>
 #include <future>
+#include <iterator>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/spin_lock.hpp"
+#include "farheap/errors.hpp"
 #include "farheap/task.hpp"
 #include "harness/histogram.hpp"
 #include "scenarios/hot_server/key_range.hpp"
@@ -31,9 +36,18 @@ constexpr Duration kGrace = 1s;
 constexpr unsigned kSetUpThreads = 16;
 
 struct Period {
+  /// The warm-up is part of the first.
+  std::size_t phase_of(Instant time) const {
+    return static_cast<std::size_t>(std::max(time - timed_from, Duration::zero()) / phase);
+  }
+  std::size_t second_in_phase(Instant time) const {
+    return static_cast<std::size_t>((time - timed_from) % phase / 1s);
+  }
+
   Instant start;
   Instant timed_from;
   Instant end;
+  Duration phase;
 };
 
 /// One polling thread, and the clients that it sends for.
@@ -47,8 +61,7 @@ struct alignas(64) Reader {
       if (now - before > kStall && before >= period.timed_from && now < period.end)
         stalled += now - before;
       if (now >= due && tasks.running() < kMaxTasksPerThread) {
-        auto& from = !heavy.empty() && random.below(10) != 0 ? heavy : ranges;
-        next = {&from[random.below(from.size())], due};
+        next = {&pick_range(random, period.phase_of(due)), due};
         tasks.spawn([this, &period] { request(next, period); });
         due += from_seconds(random.exponential(1 / requests_per_s));
       } else if (!tasks.poll() && Clock::now() < due) {
@@ -62,12 +75,25 @@ struct alignas(64) Reader {
     }
   }
 
+  KeyRange& pick_range(Random& random, std::size_t phase) {
+    if (!heavy.empty() && random.below(10) != 0) return heavy[random.below(heavy.size())];
+    if (phases.empty()) return ranges[random.below(ranges.size())];
+    return ranges[phases[phase].senders[random.below(phases[phase].senders.size())]];
+  }
+
   void record(Instant due, Instant ended, const Period& period) {
     if (due < period.timed_from) return;
+    if (!phases.empty()) {
+      phases[period.phase_of(due)].seconds[period.second_in_phase(due)].record(ended - due);
+    }
     latency.record(ended - due);
     unfinished += ended >= period.end ? 1 : 0;
   }
 
+  struct Phase {
+    std::vector<std::size_t> senders;  // Indices into `ranges`.
+    std::vector<Histogram> seconds;
+  };
   struct Arrival {
     KeyRange* range;
     Instant due;
@@ -86,6 +112,7 @@ struct alignas(64) Reader {
   std::size_t objects_per_request = 1;
   std::vector<KeyRange> ranges;
   std::vector<KeyRange> heavy;
+  std::vector<Phase> phases;  // Empty if the load never moves.
   Arrival next{};
   Histogram latency;  // Of every request that was due in the timed part.
   std::uint64_t finished = 0;
@@ -124,8 +151,9 @@ struct Writer {
 
 class Run {
  public:
-  Run(const HotLoad& load, const OpenClient& open)
+  Run(const HotLoad& load, const OpenClient& open, const HotServers& servers)
       : load_(load),
+        servers_(servers),
         clients_(load.clients + (load.light_client ? 1 : 0)),
         readers_(load.reader_cpus.size()),
         writers_(std::max<std::size_t>(load.background_cpus.size() / 2, 1)) {
@@ -136,7 +164,9 @@ class Run {
     all.insert(all.end(), load.background_cpus.begin(), load.background_cpus.end());
     pin_thread(all);
     in_parallel(clients_.size(), [&](std::size_t i) { clients_[i]->turn_over(); });
+    const std::size_t firsts = load.moves != 0 ? sort_by_preference() : 0;
     deal_keys();
+    if (load.moves != 0) plan_phases(firsts);
     for_each_range([](KeyRange& range) {
       range.for_all([&](const KeyRange::Keys& keys) {
         range.write(keys);
@@ -147,10 +177,11 @@ class Run {
                      to_seconds(Clock::now() - start)));
   }
 
-  Report measure(const MarkServers& mark) {
+  Report measure() {
     const Instant start = Clock::now() + 50ms;
     const Instant timed_from = start + from_seconds(load_.warm_up_s);
-    const Period period{start, timed_from, timed_from + from_seconds(load_.seconds)};
+    const Duration phase = from_seconds(load_.seconds);
+    const Period period{start, timed_from, timed_from + (phase * (load_.moves + 1)), phase};
     const double writes_per_s =
         load_.requests_per_s * load_.objects_per_request * load_.writes_per_read;
     auto writing = std::async(std::launch::async, [&] {
@@ -165,12 +196,15 @@ class Run {
                   [&](unsigned i) { readers_[i].run(period, i); });
     });
     std::this_thread::sleep_until(period.timed_from);
-    mark();
-    std::this_thread::sleep_until(period.end);
-    const Report servers = mark();
+    servers_.mark();
+    std::vector<Report> marks;
+    for (Instant end = timed_from + phase; end <= period.end; end += phase) {
+      std::this_thread::sleep_until(end);
+      marks.push_back(servers_.mark());
+    }
     reading.get();
     writing.get();
-    return report().merge(servers);
+    return report().merge(load_.moves == 0 ? marks.front() : report_phases(marks));
   }
 
  private:
@@ -221,7 +255,68 @@ class Run {
     readers_.back().requests_per_s = kLightRequestsPerS;
   }
 
+  /// Returns how many prefer the first server.
+  std::size_t sort_by_preference() {
+    std::vector<std::unique_ptr<HotClient>> firsts;
+    std::vector<std::unique_ptr<HotClient>> seconds;
+    for (unsigned i = 0; i < clients_.size(); ++i) {
+      (servers_.is_first_preferred(i) ? firsts : seconds).push_back(std::move(clients_[i]));
+    }
+    const std::size_t count = firsts.size();
+    note(fmt::format("{} clients prefer one server, and {} the other", count, seconds.size()));
+    clients_ = std::move(firsts);
+    std::ranges::move(seconds, std::back_inserter(clients_));
+    return count;
+  }
+
+  void plan_phases(std::size_t firsts) {
+    for (std::size_t thread = 0; thread < readers_.size(); ++thread) {
+      Reader& reader = readers_[thread];
+      std::array<std::vector<std::size_t>, 2> by_server;
+      for (std::size_t i = 0; i < reader.ranges.size(); ++i) {
+        by_server[(i * readers_.size()) + thread < firsts ? 0 : 1].push_back(i);
+      }
+      const std::size_t half = std::min(by_server[0].size(), by_server[1].size()) / 2;
+      if (half == 0) throw InvalidArgument("--moves needs more --clients for so many --cores");
+      std::vector<std::size_t> even;
+      for (std::size_t i = 0; i < 2 * half; ++i) even.push_back(by_server[i % 2][i / 2]);
+      for (unsigned phase = 0; phase <= load_.moves; ++phase) {
+        reader.phases.push_back({phase == 0 ? even : by_server[(phase - 1) % 2],
+                                 std::vector<Histogram>(seconds_in_phase())});
+      }
+    }
+  }
+
+  std::size_t seconds_in_phase() const {
+    return static_cast<std::size_t>(std::ceil(load_.seconds));
+  }
+
+  // A phase's first second is left for the clients to notice.
+  Report report_phases(std::vector<Report> phases) const {
+    double worst_p99_us = 0;
+    double worst_second_us = 0;
+    for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+      Histogram settled;
+      std::vector<double> p99s_us;
+      for (std::size_t second = 0; second < seconds_in_phase(); ++second) {
+        Histogram all;
+        for (const Reader& reader : readers_) all.merge(reader.phases[phase].seconds[second]);
+        p99s_us.push_back(all.quantile_us(0.99));
+        if (second == 0) continue;
+        settled.merge(all);
+        if (phase != 0) worst_second_us = std::max(worst_second_us, p99s_us.back());
+      }
+      phases[phase].merge(settled.report()).set("second_p99_us", p99s_us);
+      if (phase != 0) worst_p99_us = std::max(worst_p99_us, settled.quantile_us(0.99));
+    }
+    return Report()
+        .set("phases", phases)
+        .set("ratio_to_even", worst_p99_us / phases.front().number("p99_us"))
+        .set("worst_second_p99_us", worst_second_us);
+  }
+
   Report report() {
+    const double seconds = load_.seconds * (load_.moves + 1);
     std::atomic<std::uint64_t> wrong{0};
     for_each_range([&](KeyRange& range) {
       range.for_all([&](const KeyRange::Keys& keys) {
@@ -248,18 +343,19 @@ class Run {
     Report report;
     report.set("clients", load_.clients)
         .set("offered_per_s", load_.requests_per_s)
-        .set("requests_per_s", static_cast<double>(finished) / load_.seconds)
+        .set("requests_per_s", static_cast<double>(finished) / seconds)
         .set("unfinished_requests", unfinished)
-        .set("writes_per_s", static_cast<double>(written) / load_.seconds)
+        .set("writes_per_s", static_cast<double>(written) / seconds)
         .merge(latency.report())
         .set("senders_stalled",
-             to_seconds(stalled) / load_.seconds / static_cast<double>(readers_.size()))
+             to_seconds(stalled) / seconds / static_cast<double>(readers_.size()))
         .set("wrong", wrong.load());
     if (load_.light_client) report.set("light_client", readers_.back().latency.report());
     return report;
   }
 
   const HotLoad& load_;
+  const HotServers& servers_;
   std::vector<std::unique_ptr<HotClient>> clients_;
   std::vector<Reader> readers_;
   std::vector<Writer> writers_;
@@ -267,9 +363,9 @@ class Run {
 
 }  // namespace
 
-Report run_hot_load(const HotLoad& load, const OpenClient& open, const MarkServers& mark) {
+Report run_hot_load(const HotLoad& load, const OpenClient& open, const HotServers& servers) {
   pin_thread(load.background_cpus);
-  return Run(load, open).measure(mark);
+  return Run(load, open, servers).measure();
 }
 
 }  // namespace farheap::bench

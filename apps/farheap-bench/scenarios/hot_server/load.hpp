@@ -21,15 +21,23 @@ struct HotLoad {
   std::uint64_t data_bytes = 512 * kMiB;
   double warm_up_s = 2;
   double seconds = 10;
+  /// If not zero, only half of the clients send at a time. For `seconds` the
+  /// senders prefer either server, and then, this many times, all prefer one and the other in turn.
+  unsigned moves = 0;
 
   Cpus reader_cpus;
   Cpus background_cpus;  // For the writers, and the runtimes' own threads.
 };
 
 using OpenClient = std::function<std::unique_ptr<HotClient>(unsigned number)>;
-/// Called when the timed part starts and again when it ends. The second answer joins the report.
-using MarkServers = std::function<Report()>;
 
-Report run_hot_load(const HotLoad& load, const OpenClient& open, const MarkServers& mark);
+struct HotServers {
+  /// Called when the timed part starts, and as each phase ends. Those answers join the report.
+  std::function<Report()> mark = [] { return Report(); };
+  /// Only with `moves`.
+  std::function<bool(unsigned client)> is_first_preferred;
+};
+
+Report run_hot_load(const HotLoad& load, const OpenClient& open, const HotServers& servers);
 
 }  // namespace farheap::bench

@@ -33,7 +33,8 @@ class MainJob : public Scenario {
     flags.add("--search", search_, "Find the highest rate within the budget (the default)");
     flags.add("--companion", companion_,
               "main, flat, all-writes, dependent, dependent-tasks, dependent-batches, "
-              "plain-threads, sleeping-threads, far, no-flush, failure, pause or rolling-restart");
+              "plain-threads, sleeping-threads, far, no-flush, failure, pause, stutter, "
+              "slow-link or rolling-restart");
     declare_load(flags, options_);
     flags.add("--seconds", options_.seconds, "The length of a run");
     flags.add("--probe-seconds", options_.probe_seconds, "The length of a search's probes");

@@ -1,9 +1,11 @@
 // The main job on a farheap pool. The capped process asks its parent to act on the servers.
 #include <fmt/format.h>
+#include <csignal>
 #include <functional>
 #include <optional>
 #include <set>
 #include <string>
+#include <thread>
 #include <utility>
 
 #include "harness/fault_file.hpp"
@@ -18,6 +20,20 @@ using cluster::LocalCluster;
 using cluster::NodeKind;
 
 constexpr Duration kRepairTimeout = std::chrono::minutes(10);
+constexpr Duration kStutterTime = std::chrono::milliseconds(50);
+constexpr std::string_view kSlowLinkDelay = "5ms";
+
+// Stops the process half of the time, for as long as the thread lasts.
+std::jthread stutter(pid_t pid) {
+  return std::jthread([pid](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      for (const int signal : {SIGSTOP, SIGCONT}) {
+        ::kill(pid, signal);
+        std::this_thread::sleep_for(kStutterTime);
+      }
+    }
+  });
+}
 
 Report restart_each_server(LocalCluster& pool) {
   const Instant began = Clock::now();
@@ -41,6 +57,8 @@ void recover(LocalCluster& pool) {
 // The parent's side.
 class PoolKeeper {
  public:
+  explicit PoolKeeper(Duration delay) : delay_(delay) {}
+
   FaultFile& faults() { return faults_; }
 
   Report answer(LocalCluster& pool, const std::string& request) {
@@ -51,22 +69,36 @@ class PoolKeeper {
     } else if (request == "pause") {
       paused_ = busiest_server(pool);
       pool.pause(NodeKind::kServer, *paused_);
-    } else if (request == "kill paused" || request == "recover") {
+    } else if (request == "stutter") {
+      stutterer_ = stutter(pool.pid(NodeKind::kServer, busiest_server(pool)));
+    } else if (request == "slow link") {
+      faults_.set(delay_,
+                  fmt::format("from=server-{} delay={}", busiest_server(pool), kSlowLinkDelay));
+      has_slow_link_ = true;
+    } else if (request == "end faults" || request == "recover") {
+      stutterer_ = {};
+      if (std::exchange(has_slow_link_, false)) faults_.set(delay_);
       if (paused_) pool.kill(NodeKind::kServer, *std::exchange(paused_, {}));
       if (request == "recover") recover(pool);
     } else {
-      faults_.set(parse_duration(request));
+      delay_ = parse_duration(request);
+      faults_.set(delay_);
     }
     return {};
   }
 
  private:
   FaultFile faults_;
+  Duration delay_;
   std::optional<std::size_t> paused_;
+  std::jthread stutterer_;
+  bool has_slow_link_ = false;
 };
 
 const char* request_for(Companion::Event event) {
   if (event == Companion::Event::kKillServer) return "kill";
+  if (event == Companion::Event::kStutterServer) return "stutter";
+  if (event == Companion::Event::kSlowLink) return "slow link";
   return event == Companion::Event::kPauseServer ? "pause" : "restart";
 }
 
@@ -82,8 +114,8 @@ Report measure(const MainJobOptions& options, Parent& parent, bool delay_changes
   const Bookkeeping bookkeeping(options.rig.data_bytes, options.value_bytes);
   FarheapStore store;
   Report report = measure_main_job(options, store, bookkeeping, pool);
+  parent.ask("end faults");
   if (options.skip_check) return report;
-  parent.ask("kill paused");
   handover.write(std::as_bytes(bookkeeping.versions()));
   store.flush();
   return Rig::crash(parent, report);
@@ -103,13 +135,15 @@ Report check_after_crash(const MainJobOptions& options, const Handover& handover
 
 Report main_job_on_farheap(const MainJobOptions& options) {
   std::set<Duration> delays;
+  bool slows_a_link = false;
   for (const RunRequest& run : options.runs) {
     delays.insert(run.companion.delay.value_or(options.rig.delay));
+    slows_a_link = slows_a_link || run.companion.event == Companion::Event::kSlowLink;
   }
   const Duration delay = delays.empty() ? options.rig.delay : *delays.begin();
-  const bool delay_changes = delays.size() > 1;
+  const bool delay_changes = delays.size() > 1 || slows_a_link;
   const Handover handover(options.bookkeeping_bytes());
-  PoolKeeper keeper;
+  PoolKeeper keeper(delay);
   return options.rig.run({
       .measure = [&](Parent& parent) { return measure(options, parent, delay_changes, handover); },
       .answer = std::bind_front(&PoolKeeper::answer, &keeper),
