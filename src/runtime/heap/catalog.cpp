@@ -176,7 +176,7 @@ std::string Catalog::type_name_of(std::string_view root) {
 }
 
 void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
-  const std::lock_guard lock(roots_mutex_);
+  std::unique_lock lock(roots_mutex_);
   const std::optional<Root> root = find_root(name);
   if (!root) throw NotFound(fmt::format("heap \"{}\" has no root \"{}\"", heap_.name(), name));
   if (owned == OwnedObjects::kFree && !owned_freer(root->id) && layouts_.has_owners(root->id)) {
@@ -189,6 +189,7 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
     return remove_container(name, heap_.spaces().open(root->id, name).internal(), [&] {
       roots_.erase(name);
       if (owned == OwnedObjects::kLeave) forget_owned(root->id);
+      lock.unlock();  // Other roots can be opened while this one is emptied.
     });
   }
   // With the name held, nothing can fail once the object has gone.
@@ -229,7 +230,7 @@ void Catalog::free_container(Space& space) {
     pause_point("root.freeing");
     free_owned(space.id(), space);
     space.detach();
-    space.clear_abandoned();
+    space.clear_for_good();
     layouts_.erase(space.id());
     unmark(space.id());
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
@@ -309,7 +310,7 @@ void Catalog::free_leftovers() {
       if (still_named) garbage_.erase(scan.key());
     }
     if (still_named) continue;
-    heap_.spaces().open(id, "").clear();
+    heap_.spaces().open(id, "").internal().clear_for_good();
     if (!scan.value().empty()) layouts_.erase(id);
     unmark(id);
   }

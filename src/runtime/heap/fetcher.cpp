@@ -199,9 +199,13 @@ Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
   add_unshared(counters.miss_ns, (now - fetch.started).count());
   value.copy(entry.value_data(), value.size());
   const Arrival arrival{&fetch, entry.whereabouts()};
-  const Index::Locked home(store_.index, fetch.hash);
+  Index::Locked home(store_.index, fetch.hash);
   const std::uint32_t number = engine_.fetches().number_of(fetch);
-  if (Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash))) {
+  Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash));
+  if (slot != nullptr && !fetch.space->drop_gate().admits_fetch_from(fetch.started)) [[unlikely]] {
+    home.erase(*std::exchange(slot, nullptr));
+  }
+  if (slot != nullptr) {
     const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
     if (exists) ++counters.objects_added;
     entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);

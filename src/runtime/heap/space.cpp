@@ -55,6 +55,7 @@ void Space::count_copies(std::span<const Outbox::Copy> copies) {
   std::size_t cleaned_bytes = 0;
   for (const Outbox::Copy& copy : copies) {
     if (copy.was_copied) ++copied;
+    heap_.refund(copy.hash, copy.unspent_credit_bytes);
     if (copy.was_dirty) cleaned_bytes += copy.entry->key().size() + copy.entry->value_bytes();
   }
   const PinTable& pins = Scheduler::pins();
@@ -179,35 +180,6 @@ std::uint64_t Space::count() {
 bool Space::is_empty() {
   check_open();
   return !counters_.has_resident_objects() && count() == 0;
-}
-
-void Space::erase_unsaved() {
-  constexpr std::size_t kDirtyBytesPerSlotWorthSearching = 2;
-  if (stats().dirty_bytes < store_.index.slots() * kDirtyBytesPerSlotWorthSearching) return;
-  std::vector<std::string> keys;
-  for (std::size_t partition = 0; partition < store_.index.partitions(); ++partition) {
-    store_.index.for_each(partition, [&](const Entry& entry) {
-      if (entry.space() == index_ && entry.has(State::kDirty)) keys.emplace_back(entry.key());
-    });
-    for (const std::string& key : keys) overwrite(key, std::nullopt, Access::kOnce).erase();
-    keys.clear();
-    yield();
-  }
-}
-
-void Space::clear() {
-  check_open();
-  for (Scan scan(*this, true); scan.next();) {
-    WritePin pin = overwrite(scan.key(), std::nullopt, Access::kOnce);
-    pin.erase();
-  }
-}
-
-// A scan starts by saving what is dirty, which is wasted on objects that are about to go.
-void Space::clear_abandoned() {
-  check_open();
-  erase_unsaved();
-  clear();
 }
 
 std::shared_ptr<SpaceAttachment> Space::attachment(

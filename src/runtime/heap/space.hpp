@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "farheap/codec.hpp"
 #include "farheap/object_space.hpp"
@@ -17,6 +18,7 @@
 #include "farheap/task.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/heap/counters.hpp"
+#include "runtime/heap/drop_gate.hpp"
 #include "runtime/heap/hash_roster.hpp"
 #include "runtime/heap/headroom.hpp"
 #include "runtime/heap/object_watch.hpp"
@@ -84,6 +86,10 @@ class Space final : public EntryOwner {
   void clear();
   /// Faster, but it may erase a key twice, so the container must have no other caller.
   void clear_abandoned();
+  /// The same for one that will never be used again. It may close the space, and leave the work to
+  /// the servers and to eviction. The next barrier covers it.
+  void clear_for_good();
+  const DropGate& drop_gate() const { return drop_gate_; }
   /// The container has no object, here or in the pool, and no caller.
   void note_empty();
   /// Whether every object that it has is resident. Once false, it stays so.
@@ -176,13 +182,25 @@ class Space final : public EntryOwner {
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Queue queue);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
-  void erase_unsaved();
   void cancel_hold(Entry& entry);
   void count_new_object(const PinTable& pins, std::uint64_t hash);
   void count_copies(std::span<const Outbox::Copy> copies);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_sizes(std::string_view key, std::size_t value_bytes);
   [[noreturn]] void throw_closed() const;
+
+  // In space_clear.cpp.
+  bool is_worth_dropping();
+  void erase_each();
+  void erase_unsaved();
+  void drop_and_reopen();
+  void queue_drop();
+  void finish_drop_step();
+  void wait_for_drop();
+  /// Adds the keys of those that it cannot lock to `guarded`.
+  void remove_entries_in(std::size_t partition, std::vector<std::string>& guarded);
+  /// For a locked entry whose value the pool will not need.
+  void remove_unsaved(Entry& entry);
 
   // Read on every access.
   const std::uint64_t seed_;
@@ -195,6 +213,7 @@ class Space final : public EntryOwner {
   ObjectWatch watch_;
   OpenHeap& heap_;
   const protocol::ContainerId id_;
+  DropGate drop_gate_;
   PaidTables paid_tables_;
   SpaceCounters counters_{store_.arena};
 

@@ -97,6 +97,7 @@ WritePin Space::create(std::string_view key, std::string_view value) {
 // Returns an empty pin if another thread made the object resident first.
 WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
                              std::optional<std::string_view> value, Queue queue) {
+  wait_for_drop();
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
   Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index_, lookup.key,
                             value ? value->size() : 0});
@@ -108,6 +109,12 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
   }
   count_references(1);
   if (value) count_new_object(pins, lookup.hash);
+  // A drop that has just begun may have passed this slot, and would discard the entry's copies.
+  if (drop_gate_.is_closed()) [[unlikely]] {
+    entry.change_locked(0, State::kCharged);  // The caller refunds it.
+    remove_unsaved(entry);
+    return {};
+  }
   heap_.expect_credit_back();
   WritePin pin = make_write_pin(pins, {&entry, pins.adopt_write(entry)});
   pin.changed_ = true;

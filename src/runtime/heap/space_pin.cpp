@@ -195,6 +195,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
     const Pinned pinned = pin_resident(pins, lookup, false);
     if (pinned.pin != kMissing) return pinned;
     watch_.note_miss();
+    wait_for_drop();
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
     if (engine_.paces_writes()) pace(0);
   }

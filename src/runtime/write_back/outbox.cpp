@@ -91,11 +91,22 @@ void Outbox::save_first(Copy& copy) {
   count(counted);
 }
 
-void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
-                    WriteBackRoom::Bytes& counted) {
-  Entry& entry = *copy.entry;
-  const std::uint32_t state = entry.state.load();
-  const bool is_erased = (state & State::kAbsent) != 0;
+// With every lane locked, each copy is either in this ticket or an earlier one, or discarded.
+void Outbox::drop(Source& source, SendDrop send) {
+  for (ShardLane& lane : lanes_) lane.lock().lock();
+  const Ticket ticket = open_ticket();
+  source.is_discarding = true;
+  drops_.push_back({ticket, std::move(send)});
+  raise(used_, ticket);
+  raise(source.last_ticket, ticket);
+  for (ShardLane& lane : lanes_) lane.lock().unlock();
+  close(ticket);
+}
+
+void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order,
+                          Ticket ticket, WriteBackRoom::Bytes& counted) {
+  const Entry& entry = *copy.entry;
+  const bool is_erased = entry.has(State::kAbsent);
   const protocol::WriteRecord record{.container = copy.source->container,
                                      .checksum = is_erased ? 0 : copy.checksum,
                                      .erased = is_erased,
@@ -111,12 +122,23 @@ void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticke
   part.last_saver = saver;
   part.uncounted_bytes += static_cast<std::uint32_t>(record.encoded_bytes());
   if (part.uncounted_bytes >= kCountingStepBytes) part.count(counted);
+}
+
+void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
+                    WriteBackRoom::Bytes& counted) {
+  Entry& entry = *copy.entry;
+  const std::uint32_t state = entry.state.load();
+  copy.was_copied = !copy.source->is_discarding.load(std::memory_order_relaxed);
+  if (copy.was_copied) {
+    write_record(lane, copy, saver, order, ticket, counted);
+  } else {
+    copy.unspent_credit_bytes = charged_bytes(entry);
+  }
 
   // Before the entry looks clean, so that a barrier that finds it so seals this ticket.
   if (raise(used_, ticket)) ports_.wake(false);
   raise(copy.source->last_ticket, ticket);
   entry.ticket.store(ticket, std::memory_order_relaxed);
-  copy.was_copied = true;
   copy.was_dirty = (state & State::kDirty) != 0;
   if (copy.was_dirty) dirty_.clear(entry);
   entry.state.fetch_and(~(State::kDirty | State::kCharged | State::kHeld));
@@ -204,6 +226,18 @@ void Outbox::collect() {
     publish_saved(shard);
   }
   room_.take(counted);
+  collect_drops();
+}
+
+void Outbox::collect_drops() {
+  const std::lock_guard lock(lanes_.front().lock());
+  std::erase_if(drops_, [this](const Drop& drop) {
+    if (is_after(drop.ticket, collected_)) return false;
+    Batch& batch = batches_.at(drop.ticket - saved_ticket() - 1);
+    batch.drops.push_back(drop);
+    ++batch.unsaved_runs;
+    return true;
+  });
 }
 
 void Outbox::enqueue(QueuedRun run) {
@@ -223,10 +257,20 @@ bool Outbox::send(Batch& batch) {
     first_runs_in_flight_ += batch.first.size();
     write(batch.first);
   }
-  if (batch.ordinary.empty()) return true;
+  if (batch.ordinary.empty() && batch.drops.empty()) return true;
   if (first_runs_in_flight_ != 0) return false;
-  write(batch.ordinary);
+  if (!batch.ordinary.empty()) write(batch.ordinary);
+  for (const Drop& drop : batch.drops) write(drop);
   return true;
+}
+
+void Outbox::write(const Drop& drop) {
+  drop.send([this, ticket = drop.ticket](const std::exception_ptr& error) {
+    if (error) fail(error);
+    if (has_failed()) return;
+    --batches_[ticket - saved_ticket() - 1].unsaved_runs;
+    retire_saved();
+  });
 }
 
 void Outbox::write(std::vector<client::RecordRun>& runs) {

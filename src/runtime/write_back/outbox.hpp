@@ -48,6 +48,8 @@ class Outbox {
   struct Source {
     protocol::ContainerId container;
     std::atomic<Ticket> last_ticket{0};
+    /// While this is set, its entries are marked clean but not copied.
+    std::atomic<bool> is_discarding{false};
   };
 
   /// A pinned entry to copy, and what became of it.
@@ -56,7 +58,10 @@ class Outbox {
     bool was_copied = false;
     bool was_dirty = false;
     std::uint32_t checksum = 0;
+    std::uint64_t unspent_credit_bytes = 0;  // Of a copy that was discarded.
   };
+  /// As `HeapSession::drop`, for one container.
+  using SendDrop = std::function<void(client::Done)>;
 
   Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, Ports ports);
   Outbox(const Outbox&) = delete;
@@ -69,6 +74,9 @@ class Outbox {
   void save(std::span<Copy> copies, Saver saver, bool only_if_dirty);
   /// The same for one entry that must be saved before every ordinary copy that is made later.
   void save_first(Copy& copy);
+  /// Starts discarding the container's copies, and calls `send` after all its earlier ones have
+  /// been sent. The open ticket is not saved until the drop is.
+  void drop(Source& source, SendDrop send);
   /// Sends everything so far, and returns the ticket that covers it.
   Ticket seal();
 
@@ -92,12 +100,17 @@ class Outbox {
   void fail(std::exception_ptr error);
 
  private:
+  struct Drop {
+    Ticket ticket;
+    SendDrop send;
+  };
   struct Batch {
     std::vector<client::RecordRun> first;
     std::vector<client::RecordRun> ordinary;
     /// The first runs, too, wait until every earlier one is saved.
     bool first_waits = false;
-    std::size_t unsaved_runs = 0;
+    std::vector<Drop> drops;
+    std::size_t unsaved_runs = 0;  // A drop counts as one.
   };
   /// A run that has left its lane.
   struct Unsaved {
@@ -119,13 +132,17 @@ class Outbox {
   /// Needs the lane's lock. Adds to `counted` what the room must be told.
   void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
               WriteBackRoom::Bytes& counted);
+  void write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order, Ticket ticket,
+                    WriteBackRoom::Bytes& counted);
   void count(const WriteBackRoom::Bytes& bytes);
 
   void close_if_due(Instant now);
   void collect();
+  void collect_drops();
   void enqueue(QueuedRun run);
   bool send(Batch& batch);
   void write(std::vector<client::RecordRun>& runs);
+  void write(const Drop& drop);
   void on_run_saved(protocol::ShardIndex shard);
   void publish_saved(protocol::ShardIndex shard);
   void retire_saved();
@@ -139,6 +156,7 @@ class Outbox {
   const Ports ports_;
   std::vector<ShardLane> lanes_;
   std::vector<std::atomic<Ticket>> saved_by_shard_;
+  std::vector<Drop> drops_;  // The first lane's lock guards it.
   std::atomic<bool> failed_{false};
   std::exception_ptr failure_;
 
