@@ -21,6 +21,7 @@ namespace detail {
 /// A borrowed handle to the heap's objects. Throws `UsageError` if it is zero or not open.
 ObjectSpace objects_of(std::uint64_t heap);
 ReadPin read_object(ObjectId id, Access access);
+bool object_exists(ObjectId id);
 void prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access);
 }  // namespace detail
 
@@ -36,6 +37,8 @@ class Ptr : public Reference<Ptr<T>, T> {
   friend bool operator==(const Ptr& a, const Ptr& b) { return a.id_ == b.id_; }
   friend auto operator<=>(const Ptr& a, const Ptr& b) { return a.id_ <=> b.id_; }
 
+  /// It waits for a free that has been left to the background, if that may be this object's.
+  bool exists() const { return detail::object_exists(id_); }
   /// Frees the object and what it owns. It fetches the object only if `T` has owning fields. Remove
   /// stored pointers to it first, or under a write guard that is still open, and no crash can leave
   /// them dangling. Freeing twice is harmless.

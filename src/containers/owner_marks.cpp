@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/per_thread.hpp"
+#include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -16,7 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr protocol::ContainerId kMarksContainer = 4;
-constexpr int kIdBlockBits = 32;
 // Marks are listed outside the budget, and their erasures wait inside it.
 constexpr std::size_t kBudgetBytesPerMark = 16384;
 // A full pool lets a heap overdraw by about twice this many marks, until its next barrier.
@@ -45,12 +45,16 @@ OwnerMarks& OwnerMarks::of_heap(std::uint64_t heap) {
 
 OwnerMarks::OwnerMarks(const ObjectSpace& objects)
     : SharedState(objects),
-      marks_({std::shared_ptr<void>(), &objects.internal().heap().space(kMarksContainer, "")}) {
-  try {
-    first_own_ = marks_.new_id() >> kIdBlockBits << kIdBlockBits;
-  } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-    // Then this owner can make nothing.
-  }
+      marks_({std::shared_ptr<void>(), &objects.internal().heap().space(kMarksContainer, "")}),
+      spilled_tickets_(objects) {}
+
+void OwnerMarks::close() {
+  SharedState::close();
+  spilled_tickets_.close();
+}
+
+bool OwnerMarks::is_own(std::uint64_t object) const {
+  return object >= marks_.internal().heap().catalog().first_own_id();
 }
 
 void OwnerMarks::read_old_marks_once() {
@@ -76,7 +80,7 @@ void OwnerMarks::read_old_marks() {
 }
 
 bool OwnerMarks::is_in_doubt(std::uint64_t object) {
-  if (object < first_own_) {
+  if (!is_own(object)) {
     read_old_marks_once();
     if (old_marks_lost_) return true;
   }
@@ -84,6 +88,21 @@ bool OwnerMarks::is_in_doubt(std::uint64_t object) {
   Shard& shard = shard_of(object);
   const std::lock_guard lock(shard.mutex);
   return shard.in_doubt.contains(object);
+}
+
+bool OwnerMarks::can_mark_at_once(std::uint64_t object) {
+  if (!old_marks_read_) return false;
+  {
+    Shard& shard = shard_of(object);
+    const std::unique_lock lock(shard.mutex, std::try_to_lock);
+    if (lock && shard.marks.contains(object)) return true;
+  }
+  runtime::Space& space = marks_.internal();
+  const std::uint64_t hash = space.hash(bytes_of(Key{object, period_}));
+  constexpr std::uint64_t kCost = protocol::footprint(sizeof(Key), 0);
+  if (is_pool_behind(space) || !space.heap().try_charge(space, hash, kCost)) return false;
+  space.heap().refund(hash, kCost);
+  return true;
 }
 
 void OwnerMarks::expect_change(std::uint64_t object) const {

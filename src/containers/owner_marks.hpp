@@ -16,6 +16,7 @@
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 #include "containers/carried_claims.hpp"
+#include "containers/spilled_tickets.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/task.hpp"
 
@@ -29,6 +30,9 @@ class OwnerMarks final : public detail::SharedState {
   explicit OwnerMarks(const ObjectSpace& objects);
 
   bool is_in_doubt(std::uint64_t object);
+  /// Whether `is_in_doubt`, or `open_change`, would return without waiting for the pool.
+  bool knows_at_once(std::uint64_t object) const { return old_marks_read_ || is_own(object); }
+  bool can_mark_at_once(std::uint64_t object);
   /// A hint that `open_change` is coming, so that its cache misses overlap the caller's own.
   void expect_change(std::uint64_t object) const;
   /// Marks an object that is not in doubt. It works in a full pool.
@@ -43,11 +47,13 @@ class OwnerMarks final : public detail::SharedState {
 
   /// What a migration of one of the heap's roots has carried over.
   CarriedClaims& carried() { return carried_; }
+  SpilledTickets& spilled_tickets() { return spilled_tickets_; }
 
   /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
   bool may_overdraw() { return unpaid_counts_++ < kMostUnpaidCounts; }
 
   void before_flush() override;
+  void close() override;
 
  private:
   static constexpr std::uint64_t kMostUnpaidCounts = 1024;
@@ -68,6 +74,8 @@ class OwnerMarks final : public detail::SharedState {
   };
 
   Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
+  /// No crash can have left a mark for an object that this owner made.
+  bool is_own(std::uint64_t object) const;
   void read_old_marks_once();
   void read_old_marks();
   void save_mark(const Key& key);
@@ -75,8 +83,6 @@ class OwnerMarks final : public detail::SharedState {
 
   ObjectSpace marks_;
   std::atomic<bool> any_in_doubt_{false};
-  /// No crash can have left a mark for an ID from here up.
-  std::uint64_t first_own_ = UINT64_MAX;
   Mutex old_marks_mutex_;
   std::atomic<bool> old_marks_read_{false};
   std::atomic<bool> old_marks_lost_{false};
@@ -88,6 +94,7 @@ class OwnerMarks final : public detail::SharedState {
   alignas(kCacheLineBytes) std::atomic<std::size_t> marked_{0};
   std::array<Shard, 31> shards_;
   CarriedClaims carried_;
+  SpilledTickets spilled_tickets_;
 };
 
 }  // namespace farheap::containers

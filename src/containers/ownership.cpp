@@ -5,7 +5,9 @@
 #include <utility>
 #include <vector>
 
+#include "containers/at_hand.hpp"
 #include "containers/carried_claims.hpp"
+#include "containers/loose_claims.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
 #include "containers/shared_counts.hpp"
@@ -39,9 +41,17 @@ void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   }
 }
 
-// If it throws, it can be called again.
-void end_claim(Claim claim, std::vector<Claim>& held) {
+runtime::OpenHeap& heap_of(const Claim& claim) {
+  return objects_of(claim.id.heap).internal().heap();
+}
+
+// If it throws, it can be called again with what `claim` has become.
+void end_claim(Claim& claim, std::vector<Claim>& held) {
   if (OpenClaims::defer_if_moving(claim)) return;
+  if (has_ticket(claim.id)) {
+    if (!containers::redeem_ticket(claim.id)) return;
+    claim.id = without_ticket(claim.id);
+  }
   const auto free = [&] { free_object(claim.id, claim.list_held, held); };
   if (claim.sharing == Sharing::kShared) return containers::drop_owner(claim.id, free);
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
@@ -50,13 +60,47 @@ void end_claim(Claim claim, std::vector<Claim>& held) {
   free();
 }
 
+bool can_end_at_once(const Claim& claim) {
+  using containers::DropOutlook;
+  if (has_ticket(claim.id)) return false;
+  runtime::Space& objects = objects_of(claim.id.heap).internal();
+  if (claim.sharing == Sharing::kShared) {
+    const DropOutlook outlook = containers::foresee_drop(claim.id);
+    if (outlook != DropOutlook::kFreesObject) return outlook == DropOutlook::kDoneAtOnce;
+  } else if (!OwnerMarks::of_heap(claim.id.heap).knows_at_once(claim.id.number) ||
+             (claim.sharing == Sharing::kAlone &&
+              !containers::can_erase_at_once(objects, count_key(claim.id)))) {
+    return false;
+  }
+  return claim.list_held != nullptr ? containers::is_resident(objects, claim.id.key())
+                                    : containers::can_erase_at_once(objects, claim.id.key());
+}
+
+void end_claims_patiently(std::vector<Claim>& waiting, const runtime::Catalog& catalog);
+
+// False if the caller must end the claim itself, and wait. A migration's claims must end while it
+// lasts.
+bool try_hand_over(const Claim& claim) {
+  if (OwnerMarks::of_heap(claim.id.heap).carried().is_migrating()) return false;
+  if (runtime::Scheduler::pins().write_pins() != 0) {
+    // A free must not be saved before the write that removes a pointer to its object.
+    OpenClaims& open = OpenClaims::find_or_add();
+    open.release_later(claim);
+    open.finish_unless_open();
+    return true;
+  }
+  runtime::OpenHeap& heap = heap_of(claim);
+  return heap.catalog().pending_frees().try_add(claim, heap.engine().store().arena,
+                                                &end_claims_patiently);
+}
+
 // Starts fetching what ending these claims will read.
 void prefetch_for(std::span<const Claim> claims) {
   if (claims.size() < 2) return;
   const std::uint64_t heap = claims.front().id.heap;
   std::vector<std::string> keys;
   for (const Claim& claim : claims) {
-    if (claim.id.heap != heap) continue;
+    if (claim.id.heap != heap || has_ticket(claim.id)) continue;
     if (claim.sharing == Sharing::kShared) {
       keys.push_back(count_key(claim.id));
     } else if (claim.list_held != nullptr) {
@@ -77,7 +121,7 @@ void end_claims(std::vector<Claim>& waiting) {
       prefetched_from = waiting.size() - std::min(waiting.size(), kDropsPerBatch);
       prefetch_for(std::span(waiting).subspan(prefetched_from));
     }
-    const Claim claim = waiting.back();
+    Claim claim = waiting.back();
     waiting.pop_back();
     const std::size_t first_held = waiting.size();
     try {
@@ -91,20 +135,40 @@ void end_claims(std::vector<Claim>& waiting) {
   }
 }
 
-// The pool is out of reach, or the caller has a read guard on the object. A background task keeps
-// trying, and `Heap::close` waits for it.
-void leave_to_background(std::vector<Claim> waiting) noexcept try {
-  runtime::OpenHeap& heap = objects_of(waiting.back().id.heap).internal().heap();
-  heap.catalog().spawn_chore([&heap, waiting = std::move(waiting)]() mutable {
-    while (!waiting.empty() && !heap.catalog().is_stopped()) {
-      try {
-        end_claims(waiting);
-      } catch (const Unavailable&) {
-        yield();
-      } catch (const std::exception&) {
-        waiting.pop_back();  // A leak is the safe way to fail.
-      }
+void end_claims_patiently(std::vector<Claim>& waiting, const runtime::Catalog& catalog) {
+  while (!waiting.empty() && !catalog.is_stopped()) {
+    try {
+      end_claims(waiting);
+    } catch (const Unavailable&) {
+      yield();
+    } catch (const std::exception&) {
+      waiting.pop_back();  // A leak is the safe way to fail.
     }
+  }
+}
+
+// Like `end_claims`, but it stops at the first that needs the pool and cannot be handed over.
+void end_claims_without_waiting(std::vector<Claim>& waiting) {
+  while (!waiting.empty()) {
+    Claim claim = waiting.back();
+    const bool at_once = can_end_at_once(claim);
+    if (!at_once && !OpenClaims::defer_if_moving(claim) && !try_hand_over(claim)) return;
+    waiting.pop_back();
+    try {
+      if (at_once) end_claim(claim, waiting);
+    } catch (...) {
+      waiting.push_back(claim);
+      throw;
+    }
+  }
+}
+
+// The caller has a read guard on the object, or has waited for the pool in vain. These get a task
+// of their own, which keeps trying, and `Heap::close` waits for it.
+void leave_to_background(std::vector<Claim> waiting) noexcept try {
+  runtime::Catalog& catalog = heap_of(waiting.back()).catalog();
+  catalog.spawn_chore([&catalog, waiting = std::move(waiting)]() mutable {
+    end_claims_patiently(waiting, catalog);
   });
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   // The heap has closed. `Heap::for_each_object` can find what is left.
@@ -113,6 +177,7 @@ void leave_to_background(std::vector<Claim> waiting) noexcept try {
 void end_claims_now_or_later(std::vector<Claim> waiting) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
   try {
+    end_claims_without_waiting(waiting);
     end_claims(waiting);
   } catch (const std::exception&) {
     leave_to_background(std::move(waiting));
@@ -132,7 +197,7 @@ void give_up_quietly(Claim claim) noexcept {
   if (claim.id.number == 0) return;
   const runtime::ErrorsUnheard by_the_caller;
   try {
-    give_up(claim);
+    can_end_at_once(claim) ? give_up(claim) : end_claims_now_or_later({claim});
   } catch (const std::exception&) {
     leave_to_background({claim});
   }

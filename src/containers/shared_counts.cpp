@@ -3,13 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/fork.hpp"
+#include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/local_owners.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/ptr.hpp"
-#include "runtime/heap/space.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -65,6 +65,20 @@ class Count {
 };
 
 }  // namespace
+
+DropOutlook foresee_drop(ObjectId id) {
+  using enum DropOutlook;
+  if (local_owners().count(id) != 0) return kDoneAtOnce;
+  OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
+  if (!marks.knows_at_once(id.number)) return kNeedsPool;
+  if (marks.is_in_doubt(id.number)) return kDoneAtOnce;
+  std::optional<ReadPin> count = objects_of(id.heap).internal().read_if_resident(count_key(id));
+  const std::uint64_t stored = count && *count ? Stored<std::uint64_t>::load(count->bytes()) : 0;
+  count.reset();
+  if ((stored & kNoMarkBeside) == 0) return kNeedsPool;
+  if (stored == (kNoMarkBeside | 1)) return kFreesObject;
+  return marks.can_mark_at_once(id.number) ? kDoneAtOnce : kNeedsPool;
+}
 
 void drop_owner(ObjectId id, FunctionRef<void()> free) {
   LocalOwners& local = local_owners();
@@ -128,6 +142,7 @@ void prepare_for_field(ObjectId id) {
 }
 
 std::uint64_t count_owners(ObjectId id) {
+  objects_of(id.heap).internal().heap().catalog().await_pending_frees();
   const Count count(id);
   if (count.owners() == containers::kUnknown) return count.owners();
   return count.owners() + local_owners().count(id);

@@ -5,6 +5,7 @@
 // Owners that `share()` has made since are counted in local memory alone (local_owners.hpp).
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "farheap/function_ref.hpp"
@@ -14,6 +15,9 @@ namespace farheap::containers {
 
 inline std::string count_key(ObjectId id) { return std::string(id.key()) + 'c'; }
 
+enum class DropOutlook : std::uint8_t { kDoneAtOnce, kFreesObject, kNeedsPool };
+/// What `drop_owner` would do, as far as local memory can tell.
+DropOutlook foresee_drop(ObjectId id);
 /// Counts one owner less, and calls `free` if that was the last. If it throws, the owner remains.
 void drop_owner(ObjectId id, FunctionRef<void()> free);
 

@@ -20,6 +20,18 @@ using detail::AnyOwningField;
 using detail::Claim;
 using detail::Sharing;
 
+namespace {
+
+// For a claim that is about to end, where nothing may wait. If the ticket may have been spilled,
+// the claim carries it, and ending the claim redeems it. False if the ticket is void.
+bool redeem_or_keep_ticket(ObjectId field, Claim& claim) {
+  const Redemption redemption = redeem_ticket_locally(field);
+  if (redemption == Redemption::kMaybeSpilled) claim.id = field;
+  return redemption != Redemption::kVoid;
+}
+
+}  // namespace
+
 /// One stored value that is being changed.
 class OpenValue {
  public:
@@ -69,9 +81,9 @@ class OpenValue {
   }
   void note_gain(const Claim& claim) { gained_.push_back({claim, std::nullopt}); }
   void discard(const AnyOwningField& field) {
-    if (was_made_here(*field.content) && redeem_ticket(*field.content)) {
-      open_.release_later(field.claim);
-    }
+    if (!was_made_here(*field.content)) return;
+    Claim claim = field.claim;
+    if (redeem_or_keep_ticket(*field.content, claim)) open_.release_later(claim);
   }
   void commit() {
     for (std::size_t i = 0; i < old_.size(); ++i) {
@@ -193,7 +205,8 @@ void drop_if_loose(const AnyOwningField& field) {
 }
 
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
-  if (containers::redeem_ticket(*field.content)) give_up_quietly(field.claim);
+  Claim claim = field.claim;
+  if (containers::redeem_or_keep_ticket(*field.content, claim)) give_up_quietly(claim);
 }
 
 void take_claim(const AnyOwningField& field) {
@@ -245,9 +258,10 @@ void ValueChange::adopt(const AnyOwningField& field) {
 // It writes to the field only if the guard's holder has, since the object may otherwise be clean.
 void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
-  const OpenValue::Source source = value_->adopt(field);
-  if (has_ticket(*field.content)) *field.content = field.claim.id;
+  OpenValue::Source source = OpenValue::Source::kNone;
   try {
+    source = value_->adopt(field);
+    if (has_ticket(*field.content)) *field.content = field.claim.id;
     if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
     if (source == OpenValue::Source::kNone) keep_for_copy(field);
   } catch (const std::exception&) {

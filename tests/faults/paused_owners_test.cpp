@@ -1,11 +1,43 @@
-// A free that the pool is not there for is made when it returns.
+// Dropping a local value does not wait for the pool, and what it owned is freed when that returns.
 #include "farheap/shared_ptr.hpp"
 #include "faults/fault_test.hpp"
 
 namespace farheap::faults::paused_owners {
+
+struct Branch {
+  UniqueField<int> leaf;
+};
+struct Holder {
+  UniqueField<int> plain;
+  UniqueField<Branch> branch;
+  SharedField<int> alone;
+  SharedField<int> common;
+};
+
 namespace {
 
-using PausedOwners = FaultTest;
+using Holders = HashMap<int, Holder>;
+
+class PausedOwners : public FaultTest {
+ protected:
+  void pause_the_pool() {
+    stage().pause(kCoordinator);
+    for (const std::size_t index : {0, 1}) stage().pause(server(index));
+  }
+  void resume_the_pool() {
+    stage().resume(kCoordinator);
+    for (const std::size_t index : {0, 1}) stage().resume(server(index));
+  }
+  Holder make_holder(const SharedPtr<int>& common) {
+    return {make_unique<int>(heap(), 1), make_unique<Branch>(heap(), make_unique<int>(heap(), 2)),
+            make_shared<int>(heap(), 3), common};
+  }
+  std::size_t objects() {
+    std::size_t count = 0;
+    heap().for_each_object([&](ObjectId, std::string_view) { ++count; });
+    return count;
+  }
+};
 
 TEST_F(PausedOwners, WhatAnErasedValueOwnedIsFreedWhenThePoolReturns) {
   using Owners = HashMap<int, SharedField<int>>;
@@ -16,14 +48,39 @@ TEST_F(PausedOwners, WhatAnErasedValueOwnedIsFreedWhenThePoolReturns) {
   auto owners = heap().root<Owners>("owners");
   const Ptr<int> object = owners.get(1)->get();
 
-  stage().pause(kCoordinator);
-  for (const std::size_t index : {0, 1}) stage().pause(server(index));
+  pause_the_pool();
   EXPECT_TRUE(owners.erase(1));
-  stage().resume(kCoordinator);
-  for (const std::size_t index : {0, 1}) stage().resume(server(index));
+  resume_the_pool();
   insist([&] { heap().close(); });
   open();
   EXPECT_FALSE(object.exists());
+}
+
+TEST_F(PausedOwners, LocalValuesAreDroppedWithoutWaitingForWhatTheyOwn) {
+  constexpr int kHolders = 900;
+  start(2);
+  open();
+  Ptr<Holder> single;
+  {
+    const SharedPtr<int> common = make_shared<int>(heap(), 4);
+    auto holders = heap().root<Holders>("holders");
+    for (int key = 0; key < kHolders; ++key) holders.put(key, make_holder(common));
+    single = heap().make<Holder>(make_holder(common));
+  }
+  open({.timeout = 1h});  // So a call that waited for the pool would hang the test.
+  auto holders = heap().root<Holders>("holders");
+  for (int key = 0; key < kHolders; ++key) ASSERT_TRUE(holders.get(key));
+  ASSERT_TRUE(single.exists());
+
+  pause_the_pool();
+  for (int key = 0; key < kHolders; key += 3) {
+    EXPECT_TRUE(holders.erase(key));
+    holders.put(key + 1, Holder{});
+    *holders.find_for_write(key + 2) = Holder{};
+  }
+  single.free();
+  resume_the_pool();
+  EXPECT_EQ(objects(), 0U);
 }
 
 }  // namespace

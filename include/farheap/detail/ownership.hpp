@@ -27,6 +27,7 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
   friend bool operator==(const Owner& a, const Owner& b) { return a.id() == b.id(); }
   friend bool operator==(const Owner& a, std::nullptr_t) { return !a; }
 
+  bool exists() const { return get().exists(); }
   ObjectSpace space() const { return get().space(); }
   ReadPin pin(Access access) const { return get().pin(access); }
   KeyOf key() const { return {id()}; }

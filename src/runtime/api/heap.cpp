@@ -149,7 +149,10 @@ OpenHeap& Heap::owned() const {
   return *heap_;
 }
 
-void Heap::flush() { owned().flush(); }
+void Heap::flush() {
+  owned().catalog().await_pending_frees();
+  owned().flush();
+}
 
 ObjectSpace Heap::root_space(std::string_view name, std::string_view tag) {
   return owned().catalog().root_space(name, tag);
@@ -173,7 +176,10 @@ void Heap::abandon_root(std::string_view name) {
   owned().catalog().remove_root(name, runtime::Catalog::OwnedObjects::kLeave);
 }
 
-ObjectSpace Heap::objects() const { return opened().handle(owned().catalog().objects()); }
+ObjectSpace Heap::objects() const {
+  owned().catalog().await_pending_frees();
+  return opened().handle(owned().catalog().objects());
+}
 
 ObjectId Heap::make_bytes(std::string_view bytes) { return owned().catalog().make_object(bytes); }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <mutex>
@@ -11,7 +12,7 @@
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
@@ -78,6 +79,15 @@ void runtime::unregister_objects(std::uint64_t heap, const Space& objects) {
   ++generation;
 }
 
+std::vector<std::uint64_t> runtime::registered_heaps() {
+  const NoFork no_fork;
+  const std::lock_guard lock(registry().mutex);
+  std::vector<std::uint64_t> heaps;
+  for (const auto& [heap, openings] : registry().heaps) heaps.push_back(heap);
+  std::ranges::sort(heaps);
+  return heaps;
+}
+
 ObjectSpace detail::objects_of(std::uint64_t heap) {
   runtime::Space* space = recall(heap);
   return ObjectSpace({std::shared_ptr<void>(), space != nullptr ? space : &look_up(heap)});
@@ -86,6 +96,16 @@ ObjectSpace detail::objects_of(std::uint64_t heap) {
 ReadPin detail::read_object(ObjectId id, Access access) {
   runtime::Space* space = recall(id.heap);
   return space != nullptr ? space->read_numbered(id.number, access) : look_up_and_read(id, access);
+}
+
+bool detail::object_exists(ObjectId id) {
+  runtime::Space& objects = objects_of(id.heap).internal();
+  runtime::Catalog& catalog = objects.heap().catalog();
+  if (const runtime::PendingFrees& frees = catalog.pending_frees();
+      frees.ended() != frees.added() && (frees.has(id) || !objects.read_if_resident(id.key()))) {
+    catalog.await_pending_frees();
+  }
+  return static_cast<bool>(objects.read_numbered(id.number, Access::kNormal));
 }
 
 void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {

@@ -17,6 +17,7 @@
 #include "farheap/task.hpp"
 #include "protocol/object.hpp"
 #include "runtime/heap/id_runs.hpp"
+#include "runtime/heap/pending_frees.hpp"
 #include "runtime/types/root_layouts.hpp"
 
 namespace farheap::runtime {
@@ -37,9 +38,14 @@ class Catalog {
   /// Runs it in the background. Closing waits for it.
   void spawn_chore(std::function<void()> chore);
   bool is_idle() const { return chores_ == 0; }
+  PendingFrees& pending_frees() { return pending_frees_; }
+  /// Waits for the frees that are pending now, unless the caller's guard could be in their way.
+  void await_pending_frees();
 
   Space& objects() const { return objects_; }
   std::uint64_t new_id() { return new_ids(1); }
+  /// Any ID below this one is an earlier owner's.
+  std::uint64_t first_own_id() const { return first_own_id_; }
   const IdRuns& object_ids() const { return object_ids_; }
   ObjectId make_object(std::string_view bytes);
 
@@ -109,7 +115,6 @@ class Catalog {
   Mutex roots_mutex_;
   Mutex ids_mutex_;
   std::atomic<std::uint64_t> next_id_{0};
-  /// Any ID below this one is an earlier owner's.
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   IdRuns object_ids_;
 
@@ -118,6 +123,7 @@ class Catalog {
   std::map<std::uint64_t, FreeOwned> owned_freers_;
   std::atomic<int> chores_{0};
   std::atomic<bool> stopped_{false};
+  PendingFrees pending_frees_{*this};
 };
 
 }  // namespace farheap::runtime

@@ -1,0 +1,86 @@
+// Fields that the library never sees stored take bounded memory, and still own their objects.
+#include <malloc.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/units.hpp"
+#include "farheap/hash_map.hpp"
+#include "farheap/shared_ptr.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::unstored_fields {
+
+class Hidden {
+ public:
+  Hidden() = default;
+  explicit Hidden(UniquePtr<int> owned) : field_(std::move(owned)) {}
+  int load() const { return field_.load(); }
+
+ private:
+  UniqueField<int> field_;
+};
+
+struct Pair {
+  UniqueField<int> own;
+  SharedField<int> common;
+};
+
+namespace {
+
+static_assert(!detail::HoldsClaims<Hidden>);
+
+class UnstoredFieldsTest : public SmallHeapTest {
+ protected:
+  std::uint64_t objects() {
+    std::uint64_t count = 0;
+    heap().for_each_object([&](ObjectId, std::string_view) { ++count; });
+    return count;
+  }
+};
+
+TEST_F(UnstoredFieldsTest, ThoseInAClassThatCannotBeSeenIntoDoNotGrowTheProcess) {
+#ifdef FARHEAP_SANITIZED
+  GTEST_SKIP() << "the sanitizers have allocators of their own";
+#endif
+  auto map = heap().root<HashMap<int, Hidden>>("map");
+  int key = 0;
+  const auto allocated_after = [&](int stores) {
+    for (; stores > 0; --stores, ++key) map.put(key, Hidden(make_unique<int>(heap(), key)));
+    heap().flush();
+    const struct mallinfo2 info = mallinfo2();
+    return info.uordblks + info.hblkhd;
+  };
+  const std::size_t before = allocated_after(100'000);
+  EXPECT_LT(allocated_after(500'000), before + 4 * kMiB);
+  EXPECT_EQ(map.get(7)->load(), 7);
+}
+
+TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
+  constexpr int kPairs = 60'000;
+  auto map = heap().root<HashMap<int, Pair>>("map");
+  SharedPtr<int> common = make_shared<int>(heap(), -1);
+  std::vector<Pair> held;
+  for (int i = 0; i < kPairs; ++i) held.push_back({make_unique<int>(heap(), i), common});
+  std::ranges::shuffle(held, std::mt19937(1));
+  on_threads(2, [&](unsigned thread) {
+    for (int i = static_cast<int>(thread); i < kPairs; i += 2) {
+      if (i % 3 == 0) map.put(i, held[i]);
+      if (i % 3 == 1) held[i].own.reset(), held[i].common.reset();
+      if (i % 3 == 2) Owned<Pair>(held[i]).reset();
+    }
+  });
+  EXPECT_EQ(objects(), kPairs / 3 + 1U);
+  EXPECT_EQ(common.owners(), kPairs / 3 + 1U);
+  for (int i = 0; i < kPairs; i += 30) {
+    EXPECT_THROW(map.put(-1, Pair{held[i].own, {}}), UsageError);
+    held[i].own.reset();
+  }
+  EXPECT_EQ(objects(), kPairs / 3 + 1U);
+  map.clear();
+  common.reset();
+  EXPECT_EQ(objects(), 0U);
+}
+
+}  // namespace
+}  // namespace farheap::testing::unstored_fields
