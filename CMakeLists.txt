@@ -39,6 +39,7 @@ add_library(farheap::farheap ALIAS farheap)
 target_include_directories(farheap PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(farheap PUBLIC cxx_std_20)
 farheap_internal(farheap)
+include(cmake/shared-objects.cmake)
 include(cmake/ipsec-mb.cmake)
 
 if(FARHEAP_BUILD_APPS)
