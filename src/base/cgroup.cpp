@@ -22,19 +22,19 @@ struct Membership {
   fs::path path;
 };
 
-bool lists_memory(const std::string& controllers) {
+bool lists(const std::string& controllers, std::string_view wanted) {
   const Fields names = absl::StrSplit(controllers, ',');
-  return std::ranges::find(names, "memory") != names.end();
+  return std::ranges::find(names, wanted) != names.end();
 }
 
 /// On a hybrid host both versions have a line, and the controller belongs to version 1.
-std::optional<Membership> read_membership(const fs::path& root) {
+std::optional<Membership> read_membership(const fs::path& root, std::string_view controller) {
   std::optional<Membership> unified;
   std::ifstream file(root / "proc/self/cgroup");
   for (std::string line; std::getline(file, line);) {
     const Fields fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
     if (fields.size() != 3) continue;
-    if (lists_memory(fields[1])) return Membership{1, fields[2]};
+    if (lists(fields[1], controller)) return Membership{1, fields[2]};
     if (fields[0] == "0") unified = Membership{2, fields[2]};
   }
   return unified;
@@ -62,10 +62,14 @@ std::optional<std::uint64_t> read_stat(const fs::path& group, const Fields& name
   return sum;
 }
 
-}  // namespace
+struct Group {
+  int version;
+  fs::path mount;
+  fs::path directory;
+};
 
-std::optional<MemoryCgroup> MemoryCgroup::find(const fs::path& root) {
-  const auto member = read_membership(root);
+std::optional<Group> find_group(const fs::path& root, std::string_view controller) {
+  const auto member = read_membership(root, controller);
   if (!member) return std::nullopt;
   std::ifstream file(root / "proc/self/mountinfo");
   for (std::string line; std::getline(file, line);) {
@@ -74,16 +78,48 @@ std::optional<MemoryCgroup> MemoryCgroup::find(const fs::path& root) {
     if (fields.size() < 10) continue;
     const std::string& type = fields[fields.size() - 3];
     if (member->version == 2 ? type != "cgroup2"
-                             : type != "cgroup" || !lists_memory(fields.back())) {
+                             : type != "cgroup" || !lists(fields.back(), controller)) {
       continue;
     }
     // A container's mount shows only a subtree of the hierarchy.
     const fs::path below = member->path.lexically_relative(unescape_mount_path(fields[3]));
     if (below.empty() || *below.begin() == "..") continue;
     const fs::path mount = root / unescape_mount_path(fields[4]).relative_path();
-    return MemoryCgroup{member->version, mount, below == "." ? mount : mount / below};
+    return Group{member->version, mount, below == "." ? mount : mount / below};
   }
   return std::nullopt;
+}
+
+/// Version 1 writes "no quota" as -1, and version 2 as "max".
+std::optional<double> read_quota(int version, const fs::path& group) {
+  double quota = 0;
+  double period = 0;
+  if (version == 2) {
+    std::ifstream(group / "cpu.max") >> quota >> period;
+  } else {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+  }
+  return quota > 0 && period > 0 ? std::optional(quota / period) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<double> cpu_quota(const fs::path& root) {
+  const std::optional<Group> own = find_group(root, "cpu");
+  if (!own) return std::nullopt;
+  std::optional<double> tightest;
+  for (fs::path group = own->directory;; group = group.parent_path()) {
+    const std::optional<double> quota = read_quota(own->version, group);
+    if (quota && (!tightest || quota < tightest)) tightest = quota;
+    if (group == own->mount || !group.has_relative_path()) return tightest;
+  }
+}
+
+std::optional<MemoryCgroup> MemoryCgroup::find(const fs::path& root) {
+  const std::optional<Group> own = find_group(root, "memory");
+  if (!own) return std::nullopt;
+  return MemoryCgroup{own->version, own->mount, own->directory};
 }
 
 std::vector<MemoryCgroup::Limit> MemoryCgroup::limits() const {

@@ -1,4 +1,4 @@
-// The memory cgroup that this process runs in: v1, v2, or a hybrid with memory on v1.
+// The cgroups that this process runs in: v1, v2, or a hybrid with its controllers on v1.
 #pragma once
 
 #include <cstdint>
@@ -25,5 +25,9 @@ struct MemoryCgroup {
   std::filesystem::path mount;
   std::filesystem::path directory;  ///< At or below `mount`.
 };
+
+/// The CPUs' worth of time that the tightest quota of this process's group and its ancestors
+/// allows.
+std::optional<double> cpu_quota(const std::filesystem::path& root = "/");
 
 }  // namespace farheap

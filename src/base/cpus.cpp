@@ -2,8 +2,12 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
+#include <cmath>
 
+#include "base/cgroup.hpp"
 #include "base/system_error.hpp"
 
 namespace farheap {
@@ -30,6 +34,13 @@ Cpus allowed_cpus() {
     if (CPU_ISSET_S(cpu, sizeof mask, mask.data())) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+std::size_t usable_cpu_count() {
+  // Not a static that is initialized under a lock, which a fork could leave held.
+  static constinit std::atomic<std::size_t> quota{0};
+  if (quota == 0) quota = static_cast<std::size_t>(std::ceil(cpu_quota().value_or(1e9)));
+  return std::min(allowed_cpus().size(), quota.load());
 }
 
 }  // namespace farheap

@@ -38,7 +38,7 @@ Engine::Engine(const RuntimeOptions& options)
       write_back_(store_.arena),
       evictor_(store_, write_back_),
       fetches_(store_.arena, limit_.most_bytes()),
-      most_helpers_(static_cast<int>(1 + allowed_cpus().size() / kCoresPerHelper)) {
+      most_helpers_(static_cast<int>(1 + usable_cpu_count() / kCoresPerHelper)) {
   if (!limit_.follows_cgroup()) return;
   background_.call([this] {
     limit_timer_.emplace(background_.loop(), [this] { follow_memory_limit(); });

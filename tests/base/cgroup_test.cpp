@@ -35,6 +35,28 @@ class CgroupTest : public testing::Test {
   const fs::path root = testing::TempDir() + "cgroup-" + std::to_string(random_id());
 };
 
+TEST_F(CgroupTest, TheTightestCpuQuotaOfVersion2Counts) {
+  enter_version_2();
+  write("cg/a/b:c/cpu.max", "max 100000");
+  EXPECT_EQ(cpu_quota(root), std::nullopt);
+  write("cg/a/cpu.max", "250000 100000");
+  EXPECT_EQ(cpu_quota(root), 2.5);
+  write("cg/a/b:c/cpu.max", "10000 20000");
+  EXPECT_EQ(cpu_quota(root), 0.5);
+}
+
+TEST_F(CgroupTest, AVersion1CpuQuotaIsFoundAmongOtherControllers) {
+  write("proc/self/cgroup", "3:cpuset:/\n2:cpu,cpuacct:/job\n0::/");
+  write("proc/self/mountinfo",
+        "30 23 0:26 / /set rw - cgroup cgroup rw,cpuset\n"
+        "31 23 0:27 / /cpu rw - cgroup cgroup rw,cpu,cpuacct");
+  write("cpu/job/cpu.cfs_period_us", "100000");
+  write("cpu/job/cpu.cfs_quota_us", "-1");
+  EXPECT_EQ(cpu_quota(root), std::nullopt);
+  write("cpu/job/cpu.cfs_quota_us", "200000");
+  EXPECT_EQ(cpu_quota(root), 2);
+}
+
 TEST_F(CgroupTest, Version2HasALimitForEachAncestorThatSetsOne) {
   enter_version_2();
   write("cg/a/b:c/memory.max", "max");

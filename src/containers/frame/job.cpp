@@ -22,9 +22,9 @@ constexpr std::size_t kMostLongRowThreads = 4;
 Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
   auto memory = std::make_shared<WorkingMemory>(space, options.memory_bytes);
   const std::size_t memory_bytes = memory->limit_bytes();
-  const std::size_t threads =
-      options.threads != 0 ? options.threads
-                           : std::min(allowed_cpus().size(), memory_bytes / kLeastThreadBytes);
+  const std::size_t threads = options.threads != 0
+                                  ? options.threads
+                                  : std::min(usable_cpu_count(), memory_bytes / kLeastThreadBytes);
   return {options.placement,
           static_cast<unsigned>(std::clamp<std::size_t>(threads, 1, kMaxThreads)), memory_bytes,
           std::move(memory)};
