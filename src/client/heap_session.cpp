@@ -124,9 +124,8 @@ CoreOptions to_core_options(const SessionOptions& options) {
                             .token = random_id(),
                             .label = owner_label()},
                    .timeout = options.timeout};
-  // Names are resolved here and once, because the loop's thread must never block on a lookup.
-  for (const transport::Endpoint& endpoint : transport::Endpoint::parse_list(options.pool)) {
-    core.coordinators.push_back(endpoint.to_string());
+  for (const transport::Address& address : transport::Address::parse_list(options.pool)) {
+    core.coordinators.push_back(address.text());
   }
   return core;
 }

@@ -90,9 +90,8 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
     wake().on_end(link, to_link_end(reason));
   };
   try {
-    auto connection =
-        transport::Connection::connect(loop_, transport::Endpoint::parse(address), credentials_,
-                                       std::move(handlers), kLinkOptions);
+    auto connection = transport::Connection::connect(
+        loop_, transport::Address(address), credentials_, std::move(handlers), kLinkOptions);
     links_[link].connection = std::move(connection);
   } catch (const Error& error) {
     post([link, end = LinkEnd{.message = error.what()}](SessionCore& core) {

@@ -20,14 +20,14 @@ using transport::CloseReason;
 /// Keeps asking one coordinator until it gives a final answer.
 class Asker {
  public:
-  Asker(transport::EventLoop& loop, const transport::Endpoint& address,
+  Asker(transport::EventLoop& loop, const transport::Address& address,
         const transport::Credentials& secret, std::string request)
       : loop_(loop),
         address_(address),
         secret_(secret),
         request_(std::move(request)),
         again_(loop, [this] { ask(); }),
-        last_{Verdict::kRetry, "coordinator " + address.to_string() + " does not answer"} {
+        last_{Verdict::kRetry, "coordinator " + address.text() + " does not answer"} {
     ask();
   }
 
@@ -52,7 +52,7 @@ class Asker {
     const auto* reply = message ? std::get_if<OperatorReply>(&*message) : nullptr;
     note(reply != nullptr
              ? *reply
-             : OperatorReply{Verdict::kInvalid, address_.to_string() + " is not a coordinator"});
+             : OperatorReply{Verdict::kInvalid, address_.text() + " is not a coordinator"});
   }
 
   void closed(const CloseReason& reason) {
@@ -70,7 +70,7 @@ class Asker {
   }
 
   transport::EventLoop& loop_;
-  const transport::Endpoint& address_;
+  const transport::Address& address_;
   const transport::Credentials& secret_;
   std::string request_;
   transport::Timer again_;
@@ -98,7 +98,7 @@ std::string body_or_throw(const OperatorReply& reply) {
 }  // namespace
 
 OperatorClient::OperatorClient(const std::string& pool, transport::Credentials secret)
-    : coordinators_(transport::Endpoint::parse_list(pool)), secret_(std::move(secret)) {}
+    : coordinators_(transport::Address::parse_list(pool)), secret_(std::move(secret)) {}
 
 std::string OperatorClient::call(const std::string& command, const std::string& arguments,
                                  Duration timeout) const {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "transport/address.hpp"
 #include "transport/credentials.hpp"
-#include "transport/endpoint.hpp"
 
 namespace farheap::cluster {
 
@@ -22,7 +22,7 @@ class OperatorClient {
                    Duration timeout) const;
 
  private:
-  std::vector<transport::Endpoint> coordinators_;
+  std::vector<transport::Address> coordinators_;
   transport::Credentials secret_;
 };
 

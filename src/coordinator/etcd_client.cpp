@@ -119,6 +119,7 @@ EtcdClient::EtcdClient(EtcdOptions options)
   void* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(curl, CURLOPT_NOPROXY, "*");
+  curl_easy_setopt(curl, CURLOPT_DNS_CACHE_TIMEOUT, 1L);  // A member may be back at a new address.
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_to);
   if (!options_.ca_file.empty()) {

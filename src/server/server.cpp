@@ -102,7 +102,7 @@ struct Server::Parts {
               Trimmer(holdings.store().pages(), options.preallocated_bytes),
               !options.metrics_listen.empty()} {
     tune_allocator();
-    const std::vector<Endpoint> coordinators = Endpoint::parse_list(options.coordinators);
+    const auto coordinators = transport::Address::parse_list(options.coordinators);
     for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
     Endpoint listening = unused_address(options, group.secret);
     for (std::size_t index = 0; index < options.workers; ++index) {
@@ -125,7 +125,11 @@ struct Server::Parts {
     // With exactly one CPU for each worker, two must never share one. Otherwise the kernel knows
     // best.
     const Cpus cpus = allowed_cpus();
-    if (cpus.size() > 1) {
+    if (options.workers > usable_cpu_count()) {
+      spdlog::warn("{} workers share {} CPUs, so reads will wait for each other; lower `workers`",
+                   options.workers, usable_cpu_count());
+    }
+    if (usable_cpu_count() > 1) {
       group.prefault_thread = &prefault_thread.emplace(holdings.store().pages(),
                                                        [this, cpus] { return idle_among(cpus); });
     }

@@ -14,6 +14,16 @@ std::unique_ptr<Connection> Connection::connect(EventLoop& loop, const Endpoint&
   return std::make_unique<Connection>(std::move(stream));
 }
 
+std::unique_ptr<Connection> Connection::connect(EventLoop& loop, const Address& peer,
+                                                const Credentials& credentials, Handlers handlers,
+                                                const StreamOptions& options) {
+  auto stream =
+      std::make_shared<Stream>(loop, Endpoint(), TlsSession::Role::kClient, credentials, options);
+  stream->set_handlers(std::move(handlers));
+  stream->look_up_and_connect(peer);
+  return std::make_unique<Connection>(std::move(stream));
+}
+
 Connection::Connection(std::shared_ptr<Stream> stream) : stream_(std::move(stream)) {}
 
 Connection::~Connection() { stream_->close(); }

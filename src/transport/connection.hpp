@@ -14,6 +14,7 @@
 
 #include "base/clock.hpp"
 #include "base/units.hpp"
+#include "transport/address.hpp"
 #include "transport/credentials.hpp"
 #include "transport/endpoint.hpp"
 #include "transport/event_loop.hpp"
@@ -28,6 +29,9 @@ struct StreamOptions {
   Duration handshake_timeout = std::chrono::seconds(10);
   /// How long the peer may leave a frame unfinished, or our output unread, with no progress.
   Duration stall_timeout = std::chrono::seconds(30);
+  /// For the end that connects: how long the peer's host may leave output unacknowledged. Zero
+  /// leaves that to the kernel, which takes a quarter of an hour.
+  Duration acknowledgement_timeout{};
   std::size_t max_frame_bytes = kMaxFrameBytes;
   /// An accepted connection delivers no frame while more than this waits to be sent, so a peer
   /// that asks and never reads costs bounded memory. The end that connects always reads.
@@ -74,6 +78,10 @@ class Connection {
 
   /// Starts connecting. Frames may be sent at once. Every failure arrives through on_close.
   static std::unique_ptr<Connection> connect(EventLoop& loop, const Endpoint& peer,
+                                             const Credentials& credentials, Handlers handlers,
+                                             const StreamOptions& options = {});
+  /// The same, but a host's name is first looked up afresh.
+  static std::unique_ptr<Connection> connect(EventLoop& loop, const Address& peer,
                                              const Credentials& credentials, Handlers handlers,
                                              const StreamOptions& options = {});
 

@@ -1,7 +1,5 @@
 #include "transport/endpoint.hpp"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netdb.h>
@@ -17,22 +15,18 @@
 namespace farheap::transport {
 namespace {
 
-[[noreturn]] void refuse(std::string_view text, std::string_view why) {
-  throw InvalidArgument(fmt::format("\"{}\" is not a usable address: {}", text, why));
-}
-
-Endpoint resolve(const std::string& host, std::string_view text) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+// Returns the error, or zero.
+int look_up_host(const std::string& host, int flags, Endpoint& result) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
-    refuse(text, gai_strerror(error));
-  }
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found)) return error;
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
   // IPv4 first, so that "localhost" finds a server with the default address.
-  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
-    if (entry->ai_family == AF_INET) return {entry->ai_addr, entry->ai_addrlen};
-  }
-  return {found->ai_addr, found->ai_addrlen};
+  const addrinfo* chosen = found;
+  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  if (chosen == nullptr) chosen = found;
+  result = {chosen->ai_addr, chosen->ai_addrlen};
+  return 0;
 }
 
 sockaddr_in as_ipv4(const sockaddr_in6& storage) {
@@ -47,35 +41,49 @@ Endpoint::Endpoint(const sockaddr* address, socklen_t length) {
   std::memcpy(&storage_, address, std::min<std::size_t>(length, sizeof storage_));
 }
 
-Endpoint Endpoint::parse(std::string_view text) {
+void refuse_address(std::string_view text, std::string_view why) {
+  throw InvalidArgument(fmt::format("\"{}\" is not a usable address: {}", text, why));
+}
+
+HostAndPort HostAndPort::parse(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   if (colon == std::string_view::npos || colon == 0 || text.find('/') != std::string_view::npos) {
-    refuse(text, "write it as HOST:PORT, like 127.0.0.1:7400");
+    refuse_address(text, "write it as HOST:PORT, like 127.0.0.1:7400");
   }
   std::uint16_t port = 0;
   const char* end = text.data() + text.size();
   const auto [rest, error] = std::from_chars(text.data() + colon + 1, end, port);
-  if (error != std::errc() || rest != end) refuse(text, "the port must be a number up to 65535");
+  if (error != std::errc() || rest != end)
+    refuse_address(text, "the port must be a number up to 65535");
 
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) {
     host = host.substr(1, host.size() - 2);
   } else if (host.find(':') != std::string_view::npos) {
-    refuse(text, "put an IPv6 address in brackets, like [::1]:7400");
+    refuse_address(text, "put an IPv6 address in brackets, like [::1]:7400");
   }
-  return resolve(std::string(host), text).with_port(port);
+  return {std::string(host), port};
 }
 
-std::vector<Endpoint> Endpoint::parse_list(std::string_view text) {
-  const std::vector<std::string> items =
-      absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
-  if (items.empty()) refuse(text, "give at least one HOST:PORT");
-  std::vector<Endpoint> endpoints;
-  for (std::string item : items) {
-    absl::StripAsciiWhitespace(&item);
-    endpoints.push_back(parse(item));
+Endpoint Endpoint::of_host(const std::string& host) {
+  Endpoint found;
+  if (const int error = look_up_host(host, 0, found)) throw InvalidArgument(gai_strerror(error));
+  return found;
+}
+
+std::optional<Endpoint> Endpoint::of_numeric(const HostAndPort& parts) {
+  Endpoint found;
+  if (look_up_host(parts.host, AI_NUMERICHOST, found) != 0) return std::nullopt;
+  return found.with_port(parts.port);
+}
+
+Endpoint Endpoint::parse(std::string_view text) {
+  const HostAndPort parts = HostAndPort::parse(text);
+  try {
+    return of_host(parts.host).with_port(parts.port);
+  } catch (const InvalidArgument& error) {
+    refuse_address(text, error.what());
   }
-  return endpoints;
 }
 
 Endpoint Endpoint::loopback(std::uint16_t port) {

@@ -3,11 +3,22 @@
 
 #include <netinet/in.h>
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 namespace farheap::transport {
+
+/// Throws `InvalidArgument`.
+[[noreturn]] void refuse_address(std::string_view text, std::string_view why);
+
+struct HostAndPort {
+  static HostAndPort parse(std::string_view text);
+
+  std::string host;
+  std::uint16_t port = 0;
+};
 
 class Endpoint {
  public:
@@ -17,8 +28,10 @@ class Endpoint {
   /// Takes "10.0.0.1:7400", "[::1]:7400" or "host:7400". A host name is resolved now, which may
   /// block. Throws InvalidArgument.
   static Endpoint parse(std::string_view text);
-  /// The same for a comma-separated list of at least one.
-  static std::vector<Endpoint> parse_list(std::string_view text);
+  /// The same for a host alone. The port is zero.
+  static Endpoint of_host(const std::string& host);
+  /// Empty if the host is a name. It never blocks.
+  static std::optional<Endpoint> of_numeric(const HostAndPort& parts);
   /// 127.0.0.1. Listening on port 0 picks a free port.
   static Endpoint loopback(std::uint16_t port = 0);
 

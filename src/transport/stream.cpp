@@ -1,6 +1,7 @@
 #include "transport/stream.hpp"
 
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <array>
@@ -42,10 +43,30 @@ void Stream::connect() {
     schedule_turn();
     return;
   }
+  if (const auto timeout = options_.acknowledgement_timeout / std::chrono::milliseconds(1)) {
+    set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout));
+  }
   attach(std::move(socket));
   // The hello waits in the wire's backlog until the socket has connected.
   std::array<char, TlsSession::kRecordBytes> unused;
   tls_.decrypt({}, unused);
+  schedule_turn();
+}
+
+void Stream::look_up_and_connect(const Address& peer) {
+  peer_name_ = peer.text();
+  lookup_ = std::make_unique<Lookup>(peer);
+  follow_lookup();
+}
+
+void Stream::follow_lookup() {
+  if (!lookup_->is_done()) return turn_timer_.start_after(Lookup::kPollPeriod);
+  const std::unique_ptr<Lookup> lookup = std::move(lookup_);
+  if (lookup->endpoint()) {
+    peer_ = *lookup->endpoint();
+    return connect();
+  }
+  failure_ = {Kind::kUnreachable, "has no address: " + lookup->error()};
   schedule_turn();
 }
 
@@ -109,6 +130,7 @@ bool Stream::wants_frames() const {
 }
 
 void Stream::turn(bool readable) {
+  if (lookup_) return follow_lookup();
   const auto self = shared_from_this();
   if (!undelivered_.empty()) {
     const std::string plain = std::exchange(undelivered_, {});
@@ -261,7 +283,7 @@ void Stream::check_deadlines() {
 void Stream::fail(CloseReason reason) {
   const auto handlers = handlers_;
   release();
-  reason.message = peer_.to_string() + " " + reason.message;
+  reason.message = (peer_name_.empty() ? peer_.to_string() : peer_name_) + " " + reason.message;
   if (handlers->on_close) handlers->on_close(reason);
 }
 

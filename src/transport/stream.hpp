@@ -22,6 +22,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
 
   /// Call one of these once.
   void connect();
+  void look_up_and_connect(const Address& peer);
   void accept(FileDescriptor socket, FaultInjector& faults);
 
   void set_handlers(Connection::Handlers handlers);
@@ -51,6 +52,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
     int checks = 0;
   };
 
+  void follow_lookup();
   void attach(FileDescriptor socket);
   void turn(bool readable);
   void read_slice();
@@ -67,7 +69,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void release();
 
   EventLoop& loop_;
-  const Endpoint peer_;
+  Endpoint peer_;
+  std::string peer_name_;  ///< As the user wrote it, if the user did.
+  std::unique_ptr<Lookup> lookup_;
   const StreamOptions options_;
   std::shared_ptr<const Connection::Handlers> handlers_;
   TlsSession tls_;

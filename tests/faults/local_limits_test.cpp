@@ -1,4 +1,6 @@
 // The local budget, guards and tasks at their limits. None of this may hang.
+#include <atomic>
+
 #include "base/cpus.hpp"
 #include "faults/fault_test.hpp"
 
@@ -15,6 +17,39 @@ TEST_F(LocalLimits, PinningTheWholeBudgetIsAnError) {
                    pins.push_back(table().map().find(key)),
                BudgetExceeded);
   EXPECT_GT(pins.size() * 500, kBudgetBytes / 4);
+  pins.clear();
+  EXPECT_EQ(table().tally(kManyKeys), all(kManyKeys, 1));
+}
+
+TEST_F(LocalLimits, ManyThreadsThatFindTheBudgetPinnedAreEachToldSo) {
+  constexpr std::uint32_t kThreads = 128;
+  start(2);
+  open_with(kManyKeys);
+  std::vector<ReadGuard<std::string>> pins;
+  EXPECT_THROW(for (std::uint32_t key = 0; key < kManyKeys.end; ++key)
+                   pins.push_back(table().map().find(key)),
+               BudgetExceeded);
+  // Had they to take turns, most would reach the timeout, and blame the pool.
+  std::atomic<std::uint32_t> told{0};
+  const Instant start = Clock::now();
+  std::vector<std::jthread> readers;
+  for (std::uint32_t thread = 0; thread < kThreads; ++thread) {
+    readers.emplace_back([&, thread] {
+      std::vector<ReadGuard<std::string>> own;
+      try {
+        for (auto key = kManyKeys.end - 1 - thread; key >= kThreads; key -= kThreads) {
+          own.push_back(table().map().find(key));
+        }
+      } catch (const BudgetExceeded&) {
+        ++told;
+      } catch (const Error& error) {
+        ADD_FAILURE() << error.what();
+      }
+    });
+  }
+  readers.clear();
+  RecordProperty("all_told_ms", static_cast<int>((Clock::now() - start) / 1ms));
+  EXPECT_EQ(told, kThreads);
   pins.clear();
   EXPECT_EQ(table().tally(kManyKeys), all(kManyKeys, 1));
 }

@@ -1,16 +1,10 @@
 // What a program's host and network may do to it, with the pool in good health.
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <netinet/in.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
-
-#include <filesystem>
-#include <set>
 
 #include "base/file_descriptor.hpp"
 #include "faults/fault_test.hpp"
-#include "transport/endpoint.hpp"
+#include "faults/forget_connections.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -18,29 +12,6 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 using Surroundings = FaultTest;
-
-/// Silently drops all that arrives on this process's present TCP connections to these addresses.
-/// Returns how many there were.
-int forget_connections(const std::set<std::string>& addresses) {
-  int forgotten = 0;
-  for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
-    const int fd = std::stoi(file.path().filename());
-    int protocol = 0;
-    socklen_t length = sizeof protocol;
-    getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &length);
-    sockaddr_in6 storage{};
-    auto* const peer = reinterpret_cast<sockaddr*>(&storage);
-    length = sizeof storage;
-    if (protocol != IPPROTO_TCP || getpeername(fd, peer, &length) != 0 ||
-        !addresses.contains(transport::Endpoint(peer, length).to_string())) {
-      continue;
-    }
-    sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
-    const sock_fprog program{1, &drop};
-    if (setsockopt(fd, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0) ++forgotten;
-  }
-  return forgotten;
-}
 
 /// Leaves the process this many descriptors to open.
 class DescriptorShortage {

@@ -3,6 +3,7 @@
 
 #include "base/random_id.hpp"
 #include "farheap/errors.hpp"
+#include "transport/address.hpp"
 #include "transport/credentials.hpp"
 #include "transport/endpoint.hpp"
 
@@ -17,8 +18,10 @@ TEST(EndpointTest, ParsesAndPrints) {
   for (const char* text : {"127.0.0.1:7400", "[::1]:65535", "0.0.0.0:0"}) {
     EXPECT_EQ(Endpoint::parse(text).to_string(), text);
   }
-  EXPECT_THAT(Endpoint::parse_list("localhost:1, 127.0.0.1:2,"),
-              testing::ElementsAre(Endpoint::loopback(1), Endpoint::loopback(2)));
+  EXPECT_THAT(Address::parse_list("localhost:1, 127.0.0.1:2,"),
+              testing::ElementsAre(testing::Property(&Address::text, "localhost:1"),
+                                   testing::Property(&Address::text, "127.0.0.1:2")));
+  EXPECT_EQ(Endpoint::parse("localhost:1"), Endpoint::loopback(1));
   EXPECT_TRUE(Endpoint::parse("[::]:1").is_wildcard());
   EXPECT_FALSE(Endpoint::loopback().is_wildcard());
 }
@@ -26,7 +29,7 @@ TEST(EndpointTest, ParsesAndPrints) {
 TEST(EndpointTest, ABadAddressIsNamed) {
   for (const char* text : {"", "127.0.0.1", ":80", "127.0.0.1:", "127.0.0.1:65536", "127.0.0.1:8x",
                            "::1:80", "http://127.0.0.1:80"}) {
-    EXPECT_THAT([&] { Endpoint::parse_list(text); },
+    EXPECT_THAT([&] { Address::parse_list(text); },
                 ThrowsMessage<InvalidArgument>(HasSubstr(text)));
   }
 }

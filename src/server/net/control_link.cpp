@@ -14,14 +14,16 @@ constexpr Duration kRedialPause = 200ms;
 constexpr Duration kStopLogInterval = 5s;
 // Long enough to gather a burst of events into one heartbeat.
 constexpr Duration kEarlyHeartbeatDelay = 5ms;
-constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s};
+// A coordinator whose host has vanished may be back under its name, elsewhere.
+constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s,
+                                                         .acknowledgement_timeout = 5s};
 
 }  // namespace
 
-ControlLink::Link::Link(ControlLink& owner, const transport::Endpoint& address)
+ControlLink::Link::Link(ControlLink& owner, const transport::Address& address)
     : coordinator(address), redial(owner.loop_, [this, &owner] { owner.dial(*this); }) {}
 
-ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Endpoint>& coordinators,
+ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
                          transport::Credentials secret, protocol::Join join, OnMessage on_message)
     : secret_(std::move(secret)),
       join_(std::move(join)),
@@ -32,7 +34,7 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Endpoi
         early_wanted_ = false;
         beat();
       }) {
-  for (const transport::Endpoint& address : coordinators) dial(links_.emplace_back(*this, address));
+  for (const transport::Address& address : coordinators) dial(links_.emplace_back(*this, address));
   heartbeat_.start_every(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs));
   thread_ = std::thread([this] { loop_.run(); });
   ::pthread_setname_np(thread_.native_handle(), "farheap-control");
@@ -104,7 +106,7 @@ void ControlLink::dial(Link& link) {
 }
 
 void ControlLink::join(Link& link) {
-  spdlog::info("linked to the coordinator at {}", link.coordinator.to_string());
+  spdlog::info("linked to the coordinator at {}", link.coordinator.text());
   // The other links hear of the latest changes first, so that all of them go on from one report.
   beat();
   link.connection->send(protocol::encode_control(join_));
@@ -118,7 +120,7 @@ void ControlLink::join(Link& link) {
 
 void ControlLink::lose(Link& link, const std::string& why) {
   if (!std::exchange(link.complained, true)) {
-    spdlog::warn("no link to the coordinator at {}, still trying: {}", link.coordinator.to_string(),
+    spdlog::warn("no link to the coordinator at {}, still trying: {}", link.coordinator.text(),
                  why);
   }
   if (std::exchange(link.joined, false)) --linked_count_;

@@ -23,7 +23,7 @@ class ControlLink {
   /// Called on the link's thread.
   using OnMessage = std::function<void(protocol::ControlMessage)>;
 
-  ControlLink(Holdings& holdings, const std::vector<transport::Endpoint>& coordinators,
+  ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
               transport::Credentials secret, protocol::Join join, OnMessage on_message);
   ~ControlLink();
   ControlLink(const ControlLink&) = delete;
@@ -38,9 +38,9 @@ class ControlLink {
 
  private:
   struct Link {
-    Link(ControlLink& owner, const transport::Endpoint& address);
+    Link(ControlLink& owner, const transport::Address& address);
 
-    transport::Endpoint coordinator;
+    transport::Address coordinator;
     transport::Timer redial;
     std::unique_ptr<transport::Connection> connection;
     std::uint64_t term = 0;  // Of the last roll that came on it.
