@@ -28,7 +28,7 @@ void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   const ObjectSpace objects = objects_of(id.heap);
   if (list_held == nullptr) return objects.erase_last(id.key());
   if (!objects.read(id.key(), Access::kOnce)) return;  // Reads are what the prefetcher follows.
-  objects.internal().heap().barrier().pace_erasures(objects.internal());
+  objects.internal().wait_to_erase_last();
   WritePin pin = objects.write(id.key(), Access::kOnce);
   if (!pin.exists()) return;
   const std::size_t held_before = held.size();

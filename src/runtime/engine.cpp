@@ -20,9 +20,6 @@ using namespace std::chrono_literals;
 // How long an allocation may find no room, with the pool not to blame, before guards are.
 constexpr Duration kPinnedTime = 3s;
 constexpr Duration kLongestPace = 20ms;
-// The outbox fills and empties within milliseconds, and writes would use each lull to take all the
-// room.
-constexpr Duration kPacingMemory = 100ms;
 constexpr int kEvictionStepsToHelp = 256;
 constexpr std::size_t kCoresPerHelper = 6;
 constexpr int kEvictionStepsPerTurn = 8;
@@ -34,7 +31,11 @@ std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(
 
 Engine::Engine(const RuntimeOptions& options)
     : limit_(options),
-      store_(limit_.most_bytes(), [this] { background_.wake(*this); }),
+      store_(limit_.most_bytes(),
+             [this] {
+               revise_pressure();
+               background_.wake(*this);
+             }),
       write_back_(store_.arena),
       evictor_(store_, write_back_),
       fetches_(store_.arena, limit_.most_bytes()),
@@ -54,15 +55,9 @@ Job::Progress Engine::step(Instant now) {
   evictor_.forget_large_objects(now);
   const bool dropped = orphans_.step(now);
   store_.arena.limit_closing_time(now);
-  const bool pool_is_behind = write_back_.is_nearly_full(Saver::kEviction);
-  if (pool_is_behind) pool_behind_at_ = now;
-  pacer_.turn(evictor_.has_lost_eighths(3) && now < pool_behind_at_ + kPacingMemory);
   int steps = 0;
-  // Only this thread makes frames, so while there is much to send it leaves eviction to others.
-  const bool sending = pool_is_behind || (write_back_.is_nearly_full(Saver::kBarrier) &&
-                                          !evictor_.has_lost_eighths(4));
-  while (steps < (sending ? 1 : kEvictionStepsPerTurn) && evictor_.step(now, thread_number()))
-    ++steps;
+  while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
+  revise_pressure();
   if (steps != 0 || dropped || store_.arena.prepare_segments()) return Progress::kWorked;
   return evictor_.has_work() || index_fitter_.has_work() || orphans_.has_work() ? Progress::kWaiting
                                                                                 : Progress::kIdle;
@@ -73,19 +68,34 @@ void Engine::wait_for_pacer() {
   wait({.ready = passed, .deadline = Clock::now() + kLongestPace, .backlog = this});
 }
 
-void Engine::help_if_behind(Instant now) {
-  if (evictor_.has_lost_eighths(4)) help(now, evictor_.has_lost_eighths(6) ? most_helpers_ : 1);
+void Engine::revise_pressure() {
+  Pressure eviction = 0;
+  while (eviction < kFullPressure && evictor_.has_lost_eighths(eviction + 1)) ++eviction;
+  const auto publish = [](std::atomic<Pressure>& place, Pressure pressure) {
+    if (place.load(std::memory_order_relaxed) != pressure)
+      place.store(pressure, std::memory_order_relaxed);
+  };
+  publish(eviction_pressure_, eviction);
+  publish(sending_pressure_, write_back_.pressure());
+  pacer_.turn(eviction >= kWritesArePaced && !write_back_.is_empty());
 }
 
-bool Engine::use_spare_time(Instant now) {
-  const bool sender_is_behind =
-      write_back_.is_nearly_full(Saver::kEviction) || write_back_.is_nearly_full(Saver::kCaller);
-  if (sender_is_behind && background_.loop().work_share().help()) return true;
-  return evictor_.has_lost_eighths(2) && help(now, most_helpers_) == Help::kGiven;
+bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
+  const Pressure eviction = eviction_pressure_.load(std::memory_order_relaxed);
+  const Pressure sending = sending_pressure_.load(std::memory_order_relaxed);
+  if (helper == Helper::kIdle &&
+      std::max({eviction, sending, flush_pressure}) >= kIdleThreadsSend &&
+      background_.loop().work_share().help()) {
+    return true;
+  }
+  if (!calls_for(eviction, helper)) return false;
+  const bool many = helper == Helper::kIdle || eviction >= kManyBusyThreadsHelp;
+  const Help help = help_evict(now, many ? most_helpers_ : 1);
+  if (help != Help::kLeftToOthers) revise_pressure();
+  return help == Help::kGiven;
 }
 
-// Evictors that save share the outbox's lock, so a crowd would mostly wait.
-Engine::Help Engine::help(Instant now, int most_helpers) {
+Engine::Help Engine::help_evict(Instant now, int most_helpers) {
   if (helpers_.load(std::memory_order_relaxed) >= most_helpers) return Help::kLeftToOthers;
   const absl::Cleanup leave = [this] { --helpers_; };
   if (helpers_++ >= most_helpers) return Help::kLeftToOthers;
@@ -126,7 +136,8 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   }
   for (int steps = 0;; ++steps) {
     if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
-    if (steps == kEvictionStepsToHelp || help(Clock::now(), most_helpers_) == Help::kNotNeeded)
+    if (steps == kEvictionStepsToHelp ||
+        help_evict(Clock::now(), most_helpers_) == Help::kNotNeeded)
       break;
   }
   background_.keep_awake(*this);

@@ -15,6 +15,7 @@
 #include "runtime/memory/index_fitter.hpp"
 #include "runtime/memory/memory_limit.hpp"
 #include "runtime/memory/orphans.hpp"
+#include "runtime/memory/pressure.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
 #include "runtime/memory/write_pacer.hpp"
@@ -50,10 +51,10 @@ class Engine final : public Backlog, private Job {
   /// The same, but only as much as still lets an object of this size in.
   std::shared_ptr<void> reserve_beside(std::size_t bytes, std::size_t object_bytes,
                                        Duration timeout);
-  /// For a thread that is about to wait: it takes a turn at eviction if that has fallen behind.
-  void help_if_behind(Instant now);
-  /// Sends or evicts, whichever is behind.
-  bool use_spare_time(Instant now) override;
+  /// Sends or evicts a little, if the pressure calls for this helper. True if it did.
+  /// `flush_pressure` is that of the heap that the helper is using.
+  bool help(Instant now, Helper helper, Pressure flush_pressure);
+  bool use_spare_time(Instant now) override { return help(now, Helper::kIdle, 0); }
   bool paces_writes() const { return pacer_.is_on(); }
   /// Waits a little, while the pool is behind, for the new room that this thread has dirtied.
   void wait_for_pacer();
@@ -77,7 +78,8 @@ class Engine final : public Backlog, private Job {
   Progress step(Instant now) override;
   enum class Help : std::uint8_t { kGiven, kNotNeeded, kLeftToOthers };
 
-  Help help(Instant now, int most_helpers);
+  Help help_evict(Instant now, int most_helpers);
+  void revise_pressure();
   void follow_memory_limit();
   void repay_overdraft();
   std::size_t evictable_bytes() const;
@@ -89,13 +91,15 @@ class Engine final : public Backlog, private Job {
   Evictor evictor_;
   Orphans orphans_{store_};
   WritePacer pacer_;
+  /// Worked out when memory is taken or freed, so that a miss reads one quiet cache line.
+  alignas(kCacheLineBytes) std::atomic<Pressure> eviction_pressure_{0};
+  std::atomic<Pressure> sending_pressure_{0};
   alignas(kCacheLineBytes) FetchPool fetches_;
   const int most_helpers_;
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
   std::atomic<std::int64_t> overdrawn_bytes_{0};
 
   alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
-  Instant pool_behind_at_;
   Background background_;
   std::optional<transport::Timer> limit_timer_;
 };

@@ -1,5 +1,9 @@
 #include "transport/connection.hpp"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
 #include "transport/stream.hpp"
 
 namespace farheap::transport {
@@ -40,11 +44,16 @@ void Connection::send(std::span<const SharedBytes> parts) { stream_->send(parts)
 void Connection::flush() { stream_->flush(); }
 
 void Connection::flush_together(std::span<Connection* const> connections) {
-  if (connections.empty()) return;
-  connections.front()->stream_->loop().work_share().run(
-      connections.size(), [connections](std::size_t index, std::size_t seat) {
-        connections[index]->stream_->write_slice(seat);
-      });
+  constexpr int kMostRounds = 4;
+  absl::InlinedVector<Stream*, 16> streams;
+  for (Connection* connection : connections) streams.push_back(connection->stream_.get());
+  for (int round = 0; round < kMostRounds && !streams.empty(); ++round) {
+    streams.front()->loop().work_share().run(
+        streams.size(),
+        [&](std::size_t index, std::size_t seat) { streams[index]->write_slice(seat); });
+    const auto done = std::ranges::remove_if(streams, std::not_fn(&Stream::can_write));
+    streams.erase(done.begin(), done.end());
+  }
 }
 
 std::uint64_t Connection::received_bytes() const { return stream_->received_bytes(); }

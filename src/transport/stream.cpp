@@ -17,6 +17,8 @@ using Kind = CloseReason::Kind;
 constexpr std::size_t kReadBytes = 64 * kKiB;
 /// With this much to send, a system call for each short slice would halve the rate.
 constexpr std::size_t kLongRunBytes = kMiB;
+/// It fits one segment, and keeps a helper from its own work for about 20 µs.
+constexpr std::size_t kHelpersSliceBytes = 48 * kKiB;
 /// A real handshake takes under 1 KiB.
 constexpr std::size_t kMaxHandshakeBytes = 8 * kKiB;
 /// Stalls are counted in checks, not by the clock, so that a pause of this process blames no peer.
@@ -153,9 +155,8 @@ void Stream::turn(bool readable) {
   }
 
   wire_->await(!opened_ || wants_frames());
-  const bool can_write = opened_ && !queue_.empty() && wire_->has_room();
   const bool can_deliver = !undelivered_.empty() && wants_frames();
-  if (can_write || can_deliver || failure_ || (owes_drained_ && queued_bytes() == 0)) {
+  if (can_write() || can_deliver || failure_ || (owes_drained_ && queued_bytes() == 0)) {
     schedule_turn();
   } else {
     turn_timer_.cancel();
@@ -223,9 +224,9 @@ void Stream::write_slice(std::size_t seat) {
   sealed += std::exchange(tls_.output(), {});
   std::array<char, TlsSession::kRecordBytes> scratch;
   const std::size_t slice_bytes =
-      std::max(options_.slice_bytes, queue_.bytes() > kLongRunBytes ? kReadBytes : 0);
-  for (std::size_t taken = 0;
-       opened_ && taken < slice_bytes && !queue_.empty() && wire_->has_room();) {
+      seat != 0 ? kHelpersSliceBytes
+                : std::max(options_.slice_bytes, queue_.bytes() > kLongRunBytes ? kReadBytes : 0);
+  for (std::size_t taken = 0; taken < slice_bytes && can_write();) {
     const std::string_view record = queue_.pop(scratch);
     tls_.encrypt(record, sealed);
     taken += record.size();

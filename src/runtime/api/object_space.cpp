@@ -77,7 +77,8 @@ void ObjectSpace::put_first(std::string_view key, std::string_view value, Access
 }
 
 void ObjectSpace::erase_last(std::string_view key) const {
-  open_heap_of(*this).barrier().pace_erasures(internal());
+  internal().check_open();
+  internal().wait_to_erase_last();
   internal().overwrite(key, std::nullopt, Access::kOnce).erase_last();
 }
 

@@ -34,6 +34,8 @@ struct alignas(kCacheLineBytes) Counters {
   std::atomic<std::uint64_t> objects_removed{0};
   std::atomic<std::int64_t> paced_ns{0};
   std::atomic<std::uint64_t> write_backs{0};
+  std::atomic<std::uint64_t> erasures_held{0};
+  std::atomic<std::uint64_t> erasures_released{0};
 };
 
 class SpaceCounters {

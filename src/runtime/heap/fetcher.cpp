@@ -24,7 +24,7 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
   }
   reader_.send_ready(now, Scheduler::of_this_thread().next_pace(now));
   engine_.background().keep_awake(heap_);
-  engine_.help_if_behind(now);
+  heap_.help(now, Helper::kBusy);
 }
 
 void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
@@ -39,7 +39,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
     Scheduler::pins().lookahead().clear();
     Start started = start(space, {key, hash}, access, now);
     reader_.send_ready(now, Scheduler::of_this_thread().next_pace(now));
-    engine_.help_if_behind(now);
+    heap_.help(now, Helper::kBusy);
     if (started == Start::kNoFetchFree) {
       const auto retry = [&] {
         return start(space, {key, hash}, access, Clock::now()) != Start::kNoFetchFree;

@@ -1,5 +1,6 @@
 #include "runtime/heap/open_heap.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
@@ -92,6 +93,7 @@ void OpenHeap::close(Ending ending) {
   background.call([&] {
     outbox_.seal();
     outbox_.pump(Clock::now());
+    barrier_.tick(Clock::now());
     background.retire(*this);
     session_.reset();
   });
@@ -144,7 +146,7 @@ bool OpenHeap::was_fenced_with_unsaved_writes() {
                                                  !outbox_.is_saved(entry.ticket)));
   });
   try {
-    barrier_.flush_attachments();
+    flush_attachments();
   } catch (const Error&) {
     unsaved = true;  // One of them had something to write.
   }
@@ -223,8 +225,39 @@ void OpenHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) 
   });
 }
 
-bool OpenHeap::use_spare_time(Instant now) {
-  return engine_->use_spare_time(now) || barrier_.pass().help(now);
+bool OpenHeap::help(Instant now, Helper helper) {
+  DirtyPass& pass = barrier_.pass();
+  const Pressure flush_pressure = pass.pressure(now);
+  return engine_->help(now, helper, flush_pressure) ||
+         (calls_for(flush_pressure, helper) && pass.help());
+}
+
+void OpenHeap::wait_for_barrier(FunctionRef<bool()> is_done) {
+  check_owned();
+  wait_for_pool(is_done);
+  check_owned();
+}
+
+void OpenHeap::flush_attachments() {
+  for (const auto& space : spaces_.all()) {
+    const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
+    if (attachment) attachment->before_flush();
+  }
+}
+
+void OpenHeap::around_saving(FunctionRef<void()> save) {
+  const absl::Cleanup settle = [this, deposits = table_deposits_.take()] {
+    if (!deposits.empty()) session_->settle(deposits);
+  };
+  save();
+}
+
+std::uint64_t OpenHeap::flushable_bytes() {
+  std::uint64_t bytes = 0;
+  for (const auto& space : spaces_.all()) {
+    if (space->is_flushed()) bytes += space->dirty_bytes();
+  }
+  return bytes;
 }
 
 void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {

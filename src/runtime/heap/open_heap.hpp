@@ -15,16 +15,19 @@
 #include "client/heap_session.hpp"
 #include "farheap/heap.hpp"
 #include "runtime/engine.hpp"
-#include "runtime/heap/barrier.hpp"
 #include "runtime/heap/catalog.hpp"
 #include "runtime/heap/fetcher.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/space_table.hpp"
+#include "runtime/write_back/barrier.hpp"
 #include "runtime/write_back/outbox.hpp"
 
 namespace farheap::runtime {
 
-class OpenHeap final : public Job, public Backlog, public std::enable_shared_from_this<OpenHeap> {
+class OpenHeap final : public Job,
+                       public Backlog,
+                       private Barrier::Host,
+                       public std::enable_shared_from_this<OpenHeap> {
  public:
   enum class Ending : std::uint8_t { kKeep, kDestroy };
 
@@ -80,6 +83,8 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
     if (!may_regain_credit_.load(std::memory_order_relaxed)) may_regain_credit_ = true;
   }
 
+  /// Takes a short piece of background work, if the pressure calls for it. True if it did.
+  bool help(Instant now, Helper helper);
   /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
   void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog = nullptr);
   /// The program's own flush. It throws `DataLost` if a write since the last went to a lost shard.
@@ -113,7 +118,12 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   void fence(std::exception_ptr error);
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
-  bool use_spare_time(Instant now) override;
+  bool use_spare_time(Instant now) override { return help(now, Helper::kIdle); }
+  void wait_for_barrier(FunctionRef<bool()> is_done) override;
+  void flush_attachments() override;
+  void around_saving(FunctionRef<void()> save) override;
+  std::uint64_t flushable_bytes() override;
+  std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
 
@@ -133,7 +143,7 @@ class OpenHeap final : public Job, public Backlog, public std::enable_shared_fro
   std::atomic<bool> may_regain_credit_{false};
   TableDeposits table_deposits_{shard_count_};
   Outbox outbox_;
-  Barrier barrier_{*this};
+  Barrier barrier_{*this, engine_->store(), this, outbox_, engine_->background(), *this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
 
   SpaceTable spaces_{*this};

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
+#include <chrono>
 #include <mutex>
 #include <utility>
 
@@ -82,7 +83,7 @@ std::optional<std::uint64_t> Space::saved_version() const {
 }
 
 bool Space::is_awaited(const Entry& entry) const {
-  return heap_.barrier().pass().has_yet_to_reach(entry) && is_flushed();
+  return heap_.barrier().pass().awaits(entry, *this);
 }
 
 void Space::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key(*this, key); }
@@ -100,6 +101,18 @@ void Space::wait_for_outbox() {
              [&] { return heap->outbox().has_room(Saver::kCaller) || heap->outbox().has_failed(); },
          .deadline = Clock::now() + heap->timeout()});
   });
+}
+
+void Space::wait_to_erase_last() {
+  if (Scheduler::pins().write_pins() == 0) wait_to_list();
+}
+
+// Only briefly, since the barrier may be waiting for something that the caller holds.
+void Space::wait_to_list() {
+  const auto has_room = [this] { return heap_.barrier().has_room_to_list(); };
+  if (has_room()) return;
+  const PacedTime paced(*this);
+  wait({.ready = has_room, .deadline = Clock::now() + std::chrono::milliseconds(1)});
 }
 
 void Space::evict(std::string_view key) {
@@ -132,11 +145,26 @@ void Space::save_all() {
   check_open();
   const std::lock_guard lock(save_all_mutex_);
   if (!unsaved_.exchange(false)) return;
-  saving_all_ = true;
-  absl::Cleanup undo = [this] { unsaved_ = true; };
-  const absl::Cleanup finish = [this] { saving_all_ = false; };
-  heap_.barrier().flush();
+  absl::Cleanup undo = [this] {
+    dirty_keys_.give_up();
+    unsaved_ = true;
+  };
+  std::optional<std::string> keys = dirty_keys_.take();
+  // A held erasure must follow the whole heap's earlier writes.
+  has_held_erasures() ? heap_.barrier().flush()
+                      : heap_.barrier().flush_container(*this, std::move(keys));
   std::move(undo).Cancel();
+}
+
+// Releases are read first, so none is seen without its hold.
+bool Space::has_held_erasures() const {
+  const std::uint64_t released = counters_.sum(&Counters::erasures_released);
+  return counters_.sum(&Counters::erasures_held) != released;
+}
+
+void Space::on_erasure_released() {
+  ++counters(Scheduler::pins()).erasures_released;
+  count_references(-1);
 }
 
 void Space::note_empty() {
@@ -208,6 +236,7 @@ void Space::close() {
   closed_ = true;
   store_.evicted.stop(store_.record_of(index_));
   roster_.stop();
+  dirty_keys_.give_up();
 }
 
 void Space::refuse_calls() {
@@ -227,9 +256,13 @@ ContainerStats Space::stats() const {
   stats.misses = counters_.sum(&Counters::misses);
   stats.miss_time = std::chrono::nanoseconds(counters_.sum(&Counters::miss_ns));
   stats.time_paced = std::chrono::nanoseconds(counters_.sum(&Counters::paced_ns));
-  const std::int64_t dirty_bytes = counters_.sum(&Counters::dirty_bytes);
-  stats.dirty_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(dirty_bytes, 0));
+  stats.dirty_bytes = dirty_bytes();
   return stats;
+}
+
+std::uint64_t Space::dirty_bytes() const {
+  return static_cast<std::uint64_t>(
+      std::max<std::int64_t>(counters_.sum(&Counters::dirty_bytes), 0));
 }
 
 void Space::check_sizes(std::string_view key, std::size_t value_bytes) {

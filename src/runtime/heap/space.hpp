@@ -24,13 +24,15 @@
 #include "runtime/heap/object_watch.hpp"
 #include "runtime/heap/table_deposits.hpp"
 #include "runtime/memory/pin_table.hpp"
+#include "runtime/write_back/dirty_keys.hpp"
 #include "runtime/write_back/outbox.hpp"
+#include "runtime/write_back/saved_container.hpp"
 
 namespace farheap::runtime {
 
 class OpenHeap;
 
-class Space final : public EntryOwner {
+class Space final : public SavedContainer {
  public:
   Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
 
@@ -72,12 +74,14 @@ class Space final : public EntryOwner {
   void end_write(WritePin& pin) noexcept;
   /// Paces those who copy objects out themselves.
   void wait_for_outbox();
+  /// Paces those who are about to hold an erasure.
+  void wait_to_erase_last();
 
   bool is_local(std::string_view key);
   void evict(std::string_view key);
   /// Returns once every write to this container that has ended is saved.
   void save_all();
-  void mark_unsaved() {
+  void mark_unsaved() override {
     if (!unsaved_.load()) unsaved_.store(true);
   }
   std::uint64_t count();
@@ -96,21 +100,19 @@ class Space final : public EntryOwner {
   bool is_wholly_resident() const { return EvictedKeys::has_none_left(store_.record_of(index_)); }
   HashRoster& roster() { return roster_; }
   /// Counts what refers to this space besides handles: entries, fetches and held erasures.
-  void count_references(std::int64_t change);
+  void count_references(std::int64_t change) override;
+  void on_erasure_released() override;
   /// Whether it could be forgotten, if it has no handle.
   bool is_idle();
 
-  /// Copies a pinned entry to the outbox.
-  void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty);
-  /// The same for pinned, dirty entries of any of the heap's containers.
-  void save(std::span<const Resident> dirty, Saver saver);
+  void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) override;
+  void save(std::span<const Resident> dirty, Saver saver) override;
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
   bool is_saved(const Resident& resident) const override;
   void on_dropped(bool existed) override;
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;
-  /// Whether a barrier should save this container's entries.
-  bool is_flushed() const { return !temporary_ || saving_all_; }
+  bool is_flushed() const override { return !temporary_; }
   /// Differs from an earlier `saved_version` once an entry has been copied out.
   std::uint64_t version() const { return source_.last_ticket.load(); }
   /// The version, if every copy so far is saved.
@@ -135,11 +137,12 @@ class Space final : public EntryOwner {
   protocol::ContainerId id() const { return id_; }
   PaidTables& paid_tables() { return paid_tables_; }
   std::uint64_t seed() const { return seed_; }
-  SpaceIndex index() const { return index_; }
-  std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
+  SpaceIndex index() const override { return index_; }
+  std::uint64_t hash(std::string_view key) const override { return protocol::key_hash(seed_, key); }
   Counters& counters(const PinTable& pins) { return counters_.of(pins.thread().thread_number()); }
   void count_access(const PinTable& pins) { counters_.count_access(pins.thread().thread_number()); }
   ContainerStats stats() const;
+  std::uint64_t dirty_bytes() const;
 
  private:
   struct Lookup {
@@ -182,6 +185,9 @@ class Space final : public EntryOwner {
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Queue queue);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
+  bool has_held_erasures() const;
+  /// Waits briefly if a barrier's lists are long.
+  void wait_to_list();
   void cancel_hold(Entry& entry);
   void count_new_object(const PinTable& pins, std::uint64_t hash);
   void count_copies(std::span<const Outbox::Copy> copies);
@@ -215,10 +221,10 @@ class Space final : public EntryOwner {
   const protocol::ContainerId id_;
   DropGate drop_gate_;
   PaidTables paid_tables_;
+  DirtyKeys dirty_keys_{store_.arena};
   SpaceCounters counters_{store_.arena};
 
   alignas(kCacheLineBytes) Outbox::Source source_;
-  std::atomic<bool> saving_all_{false};
   Mutex save_all_mutex_;
   Mutex making_attachment_mutex_;
   SpinLock attachment_lock_;

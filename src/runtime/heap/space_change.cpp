@@ -236,7 +236,7 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
 
   const std::uint64_t hash = this->hash(key);
   const bool fits = entry->bytes_with(value_bytes) <= entry->bytes();
-  if (!fits && entry->has(State::kDirty) && is_awaited(*entry)) heap_.barrier().pace_moves(*this);
+  if (!fits && entry->has(State::kDirty) && is_awaited(*entry)) wait_to_list();
   const std::uint64_t paid = charged_bytes(*entry);
   const std::uint64_t cost = unpaid ? 0 : cost_to_resize(*entry, value_bytes);
   if (!fits && looks_like_append(*entry, value_bytes, store_.arena)) headroom.leave_room_to_grow();
@@ -300,6 +300,8 @@ void Space::erase_last(WritePin& pin) {
   save(entry, hash(entry.key()), Saver::kCaller, true);
   erase(pin);
   pin.changed_ = false;
+  count_references(1);
+  ++counters(*pin.table_).erasures_held;
   entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);
   entry.change_locked(State::kHeld, 0);
 }
@@ -322,6 +324,7 @@ void Space::end_write(WritePin& pin) noexcept {
     // In this order, whoever clears the mark starts a barrier that waits for this entry.
     entry.change_locked(State::kDirty, 0);
     store_.dirty.set(entry);
+    dirty_keys_.add(entry.key());
     mark_unsaved();
     pause_point("write.marked");
     count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));

@@ -20,13 +20,19 @@ WriteBackRoom::WriteBackRoom(Arena& arena)
 
 bool WriteBackRoom::admits(Saver saver) const {
   return total_.load(std::memory_order_relaxed) < allowance_bytes_ / 3 ||
-         !has_used_quarters(saver, 4);
+         used_sixteenths(saver) < 16;
 }
 
-bool WriteBackRoom::has_used_quarters(Saver saver, int quarters) const {
+Pressure WriteBackRoom::pressure() const {
+  const std::int64_t used =
+      std::max(used_sixteenths(Saver::kEviction), used_sixteenths(Saver::kCaller));
+  return static_cast<Pressure>(std::clamp<std::int64_t>(used - kFullPressure, 0, kFullPressure));
+}
+
+std::int64_t WriteBackRoom::used_sixteenths(Saver saver) const {
   const auto index = static_cast<std::size_t>(saver);
-  return queued_[index].load(std::memory_order_relaxed) * 400 >=
-         allowance_bytes_ * kSharePercent[index] * quarters;
+  return queued_[index].load(std::memory_order_relaxed) * 1600 /
+         (allowance_bytes_ * kSharePercent[index]);
 }
 
 void WriteBackRoom::count(const Bytes& bytes, int sign) {

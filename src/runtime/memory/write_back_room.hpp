@@ -10,6 +10,7 @@
 
 #include "base/spin_lock.hpp"
 #include "runtime/memory/arena.hpp"
+#include "runtime/memory/pressure.hpp"
 
 namespace farheap::runtime {
 
@@ -31,15 +32,15 @@ class WriteBackRoom {
   std::size_t allowance_bytes() const { return static_cast<std::size_t>(allowance_bytes_); }
   bool is_empty() const { return total_.load(std::memory_order_relaxed) <= 0; }
   bool admits(Saver saver) const;
-  bool is_half_full(Saver saver) const { return has_used_quarters(saver, 2); }
-  bool is_nearly_full(Saver saver) const { return has_used_quarters(saver, 3); }
+  /// A barrier fills its share whenever it runs, so that is left out.
+  Pressure pressure() const;
 
   /// Whatever exceeds the allowance, such as a large object, is taken from the budget.
   void take(const Bytes& bytes) { count(bytes, 1); }
   void give_back(const Bytes& bytes) { count(bytes, -1); }
 
  private:
-  bool has_used_quarters(Saver saver, int quarters) const;
+  std::int64_t used_sixteenths(Saver saver) const;
   void count(const Bytes& bytes, int sign);
 
   Arena& arena_;

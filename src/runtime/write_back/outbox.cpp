@@ -244,6 +244,7 @@ void Outbox::enqueue(QueuedRun run) {
   Batch& batch = batches_.at(run.ticket - saved_ticket() - 1);
   ++batch.unsaved_runs;
   batch.first_waits |= run.waits;
+  copied_bytes_ += run.records.bytes;
   unsaved_[run.records.shard].push_back({run.ticket, run.order, run.bytes});
   std::vector<client::RecordRun>& runs = run.order == Order::kFirst ? batch.first : batch.ordinary;
   if (runs.empty()) runs.reserve(shard_count_ - run.records.shard);

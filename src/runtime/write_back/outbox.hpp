@@ -95,7 +95,8 @@ class Outbox {
 
   /// The rest are for the background thread.
   Job::Progress pump(Instant now);
-  bool has_unsent() const { return open_ticket() - saved_ticket() - 1 > fully_sent_; }
+  /// All that has ever been handed on.
+  std::uint64_t copied_bytes() const { return copied_bytes_; }
   /// Gives up on everything that is not yet saved.
   void fail(std::exception_ptr error);
 
@@ -174,6 +175,7 @@ class Outbox {
   /// One for each ticket after `saved_`, up to `collected_`.
   std::deque<Batch> batches_;
   std::size_t fully_sent_ = 0;
+  std::uint64_t copied_bytes_ = 0;
   std::size_t first_runs_in_flight_ = 0;
   /// By shard, in the order of sending.
   std::vector<std::vector<Unsaved>> unsaved_;

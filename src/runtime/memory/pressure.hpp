@@ -1,0 +1,34 @@
+// The one measure by which threads decide to help with background work, and writes are paced.
+//
+// Each kind of background work has an allowance: eviction its free room, sending the upper half
+// of the outbox, and a flush its time. Pressure is how many eighths of the allowance are gone.
+#pragma once
+
+#include <cstdint>
+
+namespace farheap::runtime {
+
+using Pressure = int;
+
+/// From these on:
+inline constexpr Pressure kIdleThreadsHelp = 2;
+inline constexpr Pressure kWritesArePaced = 3;
+inline constexpr Pressure kBusyThreadsHelp = 4;
+/// Sending comes in longer pieces than other work, so idle threads take it later.
+inline constexpr Pressure kIdleThreadsSend = 4;
+inline constexpr Pressure kManyBusyThreadsHelp = 6;
+inline constexpr Pressure kFullPressure = 8;
+
+/// A thread that could help, by the pressure at which it does.
+enum class Helper : std::uint8_t {
+  /// It has nothing to run.
+  kIdle = kIdleThreadsHelp,
+  /// It has just sent a miss, and has other tasks to run.
+  kBusy = kBusyThreadsHelp,
+};
+
+constexpr bool calls_for(Pressure pressure, Helper helper) {
+  return pressure >= static_cast<Pressure>(helper);
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,339 @@
+#include "runtime/write_back/barrier.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <mutex>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/tasks/scheduler.hpp"
+#include "runtime/write_back/dirty_keys.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A barrier for held erasures saves everything that is dirty. So it waits until other write-backs
+// have come to this many times that, or for a second for each MiB. See journal/write-back.md.
+constexpr std::uint64_t kWriteBacksPerBarrierByte = 6;
+constexpr Duration kHoldPerDirtyMiB = 1s;
+constexpr Duration kShortestHold = 200ms;
+constexpr Duration kLongestHold = 60s;
+// It also starts when their list takes this share of the budget. At twice that, callers wait.
+constexpr std::size_t kBudgetBytesPerHeldByte = 32;
+constexpr std::size_t kEntriesPerTurn = 512;
+constexpr std::size_t kObjectsToWarm = 16;
+
+}  // namespace
+
+Barrier::Barrier(Host& host, Store& store, const void* group, Outbox& outbox,
+                 Background& background, Job& job)
+    : host_(host),
+      store_(store),
+      outbox_(outbox),
+      background_(background),
+      job_(job),
+      pass_(store, group, outbox),
+      held_(store.arena),
+      listed_(store.arena) {}
+
+std::shared_ptr<Barrier::Round> Barrier::request() {
+  const std::lock_guard lock(lock_);
+  for (const auto& round : rounds_) {
+    if (round->only == nullptr) return round;
+  }
+  enqueue_locked(std::make_shared<Round>());
+  return rounds_.back();
+}
+
+void Barrier::enqueue_locked(std::shared_ptr<Round> round) {
+  rounds_.push_back(std::move(round));
+  if (!running_.exchange(true)) background_.spawn([this] { run_rounds(); });
+}
+
+void Barrier::check_may_flush() {
+  if (Scheduler::pins().write_pins() != 0) {
+    throw UsageError(
+        "a flush cannot start while the caller holds a write guard, and neither can size(), "
+        "iteration or remove_root(), which flush; release the guard first");
+  }
+}
+
+void Barrier::flush() {
+  host_.wait_for_barrier([] { return true; });
+  check_may_flush();
+  await(*request());
+}
+
+void Barrier::flush_container(SavedContainer& container, std::optional<std::string> keys) {
+  check_may_flush();
+  const auto round = std::make_shared<Round>();
+  round->only = &container;
+  round->keys = std::move(keys);
+  container.count_references(1);
+  {
+    const std::lock_guard lock(lock_);
+    enqueue_locked(round);
+  }
+  await(*round);
+}
+
+void Barrier::await(const Round& round) {
+  host_.wait_for_barrier([&] { return round.done.load(); });
+  if (round.error) std::rethrow_exception(round.error);
+}
+
+void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
+  const Instant deadline = Clock::now() + patience;
+  const std::shared_ptr<Round> round = request();
+  wait({.ready = [&] { return round->done || waiting_for_guard_ || give_up(); },
+        .deadline = deadline});
+  const Ticket ticket = outbox_.seal();
+  wait({.ready = [&] { return outbox_.is_saved(ticket) || give_up(); }, .deadline = deadline});
+}
+
+void Barrier::run_rounds() {
+  while (true) {
+    std::shared_ptr<Round> round;
+    std::vector<std::shared_ptr<SavedContainer>> unused;
+    {
+      const std::lock_guard lock(lock_);
+      unused.swap(kept_);
+      running_ = !rounds_.empty();
+      if (rounds_.empty()) return;
+      round = std::move(rounds_.front());
+      rounds_.pop_front();
+    }
+    try {
+      round->only != nullptr ? save_container(*round) : save_heap();
+    } catch (...) {
+      round->error = std::current_exception();
+    }
+    if (round->only != nullptr) round->only->count_references(-1);
+    round->done = true;
+  }
+}
+
+// This barrier covers the erasures that came before, and those that its attachments make. One that
+// another thread makes meanwhile may follow a change, such as a pop, that its container will not
+// write until the next barrier.
+void Barrier::save_heap() {
+  std::deque<ObjectList> erasures = held_.take();
+  held_since_ = Instant::max();
+  // If it fails, a later barrier must take them up.
+  const absl::Cleanup give_back = [&] {
+    for (ObjectList& list : erasures) {
+      while (!list.empty()) held_.add(list.pop(), 0);
+    }
+  };
+  {
+    own_erasures_ = &erasures.back();
+    own_pins_ = &Scheduler::pins();
+    const absl::Cleanup disown = [this] { own_pins_ = nullptr; };
+    host_.flush_attachments();
+  }
+  host_.around_saving([&] {
+    pause_point("flush.started");
+    save_dirty(nullptr);
+    pause_point("flush.queued");
+    wait_until_saved();
+    pause_point("flush.saved");
+    if (erasures.front().empty()) return;
+    for (ObjectList& list : erasures) save_listed(list, State::kHeld);
+    wait_until_saved();
+  });
+  copied_at_last_barrier_ = outbox_.copied_bytes();
+}
+
+void Barrier::save_container(const Round& round) {
+  if (round.keys) {
+    ObjectList list(listed_);
+    for (std::string_view keys = *round.keys; !keys.empty();) {
+      list.push({round.only, std::string(DirtyKeys::next(keys))});
+    }
+    save_listed(list, State::kDirty);
+  } else {
+    save_dirty(round.only);
+  }
+  wait_until_saved();
+}
+
+void Barrier::save_dirty(const SavedContainer* only) {
+  ObjectList later(listed_);
+  ObjectList moved(listed_);
+  {
+    pass_.start(only);
+    const absl::Cleanup finish = [&] {
+      pass_.finish(later);
+      const std::lock_guard lock(lock_);
+      moved.swap(moved_);
+    };
+    for (pass_.advance(kEntriesPerTurn); !pass_.is_done(); pass_.advance(kEntriesPerTurn)) {
+      save_some_moved(later);
+      yield();
+      wait_for([&] { return pass_.is_done() || outbox_.has_room(Saver::kBarrier); });
+    }
+  }
+  // In one list, so that a guard on one of them holds up none of the others.
+  while (!later.empty()) moved.push(later.pop());
+  save_listed(moved, State::kDirty);
+}
+
+// No more than the pass itself saves in a turn, so that the pass still ends.
+void Barrier::save_some_moved(ObjectList& later) {
+  ObjectList some(listed_);
+  {
+    const std::lock_guard lock(lock_);
+    while (!moved_.empty() && some.objects().size() < kEntriesPerTurn) some.push(moved_.pop());
+  }
+  for (std::size_t done = 0; !some.empty(); ++done) {
+    if (done % kObjectsToWarm == 0) warm(some);
+    wait_for_room();
+    ListedObject object = some.pop();
+    if (!try_save_listed(object, State::kDirty)) later.push(std::move(object));
+  }
+}
+
+// Starts the cache misses of the first few: all their slots, and then all their entries.
+void Barrier::warm(const ObjectList& list) const {
+  const Index& index = store_.index;
+  std::array<std::uint64_t, kObjectsToWarm> hashes{};
+  const std::size_t count = std::min(list.objects().size(), hashes.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    const ListedObject& object = list.objects()[i];
+    hashes[i] = object.container->hash(object.key);
+    index.prefetch_change(hashes[i]);
+  }
+  for (const std::uint64_t hash : std::span(hashes).first(count)) {
+    const std::uint64_t content = index.peek(hash);
+    if (content != 0 && !Index::is_fetch(content))
+      prefetch_for_write(&index.entry_of(content)->state);
+  }
+}
+
+// Objects that are being written go to the back. Only when all that are left are, it waits for one.
+void Barrier::save_listed(ObjectList& list, std::uint32_t wanted_state) {
+  const auto try_first = [&] { return try_save_listed(list.objects().front(), wanted_state); };
+  for (std::size_t done = 0, busy = 0; !list.empty(); ++done) {
+    if (done % kEntriesPerTurn == kEntriesPerTurn - 1) yield();
+    if (done % kObjectsToWarm == 0) warm(list);
+    wait_for_room();
+    if (busy == list.objects().size()) {
+      outbox_.seal();
+      waiting_for_guard_ = true;
+      const absl::Cleanup done_waiting = [this] { waiting_for_guard_ = false; };
+      wait_for(try_first);
+    } else if (!try_first()) {
+      list.push(list.pop());
+      ++busy;
+      continue;
+    }
+    busy = 0;
+    const ListedObject saved = list.pop();
+    if (wanted_state == State::kHeld) saved.container->on_erasure_released();
+  }
+}
+
+// False if the object is being written.
+bool Barrier::try_save_listed(const ListedObject& object, std::uint32_t wanted_state) {
+  SavedContainer& container = *object.container;
+  const std::uint64_t hash = container.hash(object.key);
+  const HazardScope hazard(Scheduler::pins().lookup_slot());
+  Entry* entry = store_.protect_surely(hash, container.index(), object.key, hazard.slot());
+  if (entry == nullptr) return true;
+  if (wanted_state == State::kDirty && !entry->has(State::kDirty | State::kDead)) return true;
+  if (!try_share(*entry)) return false;
+  // An erasure with another serial number came after this barrier began. If a write has cancelled
+  // the erasure, that write is saved in its place.
+  const bool due =
+      wanted_state == State::kHeld && entry->has(State::kHeld) && entry->ticket == object.serial;
+  container.save(*entry, hash, Saver::kBarrier, !due);
+  unshare(*entry);
+  return true;
+}
+
+// A barrier has no deadline, though its callers have. It ends early only if the heap is lost.
+void Barrier::wait_for(FunctionRef<bool()> ready) {
+  wait_until([&] { return outbox_.has_failed() || ready(); });
+  if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
+}
+
+void Barrier::wait_for_room() {
+  wait_for([&] { return outbox_.has_room(Saver::kBarrier); });
+}
+
+void Barrier::wait_until_saved() {
+  const Ticket ticket = outbox_.seal();
+  wait_for([&] { return outbox_.is_saved(ticket); });
+}
+
+void Barrier::keep_through_round(std::shared_ptr<SavedContainer> container) {
+  const std::lock_guard lock(lock_);
+  if (running_) kept_.push_back(std::move(container));
+}
+
+// The pass has already dealt with an object that is reported after it has ended.
+void Barrier::save_by_key(SavedContainer& container, std::string_view key) {
+  const std::lock_guard lock(lock_);
+  if (pass_.is_on()) moved_.push({&container, std::string(key)});
+}
+
+std::uint32_t Barrier::hold_erasure(SavedContainer& container, std::string_view key,
+                                    PinTable& pins) {
+  const std::uint32_t thread = pins.thread().thread_number();
+  const std::uint32_t serial = held_.next_serial(thread);
+  if (&pins == own_pins_) {
+    own_erasures_->push({&container, std::string(key), serial});
+    container.mark_unsaved();
+    return serial;
+  }
+  // An open write may be the one that unlinks this object.
+  pins.after_writes([this, thread, alive = pins.write_pins() > 1 ? host_.keep_alive() : nullptr,
+                     erasure = ListedObject{&container, std::string(key), serial}]() mutable {
+    if (process_.is_inherited()) return;
+    SavedContainer& erased_from = *erasure.container;
+    held_.add(std::move(erasure), thread);
+    erased_from.mark_unsaved();
+    background_.keep_awake(job_);
+  });
+  return serial;
+}
+
+std::int64_t Barrier::most_held_bytes() const {
+  return static_cast<std::int64_t>(store_.arena.limit_bytes() / kBudgetBytesPerHeldByte);
+}
+
+bool Barrier::has_room_to_list() const {
+  return held_.bytes() + listed_.total() < 2 * most_held_bytes() || outbox_.has_failed();
+}
+
+bool Barrier::is_worth_its_cost(Duration held_for) const {
+  const std::uint64_t cost_bytes = host_.flushable_bytes();
+  return outbox_.copied_bytes() - copied_at_last_barrier_ >=
+             kWriteBacksPerBarrierByte * cost_bytes ||
+         held_for >= std::min<Duration>(kHoldPerDirtyMiB * (cost_bytes / kMiB), kLongestHold);
+}
+
+bool Barrier::tick(Instant now) {
+  if (running_) return true;
+  if (held_.bytes() != 0 && outbox_.has_failed()) held_.take();
+  if (held_.bytes() == 0) return false;
+  if (held_since_ == Instant::max()) {
+    held_since_ = now;
+    next_look_ = now + kShortestHold;
+  }
+  const bool looks = now >= next_look_;
+  if (looks) next_look_ = now + kShortestHold;
+  if (held_.bytes() >= most_held_bytes() || (looks && is_worth_its_cost(now - held_since_))) {
+    request();
+  }
+  return true;
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,127 @@
+// Flush barriers, and the erasures that wait for one.
+//
+// One background task runs a heap's barriers, one after another, and callers that arrive together
+// share one. A barrier makes a single pass over what is dirty, so it ends under constant writes.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "base/fork.hpp"
+#include "runtime/background.hpp"
+#include "runtime/memory/pin_table.hpp"
+#include "runtime/write_back/dirty_pass.hpp"
+#include "runtime/write_back/held_erasures.hpp"
+#include "runtime/write_back/outbox.hpp"
+
+namespace farheap::runtime {
+
+class Barrier {
+ public:
+  /// What a barrier needs of its heap.
+  class Host {
+   public:
+    virtual ~Host() = default;
+
+    /// Waits for as long as the pool keeps saving. Throws if it stops, or the heap is not ours.
+    virtual void wait_for_barrier(FunctionRef<bool()> is_done) = 0;
+    /// Has each container write what it keeps outside its objects.
+    virtual void flush_attachments() = 0;
+    /// Runs `save`, which covers every write that has ended.
+    virtual void around_saving(FunctionRef<void()> save) = 0;
+    /// About how much a barrier would now save.
+    virtual std::uint64_t flushable_bytes() = 0;
+    virtual std::shared_ptr<void> keep_alive() = 0;
+  };
+
+  /// `job` is what calls `tick`, and `group` is the heap's in the store.
+  Barrier(Host& host, Store& store, const void* group, Outbox& outbox, Background& background,
+          Job& job);
+
+  /// Returns when every write that ended before the call is saved.
+  void flush();
+  /// The same for one container's writes, but not its held erasures. `keys`, if given, are all its
+  /// dirty ones, as `DirtyKeys` lists them.
+  void flush_container(SavedContainer& container, std::optional<std::string> keys);
+  /// Waits a while for whatever a barrier can save without waiting for a write pin, such as the
+  /// caller's.
+  void flush_unguarded(Duration patience, FunctionRef<bool()> give_up = [] { return false; });
+  /// Throws `UsageError` if the caller holds a write guard.
+  static void check_may_flush();
+
+  /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
+  std::uint32_t hold_erasure(SavedContainer& container, std::string_view key, PinTable& pins);
+  /// Adds an object to the pass that is under way.
+  void save_by_key(SavedContainer& container, std::string_view key);
+  /// Callers of those two should wait a little while this is false.
+  bool has_room_to_list() const;
+  DirtyPass& pass() { return pass_; }
+  /// For a container that is being forgotten, which a running barrier may still have listed.
+  void keep_through_round(std::shared_ptr<SavedContainer> container);
+
+  /// On the background thread: starts a barrier for erasures that have waited. True if any wait.
+  bool tick(Instant now);
+  bool is_running() const { return running_; }
+
+ private:
+  struct Round {
+    /// Null for the whole heap.
+    SavedContainer* only = nullptr;
+    std::optional<std::string> keys;
+    std::atomic<bool> done{false};
+    std::exception_ptr error;
+  };
+
+  std::shared_ptr<Round> request();
+  void enqueue_locked(std::shared_ptr<Round> round);
+  void await(const Round& round);
+  std::int64_t most_held_bytes() const;
+  bool is_worth_its_cost(Duration held_for) const;
+
+  void run_rounds();
+  void save_heap();
+  void save_container(const Round& round);
+  void save_dirty(const SavedContainer* only);
+  void save_some_moved(ObjectList& later);
+  void warm(const ObjectList& list) const;
+  void save_listed(ObjectList& list, std::uint32_t wanted_state);
+  bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
+  void wait_for(FunctionRef<bool()> ready);
+  void wait_for_room();
+  void wait_until_saved();
+
+  const ProcessMark process_;
+  Host& host_;
+  Store& store_;
+  Outbox& outbox_;
+  Background& background_;
+  Job& job_;
+  DirtyPass pass_;
+  std::atomic<bool> running_{false};
+  /// The pins of the barrier's task, while it runs attachments, and where their erasures go.
+  std::atomic<const PinTable*> own_pins_{nullptr};
+  ObjectList* own_erasures_ = nullptr;
+  std::atomic<bool> waiting_for_guard_{false};
+  HeldErasures held_;
+
+  // The background thread's own.
+  alignas(kCacheLineBytes) Instant held_since_ = Instant::max();
+  Instant next_look_;
+  std::uint64_t copied_at_last_barrier_ = 0;
+
+  alignas(kCacheLineBytes) ListedBytes listed_;
+  SpinLock lock_;
+  std::deque<std::shared_ptr<Round>> rounds_;
+  ObjectList moved_{listed_};
+  std::vector<std::shared_ptr<SavedContainer>> kept_;
+};
+
+}  // namespace farheap::runtime

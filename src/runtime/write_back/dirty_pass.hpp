@@ -1,0 +1,79 @@
+// A barrier's one pass over a heap's dirty entries.
+//
+// Memory is cut into stripes, and each is gone through in order of address, in short steps that any
+// thread may take. So when a pass is late, several threads copy while the background thread sends.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "runtime/memory/block.hpp"
+#include "runtime/memory/entry.hpp"
+#include "runtime/memory/pressure.hpp"
+#include "runtime/write_back/object_list.hpp"
+#include "runtime/write_back/outbox.hpp"
+
+namespace farheap::runtime {
+
+class DirtyPass {
+ public:
+  /// `group` is the heap's in the store. Its entries' owners are all `SavedContainer`s.
+  DirtyPass(Store& store, const void* group, const Outbox& outbox)
+      : store_(store), group_(group), outbox_(outbox) {}
+
+  /// For one container, or with null for all that are flushed.
+  void start(const SavedContainer* only);
+  /// Saves about this many entries, if the outbox has room and others have left any.
+  void advance(std::size_t entries);
+  bool is_on() const { return stage_ != Stage::kOff; }
+  bool is_done() const { return stripes_left_.load() == 0; }
+  /// Ends the pass, done or not. Lists the objects that it left because they were being written.
+  void finish(ObjectList& busy);
+
+  /// Whether a pass is under way that wants this dirty entry, and has yet to reach it.
+  bool awaits(const Entry& entry, const SavedContainer& container) const;
+  Pressure pressure(Instant now) const;
+  /// Takes one short step, if there is room. True if it did.
+  bool help();
+
+ private:
+  static constexpr std::uintptr_t kNoAddress = UINTPTR_MAX;
+  /// There is one more for the large blocks, which take too long for a helper.
+  static constexpr std::size_t kSegmentStripes = 8;
+
+  enum class Stage : std::uint8_t { kOff, kStarting, kOn };
+
+  struct alignas(kCacheLineBytes) Stripe {
+    std::atomic<std::uintptr_t> next_address{kNoAddress};
+    /// Guards the rest.
+    SpinLock lock;
+    /// What is left to look at.
+    Block range;
+    std::vector<Entry*> entries;
+    std::size_t prefetched = 0;
+    std::size_t saved = 0;
+    std::vector<ListedObject> busy;
+  };
+
+  bool wants(const SavedContainer& container) const;
+  bool try_advance(Stripe& stripe, std::size_t entries);
+  void collect(Stripe& stripe);
+  std::size_t save_few(Stripe& stripe);
+  void publish_position(Stripe& stripe);
+
+  Store& store_;
+  const void* const group_;
+  const Outbox& outbox_;
+  std::atomic<Stage> stage_{Stage::kOff};
+  std::atomic<const SavedContainer*> only_{nullptr};
+  std::atomic<Instant> started_{Instant::max()};
+  std::atomic<std::size_t> stripe_bytes_{1};
+  std::atomic<std::size_t> stripes_left_{0};
+  std::array<Stripe, kSegmentStripes + 1> stripes_;
+};
+
+}  // namespace farheap::runtime

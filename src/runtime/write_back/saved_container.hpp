@@ -1,0 +1,33 @@
+// What a barrier needs of the containers whose objects it saves. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "runtime/memory/store.hpp"
+#include "runtime/memory/write_back_room.hpp"
+
+namespace farheap::runtime {
+
+class SavedContainer : public EntryOwner {
+ public:
+  virtual SpaceIndex index() const = 0;
+  virtual std::uint64_t hash(std::string_view key) const = 0;
+  /// Whether a barrier for the whole heap should save this container's entries.
+  virtual bool is_flushed() const = 0;
+
+  /// Copies a pinned entry to the outbox.
+  virtual void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) = 0;
+  /// The same for pinned, dirty entries of any of the heap's containers.
+  virtual void save(std::span<const Resident> dirty, Saver saver) = 0;
+
+  /// The container must last while this count is above zero.
+  virtual void count_references(std::int64_t change) = 0;
+  /// It has a change that only a barrier which starts from now on will save.
+  virtual void mark_unsaved() = 0;
+  /// One of its held erasures has been copied to the outbox, or was cancelled.
+  virtual void on_erasure_released() = 0;
+};
+
+}  // namespace farheap::runtime
