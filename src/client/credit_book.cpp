@@ -35,10 +35,14 @@ void CreditBook::follow_record() {
   std::map<ServerId, Account> former = std::exchange(accounts_, {});
   for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
     if (first) set_target(shard, kLeastTargetBytes);
-    budgets_[shard].accounts.clear();
+    const auto before = std::exchange(budgets_[shard].accounts, {});
     for (const protocol::Member& member : context_.record.shards[shard].members) {
       accounts_.insert(former.extract(member.server));
       budgets_[shard].accounts.emplace_back(member.server, &accounts_[member.server]);
+      if (std::ranges::count(before, member.server, [](const auto& one) { return one.first; }) ==
+          0) {
+        accounts_[member.server].claim_due = true;
+      }
     }
   }
 }
@@ -117,7 +121,10 @@ std::uint64_t CreditBook::available(const Budget& budget) {
 
 void CreditBook::issue(Budget& budget, std::uint64_t bytes) {
   budget.issued += bytes;
-  for (const auto& [server, account] : budget.accounts) account->issued += bytes;
+  for (const auto& [server, account] : budget.accounts) {
+    account->issued += bytes;
+    account->claim_due = account->claim_due || account->waived;
+  }
 }
 
 void CreditBook::reclaim(ShardIndex shard) {
@@ -189,9 +196,33 @@ void CreditBook::give_back() {
   }
 }
 
+// Unless the pool knows where unsaved writes are going to land, it sells their room again.
+void CreditBook::claim_if_needed(ServerId server, Account& account) {
+  if (account.waived || !std::exchange(account.claim_due, false)) return;
+  double bytes = 0;
+  for (const Budget& budget : budgets_) {
+    // Writes in flight are issued too, but those that have landed need no credit. What is left of
+    // the other member's balance shows how much has yet to land.
+    bool is_member = false;
+    double to_land = 0;
+    for (const auto& [id, other] : budget.accounts) {
+      is_member = is_member || id == server;
+      if (id == server || other->issued == 0) continue;
+      to_land = std::max(to_land,
+                         static_cast<double>(other->balance) / static_cast<double>(other->issued));
+    }
+    if (is_member) bytes += static_cast<double>(budget.issued) * std::min(to_land, 1.0);
+  }
+  if (bytes < 1) return;
+  links_.request(server, protocol::ClaimCredit{static_cast<std::uint64_t>(bytes)},
+                 [](const auto*) {});
+  account.lapsed = true;  // So that the balance is asked for at once.
+}
+
 void CreditBook::ask_if_needed(ServerId server, Account& account) {
-  if (!links_.ready(server)) account.lapsed = true;
+  if (!links_.ready(server)) account.lapsed = account.claim_due = true;
   if (account.asking || !links_.ready(server)) return;
+  claim_if_needed(server, account);
   // A server that cannot meet the need gives little, so waiters make their case one at a time.
   const std::uint64_t needed =
       account.issued - std::min(account.issued, account.in_purse) + account.first_awaited;

@@ -51,8 +51,10 @@ class CreditBook {
     bool asking = false;
     bool scarce = false;  // The last grant was less than that.
     bool lapsed = true;   // Nothing has been asked on the present link.
-    Instant ask_at;       // The earliest time to ask in the background,
-    Instant plead_at;     // and on behalf of a waiter.
+    /// It may lack credit for what is issued: it is new to a shard, or has been out of reach.
+    bool claim_due = false;
+    Instant ask_at;    // The earliest time to ask in the background,
+    Instant plead_at;  // and on behalf of a waiter.
     Duration pause{};
     Instant answered_at;
     /// When the last request was sent, if it was given less than it needed.
@@ -107,6 +109,7 @@ class CreditBook {
   void shrink_idle_targets();
   void give_back();
   void ask_if_needed(protocol::ServerId server, Account& account);
+  void claim_if_needed(protocol::ServerId server, Account& account);
   void on_grant(protocol::ServerId server, const protocol::AskCredit& request, Instant asked,
                 const protocol::CreditGrant* grant);
 

@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 using protocol::ShardIndex;
 
 constexpr Duration kTailRetryPause = 10ms;
+/// An open may already have waited 3 s for the last owner, and must take under 5.
+constexpr Duration kRepairPatience = 500ms;
+constexpr Duration kDropRetryPause = 100ms;
 
 }  // namespace
 
@@ -30,17 +33,38 @@ void Leveller::follow_record() {
 
 void Leveller::advance() {
   std::erase_if(surveys_, [this](const auto& entry) { return pursue(entry.first, entry.second); });
+  ask_to_drop_ousted();
+}
+
+void Leveller::ask_to_drop_ousted() {
+  protocol::DropOusted request{.owner = coordinator_.ownership()};
+  const auto answers = [this](protocol::ServerId server) { return links_.responsive(server); };
+  for (const auto& [shard, survey] : surveys_) {
+    if (!may_survey(shard) &&
+        std::ranges::any_of(protocol::readable_members(context_.record.shards[shard]), answers)) {
+      request.shards.push_back(shard);
+    }
+  }
+  if (request.shards.empty() || drop_pending_) return;
+  if (!drop_ousted_at_) drop_ousted_at_ = context_.now + kRepairPatience;
+  if (!context_.due(*drop_ousted_at_)) return;
+  drop_pending_ = true;
+  coordinator_.insist(std::move(request), [this](const protocol::HeapReply& /*reply*/) {
+    drop_pending_ = false;
+    drop_ousted_at_ = context_.now + kDropRetryPause;
+  });
 }
 
 bool Leveller::may_survey(ShardIndex shard) const {
   const protocol::Shard& copies = context_.record.shards[shard];
   return copies.lost || std::ranges::all_of(copies.ousted, [&](const protocol::OustedCopy& copy) {
-           return copy.until <= context_.testament.saved_below_epoch[shard];
+           return copies.find_member(copy.server) != nullptr ||
+                  copy.until <= context_.save_notice.saved_below_epoch[shard];
          });
 }
 
 bool Leveller::pursue(ShardIndex shard, const std::shared_ptr<Survey>& survey) {
-  const std::uint64_t closed_by = context_.testament.closed_by;
+  const std::uint64_t closed_by = context_.save_notice.closed_by;
   if (closed_by != 0 && closed_by + 1 == context_.record.owner_epoch) {
     replicator_.start(shard, rewrite(shard, {}));
     return true;

@@ -4,13 +4,15 @@
 // tail. So this reads all the members' tails within one shard epoch, and starts the new stream by
 // rewriting the newest state of each object named.
 //
-// An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. A shard that has
-// one therefore waits until the repair has ended, unless a testament shows that the copy can hold
-// nothing unsaved. After a clean close there is nothing to level at all.
+// An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. Unless a
+// save_notice shows that it can hold nothing unsaved, it must therefore go before the shard is
+// read. A short repair is waited for, and otherwise the leader is asked to drop the copy. After a
+// clean close there is nothing to level at all.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,8 +24,9 @@ namespace farheap::client {
 
 class Leveller {
  public:
-  Leveller(SessionContext& context, ServerLinks& links, Replicator& replicator)
-      : context_(context), links_(links), replicator_(replicator) {}
+  Leveller(SessionContext& context, ServerLinks& links, CoordinatorLink& coordinator,
+           Replicator& replicator)
+      : context_(context), links_(links), coordinator_(coordinator), replicator_(replicator) {}
 
   void follow_record();
   void advance();
@@ -50,6 +53,7 @@ class Leveller {
   };
 
   bool may_survey(protocol::ShardIndex shard) const;
+  void ask_to_drop_ousted();
   /// Returns whether the shard's stream has started.
   bool pursue(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey);
   void ask(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail);
@@ -58,7 +62,10 @@ class Leveller {
 
   SessionContext& context_;
   ServerLinks& links_;
+  CoordinatorLink& coordinator_;
   Replicator& replicator_;
+  std::optional<Instant> drop_ousted_at_;
+  bool drop_pending_ = false;
   /// The shards whose streams have not started. Replies keep a replaced survey alive.
   std::map<protocol::ShardIndex, std::shared_ptr<Survey>> surveys_;
 };

@@ -28,6 +28,7 @@ constexpr Duration kFirstRedialPause = 2ms;
 constexpr Duration kLongestRedialPause = 200ms;
 /// A server cannot answer a large request before it has all of it. This allows for 50 MB/s.
 constexpr Duration kTimePerByte = 20ns;
+constexpr std::size_t kLargestTimedBytes = kMiB;
 
 }  // namespace
 
@@ -90,7 +91,8 @@ void ServerLinks::request(ServerId server, std::uint64_t id,
   }
   std::size_t bytes = 0;
   for (const transport::SharedBytes& part : frame) bytes += part.bytes.size();
-  peer.pending.emplace_hint(peer.pending.end(), id, Pending{std::move(on_reply), bytes});
+  peer.pending.emplace_hint(peer.pending.end(), id,
+                            Pending{std::move(on_reply), bytes, context_.now});
   peer.unanswered_bytes += bytes;
   context_.io.send(peer.link, frame);
 }
@@ -162,12 +164,14 @@ void ServerLinks::follow_record() {
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const bool stays = members.contains(entry->first);
     if (!stays) disconnect(entry->second);
+    if (!stays) lag_.forget(entry->first);
     entry = stays ? std::next(entry) : peers_.erase(entry);
   }
   for (const ServerId server : members) {
     const std::string* address = context_.record.address_of(server);
-    peers_.try_emplace(
-        server, Peer{.address = address == nullptr ? "" : *address, .owing_since = context_.now});
+    peers_.try_emplace(server, Peer{.server = server,
+                                    .address = address == nullptr ? "" : *address,
+                                    .owing_since = context_.now});
   }
   note_versions();
 }
@@ -197,7 +201,23 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
   auto pending = peer->pending.extract(reply->id);
   if (pending.empty()) return;
   peer->unanswered_bytes -= pending.mapped().bytes;
+  time_answer(*peer, pending.mapped(), frame.size());
   pending.mapped().on_reply(&reply->body);
+}
+
+void ServerLinks::time_answer(Peer& peer, const Pending& answered, std::size_t reply_bytes) {
+  // A large message, and those that wait behind it, take long on any server.
+  if (std::max(answered.bytes, reply_bytes) > kLargestTimedBytes) peer.timed_from = context_.now;
+  if (!peer.welcomed || !answered.in_turn || answered.asked_at < peer.timed_from) return;
+  if (!lag_.answered(peer.server, answered.asked_at, context_.now)) return;
+  if (context_.now < peer.report_slow_at || peer.slow_report_pending) return;
+  peer.report_slow_at = context_.now + kReportAfter;
+  peer.slow_report_pending = true;
+  coordinator_.ask(protocol::ReportSlow{.owner = coordinator_.ownership(), .server = peer.server},
+                   [this, server = peer.server](const protocol::HeapReply& /*reply*/) {
+                     const auto found = peers_.find(server);
+                     if (found != peers_.end()) found->second.slow_report_pending = false;
+                   });
 }
 
 void ServerLinks::on_end(LinkId link, const LinkEnd& end) {
@@ -230,7 +250,7 @@ void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
     peer.greeting_time = context_.now - peer.dialled_at;
     peer.local_trouble.clear();
     peer.channels = welcome->channels;
-    context_.heed(welcome->testament);
+    context_.heed(welcome->save_notice);
     peer.backoff = {};
     context_.routes_changed = true;
     return;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/coordinator_link.hpp"
+#include "client/lag_watch.hpp"
 #include "client/session_context.hpp"
 #include "protocol/container_drop.hpp"
 #include "protocol/data_messages.hpp"
@@ -63,10 +64,12 @@ class ServerLinks {
   struct Pending {
     OnReply on_reply;
     std::size_t bytes = 0;
+    Instant asked_at;
     bool in_turn = true;  // The server answers it before it reads the next.
   };
 
   struct Peer {
+    protocol::ServerId server = 0;
     std::string address;
     LinkId link = 0;
     bool welcomed = false;
@@ -91,6 +94,9 @@ class ServerLinks {
     Instant last_behind;
     Instant report_at;
     bool report_pending = false;
+    Instant timed_from;
+    Instant report_slow_at;
+    bool slow_report_pending = false;
   };
 
   const Peer* find(protocol::ServerId server) const;
@@ -107,10 +113,12 @@ class ServerLinks {
   void ping(protocol::ServerId server, Peer& peer);
   void seek_life(protocol::ServerId server, Peer& peer);
   void report(protocol::ServerId server, Peer& peer);
+  void time_answer(Peer& peer, const Pending& answered, std::size_t reply_bytes);
 
   SessionContext& context_;
   CoordinatorLink& coordinator_;
   std::map<protocol::ServerId, Peer> peers_;
+  LagWatch lag_;
   std::uint64_t last_request_ = 0;
 };
 

@@ -10,11 +10,11 @@ void SessionContext::heed(protocol::DataStatus status) {
   if (status == DataStatus::kStale || status == DataStatus::kNotServed) record_is_stale = true;
 }
 
-void SessionContext::heed(const protocol::Testament& other) {
+void SessionContext::heed(const protocol::SaveNotice& other) {
   if (other.saved_below_epoch.size() != shard_count()) return;
-  testament.closed_by = std::max(testament.closed_by, other.closed_by);
-  std::ranges::transform(testament.saved_below_epoch, other.saved_below_epoch,
-                         testament.saved_below_epoch.begin(), std::ranges::max);
+  save_notice.closed_by = std::max(save_notice.closed_by, other.closed_by);
+  std::ranges::transform(save_notice.saved_below_epoch, other.saved_below_epoch,
+                         save_notice.saved_below_epoch.begin(), std::ranges::max);
 }
 
 void SessionContext::fence() {

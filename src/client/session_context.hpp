@@ -54,7 +54,7 @@ struct SessionContext {
   /// These act on what one peer's answer says about the whole session.
   void heed(protocol::DataStatus status);
   void heed(const LinkEnd& end);
-  void heed(const protocol::Testament& other);
+  void heed(const protocol::SaveNotice& other);
   void fence();
 
   std::uint32_t shard_count() const { return static_cast<std::uint32_t>(record.shards.size()); }
@@ -68,7 +68,7 @@ struct SessionContext {
   /// Empty until the heap is ours. Its owner epoch is this session's.
   protocol::HeapRecord record;
   /// All that earlier owners, and this one, are known to have saved.
-  protocol::Testament testament;
+  protocol::SaveNotice save_notice;
   /// Runs of writes that went to a shard that had lost every copy, and so can never be read.
   std::atomic<std::uint64_t> runs_to_lost_shards{0};
   /// Whether every server that has welcomed this owner can drop a container. For any thread.

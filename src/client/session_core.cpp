@@ -44,8 +44,8 @@ SessionCore::SessionCore(SessionIo& io, CoreOptions options, Instant now, Done o
       links_(context_, coordinator_),
       credit_(context_, links_, coordinator_, std::move(options.on_low_credit)),
       replicator_(context_, links_, credit_),
-      leveller_(context_, links_, replicator_),
-      testator_(context_, links_, replicator_),
+      leveller_(context_, links_, coordinator_, replicator_),
+      save_notifier_(context_, links_, replicator_),
       requests_(context_, links_, replicator_),
       reader_(context_, links_, replicator_, requests_),
       stage_done_(std::move(opened)) {
@@ -103,7 +103,7 @@ void SessionCore::adopt(const protocol::HeapRecord& record) {
   credit_.follow_record();
   replicator_.follow_record();
   leveller_.follow_record();
-  testator_.follow_record();
+  save_notifier_.follow_record();
   // At once: the next acknowledgement may save a write that a former member lacks.
   publish_routes();
 }
@@ -142,7 +142,7 @@ void SessionCore::work() {
     leveller_.advance();
     dropper_.advance();
     replicator_.advance();
-    testator_.advance();
+    save_notifier_.advance();
     credit_.advance(replicator_.idle());
     requests_.advance();
     links_.watch();
@@ -177,7 +177,7 @@ void SessionCore::close(bool destroy, Done done) {
     return;
   }
   replicator_.send_watermarks();
-  testator_.close();
+  save_notifier_.close();
   context_.fail(make_error<UsageError>("heap '" + context_.record.name + "' has been closed"));
   fail_requests();
   stage_ = Stage::kClosing;

@@ -11,8 +11,8 @@
 
 #include "client/dropper.hpp"
 #include "client/leveller.hpp"
+#include "client/save_notifier.hpp"
 #include "client/stream_reader.hpp"
-#include "client/testator.hpp"
 
 namespace farheap::client {
 
@@ -88,7 +88,7 @@ class SessionCore {
   Replicator replicator_;
   Leveller leveller_;
   Dropper dropper_{context_, replicator_};
-  Testator testator_;
+  SaveNotifier save_notifier_;
   ShardRequests requests_;
   StreamReader reader_;
 

@@ -102,8 +102,10 @@ void Allowances::divide_pool() {
   }
   const PendingBytes pending = measure_pending(pool_);
   moving_ = pending.outgoing > 0;
-  pool_ration_.divide(excess(space_.limit_bytes() + pending.outgoing, pending.incoming), demands,
-                      pool_.now);
+  // Credit that is out now will cost twice as much if its shard's other member falls out of reach.
+  const std::uint64_t unsold = std::min(space_.credit_bytes, space_.limit_bytes() / 128);
+  pool_ration_.divide(excess(space_.limit_bytes() + pending.outgoing, pending.incoming + unsold),
+                      demands, pool_.now);
 }
 
 void Allowances::divide_quotas() {

@@ -5,13 +5,62 @@
 #include <optional>
 #include <string_view>
 
+#include "coordinator/placement.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
-/// The shards of which the server is still a member, and the owner's credit there,
-/// which will be claimed on its replacements. A new leader may
-/// have heard from no holder of a shard, and then goes by the heap's others, which are about as
-/// large. Empty if it has heard of none.
+constexpr std::size_t kMostServersOutOfReach = 8;
+
+std::uint64_t credit_on(const Server& server, const Heap& heap) {
+  const protocol::HeapReport* report = server.report_on(heap.id());
+  return report != nullptr ? report->credit_bytes : 0;
+}
+
+/// An owner goes on spending a shard's credit on one member while the other is out of reach. This
+/// is what that other will have to take beyond its own credit: its share of its partners' credit,
+/// and what they have stored meanwhile.
+std::uint64_t uncovered_bytes(Pool& pool, const Heap& heap, const Server& server) {
+  std::uint64_t bytes = 0;
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    const protocol::Shard& shard = heap.record.shards[index];
+    const protocol::Member* own = shard.find_member(server.id());
+    if (own == nullptr) continue;
+    std::uint64_t credit = 0;
+    for (const protocol::Member& member : shard.members) {
+      const protocol::HeapReport* report = pool.roster.at(member.server).report_on(heap.id());
+      if (&member == own || report == nullptr) continue;
+      credit = std::max(credit, report->credit_bytes / report->shards.size());
+    }
+    bytes += credit;
+    if (server.up() && own->complete()) {
+      bytes += pool.shard_bytes(heap, index) - server.bytes_in(heap.id(), index);
+    }
+  }
+  return excess(bytes, credit_on(server, heap));
+}
+
+/// The same for the servers that are still up, but silent or out of an owner's reach.
+std::uint64_t uncovered_bytes(Pool& pool, const std::vector<const Server*>& counted) {
+  std::uint64_t bytes = 0;
+  std::size_t examined = 0;
+  for (const Server* server : counted) {
+    if (server->audible && pool.now >= server->suspected_until) continue;
+    // So many at once mean a stall or an overload, which this must not add to.
+    if (++examined > kMostServersOutOfReach) break;
+    for (const auto& [id, copies] : server->assigned.copies_by_heap) {
+      const Heap& heap = *pool.catalog.find(id);
+      if (!server->audible || heap.had_trouble_with(server->id(), kComplaintsFreshFor, pool.now)) {
+        bytes += uncovered_bytes(pool, heap, *server);
+      }
+    }
+  }
+  return bytes;
+}
+
+/// The shards of which the server is still a member, and the credit that will be claimed on its
+/// replacements. A new leader may have heard from no holder of a shard, and then goes by the heap's
+/// others, which are about as large. Empty if it has heard of none.
 std::optional<std::uint64_t> bytes_to_replace(Pool& pool, const Heap& heap, const Server& server) {
   const auto reported = [&](const protocol::Member& member) {
     return member.complete() && pool.roster.at(member.server).report_on(heap.id()) != nullptr;
@@ -31,8 +80,8 @@ std::optional<std::uint64_t> bytes_to_replace(Pool& pool, const Heap& heap, cons
     unknown += known ? 0 : 1;
   }
   if (members > 0 && !largest) return std::nullopt;
-  const protocol::HeapReport* report = server.report_on(heap.id());
-  return bytes + (unknown * largest.value_or(0)) + (report != nullptr ? report->credit_bytes : 0);
+  return bytes + (unknown * largest.value_or(0)) + credit_on(server, heap) +
+         uncovered_bytes(pool, heap, server);
 }
 
 }  // namespace
@@ -74,7 +123,7 @@ PendingBytes measure_pending(Pool& pool) {
   for (const Server* server : counted) {
     largest_capacity = std::max(largest_capacity, server->about.capacity_bytes);
   }
-  PendingBytes pending;
+  PendingBytes pending{.incoming = uncovered_bytes(pool, counted)};
   for (const auto& [id, server] : pool.roster.servers()) {
     if (std::ranges::binary_search(counted, id, {}, &Server::id)) {
       pending.incoming += server.assigned.incoming_bytes;

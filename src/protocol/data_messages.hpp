@@ -79,7 +79,7 @@ struct ChannelOffer {
 
 /// What an owner knows that saves its successor from waiting. A server keeps the last that the
 /// present owner sent, for the next `Welcome`. Answered by `Acknowledged`.
-struct Testament {
+struct SaveNotice {
   /// The owner that closed the heap with every write saved, or zero.
   std::uint64_t closed_by = 0;
   /// For each shard, every write that was ever sent under an epoch below this one is saved.
@@ -89,8 +89,8 @@ struct Testament {
 
 struct Welcome {
   std::vector<ChannelOffer> channels;  // For an owner: one for each worker, the preferred first.
-  Testament testament;
-  FARHEAP_FIELDS(channels, testament)
+  SaveNotice save_notice;
+  FARHEAP_FIELDS(channels, save_notice)
 };
 
 /// Answered by `Acknowledged`.
@@ -142,6 +142,13 @@ struct AskCredit {
   std::uint64_t needed_bytes = 0;
   std::uint64_t wanted_bytes = 0;
   FARHEAP_FIELDS(needed_bytes, wanted_bytes)
+};
+
+/// Raises the credit to this, whatever the allowance: the owner has already bought it, on a link
+/// that has broken or from a server that a shard has left. Answered by `Acknowledged`.
+struct ClaimCredit {
+  std::uint64_t bytes = 0;
+  FARHEAP_FIELDS(bytes)
 };
 
 struct CreditGrant {
@@ -272,7 +279,7 @@ struct ObjectPage {
 
 struct DataRequest {
   using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
-                            ReadTail, Pull, Testament>;
+                            ReadTail, Pull, SaveNotice, ClaimCredit>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

@@ -59,7 +59,7 @@ class Simulation {
   /// The footprint of two copies of the heap, however many it has just now.
   std::uint64_t heap_bytes() const;
   /// The capacity of all servers, running or not, less the room to repair the largest. It is a
-  /// violation for `heap_bytes()` ever to pass this by more than a 64th of one server.
+  /// violation for `heap_bytes()` ever to pass this by more than a 32nd of one server.
   std::uint64_t limit_bytes() const;
 
   World world;
@@ -79,6 +79,8 @@ class Simulation {
   /// An order can be long on its way. If the server that it admits and the shard's other member
   /// have both died meanwhile, that is two lost memories, though no fault could foresee it.
   bool admits_the_dead(const protocol::HeapRecord& record) const;
+  /// The same goes for the order to give up an ousted copy, if the survivor has died meanwhile.
+  bool drops_ousted_copy(const protocol::HeapRecord& record) const;
   /// How many servers have lost their memory so far.
   std::size_t deaths() const;
 

@@ -34,6 +34,7 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
     lookups_.push_back({item.container, item.key, hash, &shard});
   }
   heap.note_owner_activity();
+  heap.note_read(parser.count());
   requests_.push_back({&owner, parser.id(), first, parser.count()});
   return requests_.size() - 1;
 }

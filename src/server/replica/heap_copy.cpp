@@ -25,7 +25,7 @@ HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& fir
 }
 
 std::size_t HeapCopy::bare_bytes(std::size_t shard_count) {
-  // Each shard's part of the record, of the last report and of the testament.
+  // Each shard's part of the record, of the last report and of the save notice.
   constexpr std::size_t kListedBytes = 192;
   constexpr std::size_t kRecordBytes = 2048;
   return sizeof(HeapCopy) + kRecordBytes +
@@ -59,14 +59,14 @@ std::shared_ptr<const protocol::HeapRecord> HeapCopy::record() const {
   return record_;
 }
 
-void HeapCopy::keep(const protocol::Testament& testament) {
+void HeapCopy::keep(const protocol::SaveNotice& save_notice) {
   const std::lock_guard hold(lock_);
-  testament_ = testament;
+  save_notice_ = save_notice;
 }
 
-protocol::Testament HeapCopy::testament() const {
+protocol::SaveNotice HeapCopy::save_notice() const {
   const std::lock_guard hold(lock_);
-  return testament_;
+  return save_notice_;
 }
 
 bool HeapCopy::holds_any() const {
@@ -115,6 +115,14 @@ std::optional<protocol::CreditGrant> HeapCopy::ask_credit(protocol::Epoch owner_
   if (!is_owner(owner_epoch)) return std::nullopt;
   changed_ = true;
   return ledger_.ask(account_, request);
+}
+
+bool HeapCopy::claim_credit(protocol::Epoch owner_epoch, std::uint64_t bytes) {
+  const std::lock_guard hold(lock_);
+  if (!is_owner(owner_epoch)) return false;
+  changed_ = true;
+  ledger_.claim(account_, bytes);
+  return true;
 }
 
 protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes) {

@@ -50,9 +50,18 @@ class HeapCopy {
   /// Whether there was any since the last call.
   bool take_owner_activity() { return active_.exchange(false, std::memory_order_relaxed); }
 
+  /// Estimates what a datagram that asks for so many objects costs a worker.
+  void note_read(std::size_t objects) {
+    read_ns_.fetch_add(kPacketNs + (objects * kObjectNs), std::memory_order_relaxed);
+  }
+  /// The sum since the last call.
+  std::uint64_t take_read_ns() { return read_ns_.exchange(0, std::memory_order_relaxed); }
+
   /// Empty if the owner has been fenced.
   std::optional<protocol::CreditGrant> ask_credit(protocol::Epoch owner_epoch,
                                                   const protocol::AskCredit& request);
+  /// False if the owner has been fenced.
+  bool claim_credit(protocol::Epoch owner_epoch, std::uint64_t bytes);
   protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes);
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);
@@ -62,14 +71,18 @@ class HeapCopy {
   /// Leaves `owner_active` to the caller.
   protocol::HeapReport report() const;
 
-  void keep(const protocol::Testament& testament);
-  protocol::Testament testament() const;
+  void keep(const protocol::SaveNotice& save_notice);
+  protocol::SaveNotice save_notice() const;
 
  private:
+  static constexpr std::uint64_t kPacketNs = 4500;
+  static constexpr std::uint64_t kObjectNs = 120;
+
   const protocol::HeapId id_;
   std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.
   mutable std::vector<std::optional<ShardCopy>> shards_;  // All set. In place, to spare a miss.
   std::atomic<bool> active_{false};
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_ns_{0};
 
   alignas(kCacheLineBytes) Ledger& ledger_;
   Store& store_;
@@ -78,7 +91,7 @@ class HeapCopy {
   std::atomic<bool> changed_{true};
   mutable SpinLock lock_;
   std::shared_ptr<const protocol::HeapRecord> record_;
-  protocol::Testament testament_;
+  protocol::SaveNotice save_notice_;
   std::size_t owner_connections_ = 0;
   protocol::Epoch deposed_epoch_ = 0;
   std::size_t deposed_connections_ = 0;

@@ -63,6 +63,14 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
   return {balance_of(account.totals), quota_binds && credit < account.wanted_bytes};
 }
 
+void Ledger::claim(Account& account, std::uint64_t bytes) {
+  const std::lock_guard hold(lock_);
+  const std::int64_t held = account.totals.credit_bytes;
+  const std::int64_t credit = std::min(capped(bytes), held + capacity_bytes_ - committed_bytes());
+  account.wanted_bytes = std::max(account.wanted_bytes, credit);
+  book(account, 0, std::max(held, credit));
+}
+
 protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes) {
   const std::lock_guard hold(lock_);
   const std::int64_t left = account.totals.credit_bytes - account.debt_bytes - growth_bytes;

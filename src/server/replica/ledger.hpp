@@ -56,6 +56,8 @@ class Ledger {
   void allow(const protocol::Allowance& allowance);
 
   protocol::CreditGrant ask(Account& account, const protocol::AskCredit& request);
+  /// Goes past the allowance, but not the capacity.
+  void claim(Account& account, std::uint64_t bytes);
   /// Books the owner's writes, which spend or earn credit.
   protocol::Balance spend(Account& account, std::int64_t growth_bytes);
   /// Books a repair or a drop, which leaves credit alone.

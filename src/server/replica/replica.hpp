@@ -70,6 +70,7 @@ class Replica {
   void serve(const Call& call, const protocol::Ping& ping);
   void serve(const Call& call, const protocol::Write& write);
   void serve(const Call& call, const protocol::AskCredit& request);
+  void serve(const Call& call, const protocol::ClaimCredit& claim);
   void serve(const Call& call, const protocol::Read& read);
   void serve(const Call& call, const protocol::Mend& mend);
   void serve(const Call& call, const protocol::Scan& scan);
@@ -77,7 +78,7 @@ class Replica {
   void serve(const Call& call, const protocol::CallAgent& request);
   void serve(const Call& call, const protocol::ReadTail& request);
   void serve(const Call& call, const protocol::Pull& pull);
-  void serve(const Call& call, const protocol::Testament& testament);
+  void serve(const Call& call, const protocol::SaveNotice& save_notice);
   void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
 

@@ -1,6 +1,7 @@
 #include "server/replica/reporter.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace farheap::server {
 namespace {
@@ -38,6 +39,19 @@ protocol::Heartbeat Reporter::full_heartbeat() const {
   protocol::Heartbeat beat = totals();
   for (const auto& [heap, last] : reported_) beat.heaps.push_back(last.report);
   return beat;
+}
+
+std::optional<protocol::ReadLoad> Reporter::read_load(Instant now) {
+  const auto elapsed_us = static_cast<std::uint64_t>(std::max<std::int64_t>(
+      (now - std::exchange(read_load_at_, now)) / std::chrono::microseconds(1), 1));
+  protocol::ReadLoad load;
+  for (const auto& heap : holdings_.heaps()) {
+    // Rounded up, or a thousand light heaps would add up to nothing.
+    const std::uint64_t millicores = (heap->take_read_ns() + elapsed_us - 1) / elapsed_us;
+    if (millicores > 0) load.heaps.push_back({heap->id(), static_cast<std::uint32_t>(millicores)});
+  }
+  if (busy_percent_ < protocol::kHotPercent || load.heaps.empty()) return std::nullopt;
+  return load;
 }
 
 protocol::Heartbeat Reporter::totals() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/clock.hpp"
 #include "server/replica/holdings.hpp"
@@ -17,6 +18,8 @@ class Reporter {
   protocol::Heartbeat heartbeat(Instant now);
   /// Lists every heap as of the last `heartbeat()`. Send it on a new link, after `Join`.
   protocol::Heartbeat full_heartbeat() const;
+  /// What each heap's reads have cost since the last call. Empty unless the server is hot.
+  std::optional<protocol::ReadLoad> read_load(Instant now);
   /// As of the last `heartbeat()`.
   bool holds_shards() const { return !reported_.empty(); }
 
@@ -31,6 +34,7 @@ class Reporter {
 
   Holdings& holdings_;
   std::map<protocol::HeapId, Reported> reported_;
+  Instant read_load_at_;
   Instant measured_at_;
   std::uint64_t busy_ns_ = 0;
   std::uint32_t busy_percent_ = 0;

@@ -35,8 +35,8 @@ bool has_overlong_list(std::string_view frame) {
   std::uint8_t kind = 0;
   if (!skip(protocol::DataRequest{}.id) || !reader.get(kind)) return false;
   if (is_kind<protocol::Write>(kind)) return is_over(kMostSectionsOrKeys);
-  if (is_kind<protocol::Testament>(kind)) {
-    return skip(protocol::Testament{}.closed_by) && is_over(kMostShards);
+  if (is_kind<protocol::SaveNotice>(kind)) {
+    return skip(protocol::SaveNotice{}.closed_by) && is_over(kMostShards);
   }
   const protocol::CallAgent call;
   return is_kind<protocol::CallAgent>(kind) &&
@@ -122,8 +122,8 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
 
 void Replica::welcome(const Call& call) {
   const Owner& owner = call.peer.owner;
-  reply(call,
-        protocol::Welcome{outputs_.open_channels(call.connection, owner), owner.heap->testament()});
+  reply(call, protocol::Welcome{outputs_.open_channels(call.connection, owner),
+                                owner.heap->save_notice()});
 }
 
 DataStatus Replica::greet_owner(Peer& peer, const protocol::Hello& hello) {
@@ -141,13 +141,13 @@ void Replica::serve(const Call& call, const protocol::Ping& /*ping*/) {
   reply(call, protocol::Acknowledged{});
 }
 
-void Replica::serve(const Call& call, const protocol::Testament& testament) {
+void Replica::serve(const Call& call, const protocol::SaveNotice& save_notice) {
   HeapCopy& heap = *call.peer.owner.heap;
-  if (testament.saved_below_epoch.size() != heap.shard_count()) {
+  if (save_notice.saved_below_epoch.size() != heap.shard_count()) {
     refuse(call, DataStatus::kBadRequest);
     return;
   }
-  heap.keep(testament);
+  heap.keep(save_notice);
   reply(call, protocol::Acknowledged{});
 }
 
@@ -171,6 +171,15 @@ void Replica::serve(const Call& call, const protocol::AskCredit& request) {
   }
   if (grant->balance.credit_bytes < request.needed_bytes) outputs_.report_soon();
   reply(call, *grant);
+}
+
+void Replica::serve(const Call& call, const protocol::ClaimCredit& claim) {
+  if (!call.peer.owner.heap->claim_credit(call.peer.owner.epoch, claim.bytes)) {
+    refuse(call, DataStatus::kFenced);
+    return;
+  }
+  outputs_.report_soon();
+  reply(call, protocol::Acknowledged{});
 }
 
 void Replica::serve(const Call& call, const protocol::Read& read) {

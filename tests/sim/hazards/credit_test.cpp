@@ -59,6 +59,47 @@ TEST_F(Credit, AFullPoolKeepsItsLimitThoughServersRestartAtOnce) {
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
 }
 
+class DirtyCredit : public Credit {
+ protected:
+  /// Pays for new keys until the pool is full, and writes none of them before `flush_at`.
+  void fill_without_writing(Instant flush_at) {
+    for (Ticket write; !write || write->paid; ++next) {
+      write = owner->write({{next, kValueBytes}}, flush_at - world.now());
+      eventually([&] { return write->paid || write->outcome != Outcome::kPending; });
+    }
+    ASSERT_LT(world.now(), flush_at);
+  }
+
+  void flush_and_expect_the_limit(Instant flush_at) {
+    world.run_for(flush_at + 5s - world.now());
+    EXPECT_EQ(owner->pending_calls(), 0U);
+    EXPECT_LE(sim.heap_bytes(), sim.limit_bytes());
+    EXPECT_GT(sim.heap_bytes(), sim.limit_bytes() * 9 / 10);
+  }
+};
+
+TEST_F(DirtyCredit, FollowsAShardThatMoves) {
+  start({.servers = 5, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  const Instant flush_at = world.now() + 60s;
+  fill_without_writing(flush_at);
+  sim.drain(0, true);
+  world.run_for(2s);
+  sim.drain(0, false);
+  world.run_for(2s);
+  fill_without_writing(flush_at);
+  flush_and_expect_the_limit(flush_at);
+}
+
+TEST_F(DirtyCredit, FollowsAShardThatIsRepaired) {
+  start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  const Instant flush_at = world.now() + 60s;
+  fill_without_writing(flush_at);
+  sim.start_server(0);
+  world.run_for(2s);
+  fill_without_writing(flush_at);
+  flush_and_expect_the_limit(flush_at);
+}
+
 TEST_F(Credit, AFullPoolKeepsItsLimitThoughOustedCopiesAreDropped) {
   start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   ASSERT_EQ(fill(), Outcome::kPoolFull);

@@ -53,7 +53,7 @@ TEST_P(HalfWritten, AnOustedCopyCannotBringItBackAfterTheFirstRead) {
   sim.servers[leading]->pause();
   owner = &sim.start_owner({.take_over = true});
   ASSERT_TRUE(eventually([&] { return !sim.record().shards[0].ousted.empty(); }));
-  world.run_for(1s);
+  world.run_for(300ms);
   EXPECT_EQ(owner->opened(), Outcome::kPending);
   sim.servers[lagging] = nullptr;
   sim.servers[leading]->resume();
@@ -62,6 +62,34 @@ TEST_P(HalfWritten, AnOustedCopyCannotBringItBackAfterTheFirstRead) {
   ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
   read_all();
   audit(sim);
+}
+
+TEST_P(HalfWritten, AttachDoesNotWaitForALongRepair) {
+  hold_repairs();
+  // Both machines lose power, so nothing closes a connection.
+  sim.network.block(server_address(leading), "*");
+  sim.network.block("*", server_address(leading));
+  sim.servers[leading] = nullptr;
+  reopen({.timeout = 5s});
+  ASSERT_FALSE(shard(0).settled());
+  read_all();
+  put(2);
+  heal();
+  audit(sim);
+}
+
+TEST_P(HalfWritten, ACopyThatAttachGaveUpNeverAnswersThoughTheSurvivorDies) {
+  hold_repairs();
+  sim.servers[leading]->pause();
+  reopen({.timeout = 5s});
+  read_all();
+  sim.servers[lagging] = nullptr;
+  sim.servers[leading]->resume();
+  sim.start_server(lagging);
+  heal();
+  world.run_for(5s);
+  sim.model.excuse_every_loss();
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
 }
 
 TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {
@@ -104,7 +132,7 @@ TEST_F(Hazard, AttachDoesNotWaitForARepairThatTheLastOwnerOutlived) {
     world.run_for(10ms);
     crash_owner();
     reopen({.timeout = 500ms});
-    ASSERT_FALSE(shard(0).settled());
+    ASSERT_FALSE(shard(0).ousted.empty());
     read_all();
   }
   heal();

@@ -28,8 +28,8 @@ void Owner::finish(const Ticket& ticket, Outcome outcome) {
   --pending_calls_;
 }
 
-Ticket Owner::write(std::vector<Change> changes) {
-  const auto purchase = std::make_shared<Purchase>(Purchase{std::move(changes)});
+Ticket Owner::write(std::vector<Change> changes, Duration dirty_for) {
+  const auto purchase = std::make_shared<Purchase>(Purchase{std::move(changes), dirty_for});
   for (const Change& change : purchase->changes) {
     Value& value = purchase->values.emplace_back();
     if (change.value_bytes) value = model_.fresh_value(change.key, *change.value_bytes);
@@ -64,7 +64,12 @@ void Owner::pay(const Ticket& ticket, const std::shared_ptr<Purchase>& purchase)
     });
     return;
   }
-  submit(ticket, *purchase);
+  ticket->paid = true;
+  if (purchase->dirty_for == Duration{}) {
+    submit(ticket, *purchase);
+  } else {
+    after(purchase->dirty_for, [=, this] { submit(ticket, *purchase); });
+  }
 }
 
 void Owner::submit(const Ticket& ticket, const Purchase& purchase) {

@@ -14,6 +14,7 @@ namespace farheap::sim {
 
 struct Call {
   Outcome outcome = Outcome::kPending;
+  bool paid = false;        // Of a write.
   Value value;              // Of a read.
   std::uint64_t count = 0;  // Of a count, or the objects that a scan listed.
 };
@@ -33,8 +34,9 @@ class Owner final : public SessionNode {
   Owner(Network& network, std::string address, std::vector<std::string> coordinators,
         const OpenOptions& options, Model& model, FindServer find_server);
 
-  /// Pays for the changes, then writes them as one batch. Ends when that is saved.
-  Ticket write(std::vector<Change> changes);
+  /// Pays for the changes, then writes them as one batch. Ends when that is saved. The runtime
+  /// keeps what it has paid for until it evicts it, as this does for `dirty_for`.
+  Ticket write(std::vector<Change> changes, Duration dirty_for = {});
   /// Erases every key of the container. Until that is saved, writes to it are left out.
   Ticket drop(protocol::ContainerId container);
   /// Asks either copy by datagram, and falls back on a stream.
@@ -55,6 +57,7 @@ class Owner final : public SessionNode {
  private:
   struct Purchase {
     std::vector<Change> changes;
+    Duration dirty_for;
     std::vector<Value> values;
     std::vector<std::uint64_t> charges;  // Of the changes that are paid for.
   };

@@ -18,7 +18,8 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
         &Nemesis::isolate_host, &Nemesis::reset_streams, &Nemesis::stop_etcd,
         &Nemesis::restore_etcd, &Nemesis::drain_server, &Nemesis::corrupt_object,
         &Nemesis::crash_owner, &Nemesis::crash_owner_mid_write, &Nemesis::close_owner,
-        &Nemesis::start_rival, &Nemesis::lose_control_plane, &Nemesis::stop_server}) {
+        &Nemesis::start_rival, &Nemesis::lose_control_plane, &Nemesis::stop_server,
+        &Nemesis::slow_server}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
   world_.after(world_.up_to(2s), [this] { strike(); });
@@ -102,6 +103,17 @@ void Nemesis::stop_server() {
 void Nemesis::pause_server() {
   const auto& server = world_.pick(simulation_.servers);
   if (server) pause(*server);
+}
+
+void Nemesis::slow_server() {
+  const std::size_t index = world_.below(simulation_.servers.size());
+  world_.trace("FAULT: {} is stopped half of the time", server_address(index));
+  for (Duration at{}; at < kLongestFault / 2; at += 200ms) {
+    world_.after(at, [this, index] {
+      const auto& server = simulation_.servers[index];
+      if (server && !server->paused()) world_.after(100ms, server->pause());
+    });
+  }
 }
 
 void Nemesis::kill_during_repair() {

@@ -35,6 +35,7 @@ class Nemesis {
   void kill_server();
   void stop_server();
   void pause_server();
+  void slow_server();
   void kill_during_repair();
   void kill_coordinator();
   void pause_coordinator();

@@ -51,9 +51,12 @@ void Workload::keep_pool_full() {
   world_.after(5ms, [this] { keep_pool_full(); });
   Owner* owner = current();
   if (owner == nullptr || owner->paused()) return;
-  if (owner->address() == ballast_owner_ && ballast_->outcome == Outcome::kPending) return;
-  if (ballast_ && ballast_->outcome == Outcome::kOk) ++next_ballast_key_;
-  ballast_ = owner->write({{next_ballast_key_, kBallastBytes}});
+  if (owner->address() == ballast_owner_ && ballast_->outcome == Outcome::kPending &&
+      !ballast_->paid)
+    return;
+  if (ballast_ && ballast_->paid) ++next_ballast_key_;
+  ballast_ =
+      owner->write({{next_ballast_key_, kBallastBytes}}, world_.up_to(world_.one_in(4) ? 8s : 0s));
   ballast_owner_ = owner->address();
 }
 

@@ -9,9 +9,9 @@
 
 namespace farheap::client {
 
-class Testator {
+class SaveNotifier {
  public:
-  Testator(SessionContext& context, ServerLinks& links, const Replicator& replicator)
+  SaveNotifier(SessionContext& context, ServerLinks& links, const Replicator& replicator)
       : context_(context), links_(links), replicator_(replicator) {}
 
   void follow_record();
@@ -25,7 +25,7 @@ class Testator {
   SessionContext& context_;
   ServerLinks& links_;
   const Replicator& replicator_;
-  /// The shards with an ousted copy that the testament does not cover yet.
+  /// The shards with an ousted copy that the save notice does not cover yet.
   std::set<protocol::ShardIndex> uncovered_;
 };
 
