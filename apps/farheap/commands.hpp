@@ -53,6 +53,9 @@ int list_heaps(const Access& access, const std::string& tenant);
 int show_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
 int verify_heap(const Access& access, const HeapName& name);
+int export_heap(const Access& access, const HeapName& name, const std::string& path);
+/// An empty name means the one in the file.
+int import_heap(const Access& access, const HeapName& wanted, const std::string& path);
 
 int drain_server(const Access& access, const DrainOptions& options);
 int forget_server(const Access& access, const std::string& server);

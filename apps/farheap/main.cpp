@@ -59,7 +59,7 @@ class Program {
     add_server();
     add_coordinator();
     add_status();
-    add_heap(group("heap", "List, inspect or remove heaps"));
+    add_heap(group("heap", "List, inspect, remove, export or import heaps"));
     add_verify();
     add_key(group("key", "Make the pool's secret"));
     add_tenant(group("tenant", "Manage tenants' keys and quotas"));
@@ -247,6 +247,17 @@ class Program {
                                         [this] { return remove_heap(access_, heap_, force_); });
     add_heap_name(remove);
     remove.add_flag("--force", force_, "Even if it is in use: its owner is fenced");
+
+    CLI::App& exporter =
+        operator_command(parent, "export", "Write a heap that is not in use to a file",
+                         [this] { return export_heap(access_, heap_, file_); });
+    add_heap_name(exporter);
+    exporter.add_option("file", file_, "It must not exist; - is standard output")->required();
+    CLI::App& importer = operator_command(parent, "import", "Make a new heap from such a file",
+                                          [this] { return import_heap(access_, heap_, file_); });
+    importer.add_option("file", file_, "- is standard input")->required();
+    importer.add_option("heap", heap_.heap, "Its name (default: the one that it had)");
+    importer.add_option("--tenant", heap_.tenant, "Whose heap it is to be");
   }
 
   void add_verify() {

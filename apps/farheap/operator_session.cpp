@@ -21,14 +21,18 @@ transport::Credentials load_secret(const Access& access) {
   throw InvalidArgument("no pool secret was given: use --secret-file, or set FARHEAP_SECRET_FILE");
 }
 
-Json call(const Access& access, const std::string& command, const Json& arguments) {
+std::string find_pool(const Access& access) {
   std::string pool = access.pool;
   if (pool.empty()) std::ifstream(std::filesystem::path(kClusterFolder) / kPoolFile) >> pool;
   if (pool.empty()) {
     throw InvalidArgument(
         "no pool was given: use --pool, set FARHEAP_POOL, or start one with `farheap cluster up`");
   }
-  const cluster::OperatorClient client(pool, load_secret(access));
+  return pool;
+}
+
+Json call(const Access& access, const std::string& command, const Json& arguments) {
+  const cluster::OperatorClient client(find_pool(access), load_secret(access));
   return Json::parse(client.call(command, arguments.dump(), access.timeout));
 }
 

@@ -14,6 +14,7 @@ using Json = nlohmann::ordered_json;
 
 /// With no secret or pool given, both are those of a `cluster up` in the current folder.
 transport::Credentials load_secret(const Access& access);
+std::string find_pool(const Access& access);
 Json call(const Access& access, const std::string& command, const Json& arguments = Json::object());
 
 /// Prints the answer and returns true if JSON was asked for.

@@ -222,7 +222,8 @@ void take_claim(const AnyOwningField& field) {
   holder->decide(id, OpenValue::Fate::kTaken);
 }
 
-Succession::Succession(const ObjectSpace& objects) : heap_(objects.internal().heap().id()) {
+Succession::Succession(const ObjectSpace& objects)
+    : heap_(objects.internal().heap().catalog().pointer_id()) {
   OwnerMarks::of_heap(heap_).carried().start(objects);
 }
 

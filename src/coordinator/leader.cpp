@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/imports.hpp"
 #include "coordinator/ownership.hpp"
 #include "coordinator/recovery.hpp"
 
@@ -108,6 +109,7 @@ void Leader::tick() {
   repairer_.tick();
   balancer_.tick();
   load_spreader_.tick();
+  if (remove_abandoned_imports(pool_)) allowances_.note_removal();
   allowances_.tick();
 }
 

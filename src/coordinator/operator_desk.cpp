@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/departure.hpp"
+#include "coordinator/imports.hpp"
 #include "coordinator/operator_json.hpp"
 #include "coordinator/ownership.hpp"
 #include "farheap/errors.hpp"
@@ -44,6 +45,10 @@ class OperatorDesk::Call {
       show_heap();
     } else if (command == "heap.remove") {
       remove_heap();
+    } else if (command == "heap.start_import") {
+      start_import();
+    } else if (command == "heap.finish_import") {
+      finish_import();
     } else if (command == "heap.digest") {
       request_digests();
     } else if (command == "server.drain") {
@@ -128,6 +133,41 @@ class OperatorDesk::Call {
     pool_.catalog.remove(heap);
     desk_.allowances_.note_removal();
     answer_when_stored(body);
+  }
+
+  void check_name_is_free(const std::string& tenant, const std::string& name) {
+    if (!valid_name(name)) {
+      throw Refusal(Verdict::kInvalid,
+                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
+                                protocol::kMaxNameBytes));
+    }
+    if (!pool_.catalog.named(tenant, name).empty()) {
+      throw Refusal(Verdict::kInUse,
+                    fmt::format("tenant '{}' has a heap '{}' already; remove it, or import under "
+                                "another name",
+                                tenant, name));
+    }
+  }
+
+  void start_import() {
+    check_name_is_free(arguments_.at("tenant"), arguments_.at("name"));
+    answer({{"heap", new_unfinished_name(pool_)}});
+  }
+
+  void finish_import() {
+    Heap& heap = find_heap();
+    const std::string name = arguments_.at("name");
+    if (heap.record.name != name) {  // Otherwise the call is being repeated.
+      if (!is_unfinished_name(heap.record.name)) {
+        throw Refusal(Verdict::kInvalid, "the heap is not being imported");
+      }
+      if (!pool_.confirmed(heap) || !knows_every_name(pool_)) {
+        throw Refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
+      }
+      check_name_is_free(heap.record.tenant, name);
+      rename_import(pool_, heap, name);
+    }
+    answer_when_stored(Json::object());
   }
 
   void request_digests() {

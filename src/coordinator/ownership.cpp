@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/imports.hpp"
 #include "coordinator/placement.hpp"
 
 namespace farheap::coordinator {
@@ -42,13 +43,7 @@ Sightings sightings_of_owner(Pool& pool, const Heap& heap) {
 }
 
 HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
-  std::erase_if(pool.unrecovered, [&](const auto& entry) {
-    const Server* holder = pool.roster.find(entry.second);
-    return pool.catalog.find(entry.first) != nullptr || holder == nullptr || !holder->up() ||
-           holder->report_on(entry.first) == nullptr;
-  });
-  // The newest heaps appear only in the servers' next heartbeats.
-  if (!pool.has_heard_every_server() || !pool.unrecovered.empty()) {
+  if (!knows_every_name(pool)) {
     return refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
   }
   if (!request.create) {
@@ -83,7 +78,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
 }
 
 HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
-  if (!valid_name(request.name) || request.token == 0) {
+  if (!(valid_name(request.name) || is_unfinished_name(request.name)) || request.token == 0) {
     return refusal(Verdict::kInvalid,
                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
                                protocol::kMaxNameBytes));
@@ -117,6 +112,16 @@ bool awaits_deposed_owner(Pool& pool, Heap& heap, LinkId taker) {
 }
 
 }  // namespace
+
+bool knows_every_name(Pool& pool) {
+  std::erase_if(pool.unrecovered, [&](const auto& entry) {
+    const Server* holder = pool.roster.find(entry.second);
+    return pool.catalog.find(entry.first) != nullptr || holder == nullptr || !holder->up() ||
+           holder->report_on(entry.first) == nullptr;
+  });
+  // The newest heaps appear only in the servers' next heartbeats.
+  return pool.has_heard_every_server() && pool.unrecovered.empty();
+}
 
 bool valid_name(const std::string& name) {
   return !name.empty() && name.size() <= protocol::kMaxNameBytes &&

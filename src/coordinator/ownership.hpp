@@ -26,6 +26,9 @@ protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request);
 
+/// False while a server may hold a heap that the catalog lacks.
+bool knows_every_name(Pool& pool);
+
 /// Whether a name is fit for a heap or a tenant: not empty, not too long, no control characters.
 bool valid_name(const std::string& name);
 

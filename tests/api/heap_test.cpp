@@ -56,7 +56,7 @@ TEST_F(HeapTest, AHeapOfTheFirstFormatIsConvertedAndALaterOneRefused) {
   close_heap();
   EXPECT_EQ(settings().read("format").bytes(), "2");
 
-  settings().put("format", "3");
+  settings().put("format", "1000");
   close_heap();
   EXPECT_THROW(heap(), InvalidArgument);
 }

@@ -26,7 +26,7 @@ struct DefaultRuntime {
 
 void end(std::shared_ptr<OpenHeap>& handle, OpenHeap::Ending ending) {
   const std::shared_ptr<OpenHeap> heap = std::move(handle);
-  runtime::unregister_objects(heap->id(), heap->catalog().objects());
+  runtime::unregister_objects(heap->catalog().pointer_id(), heap->catalog().objects());
   const absl::Cleanup unlist = [&] { runtime::unlist_open_heap(*heap); };
   heap->close(ending);
 }
@@ -67,12 +67,12 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
   auto opened = make_shared_in_process<OpenHeap>(runtime.engine(), name, options);
   try {
     opened->catalog().start();
+    runtime::register_objects(opened->catalog().pointer_id(), opened->catalog().objects());
   } catch (...) {
     opened->close(OpenHeap::Ending::kKeep);
     throw;
   }
   runtime::list_open_heap(opened);
-  runtime::register_objects(opened->id(), opened->catalog().objects());
   return Heap(std::move(opened));
 }
 
@@ -191,7 +191,7 @@ void Heap::for_each_object(FunctionRef<void(ObjectId, std::string_view)> visit) 
   for (ObjectScan scan = objects().scan(); scan.next();) {
     // Longer keys hold the counts of shared owners.
     if (scan.key().size() != sizeof(std::uint64_t)) continue;
-    visit({opened().id(), Stored<std::uint64_t>::load(scan.key())}, scan.value());
+    visit({opened().catalog().pointer_id(), Stored<std::uint64_t>::load(scan.key())}, scan.value());
   }
 }
 

@@ -67,7 +67,15 @@ runtime::Space* recall(std::uint64_t heap) {
 void runtime::register_objects(std::uint64_t heap, Space& objects) {
   const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  registry().heaps[heap].push_back(&objects);
+  std::vector<Space*>& openings = registry().heaps[heap];
+  for (const Space* other : openings) {
+    if (!other->is_open() || other->heap().id() == objects.heap().id()) continue;
+    throw UsageError(fmt::format(
+        "heap \"{}\" has the same pointers as \"{}\", since they come from one export, so a "
+        "process can have only one of them open; close the other first",
+        objects.heap().name(), other->heap().name()));
+  }
+  openings.push_back(&objects);
   ++generation;
 }
 

@@ -20,11 +20,14 @@ constexpr protocol::ContainerId kSettings = 0;
 constexpr protocol::ContainerId kObjects = 1;
 constexpr protocol::ContainerId kRoots = 2;
 constexpr protocol::ContainerId kGarbage = 3;
+// IDs below this one are kept for the library's own containers.
+constexpr protocol::ContainerId kFixedContainers = 16;
 
 constexpr std::string_view kFormatKey = "format";
-constexpr std::string_view kFormat = "2";
-/// Format 2 only adds to it, but a library that does not know the additions must keep out.
-constexpr std::string_view kFirstFormat = "1";
+constexpr int kUsualFormat = 2;
+constexpr int kImportedFormat = 3;
+constexpr int kLatestFormat = 3;
+constexpr std::string_view kPointerIdKey = "pointer-id";
 constexpr std::string_view kIdBlockKey = "id-block";
 // An owner takes IDs in blocks, and each block is saved before any of its IDs is used.
 constexpr int kIdBlockBits = 32;
@@ -41,6 +44,7 @@ ObjectSpace borrowed(Space& space) { return ObjectSpace({std::shared_ptr<void>()
 
 Catalog::Catalog(OpenHeap& heap)
     : heap_(heap),
+      pointer_id_(heap.id()),
       objects_(heap.space(kObjects, "(objects)")),
       settings_(borrowed(heap.space(kSettings, ""))),
       roots_(borrowed(heap.space(kRoots, ""))),
@@ -51,20 +55,51 @@ Catalog::Catalog(OpenHeap& heap)
 
 void Catalog::start() {
   try {
-    ReadPin format = settings_.read(kFormatKey);
-    if (!format) return;  // Nothing has been made in it yet.
-    if (format.bytes() == kFirstFormat) {
-      format.reset();
-      settings_.put_first(kFormatKey, kFormat);
-    } else if (format.bytes() != kFormat) {
-      throw InvalidArgument(fmt::format(
-          "heap \"{}\" has format {}, and this library reads up to format {}; upgrade the library",
-          heap_.name(), format.bytes(), kFormat));
-    }
+    const int format = read_format();
+    if (format == 0) return;
+    // Format 2 only adds to format 1, but a library that does not know the additions must keep out.
+    if (format < kUsualFormat) settings_.put_first(kFormatKey, std::to_string(kUsualFormat));
+    if (format >= kImportedFormat) read_pointer_id();
   } catch (const DataLost&) {
-    return;  // What is in the other shards can still be read.
+    return read_pointer_id();  // What is in the other shards can still be read.
   }
   spawn_chore([this] { free_leftovers(); });
+}
+
+int Catalog::read_format() const {
+  const ReadPin stored = settings_.read(kFormatKey);
+  if (!stored) return 0;
+  for (int format = 1; format <= kLatestFormat; ++format) {
+    if (stored.bytes() == std::to_string(format)) return format;
+  }
+  throw InvalidArgument(fmt::format(
+      "heap \"{}\" has format {}, and this library reads up to format {}; upgrade the library",
+      heap_.name(), stored.bytes(), kLatestFormat));
+}
+
+void Catalog::read_pointer_id() try {
+  if (const ReadPin pin = settings_.read(kPointerIdKey)) pointer_id_ = Number::load(pin.bytes());
+} catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+  // If the heap was imported, its stored pointers then throw.
+}
+
+void Catalog::adopt_pointers(std::uint64_t pointer_id) {
+  const int format = read_format();
+  if (format == 0) return;  // It has no pointers.
+  settings_.put(kPointerIdKey, bytes_of(pointer_id));
+  settings_.put(kFormatKey, std::to_string(std::max(format, kImportedFormat)));
+}
+
+std::vector<protocol::ContainerId> Catalog::lasting_containers() {
+  std::vector<protocol::ContainerId> containers;
+  for (protocol::ContainerId id = 0; id < kFixedContainers; ++id) {
+    if (id != kGarbage) containers.push_back(id);
+  }
+  for (ObjectScan scan = roots_.scan(); scan.next();) {
+    const Root root = decode_root(scan.value());
+    if (!root.type.is_object) containers.push_back(root.id);
+  }
+  return containers;
 }
 
 std::uint64_t Catalog::new_ids(std::uint64_t count) {
@@ -90,7 +125,7 @@ void Catalog::reserve_ids() {
     if (pin.exists()) {
       block += Number::load(pin.view());
     } else {
-      settings_.put_first(kFormatKey, kFormat);
+      settings_.put_first(kFormatKey, std::to_string(kUsualFormat));
     }
     pin.assign(bytes_of(block));
     pin.save_first();
@@ -102,8 +137,8 @@ void Catalog::reserve_ids() {
 
 ObjectId Catalog::make_object(std::string_view bytes) {
   objects_.check_open();
-  const ObjectId id{heap_.id(), object_ids_.next(Scheduler::pins().thread().thread_number(),
-                                                 [this] { return new_ids(IdRuns::kRunIds); })};
+  const ObjectId id{pointer_id_, object_ids_.next(Scheduler::pins().thread().thread_number(),
+                                                  [this] { return new_ids(IdRuns::kRunIds); })};
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
@@ -115,13 +150,17 @@ std::string Catalog::encode_root(std::uint64_t id, const RootType& type) {
   return bytes_of(id).append(1, type.is_object ? 'o' : 'c').append(type.name);
 }
 
+Catalog::Root Catalog::decode_root(std::string_view record) {
+  constexpr std::size_t kIdBytes = sizeof(std::uint64_t);
+  return {Number::load(record.substr(0, kIdBytes)),
+          {record.at(kIdBytes) == 'o', std::string(record.substr(kIdBytes + 1))}};
+}
+
 std::optional<Catalog::Root> Catalog::find_root(std::string_view name) {
   if (name.empty()) throw InvalidArgument("a root needs a name");
   const ReadPin pin = roots_.read(name);
   if (!pin) return std::nullopt;
-  constexpr std::size_t kIdBytes = sizeof(std::uint64_t);
-  return Root{Number::load(pin.bytes().substr(0, kIdBytes)),
-              {pin.bytes().at(kIdBytes) == 'o', std::string(pin.bytes().substr(kIdBytes + 1))}};
+  return decode_root(pin.bytes());
 }
 
 std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
@@ -140,7 +179,7 @@ std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
 
 std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
                                  std::string_view initial, std::uint64_t version) {
-  const ObjectId id = type.is_object ? make_object(initial) : ObjectId{heap_.id(), new_id()};
+  const ObjectId id = type.is_object ? make_object(initial) : ObjectId{pointer_id_, new_id()};
   try {
     layouts_.write(id.number, {version, type.layouts});
     if (type.is_object) heap_.save_queued();
@@ -160,7 +199,7 @@ ObjectSpace Catalog::root_space(std::string_view name, std::string_view tag) {
 
 ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
                               std::string_view initial) {
-  return {heap_.id(), open_root(name, RootType::from_tag(tag, true), initial)};
+  return {pointer_id_, open_root(name, RootType::from_tag(tag, true), initial)};
 }
 
 std::vector<std::string> Catalog::root_names() {

@@ -42,6 +42,13 @@ class Catalog {
   /// Waits for the frees that are pending now, unless the caller's guard could be in their way.
   void await_pending_frees();
 
+  /// What the heap's pointers hold: its own ID, or if it was imported, what they held before.
+  std::uint64_t pointer_id() const { return pointer_id_; }
+  /// For a heap that has just been filled from an export. It takes effect at the next opening.
+  void adopt_pointers(std::uint64_t pointer_id);
+  /// What an export copies: every container but temporaries, garbage and the list of those.
+  std::vector<protocol::ContainerId> lasting_containers();
+
   Space& objects() const { return objects_; }
   std::uint64_t new_id() { return new_ids(1); }
   /// Any ID below this one is an earlier owner's.
@@ -86,11 +93,15 @@ class Catalog {
     RootType type;
   };
 
+  /// Zero if nothing has been made in the heap. Throws if the format is too new.
+  int read_format() const;
+  void read_pointer_id();
   std::optional<Root> find_root(std::string_view name);
   std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
   std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
                           std::uint64_t version);
   static std::string encode_root(std::uint64_t id, const RootType& type);
+  static Root decode_root(std::string_view record);
   /// `count` is a power of two, and the first ID is a multiple of it.
   std::uint64_t new_ids(std::uint64_t count);
   void reserve_ids();
@@ -106,6 +117,7 @@ class Catalog {
   void forget_owned(std::uint64_t id);
 
   OpenHeap& heap_;
+  std::uint64_t pointer_id_;
   Space& objects_;
   const ObjectSpace settings_;
   const ObjectSpace roots_;

@@ -1,0 +1,191 @@
+// `farheap heap export` and `farheap heap import`. Both own the heap while they run.
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <deque>
+#include <exception>
+#include <mutex>
+#include <thread>
+
+#include "backup_files.hpp"
+#include "base/cpus.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/system_error.hpp"
+#include "copy_progress.hpp"
+#include "export_file.hpp"
+#include "farheap/heap.hpp"
+#include "operator_session.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/pending.hpp"
+
+namespace farheap::cli {
+namespace {
+
+constexpr std::size_t kPagesInFlight = 8;
+/// Room for the largest object beside its copies on their way out. Nothing is read twice.
+constexpr std::size_t kCopyBudgetBytes = 384 * kMiB;
+constexpr std::size_t kMostImportThreads = 4;
+
+/// Opens heaps as one tenant, with a key that is never in a file system.
+class TenantAccess {
+ public:
+  TenantAccess(const Access& access, const std::string& tenant)
+      : key_(memfd_create("tenant-key", MFD_CLOEXEC)) {
+    const std::string text = load_secret(access).for_tenant(tenant).to_text();
+    if (!key_ || write(key_.get(), text.data(), text.size()) != std::ssize(text)) {
+      throw_errno("cannot hold the tenant's key");
+    }
+    const std::size_t budget = std::min(Runtime(RuntimeOptions{}).budget_bytes(), kCopyBudgetBytes);
+    options_ = {.pool = find_pool(access),
+                .key_file = fmt::format("/proc/self/fd/{}", key_.get()),
+                .runtime = Runtime({.budget_bytes = budget})};
+    options_.timeout =
+        std::max(options_.timeout, std::chrono::ceil<std::chrono::milliseconds>(access.timeout));
+  }
+
+  Heap open(const std::string& name, bool create) {
+    options_.create = create;
+    return Heap::open(name, options_);
+  }
+
+ private:
+  FileDescriptor key_;
+  HeapOptions options_;
+};
+
+runtime::OpenHeap& inside(const Heap& heap) { return heap.objects().internal().heap(); }
+
+/// Visits every page of these containers, straight from the servers.
+void scan_pages(runtime::OpenHeap& heap, const std::vector<protocol::ContainerId>& containers,
+                FunctionRef<void(ExportedPage)> visit) {
+  std::deque<std::pair<client::ScanRequest, runtime::Pending<client::ScanPage>>> asked;
+  const auto ask = [&](const client::ScanRequest& request) {
+    asked.emplace_back().first = request;
+    heap.session().scan(request, asked.back().second.callback());
+  };
+  const auto take_oldest = [&] {
+    client::ScanRequest request = asked.front().first;
+    const client::ScanPage scanned = asked.front().second.take();
+    asked.pop_front();
+    if (scanned.next_hash) {
+      request.from_hash = *scanned.next_hash;
+      ask(request);
+    }
+    ExportedPage page{request.container};
+    page.objects.reserve(scanned.objects.size());
+    for (const auto& [key, value] : scanned.objects) page.objects.push_back({key, value});
+    visit(std::move(page));
+  };
+  for (const protocol::ContainerId container : containers) {
+    for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
+      while (asked.size() >= kPagesInFlight) take_oldest();
+      ask({.container = container, .shard = shard});
+    }
+  }
+  while (!asked.empty()) take_oldest();
+}
+
+void put_pages(ExportReader& reader, runtime::OpenHeap& heap, CopyProgress& progress) {
+  std::mutex mutex;
+  std::exception_ptr failure;
+  const auto next_page = [&](std::string& buffer) {
+    const std::lock_guard lock(mutex);
+    std::optional<ExportedPage> page;
+    try {
+      if (!failure) page = reader.next(buffer);
+      if (page) progress.add(*page);
+    } catch (...) {
+      failure = std::current_exception();
+    }
+    return page;
+  };
+  const auto work = [&] {
+    try {
+      for (std::string buffer; const std::optional<ExportedPage> page = next_page(buffer);) {
+        const ObjectSpace container = heap.spaces().open(page->container, "");
+        for (const auto& [key, value] : page->objects)
+          container.put(key, value, farheap::Access::kOnce);
+      }
+    } catch (...) {
+      const std::lock_guard lock(mutex);
+      if (!failure) failure = std::current_exception();
+    }
+  };
+  {
+    // One CPU is left for the runtime's own thread.
+    std::vector<std::jthread> threads(
+        std::clamp<std::size_t>(usable_cpu_count() - 1, 1, kMostImportThreads));
+    for (std::jthread& thread : threads) thread = std::jthread(work);
+  }
+  if (failure) std::rethrow_exception(failure);
+}
+
+void print_totals(const Access& access, std::FILE* stream, std::string_view verb,
+                  const std::string& heap, const CopyProgress& totals) {
+  const Json json{{"heap", heap},
+                  {"objects", totals.objects()},
+                  {"bytes", totals.bytes()},
+                  {"seconds", totals.seconds()}};
+  if (access.json) return fmt::print(stream, "{}\n", json.dump());
+  fmt::print(stream, "{} heap {}: {} objects, {}, in {:.2f} s.\n", verb, text_of(json["heap"]),
+             totals.objects(), format_bytes(totals.bytes()), totals.seconds());
+}
+
+}  // namespace
+
+int export_heap(const Access& access, const HeapName& name, const std::string& path) {
+  const Json about = call(access, "heap.show", {{"heap", name.heap}, {"tenant", name.tenant}});
+  NewFile file(path);
+  CopyProgress progress(about["used_bytes"].get<std::uint64_t>() / 2);
+  TenantAccess tenant(access, about["tenant"]);
+  Heap heap = tenant.open(about["name"], /*create=*/false);
+  runtime::Catalog& catalog = inside(heap).catalog();
+  catalog.finish();
+  heap.flush();
+  ExportWriter writer(file.get(), path,
+                      {heap.name(), catalog.pointer_id(), progress.total_footprint_bytes()});
+  scan_pages(inside(heap), catalog.lasting_containers(), [&](ExportedPage page) {
+    progress.add(page);
+    writer.add(std::move(page));
+  });
+  heap.close();
+  writer.finish();
+  file.commit();
+  progress.erase();
+  print_totals(access, path == kStandardStream ? stderr : stdout, "Exported", about["name"],
+               progress);
+  return kExitOk;
+}
+
+int import_heap(const Access& access, const HeapName& wanted, const std::string& path) {
+  const File file = open_for_reading(path);
+  ExportReader reader(file.get(), path);
+  const std::string name = wanted.heap.empty() ? reader.header().heap_name : wanted.heap;
+  CopyProgress progress(reader.header().footprint_bytes);
+  const Json started =
+      call(access, "heap.start_import", {{"name", name}, {"tenant", wanted.tenant}});
+  TenantAccess tenant(access, wanted.tenant);
+  Heap heap = tenant.open(started["heap"], /*create=*/true);
+  try {
+    put_pages(reader, inside(heap), progress);
+    inside(heap).catalog().adopt_pointers(reader.header().pointer_id);
+    heap.flush();
+    call(access, "heap.finish_import",
+         {{"heap", fmt::format("{:016x}", inside(heap).id())}, {"name", name}});
+  } catch (...) {
+    try {
+      heap.destroy();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+      // The pool removes it, once this process has gone.
+    }
+    throw;
+  }
+  heap.close();
+  progress.erase();
+  print_totals(access, stdout, "Imported", name, progress);
+  return kExitOk;
+}
+
+}  // namespace farheap::cli

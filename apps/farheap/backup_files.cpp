@@ -1,0 +1,68 @@
+#include "backup_files.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "base/file_descriptor.hpp"
+#include "base/system_error.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::cli {
+namespace {
+
+File standard(std::FILE* stream) {
+  if (isatty(fileno(stream)) != 0) {
+    throw InvalidArgument("an export is not text, so \"-\" must be a pipe or a file");
+  }
+  return {stream, [](std::FILE*) { return 0; }};
+}
+
+}  // namespace
+
+File open_for_reading(const std::string& path) {
+  if (path == kStandardStream) return standard(stdin);
+  File file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file) throw_errno<InvalidArgument>("cannot read " + path);
+  return file;
+}
+
+NewFile::NewFile(const std::string& path) : path_(path), file_(nullptr, std::fclose) {
+  if (path == kStandardStream) {
+    file_ = standard(stdout);
+    return;
+  }
+  check_absent();
+  // An export that was killed has left this, and one that is running has it locked.
+  const std::string partial = path + ".partial";
+  const int fd = open(partial.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
+  if (fd >= 0) file_.reset(fdopen(fd, "w"));
+  if (!file_) throw_errno<InvalidArgument>("cannot create " + partial);
+  if (flock(fd, LOCK_EX | LOCK_NB) != 0) throw_errno("cannot lock " + partial);
+  check_absent();
+  if (ftruncate(fd, 0) != 0) throw_errno("cannot empty " + partial);
+  partial_ = partial;
+}
+
+NewFile::~NewFile() {
+  if (!partial_.empty()) unlink(partial_.c_str());
+}
+
+void NewFile::check_absent() const {
+  if (exists(symlink_status(path_))) {
+    throw InvalidArgument(path_.string() + " exists already; remove it, or choose another name");
+  }
+}
+
+void NewFile::commit() {
+  if (partial_.empty()) return;
+  const std::string failure = "cannot write " + path_.string();
+  if (fsync(fileno(file_.get())) != 0) throw_errno(failure);
+  check_absent();
+  std::filesystem::rename(partial_, path_);
+  partial_.clear();
+  const FileDescriptor folder(open(absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (folder && fsync(folder.get()) != 0 && errno != EINVAL) throw_errno(failure);
+}
+
+}  // namespace farheap::cli
