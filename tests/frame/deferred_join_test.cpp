@@ -35,7 +35,7 @@ TEST_F(DeferredJoinTest, LeavesOutTheColumnsThatNothingReads) {
   const Table groups = grouped(rows, {kKind}, kPrice);
   const std::uint64_t whole = bytes_sent_by([&] { frame.join(frame, {"id"}).head(1); });
   const std::uint64_t grouping = bytes_sent_by([&] {
-    const FrameView twice = frame.join(frame, {"id"})
+    const DataFrame twice = frame.join(frame, {"id"})
                                 .join(frame.select({"id", "note"}).rename("note", "third"), {"id"});
     EXPECT_TRUE(same_rows_in_any_order(
         table_of(twice.group_by({"kind"}, all_aggregates("price_right"))), groups));
