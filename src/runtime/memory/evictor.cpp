@@ -24,6 +24,11 @@ constexpr Duration kUnsavedPatience = 250ms;
 // paces the writers, instead of flushing the hot set out.
 constexpr std::size_t kSetAsideDivisor = 16;
 constexpr std::size_t kSlackDivisor = 64;
+// What a busy process fetches while a machine stalls for 20 ms. A small budget keeps less.
+constexpr std::size_t kHiccupBytes = std::size_t{16} << 20;
+constexpr std::size_t kSmallSlackDivisor = 28;
+// After this, the few entries that one slow server has yet to save make way, if room is short.
+constexpr Duration kStragglerPatience = 1ms;
 constexpr std::size_t kEntriesPerStep = 32;
 // After this, another thread may go on with a sweep.
 constexpr Duration kLongestAbsence = 100us;
@@ -65,7 +70,8 @@ bool is_watched(const Block& block) {
 std::int64_t Evictor::slack_bytes() const {
   const std::size_t limit = store_.arena.limit_bytes();
   return static_cast<std::int64_t>(
-      std::max(limit / kSlackDivisor, 3 * store_.arena.segment_bytes()) +
+      std::max({limit / kSlackDivisor, std::min(limit / kSmallSlackDivisor, kHiccupBytes),
+                3 * store_.arena.segment_bytes()}) +
       std::min(limit / 4, 2 * largest_object_bytes_.load(std::memory_order_relaxed)));
 }
 
@@ -194,7 +200,7 @@ bool Evictor::is_held_back(Instant now) {
 
 // The entry that was copied last is usually the last to be saved.
 bool Evictor::still_waits_for_pool(Sweep& sweep, Instant now) {
-  if (sweep.next != 0 || sweep.unsaved == nullptr) return false;
+  if (sweep.next != 0 || sweep.unsaved == nullptr || must_make_way(sweep, now)) return false;
   Entry& entry = *sweep.unsaved;
   bool waits = false;
   if (now - sweep.started <= kUnsavedPatience && try_share(entry)) {
@@ -204,6 +210,11 @@ bool Evictor::still_waits_for_pool(Sweep& sweep, Instant now) {
   }
   if (!waits) sweep.unsaved = nullptr;
   return waits;
+}
+
+bool Evictor::must_make_way(const Sweep& sweep, Instant now) const {
+  return now - sweep.started >= kStragglerPatience && sweep.victim.queue != Queue::kBorrowed &&
+         store_.arena.is_segment(sweep.victim.block) && is_short_of(slack_bytes() / 4 * 3);
 }
 
 void Evictor::set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant until) {
@@ -322,10 +333,20 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   sweep->next = sweep->kept = sweep->prepared = 0;
   ++sweep->passes;
   // Hot entries move last, so that the room they take is given back at once.
+  const auto bytes_left = [&] {
+    std::size_t bytes = 0;
+    for (const Tenant& resident : sweep->left) bytes += resident.entry->bytes();
+    return bytes;
+  };
+  const bool has_stragglers = (fates & (bit(Fate::kUnsaved) | bit(Fate::kRefused))) != 0;
+  if (has_stragglers && !sweep->promoting && must_make_way(*sweep, now) &&
+      bytes_left() <= block.bytes / 3) {
+    sweep->promoting = true;
+    return sweep;
+  }
   sweep->promoting = fates == bit(Fate::kHot);
   if (sweep->promoting) {
-    std::size_t hot_bytes = 0;
-    for (const Tenant& resident : sweep->left) hot_bytes += resident.entry->bytes();
+    const std::size_t hot_bytes = bytes_left();
     const std::size_t dense_bytes = block.bytes / 8 * (store_.arena.is_segment(block) ? 7 : 4);
     if (hot_bytes < dense_bytes || sweep->victim.queue == Queue::kBorrowed ||
         store_.arena.closing_page().contains(block.begin)) {
@@ -388,8 +409,9 @@ Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_
   // A held erasure cannot be dropped instead, so it must find room.
   const Urgency urgency = entry.has(State::kHeld) ? Urgency::kReadMiss : Urgency::kEviction;
   const std::string_view value = entry.value();
-  Entry* fresh = store_.log.try_allocate(Queue::kMain, urgency, thread_number, entry.space(),
-                                         entry.key(), value.size());
+  const bool is_hot = entry.has(State::kHeld) || resident.rent.is_covered_by(entry.state);
+  Entry* fresh = store_.log.try_allocate(is_hot ? Queue::kMain : Queue::kProbation, urgency,
+                                         thread_number, entry.space(), entry.key(), value.size());
   if (fresh == nullptr) return evict_locked(resident, queue);
   value.copy(fresh->value_data(), value.size());
   store_.supersede(entry, *fresh, resident.hash);

@@ -84,6 +84,7 @@ class Evictor {
   SweepPtr adopt_sweep(Instant now);
   bool is_held_back(Instant now);
   bool still_waits_for_pool(Sweep& sweep, Instant now);
+  bool must_make_way(const Sweep& sweep, Instant now) const;
   void set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant until);
   SweepPtr resume_sweep(Instant now, bool admitted);
   static SweepPtr start(const QueuedBlock& victim, Instant now);
