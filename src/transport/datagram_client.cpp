@@ -50,6 +50,7 @@ struct DatagramClient::Halves {
 
   alignas(kCacheLineBytes) Sealer sealer;
   alignas(kCacheLineBytes) Reassembler reassembler;
+  bool came_in_pieces = false;
   bool told_to_rotate = false;  // Spares the receiver a look at the sender's cache line.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> refusals{0};
   std::size_t buffer_bytes = 0;
@@ -78,18 +79,20 @@ bool DatagramClient::send(std::string_view request) {
 }
 
 std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
-                                    absl::FunctionRef<void(std::string_view)> on_reply) {
+                                    absl::FunctionRef<void(std::string_view)> on_reply,
+                                    bool expects_several) {
+  const std::size_t most = expects_several || halves_->came_in_pieces ? kSlots : 1;
   std::array<iovec, kSlots> slots;
   std::array<Control, kSlots> controls;
   std::array<mmsghdr, kSlots> received;
-  for (std::size_t i = 0; i < kSlots; ++i) {
+  for (std::size_t i = 0; i < most; ++i) {
     slots[i] = {buffer.memory_.data() + (i * kSlotBytes), kSlotBytes};
     received[i].msg_hdr = {.msg_iov = &slots[i],
                            .msg_iovlen = 1,
                            .msg_control = &controls[i],
                            .msg_controllen = sizeof(Control)};
   }
-  const int count = recvmmsg(socket_.get(), received.data(), kSlots, 0, nullptr);
+  const int count = recvmmsg(socket_.get(), received.data(), most, 0, nullptr);
   if (count < 0) halves_->note_error();
   std::size_t replies = 0;
   for (int i = 0; i < count; ++i) {
@@ -97,6 +100,7 @@ std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
         halves_->reassembler.add({static_cast<char*>(slots[i].iov_base), received[i].msg_len},
                                  stride_of(received[i]), on_reply);
   }
+  if (count > 0) halves_->came_in_pieces = replies < static_cast<std::size_t>(count);
   if (!halves_->told_to_rotate && halves_->reassembler.peer_can_rotate()) {
     halves_->told_to_rotate = true;
     halves_->sealer.rotate_keys();

@@ -16,6 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kIdleTime = 1ms;
 constexpr Duration kLongestGap = 200us;
 constexpr std::size_t kFullRequestReads = 32;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
@@ -109,23 +110,34 @@ bool Link::is_due_to_send(Instant now, Duration least_gap) const {
           now >= last_sent_.load(std::memory_order_relaxed) + least_gap && has_mail());
 }
 
-// Until it takes over, another core reads no line that the attendant often writes.
 bool Link::try_attend(Instant now, Pace pace) {
   const int core = sched_getcpu();
-  if (attendant_.load(std::memory_order_relaxed) != core) {
-    if (pace.patience == Pace::kEndless ||
-        now < attended_at_.load(std::memory_order_relaxed) + pace.patience ||
+  const Instant attended_at = attended_at_.load(std::memory_order_relaxed);
+  if (attendant() != core) {
+    if (now < attended_at + pace.patience ||
         !(has_work_.load(std::memory_order_relaxed) || is_due_to_send(now, pace.gather_time))) {
       return false;
     }
-    attendant_.store(core, std::memory_order_relaxed);
-  } else if (now < attended_at_.load(std::memory_order_relaxed)) {
-    return true;
+    take_over(core, now, pace);
+  } else if (now >= attended_at) {
+    if (now > last_sent_.load(std::memory_order_relaxed) + kIdleTime && !has_work()) {
+      attendant_.store(kNobody, std::memory_order_relaxed);
+      return false;
+    }
+    note_attendance(now, pace);
   }
-  // It is dated ahead, so that it is seldom written.
+  return true;
+}
+
+void Link::take_over(int core, Instant now, Pace pace) {
+  attendant_.store(core, std::memory_order_relaxed);
+  note_attendance(now, pace);
+}
+
+// It is dated ahead, so that it is seldom written.
+void Link::note_attendance(Instant now, Pace pace) {
   attended_at_.store(now + Pace::kLeastPatience / 2 + pace.gather_time / 4,
                      std::memory_order_relaxed);
-  return true;
 }
 
 bool Link::poll(Instant now, Pace pace) {
@@ -134,8 +146,9 @@ bool Link::poll(Instant now, Pace pace) {
   if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
     const std::lock_guard lock(receive_lock_, std::adopt_lock);
     if (socket_) {
-      replies =
-          socket_->receive(receive_buffer(), [&](std::string_view reply) { on_reply(reply, now); });
+      replies = socket_->receive(
+          receive_buffer(), [&](std::string_view reply) { on_reply(reply, now); },
+          expects_several_.load(std::memory_order_relaxed));
     }
   }
   // A reply may be waiting behind the ones just taken, so look again before calling it late.
@@ -359,6 +372,8 @@ void Link::publish_state() {
                                    bulk_.size() != 0 ? bulk_may_go_at() : Instant::max());
   const std::size_t queued = urgent_.size() + bulk_.size();
   store_if_changed(receive_at_, receive_at);
+  store_if_changed(expects_several_,
+                   !std::has_single_bit(used_slots_) || is_suspect() || trial_.is_running());
   store_if_changed(timers_at_, timers_at);
   store_if_changed(send_at_, send_at);
   store_if_changed(open_at_, open_at);

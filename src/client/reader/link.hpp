@@ -47,13 +47,17 @@ struct LinkStats {
 
 class Link {
  public:
+  static constexpr int kNobody = -1;
+
   /// Throws `Unavailable` if it cannot have a socket.
   Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink);
 
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read);
   void prefetch_inbox(std::uint32_t lane) const { prefetch_for_write(&inboxes_[lane % kInboxes]); }
-  void prefetch_attendance() const { prefetch_for_read(&attended_at_); }
+  /// A core, or `kNobody` while the link is idle.
+  int attendant() const { return attendant_.load(std::memory_order_relaxed); }
+  void take_over(int core, Instant now, Pace pace);
   bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
   void send_ready(Instant now, Pace pace);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
@@ -126,6 +130,7 @@ class Link {
   void drain_inboxes();
   void drain(Inbox& inbox);
   bool try_attend(Instant now, Pace pace);
+  void note_attendance(Instant now, Pace pace);
   void send_due(Instant now, Duration least_gap);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
@@ -154,10 +159,11 @@ class Link {
   std::atomic<bool> bad_path_{false};
   std::atomic<bool> strained_{false};
   std::atomic<std::uint8_t> busy_percent_{0};
-  std::atomic<int> attendant_{-1};
+  std::atomic<int> attendant_{kNobody};
 
   // What the attendant checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
+  std::atomic<bool> expects_several_{false};
   std::atomic<Instant> send_at_{Instant::max()};
   /// When reads in the inbox may go.
   std::atomic<Instant> open_at_{Instant::min()};

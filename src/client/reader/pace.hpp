@@ -10,12 +10,13 @@ namespace farheap::client {
 
 struct Pace {
   static constexpr Duration kLeastPatience = std::chrono::microseconds(2);
-  static constexpr Duration kEndless = Duration::max();
 
   /// The least time between two packets to one server.
   Duration gather_time{};
   /// How long a link's attendant may stay away before the caller takes over.
   Duration patience = kLeastPatience;
+  /// Whether the caller keeps polling, and so can relieve a core that attends too many links.
+  bool relieves = false;
 };
 
 }  // namespace farheap::client

@@ -60,6 +60,8 @@ class Reader final : private LinkOwner {
   Condition condition_of(const Copy& copy, Instant now) const;
   Link* other_worker(Copy& copy, const Link* avoid);
   Link* open_link(Copy& copy, std::size_t channel);
+  void relieve_busiest_core(Instant now, Pace pace);
+  Pace for_this_core(Pace pace) const;
   void unlist(const Link& link);
 
   ReadSink& sink_;

@@ -36,11 +36,10 @@ class LoadMeter {
     total_ = total_ * 3 / 4;
   }
 
-  /// For a round. A look at other threads' links takes lines from them, so a busy thread makes few.
-  client::Pace next_pace(Instant now) {
-    if (now < looked_at_ + gather_time_ / 2) return {gather_time_, client::Pace::kEndless};
-    looked_at_ = now;
-    return {gather_time_, client::Pace::kLeastPatience + gather_time_};
+  client::Pace pace() const {
+    return {.gather_time = gather_time_,
+            .patience = client::Pace::kLeastPatience + gather_time_,
+            .relieves = gather_time_ != Duration::zero()};
   }
 
  private:
@@ -52,7 +51,6 @@ class LoadMeter {
 
   Spent spent_ = Spent::kElsewhere;
   Instant last_round_;
-  Instant looked_at_;
   Duration busy_{};
   Duration total_{};
   Duration gather_time_{};

@@ -178,7 +178,7 @@ bool Scheduler::poll() {
 }
 
 client::Pace Scheduler::next_pace(Instant now) {
-  if (!waiting_.empty()) return load_.next_pace(now);
+  if (!waiting_.empty()) return load_.pace();
   return CoreWaiter::has_company() ? kPaceOnASharedCore : client::Pace{};
 }
 
