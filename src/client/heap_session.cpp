@@ -68,6 +68,10 @@ class PostingSession final : public HeapSession {
   }
   void report_silent(ServerId server) override { call(&SessionCore::report_silent, server); }
 
+  void report_bad_path(ServerId server, bool only_large) override {
+    call(&SessionCore::report_bad_path, server, only_large);
+  }
+
   void scan(ScanRequest request, Reply<ScanPage> reply) override {
     FARHEAP_CHECK(request.shard < shard_count_);
     call(&SessionCore::scan, request, std::move(reply));

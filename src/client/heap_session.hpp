@@ -132,6 +132,8 @@ class HeapSession {
   virtual void report_corrupt(protocol::ServerId server, protocol::ContainerId container,
                               std::string key) = 0;
   virtual void report_silent(protocol::ServerId server) = 0;
+  /// Says that its datagrams, or only the large ones, keep vanishing. Repeat it while they do.
+  virtual void report_bad_path(protocol::ServerId server, bool only_large) = 0;
 
   virtual void scan(ScanRequest request, Reply<ScanPage> reply) = 0;
   virtual void count(protocol::ContainerId container, Reply<std::uint64_t> reply) = 0;

@@ -24,6 +24,10 @@ constexpr Duration kRedialAfter = 10s;
 /// A firewall may silently forget a connection that has been idle, and only a new one gets through.
 constexpr Duration kIdleAfter = 250ms;
 constexpr Duration kRedialIdleAfter = 200ms;
+/// Notes come about four times a second. One proves nothing: a server that has just woken may
+/// answer its stream first.
+constexpr int kBadPathNotesToReport = 3;
+constexpr Duration kBadPathNoteLasts = 1s;
 constexpr Duration kFirstRedialPause = 2ms;
 constexpr Duration kLongestRedialPause = 200ms;
 /// A server cannot answer a large request before it has all of it. This allows for 50 MB/s.
@@ -131,6 +135,26 @@ void ServerLinks::note_behind(ServerId server) {
   if (context_.now >= std::max(peer.behind_since + kReportAfter, peer.report_at)) {
     report(server, peer);
   }
+}
+
+void ServerLinks::note_bad_path(ServerId server, bool only_large) {
+  const auto found = peers_.find(server);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  const Instant last_note = std::exchange(peer.bad_path_noted_at, context_.now);
+  const bool was_heard = peer.heard_at >= last_note && context_.now < last_note + kBadPathNoteLasts;
+  peer.bad_path_notes = was_heard ? std::min(peer.bad_path_notes + 1, kBadPathNotesToReport) : 0;
+  probe(server);
+  if (peer.bad_path_notes < kBadPathNotesToReport || peer.path_report_pending) return;
+  peer.bad_path_notes = 0;
+  peer.path_report_pending = true;
+  coordinator_.ask(
+      protocol::ReportBadPath{
+          .owner = coordinator_.ownership(), .server = server, .only_large = only_large},
+      [this, server](const protocol::HeapReply& /*reply*/) {
+        const auto asker = peers_.find(server);
+        if (asker != peers_.end()) asker->second.path_report_pending = false;
+      });
 }
 
 std::vector<RouteTable::Server> ServerLinks::ready_servers() const {

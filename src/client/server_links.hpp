@@ -46,6 +46,8 @@ class ServerLinks {
 
   /// A server that stays behind cannot hear the coordinator, and is as useless as a silent one.
   void note_behind(protocol::ServerId server);
+  /// Its datagrams vanish. If its stream keeps answering meanwhile, the coordinator is told.
+  void note_bad_path(protocol::ServerId server, bool only_large);
 
   std::vector<RouteTable::Server> ready_servers() const;
   /// The error for something that timed out. It names a server that is out of reach, if one is.
@@ -97,6 +99,10 @@ class ServerLinks {
     Instant timed_from;
     Instant report_slow_at;
     bool slow_report_pending = false;
+    Instant bad_path_noted_at;
+    /// How many notes in a row have each followed an answer on the stream.
+    int bad_path_notes = 0;
+    bool path_report_pending = false;
   };
 
   const Peer* find(protocol::ServerId server) const;

@@ -258,6 +258,10 @@ void SessionCore::report_silent(protocol::ServerId server) {
   if (!context_.failure) links_.probe(server);
 }
 
+void SessionCore::report_bad_path(protocol::ServerId server, bool only_large) {
+  if (!context_.failure) links_.note_bad_path(server, only_large);
+}
+
 void SessionCore::scan(const ScanRequest& request, const Reply<ScanPage>& reply) {
   if (admit(reply, ScanPage{})) reader_.scan(request, context_.deadline(), reply);
 }

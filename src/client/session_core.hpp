@@ -54,6 +54,7 @@ class SessionCore {
             std::size_t expected_bytes = 0);
   void report_corrupt(protocol::ServerId server, protocol::ContainerId container, std::string key);
   void report_silent(protocol::ServerId server);
+  void report_bad_path(protocol::ServerId server, bool only_large);
   void scan(const ScanRequest& request, const Reply<ScanPage>& reply);
   void count(protocol::ContainerId container, Reply<std::uint64_t> reply);
   void call_agent(AgentRequest request, const Reply<AgentPage>& reply);

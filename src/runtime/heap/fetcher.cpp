@@ -22,7 +22,7 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
   for (const Wanted& object : objects) {
     if (start(space, object, access, now) == Start::kNoFetchFree) break;
   }
-  reader_.send_ready(now, Scheduler::of_this_thread().next_pace(now));
+  reader_.send_ready(now, Scheduler::of_this_thread().pace());
   engine_.background().keep_awake(heap_);
   heap_.help(now, Helper::kBusy);
 }
@@ -38,7 +38,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
   if (!Index::is_fetch(content)) {
     Scheduler::pins().lookahead().clear();
     Start started = start(space, {key, hash}, access, now);
-    reader_.send_ready(now, Scheduler::of_this_thread().next_pace(now));
+    reader_.send_ready(now, Scheduler::of_this_thread().pace());
     heap_.help(now, Helper::kBusy);
     if (started == Start::kNoFetchFree) {
       const auto retry = [&] {
@@ -262,8 +262,11 @@ void Fetcher::corrupt(protocol::ServerId server, const client::Read& read) {
   if (!stopped_) heap_.session().report_corrupt(server, read.container, read.key);
 }
 
-void Fetcher::silent(protocol::ServerId server, client::PathFault /*fault*/) {
-  if (!stopped_) heap_.session().report_silent(server);
+void Fetcher::silent(protocol::ServerId server, client::PathFault fault) {
+  if (stopped_) return;
+  if (fault == client::PathFault::kNotKnown) return heap_.session().report_silent(server);
+  heap_.session().report_bad_path(server, fault == client::PathFault::kLosesLargeDatagrams);
+  engine_.background().keep_awake(heap_);  // To go on trying the path, though misses may stop.
 }
 
 void Fetcher::set_routes(const client::ReadRoutes& routes) {

@@ -18,7 +18,10 @@ void Fetcher::needs_stream(client::Read& read, std::size_t value_bytes) {
   if (value_bytes > as_fetch(read).most_bytes) return withdraw(as_fetch(read));
   ++stream_reads_;
   const StreamRead wanted{.fetch = &as_fetch(read), .value_bytes = value_bytes};
-  if (value_bytes == 0) return read_stream(wanted);
+  if (value_bytes == 0) {
+    engine_.background().keep_awake(heap_);  // A link may be trying its path.
+    return read_stream(wanted);
+  }
   {
     const std::lock_guard lock(mutex_);
     waiting_sized_.push_back(wanted);

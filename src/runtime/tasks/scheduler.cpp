@@ -177,7 +177,7 @@ bool Scheduler::poll() {
   return round.ran;
 }
 
-client::Pace Scheduler::next_pace(Instant now) {
+client::Pace Scheduler::pace() const {
   if (!waiting_.empty()) return load_.pace();
   return CoreWaiter::has_company() ? kPaceOnASharedCore : client::Pace{};
 }
@@ -216,10 +216,11 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
     if (std::ranges::find(sources, source) == sources.end()) sources.push_back(source);
   }
   load_.start_round(now);
-  const client::Pace pace = next_pace(now);
+  const client::Pace round_pace = pace();
   next_round_in_burst_ = now + kBurstTimePerSource * (std::ssize(sources) - 1);
   round.replies_due = !sources.empty();
-  for (ReplySource* source : sources) round.replied = source->poll(now, pace) || round.replied;
+  for (ReplySource* source : sources)
+    round.replied = source->poll(now, round_pace) || round.replied;
 
   // Oldest first. Tasks that are spawned meanwhile wait for the next round.
   bool ended = false;

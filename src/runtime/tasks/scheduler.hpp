@@ -80,7 +80,7 @@ class Scheduler {
   void spawn(TaskGroup& group, std::function<void()> body);
   /// Runs each task that can go on, once. True if any did.
   bool poll();
-  client::Pace next_pace(Instant now);
+  client::Pace pace() const;
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
  private:
