@@ -47,7 +47,7 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   next.put.used = next.handed_over = false;
   next.hash = space_.hash(key);
   const std::uint64_t cost = protocol::footprint(key.size(), sizeof(EntryHeader) + value.size());
-  if (!space_.heap().try_charge(next.hash, cost)) return false;
+  if (!space_.heap().try_charge(space_, next.hash, cost)) return false;
   next.credit_bytes = cost;
   bytes_ += bytes;
   ++listed(next.hash);

@@ -101,6 +101,24 @@ TEST_F(ServerTest, ItsDatagramPortsFollowItsListeningPortOrTheOneGiven) {
   EXPECT_THROW(const Server second(options), InvalidArgument);
 }
 
+TEST_F(ServerTest, HangsUpOnAPeerThatStallsInALargeFrameWhileAnotherWaitsForTheMemory) {
+  const Server server(options);
+  const std::string arguments(50 * kMiB, 'a');
+  const std::string large =
+      protocol::encode(protocol::DataRequest{7, protocol::CallAgent{.arguments = arguments}});
+  transport::EventLoop loop;
+  bool closed = false;
+  const auto stalled = transport::Connection::connect(
+      loop, transport::Endpoint::parse(server.address()), secret,
+      {.on_frame = [](std::string_view /*frame*/) { ADD_FAILURE() << "it was served"; },
+       .on_close = [&](const transport::CloseReason& /*reason*/) { closed = true; }});
+  stalled->send(large);
+  // More than the kernel would buffer, so the server has begun the frame.
+  while (stalled->sent_bytes() < large.size() / 2) loop.run_once(std::chrono::seconds(1));
+  EXPECT_TRUE(ask(server, secret, large));
+  while (!closed && !HasFailure()) loop.run_once(std::chrono::seconds(1));
+}
+
 TEST_F(ServerTest, HangsUpOnARequestThatWouldTakeFarMoreMemoryToDecode) {
   const Server server(options);
   const auto call_naming = [](std::size_t keys) {

@@ -177,7 +177,8 @@ TEST(Table, EveryLaneReadsWholeAndFreshValuesWhileAllWriteAndCompact) {
         ASSERT_TRUE(object->value(scratch) == value_of(object->version().number));
       }
       if (PagePool& pool = stored.store.pages(); index == 0 && step % 20 == 0) {
-        pool.doomed_count() == 0 ? pool.doom_block() : static_cast<void>(pool.release_some());
+        pool.vacating_count() == 0 ? pool.start_vacating_block()
+                                   : static_cast<void>(pool.release_some());
       }
       lane.tidy();
       lane.quiesce();
@@ -188,7 +189,7 @@ TEST(Table, EveryLaneReadsWholeAndFreshValuesWhileAllWriteAndCompact) {
   threads.reserve(kLanes);
   for (std::size_t index = 0; index < kLanes; ++index) threads.emplace_back(run, index);
   threads.clear();
-  EXPECT_GT(stored.store.pages().dooms(), 0U);
+  EXPECT_GT(stored.store.pages().vacatings_begun(), 0U);
 }
 
 }  // namespace

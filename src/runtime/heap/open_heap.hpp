@@ -61,10 +61,6 @@ class OpenHeap final : public Job,
   /// A handle that keeps this object alive.
   ObjectSpace handle(Space& space) { return ObjectSpace({shared_from_this(), &space}); }
 
-  /// Leaves the container's table unpaid.
-  bool try_charge(std::uint64_t hash, std::uint64_t bytes) {
-    return session_->try_charge(shard_of(hash), bytes);
-  }
   bool try_charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
     const protocol::ShardIndex shard = shard_of(hash);
     const std::uint64_t deposit = space.paid_tables().due(shard);

@@ -20,6 +20,7 @@ namespace {
 constexpr std::uint64_t kSlotsPerErasure = 32;
 /// Erasing so few resident keys is as quick as a drop, and frees their memory at once.
 constexpr std::int64_t kFewEntries = 4096;
+constexpr std::size_t kEntriesAhead = 16;
 /// Longer than eviction or a call holds an entry. After it, the holder is taken to be a guard.
 constexpr Duration kEntryPatience = std::chrono::milliseconds(1);
 
@@ -132,7 +133,13 @@ void Space::remove_entries_in(std::size_t partition, std::vector<std::string>& g
       if (entry.space() != index_) return;
       try_lock_unused(entry) ? locked.push_back(&entry) : held.push_back(std::string(entry.key()));
     });
-    for (Entry* entry : locked) remove_unsaved(*entry);
+    for (std::size_t i = 0; i < locked.size(); ++i) {
+      if (i + kEntriesAhead < locked.size()) {
+        prefetch_bytes(locked[i + kEntriesAhead]->start(), sizeof(Entry) + kCacheLineBytes / 2,
+                       true);
+      }
+      remove_unsaved(*locked[i]);
+    }
     return held.empty();
   };
   if (remove_all()) return;

@@ -37,7 +37,7 @@ Duration duration_of(const timeval& time) {
 }  // namespace
 
 void Pacer::looked_for_reads(Instant now, bool found) {
-  // Answering reads is no stall, so a look that found some counts up to its start.
+  // Time spent answering reads is not a stall, so the gap then ends where this look began.
   const Duration gap = (found ? now_ : now) - std::exchange(last_look_, now);
   if (gap > kStall) counts_.stalled_ns.add(nanoseconds_in(gap));
   add_read_credit(found ? now_ - now : (now - now_) * kReadsPerWork);
@@ -59,7 +59,8 @@ void Pacer::count_read(Instant now) {
 
 void Pacer::worked(Instant now) {
   add_read_credit((now - now_) * kReadsPerWork);
-  // A server of second copies sees few reads, but each is a late one that must not wait again.
+  // A server that holds only second copies gets few reads, but they are repeats of late ones. So
+  // after any recent read, it polls as long as after a read.
   advance(now, now - last_read_ < kReadsExpectedFor ? kPollAfterRead : kPollAfterWork);
 }
 
@@ -73,7 +74,7 @@ void Pacer::advance(Instant now, Duration poll_for) {
   }
   if (now >= busy_revised_at_ + kBusyPeriod) revise_busy_share();
   awake_ += took;
-  if (awake_ >= kCheckEvery) check_for_rivals();
+  if (awake_ >= kCheckEvery) check_for_contention();
 }
 
 void Pacer::revise_busy_share() {
@@ -82,7 +83,7 @@ void Pacer::revise_busy_share() {
   busy_share_ += (share - busy_share_) * std::min(elapsed / kBusyMemory, 1.0);
 }
 
-void Pacer::check_for_rivals() {
+void Pacer::check_for_contention() {
   rusage usage{};
   ::getrusage(RUSAGE_THREAD, &usage);
   const Duration cpu_time = duration_of(usage.ru_utime) + duration_of(usage.ru_stime);

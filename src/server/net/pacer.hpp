@@ -28,7 +28,7 @@ class Pacer {
   /// Reads go before all other work, until they have left it under a quarter of the core for a
   /// while.
   bool reads_go_first() const { return read_credit_ > Duration::zero(); }
-  /// Reads have kept nothing waiting.
+  /// No other work was waiting, so reads get their full allowance again.
   void found_no_work() { read_credit_ = kMostReads; }
   /// With no read for a while, other work need not keep stopping to look for one.
   bool may_skip_look() const {
@@ -72,7 +72,7 @@ class Pacer {
   void add_read_credit(Duration amount);
   void count_read(Instant now);
   void revise_busy_share();
-  void check_for_rivals();
+  void check_for_contention();
 
   WorkerCounts& counts_;
   Instant now_;

@@ -56,7 +56,7 @@ void ReadPort::set_busy_percent(std::uint8_t percent) {
 
 bool ReadPort::serve(Instant now) {
   if (has_reply_due(now)) socket_.flush();
-  // Each write takes the line from the idle workers, which keep reading it.
+  // Idle workers poll this cache line, so it is written only when the deadline is getting close.
   const Instant look_by = look_by_.load(std::memory_order_relaxed);
   if (look_by < now + kLongestAbsence * 3 / 4 || look_by == Instant::max()) {
     look_by_.store(now + kLongestAbsence, std::memory_order_relaxed);

@@ -24,7 +24,7 @@ constexpr Duration kUsualStep = 1500ns;
 // Receiving this much keeps a read waiting for about 6 us.
 constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 32 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
-// An idle worker keeps reading a cache line of each.
+// An idle worker polls one cache line for each neighbour that it may stand in for.
 constexpr std::size_t kMostNeighbours = 7;
 
 }  // namespace
@@ -191,7 +191,7 @@ void Worker::apply_port_changes() {
   const std::vector<PortChange> changes = std::exchange(port_changes_, {});
   hold.unlock();
   for (const PortChange& change : changes) change(port_);
-  // Only now, since it keeps stand-ins away.
+  // The flag keeps other workers off the port, so it is cleared only once the changes are made.
   hold.lock();
   has_port_changes_ = !port_changes_.empty();
 }

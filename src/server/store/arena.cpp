@@ -113,7 +113,7 @@ void Arena::free_one(Slot* slot) {
 
 bool Arena::needs_compaction() const {
   const std::uint64_t held_pages = held_bytes_.load(std::memory_order_relaxed) / kPageBytes;
-  return victim_ != nullptr || pool_.dooms() != dooms_met_ ||
+  return victim_ != nullptr || pool_.vacatings_begun() != vacatings_seen_ ||
          spare_pages_.load(std::memory_order_relaxed) >
              std::max(held_pages / kToleratedHoleDivisor, kToleratedPages);
 }
@@ -137,10 +137,10 @@ Slot* Arena::next_to_move() {
 }
 
 Page* Arena::choose_victim() {
-  const std::uint64_t dooms = pool_.dooms();
-  Page* victim = dooms != dooms_met_ ? pool_.doomed_page_of(this) : emptiest_page();
+  const std::uint64_t vacatings_begun = pool_.vacatings_begun();
+  Page* victim = vacatings_begun != vacatings_seen_ ? pool_.page_to_vacate(this) : emptiest_page();
   if (victim == nullptr) {
-    dooms_met_ = dooms;
+    vacatings_seen_ = vacatings_begun;
     return nullptr;
   }
   FARHEAP_CHECK(!victim->immovable);

@@ -69,7 +69,7 @@ class Arena {
   std::atomic<std::uint64_t> spare_pages_{0};  // What compaction could gain.
   Page* victim_ = nullptr;
   std::size_t victim_position_ = 0;
-  std::uint64_t dooms_met_ = 0;  // It has no page to empty in the blocks doomed up to this count.
+  std::uint64_t vacatings_seen_ = 0;  // It has no page to empty in the blocks up to this count.
 };
 
 }  // namespace farheap::server

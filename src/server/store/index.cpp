@@ -30,7 +30,6 @@ std::optional<std::uint64_t> after_span(std::uint64_t position, int depth) {
 }
 
 void put(Leaf& leaf, std::size_t capacity, std::uint64_t word) {
-  FARHEAP_CHECK(leaf.occupied + 1U < capacity);  // A vacant entry must be left to end probes.
   std::size_t at = Leaf::home(Leaf::tag_of(word), capacity);
   while (leaf.entries()[at].load(std::memory_order_relaxed) > Leaf::kRemoved) {
     if (++at == capacity) at = 0;
@@ -100,6 +99,8 @@ std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,
 }
 
 void Index::insert(const Place& place, const Object* object) {
+  // A vacant entry must be left to end probes.
+  FARHEAP_CHECK(place.leaf->occupied + 1U < place.capacity);
   put(*place.leaf, place.capacity, Leaf::entry(place.tag, object, base_));
 }
 

@@ -22,7 +22,8 @@ Lane::Lane(Store& store) : store_(store), arena_(store.pages_) {}
 Lane::~Lane() = default;
 
 void Lane::enter() {
-  // Either a reclaimer sees this lane, or the load below sees that reclaimer's unlinking.
+  // Epoch zero blocks all freeing while the real one is read. So a thread that frees either waits
+  // for this lane, or unlinked its slots before this lane could reach them.
   epoch_.store(0);
   epoch_.store(store_.epoch_.load());
 }

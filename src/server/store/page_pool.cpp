@@ -129,7 +129,7 @@ void PagePool::add_spare(Page& page, bool cold) {
   Block& block = block_of(page);
   ++block.spare;
   if (cold) ++block.cold;
-  if (block.state == Block::State::kDoomed) return;
+  if (block.state == Block::State::kVacating) return;
   page.next = std::exchange(cold ? first_cold_ : first_spare_, &page);
   if (page.next != nullptr) page.next->previous = &page;
   if (!cold) ++spare_;
@@ -147,7 +147,7 @@ std::uint64_t PagePool::take_idle_bytes() {
   return std::exchange(least_spare_, spare_) * kPageBytes;
 }
 
-void PagePool::doom_block() {
+void PagePool::start_vacating_block() {
   const std::lock_guard hold(lock_);
   std::pair<int, BlockNumber> best{-1, 0};
   for (int i = 0; i < kBlockSamples; ++i) {
@@ -159,18 +159,18 @@ void PagePool::doom_block() {
     best = std::max(best, {block.spare + bonus, last_sample_});
   }
   if (best.first < 0) return;
-  doomed_.push_back(best.second);
-  blocks_[best.second].state = Block::State::kDoomed;
+  vacating_.push_back(best.second);
+  blocks_[best.second].state = Block::State::kVacating;
   for (Page& page : pages_of(best.second)) {
     if (page.arena == nullptr && page.spare) remove_spare(page);
   }
-  ++doomed_count_;
-  ++dooms_;
+  ++vacating_count_;
+  ++vacatings_begun_;
 }
 
-Page* PagePool::doomed_page_of(const Arena* arena) {
+Page* PagePool::page_to_vacate(const Arena* arena) {
   const std::lock_guard hold(lock_);
-  for (const BlockNumber block : doomed_) {
+  for (const BlockNumber block : vacating_) {
     for (Page& page : pages_of(block)) {
       if (page.arena == arena && !page.emptying) return &page;
     }
@@ -180,9 +180,9 @@ Page* PagePool::doomed_page_of(const Arena* arena) {
 
 bool PagePool::release_some() {
   std::unique_lock hold(lock_);
-  const auto empty = std::ranges::find(doomed_, kBlockPages,
+  const auto empty = std::ranges::find(vacating_, kBlockPages,
                                        [this](BlockNumber each) { return blocks_[each].spare; });
-  if (empty == doomed_.end()) return false;
+  if (empty == vacating_.end()) return false;
   const BlockNumber number = *empty;
   Block& block = blocks_[number];
   // Small pages take the kernel far longer, so they go a few at a time.
@@ -192,8 +192,8 @@ bool PagePool::release_some() {
     memory_.release(offset, kPageBytes);
     return true;
   }
-  doomed_.erase(empty);
-  --doomed_count_;
+  vacating_.erase(empty);
+  --vacating_count_;
   release_block(hold, number);
   return true;
 }

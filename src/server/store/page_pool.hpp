@@ -4,9 +4,9 @@
 // quicker to use. The upper half has small ones, because the first touch of a huge page cannot be
 // cut short, and on a virtual machine can take over 5 ms.
 //
-// Memory goes back to the kernel in blocks, so that no huge page is split. A doomed block hands out
-// no page, and each arena moves what it has there. Only a server at its bound gives back single
-// pages, which are then cold: spare, but no longer resident.
+// Memory goes back to the kernel in blocks, so that no huge page is split. A block that is being
+// vacated hands out no page, and each arena moves what it has there. Only a server at its bound
+// gives back single pages, which are then cold: spare, but no longer resident.
 #pragma once
 
 #include <atomic>
@@ -64,13 +64,13 @@ class PagePool {
   Page* take_untouched();
 
   /// Stops handing out the pages of a block that is cheap to empty, if it finds one.
-  void doom_block();
-  /// Changes with each doomed block.
-  std::uint64_t dooms() const { return dooms_.load(std::memory_order_relaxed); }
-  std::size_t doomed_count() const { return doomed_count_.load(std::memory_order_relaxed); }
+  void start_vacating_block();
+  /// Changes whenever another block starts to be vacated.
+  std::uint64_t vacatings_begun() const { return vacatings_begun_.load(std::memory_order_relaxed); }
+  std::size_t vacating_count() const { return vacating_count_.load(std::memory_order_relaxed); }
   /// One of the arena's pages that it should empty, or null. The caller holds the arena's lock.
-  Page* doomed_page_of(const Arena* arena);
-  /// Returns some memory of an empty doomed block to the kernel, if there is one. One caller only.
+  Page* page_to_vacate(const Arena* arena);
+  /// Returns some memory of a vacated block to the kernel, if there is one. One caller only.
   bool release_some();
   /// Returns a spare page to the kernel at once, or its block if all of that is spare.
   bool release_spare();
@@ -84,7 +84,7 @@ class PagePool {
   std::uint64_t taken_bytes() const { return taken_.load(std::memory_order_relaxed) * kPageBytes; }
   std::uint64_t spare_bytes() const { return spare_.load(std::memory_order_relaxed) * kPageBytes; }
   std::uint64_t touched_bytes() const { return taken_bytes() + spare_bytes(); }
-  /// That, and the spare pages of doomed blocks.
+  /// That, and the spare pages of blocks that are being vacated.
   std::uint64_t resident_bytes() const {
     return resident_.load(std::memory_order_relaxed) * kPageBytes;
   }
@@ -94,7 +94,7 @@ class PagePool {
  private:
   /// The pages that share one huge page, or could.
   struct Block {
-    enum class State : std::uint8_t { kUntouched, kInUse, kDoomed };
+    enum class State : std::uint8_t { kUntouched, kInUse, kVacating };
 
     State state;
     std::uint8_t spare;
@@ -132,8 +132,8 @@ class PagePool {
   Mapping descriptors_;
   Page* pages_;
   Block* blocks_;
-  std::atomic<std::uint64_t> dooms_{0};
-  std::atomic<std::size_t> doomed_count_{0};
+  std::atomic<std::uint64_t> vacatings_begun_{0};
+  std::atomic<std::size_t> vacating_count_{0};
   std::atomic<std::uint64_t> ceiling_bytes_{UINT64_MAX};
 
   alignas(kCacheLineBytes) SpinLock lock_;
@@ -144,7 +144,7 @@ class PagePool {
   Page* first_spare_ = nullptr;
   Page* first_cold_ = nullptr;
   std::span<Page> untouched_;  // What is left of a block of small pages.
-  std::vector<BlockNumber> doomed_;
+  std::vector<BlockNumber> vacating_;
   BlockNumber last_sample_ = 0;
 };
 

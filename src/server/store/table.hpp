@@ -39,7 +39,7 @@ class Table {
     std::int64_t footprint_bytes = 0;
   };
 
-  /// Holds the lock for a run of writes. Taking it waits for all earlier stores, which is slow.
+  /// Holds the lock for a run of writes. Taking it drains the CPU's store buffer, so do it seldom.
   class Writer {
    public:
     explicit Writer(Table& table) : table_(table), hold_(table.lock_) {}
@@ -129,7 +129,7 @@ class Table {
 
   /// Moves the slot if it is in use here, and returns its size if so.
   std::size_t move(Lane& lane, Slot* slot);
-  /// Ends compaction's interest in the table.
+  /// Stops compaction from moving the table's slots.
   void close();
   /// Retires about `limit` objects of a closed table. Returns true when none is left.
   bool dismantle(Lane& lane, std::size_t limit);

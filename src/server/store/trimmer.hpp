@@ -25,19 +25,19 @@ class Trimmer {
       next_check_ = now + kIdleFor;
       idle_bytes_ = pool_.take_idle_bytes();
     }
-    if (blocks_to_doom_ == 0) {
+    if (blocks_to_vacate_ == 0) {
       if (is_waiting()) return pool_.release_some();
       // Until a round's blocks are empty, the spare pages that will take their slots still count.
-      blocks_to_doom_ = std::min(excess_bytes() / kHugePageBytes, kBlocksPerRound);
-      idle_bytes_ -= blocks_to_doom_ * kHugePageBytes;
-      return blocks_to_doom_ != 0;
+      blocks_to_vacate_ = std::min(excess_bytes() / kHugePageBytes, kBlocksPerRound);
+      idle_bytes_ -= blocks_to_vacate_ * kHugePageBytes;
+      return blocks_to_vacate_ != 0;
     }
-    --blocks_to_doom_;
-    pool_.doom_block();
+    --blocks_to_vacate_;
+    pool_.start_vacating_block();
     return true;
   }
   /// Whether lanes are still emptying blocks for it.
-  bool is_waiting() const { return pool_.doomed_count() != 0; }
+  bool is_waiting() const { return pool_.vacating_count() != 0; }
 
  private:
   static constexpr Duration kIdleFor = std::chrono::seconds(2);
@@ -54,7 +54,7 @@ class Trimmer {
   const std::uint64_t kept_bytes_;
   Instant next_check_;
   std::uint64_t idle_bytes_ = 0;
-  std::uint64_t blocks_to_doom_ = 0;
+  std::uint64_t blocks_to_vacate_ = 0;
 };
 
 }  // namespace farheap::server
