@@ -7,7 +7,7 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr int kRestPerWork = 2;
+constexpr int kRestPerDrop = 2;
 constexpr Duration kRestForGuard = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -27,7 +27,7 @@ bool Orphans::step(Instant now) {
   }
   const bool emptied = drop_partition();
   const Instant done = Clock::now();
-  next_step_ = done + (emptied ? kRestPerWork * (done - now) : kRestForGuard);
+  next_step_ = done + (emptied ? kRestPerDrop * (done - now) : kRestForGuard);
   if (!emptied || ++partition_ < store_.index.partitions()) return emptied;
   for (const SpaceIndex space : leaving_) store_.remove_space(space);
   count_ -= leaving_.size();
