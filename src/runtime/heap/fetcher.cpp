@@ -92,7 +92,7 @@ void Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant
 void Fetcher::warm(const Lookahead::Fetching& arrival) const {
   const Whereabouts whereabouts = arrival.end->whereabouts();
   if (whereabouts.entry == nullptr) return;
-  store_.index.prefetch_change(arrival.hash);
+  store_.index.prefetch(arrival.hash);
   whereabouts.prefetch(true);
   store_.dirty.prefetch(*whereabouts.entry);
 }
@@ -137,8 +137,7 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
     answered(std::array{client::Answer{fetch, false, {}}}, now);
     return Start::kStarted;
   }
-  pins.lookahead().add(engine_.fetches().id(),
-                       {object.hash, &fetch->end, generation, fetch->queue == Queue::kProbation});
+  pins.lookahead().add(engine_.fetches().id(), {object.hash, &fetch->end, generation});
   space.counters(pins).misses.fetch_add(1, std::memory_order_relaxed);
   fetch->references.store(2, std::memory_order_relaxed);  // The index's, and the reader's.
   reader_.enqueue(*fetch);

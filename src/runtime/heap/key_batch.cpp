@@ -31,37 +31,6 @@ std::size_t take_lowest(std::uint64_t& bits) {
   return static_cast<std::size_t>(std::countr_zero(std::exchange(bits, bits & (bits - 1))));
 }
 
-// An object that was fetched for this batch, and used once, leaves while it is in this core's
-// cache.
-void retire_fetched(runtime::Space& space) {
-  using runtime::State;
-  runtime::Engine& engine = space.heap().engine();
-  runtime::Store& store = engine.store();
-  runtime::PinTable& pins = Scheduler::pins();
-  const runtime::HazardScope hazard(pins.lookup_slot());
-  absl::InlinedVector<runtime::Resident, 16> dirty;
-  for (const auto& fetched : pins.lookahead().all(engine.fetches().id())) {
-    runtime::Entry* entry = store.index.protect_likely(fetched.hash, hazard.slot());
-    if (entry == nullptr || entry->space() != space.index() ||
-        store.hash_of(*entry) != fetched.hash ||
-        entry->has(State::kUses | State::kFresh | State::kHeld | State::kBorrowed) ||
-        !fetched.on_probation) {
-      continue;
-    }
-    if (entry->has(State::kDirty)) {
-      if (try_share(*entry)) dirty.push_back({entry, fetched.hash});
-    } else if (try_lock_unused(*entry)) {
-      if (!entry->has(State::kDirty | State::kHeld) && space.is_saved({entry, fetched.hash})) {
-        store.drop(*entry, fetched.hash, true);
-      } else {
-        entry->change_locked(0, State::kWriter);
-      }
-    }
-  }
-  if (!dirty.empty()) space.try_save(dirty, false);
-  for (const runtime::Resident& each : dirty) unshare(*each.entry);
-}
-
 }  // namespace
 
 std::uint64_t runtime::Space::prefetch(std::span<const std::string_view> keys, Access access,
@@ -157,7 +126,6 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   FoundKey::of_this_thread.space = nullptr;
   space_->heap().fetcher().await_prefetched();
   for (std::uint64_t bits = remote_; bits != 0;) visit(take_lowest(bits));
-  retire_fetched(*space_);
 }
 
 }  // namespace farheap

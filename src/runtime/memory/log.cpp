@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
 constexpr std::size_t kWarmBytes = 8 * kKiB;
-constexpr double kProbationPercent = 1;
+constexpr double kProbationPercent = 5;
 // Long runs of the main queue are all hot, and free nothing. Probation gives way meanwhile.
 constexpr double kLeastProbationPercent = 1;
 constexpr double kOncePercent = 10;

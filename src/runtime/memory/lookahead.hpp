@@ -48,7 +48,6 @@ class Lookahead {
     std::uint64_t hash;
     const FetchEnd* end;
     std::uint32_t generation;
-    bool on_probation = false;
   };
 
   void clear() { fetching_.clear(); }
