@@ -24,7 +24,7 @@ constexpr const char* kLockFile = "keeper.lock";
 
 /// Zero if the file is not locked.
 pid_t holder_of(const FileDescriptor& lock_file) {
-  flock lock{.l_type = F_WRLCK};
+  struct flock lock{.l_type = F_WRLCK};
   const bool held = fcntl(lock_file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   return held ? lock.l_pid : 0;
 }
@@ -50,7 +50,7 @@ int keep_pool(const cluster::ClusterOptions& options, const std::function<void()
   FileDescriptor lock_file;
   const cluster::LocalCluster pool(options);
   lock_file.reset(open((pool.folder() / kLockFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  const flock lock{.l_type = F_WRLCK};
+  const struct flock lock{.l_type = F_WRLCK};
   if (fcntl(lock_file.get(), F_SETLK, &lock) != 0) throw_errno("cannot lock the pool's folder");
   std::ofstream(pool.folder() / kPoolFile) << pool.pool() << '\n';
   if (options.metrics) std::ofstream(pool.folder() / "targets.json") << pool.metrics_targets();
