@@ -227,7 +227,7 @@ void OpenHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) 
 
 bool OpenHeap::help(Instant now, Helper helper) {
   DirtyPass& pass = barrier_.pass();
-  const Pressure flush_pressure = pass.pressure(now);
+  const Pressure flush_pressure = pass.pressure();
   return engine_->help(now, helper, flush_pressure) ||
          (calls_for(flush_pressure, helper) && pass.help());
 }

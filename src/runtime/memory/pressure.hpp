@@ -1,9 +1,11 @@
 // The one measure by which threads decide to help with background work, and writes are paced.
 //
 // Each kind of background work has an allowance: eviction its free room, sending the upper half
-// of the outbox, and a flush its time. Pressure is how many eighths of the allowance are gone.
+// of the outbox, and a flush the time by which it may lag its schedule. Pressure is how many
+// eighths of the allowance are gone.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 namespace farheap::runtime {
@@ -29,6 +31,13 @@ enum class Helper : std::uint8_t {
 
 constexpr bool calls_for(Pressure pressure, Helper helper) {
   return pressure >= static_cast<Pressure>(helper);
+}
+
+/// Every miss reads the pressure, so its cache line is written only when it changes.
+inline void publish(std::atomic<Pressure>& place, Pressure pressure) {
+  if (place.load(std::memory_order_relaxed) != pressure) {
+    place.store(pressure, std::memory_order_relaxed);
+  }
 }
 
 }  // namespace farheap::runtime

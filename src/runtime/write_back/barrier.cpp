@@ -168,7 +168,7 @@ void Barrier::save_dirty(const SavedContainer* only) {
   ObjectList later(listed_);
   ObjectList moved(listed_);
   {
-    pass_.start(only);
+    pass_.start(only, only != nullptr ? 0 : host_.flushable_bytes());
     const absl::Cleanup finish = [&] {
       pass_.finish(later);
       const std::lock_guard lock(lock_);
@@ -177,7 +177,9 @@ void Barrier::save_dirty(const SavedContainer* only) {
     for (pass_.advance(kEntriesPerTurn); !pass_.is_done(); pass_.advance(kEntriesPerTurn)) {
       save_some_moved(later);
       yield();
-      wait_for([&] { return pass_.is_done() || outbox_.has_room(Saver::kBarrier); });
+      wait_for([&] {
+        return pass_.is_done() || (pass_.is_due(Clock::now()) && outbox_.has_room(Saver::kBarrier));
+      });
     }
   }
   // In one list, so that a guard on one of them holds up none of the others.

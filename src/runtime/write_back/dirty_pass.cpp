@@ -13,8 +13,11 @@
 namespace farheap::runtime {
 namespace {
 
-// Pressure is full when a pass has taken this long.
-constexpr Duration kPassAllowance = std::chrono::milliseconds(800);
+// A pass gives way to eviction for as long as it keeps this speed, and will end within this time.
+// Pressure is full when it lags that time's schedule by so much. See journal/pacing.md.
+constexpr double kLeastPassBytesPerSecond = 250e6;
+constexpr Duration kLongestSchedule = std::chrono::milliseconds(600);
+constexpr Duration kMostLag = std::chrono::milliseconds(200);
 constexpr std::size_t kEntriesPerCopy = 16;
 constexpr std::size_t kEntriesAhead = 2 * kEntriesPerCopy;
 constexpr std::size_t kBytesPerCopy = 32 * kKiB;
@@ -22,26 +25,31 @@ constexpr std::size_t kCardsPerCollection = 1024;
 
 }  // namespace
 
-void DirtyPass::start(const SavedContainer* only) {
+void DirtyPass::start(const SavedContainer* only, std::uint64_t expected_bytes) {
   only_ = only;
   stage_ = Stage::kStarting;
   auto [segments, large_blocks] = store_.arena.used_ranges();
   const std::size_t cards = (segments.bytes / DirtyMap::kCardBytes / kSegmentStripes) + 1;
   stripe_bytes_ = cards * DirtyMap::kCardBytes;
   stripes_left_ = stripes_.size();
+  total_bytes_ = segments.bytes + large_blocks.bytes;
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.lock);
     const Block part{segments.begin, std::min(segments.bytes, stripe_bytes_.load())};
     segments = {part.end(), segments.bytes - part.bytes};
     stripe.range = &stripe == &stripes_.back() ? large_blocks : part;
+    stripe.end_address = reinterpret_cast<std::uintptr_t>(stripe.range.end());
     publish_position(stripe);
   }
   started_ = Clock::now();
+  const std::chrono::duration<double> at_least_speed(static_cast<double>(expected_bytes) /
+                                                     kLeastPassBytesPerSecond);
+  schedule_ = std::min(std::chrono::duration_cast<Duration>(at_least_speed), kLongestSchedule);
   stage_ = Stage::kOn;
 }
 
 void DirtyPass::finish(ObjectList& busy) {
-  started_ = Instant::max();
+  pressure_ = 0;
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.lock);
     stripe.next_address = kNoAddress;
@@ -69,11 +77,21 @@ bool DirtyPass::awaits(const Entry& entry, const SavedContainer& container) cons
          address >= stripes_.back().next_address;
 }
 
-Pressure DirtyPass::pressure(Instant now) const {
-  const Instant started = started_.load(std::memory_order_relaxed);
-  if (now <= started) return 0;
-  return static_cast<Pressure>(std::min(now - started, kPassAllowance) * kFullPressure /
-                               kPassAllowance);
+double DirtyPass::share_done() const {
+  std::size_t left_bytes = 0;
+  for (const Stripe& stripe : stripes_) {
+    left_bytes += stripe.end_address - std::min(stripe.end_address, stripe.next_address.load());
+  }
+  return 1 - (static_cast<double>(left_bytes) / static_cast<double>(total_bytes_ + 1));
+}
+
+bool DirtyPass::is_due(Instant now) {
+  const double done = share_done();
+  const Duration age = now - started_;
+  const double lag = (age - (kLongestSchedule * done)) / kMostLag;
+  publish(pressure_, static_cast<Pressure>(std::clamp(lag, 0.0, 1.0) * kFullPressure));
+  return age >= schedule_ * done ||
+         store_.eviction_pressure.load(std::memory_order_relaxed) < kIdleThreadsHelp;
 }
 
 bool DirtyPass::help() {

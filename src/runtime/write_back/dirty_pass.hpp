@@ -26,7 +26,9 @@ class DirtyPass {
       : store_(store), group_(group), outbox_(outbox) {}
 
   /// For one container, or with null for all that are flushed.
-  void start(const SavedContainer* only);
+  void start(const SavedContainer* only, std::uint64_t expected_bytes);
+  /// Compares its progress with its schedule. False while it should leave the way to eviction.
+  bool is_due(Instant now);
   /// Saves about this many entries, if the outbox has room and others have left any.
   void advance(std::size_t entries);
   bool is_on() const { return stage_ != Stage::kOff; }
@@ -36,7 +38,7 @@ class DirtyPass {
 
   /// Whether a pass is under way that wants this dirty entry, and has yet to reach it.
   bool awaits(const Entry& entry, const SavedContainer& container) const;
-  Pressure pressure(Instant now) const;
+  Pressure pressure() const { return pressure_.load(std::memory_order_relaxed); }
   /// Takes one short step, if there is room. True if it did.
   bool help();
 
@@ -49,6 +51,7 @@ class DirtyPass {
 
   struct alignas(kCacheLineBytes) Stripe {
     std::atomic<std::uintptr_t> next_address{kNoAddress};
+    std::uintptr_t end_address = 0;
     /// Guards the rest.
     SpinLock lock;
     /// What is left to look at.
@@ -59,6 +62,7 @@ class DirtyPass {
     std::vector<ListedObject> busy;
   };
 
+  double share_done() const;
   bool wants(const SavedContainer& container) const;
   bool try_advance(Stripe& stripe, std::size_t entries);
   void collect(Stripe& stripe);
@@ -70,10 +74,16 @@ class DirtyPass {
   const Outbox& outbox_;
   std::atomic<Stage> stage_{Stage::kOff};
   std::atomic<const SavedContainer*> only_{nullptr};
-  std::atomic<Instant> started_{Instant::max()};
+  std::atomic<Pressure> pressure_{0};
   std::atomic<std::size_t> stripe_bytes_{1};
   std::atomic<std::size_t> stripes_left_{0};
   std::array<Stripe, kSegmentStripes + 1> stripes_;
+
+  // The background thread's own.
+  Instant started_;
+  /// How long it may take if it gives way to eviction.
+  Duration schedule_{};
+  std::size_t total_bytes_ = 0;
 };
 
 }  // namespace farheap::runtime
