@@ -71,13 +71,13 @@ void Engine::wait_for_pacer() {
 void Engine::revise_pressure() {
   Pressure eviction = 0;
   while (eviction < kFullPressure && evictor_.has_lost_eighths(eviction + 1)) ++eviction;
-  publish(store_.eviction_pressure, eviction);
+  publish(eviction_pressure_, eviction);
   publish(sending_pressure_, write_back_.pressure());
   pacer_.turn(eviction >= kWritesArePaced && !write_back_.is_empty());
 }
 
 bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
-  const Pressure eviction = store_.eviction_pressure.load(std::memory_order_relaxed);
+  const Pressure eviction = eviction_pressure_.load(std::memory_order_relaxed);
   const Pressure sending = sending_pressure_.load(std::memory_order_relaxed);
   if (helper == Helper::kIdle &&
       std::max({eviction, sending, flush_pressure}) >= kIdleThreadsSend &&

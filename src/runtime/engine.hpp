@@ -91,7 +91,9 @@ class Engine final : public Backlog, private Job {
   Evictor evictor_;
   Orphans orphans_{store_};
   WritePacer pacer_;
-  alignas(kCacheLineBytes) std::atomic<Pressure> sending_pressure_{0};
+  /// Worked out when memory is taken or freed, so that a miss reads one quiet cache line.
+  alignas(kCacheLineBytes) std::atomic<Pressure> eviction_pressure_{0};
+  std::atomic<Pressure> sending_pressure_{0};
   alignas(kCacheLineBytes) FetchPool fetches_;
   const int most_helpers_;
   alignas(kCacheLineBytes) std::atomic<int> helpers_{0};

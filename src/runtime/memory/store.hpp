@@ -15,7 +15,6 @@
 #include "runtime/memory/evicted_keys.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/memory/log.hpp"
-#include "runtime/memory/pressure.hpp"
 
 namespace farheap::runtime {
 
@@ -77,8 +76,6 @@ class Store {
   Index index;
   DirtyMap dirty;
   EvictedKeys evicted{arena};
-  /// How short of free room the store is. Whoever takes or frees a block revises it.
-  alignas(kCacheLineBytes) std::atomic<Pressure> eviction_pressure{0};
 
  private:
   struct SpaceRow {
@@ -90,7 +87,7 @@ class Store {
 
   SpaceRow* spaces() const { return reinterpret_cast<SpaceRow*>(space_rows_.data()); }
 
-  alignas(kCacheLineBytes) Mapping space_rows_;
+  Mapping space_rows_;
   OpenRange open_rows_{space_rows_};
   std::mutex spaces_mutex_;
   SpaceIndex next_space_ = 1;

@@ -168,7 +168,7 @@ void Barrier::save_dirty(const SavedContainer* only) {
   ObjectList later(listed_);
   ObjectList moved(listed_);
   {
-    pass_.start(only, only != nullptr ? 0 : host_.flushable_bytes());
+    pass_.start(only);
     const absl::Cleanup finish = [&] {
       pass_.finish(later);
       const std::lock_guard lock(lock_);
@@ -178,7 +178,8 @@ void Barrier::save_dirty(const SavedContainer* only) {
       save_some_moved(later);
       yield();
       wait_for([&] {
-        return pass_.is_done() || (pass_.is_due(Clock::now()) && outbox_.has_room(Saver::kBarrier));
+        pass_.revise_pressure(Clock::now());
+        return pass_.is_done() || outbox_.has_room(Saver::kBarrier);
       });
     }
   }

@@ -13,10 +13,8 @@
 namespace farheap::runtime {
 namespace {
 
-// A pass gives way to eviction for as long as it keeps this speed, and will end within this time.
-// Pressure is full when it lags that time's schedule by so much. See journal/pacing.md.
-constexpr double kLeastPassBytesPerSecond = 250e6;
-constexpr Duration kLongestSchedule = std::chrono::milliseconds(600);
+// A pass should end within this time. Pressure is full when it lags that schedule by so much.
+constexpr Duration kPassSchedule = std::chrono::milliseconds(600);
 constexpr Duration kMostLag = std::chrono::milliseconds(200);
 constexpr std::size_t kEntriesPerCopy = 16;
 constexpr std::size_t kEntriesAhead = 2 * kEntriesPerCopy;
@@ -25,7 +23,7 @@ constexpr std::size_t kCardsPerCollection = 1024;
 
 }  // namespace
 
-void DirtyPass::start(const SavedContainer* only, std::uint64_t expected_bytes) {
+void DirtyPass::start(const SavedContainer* only) {
   only_ = only;
   stage_ = Stage::kStarting;
   auto [segments, large_blocks] = store_.arena.used_ranges();
@@ -42,9 +40,6 @@ void DirtyPass::start(const SavedContainer* only, std::uint64_t expected_bytes) 
     publish_position(stripe);
   }
   started_ = Clock::now();
-  const std::chrono::duration<double> at_least_speed(static_cast<double>(expected_bytes) /
-                                                     kLeastPassBytesPerSecond);
-  schedule_ = std::min(std::chrono::duration_cast<Duration>(at_least_speed), kLongestSchedule);
   stage_ = Stage::kOn;
 }
 
@@ -85,13 +80,9 @@ double DirtyPass::share_done() const {
   return 1 - (static_cast<double>(left_bytes) / static_cast<double>(total_bytes_ + 1));
 }
 
-bool DirtyPass::is_due(Instant now) {
-  const double done = share_done();
-  const Duration age = now - started_;
-  const double lag = (age - (kLongestSchedule * done)) / kMostLag;
+void DirtyPass::revise_pressure(Instant now) {
+  const double lag = (now - started_ - (kPassSchedule * share_done())) / kMostLag;
   publish(pressure_, static_cast<Pressure>(std::clamp(lag, 0.0, 1.0) * kFullPressure));
-  return age >= schedule_ * done ||
-         store_.eviction_pressure.load(std::memory_order_relaxed) < kIdleThreadsHelp;
 }
 
 bool DirtyPass::help() {

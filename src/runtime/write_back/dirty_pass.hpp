@@ -26,9 +26,9 @@ class DirtyPass {
       : store_(store), group_(group), outbox_(outbox) {}
 
   /// For one container, or with null for all that are flushed.
-  void start(const SavedContainer* only, std::uint64_t expected_bytes);
-  /// Compares its progress with its schedule. False while it should leave the way to eviction.
-  bool is_due(Instant now);
+  void start(const SavedContainer* only);
+  /// Compares its progress with its schedule.
+  void revise_pressure(Instant now);
   /// Saves about this many entries, if the outbox has room and others have left any.
   void advance(std::size_t entries);
   bool is_on() const { return stage_ != Stage::kOff; }
@@ -81,8 +81,6 @@ class DirtyPass {
 
   // The background thread's own.
   Instant started_;
-  /// How long it may take if it gives way to eviction.
-  Duration schedule_{};
   std::size_t total_bytes_ = 0;
 };
 
