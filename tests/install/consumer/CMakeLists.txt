@@ -14,3 +14,9 @@ endif()
 
 add_executable(visits visits.cpp)
 target_link_libraries(visits PRIVATE farheap::farheap)
+
+# The same program as a shared object, and a host that knows nothing of farheap.
+add_library(visits_module MODULE visits.cpp)
+target_link_libraries(visits_module PRIVATE farheap::farheap)
+add_executable(host host.cpp)
+target_compile_definitions(host PRIVATE MODULE="$<TARGET_FILE:visits_module>")

@@ -3,10 +3,15 @@
 #include <iostream>
 #include <string>
 
-int main() {
+// More than a module could have, were the library to need static thread-local storage.
+thread_local char scratch[1 << 16];
+
+extern "C" void count_visit() {
   auto heap = farheap::Heap::open("install-check");
   auto visits = heap.root<farheap::HashMap<std::string, int>>("visits");
   visits.update("runs", [](int& count) { ++count; });
   std::cout << visits.get("runs").value_or(0) << '\n';
   heap.close();
 }
+
+int main() { count_visit(); }
