@@ -6,7 +6,8 @@ set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/farheap)
 install(TARGETS farheap EXPORT farheap-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/farheap TYPE INCLUDE)
 install(EXPORT farheap-targets NAMESPACE farheap:: DESTINATION ${package_folder})
-write_basic_package_version_file(farheap-config-version.cmake COMPATIBILITY SameMinorVersion)
+# A project that asks for an earlier release gets this one. CHANGELOG.md has its steps.
+write_basic_package_version_file(farheap-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/farheap-config.cmake cmake/dependencies.cmake
               ${PROJECT_BINARY_DIR}/farheap-config-version.cmake DESTINATION ${package_folder})
 
