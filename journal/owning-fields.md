@@ -32,6 +32,33 @@ of new fields are listed in a table until they are stored.
 - Claims that are still in the table could be freed when the heap closes. They are not, because a field inside a class
   that the library cannot see into is stored without its knowledge. A leak is the safe way to be wrong.
 
+## Tickets that are never redeemed
+
+A field inside a class that the library cannot see into is stored with its ticket, so the table grew by an entry for each
+such store. Nothing tells those tickets from the ones of a program that is holding a million new values.
+
+| Option | Why not |
+|---|---|
+| Forget old tickets | That program's stores would throw. |
+| Charge the table to the budget | The first program would end in `BudgetExceeded`. |
+| Detect such a class at compile time, by a trait that its implicit members inherit | It would refuse released programs, and cannot see through a `Codec`. |
+| Move old tickets to a temporary far container | Chosen. It is exact, and costs 16 B a ticket in the pool until the heap closes. |
+
+Each store is followed by a redemption that is meant to fail, when the temporary that was passed ends. That must not become
+a fetch. So each shard remembers the highest object that it has spilled, and a doubtful redemption in a destructor is
+left to the background with the free.
+
+## Frees that need the pool
+
+Erasing a resident value fetched its children and counts, and went to the background only after the timeout. Now each claim
+is first checked against what is resident, and goes to one queue if anything is missing. A task for each was the old way,
+but with the pool paused there would be one for every erasure. Sending every free to the queue would be simpler, but one
+thread would then do the frees of all.
+
+The first version left `exists()` true until the queue got there, which three existing tests rejected. They were right, since
+programs could see that too. So the calls that could tell now wait for the queue. `exists()` waits only if the object is
+remote or is itself queued, so it can still be true for a moment of a resident object whose remote owner is being freed.
+
 ## Types that are not at hand
 
 `remove_root` has only a name. Each owning root type registers itself at start-up, from the instantiation of
