@@ -6,6 +6,7 @@
 #include "farheap/csv.hpp"
 #include "farheap/dataframe.hpp"
 #include "farheap/errors.hpp"
+#include "farheap/group.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
 #include "farheap/list.hpp"

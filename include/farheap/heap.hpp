@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "farheap/detail/owning_roots.hpp"
+#include "farheap/group.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/runtime.hpp"
@@ -101,7 +102,7 @@ class Heap {
 
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
-    const T value = construct<T>(std::forward<Arguments>(arguments)...);
+    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
     ObjectId id;
     const auto store = [&](std::string_view bytes) { id = make_bytes(bytes); };
     if constexpr (((std::is_lvalue_reference_v<Arguments> &&
@@ -115,6 +116,14 @@ class Heap {
   }
   /// Visits every object from `make` that has not been freed, whether or not a root reaches it.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);
+
+  /// Calls `body(Group&)`, and returns its result. A restart sees all or none of the writes, makes
+  /// and frees that go through the group, and none without the groups that it read from. The body
+  /// may run more than once. group.hpp has the rules.
+  template <std::invocable<Group&> Body>
+  auto atomically(Body body) {
+    return detail::atomically(owned(), body);
+  }
 
   /// Returns when every write that ended before the call is on two servers. Other threads keep
   /// running. Throws `UsageError` if the caller holds a write guard.
@@ -150,14 +159,6 @@ class Heap {
       detail::for_container<Root>(heap.root_space(name, Root::type_tag()));
     } else {
       heap.root<Root>(name);
-    }
-  }
-  template <class T, class... Arguments>
-  static T construct(Arguments&&... arguments) {
-    if constexpr (std::is_aggregate_v<T>) {
-      return T{std::forward<Arguments>(arguments)...};
-    } else {
-      return T(std::forward<Arguments>(arguments)...);
     }
   }
 

@@ -89,6 +89,7 @@ class WritePin : detail::WritePinState {
   }
   ~WritePin() { reset(); }
 
+  bool is_held() const { return table_ != nullptr; }
   bool exists() const { return table_ != nullptr && exists_; }
   std::string_view view() const { return {bytes_.data(), bytes_.size()}; }
   /// Marks the object as changed.

@@ -26,6 +26,8 @@ constexpr protocol::ContainerId kFixedContainers = 16;
 constexpr std::string_view kFormatKey = "format";
 constexpr int kUsualFormat = 2;
 constexpr int kImportedFormat = 3;
+/// It may hold a journal of groups, which an open must finish.
+constexpr int kGroupFormat = 3;
 constexpr int kLatestFormat = 3;
 constexpr std::string_view kPointerIdKey = "pointer-id";
 constexpr std::string_view kIdBlockKey = "id-block";
@@ -60,10 +62,19 @@ void Catalog::start() {
     // Format 2 only adds to format 1, but a library that does not know the additions must keep out.
     if (format < kUsualFormat) settings_.put_first(kFormatKey, std::to_string(kUsualFormat));
     if (format >= kImportedFormat) read_pointer_id();
+    has_group_format_ = format >= kGroupFormat;
   } catch (const DataLost&) {
-    return read_pointer_id();  // What is in the other shards can still be read.
+    read_pointer_id();  // What is in the other shards can still be read.
+    return groups_.recover();
   }
+  if (has_group_format_) groups_.recover();
   spawn_chore([this] { free_leftovers(); });
+}
+
+void Catalog::allow_groups() {
+  const std::lock_guard lock(ids_mutex_);
+  if (!has_group_format_) settings_.put_first(kFormatKey, std::to_string(kGroupFormat));
+  has_group_format_ = true;
 }
 
 int Catalog::read_format() const {
@@ -118,13 +129,13 @@ std::uint64_t Catalog::new_ids(std::uint64_t count) {
 
 void Catalog::reserve_ids() {
   const std::lock_guard lock(ids_mutex_);
-  if (static_cast<std::uint32_t>(next_id_) != 0) return;
+  if (has_ids()) return;
   std::uint64_t block = 1;
   {
     WritePin pin = settings_.write(kIdBlockKey);
     if (pin.exists()) {
       block += Number::load(pin.view());
-    } else {
+    } else if (!has_group_format_) {
       settings_.put_first(kFormatKey, std::to_string(kUsualFormat));
     }
     pin.assign(bytes_of(block));
@@ -135,10 +146,14 @@ void Catalog::reserve_ids() {
   next_id_ = (block << kIdBlockBits) + 1;
 }
 
-ObjectId Catalog::make_object(std::string_view bytes) {
+ObjectId Catalog::new_object_id() {
   objects_.check_open();
-  const ObjectId id{pointer_id_, object_ids_.next(Scheduler::pins().thread().thread_number(),
-                                                  [this] { return new_ids(IdRuns::kRunIds); })};
+  return {pointer_id_, object_ids_.next(Scheduler::pins().thread().thread_number(),
+                                        [this] { return new_ids(IdRuns::kRunIds); })};
+}
+
+ObjectId Catalog::make_object(std::string_view bytes) {
+  const ObjectId id = new_object_id();
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);

@@ -16,6 +16,7 @@
 #include "farheap/ptr.hpp"
 #include "farheap/task.hpp"
 #include "protocol/object.hpp"
+#include "runtime/groups/heap_groups.hpp"
 #include "runtime/heap/id_runs.hpp"
 #include "runtime/heap/pending_frees.hpp"
 #include "runtime/types/root_layouts.hpp"
@@ -30,6 +31,9 @@ class Catalog {
 
   /// Checks the heap's format, and starts to free what an earlier owner left behind.
   void start();
+  /// Marks the heap as one that may hold a journal, before any ordinary write that ends later.
+  void allow_groups();
+  HeapGroups& groups() { return groups_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.
   void finish();
   /// Starts nothing more.
@@ -54,6 +58,9 @@ class Catalog {
   /// Any ID below this one is an earlier owner's.
   std::uint64_t first_own_id() const { return first_own_id_; }
   const IdRuns& object_ids() const { return object_ids_; }
+  /// Whether the next ID needs no round trip.
+  bool has_ids() const { return static_cast<std::uint32_t>(next_id_) != 0; }
+  ObjectId new_object_id();
   ObjectId make_object(std::string_view bytes);
 
   ObjectSpace root_space(std::string_view name, std::string_view tag);
@@ -126,6 +133,7 @@ class Catalog {
 
   Mutex roots_mutex_;
   Mutex ids_mutex_;
+  bool has_group_format_ = false;  // `ids_mutex_` guards it.
   std::atomic<std::uint64_t> next_id_{0};
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   IdRuns object_ids_;
@@ -135,6 +143,7 @@ class Catalog {
   std::map<std::uint64_t, FreeOwned> owned_freers_;
   std::atomic<int> chores_{0};
   std::atomic<bool> stopped_{false};
+  HeapGroups groups_{heap_};
   PendingFrees pending_frees_{*this};
 };
 

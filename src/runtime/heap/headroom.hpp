@@ -29,6 +29,8 @@ class Headroom {
   Headroom& operator=(const Headroom&) = delete;
   ~Headroom() { release(); }
 
+  Space& space() const { return space_; }
+  std::string_view key() const { return key_; }
   std::size_t value_bytes() const { return value_bytes_; }
 
   /// Has the new entry made a little larger, unless it is made already.

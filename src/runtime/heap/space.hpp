@@ -46,6 +46,9 @@ class Space final : public SavedContainer {
   std::optional<ReadPin> read_if_resident(std::string_view key);
   /// The same as `write`, but it gives nothing where that would wait for the pool or for room.
   std::optional<WritePin> write_if_local(std::string_view key, Access access = Access::kNormal);
+  /// These give nothing where they would wait at all, even for another holder.
+  WritePin try_write(std::string_view key);
+  std::optional<ReadPin> try_read(std::string_view key);
   /// It gives up on a value that needs a stream and is larger than `most_bytes`.
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = kMaxObjectBytes);
@@ -66,6 +69,13 @@ class Space final : public SavedContainer {
   void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid = false);
   /// The same, for the size of `headroom`. False, with nothing changed, if that has to wait.
   bool try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix, bool unpaid = false);
+  /// Gathers what that needs. While the pin is held, it then cannot fail.
+  bool try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid = false);
+  /// Throws `UsageError` if the object cannot change size or be erased.
+  static void check_no_reader(const WritePin& pin);
+  static void check_sizes(std::string_view key, std::size_t value_bytes);
+  /// Queues the objects' present bytes, so that a restart sees all of them or none.
+  static void save_together(std::span<WritePin* const> pins);
   /// Waits for room.
   Entry* allocate(const Allocation& wanted);
   void erase(WritePin& pin);
@@ -159,6 +169,8 @@ class Space final : public SavedContainer {
   };
 
   Pinned try_pin(PinTable& pins, const Lookup& lookup, bool insist);
+  /// The same, after spinning briefly if another holds it.
+  Pinned try_pin_soon(PinTable& pins, const Lookup& lookup);
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
@@ -192,7 +204,11 @@ class Space final : public SavedContainer {
   void count_new_object(const PinTable& pins, std::uint64_t hash);
   void count_copies(std::span<const Outbox::Copy> copies);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
-  static void check_sizes(std::string_view key, std::size_t value_bytes);
+  static void check_outside_group(const PinTable& pins) {
+    if (pins.group() != nullptr) [[unlikely]]
+      throw_outside_group();
+  }
+  [[noreturn]] static void throw_outside_group();
   [[noreturn]] void throw_closed() const;
 
   // In space_clear.cpp.

@@ -30,21 +30,22 @@ bool looks_like_append(const Entry& entry, std::size_t value_bytes, const Arena&
          value_bytes <= arena.limit_bytes() / kLargestBudgetShare;
 }
 
-void check_no_reader(const PinTable& pins, const Entry& entry) {
-  if (pins.is_reading(entry)) {
+}  // namespace
+
+void Space::check_no_reader(const WritePin& pin) {
+  if (pin.table_->is_reading(pin.table_->entry(pin.slot_))) {
     throw UsageError(
         "an object cannot change size while the caller holds a read guard on it; copy the value "
         "and release the guard first, or call update()");
   }
 }
 
-}  // namespace
-
 WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> value,
                           Access access) {
   check_open();
   check_sizes(key, value ? value->size() : 0);
   PinTable& pins = Scheduler::pins();
+  check_outside_group(pins);
   count_access(pins);
   const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
   const Queue queue = access == Access::kOnce ? Queue::kOnce : Queue::kProbation;
@@ -83,6 +84,7 @@ bool Space::assign_if(bool exists, std::string_view key, std::string_view value)
 }
 
 WritePin Space::create(std::string_view key, std::string_view value) {
+  check_outside_group(Scheduler::pins());
   check_sizes(key, value.size());
   const Lookup lookup{key, hash(key), false, true};
   const std::uint64_t cost = protocol::footprint(key.size(), value.size());
@@ -218,6 +220,18 @@ void Space::wait_under_pin(WritePin& pin, Headroom& headroom) {
   if (error) std::rethrow_exception(error);
 }
 
+bool Space::try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid) {
+  const std::size_t value_bytes = headroom.value_bytes();
+  const Entry& entry = pin.table_->entry(pin.slot_);
+  check_sizes(entry.key(), value_bytes);
+  check_no_reader(pin);
+  const bool fits = entry.bytes_with(value_bytes) <= entry.bytes();
+  if (!fits && entry.has(State::kDirty) && is_awaited(entry)) wait_to_list();
+  const std::uint64_t cost = unpaid ? 0 : cost_to_resize(entry, value_bytes);
+  if (!fits && looks_like_append(entry, value_bytes, store_.arena)) headroom.leave_room_to_grow();
+  return headroom.try_gather(cost - std::min(cost, charged_bytes(entry)), !fits);
+}
+
 bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix, bool unpaid) {
   const std::size_t value_bytes = headroom.value_bytes();
   Entry* entry = &pin.table_->entry(pin.slot_);
@@ -230,17 +244,11 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
     pin.changed_ = true;
     return true;
   }
-  const std::string_view key = entry->key();
-  check_sizes(key, value_bytes);
-  check_no_reader(*pin.table_, *entry);
-
-  const std::uint64_t hash = this->hash(key);
+  if (!try_prepare_resize(pin, headroom, unpaid)) return false;
+  const std::uint64_t hash = this->hash(entry->key());
   const bool fits = entry->bytes_with(value_bytes) <= entry->bytes();
-  if (!fits && entry->has(State::kDirty) && is_awaited(*entry)) wait_to_list();
   const std::uint64_t paid = charged_bytes(*entry);
   const std::uint64_t cost = unpaid ? 0 : cost_to_resize(*entry, value_bytes);
-  if (!fits && looks_like_append(*entry, value_bytes, store_.arena)) headroom.leave_room_to_grow();
-  if (!headroom.try_gather(cost - std::min(cost, paid), !fits)) return false;
   heap_.refund(hash, paid + headroom.take_credit() - cost);
 
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
@@ -274,7 +282,7 @@ void Space::cancel_hold(Entry& entry) {
 void Space::erase(WritePin& pin) {
   if (!pin.exists_) return;
   Entry& entry = pin.table_->entry(pin.slot_);
-  check_no_reader(*pin.table_, entry);
+  check_no_reader(pin);
   if (const std::uint64_t paid = charged_bytes(entry)) heap_.refund(hash(entry.key()), paid);
   if (entry.has(State::kDirty)) {
     count_dirty(*pin.table_, -static_cast<std::int64_t>(entry.value_bytes()));
@@ -293,7 +301,7 @@ void Space::erase_last(WritePin& pin) {
   if (temporary_) return erase(pin);
   if (!pin.exists_ && !pin.changed_) return;
   Entry& entry = pin.table_->entry(pin.slot_);
-  check_no_reader(*pin.table_, entry);
+  check_no_reader(pin);
   // Until the erasure goes out, a crash brings the object back, and it must not come back older.
   // The copy may overfill the outbox, but it only takes the place of the value, so it need not
   // wait.

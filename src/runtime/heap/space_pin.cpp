@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "runtime/groups/open_group.hpp"
 #include "runtime/heap/found_key.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -132,6 +133,7 @@ template <class Key>
 [[gnu::flatten]] WritePin Space::write(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
+  check_outside_group(pins);
   count_access(pins);
   counters(pins).count_write();
   const auto fetch = [&] {
@@ -165,15 +167,45 @@ std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
   return make_read_pin(pins, pinned);
 }
 
+[[gnu::flatten]] WritePin Space::try_write(std::string_view key) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Pinned pinned = try_pin_soon(pins, {key, hash(key), true, true});
+  if (pinned.pin >= kMissing) return {};
+  count_access(pins);
+  counters(pins).count_write();
+  WritePin pin = make_write_pin(pins, pinned);
+  if (pinned.entry->has(State::kBorrowed) && !try_leave_reserve(pin)) pin.reset();
+  return pin;
+}
+
+std::optional<ReadPin> Space::try_read(std::string_view key) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Pinned pinned = try_pin_soon(pins, {key, hash(key), true, false});
+  if (pinned.pin >= kMissing) return std::nullopt;
+  count_access(pins);
+  return make_read_pin(pins, pinned);
+}
+
+[[gnu::always_inline]] inline Space::Pinned Space::try_pin_soon(PinTable& pins,
+                                                                const Lookup& lookup) {
+  Pinned pinned = try_pin(pins, lookup, false);
+  for (int spins = 0; pinned.pin == PinTable::kBusy && spins < kSpinsForGuard; ++spins) {
+    cpu_relax();
+    pinned = try_pin(pins, lookup, false);
+  }
+  return pinned;
+}
+
 Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {
   while (true) {
-    Pinned pinned = try_pin(pins, lookup, false);
-    for (int spins = 0; pinned.pin == PinTable::kBusy && spins < kSpinsForGuard; ++spins) {
-      cpu_relax();
-      pinned = try_pin(pins, lookup, false);
-    }
+    Pinned pinned = try_pin_soon(pins, lookup);
     if (pinned.pin == PinTable::kBusy) {
-      wait({[&] { return (pinned = try_pin(pins, lookup, true)).pin != PinTable::kBusy; }});
+      const auto ready = [&] {
+        return (pinned = try_pin(pins, lookup, true)).pin != PinTable::kBusy;
+      };
+      pins.group() != nullptr ? pins.group()->wait_for_holder(ready) : void(wait({ready}));
     }
     if (pinned.pin == PinTable::kDeadlock) {
       throw UsageError(

@@ -16,6 +16,8 @@
 
 namespace farheap::runtime {
 
+class OpenGroup;
+
 class PinTable {
  public:
   using Pin = std::uint32_t;
@@ -80,6 +82,10 @@ class PinTable {
     after_writes([] {});
   }
 
+  /// The atomic group whose body is running, or null. Writes must go through it.
+  OpenGroup* group() const { return group_; }
+  void set_group(OpenGroup* group) { group_ = group; }
+
   Entry& entry(Pin pin) const { return *held_[pin].entry; }
   std::uint32_t write_pins() const { return write_pins_; }
   bool holds_any_of(FunctionRef<bool(const Entry&)> matches) const;
@@ -115,6 +121,7 @@ class PinTable {
   std::vector<Pin> holes_;
   std::uint32_t write_pins_ = 0;
   std::uint32_t streak_draw_ = 0;
+  OpenGroup* group_ = nullptr;
   const Entry* upgrading_ = nullptr;
   std::vector<std::function<void()>> after_writes_;
   std::vector<std::function<void()>> last_after_writes_;

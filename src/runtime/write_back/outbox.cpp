@@ -96,6 +96,7 @@ void Outbox::drop(Source& source, SendDrop send) {
   for (ShardLane& lane : lanes_) lane.lock().lock();
   const Ticket ticket = open_ticket();
   source.is_discarding = true;
+  source.drop_ticket = ticket;
   drops_.push_back({ticket, std::move(send)});
   raise(used_, ticket);
   raise(source.last_ticket, ticket);
@@ -112,6 +113,10 @@ void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order 
                                      .erased = is_erased,
                                      .key = entry.key(),
                                      .value = is_erased ? std::string_view() : entry.value()};
+  if (groups_.load(std::memory_order_relaxed) != nullptr &&
+      try_write_grouped(lane, copy, record, order, ticket)) {
+    return;
+  }
   ShardLane::Part& part = lane.part(order);
   if (!part.writer.is_empty() && (part.ticket != ticket || !part.writer.has_room_for(record))) {
     lane.finish(order, shard_of(copy.hash), counted);
@@ -128,7 +133,9 @@ void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticke
                     WriteBackRoom::Bytes& counted) {
   Entry& entry = *copy.entry;
   const std::uint32_t state = entry.state.load();
-  copy.was_copied = !copy.source->is_discarding.load(std::memory_order_relaxed);
+  // A group that is sent before the drop must be whole.
+  copy.was_copied = !copy.source->is_discarding.load(std::memory_order_relaxed) ||
+                    (order == Order::kGrouped && !is_after(ticket, copy.source->drop_ticket));
   if (copy.was_copied) {
     write_record(lane, copy, saver, order, ticket, counted);
   } else {
@@ -161,6 +168,7 @@ void Outbox::count(const WriteBackRoom::Bytes& bytes) {
 
 void Outbox::close(Ticket ticket) {
   if (open_ticket() == ticket && open_.compare_exchange_strong(ticket, ticket + 1)) {
+    if (Groups* groups = groups_) groups->room.start_batch();
     ports_.wake(true);
   }
 }
@@ -195,6 +203,7 @@ void Outbox::close_if_due(Instant now) {
     return;
   }
   open_since_ = std::min(open_since_, now);
+  if (grouped_batches_ != 0) return;  // It could not be sent yet, and groups may as well join it.
   const Duration patience =
       batches_.size() < kSmallBatchesInFlight ? kGatherTime : kGatherTimeBehindOthers;
   if (open_bytes_ < batch_bytes_ && now - open_since_ < patience) return;
@@ -209,12 +218,14 @@ void Outbox::collect() {
   batches_.resize(newest - saved_ticket());
   collected_ = newest;
   open_bytes_ = 0;
+  wait_for_committing_groups();
   for (ShardLane& lane : lanes_) lane.prefetch(Order::kFirst);
   WriteBackRoom::Bytes counted{};
   std::vector<QueuedRun> runs;
   for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
     lanes_[shard].take([&](Ticket ticket) { return !is_after(ticket, newest); }, shard, runs,
                        counted);
+    if (groups_ != nullptr) collect_grouped(shard, runs);
     const auto sending_order = [&](const QueuedRun& run) {
       return std::pair(run.ticket - saved_ticket(), run.order != Order::kFirst);
     };
@@ -246,7 +257,7 @@ void Outbox::enqueue(QueuedRun run) {
   batch.first_waits |= run.waits;
   copied_bytes_ += run.records.bytes;
   unsaved_[run.records.shard].push_back({run.ticket, run.order, run.bytes});
-  std::vector<client::RecordRun>& runs = run.order == Order::kFirst ? batch.first : batch.ordinary;
+  std::vector<client::RecordRun>& runs = batch.runs_of(run.order);
   if (runs.empty()) runs.reserve(shard_count_ - run.records.shard);
   runs.push_back(std::move(run.records));
 }
@@ -258,6 +269,7 @@ bool Outbox::send(Batch& batch) {
     first_runs_in_flight_ += batch.first.size();
     write(batch.first);
   }
+  if (batch.grouped_bytes != 0 && !send_behind_journal(batch)) return false;
   if (batch.ordinary.empty() && batch.drops.empty()) return true;
   if (first_runs_in_flight_ != 0) return false;
   if (!batch.ordinary.empty()) write(batch.ordinary);
@@ -314,7 +326,10 @@ void Outbox::abandon_unsaved() {
   for (std::vector<Unsaved>& unsaved : unsaved_) {
     for (Unsaved& run : unsaved) room_.give_back(std::exchange(run.bytes, {}));
   }
-  for (Batch& batch : batches_) batch = {};
+  for (Batch& batch : batches_) {
+    forget_grouped(batch);
+    batch = {};
+  }
 }
 
 bool Outbox::holds_pages_at(Instant now) {

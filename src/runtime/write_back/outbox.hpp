@@ -8,13 +8,18 @@
 // ahead of its ordinary ones. No ordinary copy is sent until the first copies of its own and all
 // earlier batches are saved.
 //
+// The copies of an atomic group share a ticket. A batch that has such copies is sent behind a
+// journal of them, while no other batch is on its way.
+//
 // Any thread may copy. The background thread closes batches, sends them and hears of their fate.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <exception>
 #include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -24,6 +29,8 @@
 #include "runtime/background.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
+#include "runtime/write_back/group_journal.hpp"
+#include "runtime/write_back/group_room.hpp"
 #include "runtime/write_back/shard_lane.hpp"
 
 namespace farheap::runtime {
@@ -50,6 +57,7 @@ class Outbox {
     std::atomic<Ticket> last_ticket{0};
     /// While this is set, its entries are marked clean but not copied.
     std::atomic<bool> is_discarding{false};
+    Ticket drop_ticket = 0;  // Every lane's lock guards it.
   };
 
   /// A pinned entry to copy, and what became of it.
@@ -77,6 +85,11 @@ class Outbox {
   /// Starts discarding the container's copies, and calls `send` after all its earlier ones have
   /// been sent. The open ticket is not saved until the drop is.
   void drop(Source& source, SendDrop send);
+  /// Once, before the next two.
+  void allow_groups(Arena& arena, const GroupJournal& journal);
+  bool has_room_for_group() const { return groups_.load()->room.admits(); }
+  /// Copies write-locked entries out, so that a restart sees all of them or none.
+  void save_together(std::span<Copy> copies, std::uint32_t thread);
   /// Sends everything so far, and returns the ticket that covers it.
   Ticket seal();
 
@@ -106,8 +119,16 @@ class Outbox {
     SendDrop send;
   };
   struct Batch {
+    std::vector<client::RecordRun>& runs_of(Order order) {
+      if (order == Order::kGrouped) return grouped;
+      return order == Order::kFirst ? first : ordinary;
+    }
+
     std::vector<client::RecordRun> first;
     std::vector<client::RecordRun> ordinary;
+    std::vector<client::RecordRun> grouped;
+    /// What the room for groups was told of. Zero once the journal is erased.
+    std::size_t grouped_bytes = 0;
     /// The first runs, too, wait until every earlier one is saved.
     bool first_waits = false;
     std::vector<Drop> drops;
@@ -118,6 +139,25 @@ class Outbox {
     Ticket ticket;
     Order order;
     WriteBackRoom::Bytes bytes;
+  };
+
+  /// What only a heap that uses groups has.
+  struct Groups {
+    /// A group holds one while it copies.
+    struct alignas(kCacheLineBytes) Gate {
+      SpinLock lock;
+    };
+    /// How far the oldest batch with grouped copies has come.
+    enum class Stage : std::uint8_t { kIdle, kJournaled, kCopied, kErased };
+
+    Groups(Arena& arena, const GroupJournal& heaps_journal) : room(arena), journal(heaps_journal) {}
+
+    std::array<Gate, 32> gates;
+    GroupRoom room;
+    // The background thread's own.
+    GroupJournal journal;
+    Stage stage = Stage::kIdle;
+    bool is_writing_journal = false;
   };
 
   /// Tickets wrap, so one that is not between `base` and the open ticket is an old one.
@@ -150,6 +190,15 @@ class Outbox {
   void abandon_unsaved();
   bool holds_pages_at(Instant now);
 
+  // In outbox_groups.cpp.
+  bool try_write_grouped(ShardLane& lane, const Copy& copy, const protocol::WriteRecord& record,
+                         Order order, Ticket ticket);
+  void wait_for_committing_groups();
+  void collect_grouped(protocol::ShardIndex shard, std::vector<QueuedRun>& runs);
+  bool send_behind_journal(Batch& batch);
+  void write_journal(client::WriteBatch writes);
+  void forget_grouped(Batch& batch);
+
   const std::uint32_t shard_count_;
   const std::int64_t batch_bytes_;
   DirtyMap& dirty_;
@@ -158,6 +207,8 @@ class Outbox {
   std::vector<ShardLane> lanes_;
   std::vector<std::atomic<Ticket>> saved_by_shard_;
   std::vector<Drop> drops_;  // The first lane's lock guards it.
+  std::unique_ptr<Groups> own_groups_;
+  std::atomic<Groups*> groups_{nullptr};
   std::atomic<bool> failed_{false};
   std::exception_ptr failure_;
 
@@ -175,6 +226,7 @@ class Outbox {
   /// One for each ticket after `saved_`, up to `collected_`.
   std::deque<Batch> batches_;
   std::size_t fully_sent_ = 0;
+  std::size_t grouped_batches_ = 0;
   std::uint64_t copied_bytes_ = 0;
   std::size_t first_runs_in_flight_ = 0;
   /// By shard, in the order of sending.

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <iterator>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -16,6 +18,7 @@
 #include "farheap/function_ref.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/write_back_room.hpp"
+#include "runtime/write_back/grouped_copies.hpp"
 
 namespace farheap::runtime {
 
@@ -23,6 +26,8 @@ enum class Order : std::uint8_t {
   kOrdinary,
   /// No ordinary copy that is made later is sent until this one is saved.
   kFirst,
+  /// Saved together with all other such copies of its ticket, or not at all.
+  kGrouped,
 };
 
 /// A run of copies that have one ticket and one order.
@@ -96,6 +101,26 @@ class ShardLane {
     std::erase_if(finished_, [&](const QueuedRun& run) { return is_closed(run.ticket); });
   }
 
+  /// These two need the lock.
+  GroupedCopies* find_grouped(Ticket ticket) {
+    const auto found = std::ranges::find(grouped_, ticket, &GroupedCopies::ticket);
+    return found == grouped_.end() ? nullptr : &*found;
+  }
+  GroupedCopies& add_grouped(Ticket ticket) { return grouped_.emplace_back(ticket); }
+  void prefetch_grouped() {
+    prefetch_for_write(&ordinary_);
+    prefetch_for_read(&grouped_);
+  }
+  std::vector<GroupedCopies> take_grouped(FunctionRef<bool(Ticket)> is_closed) {
+    const std::lock_guard locked(lock());
+    const auto closed =
+        std::ranges::partition(grouped_, std::not_fn(is_closed), &GroupedCopies::ticket);
+    std::vector<GroupedCopies> taken(std::move_iterator(closed.begin()),
+                                     std::move_iterator(closed.end()));
+    grouped_.erase(closed.begin(), closed.end());
+    return taken;
+  }
+
   void release_pages() {
     const std::lock_guard locked(lock());
     for (Part* each : {&ordinary_, &first_}) {
@@ -108,6 +133,7 @@ class ShardLane {
   Part ordinary_;
   Part first_;
   std::vector<QueuedRun> finished_;
+  std::vector<GroupedCopies> grouped_;
 };
 
 }  // namespace farheap::runtime

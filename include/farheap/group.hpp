@@ -1,0 +1,206 @@
+// An atomic group of writes, as `Heap::atomically` hands it to its body. docs/groups.md is the
+// guide.
+//
+// A group keeps its changes to itself until the body returns. They then appear together, and a
+// restart sees all or none of them. If the body throws, nothing changes.
+//
+// Groups are serializable: each behaves as if no other ran meanwhile. To that end **the body may
+// run more than once**, and a call on the group may throw a private exception that starts it again.
+// Only the body's own thread or task may use the group.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "farheap/object_space.hpp"
+#include "farheap/ptr.hpp"
+
+namespace farheap {
+
+namespace runtime {
+class OpenGroup;
+class OpenHeap;
+}  // namespace runtime
+
+template <class K, class V>
+class HashMap;
+template <class K, class V>
+class OrderedMap;
+
+/// Owning fields keep a crash protocol of their own, which a group cannot take part in.
+template <class T>
+concept Groupable = Storable<T> && !detail::HoldsClaims<T>;
+
+namespace detail {
+template <class T, class... Arguments>
+T construct(Arguments&&... arguments) {
+  if constexpr (std::is_aggregate_v<T>) {
+    return T{std::forward<Arguments>(arguments)...};
+  } else {
+    return T(std::forward<Arguments>(arguments)...);
+  }
+}
+}  // namespace detail
+
+class Group {
+ public:
+  explicit Group(runtime::OpenGroup& open) : open_(open) {}
+  Group(const Group&) = delete;
+  Group& operator=(const Group&) = delete;
+  ~Group() = default;
+
+  /// These throw `NotFound` if the object has been freed.
+  template <Groupable T>
+  T load(Ptr<T> pointer) {
+    return Stored<T>::load(existing(read_bytes(pointer.space(), pointer.key())));
+  }
+  /// The group's own copy, which lasts until the body ends.
+  template <Groupable T>
+    requires Flat<T>
+  T& write(Ptr<T> pointer) {
+    return flat<T>(existing(change_bytes(pointer.space(), pointer.key())));
+  }
+  template <Groupable T>
+  void store(Ptr<T> pointer, typename Stored<T>::In value) {
+    existing(read_bytes(pointer.space(), pointer.key()));
+    put_value<T>(pointer.space(), pointer.key(), value);
+  }
+  /// Calls `change(T&)`, and returns its result.
+  template <Groupable T, class Change>
+  auto update(Ptr<T> pointer, Change&& change) {
+    return change_value(load(pointer), std::forward<Change>(change), [&](const T& value) {
+      put_value<T>(pointer.space(), pointer.key(), value);
+    });
+  }
+  template <Groupable T>
+  bool exists(Ptr<T> pointer) {
+    return read_bytes(pointer.space(), pointer.key()).has_value();
+  }
+  /// Outside the group, the object does not exist until the body has returned.
+  template <Groupable T, class... Arguments>
+  Ptr<T> make(Arguments&&... arguments) {
+    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
+    std::string scratch;
+    return Ptr<T>(make_object(Stored<T>::bytes(value, scratch)));
+  }
+  /// Stored pointers to the object must be removed by this group or an earlier one, or flushed
+  /// away.
+  template <Groupable T>
+  void free(Ptr<T> pointer) {
+    if (pointer) erase_bytes(pointer.space(), pointer.key());
+  }
+
+  /// The same as the map's calls of these names.
+  template <class K, Groupable V>
+  std::optional<V> get(const HashMap<K, V>& map, typename Stored<K>::In key) {
+    std::string scratch;
+    const auto bytes = read_bytes(map.space(), Stored<K>::bytes(key, scratch));
+    return bytes ? std::optional(Stored<V>::load(*bytes)) : std::nullopt;
+  }
+  template <class K, Groupable V>
+  void put(HashMap<K, V>& map, typename Stored<K>::In key, typename Stored<V>::In value) {
+    std::string scratch;
+    put_value<V>(map.space(), Stored<K>::bytes(key, scratch), value);
+  }
+  template <class K, Groupable V, class Change>
+  auto update(HashMap<K, V>& map, typename Stored<K>::In key, Change&& change) {
+    std::string scratch;
+    const std::string_view key_bytes = Stored<K>::bytes(key, scratch);
+    const auto bytes = read_bytes(map.space(), key_bytes);
+    return change_value(bytes ? Stored<V>::load(*bytes) : V{}, std::forward<Change>(change),
+                        [&](const V& value) { put_value<V>(map.space(), key_bytes, value); });
+  }
+  template <class K, Groupable V>
+  bool erase(HashMap<K, V>& map, typename Stored<K>::In key) {
+    std::string scratch;
+    return erase_bytes(map.space(), Stored<K>::bytes(key, scratch));
+  }
+  template <class K, class V>
+  std::optional<V> get(const OrderedMap<K, V>& map, typename Stored<K>::In key) {
+    return map.get_in(*this, key);
+  }
+  template <class K, class V>
+  void put(OrderedMap<K, V>& map, typename Stored<K>::In key, typename Stored<V>::In value) {
+    map.put_in(*this, key, value);
+  }
+  template <class K, class V, class Change>
+  auto update(OrderedMap<K, V>& map, typename Stored<K>::In key, Change&& change) {
+    return change_value(get(map, key).value_or(V{}), std::forward<Change>(change),
+                        [&](const V& value) { put(map, key, value); });
+  }
+  template <class K, class V>
+  bool erase(OrderedMap<K, V>& map, typename Stored<K>::In key) {
+    return map.erase_in(*this, key);
+  }
+
+  /// What the typed calls are built on. Each gives nothing, or false, if the object is absent.
+  /// The bytes of `read_bytes` last until the group's next call, and those of `change_bytes` until
+  /// the object changes size.
+  std::optional<std::string_view> read_bytes(const ObjectSpace& space, std::string_view key);
+  std::optional<std::span<char>> change_bytes(const ObjectSpace& space, std::string_view key);
+  void put_bytes(const ObjectSpace& space, std::string_view key, std::string_view value);
+  /// For a key that has never been used, and so needs no fetch.
+  void create_bytes(const ObjectSpace& space, std::string_view key, std::string_view value);
+  bool erase_bytes(const ObjectSpace& space, std::string_view key);
+  /// Shows the object as the group sees it, but leaves others free to change it afterwards.
+  /// `visit` must not call farheap.
+  bool peek_bytes(const ObjectSpace& space, std::string_view key,
+                  FunctionRef<void(std::string_view)> visit);
+
+  /// For the library's own use.
+  runtime::OpenGroup& internal() const { return open_; }
+
+ private:
+  template <class Bytes>
+  static Bytes existing(std::optional<Bytes> bytes) {
+    if (!bytes) detail::throw_no_object();
+    return *bytes;
+  }
+  template <Flat T>
+  static T& flat(std::span<char> bytes) {
+    Stored<T>::check({bytes.data(), bytes.size()});
+    return *reinterpret_cast<T*>(bytes.data());
+  }
+  template <class T>
+  void put_value(const ObjectSpace& space, std::string_view key, typename Stored<T>::In value) {
+    std::string scratch;
+    put_bytes(space, key, Stored<T>::bytes(value, scratch));
+  }
+  template <class T, class Change, class Store>
+  static auto change_value(T value, Change&& change, Store store_value) {
+    if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
+      std::forward<Change>(change)(value);
+      store_value(value);
+    } else {
+      auto result = std::forward<Change>(change)(value);
+      store_value(value);
+      return result;
+    }
+  }
+  ObjectId make_object(std::string_view bytes);
+
+  runtime::OpenGroup& open_;
+};
+
+namespace detail {
+
+void run_group(runtime::OpenHeap& heap, FunctionRef<void(Group&)> body);
+
+template <class Body>
+auto atomically(runtime::OpenHeap& heap, Body& body) {
+  using Result = std::remove_cvref_t<std::invoke_result_t<Body&, Group&>>;
+  if constexpr (std::is_void_v<Result>) {
+    run_group(heap, body);
+  } else {
+    std::optional<Result> result;
+    run_group(heap, [&](Group& group) { result.emplace(body(group)); });
+    return std::move(*result);  // NOLINT(bugprone-unchecked-optional-access)
+  }
+}
+
+}  // namespace detail
+}  // namespace farheap

@@ -1,0 +1,40 @@
+#include "farheap/group.hpp"
+
+#include "runtime/groups/open_group.hpp"
+
+namespace farheap {
+
+void detail::run_group(runtime::OpenHeap& heap, FunctionRef<void(Group&)> body) {
+  runtime::OpenGroup open(heap);
+  Group group(open);
+  open.run([&] { body(group); });
+}
+
+std::optional<std::string_view> Group::read_bytes(const ObjectSpace& space, std::string_view key) {
+  return open_.read(space.internal(), key);
+}
+
+std::optional<std::span<char>> Group::change_bytes(const ObjectSpace& space, std::string_view key) {
+  return open_.change(space.internal(), key);
+}
+
+void Group::put_bytes(const ObjectSpace& space, std::string_view key, std::string_view value) {
+  open_.put(space.internal(), key, value);
+}
+
+void Group::create_bytes(const ObjectSpace& space, std::string_view key, std::string_view value) {
+  open_.create(space.internal(), key, value);
+}
+
+bool Group::erase_bytes(const ObjectSpace& space, std::string_view key) {
+  return open_.erase(space.internal(), key);
+}
+
+bool Group::peek_bytes(const ObjectSpace& space, std::string_view key,
+                       FunctionRef<void(std::string_view)> visit) {
+  return open_.peek(space.internal(), key, visit);
+}
+
+ObjectId Group::make_object(std::string_view bytes) { return open_.make_object(bytes); }
+
+}  // namespace farheap

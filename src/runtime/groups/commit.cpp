@@ -1,0 +1,87 @@
+// How a group makes its changes. Whatever can fail or wait comes first.
+#include <absl/container/inlined_vector.h>
+
+#include "base/check.hpp"
+#include "base/pause_point.hpp"
+#include "runtime/groups/open_group.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+bool changes_size(const Member& member) {
+  return member.change == Member::Change::kPut &&
+         !(member.pin.exists() && member.pin.view().size() == member.value.size());
+}
+
+}  // namespace
+
+void OpenGroup::commit() {
+  if (lacks_pins_) pin_all();
+  if (!heap_.catalog().groups().is_started()) [[unlikely]]
+    wait_unpinned([this] { heap_.catalog().groups().start(); });
+  // Once admitted, always admitted, or a group that waits could be overtaken for ever.
+  if (!std::exchange(is_admitted_, true) && !heap_.outbox().has_room_for_group()) [[unlikely]] {
+    wait_unpinned([this] {
+      const PacedTime paced(*members_.begin()->space);
+      heap_.wait_for_pool([this] { return heap_.outbox().has_room_for_group(); }, &heap_.engine());
+    });
+  }
+  Headrooms headrooms;
+  gather_headroom(headrooms);
+  apply(headrooms);
+}
+
+// On return every changed member is pinned, and each that changes size has a headroom, in order.
+void OpenGroup::gather_headroom(Headrooms& headrooms) {
+  const auto lacking = [&]() -> Headroom* {
+    auto previous = headrooms.before_begin();
+    for (Member& member : members_) {
+      member.space->check_open();
+      if (member.change == Member::Change::kErase && member.pin.is_held()) {
+        Space::check_no_reader(member.pin);
+      }
+      if (member.change != Member::Change::kPut) continue;
+      if (!member.pin.is_held()) {
+        FARHEAP_CHECK(member.is_new);
+        member.pin = member.space->overwrite(member.key, std::nullopt, Access::kNormal);
+      }
+      const auto next = std::next(previous);
+      const bool has_own = next != headrooms.end() && next->key().data() == member.key.data() &&
+                           &next->space() == member.space;
+      if (!changes_size(member)) {
+        if (has_own) headrooms.erase_after(previous);
+        continue;
+      }
+      previous = has_own ? next
+                         : headrooms.emplace_after(previous, *member.space, member.key,
+                                                   member.value.size());
+      if (!member.space->try_prepare_resize(member.pin, *previous)) return &*previous;
+    }
+    return nullptr;
+  };
+  while (Headroom* headroom = lacking()) wait_unpinned([&] { headroom->wait(); });
+}
+
+void OpenGroup::apply(Headrooms& headrooms) {
+  absl::InlinedVector<WritePin*, 8> changed;
+  auto headroom = headrooms.begin();
+  for (Member& member : members_) {
+    if (member.change == Member::Change::kNone || !member.pin.is_held()) continue;
+    const std::string_view value(member.value.data(), member.value.size());
+    if (member.change == Member::Change::kErase) {
+      if (!member.pin.exists()) continue;
+      member.space->erase(member.pin);
+    } else if (changes_size(member)) {
+      const bool resized = member.space->try_resize(member.pin, *headroom++, value);
+      FARHEAP_CHECK(resized);
+    } else {
+      value.copy(member.pin.bytes().data(), value.size());
+    }
+    changed.push_back(&member.pin);
+    pause_point("group.applied_one");
+  }
+  if (!changed.empty()) Space::save_together(changed);
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,60 @@
+#include "runtime/groups/heap_groups.hpp"
+
+#include <mutex>
+
+#include "base/pause_point.hpp"
+#include "base/random_id.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/pending.hpp"
+#include "runtime/write_back/group_journal.hpp"
+
+namespace farheap::runtime {
+
+// A task holds none of the caller's write guards, which may be on another heap, and so can flush.
+void HeapGroups::recover() {
+  TaskGroup task;
+  task.spawn([this] { redo_journal(); });
+  task.wait();
+}
+
+// The writes go straight to the pool, and spend no credit, because their first owner paid for them.
+// A crash at any step leaves the journal whole, or else no longer needed.
+void HeapGroups::redo_journal() {
+  const ObjectSpace pieces = heap_.spaces().open(GroupJournal::kContainer, "");
+  const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
+    try {
+      if (const ReadPin pin = pieces.read(key, Access::kOnce)) return std::string(pin.bytes());
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // What is in the other shards can still be read.
+    }
+    return std::nullopt;
+  };
+  client::WriteBatch writes = GroupJournal(heap_.id(), heap_.shard_count(), 0).redo(read_piece);
+  const bool is_whole = !writes.empty();
+  if (is_whole) {
+    const Pending<> saved;
+    heap_.session().write(std::move(writes), saved.callback());
+    heap_.wait_for_pool([&] { return saved.ready(); });
+    saved.take();
+    pause_point("groups.redone");
+    pieces.erase(GroupJournal::first_key());
+  }
+  try {
+    if (!is_whole && pieces.count() == 0) return;
+    pieces.clear();
+  } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+    // The pieces that are left can never again make a whole journal.
+  }
+  heap_.barrier().flush();
+}
+
+void HeapGroups::start() {
+  const std::lock_guard lock(start_mutex_);
+  if (is_started()) return;
+  heap_.catalog().allow_groups();
+  heap_.outbox().allow_groups(heap_.engine().store().arena,
+                              GroupJournal(heap_.id(), heap_.shard_count(), random_id()));
+  started_.store(true, std::memory_order_release);
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,33 @@
+// What one heap's atomic groups share, and the recovery of those that a crash left unfinished.
+#pragma once
+
+#include <atomic>
+
+#include "farheap/task.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap;
+
+class HeapGroups {
+ public:
+  explicit HeapGroups(OpenHeap& heap) : heap_(heap) {}
+
+  /// Finishes or discards the last owner's journal. Nothing else may have read the heap's objects.
+  void recover();
+  bool is_started() const { return started_.load(std::memory_order_acquire); }
+  /// Readies the heap for this owner's first group.
+  void start();
+  /// Only the group that holds this may wait for an object while it has others pinned.
+  Mutex& seniority() { return seniority_; }
+
+ private:
+  void redo_journal();
+
+  OpenHeap& heap_;
+  std::atomic<bool> started_{false};
+  Mutex start_mutex_;
+  Mutex seniority_;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,291 @@
+// How a group runs its body, and pins what that uses.
+#include "runtime/groups/open_group.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/pause_point.hpp"
+#include "base/units.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/write_back/group_room.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+/// Not a `std::exception`, so that a body's own handlers let it pass.
+struct Overtaken {};
+
+// Pinning everything again after each miss takes time in proportion to the square of this.
+constexpr std::size_t kMostJuniorMembers = 64;
+constexpr int kMostJuniorRestarts = 8;
+
+constexpr Duration kPlainReadPatience = std::chrono::microseconds(200);
+
+}  // namespace
+
+OpenGroup::OpenGroup(OpenHeap& heap)
+    : heap_(heap),
+      pins_(Scheduler::pins()),
+      seniority_(heap.catalog().groups().seniority(), std::defer_lock) {
+  if (pins_.group() != nullptr) {
+    throw UsageError("groups do not nest; pass the Group that is open to the code that needs one");
+  }
+  pins_.begin_unpinned_write();
+}
+
+OpenGroup::~OpenGroup() {
+  for (Space* space : kept_spaces_) space->count_references(-1);
+  if (seniority_) seniority_.unlock();
+  pins_.end_unpinned_write();
+}
+
+void OpenGroup::run(FunctionRef<void()> body) {
+  while (!try_once(body)) {
+    members_.clear();
+    changed_bytes_ = 0;
+    has_changes_ = is_overtaken_ = false;
+    failure_ = nullptr;
+    ++restarts_;
+    become_senior_if_due();
+    lacks_pins_ = false;
+  }
+}
+
+bool OpenGroup::try_once(FunctionRef<void()> body) {
+  bool committed = false;
+  const absl::Cleanup finish = [&] { settle(committed); };
+  try {
+    pins_.set_group(this);
+    body();
+    pins_.set_group(nullptr);
+    if (is_overtaken_) return false;
+    if (failure_) std::rethrow_exception(failure_);
+    if (has_changes_) commit();
+  } catch (...) {
+    if (!is_overtaken_) throw;
+    return false;
+  }
+  return committed = true;
+}
+
+void OpenGroup::settle(bool committed) {
+  pins_.set_group(nullptr);
+  for (const auto& action : when_settled_) action(committed);
+  when_settled_.clear();
+  for (Member& member : members_) member.pin.reset();
+}
+
+void OpenGroup::restart() {
+  is_overtaken_ = true;
+  throw Overtaken{};  // NOLINT(*-exception-baseclass)
+}
+
+// The holder may be a group whose body is reading one of this group's objects in the same way.
+void OpenGroup::wait_for_holder(FunctionRef<bool()> ready) {
+  const auto is_pinned = [](const Member& member) { return member.pin.is_held(); };
+  const bool gives_way = !seniority_ && std::ranges::any_of(members_, is_pinned);
+  if (!wait({.ready = ready,
+             .deadline = gives_way ? Clock::now() + kPlainReadPatience : Instant::max()})) {
+    restart();
+  }
+}
+
+void OpenGroup::check_usable(const Space& space) {
+  if (is_overtaken_) [[unlikely]]
+    throw Overtaken{};  // NOLINT(*-exception-baseclass)
+  if (&space.heap() != &heap_) [[unlikely]]
+    throw UsageError("a group can use only the objects of its own heap");
+  if (&pins_ != running_pins && &pins_ != &Scheduler::pins()) [[unlikely]]
+    throw UsageError("a group can be used only by the thread or task that runs its body");
+  if (lacks_pins_) [[unlikely]]
+    pin_all();  // The body has caught the error of a wait.
+}
+
+Member& OpenGroup::try_member(Space& space, std::string_view key) {
+  check_usable(space);
+  if (Member* known = members_.find(space, key)) return *known;
+  Space::check_sizes(key, 0);
+  WritePin pin = space.try_write(key);
+  Member& added = members_.add(space, key);
+  lacks_pins_ = !pin.is_held();
+  added.pin = std::move(pin);
+  return added;
+}
+
+Member& OpenGroup::member(Space& space, std::string_view key) {
+  Member& used = try_member(space, key);
+  if (lacks_pins_) [[unlikely]]
+    pin_all();
+  return used;
+}
+
+std::optional<std::string_view> OpenGroup::read(Space& space, std::string_view key) {
+  Member& used = member(space, key);
+  used.was_read = used.was_read || used.change == Member::Change::kNone;
+  return used.current();
+}
+
+std::optional<std::span<char>> OpenGroup::change(Space& space, std::string_view key) {
+  Member& used = member(space, key);
+  if (used.change == Member::Change::kNone) {
+    used.was_read = true;
+    if (used.pin.exists()) set_value(used, used.pin.view());
+  }
+  return used.change == Member::Change::kPut ? std::optional(used.value) : std::nullopt;
+}
+
+void OpenGroup::put(Space& space, std::string_view key, std::string_view value) {
+  Member& used = try_member(space, key);
+  if (!lacks_pins_) return set_value(used, value);
+  const std::string kept(value);  // It may lie in an object that the group now lets go of.
+  pin_all();
+  set_value(used, kept);
+}
+
+void OpenGroup::create(Space& space, std::string_view key, std::string_view value) {
+  check_usable(space);
+  space.check_open();
+  Space::check_sizes(key, value.size());
+  Member& added = members_.add(space, key);
+  added.is_new = true;
+  set_value(added, value);
+}
+
+bool OpenGroup::erase(Space& space, std::string_view key) {
+  if (!read(space, key)) return false;
+  member(space, key).change = Member::Change::kErase;
+  has_changes_ = true;
+  return true;
+}
+
+bool OpenGroup::peek(Space& space, std::string_view key,
+                     FunctionRef<void(std::string_view)> visit) {
+  check_usable(space);
+  std::string copy;
+  std::optional<ReadPin> pin;
+  std::optional<std::string_view> bytes;
+  if (members_.find(space, key) != nullptr) {
+    bytes = read(space, key);
+  } else if ((pin = space.try_read(key))) {
+    if (*pin) bytes = pin->bytes();
+  } else {
+    const auto read_waiting = [&] {
+      const OutsideBody outside(*this);
+      if (const ReadPin found = space.read(key, Access::kNormal)) bytes = copy = found.bytes();
+    };
+    if (become_senior_if_due()) {
+      read_waiting();
+      pin_all();
+    } else {
+      wait_unpinned(read_waiting);
+    }
+  }
+  if (bytes) visit(*bytes);
+  return bytes.has_value();
+}
+
+Catalog& OpenGroup::catalog_with_ids() {
+  Catalog& catalog = heap_.catalog();
+  check_usable(catalog.objects());
+  if (!catalog.has_ids()) wait_unpinned([&] { catalog.new_id(); });
+  return catalog;
+}
+
+std::uint64_t OpenGroup::new_id() {
+  const OutsideBody outside(*this);
+  return catalog_with_ids().new_id();
+}
+
+ObjectId OpenGroup::make_object(std::string_view bytes) {
+  const OutsideBody outside(*this);
+  Catalog& catalog = catalog_with_ids();
+  const ObjectId id = catalog.new_object_id();
+  create(catalog.objects(), id.key(), bytes);
+  return id;
+}
+
+void OpenGroup::set_value(Member& member, std::string_view value) {
+  if (member.value.data() != nullptr && member.value.size() == value.size()) {
+    if (!value.empty()) std::memmove(member.value.data(), value.data(), value.size());
+  } else {
+    const std::size_t added = member.value.data() == nullptr ? member.key.size() : 0;
+    const std::size_t total = changed_bytes_ + added + value.size() - member.value.size();
+    const std::size_t most =
+        std::min(GroupRoom::kMostJournalBytes, heap_.engine().store().arena.limit_bytes() / 8);
+    if (total > most) [[unlikely]] {
+      throw InvalidArgument(fmt::format(
+          "a group may write {} at most, which is the lesser of {} and an eighth of the budget; "
+          "split it up",
+          format_bytes(most), format_bytes(GroupRoom::kMostJournalBytes)));
+    }
+    member.value = members_.copy(value);
+    changed_bytes_ = total;
+  }
+  member.change = Member::Change::kPut;
+  has_changes_ = true;
+}
+
+bool OpenGroup::become_senior_if_due() {
+  const bool is_due = members_.size() > kMostJuniorMembers || restarts_ >= kMostJuniorRestarts;
+  if (!seniority_ && is_due && !seniority_.try_lock()) {
+    release_all();
+    seniority_.lock();
+  }
+  return seniority_.owns_lock();
+}
+
+void OpenGroup::release_all() {
+  lacks_pins_ = true;
+  for (Member& member : members_) {
+    if (std::ranges::find(kept_spaces_, member.space) == kept_spaces_.end()) {
+      kept_spaces_.push_back(member.space);
+      member.space->count_references(1);
+    }
+    if (!member.pin.is_held()) continue;
+    if (member.was_read && !std::exchange(member.was_released, true) && member.pin.exists()) {
+      const std::span<char> seen = members_.copy(member.pin.view());
+      member.seen.emplace(seen.data(), seen.size());
+    }
+    member.pin.reset();
+  }
+  pause_point("group.released");
+}
+
+// A junior waits for one object with no other pinned, and then tries the rest without waiting.
+void OpenGroup::pin_all() {
+  const OutsideBody outside(*this);
+  become_senior_if_due();
+  std::size_t waits = 0;
+  for (Member* member = members_.begin(); member != members_.end();) {
+    if (member->pin.is_held() || member->is_new) {
+      ++member;
+      continue;
+    }
+    member->pin = member->space->try_write(member->key);
+    const bool lets_go = !member->pin.is_held() && !seniority_;
+    if (lets_go) {
+      release_all();
+      if (++waits > members_.size()) ++restarts_;
+      become_senior_if_due();
+    }
+    if (!member->pin.is_held()) member->pin = member->space->write(member->key, Access::kNormal);
+    if (member->was_released && member->stored() != member->seen) restart();
+    if (lets_go) member = members_.begin();
+  }
+  lacks_pins_ = false;
+}
+
+void OpenGroup::wait_unpinned(FunctionRef<void()> step) {
+  release_all();
+  if (seniority_) seniority_.unlock();
+  {
+    const OutsideBody outside(*this);
+    step();
+  }
+  pin_all();
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,120 @@
+// One call of `Heap::atomically`: it runs the body, and then makes its changes at once.
+//
+// The group takes a write pin on each object that it uses, but changes only private copies until it
+// commits. It lets go of every pin before it waits, so it neither deadlocks with other groups nor
+// makes them wait for the network. It then pins them again, and starts the body afresh if one that
+// it had read has changed. So the body never sees a mix of states.
+//
+// A group that is large, or keeps being overtaken, becomes the heap's one *senior* group, which
+// keeps its pins while it waits for an object.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <forward_list>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_id.hpp"
+#include "farheap/task.hpp"
+#include "runtime/groups/members.hpp"
+#include "runtime/heap/headroom.hpp"
+#include "runtime/memory/pin_table.hpp"
+
+namespace farheap::runtime {
+
+class Catalog;
+class OpenHeap;
+
+class OpenGroup {
+ public:
+  /// While this lasts, the library's own code may write as it does outside a group.
+  class OutsideBody {
+   public:
+    explicit OutsideBody(OpenGroup& group) : pins_(group.pins_), before_(pins_.group()) {
+      pins_.set_group(nullptr);
+    }
+    OutsideBody(const OutsideBody&) = delete;
+    OutsideBody& operator=(const OutsideBody&) = delete;
+    ~OutsideBody() { pins_.set_group(before_); }
+
+   private:
+    PinTable& pins_;
+    OpenGroup* before_;
+  };
+
+  explicit OpenGroup(OpenHeap& heap);
+  OpenGroup(const OpenGroup&) = delete;
+  OpenGroup& operator=(const OpenGroup&) = delete;
+  ~OpenGroup();
+
+  void run(FunctionRef<void()> body);
+
+  /// As the calls of `Group`.
+  std::optional<std::string_view> read(Space& space, std::string_view key);
+  std::optional<std::span<char>> change(Space& space, std::string_view key);
+  void put(Space& space, std::string_view key, std::string_view value);
+  void create(Space& space, std::string_view key, std::string_view value);
+  bool erase(Space& space, std::string_view key);
+  bool peek(Space& space, std::string_view key, FunctionRef<void(std::string_view)> visit);
+  ObjectId make_object(std::string_view bytes);
+
+  std::uint64_t new_id();
+
+  /// For a read that the body makes past the group. It may start the body again.
+  void wait_for_holder(FunctionRef<bool()> ready);
+  /// For a call that threw halfway: the group throws this, even if the body catches it.
+  void fail(std::exception_ptr error) { failure_ = std::move(error); }
+  /// `action` runs once, when the group has made its changes or has dropped them. It must not
+  /// throw.
+  void when_settled(std::function<void(bool committed)> action) {
+    when_settled_.push_back(std::move(action));
+  }
+
+ private:
+  using Headrooms = std::forward_list<Headroom>;
+
+  bool try_once(FunctionRef<void()> body);
+  void settle(bool committed);
+  [[noreturn]] void restart();
+  Catalog& catalog_with_ids();
+  void check_usable(const Space& space);
+  /// It sets `lacks_pins_` where pinning the object would wait.
+  Member& try_member(Space& space, std::string_view key);
+  Member& member(Space& space, std::string_view key);
+  void set_value(Member& member, std::string_view value);
+
+  /// Runs a step that may wait for the pool, with no pin held.
+  void wait_unpinned(FunctionRef<void()> step);
+  bool become_senior_if_due();
+  void release_all();
+  void pin_all();
+
+  void commit();
+  void gather_headroom(Headrooms& headrooms);
+  void apply(Headrooms& headrooms);
+
+  OpenHeap& heap_;
+  PinTable& pins_;
+  Members members_;
+  std::size_t changed_bytes_ = 0;
+  bool has_changes_ = false;
+  /// The body must start again, even if it has swallowed the exception that says so.
+  bool is_overtaken_ = false;
+  bool lacks_pins_ = false;
+  bool is_admitted_ = false;
+  int restarts_ = 0;
+  std::exception_ptr failure_;
+  std::unique_lock<Mutex> seniority_;
+  /// The containers that the group keeps known while it has nothing of theirs pinned.
+  std::vector<Space*> kept_spaces_;
+  std::vector<std::function<void(bool)>> when_settled_;
+};
+
+}  // namespace farheap::runtime

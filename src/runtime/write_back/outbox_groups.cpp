@@ -1,0 +1,110 @@
+// How the outbox makes the copies of atomic groups, and sends a batch that has some.
+#include <iterator>
+#include <mutex>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "runtime/write_back/outbox.hpp"
+
+namespace farheap::runtime {
+
+void Outbox::allow_groups(Arena& arena, const GroupJournal& journal) {
+  own_groups_ = std::make_unique<Groups>(arena, journal);
+  groups_ = own_groups_.get();
+}
+
+void Outbox::save_together(std::span<Copy> copies, std::uint32_t thread) {
+  Groups& groups = *groups_.load(std::memory_order_acquire);
+  for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch_grouped();
+  WriteBackRoom::Bytes none{};
+  const std::lock_guard committing(groups.gates[thread % groups.gates.size()].lock);
+  const Ticket ticket = open_ticket();
+  raise(referable_, ticket);
+  for (Copy& copy : copies) {
+    ShardLane& lane = lanes_[shard_of(copy.hash)];
+    const std::lock_guard lock(lane.lock());
+    append(lane, copy, Saver::kCaller, Order::kGrouped, ticket, none);
+  }
+}
+
+// Any copy replaces a grouped one of the same ticket, or the journal would bring the older back.
+bool Outbox::try_write_grouped(ShardLane& lane, const Copy& copy,
+                               const protocol::WriteRecord& record, Order order, Ticket ticket) {
+  GroupedCopies* grouped = lane.find_grouped(ticket);
+  if (order != Order::kGrouped && (grouped == nullptr || !grouped->contains(copy.hash, record))) {
+    return false;
+  }
+  if (grouped == nullptr) grouped = &lane.add_grouped(ticket);
+  const std::size_t grown =
+      grouped->put(copy.hash, record, record.erased ? 0 : charged_bytes(*copy.entry));
+  if (grown != 0 && groups_.load()->room.take(grown)) close(ticket);
+  return true;
+}
+
+// A group reads the open ticket under its gate. So afterwards, each closed batch has all of a
+// group's copies or none.
+void Outbox::wait_for_committing_groups() {
+  Groups* groups = groups_;
+  if (groups == nullptr) return;
+  for (Groups::Gate& gate : groups->gates) const std::lock_guard passed(gate.lock);
+}
+
+void Outbox::collect_grouped(protocol::ShardIndex shard, std::vector<QueuedRun>& runs) {
+  const auto is_closed = [this](Ticket ticket) { return !is_after(ticket, collected_); };
+  for (const GroupedCopies& grouped : lanes_[shard].take_grouped(is_closed)) {
+    Batch& batch = batches_.at(grouped.ticket() - saved_ticket() - 1);
+    if (batch.grouped_bytes == 0) ++grouped_batches_;
+    batch.grouped_bytes += grouped.counted_bytes();
+    for (client::RecordRun& run : grouped.to_runs(shard)) {
+      runs.push_back(
+          {.ticket = grouped.ticket(), .order = Order::kGrouped, .records = std::move(run)});
+    }
+  }
+}
+
+// True once the batch's copies are saved and its journal is erased. Each step waits for the last.
+// The ordinary copies follow the journal too, since they may refer to what the groups made.
+bool Outbox::send_behind_journal(Batch& batch) {
+  Groups& groups = *groups_.load();
+  if (groups.is_writing_journal) return false;
+  switch (groups.stage) {
+    case Groups::Stage::kIdle:
+      if (fully_sent_ != 0 || first_runs_in_flight_ != 0) return false;
+      write_journal(groups.journal.write(batch.grouped));
+      groups.stage = Groups::Stage::kJournaled;
+      return false;
+    case Groups::Stage::kJournaled:
+      pause_point("groups.journaled");
+      std::ranges::move(std::exchange(batch.grouped, {}), std::back_inserter(batch.ordinary));
+      write(batch.ordinary);
+      groups.stage = Groups::Stage::kCopied;
+      return false;
+    case Groups::Stage::kCopied:
+      if (batch.unsaved_runs != batch.drops.size()) return false;
+      pause_point("groups.copied");
+      write_journal(groups.journal.erase());
+      groups.stage = Groups::Stage::kErased;
+      return false;
+    case Groups::Stage::kErased:
+      break;
+  }
+  groups.stage = Groups::Stage::kIdle;
+  forget_grouped(batch);
+  return true;
+}
+
+void Outbox::write_journal(client::WriteBatch writes) {
+  groups_.load()->is_writing_journal = true;
+  ports_.write(std::move(writes), [this](const std::exception_ptr& error) {
+    if (error) return fail(error);
+    groups_.load()->is_writing_journal = false;
+  });
+}
+
+void Outbox::forget_grouped(Batch& batch) {
+  if (batch.grouped_bytes == 0) return;
+  groups_.load()->room.give_back(std::exchange(batch.grouped_bytes, 0));
+  --grouped_batches_;
+}
+
+}  // namespace farheap::runtime
