@@ -22,6 +22,26 @@ TEST_F(Restart, FindsWhatWasEvictedWithNoFlush) {
   EXPECT_EQ(table().tally({0, 200}), all({0, 200}, 1));
 }
 
+TEST_F(Restart, WithAServerDoesNotWaitForTheRepair) {
+  start(3);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  hold_repairs();
+  other.kill();
+  stage().kill(server(0));
+  open();
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
+  table().write(kKeys, 2);
+  table().push_out(kKeys);
+  EXPECT_FALSE(pool().status().healthy);
+
+  network().heal();
+  stage().restart(server(0));
+  wait_until_whole();
+  lose_server(1, kKeys);
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+}
+
 TEST_F(Restart, ListsObjectsThatNoRootReaches) {
   start(2);
   OtherOwner other(pool());
