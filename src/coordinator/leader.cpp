@@ -75,8 +75,13 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
         if (other.report_on(id) != nullptr) reconcile(pool_, other, id);
       }
     });
-  } else if (auto* load = std::get_if<protocol::ReadLoad>(&message)) {
-    load_spreader_.note(server, std::move(*load));
+  } else if (auto* load = std::get_if<protocol::LoadReport>(&message)) {
+    if (starvation_.note(server.id(), *load, pool_.now)) {
+      for (const auto& [heap, copies] : server.assigned.copies_by_heap) {
+        repairer_.note_slow(*pool_.catalog.find(heap), server);
+      }
+    }
+    if (!load->heaps.empty()) load_spreader_.note(server, std::move(*load));
   } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {
     desk_.digest_arrived(server, *digest);
   }

@@ -13,6 +13,7 @@
 #include "coordinator/operator_desk.hpp"
 #include "coordinator/pool.hpp"
 #include "coordinator/repair.hpp"
+#include "coordinator/starvation.hpp"
 
 namespace farheap::coordinator {
 
@@ -62,6 +63,7 @@ class Leader {
   Repairer repairer_{pool_};
   Balancer balancer_{pool_};
   LoadSpreader load_spreader_{pool_};
+  StarvationWatch starvation_;
   Allowances allowances_{pool_, balancer_};
   OperatorDesk desk_{pool_, repairer_, allowances_};
   std::map<LinkId, std::set<HeapId>> heaps_by_link_;

@@ -1,5 +1,7 @@
 #include "coordinator/load_spreader.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -20,6 +22,10 @@ constexpr Duration kTakesEffectIn = 600ms;
 /// Copying shards is load too, so a burst must not start it.
 constexpr Duration kMovesAfter = 5s;
 
+constexpr double kWriteSeconds = 0.3e-6;
+/// A server that is this much busier than its reads and writes explain has other work.
+constexpr double kMostScale = 4;
+
 double workers_of(const Server& server) { return std::max(server.about.workers, 1U); }
 
 std::vector<ShardIndex> shards_read_from(const Heap& heap, const Server& server) {
@@ -32,7 +38,7 @@ std::vector<ShardIndex> shards_read_from(const Heap& heap, const Server& server)
 
 }  // namespace
 
-void LoadSpreader::note(const Server& server, protocol::ReadLoad load) {
+void LoadSpreader::note(const Server& server, protocol::LoadReport load) {
   HotServer& state = hot_[server.id()];
   state.hot.extend(pool_.now);
   state.heaps = std::move(load.heaps);
@@ -54,9 +60,11 @@ void LoadSpreader::tick() {
 void LoadSpreader::cool(Server& server, HotServer& state) {
   double estimated_cores = 0;
   for (const protocol::HeapLoad& load : state.heaps) estimated_cores += load.millicores / 1000.0;
-  // The estimates give each heap's share. They cannot add up to more than was measured.
+  // Estimates only share out what was measured. Too low a guess at what a swap moves would send
+  // the load to and fro, so all the work that is not known to be writes counts as reads.
+  estimated_cores += server.rates.writes_per_s * kWriteSeconds;
   const double scale =
-      std::min(1.0, server.rates.busy_share * workers_of(server) / estimated_cores);
+      std::min(kMostScale, server.rates.busy_share * workers_of(server) / estimated_cores);
   const auto each_heap = [&](auto change, bool just_one) {
     bool changed = false;
     for (const protocol::HeapLoad& load : state.heaps) {
@@ -77,6 +85,8 @@ void LoadSpreader::cool(Server& server, HotServer& state) {
       each_heap(&LoadSpreader::swap_every_shard, false) ||
       (may_move && each_heap(&LoadSpreader::move_preferred_copies, true))) {
     state.changed_at = pool_.now;
+    pool_.actions.events.push_back(fmt::format("server {} at {} is hot, so some reads go elsewhere",
+                                               hex_id(server.id()), server.about.address));
   }
 }
 

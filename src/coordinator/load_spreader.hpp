@@ -16,7 +16,7 @@ class LoadSpreader {
  public:
   explicit LoadSpreader(Pool& pool) : pool_(pool) {}
 
-  void note(const Server& server, protocol::ReadLoad load);
+  void note(const Server& server, protocol::LoadReport load);
   void tick();
 
  private:

@@ -15,7 +15,7 @@ namespace farheap::protocol {
 using ControlMessage =
     std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
-                 OperatorCall, OperatorReply, Roll, DropOusted, ReportSlow, ReadLoad,
+                 OperatorCall, OperatorReply, Roll, DropOusted, ReportSlow, LoadReport,
                  ReportBadPath>;
 
 std::string encode_control(const ControlMessage& message);

@@ -102,10 +102,13 @@ struct HeapLoad {
 /// A server that is busier than this may have reads moved away.
 inline constexpr std::uint32_t kHotPercent = 50;
 
-/// Follows each regular heartbeat of a server that is hot, and covers the time since the last.
-struct ReadLoad {
-  std::vector<HeapLoad> heaps;
-  FARHEAP_FIELDS(heaps)
+/// Follows each regular heartbeat of a server that is at work, and covers the time since the last.
+struct LoadReport {
+  std::uint32_t awake_millicores = 0;
+  /// The part of that in which a worker was stopped, throttled or kept from its core.
+  std::uint32_t starved_millicores = 0;
+  std::vector<HeapLoad> heaps;  // Only from a server that is hot.
+  FARHEAP_FIELDS(awake_millicores, starved_millicores, heaps)
 };
 
 /// Either way. From a server: a peer has named a heap or an epoch that it does not know. A

@@ -39,10 +39,10 @@ class Load : public ModelPool {
         const double demand = demand_on(id);
         server(id).busy_percent = static_cast<std::uint32_t>(100 * std::min(demand, 1.0));
         if (server(id).busy_percent < kHotPercent || (now - Instant{}) % 250ms != 0ms) continue;
-        ReadLoad load;
+        LoadReport load;
         for (const auto& [heap, wanted] : cores_on(id)) {
-          load.heaps.push_back(
-              {heap, static_cast<std::uint32_t>(1000 * wanted / std::max(demand, 1.0))});
+          load.heaps.push_back({heap, static_cast<std::uint32_t>(1000 * estimate_bias * wanted /
+                                                                 std::max(demand, 1.0))});
         }
         leader().machine->receive(id, load, now);
       }
@@ -68,6 +68,7 @@ class Load : public ModelPool {
 
   std::vector<HeapId> heaps;
   std::map<HeapId, double> cores;
+  double estimate_bias = 1;
 };
 
 TEST_F(Load, AHotServerIsCooledBySwapsAloneAgainAndAgain) {
@@ -76,6 +77,8 @@ TEST_F(Load, AHotServerIsCooledBySwapsAloneAgainAndAgain) {
   open_heaps(100);
   for (const ServerId id : {1, 2, 3, 1}) {
     heat(id);
+    estimate_bias =
+        id == 2 ? 2.5 : 0.4;  // Machines differ from the one that the estimates are for.
     serve_for(1s);
     EXPECT_LT(hottest(), 0.9) << "server " << id;
     serve_for(2s);
@@ -145,6 +148,22 @@ TEST_F(Load, ABadPathShowsInTheStatusWhileItIsReported) {
   run_for(4s);
   EXPECT_TRUE(status().healthy());
   EXPECT_EQ(record(heap).epoch, 1U);
+}
+
+TEST_F(Load, AServerThatLosesHalfOfItsCoreIsReplacedUnlessAllDo) {
+  start(4);
+  const HeapId heap = open("a", kMiB);
+  const auto report_for = [&](Duration duration, std::uint32_t starved_elsewhere) {
+    for (const Instant end = now + duration; now < end; run_for(250ms)) {
+      for (ServerId id = 1; id <= 4; ++id) {
+        leader().machine->receive(id, LoadReport{1000, id == 1 ? 500 : starved_elsewhere}, now);
+      }
+    }
+  };
+  report_for(10s, 300);
+  EXPECT_EQ(record(heap).epoch, 1U);
+  report_for(1500ms, 10);
+  EXPECT_FALSE(members(heap).contains(1));
 }
 
 TEST_F(Load, OnlyOneServerAtATimeIsReplacedForBeingSlow) {

@@ -49,6 +49,13 @@ std::uint64_t ModelServer::used_bytes(const ShardSizes& sizes) const {
   return bytes;
 }
 
+std::vector<FillReport> ModelServer::fills_held() const {
+  std::vector<FillReport> all;
+  for (const auto& [heap, holding] : holdings_)
+    all.insert(all.end(), holding.fills.begin(), holding.fills.end());
+  return all;
+}
+
 Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
                                  std::map<HeapId, HeapReport>& told) const {
   Heartbeat beat{

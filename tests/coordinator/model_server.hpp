@@ -20,6 +20,7 @@ struct ModelServer {
   protocol::Heartbeat heartbeat(const ShardSizes& sizes,
                                 std::map<protocol::HeapId, protocol::HeapReport>& told) const;
   std::uint64_t used_bytes(const ShardSizes& sizes) const;
+  std::vector<protocol::FillReport> fills_held() const;
 
   protocol::Join about;
   State state = State::kRunning;

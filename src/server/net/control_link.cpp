@@ -132,7 +132,7 @@ void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbea
 
 void ControlLink::beat_on_time() {
   beat();
-  if (const auto load = reporter_.read_load(Clock::now()))
+  if (const auto load = reporter_.load_report(Clock::now()))
     broadcast(protocol::encode_control(*load));
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));

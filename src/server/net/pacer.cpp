@@ -101,6 +101,8 @@ void Pacer::check_for_contention() {
       poll_until_ = now_;
     }
   }
+  counts_.awake_ns.add(nanoseconds_in(awake_));
+  counts_.starved_ns.add(nanoseconds_in(std::max(awake_ - (cpu_time - cpu_time_), Duration{})));
   cpu_time_ = cpu_time;
   preemptions_ = usage.ru_nivcsw;
   awake_ = {};

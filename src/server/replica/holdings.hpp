@@ -38,6 +38,8 @@ struct alignas(kCacheLineBytes) WorkerCounts {
   Count sleeps;
   Count stalled_ns;
   Count busy_ns;
+  Count awake_ns;
+  Count starved_ns;  // Awake, but not running.
 
   /// The upper bounds of the classes of `reads_by_time`. One more class takes the rest.
   static constexpr std::array kReadTimeBoundsUs{10,  15,  20,  25,  35,   50,    75,

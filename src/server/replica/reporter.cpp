@@ -6,6 +6,7 @@
 namespace farheap::server {
 namespace {
 
+constexpr std::uint32_t kLeastReportedMillicores = 100;
 constexpr Duration kActiveFor = std::chrono::seconds(1);
 constexpr Duration kShortestMeasurement = std::chrono::milliseconds(100);
 
@@ -41,16 +42,26 @@ protocol::Heartbeat Reporter::full_heartbeat() const {
   return beat;
 }
 
-std::optional<protocol::ReadLoad> Reporter::read_load(Instant now) {
+std::optional<protocol::LoadReport> Reporter::load_report(Instant now) {
   const auto elapsed_us = static_cast<std::uint64_t>(std::max<std::int64_t>(
-      (now - std::exchange(read_load_at_, now)) / std::chrono::microseconds(1), 1));
-  protocol::ReadLoad load;
+      (now - std::exchange(load_reported_at_, now)) / std::chrono::microseconds(1), 1));
+  // Rounded up, or a thousand light heaps would add up to nothing.
+  const auto millicores = [&](std::uint64_t ns) {
+    return static_cast<std::uint32_t>((ns + elapsed_us - 1) / elapsed_us);
+  };
+  const auto gain = [&](WorkerCounts::Count WorkerCounts::* count, std::uint64_t& last) {
+    const std::uint64_t total = holdings_.total(count);
+    return millicores(total - std::exchange(last, total));
+  };
+  protocol::LoadReport load{gain(&WorkerCounts::awake_ns, awake_ns_),
+                            gain(&WorkerCounts::starved_ns, starved_ns_)};
   for (const auto& heap : holdings_.heaps()) {
-    // Rounded up, or a thousand light heaps would add up to nothing.
-    const std::uint64_t millicores = (heap->take_read_ns() + elapsed_us - 1) / elapsed_us;
-    if (millicores > 0) load.heaps.push_back({heap->id(), static_cast<std::uint32_t>(millicores)});
+    const std::uint64_t read_ns = heap->take_read_ns();
+    if (read_ns > 0 && busy_percent_ >= protocol::kHotPercent) {
+      load.heaps.push_back({heap->id(), millicores(read_ns)});
+    }
   }
-  if (busy_percent_ < protocol::kHotPercent || load.heaps.empty()) return std::nullopt;
+  if (load.awake_millicores < kLeastReportedMillicores) return std::nullopt;
   return load;
 }
 

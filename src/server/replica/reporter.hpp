@@ -18,8 +18,8 @@ class Reporter {
   protocol::Heartbeat heartbeat(Instant now);
   /// Lists every heap as of the last `heartbeat()`. Send it on a new link, after `Join`.
   protocol::Heartbeat full_heartbeat() const;
-  /// What each heap's reads have cost since the last call. Empty unless the server is hot.
-  std::optional<protocol::ReadLoad> read_load(Instant now);
+  /// Covers the time since the last call. Empty if the server was about idle.
+  std::optional<protocol::LoadReport> load_report(Instant now);
   /// As of the last `heartbeat()`.
   bool holds_shards() const { return !reported_.empty(); }
 
@@ -34,9 +34,11 @@ class Reporter {
 
   Holdings& holdings_;
   std::map<protocol::HeapId, Reported> reported_;
-  Instant read_load_at_;
+  Instant load_reported_at_;
   Instant measured_at_;
   std::uint64_t busy_ns_ = 0;
+  std::uint64_t awake_ns_ = 0;
+  std::uint64_t starved_ns_ = 0;
   std::uint32_t busy_percent_ = 0;
 };
 

@@ -26,6 +26,7 @@ class HotServer : public Scenario {
     flags.add("--light", load_.light_client, "Times one more client, which asks for little");
     flags.add("--workers", workers_, "The hot server's worker cores");
     flags.add("--second-workers", second_workers_, "Those of the server with the second copies");
+    flags.add("--rebalance", rebalance_, "Lets the coordinator move reads off the hot server");
     flags.add("--shards", shards_, "Shards in each heap");
     flags.add("--cores", reader_cores_, "Cores that send the clients' requests");
     flags.add("--background-cores", background_cores_, "Cores for the clients' write-back");
@@ -123,7 +124,7 @@ class HotServer : public Scenario {
         {.uneven_servers = {{hot_bytes, workers_, hot_cpus_, {}, {hot.flag()}},
                             {room_bytes(), second_workers_, second_cpus_, {}, {second.flag()}}},
          .control_cpus = plan_.control,
-         .coordinator_flags = {"--read-width=1", "--rebalance=false",
+         .coordinator_flags = {"--read-width=1", fmt::format("--rebalance={}", rebalance_),
                                fmt::format("--shards={}", shards_)}});
     pin_process(plan_.control);
     return child.run(pool.client_environment(), [&](const std::string& request) {
@@ -156,6 +157,7 @@ class HotServer : public Scenario {
   HotLoad load_;
   unsigned workers_ = 8;
   unsigned second_workers_ = 2;
+  bool rebalance_ = false;
   unsigned shards_ = 64;
   unsigned reader_cores_ = 17;
   unsigned background_cores_ = 4;
