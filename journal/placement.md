@@ -111,7 +111,6 @@ At `--held-gb 3` with two workers a server, on 16 busy vCPUs, repair took 6.4 an
 6.3, 5.9 and 5.7 s after. All six workers are then busy, and the profile is flat: fresh pages are 7% of it,
 and nothing else is over 6.3%.
 
-## What remains
+## Later
 
-Placement knows bytes, not requests. Two hot heaps can share a server, and only the reader's steering
-relieves it.
+See [width](width.md) for a full pool and for drains, and [slow and hot servers](slow-and-hot-servers.md) for load.

@@ -45,7 +45,22 @@ stopped saving. The simulator had never filled a pool under faults. With the lim
 
 The third and fourth were found by reading, and the rest by seeds.
 
-One excess remains by design: an owner spends the survivor's credit while the other member is out of reach.
-It reached 0.4% of a 1 MiB server. Counting all credit twice would prevent it, and would waste as much
-capacity as there are unsaved writes. Making such allocations wait would turn `PoolFull` into `Unavailable`.
-Neither was built.
+## Credit that stayed behind
+
+A real pool still filled to 106% with no failure at all. The simulator's owners wrote what they had paid for at once,
+and a real one keeps it until it evicts it. When a shard moved, the leaver sold that credit again, and the writes later
+landed on the new member with none. The owner now claims the credit there.
+
+The first claim was for all that had been issued. That includes writes in flight that have already landed, so the claim
+itself made new credit: up to 5% of a server. It now goes by what is left of the other member's balance.
+
+An owner also spends the survivor's credit while the other member is out of reach.
+
+| Option | Verdict |
+|---|---|
+| Count all credit twice | It wastes as much capacity as there are unsaved writes. Not built. |
+| Make such allocations wait | It turns `PoolFull` into `Unavailable`, and stops a program when one of two servers is down. Not built. |
+| Count the missing share from the first complaint, and keep up to 1/128 of the limit unsold | Chosen |
+
+With no tolerance at all, 23 of 600 full-pool seeds passed the limit before the corrected claim and the unsold part, and 8 do
+now. The worst is by one object of 8 KB on both copies, under overlapping faults. The invariant allows two.

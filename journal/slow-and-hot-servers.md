@@ -1,0 +1,39 @@
+# Slow servers and hot servers: the leader's part
+
+Nothing here was timed on an idle machine. The figures are simulated time, from `tests/sim/hazards/slow_server_test.cpp`
+and `tests/coordinator/load_test.cpp`.
+
+## A server that is slow but alive
+
+Every write waits for both members, so one slow server sets the pace of every heap on it, and it answered often enough
+never to be reported. No one observer sees every kind of slowness.
+
+| Kind | Who can see it | How |
+|---|---|---|
+| A slow link, or stops of 20 ms and more | The owner | Time spent waiting for late answers, against the other servers' |
+| Stops of a few milliseconds, a CPU quota, a rival for the core | The server | Time awake less CPU time, which the leader compares with the others' |
+
+Lowering the owner's 20 ms was not tried: a healthy server's write latency passes 2 ms whenever its window is full.
+
+| What to do with it | Verdict |
+|---|---|
+| Move its shards, as in a drain | It keeps two copies, but stays in the path of every write for the minutes that takes. |
+| Oust it, as if it had failed | Chosen. Writes are free of it at once, and its copy is kept until the repair ends. |
+
+The danger is a cascade, in which the repair's load makes the next server slow. So both judgments are relative, one
+server in 30 s can be slow, and it is replaced only by a sound one. A server that is stopped for half of every 0.1, 0.4 or
+1 s is out within 2 s. Without avoidance the balancer would refill it seconds later, since it is then the emptiest.
+
+## A hot server
+
+Swapping only the hot server's shards is the obvious step, and it is wrong in a large pool. Their second copies lie on four
+other servers, so the heap would read from seven, and lose its shared packets. Swapping all 64 shards moves the heap's
+reads from one set of four to the other.
+
+Servers count packets and objects for each heap, which costs one atomic addition a packet. The first version turned those
+counts into cores with fixed costs. On a machine half as fast, each swap would have moved twice what the leader thought,
+and the load would have gone to and fro. The counts now only share out the busy time that was measured, which errs toward moving
+too little.
+
+In the model, 100 heaps that want 1.3 times one server of four leave no server over 0.9 after 1 s, and none over 0.75 after 3.
+That is slower than the readers' own steering, and is meant for the heaps whose packets steering would split.
