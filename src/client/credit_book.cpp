@@ -213,7 +213,7 @@ void CreditBook::claim_if_needed(ServerId server, Account& account) {
     }
     if (is_member) bytes += static_cast<double>(budget.issued) * std::min(to_land, 1.0);
   }
-  if (bytes < 1) return;
+  if (bytes < 1 || links_.is_old(server)) return;
   links_.request(server, protocol::ClaimCredit{static_cast<std::uint64_t>(bytes)},
                  [](const auto*) {});
   account.lapsed = true;  // So that the balance is asked for at once.

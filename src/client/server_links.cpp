@@ -57,6 +57,11 @@ bool ServerLinks::ready(ServerId server) const {
   return peer != nullptr && peer->welcomed;
 }
 
+bool ServerLinks::is_old(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && peer->version == protocol::kDataProtocolVersion;
+}
+
 bool ServerLinks::responsive(ServerId server) const {
   const Peer* peer = find(server);
   return peer != nullptr && peer->welcomed &&

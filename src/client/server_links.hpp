@@ -29,6 +29,8 @@ class ServerLinks {
 
   /// Requests may go only to a server that is ready: it has welcomed this owner.
   bool ready(protocol::ServerId server) const;
+  /// Whether it is of release 0.2 or earlier, and so hangs up on any later kind of request.
+  bool is_old(protocol::ServerId server) const;
   /// Ready, and not overdue with an answer. Asking wakes the session when that could change.
   bool responsive(protocol::ServerId server) const;
   /// Out of reach for long enough to be reported.

@@ -17,8 +17,7 @@ namespace {
 using detail::objects_of;
 
 constexpr std::uint64_t kUnknown = UINT64_MAX;
-// Version 0.1 kept a mark beside the count. A count with this bit has none there. That version
-// reads such a count as a huge one, and never frees the object.
+// Version 0.1 kept a mark beside the count. A count with this bit has none there.
 constexpr std::uint64_t kNoMarkBeside = std::uint64_t{1} << 63;
 
 std::string old_mark_key(ObjectId id) { return std::string(id.key()) + 'm'; }
