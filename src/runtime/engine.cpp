@@ -7,7 +7,6 @@
 #include <chrono>
 #include <utility>
 
-#include "base/cpus.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -21,7 +20,6 @@ using namespace std::chrono_literals;
 constexpr Duration kPinnedTime = 3s;
 constexpr Duration kLongestPace = 20ms;
 constexpr int kEvictionStepsToHelp = 256;
-constexpr std::size_t kCoresPerHelper = 6;
 constexpr int kEvictionStepsPerTurn = 8;
 constexpr int kBorrowAttempts = 4;
 
@@ -38,8 +36,7 @@ Engine::Engine(const RuntimeOptions& options)
              }),
       write_back_(store_.arena),
       evictor_(store_, write_back_),
-      fetches_(store_.arena, limit_.most_bytes()),
-      most_helpers_(static_cast<int>(1 + usable_cpu_count() / kCoresPerHelper)) {
+      fetches_(store_.arena, limit_.most_bytes()) {
   if (!limit_.follows_cgroup()) return;
   background_.call([this] {
     limit_timer_.emplace(background_.loop(), [this] { follow_memory_limit(); });
@@ -85,17 +82,9 @@ bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
     return true;
   }
   if (!calls_for(eviction, helper)) return false;
-  const bool many = helper == Helper::kIdle || eviction >= kManyBusyThreadsHelp;
-  const Help help = help_evict(now, many ? most_helpers_ : 1);
-  if (help != Help::kLeftToOthers) revise_pressure();
-  return help == Help::kGiven;
-}
-
-Engine::Help Engine::help_evict(Instant now, int most_helpers) {
-  if (helpers_.load(std::memory_order_relaxed) >= most_helpers) return Help::kLeftToOthers;
-  const absl::Cleanup leave = [this] { --helpers_; };
-  if (helpers_++ >= most_helpers) return Help::kLeftToOthers;
-  return evictor_.step(now, thread_number()) ? Help::kGiven : Help::kNotNeeded;
+  const bool evicted = evictor_.step(now, thread_number());
+  revise_pressure();
+  return evicted;
 }
 
 void Engine::abandon(std::span<const SpaceIndex> spaces) {
@@ -132,9 +121,7 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   }
   for (int steps = 0;; ++steps) {
     if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
-    if (steps == kEvictionStepsToHelp ||
-        help_evict(Clock::now(), most_helpers_) == Help::kNotNeeded)
-      break;
+    if (steps == kEvictionStepsToHelp || !evictor_.step(Clock::now(), thread)) break;
   }
   background_.keep_awake(*this);
   // While the pool is behind, erasures would pile up in the room that read misses need.

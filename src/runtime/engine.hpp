@@ -76,9 +76,6 @@ class Engine final : public Backlog, private Job {
 
  private:
   Progress step(Instant now) override;
-  enum class Help : std::uint8_t { kGiven, kNotNeeded, kLeftToOthers };
-
-  Help help_evict(Instant now, int most_helpers);
   void revise_pressure();
   void follow_memory_limit();
   void repay_overdraft();
@@ -95,9 +92,7 @@ class Engine final : public Backlog, private Job {
   alignas(kCacheLineBytes) std::atomic<Pressure> eviction_pressure_{0};
   std::atomic<Pressure> sending_pressure_{0};
   alignas(kCacheLineBytes) FetchPool fetches_;
-  const int most_helpers_;
-  alignas(kCacheLineBytes) std::atomic<int> helpers_{0};
-  std::atomic<std::int64_t> overdrawn_bytes_{0};
+  alignas(kCacheLineBytes) std::atomic<std::int64_t> overdrawn_bytes_{0};
 
   alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
   Background background_;

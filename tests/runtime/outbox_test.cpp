@@ -194,10 +194,14 @@ TEST_F(OutboxTest, AShardThatIsNotAnsweredHoldsBackNoOther) {
       outbox.pump(now += 100us);
       for (protocol::ShardIndex shard = 1; shard < kModelShards; ++shard) acknowledge(shard);
     }
-    for (const Object& object : objects) EXPECT_EQ(is_saved(object), shard_of(object) != 0);
+    for (const Object& object : objects) {
+      EXPECT_EQ(is_saved(object), shard_of(object) != 0);
+      EXPECT_EQ(outbox.is_stalled(object.hash), shard_of(object) == 0);
+    }
     EXPECT_FALSE(outbox.is_saved(outbox.seal()));
   }
   drain();
+  for (const Object& object : objects) EXPECT_FALSE(outbox.is_stalled(object.hash));
 }
 
 TEST_F(OutboxTest, CopiesFromManyThreadsKeepEachKeysOrder) {

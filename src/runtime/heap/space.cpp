@@ -75,6 +75,8 @@ bool Space::is_saved(const Resident& resident) const {
   return heap_.outbox().is_saved(resident.entry->ticket, resident.hash);
 }
 
+bool Space::is_stalled(std::uint64_t hash) const { return heap_.outbox().is_stalled(hash); }
+
 // A ticket that is saved is closed, so any later copy changes the last ticket.
 std::optional<std::uint64_t> Space::saved_version() const {
   const Ticket ticket = source_.last_ticket;

@@ -119,6 +119,7 @@ class Space final : public SavedContainer {
   void save(std::span<const Resident> dirty, Saver saver) override;
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
   bool is_saved(const Resident& resident) const override;
+  bool is_stalled(std::uint64_t hash) const override;
   void on_dropped(bool existed) override;
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;

@@ -29,6 +29,10 @@ constexpr std::size_t kHiccupBytes = std::size_t{16} << 20;
 constexpr std::size_t kSmallSlackDivisor = 28;
 // After this, the few entries that one slow server has yet to save make way, if room is short.
 constexpr Duration kStragglerPatience = 1ms;
+// Objects that a stalled shard cannot take are moved on like hot ones, so that they fill neither
+// their blocks nor the outbox. Past this share of the budget in this time, writers are paced.
+constexpr std::size_t kDeferralDivisor = 4;
+constexpr Duration kDeferralPeriod = 10s;
 constexpr std::size_t kEntriesPerStep = 32;
 // After this, another thread may go on with a sweep.
 constexpr Duration kLongestAbsence = 100us;
@@ -204,8 +208,9 @@ bool Evictor::still_waits_for_pool(Sweep& sweep, Instant now) {
   Entry& entry = *sweep.unsaved;
   bool waits = false;
   if (now - sweep.started <= kUnsavedPatience && try_share(entry)) {
+    const Resident resident{&entry, store_.hash_of(entry)};
     waits = !entry.has(State::kDirty | State::kHeld) &&
-            !store_.owner_of(entry).is_saved({&entry, store_.hash_of(entry)});
+            !store_.owner_of(entry).is_saved(resident) && !is_deferred(resident);
     unshare(entry);
   }
   if (!waits) sweep.unsaved = nullptr;
@@ -314,7 +319,7 @@ void Evictor::save_dirty(const Sweep& sweep, std::span<const Tenant> slice) {
     if (!entry.has(State::kDirty) || (!promoting && resident.rent.is_covered_by(entry.state)))
       continue;
     if (!try_share(entry)) continue;
-    if (promoting && !store_.owner_of(entry).is_awaited(entry)) {
+    if ((promoting && !store_.owner_of(entry).is_awaited(entry)) || is_deferred(resident)) {
       unshare(entry);
       continue;
     }
@@ -352,6 +357,12 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
         store_.arena.closing_page().contains(block.begin)) {
       return sweep;
     }
+    // Blocks that are full of deferred objects must not go round for free.
+    const Resident& any = sweep->left.front();
+    if (try_share(*any.entry)) {
+      if (is_deferred(any)) spend_on_deferral(hot_bytes);
+      unshare(*any.entry);
+    }
     keep_in_place(*sweep);
     return nullptr;
   }
@@ -372,13 +383,36 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   return nullptr;
 }
 
+// For a pinned entry. A large one is left to wait, because moving it would free nothing.
+bool Evictor::is_deferred(const Resident& resident) const {
+  const Entry& entry = *resident.entry;
+  const EntryOwner& owner = store_.owner_of(entry);
+  return owner.is_stalled(resident.hash) &&
+         (entry.has(State::kDirty) || !owner.is_saved(resident)) &&
+         store_.log.block_bytes_for(entry.bytes()) == store_.arena.segment_bytes() &&
+         deferrals_repaid_at_.load(std::memory_order_relaxed) < Clock::now() + kDeferralPeriod;
+}
+
+void Evictor::spend_on_deferral(std::size_t bytes) {
+  const double share = static_cast<double>(bytes * kDeferralDivisor) /
+                       static_cast<double>(store_.arena.limit_bytes());
+  // A race loses one object's share, which does no harm.
+  deferrals_repaid_at_.store(
+      std::max(deferrals_repaid_at_.load(std::memory_order_relaxed), Clock::now()) +
+          std::chrono::duration_cast<Duration>(kDeferralPeriod * share),
+      std::memory_order_relaxed);
+}
+
 Evictor::Fate Evictor::evict_if_cold(const Tenant& resident, Queue queue) {
   Entry& entry = *resident.entry;
   if (entry.has(State::kDead)) return Fate::kGone;
   // A held erasure waits for a barrier, so it moves out of the way instead of keeping its block.
   if (entry.has(State::kHeld)) return Fate::kHot;
   if (resident.rent.is_covered_by(entry.state) && queue != Queue::kBorrowed) return Fate::kHot;
-  return try_lock_unused(entry) ? evict_locked(resident, queue) : Fate::kPinned;
+  if (!try_lock_unused(entry)) return Fate::kPinned;
+  if (!is_deferred(resident)) return evict_locked(resident, queue);
+  entry.change_locked(0, State::kWriter);
+  return Fate::kHot;
 }
 
 Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
@@ -402,14 +436,18 @@ Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
   EntryOwner& owner = store_.owner_of(entry);
-  if (entry.has(State::kDirty) && owner.is_awaited(entry) && !try_save(owner, resident)) {
+  const bool deferred = is_deferred(resident);
+  if (deferred) {
+    spend_on_deferral(entry.bytes());
+  } else if (entry.has(State::kDirty) && owner.is_awaited(entry) && !try_save(owner, resident)) {
     entry.change_locked(0, State::kWriter);
     return Fate::kRefused;
   }
   // A held erasure cannot be dropped instead, so it must find room.
   const Urgency urgency = entry.has(State::kHeld) ? Urgency::kReadMiss : Urgency::kEviction;
   const std::string_view value = entry.value();
-  const bool is_hot = entry.has(State::kHeld) || resident.rent.is_covered_by(entry.state);
+  const bool is_hot =
+      deferred || entry.has(State::kHeld) || resident.rent.is_covered_by(entry.state);
   Entry* fresh = store_.log.try_allocate(is_hot ? Queue::kMain : Queue::kProbation, urgency,
                                          thread_number, entry.space(), entry.key(), value.size());
   if (fresh == nullptr) return evict_locked(resident, queue);

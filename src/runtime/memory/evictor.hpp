@@ -95,6 +95,8 @@ class Evictor {
   void settle_slice(Sweep& sweep, std::uint32_t thread_number);
   void save_dirty(const Sweep& sweep, std::span<const Tenant> slice);
   SweepPtr end_pass(SweepPtr sweep, Instant now);
+  bool is_deferred(const Resident& resident) const;
+  void spend_on_deferral(std::size_t bytes);
   Fate evict_if_cold(const Tenant& resident, Queue queue);
   Fate evict_locked(const Tenant& resident, Queue queue);
   Fate promote(const Tenant& resident, Queue queue, std::uint32_t thread_number);
@@ -108,6 +110,8 @@ class Evictor {
   alignas(kCacheLineBytes) std::atomic<std::size_t> set_aside_bytes_{0};
   std::atomic<std::size_t> under_way_count_{0};
   std::atomic<Instant> held_back_since_{Instant::max()};
+  /// When the objects that were deferred will no longer count against their limit.
+  std::atomic<Instant> deferrals_repaid_at_{};
   Rents rents_;
   SpinLock lock_;
   std::deque<SweepPtr> set_aside_;

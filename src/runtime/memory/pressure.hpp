@@ -14,11 +14,10 @@ using Pressure = int;
 
 /// From these on:
 inline constexpr Pressure kIdleThreadsHelp = 2;
-inline constexpr Pressure kWritesArePaced = 3;
-inline constexpr Pressure kBusyThreadsHelp = 4;
+inline constexpr Pressure kBusyThreadsHelp = 3;
+inline constexpr Pressure kWritesArePaced = 4;
 /// Sending comes in longer pieces than other work, so idle threads take it later.
 inline constexpr Pressure kIdleThreadsSend = 4;
-inline constexpr Pressure kManyBusyThreadsHelp = 6;
 inline constexpr Pressure kFullPressure = 8;
 
 /// A thread that could help, by the pressure at which it does.

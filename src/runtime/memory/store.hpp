@@ -33,6 +33,8 @@ class EntryOwner {
   virtual bool try_save(std::span<const Resident> dirty, bool admitted) = 0;
   /// Whether the entry's last copy is on both servers.
   virtual bool is_saved(const Resident& resident) const = 0;
+  /// Whether a key's shard lags far behind most others, as when one of its servers has stopped.
+  virtual bool is_stalled(std::uint64_t /*hash*/) const { return false; }
   /// One of its entries has left the index. The owner may end as soon as this returns.
   virtual void on_dropped(bool existed) = 0;
   /// Whether a barrier is under way that has yet to reach this dirty entry.

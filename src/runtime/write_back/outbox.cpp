@@ -22,6 +22,8 @@ constexpr Duration kGatherTimeBehindOthers = 8ms;
 constexpr std::size_t kSmallBatchesInFlight = 2;
 constexpr std::size_t kBatchesInAllowance = 12;
 constexpr Duration kIdleTimeBeforeRelease = 10ms;
+// Healthy servers answer one batch within this time of each other.
+constexpr Duration kStallTime = 3ms;
 // A lane tells the room of its copies in steps of this size, to keep off the room's cache line.
 constexpr std::uint32_t kCountingStepBytes = 2048;
 
@@ -186,6 +188,7 @@ Job::Progress Outbox::pump(Instant now) {
     abandon_unsaved();
     return Job::Progress::kIdle;
   }
+  watch_for_stalls(now);
   if (fully_sent_ < batches_.size() && send(batches_[fully_sent_])) {
     ++fully_sent_;
     retire_saved();
@@ -254,6 +257,7 @@ void Outbox::collect_drops() {
 void Outbox::enqueue(QueuedRun run) {
   Batch& batch = batches_.at(run.ticket - saved_ticket() - 1);
   ++batch.unsaved_runs;
+  ++batch.runs;
   batch.first_waits |= run.waits;
   copied_bytes_ += run.records.bytes;
   unsaved_[run.records.shard].push_back({run.ticket, run.order, run.bytes});
@@ -302,7 +306,8 @@ void Outbox::on_run_saved(protocol::ShardIndex shard) {
   unsaved.erase(unsaved.begin());
   room_.give_back(run.bytes);
   if (run.order == Order::kFirst) --first_runs_in_flight_;
-  --batches_[run.ticket - saved_ticket() - 1].unsaved_runs;
+  Batch& batch = batches_[run.ticket - saved_ticket() - 1];
+  if (2 * --batch.unsaved_runs < batch.runs && !watched_) watched_ = run.ticket;
   publish_saved(shard);
   retire_saved();
 }
@@ -319,6 +324,17 @@ void Outbox::retire_saved() {
     --fully_sent_;
     ++saved_;
   }
+}
+
+void Outbox::watch_for_stalls(Instant now) {
+  if (!watched_) return;
+  if (!is_saved(*watched_)) {
+    watched_since_ = std::min(watched_since_, now);
+    if (now - watched_since_ < kStallTime) return;
+    raise(overdue_, *watched_);
+  }
+  watched_.reset();
+  watched_since_ = Instant::max();
 }
 
 // The runs that are left keep their shards' tickets unsaved.

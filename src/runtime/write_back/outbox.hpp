@@ -20,6 +20,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -100,6 +101,8 @@ class Outbox {
     return is_saved(ticket) ||
            !is_after(ticket, saved_by_shard_[shard_of(hash)].load(std::memory_order_acquire));
   }
+  /// Whether a key's shard has yet to save a batch that most others saved a while ago.
+  bool is_stalled(std::uint64_t hash) const { return !is_saved(overdue_, hash) && !has_failed(); }
   Ticket saved_ticket() const { return saved_.load(std::memory_order_acquire); }
   Ticket open_ticket() const { return open_.load(); }
   /// Why nothing more can ever be saved, or null.
@@ -131,6 +134,7 @@ class Outbox {
     std::size_t grouped_bytes = 0;
     /// The first runs, too, wait until every earlier one is saved.
     bool first_waits = false;
+    std::size_t runs = 0;
     std::vector<Drop> drops;
     std::size_t unsaved_runs = 0;  // A drop counts as one.
   };
@@ -187,6 +191,7 @@ class Outbox {
   void on_run_saved(protocol::ShardIndex shard);
   void publish_saved(protocol::ShardIndex shard);
   void retire_saved();
+  void watch_for_stalls(Instant now);
   void abandon_unsaved();
   bool holds_pages_at(Instant now);
 
@@ -218,6 +223,8 @@ class Outbox {
   std::atomic<Ticket> used_{0};
   /// The newest with a first copy of an entry that was not dirty, which others may refer to.
   std::atomic<Ticket> referable_{0};
+  /// The newest that most shards saved a while before the rest.
+  std::atomic<Ticket> overdue_{0};
   /// Roughly what has been copied since a batch was last collected.
   alignas(kCacheLineBytes) std::atomic<std::int64_t> open_bytes_{0};
 
@@ -231,6 +238,9 @@ class Outbox {
   std::size_t first_runs_in_flight_ = 0;
   /// By shard, in the order of sending.
   std::vector<std::vector<Unsaved>> unsaved_;
+  /// A batch that most shards have saved, and since when.
+  std::optional<Ticket> watched_;
+  Instant watched_since_ = Instant::max();
   Instant open_since_ = Instant::max();
   /// Or the maximum, once the lanes have given up their pages.
   Instant last_busy_ = Instant::max();
