@@ -58,6 +58,8 @@ class OutcomeCheck {
   void count(const Event& event) {
     if (lies_within_call(event.call)) return;
     ++report_.operations;
+    if (event.time >= second_began_ + kSecond) second_began_ = event.time, in_second_ = 0;
+    report_.peak_operations_per_s = std::max(report_.peak_operations_per_s, ++in_second_);
     if (in_container(event.call)) {
       ++report_.container_operations[event.key.container];
     }
@@ -143,6 +145,8 @@ class OutcomeCheck {
   Report& report_;
   std::vector<const Episode*> excuses_;
   std::vector<const Episode*> fills_;
+  WallTime second_began_ = 0;
+  std::uint64_t in_second_ = 0;
   bool may_fill_ = false;
   WallTime lost_at_ = std::numeric_limits<WallTime>::max();
 };

@@ -76,7 +76,8 @@ void Report::merge(const Report& other) {
        {&Report::longest_miss_us, &Report::longest_flush_us, &Report::longest_open_us}) {
     this->*most = std::max(this->*most, other.*most);
   }
-  longest_local_wait_ms = std::max(longest_local_wait_ms, other.longest_local_wait_ms);
+  for (const auto most : {&Report::longest_local_wait_ms, &Report::peak_operations_per_s})
+    this->*most = std::max(this->*most, other.*most);
 }
 
 std::uint64_t Report::violations() const {
@@ -89,6 +90,7 @@ std::string Report::json() const {
   const nlohmann::ordered_json object{{"violations", violations()},
                                       {"faults", faults},
                                       {"operations", operations},
+                                      {"peak_operations_per_s", peak_operations_per_s},
                                       {"longest_miss_ms", to_ms(longest_miss_us)},
                                       {"longest_flush_ms", to_ms(longest_flush_us)},
                                       {"longest_open_ms", to_ms(longest_open_us)},

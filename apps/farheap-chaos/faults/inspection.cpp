@@ -54,16 +54,7 @@ void expect_equal_copies(cluster::LocalCluster& pool, const std::string& heap, R
   constexpr int kCopiesDiffer = 2;
   // A shard that is being moved cannot be compared yet.
   expect_soon(Violation::kHang, report, [&]() -> std::string {
-    const cluster::ScratchFolder folder;
-    const std::filesystem::path output = folder.path() / "output";
-    const int status =
-        cluster::ChildProcess({{cluster::sibling_program("farheap"), "verify", heap, "--json",
-                                "--pool=" + pool.pool(), "--secret-file=" + pool.secret_file()},
-                               {},
-                               output})
-            .wait();
-    std::string answer;
-    std::getline(std::ifstream(output), answer);
+    const auto [status, answer] = run_farheap(pool, {"verify", heap, "--json"});
     const std::string text = fmt::format("verify {}: {:.600}", heap, answer);
     if (status == kCopiesDiffer) report.add(Violation::kCopiesDiffer, text);
     return status == 0 || status == kCopiesDiffer ? "" : text;
@@ -77,6 +68,18 @@ Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions
   options.key_file = pool.key_file();
   if (!options.runtime) options.runtime = Runtime({.budget_bytes = 32 * kMiB});
   return Heap::open(name, options);
+}
+
+CommandResult run_farheap(cluster::LocalCluster& pool, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), cluster::sibling_program("farheap"));
+  arguments.push_back("--pool=" + pool.pool());
+  arguments.push_back("--secret-file=" + pool.secret_file());
+  const cluster::ScratchFolder folder;
+  const std::filesystem::path log = folder.path() / "output";
+  CommandResult result{cluster::ChildProcess({arguments, {}, log}).wait(), {}};
+  std::ifstream lines(log);
+  for (std::string line; std::getline(lines, line);) result.output = line;
+  return result;
 }
 
 void repeat_while_unavailable(FunctionRef<void()> call) {

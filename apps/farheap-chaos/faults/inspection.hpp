@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "check/report.hpp"
 #include "cluster/local_cluster.hpp"
@@ -12,6 +13,14 @@ namespace farheap::chaos {
 
 /// Opens a heap in this process, with a small runtime of its own unless `options` has one.
 Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions options);
+
+struct CommandResult {
+  int status = 0;
+  /// The last line of it.
+  std::string output;
+};
+/// Runs the `farheap` program as an operator of this pool.
+CommandResult run_farheap(cluster::LocalCluster& pool, std::vector<std::string> arguments);
 
 /// Repeats `call` while it throws `Unavailable`, for as long as a recovery may take.
 void repeat_while_unavailable(FunctionRef<void()> call);

@@ -1,6 +1,8 @@
 // Random faults, alone or overlapping, and sequences that chance would seldom put in order.
 #include "faults/scenarios.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
@@ -221,6 +223,33 @@ void takeovers(const Scene& scene) {
   }
 }
 
+// An exit with status 0 promises as much as a flush, even if the owner cannot reach its servers.
+void exit_owner(const Scene& scene) {
+  Supervisor& client = scene.any_client();
+  if (scene.dice.one_in(4)) {
+    scene.chronicle.excuse_delay();
+    block(scene, client.name(), "server-*");
+  } else if (!scene.dice.one_in(3)) {
+    fault_server(scene);
+  }
+  linger(scene.dice, 0, 200);
+  scene.chronicle.mention("exit " + client.name() + " with its heap open");
+  client.leave(kRecoveryLimit);
+  client.audit(10s);
+}
+
+// A firewall drops every datagram, or a tunnel drops the large ones. Streams still get through.
+void narrow_path(const Scene& scene) {
+  const std::string name = scene.dice.one_in(2) ? "server-*" : scene.any(NodeKind::kServer).name();
+  const std::string effect =
+      fmt::format("longest_datagram={}", scene.dice.one_in(2) ? 0 : scene.dice.between(200, 1400));
+  scene.chronicle.note(fmt::format("impair {}: {}", name, effect));
+  scene.stage.network().impair(name, effect);
+  linger(scene.dice, 1000, 7000);
+  if (scene.dice.one_in(2)) any_fault(scene);
+  hold(scene);
+}
+
 // Nothing but a takeover may part a running owner from its heap, whatever else has failed.
 void rival(const Scene& scene) {
   scene.dice.one_in(2) ? fault_server(scene) : fault_control_plane(scene);
@@ -263,6 +292,9 @@ constexpr std::array kScenarios{
     Scenario{"stop-servers", stop_servers, 2},
     Scenario{"fork", fork_owner, 2},
     Scenario{"takeovers", takeovers, 1},
+    Scenario{"exit", exit_owner, 1},
+    Scenario{"backup", back_up, 1},
+    Scenario{"narrow-path", narrow_path, 1},
     Scenario{"rival", rival, 1},
     Scenario{"inspect", inspect, 2},
 };

@@ -51,6 +51,9 @@ void fill_pool(const Scene& scene);
 void restart_when_full(const Scene& scene);
 void large_objects(const Scene& scene);
 
+/// Replaces a heap by its own export.
+void back_up(const Scene& scene);
+
 /// Kills two servers at once, and notes the heaps that this entitles the pool to lose data from.
 void lose_two_servers(const Scene& scene);
 

@@ -1,10 +1,13 @@
 #include "faults/supervisor.hpp"
 
 #include <fmt/format.h>
+#include <sysexits.h>
 
 #include <csignal>
 #include <thread>
 #include <utility>
+
+#include "farheap/errors.hpp"
 
 namespace farheap::chaos {
 namespace {
@@ -62,6 +65,26 @@ void Supervisor::close() {
   // Before its first call, it has no handler for the signal.
   closing_ = alive(owner_) && owner_did(Call::kOpen, owner_started_);
   if (closing_) owner_.process->signal(SIGTERM);
+}
+
+void Supervisor::leave(Duration patience) {
+  if (!alive(owner_) || !owner_did(Call::kOpen, owner_started_)) return;
+  owner_.process->signal(kLeaveSignal);
+  const Instant deadline = Clock::now() + patience;
+  std::optional<int> status;
+  while (!(status = owner_.process->poll()) && Clock::now() < deadline)
+    std::this_thread::sleep_for(kPollInterval);
+  if (!status) report_.add(Violation::kHang, owner_.name + " did not exit");
+  if (status != 0 && status != EX_IOERR) return kill();
+  owner_.process.reset();
+
+  Event flush = history_.at(history_.end() - 1);
+  if (flush.call != Call::kFlush || flush.outcome != Outcome::kBegun)
+    throw Error(owner_.name + " left without recording it");
+  flush.began = history_.end() - 1;
+  flush.time = wall_time();
+  flush.outcome = status == 0 ? Outcome::kOk : Outcome::kUnavailable;
+  history_.append(flush);
 }
 
 void Supervisor::pause() {

@@ -32,6 +32,8 @@ class Supervisor {
   void start();
   /// Asks the owner to close the heap. `settle` starts its successor.
   void close();
+  /// Has the owner end with its heap open, and records from its exit status whether that saved it.
+  void leave(Duration patience);
   void pause();
   void resume();
   /// Has the owner fork its children, and returns when all but the last have ended.

@@ -50,6 +50,7 @@ enum class Container : std::uint8_t {
   kExpiries,
   kYoung,
   kBulk,
+  kAppends,
 };
 
 struct Key {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <cstdlib>
 #include <thread>
 #include <vector>
 
@@ -24,6 +25,7 @@ constexpr unsigned kTasksPerThread = 4;
 constexpr unsigned kStepsPerBurst = 64;
 
 std::atomic<bool> terminated{false};
+std::atomic<bool> leaving{false};
 std::atomic<bool> quietened{false};
 std::atomic<bool> asked_to_fork{false};
 
@@ -50,7 +52,8 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kLocals, open_locals, 2},
                                    SubjectKind{Container::kGuards, open_guards, 1},
                                    SubjectKind{Container::kExpiries, open_expiries, 2},
-                                   SubjectKind{Container::kYoung, open_young, 6}};
+                                   SubjectKind{Container::kYoung, open_young, 6},
+                                   SubjectKind{Container::kAppends, open_appends, 4}};
 
 class Client {
  public:
@@ -70,8 +73,11 @@ class Client {
         subject->audit(options_.audit_only ? Instant::max() : Clock::now() + kAuditTime);
     }
     if (!options_.audit_only && !subjects_.empty()) work(*heap);
+    if (leaving) recorder_.begin(Call::kFlush, {});
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): the owner's own threads have ended.
+    if (leaving && dice_.one_in(2)) std::exit(0);
     subjects_.clear();
-    insist(Call::kFlush, [&] { heap->close(); });
+    if (!leaving) insist(Call::kFlush, [&] { heap->close(); });
   }
 
  private:
@@ -209,6 +215,7 @@ std::vector<std::string> container_names() {
 
 void run_client(const ClientOptions& options) {
   std::signal(SIGTERM, [](int) { terminated = true; });
+  std::signal(kLeaveSignal, [](int) { leaving = true, terminated = true; });
   std::signal(kForkSignal, [](int) { asked_to_fork = true; });
   std::signal(kQuietSignal, [](int) { quietened = true; });
   Client(options).run();

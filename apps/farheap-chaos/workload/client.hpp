@@ -1,6 +1,6 @@
 // One owner of a heap: a process that opens it, works on it from threads and tasks, and records
 // every call. It runs until it is killed, fenced or sent SIGTERM, which closes the heap.
-// `kForkSignal` and `kQuietSignal` are requests from its supervisor.
+// `kForkSignal`, `kQuietSignal` and `kLeaveSignal` are requests from its supervisor.
 #pragma once
 
 #include <chrono>
@@ -22,6 +22,9 @@ inline constexpr std::chrono::seconds kClientDeadline{10};
 inline constexpr int kForkSignal = SIGUSR1;
 /// Make only calls that need no pool, until fenced.
 inline constexpr int kQuietSignal = SIGUSR2;
+/// End with the heap still open. The owner begins a flush in the history, and its exit status says
+/// how that ended.
+inline constexpr int kLeaveSignal = SIGHUP;
 
 /// One more map, which threads of its own query fast.
 struct BulkOptions {

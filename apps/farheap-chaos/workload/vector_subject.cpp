@@ -1,4 +1,10 @@
 // A `Vector` of cells that share chunks, so that threads on different keys meet in one object.
+#include <algorithm>
+#include <array>
+#include <span>
+#include <vector>
+
+#include "farheap/task.hpp"
 #include "farheap/vector.hpp"
 #include "workload/subject.hpp"
 #include "workload/value.hpp"
@@ -23,6 +29,8 @@ class VectorSubject final : public Subject {
     const std::uint32_t roll = dice.below(100);
     if (dice.one_in(5000)) {
       iterate();
+    } else if (dice.one_in(10)) {
+      use_run(key, dice);
     } else if (roll < 45) {
       read(key);
     } else if (roll < 65) {
@@ -39,6 +47,40 @@ class VectorSubject final : public Subject {
   }
 
   Seen look_up(Key key) override { return cells_.at(key.index).token(key); }
+
+  // The run ends at `key`. Other threads write the cells before it meanwhile.
+  void use_run(Key key, Dice& dice) {
+    const std::uint32_t first = key.index - std::min<std::uint32_t>(key.index, dice.below(12));
+    const std::uint32_t roll = dice.below(3);
+    if (roll == 0) {
+      recorder().act(Call::kScan, key, [&](Token token) {
+        std::vector<Cell> run(key.index + 1 - first);
+        cells_.read(first, run);
+        for (std::uint32_t i = 0; i < run.size(); ++i)
+          recorder().scanned(token, key_at(first + i), run[i].token(key_at(first + i)));
+      });
+    } else if (roll == 1) {
+      recorder().act(Call::kPut, key, [&](Token token) {
+        cells_.write(key.index, std::array{Cell::make(key, token)});
+      });
+    } else {
+      recorder().call(Call::kUpdate, key,
+                      [&](Token token) { return update_last(first, key, token); });
+    }
+  }
+
+  Seen update_last(std::uint32_t first, Key key, Token token) try {
+    Seen seen;
+    std::size_t left = key.index + 1 - first;
+    cells_.update_chunks({first, key.index + 1U}, [&](std::span<Cell> run) {
+      left -= run.size();
+      if (left == 0) seen = std::exchange(run.back(), Cell::make(key, token)).token(key);
+      yield();
+    });
+    return seen;
+  } catch (const UsageError&) {
+    return std::nullopt;  // Another writer of this cell had waited long enough, and went ahead.
+  }
 
   void iterate() {
     scan([&](FunctionRef<void(Key, Token)> found) {
