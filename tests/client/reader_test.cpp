@@ -187,6 +187,21 @@ TEST_F(ReaderTest, ReadsLeaveASlowPathAndComeBackWhenItIsFast) {
   EXPECT_EQ(share_of_second(100), 0);
 }
 
+TEST_F(ReaderTest, ASlowPathIsNoRefugeFromAPassingStall) {
+  gap = 6ms;
+  first_trip = 5ms;
+  share_of_second(100);
+  ASSERT_EQ(share_of_second(10), 1);
+  start_read();
+  ASSERT_TRUE(is_hedged_after(300us));
+  first.serve();
+  first.reads = 0;
+  gap = 400us;
+  start_read();
+  first.serve();
+  EXPECT_EQ(first.reads, 0U);
+}
+
 // Each server's report trails its load, as a real one's does.
 TEST(SteeringTest, ManyClientsSettleOnEqualLoadsAndDoNotSwing) {
   constexpr float kDemand = 1.3F;

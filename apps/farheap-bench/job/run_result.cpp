@@ -39,9 +39,12 @@ Report RunResult::report(bool each_second) const {
       .set("paced_ms", counters.paced_s * 1e3);
   if (each_second) {
     std::vector<double> p99s;
-    p99s.reserve(tally.seconds.size());
-    for (const Tally::Second& one : tally.seconds) p99s.push_back(one.latency.quantile_us(0.99));
-    report.set("p99_us_each_second", p99s);
+    std::vector<double> queries;
+    for (const Tally::Second& one : tally.seconds) {
+      p99s.push_back(one.latency.quantile_us(0.99));
+      queries.push_back(static_cast<double>(one.latency.count()));
+    }
+    report.set("p99_us_each_second", p99s).set("queries_each_second", queries);
   }
   return report;
 }

@@ -15,6 +15,11 @@ namespace {
 constexpr int kMaxRetries = 6;
 constexpr Duration kUsualRoundTrip = std::chrono::microseconds(100);
 
+// Such a link is no refuge from another's passing stall. A read goes there only once it is late.
+bool is_far_slower(const Link& link, const Link& other) {
+  return link.round_trip() > 2 * other.round_trip() + std::chrono::milliseconds(1);
+}
+
 // From 0 up to 1. A heap's reads that start within about 16 us of each other throw alike, and so
 // still share a packet.
 float throw_dice(Instant now, std::uint64_t salt) {
@@ -112,6 +117,8 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
         if (doubtful == nullptr || doubtful == avoid) doubtful = link;
         break;
       }
+      const Link* passed = backed_up != nullptr ? backed_up : doubtful;
+      if (avoid == nullptr && passed != nullptr && is_far_slower(*link, *passed)) break;
       if (!link->is_backed_up()) return link;
       if (backed_up == nullptr || (read.hash >> channel & 1U) != 0) backed_up = link;
     }
