@@ -225,6 +225,21 @@ TEST(SteeringTest, ManyClientsSettleOnEqualLoadsAndDoNotSwing) {
   }
 }
 
+TEST(BusyCoresTest, OneCoreIsTheOnlyOneUntilAnotherIsBusyOrItStops) {
+  BusyCores cores;
+  Instant now = Clock::now();
+  const auto run = [&](std::vector<int> busy) {
+    for (std::size_t i = 0; i < 100; ++i, now += 300us) {
+      if (!busy.empty()) cores.note(busy[i % busy.size()], now);
+    }
+    return cores.the_only_one(now).value_or(-1);
+  };
+  EXPECT_EQ(run({3}), 3);
+  EXPECT_EQ(run({3, 3, 5}), -1);
+  EXPECT_EQ(run({5}), 5);
+  EXPECT_EQ(run({}), -1);
+}
+
 class BadPathTest : public ReaderTest, public testing::WithParamInterface<PathFault> {};
 
 TEST_P(BadPathTest, ItIsLearntOnceAndReportedAndDatagramsResumeWhenItHeals) {

@@ -58,6 +58,7 @@ class Link {
   /// A core, or `kNobody` while the link is idle.
   int attendant() const { return attendant_.load(std::memory_order_relaxed); }
   void take_over(int core, Instant now, Pace pace);
+  void prefetch_attendance() const { prefetch_for_read(&attended_at_); }
   bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
   void send_ready(Instant now, Pace pace);
   /// Takes in replies, hedges late requests and sends. True if any reply came.

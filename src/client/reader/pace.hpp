@@ -15,8 +15,8 @@ struct Pace {
   Duration gather_time{};
   /// How long a link's attendant may stay away before the caller takes over.
   Duration patience = kLeastPatience;
-  /// Whether the caller keeps polling, and so can relieve a core that attends too many links.
-  bool relieves = false;
+  /// The caller has tasks to run, and polls between them.
+  bool is_busy = false;
 };
 
 }  // namespace farheap::client

@@ -1,7 +1,5 @@
 #include "client/reader/reader.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <chrono>
 #include <random>
@@ -184,51 +182,6 @@ void Reader::unlist(const Link& link) {
   std::atomic<Link*>* at = &open_links_;
   while (at->load() != &link) at = &at->load()->next;
   at->store(link.next.load());
-}
-
-// A packet costs its core about 10 us, so one that attends several links has little time for its
-// own tasks. Links are spread over the cores that poll.
-void Reader::relieve_busiest_core(Instant now, Pace pace) {
-  absl::InlinedVector<int, 16> attendants;
-  for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (const int core = link->attendant(); core != Link::kNobody) attendants.push_back(core);
-  }
-  const int own_core = sched_getcpu();
-  const auto too_many = std::ranges::count(attendants, own_core) + 2;
-  for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (std::ranges::count(attendants, link->attendant()) < too_many) continue;
-    return link->take_over(own_core, now, pace);
-  }
-}
-
-// Where there are too few cores for that, each link's packets must be fewer.
-Pace Reader::for_this_core(Pace pace) const {
-  if (!pace.relieves) return pace;
-  const int own_core = sched_getcpu();
-  int attended = 0;
-  for (const Link* link = open_links_; link != nullptr; link = link->next) {
-    attended += link->attendant() == own_core ? 1 : 0;
-  }
-  pace.gather_time = pace.gather_time * std::clamp(attended, 2, 4) / 2;
-  return pace;
-}
-
-void Reader::send_ready(Instant now, Pace pace) {
-  pace = for_this_core(pace);
-  for (Link* link = open_links_; link != nullptr; link = link->next) link->send_ready(now, pace);
-}
-
-bool Reader::poll(Instant now, Pace pace) {
-  if (pace.relieves) relieve_busiest_core(now, pace);
-  pace = for_this_core(pace);
-  bool replied = false;
-  for (Link* link = open_links_; link != nullptr; link = link->next) {
-    if (link->poll(now, pace)) {
-      replied = true;
-      now = Clock::now();
-    }
-  }
-  return replied;
 }
 
 bool Reader::has_work() const {

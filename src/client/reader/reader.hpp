@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/read_routes.hpp"
+#include "client/reader/busy_cores.hpp"
 #include "client/reader/link.hpp"
 
 namespace farheap::client {
@@ -29,6 +30,8 @@ class Reader final : private LinkOwner {
   void send_ready(Instant now, Pace pace = {});
   /// True if any reply came.
   bool poll(Instant now, Pace pace = {});
+  /// For the background thread: polls in place of a lone busy thread, if there is one.
+  bool stand_in(Instant now);
   bool has_work() const;
 
   Duration round_trip() const;
@@ -52,6 +55,9 @@ class Reader final : private LinkOwner {
     Steering steering;
   };
 
+  /// The core of each link that is in use.
+  using Attendants = absl::InlinedVector<int, 16>;
+
   void reroute(Read& read, const Link* avoid) override;
   Link* choose(const Read& read, const Link* avoid);
   Pair& pair_for(std::array<Copy*, 2> copies);
@@ -60,14 +66,16 @@ class Reader final : private LinkOwner {
   Condition condition_of(const Copy& copy, Instant now) const;
   Link* other_worker(Copy& copy, const Link* avoid);
   Link* open_link(Copy& copy, std::size_t channel);
-  void relieve_busiest_core(Instant now, Pace pace);
-  Pace for_this_core(Pace pace) const;
+  Attendants attendants() const;
+  void relieve_busiest(int core, Instant now, Pace pace);
+  Pace for_core(int core, Pace pace) const;
   void unlist(const Link& link);
 
   ReadSink& sink_;
   const std::uint64_t dice_salt_;
   std::vector<std::atomic<Pair*>> shards_;
   std::atomic<Link*> open_links_{nullptr};
+  BusyCores busy_cores_;
 
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<Copy>> copies_;

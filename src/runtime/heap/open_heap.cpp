@@ -165,6 +165,7 @@ void OpenHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
 Job::Progress OpenHeap::step(Instant now) {
   Progress progress = outbox_.pump(now);
   bool waiting = barrier_.tick(now);
+  if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;
   if (now >= next_read_poll_) {
     if (fetcher_.poll(now, {.patience = kReadPollPeriod / 2})) progress = Progress::kWorked;
     next_read_poll_ = now + kReadPollPeriod;

@@ -39,7 +39,7 @@ class LoadMeter {
   client::Pace pace() const {
     return {.gather_time = gather_time_,
             .patience = client::Pace::kLeastPatience + gather_time_,
-            .relieves = gather_time_ != Duration::zero()};
+            .is_busy = gather_time_ != Duration::zero()};
   }
 
  private:

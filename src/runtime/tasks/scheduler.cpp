@@ -217,7 +217,8 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
   }
   load_.start_round(now);
   const client::Pace round_pace = pace();
-  next_round_in_burst_ = now + kBurstTimePerSource * (std::ssize(sources) - 1);
+  next_round_in_burst_ =
+      now + round_pace.gather_time / 3 + kBurstTimePerSource * (std::ssize(sources) - 1);
   round.replies_due = !sources.empty();
   for (ReplySource* source : sources)
     round.replied = source->poll(now, round_pace) || round.replied;
