@@ -147,6 +147,7 @@ TEST_F(CacheRecountTest, EndsExactBesideOtherThreadsAndAcrossReopening) {
   expect_exact_totals(cache, kAllKeys);
   cache.clear();
   EXPECT_EQ(cache.used_bytes(), 0U);
+  heap().flush();  // It removes the mark of unsaved changes.
   // The summary and the two ends of the line. The old line's segments have gone too.
   EXPECT_EQ(heap().root_space("full", Blobs::type_tag()).count(), 3U);
 }
