@@ -1,11 +1,15 @@
 // Dropping a local value does not wait for the pool, and what it owned is freed when that returns.
 #include "farheap/shared_ptr.hpp"
 #include "faults/fault_test.hpp"
+#include "support/victim.hpp"
 
 namespace farheap::faults::paused_owners {
 
 struct Branch {
   UniqueField<int> leaf;
+};
+struct Link {
+  UniqueField<Link> next;
 };
 struct Holder {
   UniqueField<int> plain;
@@ -17,6 +21,13 @@ struct Holder {
 namespace {
 
 using Holders = HashMap<int, Holder>;
+
+const testing::VictimRole kErasingAndExiting("erasing-and-exiting",
+                                             [](testing::Progress&, std::uint64_t) {
+                                               Heap heap = Heap::open("test");
+                                               heap.root<Link>("chain").write()->next.reset();
+                                               std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+                                             });
 
 class PausedOwners : public FaultTest {
  protected:
@@ -54,6 +65,20 @@ TEST_F(PausedOwners, WhatAnErasedValueOwnedIsFreedWhenThePoolReturns) {
   insist([&] { heap().close(); });
   open();
   EXPECT_FALSE(object.exists());
+}
+
+TEST_F(PausedOwners, AnExitWithoutACloseFinishesTheFreesThatWereLeftToTheBackground) {
+  start(2);
+  open();
+  UniquePtr<Link> chain;
+  for (int i = 0; i < 2000; ++i) chain = make_unique<Link>(heap(), std::move(chain));
+  heap().root<Link>("chain").write()->next.reset(std::move(chain));
+  heap().close();
+  EXPECT_THAT(
+      [] { testing::Victim(kErasingAndExiting, 0).kill_when([](const auto&) { return false; }); },
+      ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("status 0")));
+  open();
+  EXPECT_EQ(objects(), 1U);
 }
 
 TEST_F(PausedOwners, LocalValuesAreDroppedWithoutWaitingForWhatTheyOwn) {

@@ -51,12 +51,22 @@ void disown_parents_heaps() {
   Scheduler::disown_tasks_in_child();
 }
 
+void save_pending_frees(OpenHeap& heap) noexcept try {
+  if (heap.catalog().pending_frees().added() == 0) return;
+  heap.catalog().await_pending_frees();
+  heap.flush();
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  // The program's writes are saved, and this only leaks.
+}
+
 // A process that is failing anyway ends as after a crash, and does not wait for the pool.
 void settle_at_exit(int status, void* /*argument*/) {
   if ((status & 0xFF) != EXIT_SUCCESS) return;
   // Other threads may still be using these, so they are neither closed nor released.
   static const auto* const heaps = new OpenHeaps(copy_of_open_heaps());
-  for (const auto& heap : *heaps) flush_or_report(*heap);
+  for (const auto& heap : *heaps) {
+    if (flush_or_report(*heap)) save_pending_frees(*heap);
+  }
   // glibc goes on with the remaining handlers, and takes the new status.
   if (lost_writes_unheard) std::exit(EX_IOERR);  // NOLINT(concurrency-mt-unsafe)
 }
