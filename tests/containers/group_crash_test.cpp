@@ -1,0 +1,171 @@
+// After SIGKILL, the groups that show are whole, and are the first so many.
+#include <unistd.h>
+
+#include "base/pause_point.hpp"
+#include "containers/crash_test.hpp"
+#include "farheap/hash_map.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/write_back/group_journal.hpp"
+
+namespace farheap::testing::group_crash {
+namespace {
+
+constexpr std::uint64_t kFlushPeriod = 4000;
+constexpr std::uint64_t kAccounts = 6000;
+
+// Together they are larger than the budget.
+struct Account {
+  std::int64_t balance = 0;
+  /// Set with no group, and saved at once.
+  std::uint64_t stamp = 0;
+  Ptr<std::uint64_t> receipt;
+  std::array<char, 2000> padding{};
+};
+using Accounts = HashMap<std::uint64_t, Account>;
+
+struct Transfer {
+  explicit Transfer(std::uint64_t number) {
+    Dice dice(number);
+    from = dice.scaled(13) % kAccounts;
+    to = dice.below(kAccounts);
+    amount = static_cast<std::int64_t>(dice.below(100));
+  }
+  std::uint64_t from;
+  std::uint64_t to;
+  std::int64_t amount;
+};
+
+// Each transfer also replaces a receipt, and counts itself.
+void transfer(Heap& heap, Accounts& accounts, Ptr<std::uint64_t> count) {
+  heap.atomically([&](Group& group) {
+    const std::uint64_t number = ++group.write(count);
+    const Transfer transfer(number);
+    group.update(accounts, transfer.from, [&](Account& from) { from.balance -= transfer.amount; });
+    group.update(accounts, transfer.to, [&](Account& to) {
+      to.balance += transfer.amount;
+      group.free(std::exchange(to.receipt, group.make<std::uint64_t>(number)));
+    });
+  });
+}
+
+// Returns how many transfers show.
+std::uint64_t check_accounts(Heap& heap) {
+  const std::uint64_t count = heap.root<std::uint64_t>("count").load();
+  std::vector<std::int64_t> balances(kAccounts);
+  std::vector<std::uint64_t> receipts(kAccounts);
+  for (std::uint64_t number = 1; number <= count; ++number) {
+    const Transfer transfer(number);
+    balances[transfer.from] -= transfer.amount;
+    balances[transfer.to] += transfer.amount;
+    receipts[transfer.to] = number;
+  }
+  const auto accounts = heap.root<Accounts>("accounts");
+  std::uint64_t objects = 1;
+  for (std::uint64_t key = 0; key < kAccounts && !::testing::Test::HasFailure(); ++key) {
+    const Account account = accounts.get(key).value_or(Account{});
+    EXPECT_EQ(account.balance, balances[key]) << key;
+    EXPECT_EQ(account.receipt ? account.receipt.load() : 0, receipts[key]) << key;
+    objects += account.receipt ? 1 : 0;
+  }
+  EXPECT_EQ(heap.objects().count(), objects) << "a receipt has leaked";
+  EXPECT_EQ(
+      heap.objects().internal().heap().spaces().open(runtime::GroupJournal::kContainer, "").count(),
+      0);
+  return count;
+}
+
+const VictimRole kTeller("teller", [](Progress& progress, std::uint64_t) {
+  Heap heap = open_small_heap();
+  auto accounts = heap.root<Accounts>("accounts");
+  const auto count = heap.root<std::uint64_t>("count");
+  run_until_killed(heap, progress, kFlushPeriod,
+                   [&](std::uint64_t) { transfer(heap, accounts, count); });
+});
+
+constexpr std::array kStages{"groups.journaled", "groups.copied", "groups.redone"};
+
+PauseAction stop_at(const char* point, Progress& progress) {
+  return {point, [&progress] {
+            progress.started = 1;
+            while (true) pause();
+          }};
+}
+
+const VictimRole kStoppedTeller("stopped-teller", [](Progress& progress, std::uint64_t stage) {
+  const PauseAction stop = stop_at(kStages.at(stage), progress);
+  Heap heap = open_small_heap();
+  auto accounts = heap.root<Accounts>("accounts");
+  transfer(heap, accounts, heap.root<std::uint64_t>("count"));
+  heap.flush();
+});
+
+const VictimRole kStamper("stamper", [](Progress& progress, std::uint64_t round) {
+  Heap heap = open_small_heap();
+  auto accounts = heap.root<Accounts>("accounts");
+  for (std::uint64_t stamp = (round * 1'000'000) + 1;; ++stamp) {
+    heap.atomically([&](Group& group) {
+      for (const std::uint64_t key : {0, 1})
+        group.update(accounts, key, [](Account& each) { ++each.balance; });
+    });
+    accounts.find_for_write(0)->stamp = stamp;
+    accounts.ref(0).evict();
+    progress.flushed = stamp;
+    ++progress.started;
+  }
+});
+
+using GroupCrashTest = CrashTest;
+
+TEST_F(GroupCrashTest, KeepsAPrefixOfWholeGroupsWithTheirMakesAndFrees) {
+  std::uint64_t before = 0;
+  for (std::uint64_t round = 0; round < kRounds && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    const Crash end = crash(kTeller, round, kFlushPeriod);
+    const std::uint64_t count = check_accounts(heap());
+    EXPECT_GE(count, before + end.flushed);
+    EXPECT_LE(count, before + end.started);
+    before = count;
+  }
+}
+
+TEST_F(GroupCrashTest, AWholeJournalIsFinishedThoughRecoveryCrashesToo) {
+  const auto stop = [](std::uint64_t stage) {
+    Victim(kStoppedTeller, stage).kill_when([](const Progress& now) { return now.started != 0; });
+  };
+  for (const std::uint64_t stage : {0, 1}) {
+    stop(stage);
+    stop(2);
+    EXPECT_EQ(check_accounts(heap()), stage + 1);
+    close_heap();
+  }
+}
+
+TEST_F(GroupCrashTest, RecoveryUndoesNoLaterWriteThatWasEvicted) {
+  for (std::uint64_t round = 0; round < kRounds; ++round) {
+    close_heap();
+    Victim victim(kStamper, round);
+    const std::uint64_t evicted =
+        victim.kill_when([&](const Progress& now) { return now.started > 3 + round; }).flushed;
+    const auto accounts = heap().root<Accounts>("accounts");
+    EXPECT_GE(accounts.find(0)->stamp, evicted);
+    EXPECT_EQ(accounts.find(0)->balance, accounts.find(1)->balance);
+  }
+}
+
+TEST_F(GroupCrashTest, OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut) {
+  const auto format = [&] {
+    return std::string(
+        heap().objects().internal().heap().spaces().open(0, "").read("format").bytes());
+  };
+  const auto number = heap().root<int>("number");
+  heap().atomically([&](Group& group) { group.load(number); });
+  close_heap();
+  EXPECT_EQ(format(), "2");
+  heap().atomically([&](Group& group) { group.write(number) = 1; });
+  close_heap();
+  EXPECT_EQ(format(), "3");
+  EXPECT_EQ(number.load(), 1);
+}
+
+}  // namespace
+}  // namespace farheap::testing::group_crash
