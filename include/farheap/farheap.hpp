@@ -11,6 +11,7 @@
 #include "farheap/heap.hpp"
 #include "farheap/list.hpp"
 #include "farheap/migrate.hpp"
+#include "farheap/ordered_map.hpp"
 #include "farheap/owned.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/queue.hpp"

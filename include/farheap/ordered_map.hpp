@@ -1,0 +1,282 @@
+// A concurrent far map that keeps its keys in the order of their `operator<`.
+//
+// A handle is cheap to copy, and every call is thread-safe and atomic for its key. A lookup takes
+// at most one round trip while the tree's inner nodes are resident, which are under 1% of it for
+// small keys. Keys may have `kMaxKeyBytes`, and values `kMaxOrderedValueBytes`.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "farheap/detail/handle.hpp"
+#include "farheap/detail/tree.hpp"
+#include "farheap/detail/typed_bytes.hpp"
+#include "farheap/group.hpp"
+
+namespace farheap {
+
+template <class K, class V>
+class OrderedMap {
+ public:
+  using key_type = K;
+  using mapped_type = V;
+  using value_type = std::pair<K, V>;
+  /// `const K&`, or a view for strings and vectors. `Value` likewise.
+  using Key = typename Stored<K>::In;
+  using Value = typename Stored<V>::In;
+  class iterator;
+  class Range;
+
+  /// Get one from `Heap::root` or `Heap::temporary`.
+  explicit OrderedMap(ObjectSpace space)
+      : space_(std::move(space)),
+        tree_(detail::Tree::open(space_, {&is_less, kWidth<K>, kWidth<V>})) {
+    static_assert(Groupable<K> && Groupable<V>, "an OrderedMap cannot own objects; use a Ptr");
+    static_assert(!Flat<V> || sizeof(V) <= kMaxOrderedValueBytes, "too large a value; use a Ptr");
+  }
+  static std::string type_tag() {
+    return "OrderedMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
+  }
+
+  std::optional<V> get(Key key, Access access = Access::kNormal) const {
+    return detail::try_load<V>([&](auto take) { tree_->get(KeyBytes(key), access, take); });
+  }
+  bool contains(Key key) const {
+    return tree_->get(KeyBytes(key), Access::kNormal, [](std::string_view) {});
+  }
+  /// Inserts or overwrites.
+  void put(Key key, Value value) {
+    std::string scratch;
+    const Edit edit{Edit::Kind::kPut, Stored<V>::bytes(value, scratch)};
+    tree_->edit(KeyBytes(key), [&](Old) { return edit; });
+  }
+  /// Returns false, and changes nothing, if the key is present.
+  bool insert(Key key, Value value) {
+    std::string scratch;
+    const Edit edit{Edit::Kind::kPut, Stored<V>::bytes(value, scratch)};
+    return !tree_->edit(KeyBytes(key), [&](Old old) { return old ? Edit{} : edit; });
+  }
+  /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result. If
+  /// anything throws, the entry is as it was. `change` must not use the map. It is called again, on
+  /// the newer value, if its result splits a leaf and another writer gets in first.
+  template <class Change>
+  auto update(Key key, Change change) {
+    using Result = std::remove_cvref_t<std::invoke_result_t<Change&, V&>>;
+    if constexpr (std::is_void_v<Result>) {
+      rewrite(key, change);
+    } else {
+      std::optional<Result> result;
+      rewrite(key, [&](V& value) { result.emplace(change(value)); });
+      return std::move(*result);  // NOLINT(bugprone-unchecked-optional-access)
+    }
+  }
+  /// Returns whether the key was present.
+  bool erase(Key key) {
+    return tree_->edit(KeyBytes(key), [](Old) { return Edit{Edit::Kind::kErase, {}}; });
+  }
+  /// Erases the entry, and returns its value.
+  std::optional<V> take(Key key) {
+    std::optional<V> value;
+    tree_->edit(KeyBytes(key), [&](Old old) {
+      if (old) value.emplace(Stored<V>::load(*old));
+      return Edit{Edit::Kind::kErase, {}};
+    });
+    return value;
+  }
+
+  /// Starts fetching the keys' leaves in shared packets. It waits only for remote inner nodes.
+  void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
+    std::array<std::string_view, kBatchKeys> views;
+    std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
+    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
+      const std::size_t count = std::min(kBatchKeys, keys.size() - at);
+      for (std::size_t i = 0; i < count; ++i) {
+        views[i] = key_bytes(keys[at + i], scratch[i % scratch.size()]);
+      }
+      tree_->prefetch(std::span(views).first(count), access);
+    }
+  }
+  std::vector<std::optional<V>> get_many(std::span<const K> keys,
+                                         Access access = Access::kNormal) const {
+    std::vector<std::optional<V>> values;
+    values.reserve(keys.size());
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      if (i % kBatchKeys == 0)
+        prefetch(keys.subspan(i, std::min(kBatchKeys, keys.size() - i)), access);
+      values.push_back(get(keys[i], access));
+    }
+    return values;
+  }
+  /// These act on the leaf that the key belongs in. A leaf that is not local is saved.
+  bool is_local(Key key) const { return tree_->is_local(KeyBytes(key)); }
+  void evict(Key key) const { tree_->evict(KeyBytes(key)); }
+
+  std::uint64_t size() const { return tree_->size(); }
+  bool empty() const { return size() == 0; }
+  /// It goes a leaf at a time, so a crash or another thread may see a part done.
+  void clear() { tree_->clear(); }
+
+  /// All entries, for `Range`'s calls to narrow or reverse.
+  Range range() const { return Range(*this); }
+  /// From `low`, and up to but without `high`.
+  Range range(Key low, Key high) const { return range().from(low).before(high); }
+  iterator begin() const { return range().begin(); }
+  std::default_sentinel_t end() const { return {}; }
+  /// The first entry that is not below the key, and the first that is above it.
+  iterator lower_bound(Key key) const { return range().from(key).begin(); }
+  iterator upper_bound(Key key) const { return range().after(key).begin(); }
+
+  const ObjectSpace& space() const { return space_; }
+
+ private:
+  friend class Group;
+  using Edit = detail::TreeEdit;
+  using Old = std::optional<std::string_view>;
+  static constexpr std::size_t kBatchKeys = 64;
+  template <class T>
+  static constexpr auto kWidth = static_cast<std::uint16_t>(Flat<T> ? sizeof(T) : 0);
+
+  static std::string_view key_bytes(Key key, std::string& scratch) {
+    if constexpr (std::is_floating_point_v<K>) {
+      if (key != key) throw InvalidArgument("NaN has no place in an order, so it cannot be a key");
+    }
+    return Stored<K>::bytes(key, scratch);
+  }
+  class KeyBytes {
+   public:
+    explicit KeyBytes(Key key) : bytes_(key_bytes(key, scratch_)) {}
+    operator std::string_view() const { return bytes_; }  // NOLINT(google-explicit-constructor)
+
+   private:
+    std::string scratch_;
+    std::string_view bytes_;
+  };
+  static bool is_less(std::string_view a, std::string_view b) {
+    if constexpr (std::is_same_v<K, std::string>) {
+      return a < b;
+    } else {
+      return Stored<K>::load(a) < Stored<K>::load(b);
+    }
+  }
+
+  void rewrite(Key key, FunctionRef<void(V&)> change) {
+    std::optional<V> value;
+    std::string scratch;
+    tree_->edit(KeyBytes(key), [&](Old old) {
+      change(old ? value.emplace(Stored<V>::load(*old)) : value.emplace());
+      return Edit{Edit::Kind::kPut, Stored<V>::bytes(*value, scratch)};
+    });
+  }
+
+  std::optional<V> get_in(Group& group, Key key) const {
+    return detail::try_load<V>([&](auto take) { tree_->get(group, KeyBytes(key), take); });
+  }
+  void put_in(Group& group, Key key, Value value) {
+    std::string scratch;
+    tree_->edit(group, KeyBytes(key), {Edit::Kind::kPut, Stored<V>::bytes(value, scratch)});
+  }
+  bool erase_in(Group& group, Key key) {
+    return tree_->edit(group, KeyBytes(key), {Edit::Kind::kErase, {}});
+  }
+
+  ObjectSpace space_;
+  detail::Handle<detail::Tree> tree_;
+};
+
+/// A loop gives a copy of each entry that is in the range throughout, once and in order. It holds
+/// no guard, so it may change the map, but it may give what an entry was up to a leaf's worth of
+/// steps ago. Leaves are fetched ahead, further as the loop goes on.
+template <class K, class V>
+class OrderedMap<K, V>::Range {
+ public:
+  /// Each replaces one end. `from` and `through` include the key.
+  Range from(Key key) const { return with(&detail::TreeRange::low, key, true); }
+  Range after(Key key) const { return with(&detail::TreeRange::low, key, false); }
+  Range before(Key key) const { return with(&detail::TreeRange::high, key, false); }
+  Range through(Key key) const { return with(&detail::TreeRange::high, key, true); }
+  /// The same entries, in the opposite order.
+  Range reversed() const {
+    Range other = *this;
+    other.range_.reversed = !range_.reversed;
+    return other;
+  }
+
+  iterator begin() const { return iterator(map_, range_); }
+  std::default_sentinel_t end() const { return {}; }
+  std::optional<value_type> front() const {
+    const iterator first = begin();
+    return first == end() ? std::nullopt : std::optional(*first);
+  }
+  std::optional<value_type> back() const { return reversed().front(); }
+
+ private:
+  friend class OrderedMap;
+  explicit Range(OrderedMap map) : map_(std::move(map)) {}
+  Range with(std::optional<detail::TreeBound> detail::TreeRange::* end, Key key,
+             bool inclusive) const {
+    Range other = *this;
+    other.range_.*end = detail::TreeBound{std::string(std::string_view(KeyBytes(key))), inclusive};
+    return other;
+  }
+
+  OrderedMap map_;
+  detail::TreeRange range_;
+};
+
+template <class K, class V>
+class OrderedMap<K, V>::iterator {
+ public:
+  using iterator_category = std::input_iterator_tag;
+  using value_type = std::pair<K, V>;
+  using difference_type = std::ptrdiff_t;
+  using reference = const value_type&;
+  using pointer = const value_type*;
+
+  iterator() = default;
+
+  reference operator*() const {
+    if (!entry_) detail::throw_empty_handle();
+    return *entry_;
+  }
+  pointer operator->() const { return std::addressof(**this); }
+  iterator& operator++() {
+    if (!walk_) detail::throw_empty_handle();
+    std::string_view key;
+    std::string_view value;
+    if (walk_->cursor->next(key, value)) {
+      entry_.emplace(Stored<K>::load(key), Stored<V>::load(value));
+    } else {
+      entry_.reset();
+    }
+    return *this;
+  }
+  void operator++(int) { ++*this; }
+  bool operator==(std::default_sentinel_t /*end*/) const { return !entry_; }
+
+ private:
+  friend class Range;
+  struct Walk {
+    OrderedMap map;
+    std::unique_ptr<detail::TreeCursor> cursor;
+  };
+  iterator(const OrderedMap& map, const detail::TreeRange& range)
+      : walk_(std::make_shared<Walk>(Walk{map, map.tree_->scan(range)})) {
+    ++*this;
+  }
+
+  std::shared_ptr<Walk> walk_;
+  std::optional<value_type> entry_;
+};
+
+}  // namespace farheap

@@ -1,0 +1,56 @@
+// Finds the node of a B+tree that covers a place.
+#pragma once
+
+#include <optional>
+
+#include "containers/bytes_of.hpp"
+#include "containers/tree/node.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::containers {
+
+/// Goes from the root to the node at `level` that should cover the place, and calls `use(id)`. If
+/// that finds the node gone or changed, it returns false, and the search starts again.
+/// `look(id, visit)` shows `visit` a node's bytes, and returns whether it exists.
+/// False if the tree has no such level.
+template <class Look, class Use>
+bool descend(const detail::TreeShape& shape, TreePlace place, unsigned level, Look look, Use use) {
+  // Each new start takes another writer's split or merge, of the very nodes on this path.
+  constexpr int kMostStarts = 100'000;
+  for (int starts = 0; starts < kMostStarts; ++starts) {
+    NodeId id = kRootNode;
+    unsigned reached = 0;
+    const auto step = [&](std::string_view bytes) {
+      const Node node(bytes, shape);
+      reached = node.level();
+      if (reached <= level) return;
+      id = node.child(node.child_index(place));
+      --reached;
+    };
+    if (!look(kRootNode, step) || reached < level) return false;
+    bool exists = true;
+    while (exists && reached > level) exists = look(NodeId{id}, step);
+    if (exists && use(id)) return true;
+  }
+  throw DataLost("an ordered map's nodes contradict each other, so a part of it has been lost");
+}
+
+/// The node, if these bytes are of one that is at this level and covers the place.
+inline std::optional<Node> node_covering(std::string_view bytes, const detail::TreeShape& shape,
+                                         TreePlace place, unsigned level) {
+  if (bytes.empty()) return std::nullopt;
+  const Node node(bytes, shape);
+  node.prefetch_keys();
+  return node.level() == level && node.covers(place) ? std::optional(node) : std::nullopt;
+}
+
+/// A `look` that pins each node as any reader does.
+inline auto look_in(const ObjectSpace& space) {
+  return [&space](NodeId id, auto visit) {
+    const ReadPin pin = space.read(bytes_of(id));
+    if (pin) visit(pin.bytes());
+    return static_cast<bool>(pin);
+  };
+}
+
+}  // namespace farheap::containers

@@ -1,0 +1,45 @@
+// Goes through the leaves of a B+tree that a range touches, and fetches them ahead.
+//
+// Each step is a new search, for where the last leaf's range ended. So it holds nothing in between,
+// and no split or merge can make it skip or repeat a key.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "containers/tree/node.hpp"
+
+namespace farheap::containers {
+
+class LeafWalk final : public detail::TreeCursor {
+ public:
+  LeafWalk(const ObjectSpace& space, const detail::TreeShape& shape, detail::TreeRange range)
+      : space_(space), shape_(shape), rest_(std::move(range)) {}
+
+  bool next(std::string_view& key, std::string_view& value) override;
+  /// Moves to the next leaf, and gives a place in it that lasts until the next call.
+  std::optional<TreePlace> next_leaf();
+
+ private:
+  TreePlace start() const;
+  void prefetch_after(const Node& parent, TreePlace place);
+  void take(const Node& leaf);
+  Access access() const;
+
+  const ObjectSpace& space_;
+  const detail::TreeShape& shape_;
+  /// The part of the range that lies beyond `leaf_`.
+  detail::TreeRange rest_;
+  bool has_rest_ = true;
+  std::size_t leaves_ = 0;
+  /// How many leaves after this one have been asked for.
+  std::size_t ahead_ = 0;
+  std::string start_key_;
+  std::string bytes_;
+  std::optional<Node> leaf_;
+  /// The entries of `leaf_` that are still to come.
+  std::size_t first_ = 0;
+  std::size_t end_ = 0;
+};
+
+}  // namespace farheap::containers

@@ -1,0 +1,288 @@
+// A change within one leaf is an ordinary write. One of several nodes is an atomic group, which
+// carries the whole of each node. So whichever writes a crash keeps, the nodes make one tree, and
+// it has every key that has been there since the last flush.
+//
+// The number of entries is a checkpoint, and is counted again after a crash.
+#include "farheap/detail/tree.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <vector>
+
+#include "containers/checkpoint.hpp"
+#include "containers/tree/descent.hpp"
+#include "containers/tree/leaf_walk.hpp"
+#include "containers/tree/tree_editor.hpp"
+#include "farheap/detail/shared_state.hpp"
+#include "runtime/errors_unheard.hpp"
+#include "runtime/groups/open_group.hpp"
+#include "runtime/heap/space.hpp"
+
+namespace farheap::containers {
+namespace {
+
+using detail::TreeEdit;
+using detail::TreeShape;
+
+struct TreeSummary {
+  std::int64_t size = 0;
+  /// A checkpoint of zeros is none.
+  std::uint64_t one = 1;
+};
+
+void check_entry(NodeEntry entry) {
+  runtime::Space::check_sizes(entry.key, 0);
+  if (entry.value.size() <= kMaxOrderedValueBytes) return;
+  throw InvalidArgument(fmt::format(
+      "a value of {} bytes is over an ordered map's limit of {}; store a Ptr to it instead",
+      entry.value.size(), kMaxOrderedValueBytes));
+}
+
+class OpenTree final : public detail::Tree, public detail::SharedState {
+ public:
+  OpenTree(const ObjectSpace& space, const TreeShape& shape)
+      : SharedState(space), shape_(shape), checkpoint_(space.borrow(), sizeof(TreeSummary)) {}
+
+  void recover() {
+    checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
+      if (state == Checkpoint::State::kExact) size_ = Stored<TreeSummary>::load(summary).size;
+      if (state == Checkpoint::State::kStale) size_ = count_entries();
+    });
+  }
+  void before_flush() override {
+    checkpoint_.save([&] { return std::string(bytes_of(TreeSummary{size_})); });
+  }
+
+  std::uint64_t size() const override {
+    require_open();
+    return static_cast<std::uint64_t>(std::max<std::int64_t>(size_, 0));
+  }
+
+  bool get(std::string_view key, Access access, Take take) const override {
+    bool present = false;
+    find_leaf(TreePlace::at(key), [&](NodeId id) {
+      const ReadPin pin = space().read(bytes_of(id), access);
+      const auto leaf = node_covering(pin.bytes(), shape_, TreePlace::at(key), 0);
+      if (!leaf) return false;
+      const auto value = leaf->find(key).value;
+      if (value) take(*value);
+      present = value.has_value();
+      return true;
+    });
+    return present;
+  }
+
+  bool edit(std::string_view key, Decide decide) override {
+    while (true) {
+      Outcome outcome;
+      const bool has_leaf = find_leaf(TreePlace::at(key), [&](NodeId id) {
+        WritePin pin = space().write(bytes_of(id));
+        const auto leaf = node_covering(pin.view(), shape_, TreePlace::at(key), 0);
+        if (leaf) outcome = edit_in_place(pin, *leaf, key, decide);
+        return leaf.has_value();
+      });
+      if (!has_leaf) {
+        const TreeEdit first = decide(std::nullopt);
+        if (first.kind == TreeEdit::Kind::kPut) outcome.still_to_put = first.value;
+      }
+      if (outcome.has_become_small) merge_if_small(TreePlace::at(key));
+      if (!outcome.still_to_put || put_if_unchanged({key, *outcome.still_to_put}, outcome)) {
+        return outcome.was_present;
+      }
+    }
+  }
+
+  bool get(Group& group, std::string_view key, Take take) const override {
+    require_open();
+    const auto value = TreeEditor(group, space(), shape_).get(key);
+    if (value) take(*value);
+    return value.has_value();
+  }
+
+  bool edit(Group& group, std::string_view key, TreeEdit edit) override {
+    require_open();
+    const bool puts = edit.kind == TreeEdit::Kind::kPut;
+    if (puts) check_entry({key, edit.value});
+    try {
+      TreeEditor editor(group, space(), shape_);
+      const bool was_present = puts ? editor.put({key, edit.value}) : editor.erase(key);
+      if (puts != was_present) count_if_committed(group, puts ? 1 : -1);
+      return was_present;
+    } catch (...) {
+      group.internal().fail(std::current_exception());  // A split may be half done.
+      throw;
+    }
+  }
+
+  void clear() override {
+    require_open();
+    LeafWalk walk(space(), shape_, {});
+    while (const std::optional<TreePlace> place = walk.next_leaf()) {
+      empty_leaf(*place);
+      merge_if_small(*place);
+    }
+  }
+
+  std::unique_ptr<detail::TreeCursor> scan(detail::TreeRange range) const override {
+    require_open();
+    return std::make_unique<LeafWalk>(space(), shape_, std::move(range));
+  }
+
+  // A level at a time, so that remote inner nodes share packets too.
+  void prefetch(std::span<const std::string_view> keys, Access access) const override {
+    require_open();
+    std::vector<NodeId> ids(keys.size(), kRootNode);
+    std::vector<std::string_view> children;
+    for (unsigned level = 2; level > 1;) {
+      level = 0;
+      children.clear();
+      for (std::size_t i = 0; i < keys.size(); ++i) {
+        look_in(space())(ids[i], [&](std::string_view bytes) {
+          const Node node(bytes, shape_);
+          if (node.level() == 0) return;
+          level = std::max(level, node.level());
+          ids[i] = node.child(node.child_index(TreePlace::at(keys[i])));
+          children.push_back(bytes_of(ids[i]));
+        });
+      }
+      space().prefetch(children, level == 1 ? access : Access::kNormal);
+    }
+  }
+
+  bool is_local(std::string_view key) const override {
+    bool local = true;
+    with_leaf_id(key, [&](NodeId id) { local = space().is_local(bytes_of(id)); });
+    return local;
+  }
+  void evict(std::string_view key) const override {
+    with_leaf_id(key, [&](NodeId id) { space().evict(bytes_of(id)); });
+  }
+
+ private:
+  struct Outcome {
+    bool was_present = false;
+    bool has_become_small = false;
+    /// A value that the leaf has no room for, and the one that it is to replace.
+    std::optional<std::string_view> still_to_put;
+    std::string old_value;
+  };
+
+  template <class Use>
+  bool find_leaf(TreePlace place, Use use) const {
+    require_open();
+    return descend(shape_, place, 0, look_in(space()), use);
+  }
+
+  // It must not fetch the leaf, so a second search checks that the key has not moved meanwhile.
+  void with_leaf_id(std::string_view key, FunctionRef<void(NodeId)> use) const {
+    find_leaf(TreePlace::at(key), [&](NodeId id) {
+      use(id);
+      NodeId now = id;
+      find_leaf(TreePlace::at(key), [&](NodeId again) { return now = again, true; });
+      return now == id;
+    });
+  }
+
+  Outcome edit_in_place(WritePin& pin, const Node& leaf, std::string_view key, Decide decide) {
+    const Node::Slot slot = leaf.find(key);
+    const TreeEdit edit = decide(slot.value);
+    Outcome outcome{.was_present = slot.value.has_value()};
+    if (edit.kind == TreeEdit::Kind::kErase && slot.value) {
+      const Checkpoint::Change change(checkpoint_);
+      const std::size_t bytes_before = leaf.entry_bytes();
+      leaf.erase(pin.bytes(), slot.index);
+      --size_;
+      outcome.has_become_small =
+          TreeEditor::has_become_small(Node(pin.view(), shape_), bytes_before);
+    } else if (edit.kind == TreeEdit::Kind::kPut) {
+      const NodeEntry entry{key, edit.value};
+      check_entry(entry);
+      if (!leaf.has_room_for(slot, entry)) {
+        outcome.still_to_put = edit.value;
+        outcome.old_value = slot.value.value_or("");
+      } else if (slot.value) {
+        leaf.put(pin.bytes(), slot, entry);
+      } else {
+        const Checkpoint::Change change(checkpoint_);
+        leaf.put(pin.bytes(), slot, entry);
+        ++size_;
+      }
+    }
+    return outcome;
+  }
+
+  bool put_if_unchanged(NodeEntry entry, const Outcome& found) {
+    return in_group([&](Group& group) {
+      const auto value = TreeEditor(group, space(), shape_).get(entry.key);
+      if (value.has_value() != found.was_present || value.value_or("") != found.old_value)
+        return false;
+      edit(group, entry.key, {TreeEdit::Kind::kPut, entry.value});
+      return true;
+    });
+  }
+
+  // The erasure that led here has been made, so its caller is told of no failure.
+  void merge_if_small(TreePlace place) {
+    try {
+      const runtime::ErrorsUnheard by_the_caller;
+      in_group([&](Group& group) { TreeEditor(group, space(), shape_).merge_if_small(place, 0); });
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+      // A small leaf only wastes space.
+    }
+  }
+
+  void empty_leaf(TreePlace place) {
+    find_leaf(place, [&](NodeId id) {
+      WritePin pin = space().write(bytes_of(id));
+      const auto leaf = node_covering(pin.view(), shape_, place, 0);
+      if (!leaf || leaf->count() == 0) return leaf.has_value();
+      const Checkpoint::Change change(checkpoint_);
+      const auto count = static_cast<std::int64_t>(leaf->count());
+      pin.assign(NodeDraft{.low = leaf->low(), .high = leaf->high()}.encode(shape_));
+      size_ -= count;
+      return true;
+    });
+  }
+
+  void count_if_committed(Group& group, int change) {
+    const runtime::OpenGroup::OutsideBody outside(group.internal());
+    group.internal().when_settled(
+        [this, change, open = std::make_shared<Checkpoint::Change>(checkpoint_)](bool committed) {
+          if (committed) size_ += change;
+        });
+  }
+
+  template <class Body>
+  std::invoke_result_t<Body&, Group&> in_group(Body body) {
+    return detail::atomically(space().internal().heap(), body);
+  }
+
+  std::int64_t count_entries() const {
+    std::int64_t count = 0;
+    for (ObjectScan scan = space().scan(); scan.next();) {
+      if (Checkpoint::owns(scan.key())) continue;
+      const Node node(scan.value(), shape_);
+      if (node.level() == 0) count += static_cast<std::int64_t>(node.count());
+    }
+    return count;
+  }
+
+  const TreeShape shape_;
+  alignas(kCacheLineBytes) Checkpoint checkpoint_;
+  std::atomic<std::int64_t> size_{0};
+};
+
+}  // namespace
+}  // namespace farheap::containers
+
+namespace farheap {
+
+std::shared_ptr<detail::Tree> detail::Tree::open(const ObjectSpace& space, const TreeShape& shape) {
+  const auto tree = SharedState::of<containers::OpenTree>(space, shape);
+  tree->recover();
+  return tree;
+}
+
+}  // namespace farheap

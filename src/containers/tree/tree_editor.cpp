@@ -1,0 +1,163 @@
+#include "containers/tree/tree_editor.hpp"
+
+#include "base/check.hpp"
+#include "containers/tree/descent.hpp"
+#include "runtime/groups/open_group.hpp"
+
+namespace farheap::containers {
+namespace {
+
+using Growth = NodeDraft::Growth;
+
+// A leaf with no entry, or an inner node with one child.
+bool is_useless(const Node& node) { return node.count() == (node.level() == 0 ? 0 : 1); }
+
+auto entry_at(NodeDraft& draft, std::size_t index) {
+  return draft.entries.begin() + static_cast<std::ptrdiff_t>(index);
+}
+
+}  // namespace
+
+std::optional<TreeEditor::Held> TreeEditor::hold(TreePlace place, unsigned level) {
+  std::optional<Held> held;
+  const auto look = [&](NodeId id, auto visit) {
+    if (group_.peek_bytes(space_, bytes_of(id), visit)) return true;
+    if (id != kRootNode) return false;
+    // That the tree is empty is an answer too, and must stay true.
+    const auto root = group_.read_bytes(space_, bytes_of(id));
+    if (root) visit(*root);
+    return root.has_value();
+  };
+  descend(shape_, place, level, look, [&](NodeId id) {
+    const auto bytes = group_.read_bytes(space_, bytes_of(id));
+    if (const auto node = node_covering(bytes.value_or(""), shape_, place, level))
+      held = {id, *node};
+    return held.has_value();
+  });
+  return held;
+}
+
+std::optional<TreeEditor::Held> TreeEditor::hold_copy(TreePlace place, unsigned level) {
+  const std::optional<Held> held = hold(place, level);
+  if (!held) return std::nullopt;
+  return Held{held->id, Node(keep(held->node.bytes()), shape_)};
+}
+
+std::optional<std::string_view> TreeEditor::get(std::string_view key) {
+  const std::optional<Held> leaf = hold(TreePlace::at(key), 0);
+  return leaf ? leaf->node.find(key).value : std::nullopt;
+}
+
+bool TreeEditor::put(NodeEntry entry) {
+  const std::optional<Held> leaf = hold(TreePlace::at(entry.key), 0);
+  if (!leaf) {
+    store(kRootNode, {.entries = {entry}}, Growth::kAnywhere);
+    return false;
+  }
+  const Node::Slot slot = leaf->node.find(entry.key);
+  if (leaf->node.has_room_for(slot, entry)) {
+    const std::span<char> page = *group_.change_bytes(space_, bytes_of(leaf->id));
+    Node({page.data(), page.size()}, shape_).put(page, slot, entry);
+    return slot.value.has_value();
+  }
+  NodeDraft draft = NodeDraft::of(Node(keep(leaf->node.bytes()), shape_));
+  Growth growth = Growth::kAnywhere;
+  if (slot.value) {
+    entry_at(draft, slot.index)->value = entry.value;
+  } else {
+    if (!draft.low && slot.index == 0) growth = Growth::kAtFront;
+    if (!draft.high && slot.index == draft.entries.size()) growth = Growth::kAtBack;
+    draft.entries.insert(entry_at(draft, slot.index), entry);
+  }
+  store(leaf->id, draft, growth);
+  return slot.value.has_value();
+}
+
+bool TreeEditor::erase(std::string_view key) {
+  const std::optional<Held> leaf = hold(TreePlace::at(key), 0);
+  const Node::Slot slot = leaf ? leaf->node.find(key) : Node::Slot{};
+  if (!slot.value) return false;
+  const std::size_t bytes_before = leaf->node.entry_bytes();
+  const std::span<char> page = *group_.change_bytes(space_, bytes_of(leaf->id));
+  const std::string_view bytes(page.data(), page.size());
+  Node(bytes, shape_).erase(page, slot.index);
+  if (has_become_small(Node(bytes, shape_), bytes_before)) merge_if_small(TreePlace::at(key), 0);
+  return true;
+}
+
+NodeEntry TreeEditor::add_node(const NodeDraft& draft) {
+  const NodeId id = group_.internal().new_id();
+  group_.create_bytes(space_, bytes_of(id), draft.encode(shape_));
+  return {draft.low.value_or(draft.entries.front().key), keep(bytes_of(id))};
+}
+
+// The root keeps its ID, so when it splits, all of its entries move down.
+void TreeEditor::store(NodeId id, const NodeDraft& draft, Growth growth) {
+  const std::vector<NodeDraft> nodes = draft.split(shape_, growth);
+  if (id == kRootNode && nodes.size() > 1) {
+    NodeDraft root{.level = draft.level + 1};
+    for (const NodeDraft& node : nodes) root.entries.push_back(add_node(node));
+    return store(kRootNode, root, growth);
+  }
+  group_.put_bytes(space_, bytes_of(id), nodes.front().encode(shape_));
+  if (nodes.size() == 1) return;
+  const TreePlace place = TreePlace::at(*nodes[1].low);
+  const std::optional<Held> parent = hold_copy(place, draft.level + 1);
+  FARHEAP_CHECK(parent.has_value());
+  const std::size_t index = parent->node.child_index(place);
+  FARHEAP_CHECK(parent->node.child(index) == id);
+  NodeDraft above = NodeDraft::of(parent->node);
+  for (std::size_t i = 1; i < nodes.size(); ++i) {
+    above.entries.insert(entry_at(above, index + i), add_node(nodes[i]));
+  }
+  store(parent->id, above, growth);
+}
+
+bool TreeEditor::has_become_small(const Node& node, std::size_t entry_bytes_before) {
+  if (!node.low() && !node.high()) return false;
+  const auto fell_below = [&](std::size_t divisor) {
+    const std::size_t line = node.usual_entry_bytes() / divisor;
+    return node.entry_bytes() < line && entry_bytes_before >= line;
+  };
+  return is_useless(node) || fell_below(4) || fell_below(8);
+}
+
+// Only a useless node is worth a miss, or a merge that must be split again.
+void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
+  const std::optional<Held> small = hold_copy(place, level);
+  if (!small || small->id == kRootNode) return;
+  const std::size_t usual_bytes = small->node.usual_entry_bytes();
+  const bool must_go = is_useless(small->node);
+  if (!must_go && small->node.entry_bytes() >= usual_bytes / 4) return;
+  const std::optional<Held> parent = hold_copy(place, level + 1);
+  FARHEAP_CHECK(parent.has_value() && parent->node.count() > 1);
+  const std::size_t index = parent->node.child_index(place);
+  const std::size_t other_index = index == 0 ? 1 : index - 1;
+  const NodeId other_id = parent->node.child(other_index);
+  if (!must_go && !space_.is_local(bytes_of(other_id))) return;
+  const Node other(keep(*group_.read_bytes(space_, bytes_of(other_id))), shape_);
+  if (!must_go && small->node.entry_bytes() + other.entry_bytes() > usual_bytes * 3 / 4) return;
+
+  const std::size_t right_index = std::max(index, other_index);
+  NodeDraft joined = NodeDraft::of(index == 0 ? small->node : other);
+  const NodeDraft right = NodeDraft::of(index == 0 ? other : small->node);
+  joined.entries.insert(joined.entries.end(), right.entries.begin(), right.entries.end());
+  joined.high = right.high;
+  NodeDraft above = NodeDraft::of(parent->node);
+  above.entries.erase(entry_at(above, right_index));
+  group_.erase_bytes(space_, bytes_of(parent->node.child(right_index)));
+  store(parent->id, above, Growth::kAnywhere);
+  store(parent->node.child(right_index - 1), joined, Growth::kAnywhere);
+  parent->id == kRootNode ? shorten() : merge_if_small(place, level + 1);
+}
+
+// A root with one child takes its place.
+void TreeEditor::shorten() {
+  const Node root(*group_.read_bytes(space_, bytes_of(kRootNode)), shape_);
+  if (root.level() == 0 || root.count() > 1) return;
+  const NodeId child = root.child(0);
+  group_.put_bytes(space_, bytes_of(kRootNode), keep(*group_.read_bytes(space_, bytes_of(child))));
+  group_.erase_bytes(space_, bytes_of(child));
+}
+
+}  // namespace farheap::containers
