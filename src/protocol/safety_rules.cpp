@@ -18,4 +18,6 @@ std::vector<ServerId> readable_members(const Shard& shard) {
 
 bool needs_levelling(Version object, Version saved) { return object > saved; }
 
+bool needs_journal(std::size_t changed_objects) { return changed_objects != 0; }
+
 }  // namespace farheap::protocol

@@ -1,9 +1,10 @@
-// The three decisions on which replication's safety turns.
+// The decisions on which the safety of replication and of atomic groups turns.
 //
 // They have a source file to themselves so that a test program can link wrong ones in their place,
 // to prove that its checker notices. The library has no switch that weakens them.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -21,5 +22,8 @@ std::vector<ServerId> readable_members(const Shard& shard);
 
 /// Whether a new owner must rewrite an object in a tail, given the highest watermark of any member.
 bool needs_levelling(Version object, Version saved);
+
+/// Whether a group's objects go behind a journal. Even one must, to follow the groups that it read.
+bool needs_journal(std::size_t changed_objects);
 
 }  // namespace farheap::protocol

@@ -45,3 +45,12 @@ endfunction()
 farheap_catches(one-ack lose-leading-copy)
 farheap_catches(incomplete-read stalled-repair)
 farheap_catches(no-levelling fail-over-after-attach)
+
+foreach(container groups tree)
+  farheap_chaos_test(Crashes.${container} --seed 3 --seconds 1 --servers 3 --only ${container}
+                     --scenario lose-leading-copy)
+  add_test(NAME Chaos.Catches.no-journal.${container}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/catches $<TARGET_FILE:planted_farheap-chaos>
+                   no-journal lose-leading-copy ${container} "torn_value|lost_save|dangling_pointer")
+  set_tests_properties(Chaos.Catches.no-journal.${container} PROPERTIES TIMEOUT 600)
+endforeach()

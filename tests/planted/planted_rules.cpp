@@ -37,4 +37,8 @@ bool needs_levelling(Version object, Version saved) {
   return !planted("no-levelling") && object > saved;
 }
 
+bool needs_journal(std::size_t changed_objects) {
+  return !planted("no-journal") && changed_objects != 0;
+}
+
 }  // namespace farheap::protocol

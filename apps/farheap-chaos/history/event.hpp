@@ -51,6 +51,8 @@ enum class Container : std::uint8_t {
   kYoung,
   kBulk,
   kAppends,
+  kGroups,
+  kTree,
 };
 
 struct Key {

@@ -33,7 +33,8 @@ struct SubjectKind {
   Container container;
   std::unique_ptr<Subject> (*open)(Heap&, Recorder&);
   unsigned weight;
-  /// Its calls flush the heap, which leaves less for a crash to catch unsaved.
+  /// Its calls flush the heap or send their writes at once, which leaves less for a crash to catch
+  /// unsaved.
   bool flushes = false;
 };
 constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
@@ -53,7 +54,9 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kGuards, open_guards, 1},
                                    SubjectKind{Container::kExpiries, open_expiries, 2},
                                    SubjectKind{Container::kYoung, open_young, 6},
-                                   SubjectKind{Container::kAppends, open_appends, 4}};
+                                   SubjectKind{Container::kAppends, open_appends, 4},
+                                   SubjectKind{Container::kGroups, open_groups, 6, true},
+                                   SubjectKind{Container::kTree, open_tree, 6, true}};
 
 class Client {
  public:

@@ -83,6 +83,8 @@ std::unique_ptr<Subject> open_guards(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_expiries(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_appends(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_groups(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_tree(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_bulk(Heap& heap, Recorder& recorder, const BulkOptions& options);
 
 }  // namespace farheap::chaos

@@ -3,6 +3,7 @@
 
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
+#include "protocol/safety_rules.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/heap/open_heap.hpp"
 
@@ -81,7 +82,7 @@ void OpenGroup::apply(Headrooms& headrooms) {
     changed.push_back(&member.pin);
     pause_point("group.applied_one");
   }
-  if (!changed.empty()) Space::save_together(changed);
+  if (protocol::needs_journal(changed.size())) Space::save_together(changed);
 }
 
 }  // namespace farheap::runtime
