@@ -46,6 +46,9 @@ farheap_bench_test(ScanBesideMainJob scan --cap 32MiB --data 32MiB --vector 32Mi
                    --servers 2 --beside 2e4 --seconds 0.5 --passes 1)
 farheap_bench_test(Containers containers --cap 128MiB --data 64MiB --cores 2 --servers 2
                    --elements 65536 --threads 2)
+farheap_bench_test(Transfers transfers --cap 32MiB --data 24MiB --cores 2 --servers 2 --threads 2
+                   --tasks 4 --seconds 0.2 --rounds 1)
+farheap_bench_test(OrderedMap ordered-map --data 1MiB --budget 8MiB --lookups 5000 --cores 2)
 farheap_bench_test(DataFrame dataframe --cap 64MiB --data 48MiB --cores 2 --servers 3 --passes 1)
 farheap_bench_test(DataFrameSpilling dataframe --spill --cap 64MiB --data 16MiB --cores 2 --servers 3
                    --passes 1)
