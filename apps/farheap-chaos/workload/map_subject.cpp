@@ -6,12 +6,15 @@
 #include <vector>
 
 #include "farheap/hash_map.hpp"
+#include "farheap/migrate.hpp"
 #include "farheap/task.hpp"
 #include "workload/subject.hpp"
 #include "workload/value.hpp"
 
 namespace farheap::chaos {
 namespace {
+
+using Map = HashMap<std::uint32_t, std::string>;
 
 constexpr std::uint32_t kMapKeys = 40'000;
 constexpr std::uint32_t kYoungKeys = 4000;
@@ -33,8 +36,6 @@ class MapSubject final : public Subject {
       : Subject(recorder, container, keys), map_(heap.root<Map>(name_of(container))) {}
 
  private:
-  using Map = HashMap<std::uint32_t, std::string>;
-
   void step(Key key, Dice& dice) override {
     const std::uint32_t roll = dice.below(100);
     if (dice.one_in(40'000)) {
@@ -188,13 +189,19 @@ std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder) {
 }
 
 // An owner knows more about a container that it made than about one that it found. So every second
-// owner makes this one anew, and the next reads what that one left.
+// owner makes this one anew, and the next reads what that one left. Half of those migrate it first,
+// which the history must not notice, wherever a crash cuts that short.
 std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder) {
   const std::vector<std::string> roots = heap.root_names();
   if (recorder.owner() % 2 == 0 && std::ranges::count(roots, name_of(Container::kYoung)) != 0) {
     erase_young(recorder, [&] {
       heap.remove_root(name_of(Container::kYoung));
       heap.flush();
+    });
+  }
+  if (recorder.owner() % 4 == 3) {
+    migrate_root<Map, Map>(heap, name_of(Container::kYoung), 1, [](Map& old, Map& fresh) {
+      for (const auto& [index, value] : old) fresh.put(index, value);
     });
   }
   return std::make_unique<MapSubject>(heap, recorder, Container::kYoung, kYoungKeys);
