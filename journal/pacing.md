@@ -89,3 +89,28 @@ This has slipped, and nothing has been tried for it. With one server stopped hal
 peak at 40% and 100% writes (0f6c316), and now keeps 84% and 72% (5db7962). At 100% writes the rate itself fell too, from 2.7 to
 2.3 M/s. On Zen 5 at 40% writes it kept 95% just before fetched objects were really paced, and 82% after. Each is one run. So the
 pacer is the first suspect: its horizon of 4 ms is about as long as that server's pauses.
+
+## One measure of pressure
+
+Helping and pacing had grown a threshold each: the outbox half or nearly full, 100 ms of memory that it had been, a flush 200 ms old, a count of helpers,
+and two lists with their own limits. Now each kind of work reports how many eighths of its allowance are gone, and one table says who helps and
+when writes are paced. The figure is worked out when a block is taken or freed, so a miss reads one line that seldom changes. The two lists are charged to the
+budget, and share one limit.
+
+Three heuristics were deleted with no loss that could be seen on a busy machine: the pacer's memory, evicting less while there is much to send, and a barrier
+leaving its copying to helpers.
+
+These were switched inside one flat-out run of the half-size main job, which aims to keep 9 MiB free:
+
+| Change | Median free room | Median time to an answer |
+|---|---|---|
+| Busy threads help from a half, and several from three quarters | 2.0 MiB | 713 µs |
+| They help from half as much pressure | 3.5 MiB | 697 µs |
+| Instead, four times as many eviction steps in each background turn | 2.0 MiB | 902 µs |
+
+Flat out, the room settles wherever enough help arrives, so a late threshold only gives away what was kept for hiccups. Busy threads now help from three eighths, with
+no limit on their number, and writes are paced from a half.
+
+A flush calls for help when it lags a schedule of 600 ms, not when it is merely old. The guess was that a flush which is ahead should also give way to
+eviction, since the room dips while one runs. That was built (52e18fd) and switched from one flush to the next. The median room during a flush was 1.4 MiB without
+and 1.7 with, answers took 0.87 and 0.82 ms, and flushes took 0.25 to 0.45 s either way. It was removed.

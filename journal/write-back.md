@@ -11,8 +11,8 @@ The obvious way marks an object in flight, and finds it again when the acknowled
 lookup and two more cache misses an object, and objects move meanwhile. Instead each object stores the
 32-bit number of its last batch, and batches retire in order. An acknowledgement is one increment.
 
-The price is that one slow shard holds back the retirement of later batches. In a failover that lasts until
-the member is replaced, and the set-aside sixteenth of the budget absorbs it. Only this design was built.
+At first a heap had one sequence of numbers, so one slow shard held back every later batch. Now the numbers are still
+the heap's, which keeps the rules of order simple, but each shard has its own "saved up to".
 
 ## Finding what is dirty
 
@@ -88,3 +88,86 @@ In a loop over 400,000 objects of 256 B that was not kept, on a busy machine, ei
 0.8–1.3 to 1.3–3.0 million makes a second, and from 1.2–1.7 to 3.1–4.3 million frees. They then spend
 over half their time waiting for the one sending thread. In `farheap-bench features`, whose servers
 start with untouched memory, a free fell from 4.8 to 2.5 µs, but a make only from 5.8 to 5.3.
+
+## A lane for each shard
+
+The outbox had one lock, and one buffer that the background thread copied again to sort it by shard. At 9 M
+accesses a second the background core spent about 100 ns an access and was full.
+
+| Option | For | Against |
+|---|---|---|
+| A batch for each thread | No shared line | Two threads' copies of one key can change places, and the sort stays |
+| A lane for each group of shards | Fewer, longer runs | Servers are paired at random, so one slow server is in nearly every group |
+| **A lane for each shard** (c5c927f) | A key's order is its lane's. Records lie as they are sent. | A lock for each object |
+
+A lane writes into pooled pages of 8 KiB, and a record may cross from one to the next, so none is part empty. A copier
+prefetches the lanes of its 32 objects, then their ends while it makes the checksums, and only then locks. Lanes
+made the stages for `make` needless, and those went.
+
+The guess was that this would cut the cost of an object by a third. It did not. Half-size main job, flat out, one
+profile each on a machine that was busy with builds, in ns an access on the background core:
+
+| | Kernel | Cipher | Copies | Outbox and session | Eviction | All |
+|---|---|---|---|---|---|---|
+| One batch, sorted | 35 | 9 | 10 | 23 | 19 | 113 |
+| Lanes | 32 | 12 | 9 | 20 | 21 | 114 |
+
+At 0.13 write-backs an access, an object costs some 700 ns there without eviction, against a goal of 300. The profile is flat:
+nothing but the cipher and `memmove` has 4%. Batches of a sixth or a third of the allowance, in place of a twelfth,
+gained nothing either. A value is still copied three times for each server on its way through OpenSSL. What lanes
+bought is that any number of threads can copy, and that shards retire alone.
+
+## A stalled shard
+
+A line for each frame, each answer and each half millisecond showed two kinds of stall. In one, the background thread's turns
+grow to 1 or 2 ms because it is sending. In the other, a single server says nothing for 5 to 30 ms, the outbox fills with its
+quarter of the writes, and the background thread idles. Retiring each shard alone does not cure that: every segment has objects of
+every shard, and the outbox's room is shared.
+
+So a shard that is 3 ms behind most of the others counts as stalled, and eviction moves its dirty objects to the main queue
+instead of copying them out. The measure is relative because any fixed age would be true of every batch on a distant
+pool. The moves are limited to a quarter of the budget in 10 s, or a server that is always slow would fill memory with cold objects and never pace
+anyone. With one of eight servers stopped and a budget of 64 MiB, a rewrite of 85 MB used to end in `Unavailable`, and now finishes.
+
+## Paying for the second copy once
+
+A prototype (e755497) sent batches of 282 B records over bare loopback sockets with the real cipher, to eight servers that checked each
+byte and stored nothing. It switched among the ways every 200 batches. Medians of seven rounds, in ns a record, for batches of 246, 493 and 987 KiB:
+
+| | Client | Copy that is read | Second copy |
+|---|---|---|---|
+| Seal for each server | 186, 246, 229 | 124, 102, 90 | 130, 103, 103 |
+| Seal once, under a key that both have | 168, 193, 170 | 123, 112, 97 | 127, 106, 109 |
+| Send to the second copy, which forwards | 112, 128, 95 | 280, 166, 111 | 374, 256, 205 |
+
+Sealing once saves 20 to 60 ns, or under 1% of an access in the main job, and needs a key for each heap and a record layer outside TLS.
+
+Forwarding saves the client 75 to 135 ns, about 2% of an access. It costs the pool 120 to 400 more, and some of that falls on the
+servers that answer reads, because pairs are mixed and each now gets four small frames for one large. It also adds a hop to every save, and a link whose
+failure the client cannot see. Neither was kept. Forwarding would win where the client's network card is the limit, which was not measured.
+
+The first row is also the floor of today's design: about 200 ns, before the checksum and the copy out of the cache.
+
+## A flush on several cores
+
+The pass was one cursor under one lock. It is now eight stripes of memory, each with its own, so "has the pass yet to reach this
+entry" is still one comparison. Large blocks form a ninth, which only the background thread takes.
+
+## What a free and a count cost
+
+Both used to run a whole barrier: a free within 200 ms, and `size()` at once.
+
+A count needs only its own container. Each container lists the keys that it dirties, up to 128 KiB, and a count saves those. Past that
+it makes the pass, which reads other containers' headers and saves nothing of theirs. A container with a held erasure still needs the whole barrier.
+
+A free does need one, since any dirty object may hold the write that unlinked it.
+
+| Option | Why not |
+|---|---|
+| Wait for eviction to clean what was dirty | A hot object never cools |
+| Save only containers whose types hold pointers | A program may store an ID as a number |
+| **Start the barrier only when it is cheap beside the other write-backs** | Chosen |
+
+It starts once six times the dirty bytes have been written back since the last. Two limits can make it cost more than that sixth. The list of held
+erasures takes at most a thirty-second of the budget, which is 350,000 frees in 512 MiB. And a program that writes back little else still gets its space back, after a second for each dirty MiB
+and within a minute.

@@ -100,7 +100,7 @@ bool OwnerMarks::can_mark_at_once(std::uint64_t object) {
   runtime::Space& space = marks_.internal();
   const std::uint64_t hash = space.hash(bytes_of(Key{object, period_}));
   constexpr std::uint64_t kCost = protocol::footprint(sizeof(Key), 0);
-  if (is_pool_behind(space) || !space.heap().try_charge(space, hash, kCost)) return false;
+  if (space.is_pool_behind() || !space.heap().try_charge(space, hash, kCost)) return false;
   space.heap().refund(hash, kCost);
   return true;
 }
@@ -158,7 +158,7 @@ void OwnerMarks::put_in_doubt(std::uint64_t object) {
 }
 
 void OwnerMarks::hasten_barrier() {
-  // The runtime soon starts a barrier for any held erasure, even of a key that was never there.
+  // The runtime starts a barrier in time for any held erasure, even of a key that was never there.
   if (!barrier_due_ && !barrier_due_.exchange(true)) {
     marks_.internal().overwrite(bytes_of(period_.load()), std::nullopt, Access::kOnce).erase_last();
   }
@@ -166,7 +166,7 @@ void OwnerMarks::hasten_barrier() {
       pool_was_full() ? kMostUnpaidMarks : marks_.local_budget_bytes() / kBudgetBytesPerMark;
   if (marked_ < most) return;
   if (!barrier_requested_ && !barrier_requested_.exchange(true)) {
-    marks_.internal().heap().barrier().flush_unguarded({});
+    marks_.internal().start_flush();
   }
   if (marked_ < 2 * most) return;
   const Instant deadline = Clock::now() + kLongestPause;

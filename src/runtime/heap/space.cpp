@@ -105,6 +105,12 @@ void Space::wait_for_outbox() {
   });
 }
 
+bool Space::is_pool_behind() const {
+  return !heap_.outbox().has_room(Saver::kEviction) || !heap_.outbox().has_room(Saver::kCaller);
+}
+
+void Space::start_flush() { heap_.barrier().flush_unguarded({}); }
+
 void Space::wait_to_erase_last() {
   if (Scheduler::pins().write_pins() == 0) wait_to_list();
 }

@@ -84,6 +84,10 @@ class Space final : public SavedContainer {
   void end_write(WritePin& pin) noexcept;
   /// Paces those who copy objects out themselves.
   void wait_for_outbox();
+  /// Then a write that needs new room, or that must be saved first, may have to wait.
+  bool is_pool_behind() const;
+  /// Starts a flush of the whole heap, and does not wait for it.
+  void start_flush();
   /// Paces those who are about to hold an erasure.
   void wait_to_erase_last();
 
