@@ -168,6 +168,6 @@ A free does need one, since any dirty object may hold the write that unlinked it
 | Save only containers whose types hold pointers | A program may store an ID as a number |
 | **Start the barrier only when it is cheap beside the other write-backs** | Chosen |
 
-It starts once six times the dirty bytes have been written back since the last. Two limits can make it cost more than that sixth. The list of held
-erasures takes at most a thirty-second of the budget, which is 350,000 frees in 512 MiB. And a program that writes back little else still gets its space back, after a second for each dirty MiB
+It starts once six times the dirty bytes have been written back since the last. Two limits can make it cost more than that sixth. It also starts when the list of held
+erasures takes a thirty-second of the budget, which is 350,000 frees in 512 MiB. And a program that writes back little else still gets its space back, after a second for each dirty MiB
 and within a minute.
