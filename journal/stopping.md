@@ -45,6 +45,12 @@ stopped saving. The simulator had never filled a pool under faults. With the lim
 
 The third and fourth were found by reading, and the rest by seeds.
 
+## A deposed leader's allowance
+
+With all of that fixed, seed 15161 once jumped to 111% and stayed there. The leader had been cut off from the servers just after
+a repair, when the survivors' allowances were high. Its last ones arrived when the network healed, after the new leader's, and
+the new leader saw no reason to repeat itself. Servers had ignored a deposed leader's records, but not its allowances.
+
 ## Credit that stayed behind
 
 A real pool still filled to 106% with no failure at all. The simulator's owners wrote what they had paid for at once,

@@ -2,6 +2,11 @@
 
 namespace farheap::protocol {
 
+bool is_leaders_order(const ControlMessage& message) {
+  return std::holds_alternative<RecordUpdate>(message) ||
+         std::holds_alternative<Allowance>(message);
+}
+
 std::string encode_control(const ControlMessage& message) { return encode(message); }
 
 std::optional<ControlMessage> decode_control(std::string_view frame) {

@@ -18,6 +18,10 @@ using ControlMessage =
                  OperatorCall, OperatorReply, Roll, DropOusted, ReportSlow, LoadReport,
                  ReportBadPath>;
 
+/// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
+/// arrive late, and the new one would not know that it must repeat its own.
+bool is_leaders_order(const ControlMessage& message);
+
 std::string encode_control(const ControlMessage& message);
 
 /// Empty when the frame is malformed.

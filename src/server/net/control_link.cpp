@@ -83,7 +83,7 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
     if (!stop_ || !rolls_.obeys(link.term)) return;
     stop_->answered(*reply);
     follow_stop_request();
-  } else if (rolls_.obeys(link.term) || !std::holds_alternative<protocol::RecordUpdate>(message)) {
+  } else if (rolls_.obeys(link.term) || !protocol::is_leaders_order(message)) {
     on_message_(std::move(message));
   }
 }

@@ -19,9 +19,9 @@ class Credit : public Hazard {
     return Outcome::kOk;
   }
 
-  void set_quota(std::uint64_t bytes) {
-    sim.coordinators[0]->call("tenant.quota",
-                              fmt::format(R"({{"tenant": "{}", "bytes": {}}})", kTenant, bytes));
+  void set_quota(std::uint64_t bytes, std::size_t coordinator = 0) {
+    sim.coordinators[coordinator]->call(
+        "tenant.quota", fmt::format(R"({{"tenant": "{}", "bytes": {}}})", kTenant, bytes));
   }
 
   Key next = kKeys;
@@ -57,6 +57,21 @@ TEST_F(Credit, AFullPoolKeepsItsLimitThoughServersRestartAtOnce) {
   }
   sim.servers[0] = nullptr;
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
+TEST_F(Credit, ADeposedLeadersAllowanceIsIgnored) {
+  start({.servers = 4, .coordinators = 2, .shards = 64, .page_bytes = 64 * kKiB});
+  const std::size_t first = sim.coordinators[0]->leads() ? 0 : 1;
+  sim.network.block(coordinator_address(first), "*");
+  set_quota(64 * kMiB, first);
+  ASSERT_TRUE(eventually([&] { return sim.coordinators[1 - first]->leads(); }));
+  world.run_for(1s);
+  set_quota(4 * kMiB, 1 - first);
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  world.run_for(5s);
+  heal();
+  world.run_for(1s);
+  EXPECT_EQ(fill(kMiB), Outcome::kPoolFull);
 }
 
 class DirtyCredit : public Credit {

@@ -21,6 +21,7 @@ class CoordinatorNode final : public Process {
 
   /// Makes an operator's call, and ignores the answer.
   void call(std::string command, std::string arguments);
+  bool leads() { return machine_.status(world().now()).leading; }
   bool stands_still() { return !machine_.status(world().now()).standstill.empty(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;

@@ -78,8 +78,7 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
     } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
       if (rolls_.obeys(terms_[socket])) stop_->answered(*reply);
       leave_if_allowed();
-    } else if (rolls_.obeys(terms_[socket]) ||
-               !std::holds_alternative<protocol::RecordUpdate>(message)) {
+    } else if (rolls_.obeys(terms_[socket]) || !protocol::is_leaders_order(message)) {
       replica_.on_control(message);
     }
   } else {
