@@ -188,3 +188,57 @@ were batched, so that change has no measured gain at full size.
 The one-worker figures for scaling (0.10 M datagrams, and 0.68 M objects with heavy clients) come from
 this set, and the eight-worker figures from a quiet one, which flatters both ratios. Against the best
 single worker seen anywhere, 0.155 M, eight workers give 6.2 times.
+
+## AF_XDP
+
+A probe measured it across one veth pair, on a busy host, as medians of seven.
+
+| | Sockets | AF_XDP | AF_XDP behind a bridge |
+|---|---|---|---|
+| A request's CPU in the server | 6.3 µs | 3.6 µs | 6.1 µs |
+| p99 of seven round trips in a row, with no injected delay | 175 µs | 111 µs, with it on both sides | |
+
+Over its runs a request was 1.6 to 1.9 times cheaper. But it needs privileges, and the gain is gone behind a bridge,
+which is where containers live. It was not adopted.
+
+## Steering before a queue forms
+
+Tuning one server had stopped paying, while the second copy's cores sat idle. Clients moved at most half of their reads there,
+in proportion to a queue. So the queue had to stay for the reads to stay away.
+
+Replies now also say how busy the worker has been, in a last byte that old clients ignore. A client keeps a share for each pair of
+servers, and integrates the difference of their loads into it, so the share holds when that difference is gone. A report
+is about 10 ms old, and moving the whole share can change the difference by 2.6 or more. By that arithmetic 8 shares a second is safely short of
+swinging, and a test with 1,000 modelled clients agrees. The dice had been thrown by the clock alone, so that all clients on a host threw alike. Each
+heap now has its own.
+
+A heap whose misses share packets ignores the new signal. Its packets are set by its gathering, so spreading its reads would add
+packets and relieve nobody. The main job sends about 0.10 packets an access flat out, as before.
+
+The same share leaves a path whose round trip is much longer than the other's. At first, whenever the fast copy stalled for a moment,
+new reads fell back on the slow one and waited 5 ms. They now stay, until they are late.
+
+`hot-server --moves` spreads a load evenly over two servers, and then has all senders prefer one and the other in turn. One run each:
+
+| Clients, workers on each server, and rate | Machine | p99 of each second, even | The same after each move | The busier server's share of reads |
+|---|---|---|---|---|
+| About 150, 2, 0.32 M | Half of a busy one | 208, 190, 138 µs | 817, 163, 167; 354, 155, 194 | 51%; 53% |
+| About 1,000, 4, 0.65 M | Idle | 151, 147, 217 µs | 30,298, 19,991, 219; 208, 142, 155; 1,235, 1,300, 14,960 | 50%; 55%; 51% |
+
+The load goes where it should in every phase. The small run meets the target, at 1.09 times the even p99, and the full one misses it in
+two moves of three. Its workers were 75% to 91% busy, and its senders had lost their cores for 1.8% of the time, where 0.5% spoils a p99.
+Whether the spikes are the senders' or the pool's is not known. A server's capacity was not measured apart: the rates assume 125,000
+requests a second for each worker.
+
+Steering does not help `hot-server --rate 7e5`, whose second server has two workers and takes a sixth of the reads. The p99 was 252 µs with 1,000
+clients and 112 with 10, against a target of 1.25 times.
+
+**A slow server** is left by reads through hedges and steering, and the coordinator may replace it. The half-size main job, flat out on
+an idle machine, one run each:
+
+| The busiest server | Thousands of queries in each second; the fault starts in the fourth | Longest query | Longest flush |
+|---|---|---|---|
+| Stopped for 50 ms in every 100 | 832, 830, 833, 683, 597, 769, 759, 784, 764 | 66 ms | 1.1 s |
+| Delayed by 5 ms | 742, 735, 765, 631, 655, 684, 695, 684, 715 | 9 ms | 0.7 s |
+
+After 2 s both keep 91% or more, against a target of 90%.

@@ -139,6 +139,101 @@ budget, on 8 cores with no injected delay, in single runs:
 | Spinning | 0.48 M/s, p99 29 µs | | 0.53 M/s, 4,345 µs | |
 | Taking turns | 0.49 M/s, 28 µs | 0.90 M/s, 51 µs | 1.96 M/s, 84 µs | 2.58 M/s, 227 µs |
 
+## Who attends a link
+
+Each link stays with one core, and the link's own controller of gathering is gone: only the caller's load decides. That
+was tuned on tasks alone. These were switched inside one half-size run on a busy machine, unless they say otherwise.
+
+**Threads that sleep** lost by it, from 5.2 to 3.2 M/s flat out in separate runs. They have no tasks, so they never counted as busy.
+
+| 32 threads on 8 cores, flat out | Rate |
+|---|---|
+| A link stays with a thread, and reads leave at once | 1 |
+| It stays with a core | 1.04 |
+| And reads gather for 12 µs for each other waiter on the core | 1.44 |
+| And for 24 µs each, up to 42, with a quarter of the patience | 1.58 |
+| Any core serves any link at any time, with no gathering | 0.90 |
+
+The variants from 24 µs up were alike, so it is a flat 32 µs while another thread waits on the core. At 3.3 M/s a query
+takes 160 µs from when it is due, against 90 flat out. The guess was that waiters spin in front of threads that have just woken. Yielding
+on any core that had lately been shared changed nothing, so that was wrong. What remains is probably the kernel's waking and placing of threads.
+
+**A socket for each thread, again.** A send takes 6 µs, and the guess was that this is the socket's lines crossing cores. A
+throwaway prototype gave each plain thread links of its own, on the same channels.
+
+| Seven plain threads | Rate | Send | Receive | Unseal and install | Empty poll |
+|---|---|---|---|---|---|
+| Shared links | 1 | 5.9 µs | 2.7 µs | 1.3 µs | 1.0 µs |
+| Their own | 0.97 | 5.8 µs | 2.3 µs | 0.5 µs | 0.7 µs |
+| Shared, with half of the threads on the second copies | 1.02 | | | | |
+| Their own, likewise | 1.05 | | | | |
+
+The guess was wrong. The send is the kernel's delivery to the server, and no function in it has 1% of the profile. With
+shared links, idle threads also make a query's two or three sends side by side. For the same reason `sendmmsg` was not built: it
+would save only the entry to the kernel.
+
+**Too few cores.** On two cores the one query thread attended all four links. A packet costs about 8 µs there, so 32 of each 42 µs
+went on packets, and it did 0.8 M/s. Two designs were built, and both are kept.
+
+| One query thread | Flat out | Queries over 200 µs at 1.3 M/s |
+|---|---|---|
+| Four links, gathering for 42 µs | 0.59 | |
+| Gathering grows with the links attended, to 84 µs | 1 | 3.8% |
+| The background thread takes two links | 1.00 | 0.7% |
+| It takes all four, and gathers for 50 µs | 1.43 | 0.9% |
+| The same, for 70 µs | 1.45 | 0.8% |
+
+Its gathering is fixed. When it followed the query thread's load, which falls once that thread is relieved, the p99 at 1 M/s was 312 µs in a separate run.
+
+With seven threads, links also clump by chance. A core now takes a link from one that has two more. That alone left the rate as it
+was, and took 2.6 µs off the mean query. With the longer gathering it gave 2 to 4%.
+
+## What each heuristic is worth
+
+Each was removed in turn, flat out. A figure is the rate without it, and under 2% is noise.
+
+| Removed | Main job | Dependent batches | Sleeping threads | Plain threads | |
+|---|---|---|---|---|---|
+| Prefetching a reply's index lines before installing | 0.94 | 0.96 | 0.95 | 1.01 | kept |
+| Asking a task only when its watched word has changed | 0.97 | 0.96 | 0.99 | 1.01 | kept |
+| Prefetching those words | 0.98 | 1.01 | 0.99 | 1.01 | kept |
+| A third of the gathering | 0.95 | 0.94 | 0.99 | 1.01 | kept |
+| No poll before 3/4 of the fastest trip | 1.00 | 0.98 | 1.00 | 1.00 | kept |
+| A sixteenth of a trip between requests | 1.01 | 1.02 | 0.98 | 0.98 | kept: 4 µs a query at 7 M/s |
+| A full request skips that gap | 1.00 | 1.03 | 0.98 | 1.01 | kept, so that a long prefetch leaves whole |
+| Prefetching the link's inbox | 1.00 | 1.01 | 1.00 | 1.00 | kept: 1.7 µs a query at 7 M/s |
+| Prefetching each link's attendance | 1.01 | 1.01 | 1.01 | 1.02 | kept |
+| Looking at others' links only twice in a gathering | 1.00 | 1.02 | 0.97 | 1.00 | deleted |
+
+The last two cover for each other: without both, the main job lost 2%. Hedging, the window and the pacing of scans act only under faults or scans, and were not
+tried.
+
+| Added, on the main job | Flat out | |
+|---|---|---|
+| A busy thread polls only every third of a gathering between spawns (14 µs; 8 µs gave +2.3%) | +3.5% | kept |
+| Reads that will gather for over 20 µs are left to the next poll | +2.4% | kept |
+| One slot for `recvmmsg` when one reply is due | +1.5%, within the noise | kept |
+| 10 to 14 µs more gathering | +2 to +3.6%, and 7 µs a query | not adopted |
+| Polling only after the mean of the fastest and the usual trip | 0, and 9 µs a query | not adopted |
+
+## Ordinary code, and its floors
+
+On an idle machine, one run of 2 or 3 s each, at commit 7981a17. Two cores ran at half size.
+
+| | Flat out | p99 | Target |
+|---|---|---|---|
+| Plain threads | 2.76 M/s | 234 µs at 2 M/s | 2.5 M/s: missed |
+| 32 sleeping threads | 6.3 M/s | 305 µs at 4 M/s | 4 M/s: missed |
+| Four dependent batches | | 238 µs at 4 M/s, and 216 at 2 | 4 M/s: missed |
+| Two cores | 3.35 M/s | 310 µs at 2 M/s, 254 at 1.5 and 171 at 1 | 2 M/s: missed |
+| A lone miss | | A median of 12.8 µs, against 8.3 bare | 1.15 times: missed, at 1.54 |
+
+- A plain thread's query takes 39 µs, of which the bare round trip and the injected delay are 18, and each further send about 5. At
+  2.5 M/s seven threads would be 90% busy, and the queue for them alone would break the budget.
+- The slowest hundredth of dependent batches makes four trips in a row, so each may take under 50 µs. Sent at once, 4 M/s would be
+  about 750,000 requests a second, or 7.5 of the client's cores. So they must gather, and there is no time to.
+- The lone miss's 4.5 µs were not broken down.
+
 ## What is left
 
 Flat out, a query thread's time is about a third hits, a seventh the benchmark's generator and checker, a

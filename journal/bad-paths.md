@@ -1,0 +1,42 @@
+# Paths that lose datagrams
+
+## The problem
+
+With UDP replies dropped, every miss went through six retries of doubling length before it used the stream: 280 ms
+each, while the status said healthy. A path that carries only small packets was worse hidden. The empty probe got
+through, so the server was cleared of suspicion a millisecond after each loss.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Go to the stream after some silence | It never sees a narrow path, which is not silent. |
+| A padded probe | It tests one direction at one size. A large reply needs a new server. |
+| Count losses by size | It needs thresholds, and after the verdict there is no traffic to show a healing. |
+| **Send the lost request again** | |
+
+The lost request has exactly the size, and asks for exactly the reply, that failed. So one mechanism covers a firewall, a
+small MTU in either direction, and loss that is too heavy for a long train, and it works with every server. Five tries
+take about 60 ms. A wrong verdict costs little, since streams are correct and the next reply ends it.
+
+The cost is that small reads on a narrow path use the stream too: a read's size is not known beforehand. And if the lost
+objects are erased, the path looks healed and is learnt again.
+
+A stopped server looks the same as a blocked path. So the coordinator hears of it only after the server's stream has
+answered in three intervals in a row.
+
+The first version never reported in its test. The misses ended before the first report was due, and then nobody polled.
+A read that goes to a stream now keeps the background thread stepping the heap.
+
+## What a miss then costs
+
+`lone-miss --longest-datagram N`, medians in µs, one run each, beside a bare TCP round trip between polling threads:
+
+| | Idle machine | Busy machine |
+|---|---|---|
+| All datagrams lost | 29.0 against 14.3: 2.03 times | 30.3 against 16.6: 1.83 times |
+| Those over 300 B lost | 29.8 against 14.0: 2.13 times | 31.2 against 16.4: 1.90 times |
+
+The target is 2, so it is narrowly missed. A stream read passes to the background thread and back, and through TLS.
