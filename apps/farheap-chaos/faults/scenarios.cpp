@@ -226,13 +226,13 @@ void takeovers(const Scene& scene) {
 // An exit with status 0 promises as much as a flush, even if the owner cannot reach its servers.
 void exit_owner(const Scene& scene) {
   Supervisor& client = scene.any_client();
-  if (scene.dice.one_in(4)) {
-    scene.chronicle.excuse_delay();
-    block(scene, client.name(), "server-*");
-  } else if (!scene.dice.one_in(3)) {
-    fault_server(scene);
-  }
+  if (scene.dice.one_in(2)) fault_server(scene);
   linger(scene.dice, 0, 200);
+  client.prepare_to_leave();
+  if (scene.dice.one_in(3)) {
+    scene.chronicle.excuse_delay();
+    block(scene, client.name(), scene.dice.one_in(2) ? "server-*" : "server-0");
+  }
   scene.chronicle.mention("exit " + client.name() + " with its heap open");
   client.leave(kRecoveryLimit);
   client.audit(10s);

@@ -67,6 +67,8 @@ void Supervisor::close() {
   if (closing_) owner_.process->signal(SIGTERM);
 }
 
+void Supervisor::prepare_to_leave() { request(kLeaveSignal, Call::kTouch); }
+
 void Supervisor::leave(Duration patience) {
   if (!alive(owner_) || !owner_did(Call::kOpen, owner_started_)) return;
   owner_.process->signal(kLeaveSignal);

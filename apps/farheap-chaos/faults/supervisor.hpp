@@ -32,6 +32,8 @@ class Supervisor {
   void start();
   /// Asks the owner to close the heap. `settle` starts its successor.
   void close();
+  /// Returns when the owner has stopped working. Have it leave next.
+  void prepare_to_leave();
   /// Has the owner end with its heap open, and records from its exit status whether that saved it.
   void leave(Duration patience);
   void pause();

@@ -25,7 +25,7 @@ constexpr unsigned kTasksPerThread = 4;
 constexpr unsigned kStepsPerBurst = 64;
 
 std::atomic<bool> terminated{false};
-std::atomic<bool> leaving{false};
+std::atomic<int> leave_requests{0};
 std::atomic<bool> quietened{false};
 std::atomic<bool> asked_to_fork{false};
 
@@ -76,11 +76,10 @@ class Client {
         subject->audit(options_.audit_only ? Instant::max() : Clock::now() + kAuditTime);
     }
     if (!options_.audit_only && !subjects_.empty()) work(*heap);
-    if (leaving) recorder_.begin(Call::kFlush, {});
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): the owner's own threads have ended.
-    if (leaving && dice_.one_in(2)) std::exit(0);
+    const bool leaves = leave_requests != 0;
+    if (leaves) leave();
     subjects_.clear();
-    if (!leaving) insist(Call::kFlush, [&] { heap->close(); });
+    if (!leaves) insist(Call::kFlush, [&] { heap->close(); });
   }
 
  private:
@@ -90,6 +89,15 @@ class Client {
                        .take_over = options_.take_over,
                        .timeout = kClientDeadline,
                        .runtime = Runtime({.budget_bytes = options_.budget_bytes()})});
+  }
+
+  /// Calls `exit(0)`, or returns to have the heap destroyed.
+  void leave() {
+    recorder_.act(Call::kTouch, {}, [](Token) {});
+    while (leave_requests < 2) std::this_thread::sleep_for(1ms);
+    recorder_.begin(Call::kFlush, {});
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): the owner's own threads have ended.
+    if (dice_.one_in(2)) std::exit(0);
   }
 
   // Containers that order their writes hold back everything else while a copy lags, which hides
@@ -218,7 +226,7 @@ std::vector<std::string> container_names() {
 
 void run_client(const ClientOptions& options) {
   std::signal(SIGTERM, [](int) { terminated = true; });
-  std::signal(kLeaveSignal, [](int) { leaving = true, terminated = true; });
+  std::signal(kLeaveSignal, [](int) { ++leave_requests, terminated = true; });
   std::signal(kForkSignal, [](int) { asked_to_fork = true; });
   std::signal(kQuietSignal, [](int) { quietened = true; });
   Client(options).run();

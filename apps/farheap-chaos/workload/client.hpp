@@ -22,8 +22,8 @@ inline constexpr std::chrono::seconds kClientDeadline{10};
 inline constexpr int kForkSignal = SIGUSR1;
 /// Make only calls that need no pool, until fenced.
 inline constexpr int kQuietSignal = SIGUSR2;
-/// End with the heap still open. The owner begins a flush in the history, and its exit status says
-/// how that ended.
+/// The first stops the work, and the second ends the process with its heap still open. The owner
+/// then begins a flush in the history, and its exit status says how that ended.
 inline constexpr int kLeaveSignal = SIGHUP;
 
 /// One more map, which threads of its own query fast.
