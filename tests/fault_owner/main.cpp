@@ -29,7 +29,6 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "write") table.write(keys, version);
   if (verb == "flush") heap.flush();
   if (verb == "close") heap.close();
-  if (verb == "static") static_heap = std::move(heap);
   if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {
     if (verb == "evict") table.map().ref(key).evict();
@@ -41,6 +40,7 @@ void obey(const std::string& line, Heap& heap, Table& table) {
     heap.flush();
     std::cout << "saved " << version << '\n' << std::flush;
   }
+  if (verb == "static") static_heap = std::move(heap);
 }
 
 void serve(const char* commands, std::chrono::milliseconds timeout) {
