@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::uint32_t kAppendKeys = 1000;
 /// The first keys are `Ptr`s, and the rest are in the map.
-constexpr std::uint32_t kPointerKeys = 4;
+constexpr std::uint32_t kAppendedPointers = 4;
 /// The first keys grow past what a datagram carries.
 constexpr std::uint32_t kLongKeys = 8;
 constexpr std::size_t kLongBytes = 200'000;
@@ -50,7 +50,7 @@ class AppendSubject final : public Subject {
   AppendSubject(Heap& heap, Recorder& recorder)
       : Subject(recorder, Container::kAppends, kAppendKeys),
         map_(heap.root<HashMap<std::uint32_t, std::string>>("appends")) {
-    for (std::uint32_t index = 0; index < kPointerKeys; ++index)
+    for (std::uint32_t index = 0; index < kAppendedPointers; ++index)
       pointers_.push_back(heap.root<std::string>("appends " + std::to_string(index)));
   }
 
@@ -71,7 +71,7 @@ class AppendSubject final : public Subject {
       read(key);
     } else if (roll < 90) {
       append(key);
-    } else if (key.index < kPointerKeys) {
+    } else if (key.index < kAppendedPointers) {
       save(key, pointers_[key.index], dice);
     } else {
       save(key, map_.ref(key.index), dice);
@@ -82,7 +82,7 @@ class AppendSubject final : public Subject {
 
   End end_of(Key key) {
     const ReadGuard<std::string> value =
-        key.index < kPointerKeys ? pointers_[key.index].read() : map_.find(key.index);
+        key.index < kAppendedPointers ? pointers_[key.index].read() : map_.find(key.index);
     return value ? End{last_record(key, *value), (*value).size()} : End{};
   }
 
@@ -94,7 +94,7 @@ class AppendSubject final : public Subject {
       const End old = writer.end ? *writer.end : end_of(key);
       const bool starts_again = old.bytes > (key.index < kLongKeys ? kLongBytes : kShortBytes);
       const std::string record = make_record(key, starts_again ? kAbsent : old.token, token);
-      if (key.index < kPointerKeys) {
+      if (key.index < kAppendedPointers) {
         starts_again ? pointers_[key.index].store(record) : pointers_[key.index].append(record);
       } else {
         starts_again ? map_.put(key.index, record) : map_.append(key.index, record);
