@@ -101,6 +101,9 @@ One hole seemed to have no fix. If etcd goes back while every holder of the newe
 looks exactly like an ordinary failure under the old record. Other nodes can tell the two apart: see
 [witnesses](witnesses.md).
 
+At 4cd053a, `--seeds 100000` passed from `--seed 7500001` and from 7600001, with 6 million faults and 228 million
+reads checked. At c7a4d20 the three planted bugs failed 147, 71 and 37 seeds of 500.
+
 ## What a write costs
 
 From `perf` on `farheap-bench write-stream` (32 vCPUs of AMD EPYC, a shared virtual machine, loopback),
