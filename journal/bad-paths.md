@@ -40,3 +40,9 @@ A read that goes to a stream now keeps the background thread stepping the heap.
 | Those over 300 B lost | 29.8 against 14.0: 2.13 times | 31.2 against 16.4: 1.90 times |
 
 The target is 2, so it is narrowly missed. A stream read passes to the background thread and back, and through TLS.
+
+## Loss after a stall
+
+On an overloaded machine with 8% loss, misses took up to 2.8 s, in waves. Nothing bounded the estimate of the round trip, and each retry doubled
+the wait, so six could take over a minute. A sample now counts as at most 200 ms, one wait is at most 500 ms, and a read that is late
+after a second goes over the stream.

@@ -272,6 +272,18 @@ INSTANTIATE_TEST_SUITE_P(Reader, BadPathTest,
                          testing::Values(PathFault::kLosesLargeDatagrams,
                                          PathFault::kLosesAllDatagrams));
 
+TEST_F(ReaderTest, ALostReadSoonUsesAStreamThoughRoundTripsWereLong) {
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
+  gap = 1s;
+  first_trip = 900ms;
+  share_of_second(3);
+  may_use_streams = true;
+  first.longest_request = 0;
+  start_read();
+  pass(2s);
+  EXPECT_EQ(stream_reads, 1U);
+}
+
 TEST_F(ReaderTest, OneLostRequestDoesNotMakeAPathBad) {
   share_of_second(10);
   first.longest_request = 0;

@@ -27,6 +27,7 @@ constexpr Duration kSharedTime = 2ms;
 
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kLongestRoundTrip = 200ms;
+constexpr Duration kLongestWait = 500ms;
 constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 constexpr Duration kPatiencePerLoad = 4us;
 
@@ -231,8 +232,10 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   request.expected_bytes = static_cast<std::uint32_t>(builder.count()) * queue->mean_item_bytes;
   bytes_in_flight_ += request.expected_bytes;
   // Each retry doubles the wait, and a reply takes about a nanosecond for each byte ahead of it.
-  const int retries = request.reads.front()->retries.load(std::memory_order_relaxed);
-  request.deadline = now + patience() * (1 << retries) + 2 * Duration(bytes_in_flight_) +
+  const int retries =
+      std::min<int>(request.reads.front()->retries.load(std::memory_order_relaxed), 16);
+  request.deadline = now + std::min(patience() * (1 << retries), kLongestWait) +
+                     2 * Duration(bytes_in_flight_) +
                      (request.bulk ? kForcedHedgeTime : Duration{});
   used_slots_ |= 1U << slot;
   ++queue->in_flight;
@@ -301,7 +304,7 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
     const std::size_t item_bytes = bytes / reads.size();
     queue.mean_item_bytes =
         static_cast<std::uint32_t>((queue.mean_item_bytes * 3 + item_bytes) / 4);
-    note_trip(std::max(now - request.sent, Duration(1us)), follows_a_pause);
+    note_trip(std::clamp<Duration>(now - request.sent, 1us, kLongestRoundTrip), follows_a_pause);
   } else if (reply.count() != 0 && reply.id() != PathTrial::kRequestId) {
     note_forgotten_reply(now);
   }

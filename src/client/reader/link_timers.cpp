@@ -15,6 +15,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kForgetTime = 10ms;
+// However long round trips have grown, a read then goes over a stream.
+constexpr Duration kLongestTimeOnDatagrams = 1s;
+constexpr std::uint8_t kNoMoreRetries = 16;
 constexpr Duration kSilenceToReport = 250ms;
 
 }  // namespace
@@ -91,6 +94,7 @@ void Link::on_deadline(Request& request, Instant now, Reads& to_reroute) {
     if (read->is_claimed()) continue;
     read->retain();
     read->retries.fetch_add(1, std::memory_order_relaxed);
+    if (now > read->started + kLongestTimeOnDatagrams) read->retries = kNoMoreRetries;
     to_reroute.push_back(read);
     ++stats_.hedged_reads;
   }
