@@ -153,6 +153,10 @@ The first row is also the floor of today's design: about 200 ns, before the chec
 The pass was one cursor under one lock. It is now eight stripes of memory, each with its own, so "has the pass yet to reach this
 entry" is still one comparison. Large blocks form a ninth, which only the background thread takes.
 
+With a budget of 2 GiB and about half a million dirty objects a second, a profile put finding, checksumming and copying at about 240 ns an
+object, of which the bitmap was 20. That part divides among the helpers. Sending does only when threads are idle, and the 2 million dirty objects expected at 8 GiB
+would keep one core sending for most of the second.
+
 ## What a free and a count cost
 
 Both used to run a whole barrier: a free within 200 ms, and `size()` at once.
