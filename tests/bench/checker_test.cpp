@@ -44,6 +44,19 @@ TEST_F(CheckerTest, FollowsAKeyPastTheWrapOfItsVersion) {
   EXPECT_EQ(checker_.wrong(), 0);
 }
 
+TEST_F(CheckerTest, SettlesOnlyBetweenTheFlushedVersionAndTheLast) {
+  std::vector<std::string> values = {loaded()};
+  while (values.size() < 5) values.push_back(modified(values.back()));
+  for (std::uint64_t version = 1; version <= 3; ++version) {
+    EXPECT_EQ(checker_.settle(kRank, values[version], 1, 2), version - 1);
+    EXPECT_TRUE(passes(values[version]));
+  }
+  EXPECT_EQ(checker_.wrong(), 0);
+  checker_.settle(kRank, values[0], 1, 2);
+  checker_.settle(kRank, values[4], 1, 2);
+  EXPECT_EQ(checker_.wrong(), 2);
+}
+
 TEST_F(CheckerTest, FailsAStaleValue) {
   const std::string first = loaded();
   const std::string second = modified(first);

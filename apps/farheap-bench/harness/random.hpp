@@ -13,6 +13,14 @@ constexpr std::uint64_t scatter(std::uint64_t x) {
   return x ^ (x >> 31);
 }
 
+/// The inverse of `scatter`.
+constexpr std::uint64_t gather(std::uint64_t x) {
+  x = (x ^ (x >> 31) ^ (x >> 62)) * 0x319642b2d24d8ec3;
+  x = (x ^ (x >> 27) ^ (x >> 54)) * 0x96de1b173f119089;
+  return x ^ (x >> 30) ^ (x >> 60);
+}
+static_assert(gather(scatter(0xfedcba9876543210)) == 0xfedcba9876543210);
+
 class Random {
  public:
   /// A uniform number below some bound, and an independent fraction of 2^64.

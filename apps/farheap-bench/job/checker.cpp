@@ -13,6 +13,17 @@ std::string_view Checker::first_value(std::uint64_t key, std::string& buffer) co
   return {buffer.data(), bytes};
 }
 
+std::uint64_t Checker::settle(std::uint64_t rank, std::string_view value, Version flushed,
+                              std::uint64_t writes) {
+  const std::uint64_t key = key_of(rank);
+  const auto after = [&](std::uint64_t kept) { return static_cast<Version>(flushed + kept); };
+  std::uint64_t kept = writes;
+  while (kept > 0 && !content_matches(value, seed_of(key, after(kept)))) --kept;
+  version_of(rank).store(after(kept));
+  read(rank, key, value);
+  return kept;
+}
+
 void Checker::missing(std::uint64_t rank) {
   complain(fmt::format("key {:#x} (rank {}) is missing", key_of(rank), rank));
 }

@@ -32,6 +32,7 @@ class Checker {
   std::uint64_t keys() const { return versions_.size(); }
   std::uint64_t mean_value_bytes() const { return mean_value_bytes_; }
   static std::uint64_t key_of(std::uint64_t rank) { return scatter(rank + 1); }
+  static std::uint64_t rank_of(std::uint64_t key) { return gather(key) - 1; }
   std::uint32_t size_of(std::uint64_t key) const { return sizes_.of(key); }
   /// The value to load. It lives in `buffer`.
   std::string_view first_value(std::uint64_t key, std::string& buffer) const;
@@ -58,6 +59,11 @@ class Checker {
       advance_content(value, seed_of(key, version), seed_of(key, next));
     }
   }
+  Version version(std::uint64_t rank) const { return version_of(rank).load(); }
+  /// After a crash, a key may have any of the `writes` that followed its `flushed` version. This
+  /// goes on from the one that `value` has, and returns how many writes that is.
+  std::uint64_t settle(std::uint64_t rank, std::string_view value, Version flushed,
+                       std::uint64_t writes);
   void missing(std::uint64_t rank);
   /// Counts a wrong answer, and prints the first few.
   void complain(std::string_view what);

@@ -40,13 +40,18 @@ void ResidentProbe::access(std::uint64_t key, bool write) {
 }
 
 Report ResidentProbe::sample(Duration length) {
+  return during([&] { thread_.wait_for(length); });
+}
+
+Report ResidentProbe::during(const std::function<void()>& step) {
   const auto take = [&] {
     const std::scoped_lock lock(mutex_);
     return std::exchange(latency_, {});
   };
   take();
   const Instant began = Clock::now();
-  if (thread_.wait_for(length) == std::future_status::ready) thread_.get();
+  step();
+  if (thread_.wait_for(Duration{}) == std::future_status::ready) thread_.get();
   const Histogram latency = take();
   return latency.report().set(
       "accesses_per_s", static_cast<double>(latency.count()) / to_seconds(Clock::now() - began));

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <future>
 #include <vector>
 
@@ -26,6 +27,8 @@ class ResidentProbe {
   /// Waits for `length`, and reports the latency of single accesses over that time. Their rate is
   /// there too, because one long wait would not move a percentile.
   Report sample(Duration length);
+  /// The same, for as long as `step` runs.
+  Report during(const std::function<void()>& step);
 
  private:
   struct Object {
