@@ -64,6 +64,27 @@ TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
   EXPECT_EQ(store_.arena.committed_bytes(), empty_bytes);
 }
 
+TEST_F(IndexFitterTest, NoInsertWaitsForAResizeThatIsLate) {
+  std::uint32_t count = 0;
+  while (count < 500'000) insert(count++);
+  settle();
+  for (; count < store_.index.slots() * 83 / 100; ++count) {
+    ASSERT_TRUE(Index::Locked(store_.index, hash_of(count)).insert(content_of(count))) << count;
+  }
+  while (count != 0) ASSERT_TRUE(erase(--count));
+}
+
+TEST_F(IndexFitterTest, ARunFromOneHomeEndsBeforeItsCountOverflows) {
+  for (std::uint32_t number = 0; number < 100'000; ++number) insert(number);
+  const std::uint64_t hash = hash_of(0);
+  const auto content = [&](std::uint32_t i) { return Index::content_of_fetch(100'000 + i, hash); };
+  Index::Locked home(store_.index, hash);
+  std::uint32_t count = 0;
+  while (home.insert(content(count))) ++count;
+  EXPECT_LT(count, 255U);
+  while (count != 0) ASSERT_NE(home.find_content(content(--count)), nullptr);
+}
+
 TEST_F(IndexFitterTest, NoSlotIsLostOrLeftBehindWhileTheTableGrowsAndShrinksUnderChanges) {
   std::atomic<bool> done{false};
   const std::jthread fitting([&] {

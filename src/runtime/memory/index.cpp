@@ -15,9 +15,13 @@ namespace {
 constexpr std::size_t kBudgetBytesPerPartition = std::size_t{2} << 20;
 constexpr std::size_t kSmallestEntryBytes = Entry::bytes_for(0, 0);
 
-// How many buckets an insert passes before it asks for growth, and before it gives up.
+// How many buckets an insert passes before it asks for growth, and before it gives up. One that
+// gives up waits for a resize, so that must not happen by chance. See journal/real-size.md.
 constexpr std::uint32_t kCrowdedDistance = 4;
-constexpr std::uint32_t kLongestDistance = 32;
+constexpr std::uint32_t kLongestDistance = 128;
+// It also gives up at a bucket that this many have passed. One insert for each home may be racing.
+constexpr std::uint32_t kMostSpilled = 128;
+static_assert(kMostSpilled + kLongestDistance - 1 <= std::numeric_limits<std::uint8_t>::max());
 // A partition never shrinks to fewer buckets than give each this many entries.
 constexpr std::size_t kMostEntriesPerBucket = 5;
 
@@ -86,6 +90,7 @@ bool Index::Locked::insert(std::uint64_t content) {
       return true;
     }
     if (distance + 1 == kCrowdedDistance && !index_.is_crowded()) index_.crowded_ = true;
+    if (bucket->spilled.load(std::memory_order_relaxed) >= kMostSpilled) break;
     bucket = table_.after(bucket);
   }
   return false;

@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr double kSparseLoad = 0.2;
 constexpr double kFittedLoad = 0.5;
 constexpr double kCrowdedLoad = 0.64;
+// Among thousands of tiny partitions, one fills by chance at a lower load.
+constexpr double kCrowdedTinyLoad = 0.45;
+constexpr std::uint32_t kTinyPartitionBuckets = 48;
 
 constexpr std::size_t kBucketsToTakeAtOnce = 4096;
 constexpr std::size_t kBucketsToMoveAtOnce = 512;
@@ -62,9 +65,10 @@ void IndexFitter::advance(bool must_grow) {
 void IndexFitter::plan(bool must_grow) {
   const Index& index = store_.index;
   const double load = std::max(index.load(), must_grow ? kCrowdedLoad : 0);
-  if (load >= kSparseLoad && load < kCrowdedLoad) return;
+  const bool tiny = least_buckets_ < kTinyPartitionBuckets;
+  if (load >= kSparseLoad && load < (tiny ? kCrowdedTinyLoad : kCrowdedLoad)) return;
   // A small table costs little memory and fills quickly, so it grows in longer steps.
-  const bool small = least_buckets_ < index.most_partition_buckets() / 32;
+  const bool small = tiny || least_buckets_ < index.most_partition_buckets() / 32;
   const double fitted = least_buckets_ * load / (small ? kFittedLoad * 2 / 3 : kFittedLoad);
   wanted_buckets_ = std::clamp(static_cast<std::uint32_t>(fitted), Index::kMinPartitionBuckets,
                                index.most_partition_buckets());
