@@ -58,3 +58,10 @@ farheap_bench_test(FrameOperations frame-operations --rows 20000 --cap 32MiB --c
                    --passes 1)
 farheap_bench_test(Fleet fleet --servers 6 --capacity 4MiB --clients 3 --heaps 8 --heap-data 256KiB
                    --seconds 0.3 --patience 10s)
+farheap_bench_test(BigHeap big-heap --objects 300000 --cap 48MiB --length 400ms --rate 2e4 --cores 2
+                   --servers 4)
+farheap_bench_test(Growth growth --budget 256MiB --objects 300000 --threads 2 --close)
+farheap_bench_test(Past past --threads 64 --accesses 10000 --budget 8MiB)
+farheap_bench_test(SpeedUp speed-up --data 8MiB --few 1 --many 2 --length 100ms)
+farheap_bench_test(SmallCalls small-calls ${small} --servers 3 --entries 50000 --rate 2e4
+                   --length 500ms)

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <algorithm>
+#include <ctime>
 #include <filesystem>
 #include <future>
 #include <string>
@@ -14,6 +15,12 @@ void pin_process(const Cpus& cpus) {
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
     pin_thread(cpus, std::stoi(thread.path().filename()));
   }
+}
+
+double thread_cpu_s() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
 }
 
 void keep_awake(const std::stop_token& stop, int cpu) {

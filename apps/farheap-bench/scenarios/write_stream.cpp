@@ -1,7 +1,6 @@
 // The session alone: one thread pays for records, batches them and saves them on two copies, as the
 // runtime's background thread does. It shows what a write-back costs before any eviction work.
 #include <cstdlib>
-#include <ctime>
 
 #include "client/heap_session.hpp"
 #include "client/write_batch.hpp"
@@ -13,12 +12,6 @@ namespace {
 
 constexpr protocol::ContainerId kContainer = 1;
 constexpr unsigned kBatchesInFlight = 16;
-
-double thread_cpu_s() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
-}
 
 class Writer {
  public:

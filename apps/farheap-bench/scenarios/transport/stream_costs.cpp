@@ -5,6 +5,7 @@
 
 #include "costs.hpp"
 #include "farheap/errors.hpp"
+#include "harness/cpus.hpp"
 #include "harness/histogram.hpp"
 #include "transport/listener.hpp"
 
@@ -31,12 +32,6 @@ struct Sink {
   std::uint64_t bytes = 0;
 };
 
-double thread_cpu_ns() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return (static_cast<double>(time.tv_sec) * 1e9) + static_cast<double>(time.tv_nsec);
-}
-
 void send_for(Duration length, const Sink& sink, std::size_t frame_bytes) {
   transport::EventLoop loop;
   const auto connection = Connection::connect(loop, sink.listener.endpoint(), sink.secret, {});
@@ -59,7 +54,7 @@ Report time_stream(const Trial& trial, std::size_t frame_bytes) {
     } else {
       sink.loop.run();
     }
-    cpu_ns.at(index) = thread_cpu_ns();
+    cpu_ns.at(index) = thread_cpu_s() * 1e9;
   });
   const auto bytes = static_cast<double>(sink.bytes);
   return Report()
