@@ -76,6 +76,20 @@ template <class Key>
   return index.protect_likely(space.hash(key_bytes(key)), hazard);
 }
 
+// The usual case of a write. Any other comes back as busy.
+[[gnu::always_inline]] static inline PinTable::Pin try_write_likely(const Space& space,
+                                                                    const Index& index,
+                                                                    PinTable& pins,
+                                                                    std::string_view key,
+                                                                    Access access, Entry*& entry) {
+  PinTable::Pin pin = PinTable::kBusy;
+  entry = protect_likely(space, index, key, pins.lookup_slot());
+  if (entry != nullptr && entry->is(space.index(), key)) [[likely]]
+    pin = pins.try_write(*entry, access == Access::kNormal, false);
+  pins.lookup_slot().store(nullptr, std::memory_order_release);
+  return pin;
+}
+
 // The usual cases of a read, with nothing that has to be kept across a call.
 template <class Key>
 [[gnu::always_inline]] inline ReadPin Space::read_any(Key key, Access access) {
@@ -139,10 +153,8 @@ template <class Key>
   const auto fetch = [&] {
     return pin_fetched(pins, {key, hash(key), access == Access::kNormal, true}, access);
   };
-  Pinned pinned{protect_likely(*this, store_.index, key, pins.lookup_slot()), kMissing};
-  if (pinned.entry != nullptr && pinned.entry->is(index_, key)) [[likely]]
-    pinned.pin = pins.try_write(*pinned.entry, access == Access::kNormal, false);
-  pins.lookup_slot().store(nullptr, std::memory_order_release);
+  Pinned pinned{};
+  pinned.pin = try_write_likely(*this, store_.index, pins, key, access, pinned.entry);
   if (pinned.pin >= kMissing) [[unlikely]]
     pinned = fetch();
   if (!pinned.entry->has(State::kDirty)) {
@@ -170,7 +182,10 @@ std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
 [[gnu::flatten]] WritePin Space::try_write(std::string_view key) {
   check_open();
   PinTable& pins = Scheduler::pins();
-  const Pinned pinned = try_pin_soon(pins, {key, hash(key), true, true});
+  Pinned pinned{};
+  pinned.pin = try_write_likely(*this, store_.index, pins, key, Access::kNormal, pinned.entry);
+  if (pinned.pin >= kMissing) [[unlikely]]
+    pinned = try_pin_soon(pins, {key, hash(key), true, true});
   if (pinned.pin >= kMissing) return {};
   count_access(pins);
   counters(pins).count_write();

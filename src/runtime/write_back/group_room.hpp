@@ -32,6 +32,7 @@ class GroupRoom {
     charge_budget(before, before + bytes);
     return (open_bytes_ += bytes) >= std::min(limit_bytes_ / 2, kMostJournalBytes);
   }
+  bool has_open_copies() const { return open_bytes_.load(std::memory_order_relaxed) != 0; }
   void start_batch() { open_bytes_ = 0; }
   void give_back(std::size_t bytes) {
     const std::size_t before = held_bytes_.fetch_sub(bytes);

@@ -1,6 +1,7 @@
 #include "runtime/write_back/grouped_copies.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <new>
 #include <utility>
 
@@ -9,26 +10,48 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::size_t kFirstGroupedSlots = 32;
+constexpr std::size_t kFirstGroupedSlots = 16;
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 
-// A shard's objects agree in some bits of their hashes, so the slot depends on all of them.
-std::size_t first_slot(std::uint64_t hash, std::size_t slots) {
+// A shard's objects agree in some bits of their hashes, so the tag depends on all of them.
+std::uint32_t tag_of(std::uint64_t hash) {
   constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-  return (hash * kGoldenRatio >> 32) & (slots - 1);
+  return static_cast<std::uint32_t>(hash * kGoldenRatio >> 32);
 }
 
 }  // namespace
 
+void GroupedCopies::Hint::follow(const GroupedCopies& table) {
+  slots_.store(reinterpret_cast<std::uintptr_t>(table.slots_.data()), std::memory_order_relaxed);
+  slot_mask_.store(static_cast<std::uint32_t>(table.slots_.size() - 1), std::memory_order_relaxed);
+  end_.store(reinterpret_cast<std::uintptr_t>(table.words_.data()) + table.bytes_used_,
+             std::memory_order_relaxed);
+}
+
+void GroupedCopies::Hint::prefetch(std::uint64_t hash) const {
+  const std::size_t slot = tag_of(hash) & slot_mask_.load(std::memory_order_relaxed);
+  prefetch_for_read(reinterpret_cast<const char*>(slots_.load(std::memory_order_relaxed) +
+                                                  (slot * sizeof(Slot))));
+  const std::uintptr_t end = end_.load(std::memory_order_relaxed);
+  for (const std::uintptr_t line : {end, end + kCacheLineBytes}) {
+    prefetch_for_read(reinterpret_cast<const char*>(line));
+  }
+}
+
+GroupedCopies::GroupedCopies(Ticket ticket, Size expected)
+    : ticket_(ticket),
+      slots_(std::bit_ceil(std::max<std::size_t>(kFirstGroupedSlots, 3 * expected.objects))) {
+  words_.reserve(((expected.bytes + (expected.bytes / 4)) + kCountingStepBytes) / kWordBytes);
+}
+
 std::size_t GroupedCopies::find(std::uint64_t hash, const protocol::WriteRecord& record) const {
-  for (std::size_t slot = first_slot(hash, slots_.size());;
-       slot = (slot + 1) & (slots_.size() - 1)) {
-    if (slots_[slot] == kNone) return slot;
-    const Header& header = header_at(slots_[slot]);
-    if (header.hash == hash && header.container == record.container &&
-        key_of(header) == record.key) {
-      return slot;
-    }
+  const std::uint32_t tag = tag_of(hash);
+  for (std::size_t probe = tag;; ++probe) {
+    const std::size_t at = probe & (slots_.size() - 1);
+    if (slots_[at].word == kNone) return at;
+    if (slots_[at].tag != tag) continue;
+    const Header& header = header_at(slots_[at].word);
+    if (header.container == record.container && key_of(header) == record.key) return at;
   }
 }
 
@@ -36,8 +59,9 @@ std::size_t GroupedCopies::put(std::uint64_t hash, const protocol::WriteRecord& 
                                std::uint64_t charged_bytes) {
   const std::size_t counted = counted_bytes();
   if (objects_ >= slots_.size() / 2) grow_slots();
-  std::uint32_t& word = slots_[find(hash, record)];
+  auto& [word, tag] = slots_[find(hash, record)];
   if (word == kNone) {
+    tag = tag_of(hash);
     word = add(hash, record, record.value.size());
     ++objects_;
   } else if (const Header& old = header_at(word); old.room_bytes < record.value.size()) {
@@ -73,12 +97,12 @@ std::uint32_t GroupedCopies::add(std::uint64_t hash, const protocol::WriteRecord
 }
 
 void GroupedCopies::grow_slots() {
-  const std::size_t size = std::max(kFirstGroupedSlots, 4 * slots_.size());
-  for (const std::uint32_t word : std::exchange(slots_, std::vector(size, kNone))) {
-    if (word == kNone) continue;
-    std::size_t slot = first_slot(header_at(word).hash, size);
-    while (slots_[slot] != kNone) slot = (slot + 1) & (size - 1);
-    slots_[slot] = word;
+  const std::size_t size = 2 * slots_.size();
+  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(size))) {
+    if (slot.word == kNone) continue;
+    std::size_t at = slot.tag & (size - 1);
+    while (slots_[at].word != kNone) at = (at + 1) & (size - 1);
+    slots_[at] = slot;
   }
 }
 
@@ -86,9 +110,9 @@ std::vector<client::RecordRun> GroupedCopies::to_runs(protocol::ShardIndex shard
   std::vector<client::RecordRun> runs;
   client::RunWriter writer;
   prefetch_bytes(reinterpret_cast<const char*>(words_.data()), bytes_used_, false);
-  for (const std::uint32_t word : slots_) {
-    if (word == kNone) continue;
-    const Header& header = header_at(word);
+  for (const Slot& slot : slots_) {
+    if (slot.word == kNone) continue;
+    const Header& header = header_at(slot.word);
     const std::string_view key = key_of(header);
     const std::string_view value(key.data() + key.size(), header.value_bytes);
     const protocol::WriteRecord record{

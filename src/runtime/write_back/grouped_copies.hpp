@@ -4,6 +4,7 @@
 // The lane's lock guards it.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -17,11 +18,29 @@ namespace farheap::runtime {
 
 class GroupedCopies {
  public:
-  explicit GroupedCopies(Ticket ticket) : ticket_(ticket) {}
+  /// Where a table's memory was, for those who hold no lock. It may be gone, so only to prefetch.
+  class Hint {
+   public:
+    void follow(const GroupedCopies& table);
+    void prefetch(std::uint64_t hash) const;
+
+   private:
+    std::atomic<std::uintptr_t> slots_{0};
+    std::atomic<std::uintptr_t> end_{0};
+    std::atomic<std::uint32_t> slot_mask_{0};
+  };
+  struct Size {
+    std::uint32_t objects = 0;
+    std::uint32_t bytes = 0;
+  };
+
+  /// It starts with room for what is `expected`.
+  GroupedCopies(Ticket ticket, Size expected);
 
   Ticket ticket() const { return ticket_; }
+  Size size() const { return {objects_, static_cast<std::uint32_t>(bytes_used_)}; }
   bool contains(std::uint64_t hash, const protocol::WriteRecord& record) const {
-    return !slots_.empty() && slots_[find(hash, record)] != kNone;
+    return slots_[find(hash, record)].word != kNone;
   }
   /// It ignores the record's checksum. Returns by how much `counted_bytes` has risen.
   std::size_t put(std::uint64_t hash, const protocol::WriteRecord& record,
@@ -36,6 +55,11 @@ class GroupedCopies {
   static constexpr std::uint32_t kNone = UINT32_MAX;
   static constexpr std::size_t kCountingStepBytes = 512;
 
+  struct Slot {
+    std::uint32_t word = kNone;
+    /// From the hash, so that neither a search nor growth need look at other objects.
+    std::uint32_t tag = 0;
+  };
   /// In `words_`, each is followed by its key and by room for its value.
   struct Header {
     std::uint64_t hash;
@@ -63,7 +87,7 @@ class GroupedCopies {
   std::uint32_t objects_ = 0;
   std::size_t bytes_used_ = 0;
   /// An open-addressed table of places in `words_`.
-  std::vector<std::uint32_t> slots_;
+  std::vector<Slot> slots_;
   std::vector<std::uint64_t> words_;
 };
 

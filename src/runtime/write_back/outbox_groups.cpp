@@ -16,6 +16,7 @@ void Outbox::allow_groups(Arena& arena, const GroupJournal& journal) {
 void Outbox::save_together(std::span<Copy> copies, std::uint32_t thread) {
   Groups& groups = *groups_.load(std::memory_order_acquire);
   for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch_grouped();
+  for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].grouped_hint().prefetch(copy.hash);
   WriteBackRoom::Bytes none{};
   const std::lock_guard committing(groups.gates[thread % groups.gates.size()].lock);
   const Ticket ticket = open_ticket();
@@ -37,6 +38,7 @@ bool Outbox::try_write_grouped(ShardLane& lane, const Copy& copy,
   if (grouped == nullptr) grouped = &lane.add_grouped(ticket);
   const std::size_t grown =
       grouped->put(copy.hash, record, record.erased ? 0 : charged_bytes(*copy.entry));
+  lane.grouped_hint().follow(*grouped);
   if (grown != 0 && groups_.load()->room.take(grown)) close(ticket);
   return true;
 }

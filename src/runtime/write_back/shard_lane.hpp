@@ -7,9 +7,8 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
-#include <functional>
-#include <iterator>
 #include <mutex>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -103,21 +102,31 @@ class ShardLane {
 
   /// These two need the lock.
   GroupedCopies* find_grouped(Ticket ticket) {
-    const auto found = std::ranges::find(grouped_, ticket, &GroupedCopies::ticket);
-    return found == grouped_.end() ? nullptr : &*found;
+    if (grouped_ && grouped_->ticket() == ticket) return &*grouped_;
+    const auto found = std::ranges::find(other_grouped_, ticket, &GroupedCopies::ticket);
+    return found == other_grouped_.end() ? nullptr : &*found;
   }
-  GroupedCopies& add_grouped(Ticket ticket) { return grouped_.emplace_back(ticket); }
+  GroupedCopies& add_grouped(Ticket ticket) {
+    if (grouped_) other_grouped_.push_back(std::move(*grouped_));
+    return grouped_.emplace(ticket, std::exchange(last_grouped_size_, {}));
+  }
+  GroupedCopies::Hint& grouped_hint() { return grouped_hint_; }
   void prefetch_grouped() {
     prefetch_for_write(&ordinary_);
-    prefetch_for_read(&grouped_);
+    prefetch_bytes(reinterpret_cast<const char*>(&grouped_hint_),
+                   sizeof grouped_hint_ + sizeof grouped_, true);
   }
   std::vector<GroupedCopies> take_grouped(FunctionRef<bool(Ticket)> is_closed) {
     const std::lock_guard locked(lock());
-    const auto closed =
-        std::ranges::partition(grouped_, std::not_fn(is_closed), &GroupedCopies::ticket);
-    std::vector<GroupedCopies> taken(std::move_iterator(closed.begin()),
-                                     std::move_iterator(closed.end()));
-    grouped_.erase(closed.begin(), closed.end());
+    std::vector<GroupedCopies> taken;
+    for (GroupedCopies& table : std::exchange(other_grouped_, {})) {
+      (is_closed(table.ticket()) ? taken : other_grouped_).push_back(std::move(table));
+    }
+    if (grouped_ && is_closed(grouped_->ticket())) {
+      taken.push_back(std::move(*grouped_));
+      grouped_.reset();
+    }
+    if (!taken.empty()) last_grouped_size_ = taken.back().size();
     return taken;
   }
 
@@ -133,7 +142,11 @@ class ShardLane {
   Part ordinary_;
   Part first_;
   std::vector<QueuedRun> finished_;
-  std::vector<GroupedCopies> grouped_;
+  std::vector<GroupedCopies> other_grouped_;
+  GroupedCopies::Size last_grouped_size_;
+  alignas(kCacheLineBytes) GroupedCopies::Hint grouped_hint_;
+  /// The table that was added last. It is here so that finding it takes no further cache miss.
+  std::optional<GroupedCopies> grouped_;
 };
 
 }  // namespace farheap::runtime
