@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "containers/bytes_of.hpp"
 #include "containers/tree/node.hpp"
@@ -15,9 +16,10 @@ namespace farheap::containers {
 /// False if the tree has no such level.
 template <class Look, class Use>
 bool descend(const detail::TreeShape& shape, TreePlace place, unsigned level, Look look, Use use) {
-  // Each new start takes another writer's split or merge, of the very nodes on this path.
-  constexpr int kMostStarts = 100'000;
-  for (int starts = 0; starts < kMostStarts; ++starts) {
+  // A split or a merge changes the parent too, so a sound tree leads elsewhere the next time.
+  constexpr int kMostRepeats = 100;
+  NodeId last_wrong = kRootNode;
+  for (int repeats = 0; repeats < kMostRepeats;) {
     NodeId id = kRootNode;
     unsigned reached = 0;
     const auto step = [&](std::string_view bytes) {
@@ -31,6 +33,7 @@ bool descend(const detail::TreeShape& shape, TreePlace place, unsigned level, Lo
     bool exists = true;
     while (exists && reached > level) exists = look(NodeId{id}, step);
     if (exists && use(id)) return true;
+    repeats = std::exchange(last_wrong, id) == id ? repeats + 1 : 0;
   }
   throw DataLost("an ordered map's nodes contradict each other, so a part of it has been lost");
 }
