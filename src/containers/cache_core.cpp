@@ -13,6 +13,7 @@
 #include "containers/flights.hpp"
 #include "containers/pending_puts.hpp"
 #include "containers/second_chance.hpp"
+#include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/errors.hpp"
 
@@ -92,6 +93,7 @@ class OpenCache final : public CacheCore, public SharedState {
 
   void put(std::string_view user_key, std::string_view bytes, TimeToLive lifetime,
            Replacement* replacement) override {
+    require_outside_group();
     const EntryKey key(user_key);
     const Value value{bytes, EntryHeader::expiry_after(lifetime)};
     recovered().require_fit(key, sizeof(EntryHeader) + bytes.size());
@@ -103,6 +105,7 @@ class OpenCache final : public CacheCore, public SharedState {
     });
   }
   bool erase(std::string_view user_key) override {
+    require_outside_group();
     const EntryKey key(user_key);
     recovered();
     pending_.settle(key);
@@ -111,6 +114,7 @@ class OpenCache final : public CacheCore, public SharedState {
   void erase_expired() override { settled().erase_expired(); }
   void clear() override {
     require_open();
+    require_outside_group();
     flights_.supersede_all();
     settled().clear();
   }

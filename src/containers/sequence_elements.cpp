@@ -251,6 +251,7 @@ void ChunkedSequence::read_stored(std::uint64_t position, Visit visit, Take take
 }
 
 void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
+  require_outside_group();
   require_elements({position, position + 1});
   if (!packing_.packed()) return write_unpacked(position, element);
   WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
@@ -273,6 +274,7 @@ void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view el
 
 void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
+  require_outside_group();
   require_elements({position, position + 1});
   WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
   const std::string_view element = change(run.view());
@@ -309,6 +311,7 @@ void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Ac
 }
 
 void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, Access access) {
+  require_outside_group();
   if (elements.empty()) return;
   require_elements({first, first + packing_.count(elements.size())});
   while (!elements.empty()) {
@@ -324,6 +327,7 @@ void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, 
 std::uint64_t ChunkedSequence::update_some(std::uint64_t first, std::span<char> elements,
                                            std::span<char> originals,
                                            FunctionRef<void(std::uint64_t)> change, Access access) {
+  require_outside_group();
   using containers::RangeLeases;
   require_elements({first, first + 1});
   const std::uint64_t most = packing_.count(elements.size());

@@ -188,6 +188,7 @@ bool ChunkedSequence::try_stage(std::string_view elements) {
 }
 
 void ChunkedSequence::append(std::string_view elements) {
+  require_outside_group();
   for (containers::Deposit deposit(space());; deposit.wait()) {
     const auto lock = lock_after_flush();
     if (packing_.packed() && (elements.empty() || try_stage(elements))) return;
@@ -212,6 +213,7 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
 }
 
 void ChunkedSequence::push_front(std::string_view element) {
+  require_outside_group();
   for (containers::Deposit deposit(space());; deposit.wait()) {
     const auto lock = lock_after_flush();
     const std::uint64_t position = begin() - 1;
@@ -230,6 +232,7 @@ void ChunkedSequence::push_front(std::string_view element) {
 }
 
 bool ChunkedSequence::pop(End side, Take take) {
+  require_outside_group();
   const auto lock = lock_after_rearranging();
   if (begin() == end()) return false;
   trim_if_much_is_dead();
@@ -251,6 +254,7 @@ bool ChunkedSequence::pop(End side, Take take) {
 }
 
 void ChunkedSequence::truncate(std::uint64_t size) {
+  require_outside_group();
   const auto lock = lock_after_rearranging();
   if (size >= end() - begin()) return;
   {

@@ -7,9 +7,11 @@
 #include <numeric>
 
 #include "base/pause_point.hpp"
+#include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
 #include "farheap/task.hpp"
+#include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -85,6 +87,11 @@ TEST_F(GroupTest, RefusesWhatItCouldNotMakeAtomic) {
   auto texts = heap().root<GroupedTexts>("texts");
   auto list = heap().root<List<int>>("list");
   const auto number = heap().make<int>(5);
+  auto vector = heap().root<Vector<int>>("vector");
+  vector.append({1});
+  vector.push_back(2);
+  auto cache = heap().root<Cache<int, int>>("cache", 1000'000);
+  cache.put(1, 1);
   Heap other = open_small_heap("other");
   const auto foreign = other.make<int>(1);
   const auto expect_refused = [&](FunctionRef<void(Group&)> misuse) {
@@ -98,6 +105,13 @@ TEST_F(GroupTest, RefusesWhatItCouldNotMakeAtomic) {
   expect_refused([&](Group&) { number.free(); });
   expect_refused([&](Group&) { texts.put(2, "two"); });
   expect_refused([&](Group&) { list.push_back(1); });
+  expect_refused([&](Group&) { vector.push_back(3); });
+  expect_refused([&](Group&) { vector.pop_back(); });
+  expect_refused([&](Group&) { vector[1] = 3; });
+  expect_refused([&](Group&) { vector.clear(); });
+  expect_refused([&](Group&) { cache.put(1, 2); });
+  expect_refused([&](Group&) { cache.put(2, 2); });
+  expect_refused([&](Group&) { cache.erase(1); });
   expect_refused([&](Group&) { heap().make<int>(1); });
   expect_refused([&](Group&) { heap().flush(); });
   expect_refused([&](Group&) { heap().atomically([](Group&) {}); });
@@ -118,6 +132,9 @@ TEST_F(GroupTest, RefusesWhatItCouldNotMakeAtomic) {
   EXPECT_EQ(number.load(), 5);
   EXPECT_TRUE(texts.empty());
   EXPECT_TRUE(list.empty());
+  EXPECT_THAT(std::vector<int>(vector.begin(), vector.end()), ::testing::ElementsAre(1, 2));
+  EXPECT_EQ(cache.get(1), 1);
+  EXPECT_EQ(cache.size(), 1);
 }
 
 TEST_F(GroupTest, RunsAgainIfWhatItReadChangesWhileItWaits) {

@@ -22,6 +22,7 @@
 #include <string_view>
 
 #include "farheap/detail/line_cache.hpp"
+#include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/prefetcher.hpp"
 #include "farheap/task.hpp"
@@ -125,6 +126,7 @@ class ChunkedSequence final : public SharedState {
   /// These two do the usual case of a push or a pop, or nothing and return false.
   template <Packing kPacking>
   bool try_push_back(const void* element) {
+    require_outside_group();
     require_open();
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock) return false;
@@ -136,6 +138,7 @@ class ChunkedSequence final : public SharedState {
   }
   template <Packing kPacking>
   bool try_pop(End side, void* element) {
+    require_outside_group();
     require_open();
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock || begin() == end() || rearranger_.load(std::memory_order_relaxed) != nullptr)

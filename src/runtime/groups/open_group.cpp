@@ -83,6 +83,12 @@ void OpenGroup::restart() {
   throw Overtaken{};  // NOLINT(*-exception-baseclass)
 }
 
+void OpenGroup::throw_plain_write() {
+  throw UsageError(
+      "the body of atomically() can write only through its Group, and only to objects, hash maps "
+      "and ordered maps; make other changes before or after it");
+}
+
 // The holder may be a group whose body is reading one of this group's objects in the same way.
 void OpenGroup::wait_for_holder(FunctionRef<bool()> ready) {
   const auto is_pinned = [](const Member& member) { return member.pin.is_held(); };

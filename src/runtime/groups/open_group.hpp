@@ -67,6 +67,7 @@ class OpenGroup {
 
   std::uint64_t new_id();
 
+  [[noreturn]] static void throw_plain_write();
   /// For a read that the body makes past the group. It may start the body again.
   void wait_for_holder(FunctionRef<bool()> ready);
   /// For a call that threw halfway: the group throws this, even if the body catches it.

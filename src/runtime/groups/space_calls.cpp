@@ -1,6 +1,7 @@
 // The calls on a space that only groups use.
 #include <absl/container/inlined_vector.h>
 
+#include "runtime/groups/open_group.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 
@@ -21,10 +22,6 @@ void Space::save_together(std::span<WritePin* const> pins) {
   }
 }
 
-void Space::throw_outside_group() {
-  throw UsageError(
-      "the body of atomically() can write only through its Group, and only to objects, hash maps "
-      "and ordered maps; make other changes before or after it");
-}
+void Space::throw_outside_group() { OpenGroup::throw_plain_write(); }
 
 }  // namespace farheap::runtime
