@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
@@ -149,7 +150,8 @@ class OrderedMap {
 
   static std::string_view key_bytes(Key key, std::string& scratch) {
     if constexpr (std::is_floating_point_v<K>) {
-      if (key != key) throw InvalidArgument("NaN has no place in an order, so it cannot be a key");
+      if (std::isnan(key))
+        throw InvalidArgument("NaN has no place in an order, so it cannot be a key");
     }
     return Stored<K>::bytes(key, scratch);
   }

@@ -42,7 +42,7 @@ void apply_records(std::string_view records, Contents& contents) {
 
 class ModelPool {
  public:
-  void receive(client::WriteBatch batch, client::Done done) {
+  void receive(client::WriteBatch batch, const client::Done& done) {
     std::vector<client::RecordRun> runs = batch.take_runs();
     const auto left = std::make_shared<std::size_t>(runs.size());
     for (const client::RecordRun& run : runs) {
@@ -217,7 +217,7 @@ class OutboxGroupsTest : public ::testing::Test {
       store.dirty,
       room,
       {.write = [this](client::WriteBatch batch,
-                       client::Done done) { pool.receive(std::move(batch), std::move(done)); },
+                       const client::Done& done) { pool.receive(std::move(batch), done); },
        .wake = [](bool) {}}};
   Outbox::Source source{kContainer};
   std::vector<Resident> objects;
