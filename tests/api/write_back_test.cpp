@@ -63,6 +63,8 @@ TEST_F(WriteBackTest, AFreeStartsABarrierOnlyOnceOtherWriteBacksDwarfIt) {
   const Ptr<std::uint64_t> freed = heap.make<std::uint64_t>(std::uint64_t{1});
   heap.flush();
   fill(hot, 0, kHotKeys, kValueBytes);
+  // A barrier also starts after a second for each dirty MiB, which a slow machine can reach first.
+  const auto due = std::chrono::steady_clock::now() + 1s * (kHotKeys * kValueBytes / kMiB);
   freed.free();
   std::this_thread::sleep_for(500ms);
   EXPECT_EQ(write_backs_of(hot), 0U);
@@ -71,7 +73,7 @@ TEST_F(WriteBackTest, AFreeStartsABarrierOnlyOnceOtherWriteBacksDwarfIt) {
   const std::string value(kValueBytes, 'v');
   std::uint64_t others = 0;
   for (; write_backs_of(hot) == 0; ++others) busy.put_first("key", value);
-  EXPECT_GE(others, 5 * kHotKeys);
+  EXPECT_TRUE(others >= 5 * kHotKeys || std::chrono::steady_clock::now() >= due) << others;
 }
 
 TEST_F(WriteBackTest, HeldErasuresAreChargedToTheBudget) {
