@@ -7,7 +7,12 @@
 namespace farheap::faults {
 namespace {
 
+#ifdef FARHEAP_SANITIZED
+// ThreadSanitizer's shadow is several times the memory in use.
+constexpr std::uint64_t kMarginBytes = 2800 * kMiB;
+#else
 constexpr std::uint64_t kMarginBytes = 100 * kMiB;
+#endif
 constexpr std::uint64_t kLargeServerBytes = 256 * kMiB;
 constexpr std::size_t kLargestBytes = 60 * kMiB;
 

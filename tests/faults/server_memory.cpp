@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -14,13 +15,11 @@ namespace {
 
 const std::uint64_t kPageBytes = ::getpagesize();
 
-// A sanitizer's shadow memory and quarantine.
+// A sanitizer's shadow memory and quarantine need this margin at least.
 #ifdef FARHEAP_SANITIZED
-constexpr std::uint64_t kSanitizerBytes = kGiB;
-constexpr std::uint64_t kShadowFactor = 6;
+constexpr std::uint64_t kLeastMarginBytes = kGiB;
 #else
-constexpr std::uint64_t kSanitizerBytes = 0;
-constexpr std::uint64_t kShadowFactor = 1;
+constexpr std::uint64_t kLeastMarginBytes = 0;
 #endif
 
 std::string proc_file(pid_t pid, const char* name) {
@@ -69,7 +68,7 @@ std::vector<std::uint64_t> writable_pages(pid_t pid) {
   }
   std::uint64_t peak_kib = 0;
   if (status >> peak_kib &&
-      peak_kib * kKiB <= ((capacity_bytes + margin_bytes) * kShadowFactor) + kSanitizerBytes)
+      peak_kib * kKiB <= capacity_bytes + std::max(margin_bytes, kLeastMarginBytes))
     return ::testing::AssertionSuccess();
   return ::testing::AssertionFailure() << "the server's peak was " << format_bytes(peak_kib * kKiB);
 }
