@@ -159,6 +159,7 @@ TEST_F(RemoteTest, UsesAgentsByItselfOnlyWhereTheyMoveLess) {
     return heap().stats().total.misses - before;
   };
   EXPECT_LT(chunks_fetched([&] { view.filter(col("n") > 0).aggregate(col("n").max()); }), 10);
+  EXPECT_LT(chunks_fetched([&] { view.filter(col("n") > 0).aggregate((col("n") % 9).sum()); }), 10);
   EXPECT_LT(chunks_fetched([&] { view.filter(col("n") % 1000 == 0).to_batch(); }), 10);
   EXPECT_GT(chunks_fetched([&] { view.filter(col("n") != 0).for_each_batch([](auto&) {}); }), 500);
 }
