@@ -108,6 +108,13 @@ void CreditBook::tally() {
       account->reserve += budget.target;
     }
   }
+  for (auto& [server, account] : accounts_) {
+    if (account.claim_due || account.claiming) continue;
+    account.unlanded_share =
+        account.balance >= account.issued
+            ? 1
+            : static_cast<double>(account.balance) / static_cast<double>(account.issued);
+  }
 }
 
 std::uint64_t CreditBook::available(const Budget& budget) {
@@ -202,20 +209,19 @@ void CreditBook::claim_if_needed(ServerId server, Account& account) {
   double bytes = 0;
   for (const Budget& budget : budgets_) {
     // Writes in flight are issued too, but those that have landed need no credit. What is left of
-    // the other member's balance shows how much has yet to land.
+    // a reachable member's balance shows how much has yet to land.
     bool is_member = false;
     double to_land = 0;
     for (const auto& [id, other] : budget.accounts) {
       is_member = is_member || id == server;
-      if (id == server || other->issued == 0) continue;
-      to_land = std::max(to_land,
-                         static_cast<double>(other->balance) / static_cast<double>(other->issued));
+      if (!other->waived) to_land = std::max(to_land, other->unlanded_share);
     }
-    if (is_member) bytes += static_cast<double>(budget.issued) * std::min(to_land, 1.0);
+    if (is_member) bytes += static_cast<double>(budget.issued) * to_land;
   }
   if (bytes < 1 || links_.is_old(server)) return;
   links_.request(server, protocol::ClaimCredit{static_cast<std::uint64_t>(bytes)},
                  [](const auto*) {});
+  account.claiming = true;
   account.lapsed = true;  // So that the balance is asked for at once.
 }
 
@@ -251,7 +257,7 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
   const auto found = accounts_.find(server);
   if (found == accounts_.end()) return;
   Account& account = found->second;
-  account.asking = false;
+  account.asking = account.claiming = false;
   account.answered_at = context_.now;
   const std::uint64_t granted = grant == nullptr ? 0 : grant->balance.credit_bytes;
   account.scarce = granted < request.wanted_bytes;

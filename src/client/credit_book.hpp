@@ -53,8 +53,12 @@ class CreditBook {
     bool lapsed = true;   // Nothing has been asked on the present link.
     /// It may lack credit for what is issued: it is new to a shard, or has been out of reach.
     bool claim_due = false;
-    Instant ask_at;    // The earliest time to ask in the background,
-    Instant plead_at;  // and on behalf of a waiter.
+    /// The share of what is issued that has yet to land there, from when its balance last showed
+    /// it.
+    double unlanded_share = 0;
+    bool claiming = false;  // The balance does not show the last claim yet.
+    Instant ask_at;         // The earliest time to ask in the background,
+    Instant plead_at;       // and on behalf of a waiter.
     Duration pause{};
     Instant answered_at;
     /// When the last request was sent, if it was given less than it needed.

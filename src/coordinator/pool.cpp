@@ -34,6 +34,14 @@ std::uint64_t Pool::shard_bytes(const Heap& heap, ShardIndex index) const {
   return bytes;
 }
 
+std::uint64_t Pool::shard_bytes_with_credit(const Heap& heap, ShardIndex index) const {
+  std::uint64_t credit = 0;
+  for (const protocol::Member& member : heap.record.shards[index].members) {
+    credit = std::max(credit, roster.at(member.server).credit_per_shard(heap.id()));
+  }
+  return shard_bytes(heap, index) + credit;
+}
+
 std::uint64_t Pool::heap_bytes(const Heap& heap) const {
   return sum_reports(roster, heap, &protocol::HeapReport::used_bytes);
 }

@@ -48,14 +48,18 @@ struct Pool {
     return &one == &other || (spans_domains && one.shares_domain(other));
   }
 
+  /// The server is about to drop its copy, and the owner to return the credit that it holds for it.
   void note_drop(ServerId server, const Heap& heap, ShardIndex index) {
-    dropping[server] += roster.at(server).bytes_in(heap.id(), index);
+    const Server& leaver = roster.at(server);
+    dropping[server] += leaver.bytes_in(heap.id(), index) + leaver.credit_per_shard(heap.id());
   }
 
   /// Whether each running server has had time to send this leader a heartbeat.
   bool has_heard_every_server() const;
   /// The largest footprint that any holder of the shard has reported.
   std::uint64_t shard_bytes(const Heap& heap, ShardIndex index) const;
+  /// The same, with its share of the owner's credit, which goes wherever the shard does.
+  std::uint64_t shard_bytes_with_credit(const Heap& heap, ShardIndex index) const;
   /// The heap's footprint, and the credit in its owner's hands, over all copies.
   std::uint64_t heap_bytes(const Heap& heap) const;
   std::uint64_t heap_credit(const Heap& heap) const;

@@ -57,7 +57,7 @@ bool is_movable(Pool& pool, const Shard& shard) {
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
   Shard shard = heap.record.shards[index];
   const std::uint64_t bytes = pool.shard_bytes(heap, index);
-  placer.book(from.id(), to, role_of(shard, from.id()), bytes);
+  placer.book(from.id(), to, role_of(shard, from.id()), pool.shard_bytes_with_credit(heap, index));
   from.assigned.outgoing_bytes += bytes;
   ++from.assigned.transfers;
   begin_move(shard, from.id(), to.id(), heap.next_epoch());

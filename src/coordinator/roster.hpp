@@ -100,6 +100,7 @@ struct Server {
   bool steadily_heard_since(Instant since) const;
   bool shares_domain(const Server& other) const;
   const protocol::HeapReport* report_on(HeapId heap) const;
+  std::uint64_t credit_per_shard(HeapId heap) const;
   std::uint64_t bytes_in(HeapId heap, protocol::ShardIndex shard) const;
 };
 

@@ -183,7 +183,7 @@ class Review {
     // Only its targets limit a drain, so that as many as possible pull at once.
     if (!leaver.assigned.draining && busy_moving(leaver)) return;
     const Shard& shard = heap_.record.shards[index];
-    const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
+    const std::uint64_t bytes = pool_.shard_bytes_with_credit(heap_, index);
     Server* target = placer().choose(shard, leaver.id(), bytes, Need::kPlanned);
     if (target != nullptr) {
       if (!busy_moving(*target)) move_copy(pool_, placer(), heap_, index, leaver, *target);

@@ -28,9 +28,8 @@ std::uint64_t uncovered_bytes(Pool& pool, const Heap& heap, const Server& server
     if (own == nullptr) continue;
     std::uint64_t credit = 0;
     for (const protocol::Member& member : shard.members) {
-      const protocol::HeapReport* report = pool.roster.at(member.server).report_on(heap.id());
-      if (&member == own || report == nullptr) continue;
-      credit = std::max(credit, report->credit_bytes / report->shards.size());
+      if (&member == own) continue;
+      credit = std::max(credit, pool.roster.at(member.server).credit_per_shard(heap.id()));
     }
     bytes += credit;
     if (server.up() && own->complete()) {

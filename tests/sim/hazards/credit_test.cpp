@@ -85,23 +85,40 @@ class DirtyCredit : public Credit {
     ASSERT_LT(world.now(), flush_at);
   }
 
+  /// Another heap takes whatever room appears.
+  void start_rival() {
+    rival = &sim.start_owner({.heap = "rival"});
+    ASSERT_TRUE(eventually([&] { return rival->opened() == Outcome::kOk; }));
+    let_rival_write();
+  }
+
+  void let_rival_write() {
+    if (!rivals_write || rivals_write->outcome != Outcome::kPending) {
+      // The model knows of one heap, so these keys are kept apart from its own.
+      rivals_write = rival->write({{1'000'000 + next++, kValueBytes}});
+    }
+    world.after(2ms, [this] { let_rival_write(); });
+  }
+
   void flush_and_expect_the_limit(Instant flush_at) {
     world.run_for(flush_at + 5s - world.now());
     EXPECT_EQ(owner->pending_calls(), 0U);
-    EXPECT_LE(sim.heap_bytes(), sim.limit_bytes());
-    EXPECT_GT(sim.heap_bytes(), sim.limit_bytes() * 9 / 10);
+    EXPECT_LE(sim.balance().used_bytes, sim.limit_bytes());
+    EXPECT_GT(sim.balance().used_bytes, sim.limit_bytes() * 9 / 10);
   }
+
+  Owner* rival = nullptr;
+  Ticket rivals_write;
 };
 
 TEST_F(DirtyCredit, FollowsAShardThatMoves) {
   start({.servers = 5, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   const Instant flush_at = world.now() + 60s;
   fill_without_writing(flush_at);
+  start_rival();
   sim.drain(0, true);
   world.run_for(2s);
   sim.drain(0, false);
-  world.run_for(2s);
-  fill_without_writing(flush_at);
   flush_and_expect_the_limit(flush_at);
 }
 
@@ -109,9 +126,8 @@ TEST_F(DirtyCredit, FollowsAShardThatIsRepaired) {
   start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   const Instant flush_at = world.now() + 60s;
   fill_without_writing(flush_at);
+  start_rival();
   sim.start_server(0);
-  world.run_for(2s);
-  fill_without_writing(flush_at);
   flush_and_expect_the_limit(flush_at);
 }
 
