@@ -118,7 +118,12 @@ void Repairer::note_slow(Heap& heap, Server& server) {
   // If several are slow, the cause is likelier to be load, which repairs would add to.
   const bool another_was = slow_server_ != server.id() && slow_server_ != 0 &&
                            pool_.now - slow_reported_at_ < kOneSlowServerIn;
-  if (another_was || pool_.roster.overloaded()) return;
+  // The same goes for one that is busy with a repair.
+  const bool in_repair = std::ranges::any_of(heap.record.shards, [&](const Shard& shard) {
+    return shard.members.size() == 2 && !shard.lost && shard.find_member(server.id()) != nullptr &&
+           !std::ranges::all_of(shard.members, &Member::complete);
+  });
+  if (another_was || in_repair || pool_.roster.overloaded()) return;
   slow_server_ = server.id();
   slow_reported_at_ = pool_.now;
   pool_.roster.avoid(server, "is slow");

@@ -106,6 +106,15 @@ class Review {
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
     const bool others_suffice =
         covered(shard, [&](ServerId id) { return id != leaver && server(id).audible; });
+    // Slow answers are better than none, which is what ousted and filling copies give.
+    const auto serves = [&](const Member& other) {
+      return other.server != leaver && other.complete() && server(other.server).audible;
+    };
+    const bool merely_slow = slow(leaver) && need_to_leave(leaver) == Need::kPlanned;
+    if (merely_slow && shard.find_member(leaver)->complete() &&
+        std::ranges::none_of(shard.members, serves)) {
+      return;
+    }
     if (!others_suffice && !gone(leaver)) {
       // Its fill may have stalled for want of room.
       if (lasting(heap_.stalls, leaver)) pool_.stranded.extend(pool_.now);

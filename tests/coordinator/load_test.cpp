@@ -166,6 +166,19 @@ TEST_F(Load, AServerThatLosesHalfOfItsCoreIsReplacedUnlessAllDo) {
   EXPECT_FALSE(members(heap).contains(1));
 }
 
+TEST_F(Load, ASlowServerKeepsTheShardsOfWhichItIsTheOnlyCompleteMember) {
+  start(4);
+  const HeapId heap = open("a", kMiB);
+  for (ModelServer& model : servers) model.fills = FillState::kRunning;
+  server(2).state = ModelServer::State::kPaused;
+  run_for(4s);
+  server(2).state = ModelServer::State::kRunning;
+  run_for(2s, [&] { ask(ReportSlow{.owner = owner(heap), .server = 1}); });
+  for (const Shard& shard : record(heap).shards) {
+    EXPECT_TRUE(std::ranges::any_of(shard.members, &Member::complete));
+  }
+}
+
 TEST_F(Load, OnlyOneServerAtATimeIsReplacedForBeingSlow) {
   start(6);
   const HeapId heap = open("a", kMiB);
