@@ -153,6 +153,18 @@ TEST_F(ReaderTest, ASaturatedSecondCopyIsSpared) {
   EXPECT_LT(share_of_second(2000), 0.06);
 }
 
+TEST_F(ReaderTest, ReadsComeBackFromASecondCopyForAsLongAsItIsSaturatedToo) {
+  first.load = 255;
+  share_of_second(200);
+  ASSERT_GT(share_of_second(200), 0.97);
+  second.load = 255;
+  share_of_second(3000);
+  EXPECT_LT(share_of_second(2000), 0.06);
+  second.load = 0;
+  share_of_second(500);
+  EXPECT_GT(share_of_second(1000), 0.97);
+}
+
 TEST_F(ReaderTest, ReadsLeaveABusyServerBeforeItHasAQueue) {
   first.busy_percent = 40;
   EXPECT_EQ(share_of_second(500), 0);

@@ -18,16 +18,16 @@ bool is_far_slower(const Link& link, const Link& other) {
   return link.round_trip() > 2 * other.round_trip() + std::chrono::milliseconds(1);
 }
 
-// From 0 up to 1. A heap's reads that start within about 16 us of each other throw alike, and so
-// still share a packet.
-float throw_dice(Instant now, std::uint64_t salt) {
+// A pseudo-random number from 0 up to 1. A heap's reads that start within about 16 us of each other
+// get the same one, and so still share a packet.
+float random_fraction_at(Instant now, std::uint64_t salt) {
   const auto moment = static_cast<std::uint64_t>(now.time_since_epoch().count()) >> 14;
   return static_cast<float>(((moment + salt) * 0x9E3779B97F4A7C15U) >> 48) / (1 << 16);
 }
 
 }  // namespace
 
-Reader::Reader(ReadSink& sink) : sink_(sink), dice_salt_(std::random_device()()) {}
+Reader::Reader(ReadSink& sink) : sink_(sink), steering_salt_(std::random_device()()) {}
 
 void Reader::set_routes(const ReadRoutes& routes) {
   std::vector<Link*> dropped;
@@ -136,7 +136,7 @@ bool Reader::is_steered_to_second(Pair& pair, Instant now) {
   if (steering.is_due(now)) {
     steering.revise(now, condition_of(*first, now), condition_of(*second, now));
   }
-  return throw_dice(now, dice_salt_) < steering.share();
+  return random_fraction_at(now, steering_salt_) < steering.share();
 }
 
 // A copy with no recent news is taken to be as good as any, so that it gets tried.

@@ -72,7 +72,7 @@ class Reader final : private LinkOwner {
   void unlist(const Link& link);
 
   ReadSink& sink_;
-  const std::uint64_t dice_salt_;
+  const std::uint64_t steering_salt_;
   std::vector<std::atomic<Pair*>> shards_;
   std::atomic<Link*> open_links_{nullptr};
   BusyCores busy_cores_;
