@@ -24,6 +24,21 @@ The danger is a cascade, in which the repair's load makes the next server slow. 
 server in 30 s can be slow, and it is replaced only by a sound one. A server that is stopped for half of every 0.1, 0.4 or
 1 s is out within 2 s. Without avoidance the balancer would refill it seconds later, since it is then the emptiest.
 
+## Ousting the last copy that serves reads
+
+Two chaos runs with 2 GiB of data stopped every miss at once, for 6 s and for 10 s, during a repair. Reads came back in waves, so the
+first guesses were all in the client: retry back-off, streams stuck behind writes, no room for answers, a resize of the index. No `put`
+had stalled, which ruled out the last two. The second run's log gave the cause: its stall began 50 ms after the repair's source was called
+slow. The first run's log had no such line, but its source was still being avoided, and then a verdict is not logged again.
+
+Being the only source makes a server slow. It was ousted because the copies that remained added up to a whole one: the
+first ousted server, which had come back, and the filling member. That keeps the data, but neither serves reads. Each wave was some shards' fills ending.
+
+Now a report of slowness is ignored while the server takes part in one of the heap's repairs. And the last member that serves reads stays, unless it is
+gone or a client cannot reach it. That also covers one that only the coordinator cannot hear:
+the fill goes on from the ousted copy, and the member leaves when that ends. The cost is that writes keep the slow server's pace until then.
+Reading from ousted copies was not tried, since they miss later writes.
+
 ## A hot server
 
 Swapping only the hot server's shards is the obvious step, and it is wrong in a large pool. Their second copies lie on four

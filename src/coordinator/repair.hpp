@@ -2,7 +2,8 @@
 //
 // A copy is dropped only when every member is complete, or at a new owner's request when one is. A
 // member that may still be alive is ousted only when live copies add up to a complete one. So no
-// verdict, however wrong, loses data.
+// verdict, however wrong, loses data. The last member that serves reads is ousted only when clients
+// cannot reach it.
 #pragma once
 
 #include <set>

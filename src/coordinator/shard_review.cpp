@@ -63,6 +63,22 @@ class Review {
            (!member.complete() && lasting(heap_.stalls, member.server));
   }
 
+  /// An ousted copy serves no reads, so without this member they would wait for a whole fill.
+  bool is_needed_for_reads(const Shard& shard, ServerId id) const {
+    const auto answers = [&](const Member& member) {
+      return member.complete() && server(member.server).up() &&
+             !lasting(heap_.complaints, member.server);
+    };
+    const Member& own = *shard.find_member(id);
+    // Clients may well hear a server that the coordinator does not.
+    const bool only_silent =
+        server(id).liveness == Liveness::kDown && pool_.now >= server(id).suspected_until;
+    return (answers(own) || (own.complete() && only_silent)) &&
+           std::ranges::none_of(shard.members, [&](const Member& other) {
+             return other.server != id && answers(other);
+           });
+  }
+
   Need need_to_leave(ServerId id) const {
     if (!server(id).up()) return Need::kDown;
     return lasting(heap_.complaints, id) ? Need::kCutOff : Need::kPlanned;
@@ -106,20 +122,12 @@ class Review {
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
     const bool others_suffice =
         covered(shard, [&](ServerId id) { return id != leaver && server(id).audible; });
-    // Slow answers are better than none, which is what ousted and filling copies give.
-    const auto serves = [&](const Member& other) {
-      return other.server != leaver && other.complete() && server(other.server).audible;
-    };
-    const bool merely_slow = slow(leaver) && need_to_leave(leaver) == Need::kPlanned;
-    if (merely_slow && shard.find_member(leaver)->complete() &&
-        std::ranges::none_of(shard.members, serves)) {
-      return;
-    }
     if (!others_suffice && !gone(leaver)) {
       // Its fill may have stalled for want of room.
       if (lasting(heap_.stalls, leaver)) pool_.stranded.extend(pool_.now);
       return;
     }
+    if (is_needed_for_reads(shard, leaver)) return;
     if (shard.members.size() > 2) {
       if (gone(leaver) || ready_to_drop(shard, leaver)) oust(shard, leaver, 0, heap_.next_epoch());
       return;

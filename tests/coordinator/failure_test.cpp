@@ -1,5 +1,6 @@
 // What coordinators do, and refrain from doing, when servers fail or only seem to.
 #include "coordinator/model_pool.hpp"
+#include "protocol/safety_rules.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -25,6 +26,18 @@ class Failure : public ModelPool {
     run_for(duration, [&] {
       for (const ServerId id : ids) send(ReportUnreachable{.owner = owner(heap), .server = id});
     });
+  }
+
+  /// `first` has been ousted and is back, and `second` is the only member that serves reads.
+  void start_long_repair() {
+    start_one_shard(4);
+    set_fills(FillState::kRunning);
+    server(first).state = State::kPaused;
+    run_for(4s);
+    server(first).state = State::kRunning;
+    run_for(1s);
+    ASSERT_NE(shard().find_ousted(first), nullptr);
+    ASSERT_EQ(readable_members(shard()), std::vector{second});
   }
 
   HeapId heap = 0;
@@ -119,6 +132,44 @@ TEST_F(Failure, AnOustedCopyFinishesTheRepairWhenTheSurvivorDies) {
   set_fills(FillState::kDone);
   run_for(2s);
   EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(Failure, ASlowServerIsReplacedOnlyOnceAnotherMemberServesReads) {
+  start_long_repair();
+  const auto report_slow = [&] {
+    send(ReportSlow{.owner = owner(heap), .server = second});
+    ASSERT_FALSE(readable_members(shard()).empty());
+  };
+  run_for(1s, report_slow);
+  set_fills(FillState::kDone);
+  run_for(2s, report_slow);
+  EXPECT_FALSE(shard().holds(second));
+  EXPECT_TRUE(settled(heap));
+}
+
+TEST_F(Failure, TheLastMemberThatServesReadsIsNotOustedForSilenceAlone) {
+  start_long_repair();
+  leader().cut_off.insert(second);
+  run_for(5s);
+  EXPECT_EQ(readable_members(shard()), std::vector{second});
+  set_fills(FillState::kDone);
+  run_for(2s, [&] { ASSERT_FALSE(readable_members(shard()).empty()); });
+  EXPECT_FALSE(shard().holds(second));
+  EXPECT_TRUE(settled(heap));
+}
+
+TEST_F(Failure, TheLastMemberThatServesReadsIsOustedIfTheOwnerCannotReachIt) {
+  start_long_repair();
+  complain_for(2500ms, {second});
+  EXPECT_EQ(shard().find_member(second), nullptr);
+}
+
+TEST_F(Failure, TheLastMemberThatServesReadsIsOustedIfItIsSilentAndAClientIsWaiting) {
+  start_long_repair();
+  server(second).state = State::kPaused;
+  run_for(5s);
+  complain_for(300ms, {second});
+  EXPECT_EQ(shard().find_member(second), nullptr);
 }
 
 TEST_F(Failure, ARepairSurvivesTheDeathOfItsTargetAndOfItsCoordinator) {

@@ -68,6 +68,23 @@ TEST_F(SlowServer, IsNotBlamedForTheOwnersOwnStalls) {
   EXPECT_EQ(sim.record().epoch, 1U);
 }
 
+// The first ousted copy and the filling member add up to a whole one, but neither serves reads.
+TEST_F(SlowServer, GoesOnServingReadsWhileItsShardsAreUnderRepair) {
+  start({.servers = 4, .shards = 8});
+  hold_repairs();
+  const std::size_t ousted = holder(0, 0);
+  const std::size_t slow = holder(0, 1);
+  sim.servers[ousted]->pause();
+  ASSERT_TRUE(eventually([&] { return !is_member(ousted); }));
+  sim.servers[ousted]->resume();
+  write_beside(*sim.servers[slow], 400ms, 3s);
+  for (Key key = 0; key < kKeys; ++key) ASSERT_EQ(await(owner->read(key), 1s), Outcome::kOk);
+  heal();
+  write_beside(*sim.servers[slow], 400ms, 10s);
+  EXPECT_FALSE(is_member(slow));
+  audit(sim);
+}
+
 TEST_F(SlowServer, StaysWhenNoOtherCanTakeItsPlace) {
   start({.servers = 2});
   write_beside(*sim.servers[0], 200ms, 5s);
