@@ -39,6 +39,14 @@ gone or a client cannot reach it. That also covers one that only the coordinator
 the fill goes on from the ousted copy, and the member leaves when that ends. The cost is that writes keep the slow server's pace until then.
 Reading from ousted copies was not tried, since they miss later writes.
 
+To force it, a pool of four held 256 MiB, and repairs were slowed by 300 ms between servers. One server was cut from the coordinator for 3.5 s, and then
+a source of its repair got the second fault. These are single runs on a busy machine.
+
+| Second fault | Shards with no readable member, before | Longest miss, before | After |
+|---|---|---|---|
+| 40 ms more to the owner | 16 | 10 s, the deadline | 84 ms |
+| Cut from the coordinator | 15 | 10 s, the deadline | 40 ms |
+
 ## A hot server
 
 Swapping only the hot server's shards is the obvious step, and it is wrong in a large pool. Their second copies lie on four
