@@ -238,6 +238,39 @@ costs about 70 B an access, and an owner made 0.4 to 0.5 million recorded access
 Keys are judged apart, so eight threads share them out: 18.7 million calls took 24 s to check on one thread and 10 s
 this way, with the same 21 s of CPU on a machine that had few cores to spare.
 
+## The check before 0.3
+
+The promises were listed again from the design and the manual, without the implementation, and set against what
+a run does.
+
+| Promise | Before | Now |
+|---|---|---|
+| P1 to P5, what a restart sees, fencing, forks, handover on SIGTERM, a server's memory bound | Checked | The same |
+| `append` is atomic, on a local value or a remote one | Never called | `appends` |
+| `update_chunks` loses no other thread's write; runs are copied in and out whole | Never called | `vector` |
+| A migration leaves a root wholly old or wholly new | Never called | `young` |
+| Exit status 0 means that nothing was lost | Every owner closed or was killed | `exit` |
+| An imported heap is the exported one, pointers and unused IDs included | Never exported | `backup` |
+| Misses work where only TCP or small datagrams get through | Random loss only | `narrow-path` |
+| Corruption, access control, quotas, the local budget, shared runtimes, type checks, a cache's order, CSV, dataframe answers against pandas, agents over maps | Tests only | Tests only |
+
+`exit` was tried with `exit` replaced by `_exit`, and reported 498 `lost_save` in 30 s. The other additions have
+not met a planted bug, and none of them found a fault. Both faults came from old scenarios with new seeds.
+
+| Finding | Seen as | Cause |
+|---|---|---|
+| Every miss stopped for 6 to 10 s, in a repair of 1 GB | `slow_miss` and `unavailable`, in two of four runs of seed 18042 with `--bulk 2GiB`, on 7981a17 and 193f4cb | The repair's source was busy, so it was judged slow and ousted, though it was the only readable copy. 96e61b7 fixed it, and 400e960 its sibling. |
+| `PoolFull` in a pool that was mostly empty | `unexpected_error`, once, with seed 18081 on 193f4cb | A write that waited for a silent server was given the answer to a request of 8 s before. Its message quoted the old figures. |
+
+**The easy guess was the machine.** The stall came at a load average of 220 on 32 cores. But the owner's threads that
+use only local objects kept their exact pace through it, and all the others stopped within 20 ms of each other. The second
+time, that was 50 ms after the leader had logged a slow server. The overload was needed all the same: on a
+quieter machine the repair took 3 s, and ended before any verdict. A small pool with a delayed repair and a delayed
+source did not show it either.
+
+**The rate had been the machine's too.** No bulk run had passed 0.7 million accesses a second, and the history's one
+shared counter was the suspect. It took 1% of the owner's time, and its threads were getting a fifth of a core each.
+
 ## What it cannot see
 
 Clean runs are evidence, not proof. Reading the runtime later found gaps in its ordering that an hour
