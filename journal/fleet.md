@@ -128,6 +128,55 @@ The guess was that this caused the poor scaling. It did not: flat out, the tunne
 reads are hedged to the other copy anyway. It stays because a pool is sized for its busiest server. Moves and
 repairs do not restore this balance, and it counts shards and not requests.
 
+## The runs on separate machines
+
+They used virtual machines with AMD EPYC (Zen 5) processors. Eighty of one
+vCPU ran a server each, eighty more ran three or four client processes each, and one of four vCPUs ran etcd
+and the coordinator. Their network is a software tunnel with a round trip of 2 to 3 ms, which takes more of
+each machine than farheap does. So judge correctness and scaling here, and not latency.
+
+### A server is destroyed
+
+The 300 clients ran `farheap-bench fleet-load --heap-data 8MiB --rate 2000`, which made 600,000 accesses a
+second on 6.5 GB of copies. In each of five runs a server's machine was destroyed under that load, and not
+replaced, so the pool had 80 servers in the first and 76 in the last. The commit is 5db7962.
+
+| Measured | |
+|---|---|
+| Wrong answers | 0 |
+| Longest flush | 0.71 to 0.91 s, mostly the wait before a silent server is replaced |
+| Longest query | 0.09 to 0.12 s in four runs, and 0.34 s in one |
+| Two copies again, timed in three runs | Within 2 s |
+
+Every key was read back afterwards. In the first three runs, the script's time limit cut that short on one or
+two of the client machines, whose figures are missing.
+
+### Throughput
+
+The clients ran flat out for 4 or 5 s, with `--rate 0 --heap-data 2MiB --spread 1 --batch 256`, and 30 of
+them for every eight servers. The machines differ in speed, so each size uses all of them: ten pools of 8
+take turns, each while the others are idle, and so on. The commit is da58779. No answer was wrong.
+
+| Servers | Millions of accesses a second, for the mean pool, in each run | Median, of linear | Packets an access |
+|---|---|---|---|
+| 8 | 0.536, 0.485 | | 0.19 |
+| 20 | 1.30, 1.14 | 95% | 0.19 |
+| 40 | 2.38, 2.22 | 90% | 0.19 |
+| 80 | 4.91, 4.56, 4.15 | 89% | 0.20 |
+
+The target is 85%. The machines slowed by a tenth during these runs, and each run of 80 made 86% to 94% of
+the nearest run of 8. At a fixed rate, the busiest of the 80 answered 1.10 times the mean number of reads.
+
+### 4,000 heaps
+
+At commit 4b1d7a1, two machines ran 128 servers of 16 MiB each, and four ran 1,000 heaps each. The heaps
+opened in 6.2 s, and loaded (`--heap-data 370KiB`) to 87% of the space with no `PoolFull`. They then ran
+flat out for 20 s and read every key back, with no error and no wrong answer.
+
+That load was more than the two machines' tunnels could carry. Reads were asked again until an access took
+2 to 8 packets, and a query up to 25 s. A client now waits longer when its replies come too late to be timed, but
+this run has not been repeated.
+
 ## What remains
 
 - The leader is one thread, and opening 4,000 heaps keeps it about 80% busy.
