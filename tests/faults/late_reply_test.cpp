@@ -1,6 +1,11 @@
 // Replies and write-backs that are overtaken by what the program does next.
+#include <absl/cleanup/cleanup.h>
+
 #include <future>
 #include <numeric>
+#include <utility>
+
+#include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
 
 namespace farheap::faults {
@@ -8,29 +13,50 @@ namespace {
 
 class LateReply : public FaultTest {
  protected:
-  static constexpr auto kDelay = 400ms;
   static constexpr Keys kFew{0, 48};
 
-  /// Runs `ask`, whose replies then stay in the network while later traffic passes them.
-  void delay_replies_to(FunctionRef<void()> ask) {
-    network().delay("server-*", kMe, kDelay);
-    ask();
-    network().heal();
+  /// Runs `ask` on a thread that then stops, with its reply in hand, while `overtake` runs. False
+  /// if the background thread took the reply instead, in which case `overtake` has not run.
+  static bool overtake_reply(FunctionRef<void()> ask, FunctionRef<void()> overtake) {
+    static constinit thread_local bool stops = false;
+    std::promise<bool> stopped;
+    std::promise<void> overtaken;
+    const PauseAction hold("fetch.answered", [&] {
+      if (!std::exchange(stops, false)) return;
+      stopped.set_value(true);
+      overtaken.get_future().wait();
+    });
+    auto asking = std::async(std::launch::async, [&] {
+      stops = true;
+      const absl::Cleanup report = [&] {
+        if (std::exchange(stops, false)) stopped.set_value(false);
+      };
+      ask();
+    });
+    const bool is_held = stopped.get_future().get();
+    {
+      const absl::Cleanup release = [&] { overtaken.set_value(); };
+      if (is_held) overtake();
+    }
+    asking.get();
+    return is_held;
   }
 };
 
 TEST_F(LateReply, NeverReplacesANewerWriteEvenOneThatWasEvicted) {
   start(2);
   open_with(kFew);
-  std::vector<std::uint32_t> keys(kFew.size());
-  std::iota(keys.begin(), keys.end(), 0);
-  delay_replies_to([&] { table().map().prefetch(keys); });
-
-  table().write({0, 32}, 2);
-  table().write({32, 48}, kAbsent);
-  table().push_out({16, 40});
+  for (std::uint32_t key = 0; key < kFew.end; ++key) {
+    const Keys one{key, key + 1};
+    const Version newer = key < 32 ? 2 : kAbsent;
+    const auto read = [&] { EXPECT_THAT(table().read(key), ::testing::AnyOf(1, newer)); };
+    const auto write = [&] {
+      table().write(one, newer);
+      if (key >= 16 && key < 40) table().push_out(one);
+    };
+    while (!overtake_reply(read, write)) table().push_out(one);
+  }
   const Tally expected{{2, 32}, {kAbsent, 16}};
-  std::this_thread::sleep_for(kDelay);
   EXPECT_EQ(table().tally(kFew), expected);
   table().push_out(kFew);
   EXPECT_EQ(table().tally(kFew), expected);
@@ -53,35 +79,32 @@ TEST_F(LateReply, OnANetworkThatTurnsSlowReadsSoonStopBeingRepeated) {
 TEST_F(LateReply, ToAWaitingThreadDoesNotUndoAnotherThreadsWrite) {
   start(2);
   open_with(kFew);
-  network().delay("server-*", kMe, kDelay);
-  auto reader = std::async(std::launch::async, [&] { return table().read(kFew); });
-  std::this_thread::sleep_for(kDelay / 4);
-  table().write(kFew, 2);
-  EXPECT_THAT(reader.get(), ::testing::Each(::testing::AnyOf(1, 2)));
+  std::vector<std::uint32_t> keys(kFew.size());
+  std::iota(keys.begin(), keys.end(), 0);
+  const auto read = [&] {
+    table().map().prefetch(keys);
+    EXPECT_THAT(table().read(kFew), ::testing::Each(::testing::AnyOf(1, 2)));
+  };
+  while (!overtake_reply(read, [&] { table().write(kFew, 2); })) table().push_out(kFew);
   EXPECT_EQ(table().tally(kFew), all(kFew, 2));
 }
 
 TEST_F(LateReply, ForAFreedObjectNeverFillsAnother) {
   start(2);
   open();
-  const auto make_all = [&](Version version) {
-    std::vector<Ptr<std::string>> made;
-    made.reserve(kFew.size());
-    for (std::uint32_t key = 0; key < kFew.end; ++key)
-      made.push_back(heap().make<std::string>(table().value(key, version)));
-    return made;
-  };
-  const auto old = make_all(1);
-  for (const auto& pointer : old) pointer.evict();
-  delay_replies_to([&] { prefetch(old); });
-
-  for (const auto& pointer : old) pointer.free();
-  const auto fresh = make_all(2);
-  heap().flush();
-  std::this_thread::sleep_for(kDelay);
   for (std::uint32_t key = 0; key < kFew.end; ++key) {
-    EXPECT_FALSE(old[key].exists());
-    EXPECT_EQ(fresh[key].load(), table().value(key, 2));
+    const auto old = heap().make<std::string>(table().value(key, 1));
+    Ptr<std::string> fresh;
+    const auto replace = [&] {
+      old.free();
+      fresh = heap().make<std::string>(table().value(key, 2));
+      heap().flush();
+    };
+    do {
+      old.evict();
+    } while (!overtake_reply([&] { static_cast<void>(old.exists()); }, replace));
+    EXPECT_FALSE(old.exists());
+    EXPECT_EQ(fresh.load(), table().value(key, 2));
   }
 }
 
@@ -96,8 +119,9 @@ TEST_F(WriteBackInFlight, IsNotReadFromTheCopyThatLags) {
   network().block(kMe, "server-1");
   table().write(kKeys, 2);
   freed.store(2);
+  const std::uint64_t sent_before = heap().stats().total.write_backs;
   auto flush = std::async(std::launch::async, [&] { heap().flush(); });
-  std::this_thread::sleep_for(100ms);
+  ASSERT_TRUE(eventually([&] { return heap().stats().total.write_backs > sent_before; }));
   table().write({0, 500}, 3);
   table().write({500, 1000}, kAbsent);
   freed.free();

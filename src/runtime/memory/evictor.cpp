@@ -253,31 +253,31 @@ void Evictor::walk_slice(Sweep& sweep) {
   const std::size_t before = sweep.left.size();
   const Queue queue = sweep.victim.queue;
   const auto salt = static_cast<std::uint64_t>(sweep.started.time_since_epoch().count());
-  float total_burden = 0;
+  float total_weight = 0;
   const auto list = [&](Entry& entry, bool dead, std::size_t bytes) {
     if (dead) return true;
     const std::uint64_t hash = store_.hash_of(entry);
-    const float burden = Rents::burden_of(bytes);
-    Rent rent = rents_.draw(burden, static_cast<std::uint16_t>((hash >> 16) + salt));
-    if (sweep.victim.early) rent.uses = 0;
-    if (queue != Queue::kMain || entry.has(State::kAbsent)) rent.uses = 1;
-    total_burden += burden;
-    sweep.left.push_back({{&entry, hash}, rent});
+    const float weight = SizeBias::weight_of(bytes);
+    KeepRule rule = size_bias_.rule_for(weight, static_cast<std::uint16_t>((hash >> 16) + salt));
+    if (sweep.victim.early) rule.uses = 0;
+    if (queue != Queue::kMain || entry.has(State::kAbsent)) rule.uses = 1;
+    total_weight += weight;
+    sweep.left.push_back({{&entry, hash}, rule});
     return sweep.left.size() < before + kEntriesPerStep;
   };
   sweep.walked_to = walk(sweep.walked_to, sweep.victim.last(), list);
-  if (queue == Queue::kProbation) rents_.learn(total_burden, sweep.left.size() - before);
+  if (queue == Queue::kProbation) size_bias_.learn(total_weight, sweep.left.size() - before);
 }
 
 void Evictor::prepare(Sweep& sweep, std::size_t end) const {
   // Only the first pass has just read the headers.
   const bool just_walked = sweep.passes == 0;
   for (; sweep.prepared < end; ++sweep.prepared) {
-    const Tenant& resident = sweep.left[sweep.prepared];
+    const Candidate& resident = sweep.left[sweep.prepared];
     const Entry& entry = *resident.entry;
     if (just_walked) {
       const std::uint32_t state = entry.state.load(std::memory_order_relaxed);
-      if (resident.rent.is_covered_by(state)) continue;
+      if (resident.rule.is_met_by(state)) continue;
       (state & State::kDirty) != 0 ? store_.dirty.prefetch(entry)
                                    : store_.index.prefetch_change(resident.hash);
     } else {
@@ -295,7 +295,7 @@ void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
   const std::span slice = std::span(sweep.left).subspan(sweep.next, count);
   sweep.next += count;
   save_dirty(sweep, slice);
-  for (const Tenant resident : slice) {
+  for (const Candidate resident : slice) {
     const Fate fate = sweep.promoting ? promote(resident, sweep.victim.queue, thread_number)
                                       : evict_if_cold(resident, sweep.victim.queue);
     if (fate == Fate::kGone) continue;
@@ -306,7 +306,7 @@ void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
 }
 
 // Saves those that are about to leave, or to move behind a barrier, a heap's worth to a lock.
-void Evictor::save_dirty(const Sweep& sweep, std::span<const Tenant> slice) {
+void Evictor::save_dirty(const Sweep& sweep, std::span<const Candidate> slice) {
   const bool promoting = sweep.promoting;
   absl::InlinedVector<Resident, kEntriesPerStep> shared;
   const auto save_shared = [&] {
@@ -314,9 +314,9 @@ void Evictor::save_dirty(const Sweep& sweep, std::span<const Tenant> slice) {
     for (const Resident& each : shared) unshare(*each.entry);
     shared.clear();
   };
-  for (const Tenant& resident : slice) {
+  for (const Candidate& resident : slice) {
     Entry& entry = *resident.entry;
-    if (!entry.has(State::kDirty) || (!promoting && resident.rent.is_covered_by(entry.state)))
+    if (!entry.has(State::kDirty) || (!promoting && resident.rule.is_met_by(entry.state)))
       continue;
     if (!try_share(entry)) continue;
     if ((promoting && !store_.owner_of(entry).is_awaited(entry)) || is_deferred(resident)) {
@@ -340,7 +340,7 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   // Hot entries move last, so that the room they take is given back at once.
   const auto bytes_left = [&] {
     std::size_t bytes = 0;
-    for (const Tenant& resident : sweep->left) bytes += resident.entry->bytes();
+    for (const Candidate& resident : sweep->left) bytes += resident.entry->bytes();
     return bytes;
   };
   const bool has_stragglers = (fates & (bit(Fate::kUnsaved) | bit(Fate::kRefused))) != 0;
@@ -403,19 +403,19 @@ void Evictor::spend_on_deferral(std::size_t bytes) {
       std::memory_order_relaxed);
 }
 
-Evictor::Fate Evictor::evict_if_cold(const Tenant& resident, Queue queue) {
+Evictor::Fate Evictor::evict_if_cold(const Candidate& resident, Queue queue) {
   Entry& entry = *resident.entry;
   if (entry.has(State::kDead)) return Fate::kGone;
   // A held erasure waits for a barrier, so it moves out of the way instead of keeping its block.
   if (entry.has(State::kHeld)) return Fate::kHot;
-  if (resident.rent.is_covered_by(entry.state) && queue != Queue::kBorrowed) return Fate::kHot;
+  if (resident.rule.is_met_by(entry.state) && queue != Queue::kBorrowed) return Fate::kHot;
   if (!try_lock_unused(entry)) return Fate::kPinned;
   if (!is_deferred(resident)) return evict_locked(resident, queue);
   entry.change_locked(0, State::kWriter);
   return Fate::kHot;
 }
 
-Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
+Evictor::Fate Evictor::evict_locked(const Candidate& resident, Queue queue) {
   Entry& entry = *resident.entry;
   EntryOwner& owner = store_.owner_of(entry);
   if (entry.has(State::kDirty)) try_save(owner, resident);
@@ -427,11 +427,11 @@ Evictor::Fate Evictor::evict_locked(const Tenant& resident, Queue queue) {
     return dirty ? Fate::kRefused : Fate::kUnsaved;
   }
   const bool was_new = queue == Queue::kProbation || queue == Queue::kBorrowed;
-  store_.drop(entry, resident.hash, was_new && resident.rent.remembered);
+  store_.drop(entry, resident.hash, was_new && resident.rule.remembered);
   return Fate::kGone;
 }
 
-Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_t thread_number) {
+Evictor::Fate Evictor::promote(const Candidate& resident, Queue queue, std::uint32_t thread_number) {
   Entry& entry = *resident.entry;
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
@@ -447,7 +447,7 @@ Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_
   const Urgency urgency = entry.has(State::kHeld) ? Urgency::kReadMiss : Urgency::kEviction;
   const std::string_view value = entry.value();
   const bool is_hot =
-      deferred || entry.has(State::kHeld) || resident.rent.is_covered_by(entry.state);
+      deferred || entry.has(State::kHeld) || resident.rule.is_met_by(entry.state);
   Entry* fresh = store_.log.try_allocate(is_hot ? Queue::kMain : Queue::kProbation, urgency,
                                          thread_number, entry.space(), entry.key(), value.size());
   if (fresh == nullptr) return evict_locked(resident, queue);
@@ -455,16 +455,16 @@ Evictor::Fate Evictor::promote(const Tenant& resident, Queue queue, std::uint32_
   store_.supersede(entry, *fresh, resident.hash);
   // Uses during probation come in bursts, and say little about the long run.
   const std::uint32_t state =
-      queue == Queue::kMain ? resident.rent.paid_from(fresh->state) : fresh->state & ~State::kUses;
+      queue == Queue::kMain ? resident.rule.spend_uses(fresh->state) : fresh->state & ~State::kUses;
   fresh->state.store(state & ~State::kWriter, std::memory_order_release);
   return Fate::kGone;
 }
 
 void Evictor::keep_in_place(const Sweep& sweep) {
-  for (const Tenant& resident : sweep.left) {
+  for (const Candidate& resident : sweep.left) {
     std::uint32_t state = resident.entry->state.load();
     if ((state & (State::kWriter | State::kDead)) != 0) continue;
-    resident.entry->state.compare_exchange_strong(state, resident.rent.paid_from(state));
+    resident.entry->state.compare_exchange_strong(state, resident.rule.spend_uses(state));
   }
   const bool borrowed = sweep.victim.queue == Queue::kBorrowed;
   store_.log.requeue(sweep.victim.block, borrowed ? Queue::kBorrowed : Queue::kMain);

@@ -12,7 +12,7 @@
 
 #include "base/clock.hpp"
 #include "runtime/memory/pin_table.hpp"
-#include "runtime/memory/rent.hpp"
+#include "runtime/memory/size_bias.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
 
@@ -44,14 +44,14 @@ class Evictor {
   void forget_large_objects(Instant now);
 
  private:
-  struct Tenant : Resident {
-    Rent rent;
+  struct Candidate : Resident {
+    KeepRule rule;
   };
   /// A sweep goes through its block once, and then through what is left as often as it must.
   struct Sweep {
     QueuedBlock victim;
     char* walked_to = nullptr;
-    std::vector<Tenant> left;
+    std::vector<Candidate> left;
     /// The present pass over `left`: how far it is, how many it has kept, and their fates.
     std::size_t next = 0;
     std::size_t kept = 0;
@@ -93,13 +93,13 @@ class Evictor {
   void walk_slice(Sweep& sweep);
   void prepare(Sweep& sweep, std::size_t end) const;
   void settle_slice(Sweep& sweep, std::uint32_t thread_number);
-  void save_dirty(const Sweep& sweep, std::span<const Tenant> slice);
+  void save_dirty(const Sweep& sweep, std::span<const Candidate> slice);
   SweepPtr end_pass(SweepPtr sweep, Instant now);
   bool is_deferred(const Resident& resident) const;
   void spend_on_deferral(std::size_t bytes);
-  Fate evict_if_cold(const Tenant& resident, Queue queue);
-  Fate evict_locked(const Tenant& resident, Queue queue);
-  Fate promote(const Tenant& resident, Queue queue, std::uint32_t thread_number);
+  Fate evict_if_cold(const Candidate& resident, Queue queue);
+  Fate evict_locked(const Candidate& resident, Queue queue);
+  Fate promote(const Candidate& resident, Queue queue, std::uint32_t thread_number);
   void keep_in_place(const Sweep& sweep);
   bool offer_gaps(const Sweep& sweep);
 
@@ -112,7 +112,7 @@ class Evictor {
   std::atomic<Instant> held_back_since_{Instant::max()};
   /// When the objects that were deferred will no longer count against their limit.
   std::atomic<Instant> deferrals_repaid_at_{};
-  Rents rents_;
+  SizeBias size_bias_;
   SpinLock lock_;
   std::deque<SweepPtr> set_aside_;
   /// Those that the outbox had no room for. They get it before any new block, oldest first.

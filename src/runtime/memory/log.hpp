@@ -36,7 +36,7 @@ struct QueuedBlock {
   Block block;
   Queue queue = Queue::kProbation;
   Instant queued;
-  /// It is swept out of turn, only to be packed or emptied, so its entries owe no rent.
+  /// It is swept out of turn, only to be packed or emptied, so its entries need no uses to stay.
   bool early = false;
 };
 
