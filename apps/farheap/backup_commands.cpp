@@ -55,7 +55,7 @@ class TenantAccess {
   HeapOptions options_;
 };
 
-runtime::OpenHeap& inside(const Heap& heap) { return heap.objects().internal().heap(); }
+runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
 
 /// Visits every page of these containers, straight from the servers.
 void scan_pages(runtime::OpenHeap& heap, const std::vector<protocol::ContainerId>& containers,

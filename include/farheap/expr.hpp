@@ -101,9 +101,10 @@ class Expr {
 
   /// For the library's own use.
   explicit Expr(std::shared_ptr<const frame::ExprNode> node) : node_(std::move(node)) {}
-  const frame::ExprNode& internal() const { return *node_; }
 
  private:
+  friend const frame::ExprNode& unwrap(const Expr& expr);
+
   static Expr constant(Cell value);
   template <class T>
   static Cell integer_cell(T value) {

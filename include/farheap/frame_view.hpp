@@ -115,9 +115,9 @@ class FrameView {
 
   /// For the library's own use.
   explicit FrameView(std::shared_ptr<const frame::View> view) : view_(std::move(view)) {}
-  const frame::View& internal() const { return *view_; }
 
  private:
+  friend const frame::View& unwrap(const FrameView& rows);
   friend class DataFrame;
 
   detail::Handle<const frame::View> view_;

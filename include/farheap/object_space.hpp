@@ -7,7 +7,6 @@
 // `BudgetExceeded`. In a task, a call that waits yields.
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -60,23 +59,7 @@ class ObjectScan {
   std::unique_ptr<runtime::Scan> scan_;
 };
 
-/// Local state that all handles of one container share. It lasts until the container is removed or
-/// its heap closes, so any handle that it keeps must come from `ObjectSpace::borrow()`.
-class SpaceAttachment {
- public:
-  SpaceAttachment() = default;
-  SpaceAttachment(const SpaceAttachment&) = delete;
-  SpaceAttachment& operator=(const SpaceAttachment&) = delete;
-  virtual ~SpaceAttachment() = default;
-
-  /// Runs in a background task at the start of each barrier. Its writes are part of that barrier.
-  virtual void before_flush() {}
-  /// Runs before the container's root is removed. If it throws, the root stays.
-  virtual void before_removal() {}
-  /// The heap has been taken over, or this is the child of a `fork()`: stop answering from local
-  /// state. It may run during any other call, and must take no lock.
-  virtual void refuse_calls() noexcept {}
-};
+class SpaceAttachment;
 
 class ObjectSpace {
  public:
@@ -123,25 +106,41 @@ class ObjectSpace {
   std::size_t local_budget_bytes() const;
   /// Sets part of the budget aside for the caller's own memory, until the result is destroyed.
   std::shared_ptr<void> reserve_local(std::size_t bytes) const;
-  std::chrono::nanoseconds round_trip() const;
 
   /// The container's shared state, which `make` creates on the first call.
   std::shared_ptr<SpaceAttachment> attachment(
       FunctionRef<std::shared_ptr<SpaceAttachment>()> make) const;
-  /// A handle that keeps nothing alive.
-  ObjectSpace borrow() const {
-    return ObjectSpace(std::shared_ptr<runtime::Space>(std::shared_ptr<void>(), space_.get()));
-  }
-
-  /// For the library's own use.
-  runtime::Space& internal() const {
-    if (!space_) [[unlikely]]
-      detail::throw_empty_handle();
-    return *space_;
-  }
 
  private:
+  friend runtime::Space& unwrap(const ObjectSpace& handle);
+
   std::shared_ptr<runtime::Space> space_;
+};
+
+/// Local state that all handles of one container share. It lasts until the container is removed or
+/// its heap closes, so it must keep no handle to the container but `space()`.
+class SpaceAttachment {
+ public:
+  SpaceAttachment() = default;
+  explicit SpaceAttachment(const ObjectSpace& space);
+  SpaceAttachment(const SpaceAttachment&) = delete;
+  SpaceAttachment& operator=(const SpaceAttachment&) = delete;
+  virtual ~SpaceAttachment() = default;
+
+  /// Runs in a background task at the start of each barrier. Its writes are part of that barrier.
+  virtual void before_flush() {}
+  /// Runs before the container's root is removed. If it throws, the root stays.
+  virtual void before_removal() {}
+  /// The heap has been taken over, or this is the child of a `fork()`: stop answering from local
+  /// state. It may run during any other call, and must take no lock.
+  virtual void refuse_calls() noexcept {}
+
+ protected:
+  /// The container given to the constructor. This handle does not keep it alive.
+  const ObjectSpace& space() const { return space_; }
+
+ private:
+  ObjectSpace space_;
 };
 
 }  // namespace farheap

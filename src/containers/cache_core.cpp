@@ -16,6 +16,7 @@
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -33,8 +34,8 @@ class OpenCache final : public CacheCore, public SharedState {
  public:
   OpenCache(const ObjectSpace& space, ListClaims list_claims)
       : SharedState(space),
-        entries_(space.borrow(), list_claims),
-        pending_(space.internal(), std::bind_front(&OpenCache::apply, this)) {}
+        entries_(unwrap(space).unowned_handle(), list_claims),
+        pending_(unwrap(space), std::bind_front(&OpenCache::apply, this)) {}
 
   void start(std::uint64_t capacity_bytes) {
     entries_.set_capacity(capacity_bytes);
@@ -190,7 +191,7 @@ class OpenCache final : public CacheCore, public SharedState {
   void store(std::string_view key, const Value& value, Replacement* replacement,
              FunctionRef<bool()> proceed) {
     pending_.settle(key);
-    runtime::Headroom headroom(space().internal(), key, sizeof(EntryHeader) + value.bytes.size());
+    runtime::Headroom headroom(unwrap(space()), key, sizeof(EntryHeader) + value.bytes.size());
     entries_.store(key, headroom, {proceed, [&] { return value; }, replacement});
   }
   // If the value cannot be kept after all, the one that it replaces must not show again.

@@ -32,7 +32,7 @@ void CacheRecount::start(const Progress& progress) {
 
 bool CacheRecount::is_counted(std::string_view key, std::uint64_t ticket) const {
   return !running_ || (ticket > last_ticket_before_ && ticket <= last_ticket_) ||
-         space_.internal().hash(key) < next_hash_;
+         unwrap(space_).hash(key) < next_hash_;
 }
 
 void CacheRecount::note_gone(std::uint64_t charge) {
@@ -49,7 +49,7 @@ bool CacheRecount::step(Count count, Other other) {
   if (!running_) return false;
   const auto lock = lock_with_deadline(space_, mutex_);
   if (!running_) return true;
-  if (!walk_) walk_.emplace(space_.internal(), next_hash_);
+  if (!walk_) walk_.emplace(unwrap(space_), next_hash_);
   if (rest_of_page_.empty() && walk_->has_more()) rest_of_page_ = walk_->next_page();
   const std::size_t keys =
       std::clamp<std::size_t>(kMostBytesPerStep / usual_charge_, 1, kMostKeysPerStep);

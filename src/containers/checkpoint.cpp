@@ -33,8 +33,8 @@ Checkpoint::Checkpoint(ObjectSpace space, std::size_t summary_bytes)
 
 // Frees must work in a full pool, and must not wait for one that is down.
 WritePin Checkpoint::put_without_credit(std::string_view key, std::size_t zero_bytes) const {
-  WritePin pin = space_.internal().overwrite(key, std::nullopt, Access::kNormal);
-  space_.internal().resize(pin, zero_bytes, {}, /*unpaid=*/true);
+  WritePin pin = unwrap(space_).overwrite(key, std::nullopt, Access::kNormal);
+  unwrap(space_).resize(pin, zero_bytes, {}, /*unpaid=*/true);
   return pin;
 }
 
@@ -42,7 +42,7 @@ void Checkpoint::mark() {
   const auto lock = lock_with_deadline(space_, mutex_);
   if (marked_) return;
   WritePin mark = put_without_credit(kMarkKey, 0);
-  space_.internal().save_first(mark);
+  unwrap(space_).save_first(mark);
   marked_ = true;
 }
 

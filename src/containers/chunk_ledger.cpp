@@ -106,9 +106,9 @@ void ChunkLedger::save_first(ItemRange positions) const {
   const ItemRange chunks = chunks_of(positions);
   for (std::uint64_t chunk = chunks.begin; chunk < chunks.end; ++chunk) {
     if (!space_.is_local(bytes_of(chunk))) continue;
-    space_.internal().wait_for_outbox();  // Before the pin, so that readers do not wait too.
+    unwrap(space_).wait_for_outbox();  // Before the pin, so that readers do not wait too.
     WritePin pin = space_.write(bytes_of(chunk), Access::kOnce);
-    space_.internal().save_first(pin);
+    unwrap(space_).save_first(pin);
   }
 }
 

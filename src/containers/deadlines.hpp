@@ -13,7 +13,7 @@
 namespace farheap::containers {
 
 inline void wait_with_deadline(const ObjectSpace& space, FunctionRef<bool()> ready) {
-  if (!ready()) space.internal().heap().wait_for_pool(ready);
+  if (!ready()) unwrap(space).heap().wait_for_pool(ready);
 }
 
 [[nodiscard]] inline std::unique_lock<Mutex> lock_with_deadline(const ObjectSpace& space,

@@ -18,7 +18,7 @@ namespace farheap::containers {
 
 class Deposit {
  public:
-  explicit Deposit(const ObjectSpace& space) : space_(space.internal()) {}
+  explicit Deposit(const ObjectSpace& space) : space_(unwrap(space)) {}
   Deposit(const Deposit&) = delete;
   Deposit& operator=(const Deposit&) = delete;
   ~Deposit() { release(UINT64_MAX); }

@@ -78,7 +78,7 @@ void require_element(Id id) {
 class Ring final : public LinkedNodes, public SharedState {
  public:
   explicit Ring(const ObjectSpace& space)
-      : SharedState(space), checkpoint_(space.borrow(), sizeof(ListSummary)) {}
+      : SharedState(space), checkpoint_(unwrap(space).unowned_handle(), sizeof(ListSummary)) {}
 
   void recover() {
     checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
@@ -113,7 +113,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
   void write(Id id, std::string_view value) override {
     require_element(id);
-    runtime::Space& objects = space().internal();
+    runtime::Space& objects = unwrap(space());
     for (runtime::Headroom headroom(objects, bytes_of(id), sizeof(Links) + value.size());;
          headroom.wait()) {
       WritePin node = pin_for_write(id);
@@ -134,7 +134,7 @@ class Ring final : public LinkedNodes, public SharedState {
   Id insert(Id id, Side side, std::string_view value) override {
     const Checkpoint::Change change(checkpoint_);
     for (containers::Deposit deposit(space());; deposit.wait()) {
-      space().internal().wait_for_outbox();
+      unwrap(space()).wait_for_outbox();
       const auto lock = containers::lock_with_deadline(space(), mutex_);
       Links links;
       links.on(opposite(side)) = id;

@@ -107,8 +107,10 @@ void start_spill(TicketShard& shard, std::uint64_t heap, std::shared_ptr<void> t
   const runtime::ErrorsUnheard by_the_caller;
   SpilledTickets& spilled = OwnerMarks::of_heap(heap).spilled_tickets();
   if (!token) return spill(shard, heap, spilled);
-  detail::objects_of(heap).internal().heap().catalog().spawn_chore(
-      [&shard, heap, &spilled, token]() mutable {
+  unwrap(detail::objects_of(heap))
+      .heap()
+      .catalog()
+      .spawn_chore([&shard, heap, &spilled, token]() mutable {
         const std::shared_ptr<void> until_done = std::move(token);
         spill(shard, heap, spilled);
       });

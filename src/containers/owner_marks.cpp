@@ -45,7 +45,7 @@ OwnerMarks& OwnerMarks::of_heap(std::uint64_t heap) {
 
 OwnerMarks::OwnerMarks(const ObjectSpace& objects)
     : SharedState(objects),
-      marks_({std::shared_ptr<void>(), &objects.internal().heap().space(kMarksContainer, "")}),
+      marks_({std::shared_ptr<void>(), &unwrap(objects).heap().space(kMarksContainer, "")}),
       spilled_tickets_(objects) {}
 
 void OwnerMarks::close() {
@@ -54,7 +54,7 @@ void OwnerMarks::close() {
 }
 
 bool OwnerMarks::is_own(std::uint64_t object) const {
-  return object >= marks_.internal().heap().catalog().first_own_id();
+  return object >= unwrap(marks_).heap().catalog().first_own_id();
 }
 
 void OwnerMarks::read_old_marks_once() {
@@ -97,7 +97,7 @@ bool OwnerMarks::can_mark_at_once(std::uint64_t object) {
     const std::unique_lock lock(shard.mutex, std::try_to_lock);
     if (lock && shard.marks.contains(object)) return true;
   }
-  runtime::Space& space = marks_.internal();
+  runtime::Space& space = unwrap(marks_);
   const std::uint64_t hash = space.hash(bytes_of(Key{object, period_}));
   constexpr std::uint64_t kCost = protocol::footprint(sizeof(Key), 0);
   if (space.is_pool_behind() || !space.heap().try_charge(space, hash, kCost)) return false;
@@ -106,7 +106,7 @@ bool OwnerMarks::can_mark_at_once(std::uint64_t object) {
 }
 
 void OwnerMarks::expect_change(std::uint64_t object) const {
-  marks_.internal().expect_create(bytes_of(Key{object, period_}));
+  unwrap(marks_).expect_create(bytes_of(Key{object, period_}));
 }
 
 void OwnerMarks::open_change(std::uint64_t object) {
@@ -131,8 +131,8 @@ void OwnerMarks::save_mark(const Key& key) {
       unpaid_until_ = Clock::now() + kUnpaidTime;
     }
   }
-  WritePin mark = marks_.internal().overwrite(bytes_of(key), std::nullopt, Access::kOnce);
-  marks_.internal().resize(mark, 0, {}, /*unpaid=*/true);
+  WritePin mark = unwrap(marks_).overwrite(bytes_of(key), std::nullopt, Access::kOnce);
+  unwrap(marks_).resize(mark, 0, {}, /*unpaid=*/true);
   mark.save_first();
 }
 
@@ -160,7 +160,7 @@ void OwnerMarks::put_in_doubt(std::uint64_t object) {
 void OwnerMarks::hasten_barrier() {
   // The runtime starts a barrier in time for any held erasure, even of a key that was never there.
   if (!barrier_due_ && !barrier_due_.exchange(true)) {
-    marks_.internal().overwrite(bytes_of(period_.load()), std::nullopt, Access::kOnce).erase_last();
+    unwrap(marks_).overwrite(bytes_of(period_.load()), std::nullopt, Access::kOnce).erase_last();
   }
   const std::size_t most =
       pool_was_full() ? kMostUnpaidMarks : marks_.local_budget_bytes() / kBudgetBytesPerMark;
@@ -192,10 +192,10 @@ void OwnerMarks::before_flush() {
   for (std::size_t i = 0; i < settled.size(); ++i) {
     if (i % kErasuresPerTurn == kErasuresPerTurn - 1) yield();
     if (i + kErasuresToWarm < settled.size()) {
-      marks_.internal().expect_create(bytes_of(settled[i + kErasuresToWarm]));
+      unwrap(marks_).expect_create(bytes_of(settled[i + kErasuresToWarm]));
     }
     // `ObjectSpace::erase_last` would pace this on the barrier that is calling it.
-    marks_.internal().overwrite(bytes_of(settled[i]), std::nullopt, Access::kOnce).erase_last();
+    unwrap(marks_).overwrite(bytes_of(settled[i]), std::nullopt, Access::kOnce).erase_last();
   }
 }
 

@@ -28,7 +28,7 @@ void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   const ObjectSpace objects = objects_of(id.heap);
   if (list_held == nullptr) return objects.erase_last(id.key());
   if (!objects.read(id.key(), Access::kOnce)) return;  // Reads are what the prefetcher follows.
-  objects.internal().wait_to_erase_last();
+  unwrap(objects).wait_to_erase_last();
   WritePin pin = objects.write(id.key(), Access::kOnce);
   if (!pin.exists()) return;
   const std::size_t held_before = held.size();
@@ -41,9 +41,7 @@ void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   }
 }
 
-runtime::OpenHeap& heap_of(const Claim& claim) {
-  return objects_of(claim.id.heap).internal().heap();
-}
+runtime::OpenHeap& heap_of(const Claim& claim) { return unwrap(objects_of(claim.id.heap)).heap(); }
 
 // If it throws, it can be called again with what `claim` has become.
 void end_claim(Claim& claim, std::vector<Claim>& held) {
@@ -63,7 +61,7 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
 bool can_end_at_once(const Claim& claim) {
   using containers::DropOutlook;
   if (has_ticket(claim.id)) return false;
-  runtime::Space& objects = objects_of(claim.id.heap).internal();
+  runtime::Space& objects = unwrap(objects_of(claim.id.heap));
   if (claim.sharing == Sharing::kShared) {
     const DropOutlook outlook = containers::foresee_drop(claim.id);
     if (outlook != DropOutlook::kFreesObject) return outlook == DropOutlook::kDoneAtOnce;
@@ -108,8 +106,8 @@ void prefetch_for(std::span<const Claim> claims) {
     }
   }
   if (keys.size() < 2) return;
-  objects_of(heap).internal().prefetch(std::vector<std::string_view>(keys.begin(), keys.end()),
-                                       Access::kOnce);
+  unwrap(objects_of(heap))
+      .prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
 }
 
 // A list of work and not recursion, so that a long chain of owners cannot overflow the stack. If it

@@ -263,7 +263,7 @@ bool SecondChance::try_fill(std::string_view key, WritePin& entry, runtime::Head
   const std::size_t old_bytes = entry.view().size();
   const std::size_t bytes = headroom.value_bytes();
   if ((added || old_bytes != bytes) &&
-      !space_.internal().try_resize(entry, headroom, entry.view().substr(0, bytes))) {
+      !unwrap(space_).try_resize(entry, headroom, entry.view().substr(0, bytes))) {
     return false;
   }
   if (!counted) ++entries_;

@@ -261,9 +261,9 @@ void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
 void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view element) {
   const std::string_view key = bytes_of(position);
   if (space().is_local(key)) {
-    for (runtime::Headroom headroom(space().internal(), key, element.size());; headroom.wait()) {
+    for (runtime::Headroom headroom(unwrap(space()), key, element.size());; headroom.wait()) {
       WritableRun run(*this, position, 1, Access::kNormal);
-      if (space().internal().try_resize(run.chunk(), headroom, element)) return;
+      if (unwrap(space()).try_resize(run.chunk(), headroom, element)) return;
     }
   }
   // Without the lock, a blind put could bring back an element that another thread has just removed.

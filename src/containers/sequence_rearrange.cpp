@@ -34,7 +34,7 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
     if (positions.empty()) return;
     drain();
     // Under an older header, an element could move to a position that a restart does not see.
-    if (space().internal().is_flushed()) {
+    if (unwrap(space()).is_flushed()) {
       ledger_->save_new(take_snapshot(), intact_);
       publish_snapshot();
       ledger_->wait_for_header();

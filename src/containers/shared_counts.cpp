@@ -46,7 +46,7 @@ class Count {
     } catch (const PoolFull&) {
       // Its object was made by version 0.1, or just before a crash, or as the pool filled.
       if (!OwnerMarks::of_heap(id_.heap).may_overdraw()) throw;
-      space_.internal().resize(pin_, sizeof stored, bytes_of(stored), /*unpaid=*/true);
+      unwrap(space_).resize(pin_, sizeof stored, bytes_of(stored), /*unpaid=*/true);
     }
   }
   void erase() { pin_.erase(); }
@@ -71,7 +71,7 @@ DropOutlook foresee_drop(ObjectId id) {
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   if (!marks.knows_at_once(id.number)) return kNeedsPool;
   if (marks.is_in_doubt(id.number)) return kDoneAtOnce;
-  std::optional<ReadPin> count = objects_of(id.heap).internal().read_if_resident(count_key(id));
+  std::optional<ReadPin> count = unwrap(objects_of(id.heap)).read_if_resident(count_key(id));
   const std::uint64_t stored = count && *count ? Stored<std::uint64_t>::load(count->bytes()) : 0;
   count.reset();
   if ((stored & kNoMarkBeside) == 0) return kNeedsPool;
@@ -141,7 +141,7 @@ void prepare_for_field(ObjectId id) {
 }
 
 std::uint64_t count_owners(ObjectId id) {
-  objects_of(id.heap).internal().heap().catalog().await_pending_frees();
+  unwrap(objects_of(id.heap)).heap().catalog().await_pending_frees();
   const Count count(id);
   if (count.owners() == containers::kUnknown) return count.owners();
   return count.owners() + local_owners().count(id);

@@ -24,6 +24,8 @@ class Attachment : public SpaceAttachment {
 
 }  // namespace
 
+SharedState::SharedState(const ObjectSpace& space) : space_(unwrap(space).unowned_handle()) {}
+
 std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space,
                                                  FunctionRef<std::shared_ptr<SharedState>()> make) {
   const std::shared_ptr<SpaceAttachment> attachment = space.attachment(
@@ -32,7 +34,7 @@ std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space,
 }
 
 void SharedState::throw_closed() const {
-  space_.internal().check_open();
+  unwrap(space_).check_open();
   throw UsageError(
       "this container has been removed or its heap has closed; get a new handle from an open heap");
 }

@@ -51,7 +51,7 @@ bool SpilledTickets::Page::try_take(std::uint64_t ticket) {
 ObjectSpace SpilledTickets::pages() {
   const std::lock_guard lock(mutex_);
   if (!pages_) pages_ = objects_.make_temporary();
-  return pages_->borrow();
+  return unwrap(*pages_).unowned_handle();
 }
 
 void SpilledTickets::prefetch(std::span<const std::uint64_t> page_numbers) {

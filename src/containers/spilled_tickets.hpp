@@ -14,6 +14,7 @@
 
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::containers {
 
@@ -44,7 +45,8 @@ class SpilledTickets {
 
   static std::uint64_t page_number(std::uint64_t ticket);
 
-  explicit SpilledTickets(const ObjectSpace& objects) : objects_(objects.borrow()) {}
+  explicit SpilledTickets(const ObjectSpace& objects)
+      : objects_(unwrap(objects).unowned_handle()) {}
 
   void prefetch(std::span<const std::uint64_t> page_numbers);
   Page page(std::uint64_t page_number);

@@ -170,7 +170,7 @@ void UndoCopy::arm(Area area) {
   record_.area = area;
   record_.stream_blocks = streamed_ ? blocks_in_[area] : 0;
   // No restart ever sees a temporary.
-  if (space_.internal().is_flushed()) {
+  if (unwrap(space_).is_flushed()) {
     const std::size_t bytes = streamed_ ? sizeof(Record) : offsetof(Record, stream_blocks);
     space_.put(kRecordKey, bytes_of(record_).substr(0, bytes));
     recorded_ = true;
@@ -197,7 +197,7 @@ void UndoCopy::write_back_to_full_pool() {
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.evict(bytes_of(at));
   for_each_part([&](std::uint64_t part, std::string_view bytes) {
     WritePin element = space_.write(bytes_of(positions.begin + part));
-    space_.internal().resize(element, bytes.size(), bytes, /*unpaid=*/true);
+    unwrap(space_).resize(element, bytes.size(), bytes, /*unpaid=*/true);
   });
 }
 

@@ -223,7 +223,7 @@ void take_claim(const AnyOwningField& field) {
 }
 
 Succession::Succession(const ObjectSpace& objects)
-    : heap_(objects.internal().heap().catalog().pointer_id()) {
+    : heap_(unwrap(objects).heap().catalog().pointer_id()) {
   OwnerMarks::of_heap(heap_).carried().start(objects);
 }
 

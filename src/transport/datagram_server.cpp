@@ -39,7 +39,7 @@ bool commit_delayed(PacketQueue& queue, ReturnPath path, Duration delay) {
   return queue.commit(Clock::now() + delay, path);
 }
 
-/// Queues a packet as many times, and as late, as the dice say.
+/// Queues a packet as many times, and as late, as the fault rules decide.
 void queue_impaired(PacketQueue& queue, std::span<const char> packet, const ReturnPath& path,
                     LinkFaults& faults, const Impairment& way) {
   if (packet.size() > way.longest_datagram_bytes) return;

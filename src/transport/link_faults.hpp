@@ -1,4 +1,4 @@
-// The fault rules as they apply to one link at its listening end, with that link's own dice.
+// The fault rules as they apply to one link at its listening end, with that link's own random numbers.
 // Not thread-safe. The same seed and names give the same sequence of draws.
 #pragma once
 

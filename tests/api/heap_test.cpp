@@ -46,7 +46,7 @@ TEST_F(HeapTest, HandlesThrowOnceTheirRootOrHeapHasGone) {
 TEST_F(HeapTest, AHeapOfTheFirstFormatIsConvertedAndALaterOneRefused) {
   const auto map = [this] { return heap().root<HashMap<int, int>>("map"); };
   const auto settings = [&] {
-    runtime::OpenHeap& open = map().space().internal().heap();
+    runtime::OpenHeap& open = unwrap(map().space()).heap();
     return open.handle(open.space(0, ""));
   };
   map().put(1, 2);

@@ -139,7 +139,7 @@ TEST_F(OrderingTest, AnOrdinaryWriteThatIsSavedFirstStillFollowsWhatItRefersTo) 
   heap().flush();
   std::vector<runtime::Ticket> saved_at_send;
   const PauseAction note("outbox.send", [&] {
-    saved_at_send.push_back(space.internal().heap().outbox().saved_ticket());
+    saved_at_send.push_back(unwrap(space).heap().outbox().saved_ticket());
   });
   // On the background thread, so that nothing is sent between these.
   const PauseAction write("flush.started", [&] {
@@ -157,10 +157,10 @@ TEST_F(OrderingTest, AFreeDuringABarriersAttachmentsWaitsForTheNextBarrier) {
   struct Eraser : SpaceAttachment {
     void before_flush() override {
       if (std::exchange(erased, true)) return wait_until([this] { return released.load(); });
-      std::jthread([this] { space.erase_last("theirs"); }).join();
-      space.erase_last("own");
+      std::jthread([this] { space().erase_last("theirs"); }).join();
+      space().erase_last("own");
     }
-    ObjectSpace space;
+    using SpaceAttachment::SpaceAttachment;
     bool erased = false;
     std::atomic<bool> released{false};
   };
@@ -168,8 +168,7 @@ TEST_F(OrderingTest, AFreeDuringABarriersAttachmentsWaitsForTheNextBarrier) {
   space.put("own", "value");
   space.put("theirs", "value");
   heap().flush();
-  const auto eraser = std::make_shared<Eraser>();
-  eraser->space = space.borrow();
+  const auto eraser = std::make_shared<Eraser>(space);
   space.attachment([&]() -> std::shared_ptr<SpaceAttachment> { return eraser; });
   heap().flush();
   Heap successor = Heap::open("test", {.take_over = true});

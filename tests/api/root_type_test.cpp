@@ -102,8 +102,7 @@ class RootTypeTest : public SmallHeapTest {
   }
 
   ObjectSpace container(std::uint64_t id) {
-    return ObjectSpace(
-        {std::shared_ptr<void>(), &heap().objects().internal().heap().space(id, "")});
+    return ObjectSpace({std::shared_ptr<void>(), &unwrap(heap().objects()).heap().space(id, "")});
   }
 
   // The records are those that version 0.2.0 wrote for a `HashMap<std::int64_t, shop::Order>`.
@@ -167,7 +166,7 @@ TEST_F(RootTypeTest, ARootOfAnEarlierReleaseMigratesThoughOnlyItsLayoutChanged) 
 TEST_F(RootTypeTest, MigratesOnceAndFreesTheOldContainer) {
   fill_orders(heap(), 200'000);  // More than the budget.
   const auto old = heap().root<MapOf<Order>>("orders");
-  const std::uint64_t old_id = old.space().internal().id();
+  const std::uint64_t old_id = unwrap(old.space()).id();
   EXPECT_TRUE(add_notes(heap()));
   EXPECT_THROW(old.get(1), UsageError);
   close_heap();
@@ -217,7 +216,7 @@ TEST_F(RootTypeTest, AMigrationThatThrowsChangesNothing) {
   }
   std::uint64_t fresh_id = 0;
   const auto failing = [&](auto& /*old*/, auto& fresh) {
-    fresh_id = fresh.space().internal().id();
+    fresh_id = unwrap(fresh.space()).id();
     fresh.put(1, {});
     heap().flush();
     throw std::range_error("a bad order");

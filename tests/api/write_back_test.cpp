@@ -23,7 +23,7 @@ class WriteBackTest : public PoolTest {
     for (std::uint64_t key = first; key < first + count; ++key) map.put(key, pattern(key, bytes));
   }
   static std::uint64_t write_backs_of(const Map& map) {
-    return map.space().internal().stats().write_backs;
+    return unwrap(map.space()).stats().write_backs;
   }
 };
 

@@ -33,7 +33,7 @@ class PausedPool : public FaultTest {
     for (std::uint32_t key = 0; key < 10; ++key) cache().put(key, "old");
     open({.timeout = kShortDeadline});
     const ObjectSpace space = heap().root_space("cache", Texts::type_tag());
-    runtime::Space& objects = space.internal();
+    runtime::Space& objects = unwrap(space);
     for (std::uint32_t key = 0; key < 10; ++key) {
       const std::uint64_t hash = objects.hash(containers::EntryKey(containers::bytes_of(key)));
       objects.heap().charge(objects, hash, kKiB);

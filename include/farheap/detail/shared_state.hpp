@@ -12,7 +12,7 @@ namespace farheap::detail {
 /// It may outlive its heap, because handles keep it alive, so it is told when that closes.
 class SharedState {
  public:
-  explicit SharedState(const ObjectSpace& space) : space_(space.borrow()) {}
+  explicit SharedState(const ObjectSpace& space);
   SharedState(const SharedState&) = delete;
   SharedState& operator=(const SharedState&) = delete;
   virtual ~SharedState() = default;

@@ -32,7 +32,7 @@ Timestamp timestamp_in(std::string_view text) {
 }  // namespace
 
 Register Binder::bind(const Expr& expr, bool wraps) {
-  const ExprNode& node = expr.internal();
+  const ExprNode& node = unwrap(expr);
   wraps = wraps || node.wraps;
   if (const auto found = bound_.find({&node, wraps}); found != bound_.end())
     return found->second.second;
@@ -53,7 +53,7 @@ Register Binder::bind(const Expr& expr, bool wraps) {
 }
 
 void Binder::add_filter(const Expr& condition, bool wraps) {
-  wraps = wraps || condition.internal().wraps;
+  wraps = wraps || unwrap(condition).wraps;
   std::vector<Register>& filters = plan_.filters;
   const Register reg = bind(condition, wraps);
   if (type_of(reg) != ColumnType::kBool) {
@@ -62,8 +62,8 @@ void Binder::add_filter(const Expr& condition, bool wraps) {
   }
   if (filters.size() == agents::kMaxFilters) {
     filters.back() = emit_operation(Op::kAnd, {filters.back(), reg});
-  } else if (condition.internal().op == Op::kAnd) {
-    for (const Expr& side : condition.internal().operands) add_filter(side, wraps);
+  } else if (unwrap(condition).op == Op::kAnd) {
+    for (const Expr& side : unwrap(condition).operands) add_filter(side, wraps);
   } else {
     filters.push_back(reg);
   }

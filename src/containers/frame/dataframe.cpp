@@ -42,7 +42,7 @@ DataFrame::DataFrame(const QueryOptions& options, const std::shared_ptr<frame::D
     : FrameView(view_of_table(join->result(), options, join)), space_(join->result()) {}
 
 const ObjectSpace& DataFrame::space() const {
-  if (internal().join) internal().join->finish();
+  if (unwrap(*this).join) unwrap(*this).join->finish();
   return space_;
 }
 
@@ -50,11 +50,12 @@ FrameView DataFrame::select(const std::vector<std::string>& names) && {
   FrameView selected = FrameView::select(names);
   // With this the only handle, nothing can ever read the other columns. The views of this handle
   // and of `selected` each hold the join.
-  const std::shared_ptr<frame::DeferredJoin>& join = internal().join;
+  const std::shared_ptr<frame::DeferredJoin>& join = unwrap(*this).join;
   if (!join || join.use_count() > 2 || view_.is_shared()) return selected;
   const std::shared_ptr<frame::DeferredJoin> narrow =
-      join->select(selected.internal().plan.value().outputs);
-  return narrow ? FrameView(view_of_table(narrow->result(), internal().options, narrow)) : selected;
+      join->select(unwrap(selected).plan.value().outputs);
+  return narrow ? FrameView(view_of_table(narrow->result(), unwrap(*this).options, narrow))
+                : selected;
 }
 
 void DataFrame::append(const Batch& rows) {
@@ -68,7 +69,7 @@ void DataFrame::append(const Batch& rows) {
   // A large batch is encoded before its turn, so that appending threads overlap.
   std::vector<frame::PackedRows> slices;
   if (rows.size() >= frame::slice_rows(rows.columns)) {
-    frame::pack_slices(rows.columns, internal().start().resources.threads,
+    frame::pack_slices(rows.columns, unwrap(*this).start().resources.threads,
                        [&](frame::PackedRows slice) { slices.push_back(std::move(slice)); });
   }
   frame::Appender appender(space_, rows.schema);
@@ -78,7 +79,7 @@ void DataFrame::append(const Batch& rows) {
 }
 
 void DataFrame::append(const FrameView& rows) {
-  const frame::Job job = rows.internal().start();
+  const frame::Job job = unwrap(rows).start();
   if (job.schema.empty()) return;
   frame::Appender appender(space(), job.schema);
   appender.add(job);

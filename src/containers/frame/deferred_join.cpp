@@ -71,11 +71,10 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
   JoinSpec spec = specify_join(lefts.schema, rights.schema, keys, kind);
   auto join = std::make_shared<DeferredJoin>(frozen(left), frozen(right), std::move(spec),
                                              lefts.source.space.make_temporary());
-  const bool may_wait =
-      lefts.source.layout.shape == agents::Shape::kRowGroups &&
-      rights.source.layout.shape == agents::Shape::kRowGroups &&
-      &lefts.source.space.internal().heap() == &rights.source.space.internal().heap() &&
-      join->depth_ < kMostNestedJoins;
+  const bool may_wait = lefts.source.layout.shape == agents::Shape::kRowGroups &&
+                        rights.source.layout.shape == agents::Shape::kRowGroups &&
+                        &unwrap(lefts.source.space).heap() == &unwrap(rights.source.space).heap() &&
+                        join->depth_ < kMostNestedJoins;
   if (may_wait) return announced(std::move(join));
   join->finish();
   return join;

@@ -22,7 +22,7 @@ Expr leaf(Op op, Cell value) {
 
 Expr node(Op op, std::vector<Expr> operands) {
   unsigned depth = 0;
-  for (const Expr& operand : operands) depth = std::max(depth, operand.internal().depth + 1);
+  for (const Expr& operand : operands) depth = std::max(depth, unwrap(operand).depth + 1);
   if (depth > kMaxDepth) {
     throw InvalidArgument(fmt::format(
         "an expression may nest {} deep; name parts of it with with_column()", kMaxDepth));
@@ -33,9 +33,9 @@ Expr node(Op op, std::vector<Expr> operands) {
 /// The column that an `==` or an `is_in` compares with constants, if that is all that it does.
 const Cell* listed_column(const ExprNode& test) {
   const bool lists = test.op == Op::kIsIn ||
-                     (test.op == Op::kEqual && test.operands[1].internal().op == Op::kConstant);
-  if (!lists || test.operands[0].internal().op != Op::kLoad) return nullptr;
-  return &test.operands[0].internal().value;
+                     (test.op == Op::kEqual && unwrap(test.operands[1]).op == Op::kConstant);
+  if (!lists || unwrap(test.operands[0]).op != Op::kLoad) return nullptr;
+  return &unwrap(test.operands[0]).value;
 }
 
 }  // namespace
@@ -66,7 +66,7 @@ Expr Expr::is_in(std::vector<Cell> values) const {
       throw InvalidArgument("is_in() cannot match a null; use is_null()");
     }
   }
-  auto test = std::make_shared<ExprNode>(node(Op::kIsIn, {*this}).internal());
+  auto test = std::make_shared<ExprNode>(unwrap(node(Op::kIsIn, {*this})));
   test->list = std::move(values);
   return Expr(std::move(test));
 }
@@ -74,7 +74,7 @@ Expr Expr::fill_null(const Expr& other) const { return node(Op::kFillNull, {*thi
 Expr Expr::to_int() const { return node(Op::kToInt, {*this}); }
 Expr Expr::to_float() const { return node(Op::kToFloat, {*this}); }
 Expr Expr::wrapping() const {
-  auto copy = std::make_shared<ExprNode>(internal());
+  auto copy = std::make_shared<ExprNode>(unwrap(*this));
   copy->wraps = true;
   return Expr(std::move(copy));
 }
@@ -116,15 +116,15 @@ Expr operator<=(const Expr& a, const Expr& b) { return node(Op::kLessEqual, {a, 
 Expr operator&&(const Expr& a, const Expr& b) { return node(Op::kAnd, {a, b}); }
 Expr operator||(const Expr& a, const Expr& b) {
   // A chain of comparisons with one column becomes a list, which takes one look-up for each row.
-  const Cell* left = listed_column(a.internal());
-  const Cell* right = listed_column(b.internal());
+  const Cell* left = listed_column(unwrap(a));
+  const Cell* right = listed_column(unwrap(b));
   if (left == nullptr || right == nullptr || *left != *right) return node(Op::kOr, {a, b});
   std::vector<Cell> values;
-  for (const ExprNode* test : {&a.internal(), &b.internal()}) {
-    if (test->op == Op::kEqual) values.push_back(test->operands[1].internal().value);
+  for (const ExprNode* test : {&unwrap(a), &unwrap(b)}) {
+    if (test->op == Op::kEqual) values.push_back(unwrap(test->operands[1]).value);
     values.insert(values.end(), test->list.begin(), test->list.end());
   }
-  return a.internal().operands[0].is_in(std::move(values));
+  return unwrap(a).operands[0].is_in(std::move(values));
 }
 
 }  // namespace farheap

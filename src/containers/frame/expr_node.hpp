@@ -21,3 +21,9 @@ struct ExprNode {
 };
 
 }  // namespace farheap::frame
+
+namespace farheap {
+
+inline const frame::ExprNode& unwrap(const Expr& expr) { return *expr.node_; }
+
+}  // namespace farheap

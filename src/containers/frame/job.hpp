@@ -83,3 +83,9 @@ struct View {
 };
 
 }  // namespace farheap::frame
+
+namespace farheap {
+
+inline const frame::View& unwrap(const FrameView& rows) { return *rows.view_; }
+
+}  // namespace farheap

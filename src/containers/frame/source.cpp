@@ -26,7 +26,7 @@ void prefetch(const Source& source, std::span<const std::uint64_t> parts) {
 
 void warm(const ObjectSpace& space, std::string_view key, agents::Evaluator& evaluator,
           agents::StoredValue& scratch) {
-  const std::optional<ReadPin> pin = space.internal().read_if_resident(key);
+  const std::optional<ReadPin> pin = unwrap(space).read_if_resident(key);
   if (!pin || !*pin) return;
   scratch.reset(0, 0);
   scratch.extend(pin->bytes());

@@ -20,28 +20,28 @@ void detail::run_group(runtime::OpenHeap& heap, FunctionRef<void(Group&)> body) 
 }
 
 std::optional<std::string_view> Group::read_bytes(const ObjectSpace& space, std::string_view key) {
-  return open_.read(space.internal(), key);
+  return open_.read(unwrap(space), key);
 }
 
 std::optional<std::span<char>> Group::change_bytes(const ObjectSpace& space, std::string_view key) {
-  return open_.change(space.internal(), key);
+  return open_.change(unwrap(space), key);
 }
 
 void Group::put_bytes(const ObjectSpace& space, std::string_view key, std::string_view value) {
-  open_.put(space.internal(), key, value);
+  open_.put(unwrap(space), key, value);
 }
 
 void Group::create_bytes(const ObjectSpace& space, std::string_view key, std::string_view value) {
-  open_.create(space.internal(), key, value);
+  open_.create(unwrap(space), key, value);
 }
 
 bool Group::erase_bytes(const ObjectSpace& space, std::string_view key) {
-  return open_.erase(space.internal(), key);
+  return open_.erase(unwrap(space), key);
 }
 
 bool Group::peek_bytes(const ObjectSpace& space, std::string_view key,
                        FunctionRef<void(std::string_view)> visit) {
-  return open_.peek(space.internal(), key, visit);
+  return open_.peek(unwrap(space), key, visit);
 }
 
 ObjectId Group::make_object(std::string_view bytes) { return open_.make_object(bytes); }

@@ -184,7 +184,7 @@ ObjectSpace Heap::objects() const {
 ObjectId Heap::make_bytes(std::string_view bytes) { return owned().catalog().make_object(bytes); }
 
 ObjectId make_object(const ObjectSpace& space, std::string_view bytes) {
-  return space.internal().heap().catalog().make_object(bytes);
+  return unwrap(space).heap().catalog().make_object(bytes);
 }
 
 void Heap::for_each_object(FunctionRef<void(ObjectId, std::string_view)> visit) {

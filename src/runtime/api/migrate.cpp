@@ -32,7 +32,7 @@ void run_or_undo(FunctionRef<void()> run, FunctionRef<void()> undo) {
 
 bool migrate_container(const ObjectSpace& objects, const Migration& migration,
                        FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill) {
-  runtime::OpenHeap& heap = objects.internal().heap();
+  runtime::OpenHeap& heap = unwrap(objects).heap();
   const Catalog::Migration step = for_catalog(migration, false);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, {});
   if (!old) return false;
@@ -49,7 +49,7 @@ bool migrate_container(const ObjectSpace& objects, const Migration& migration,
 bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void(ObjectId)> free_successor) {
-  runtime::OpenHeap& heap = objects.internal().heap();
+  runtime::OpenHeap& heap = unwrap(objects).heap();
   const Catalog::Migration step = for_catalog(migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
   if (!old) return false;

@@ -11,8 +11,8 @@ namespace farheap {
 namespace {
 
 runtime::OpenHeap& open_heap_of(const ObjectSpace& handle) {
-  handle.internal().check_open();
-  return handle.internal().heap();
+  unwrap(handle).check_open();
+  return unwrap(handle).heap();
 }
 
 }  // namespace
@@ -50,56 +50,56 @@ void WritePin::release() noexcept {
 }
 
 void ObjectSpace::put(std::string_view key, std::string_view value, Access access) const {
-  internal().overwrite(key, value, access);
+  unwrap(*this).overwrite(key, value, access);
 }
 
 std::optional<WritePin> ObjectSpace::write_if_local(std::string_view key) const {
-  return internal().write_if_local(key);
+  return unwrap(*this).write_if_local(key);
 }
 
 bool ObjectSpace::insert(std::string_view key, std::string_view value) const {
-  return internal().assign_if(/*exists=*/false, key, value);
+  return unwrap(*this).assign_if(/*exists=*/false, key, value);
 }
 
 bool ObjectSpace::replace(std::string_view key, std::string_view value) const {
-  return internal().assign_if(/*exists=*/true, key, value);
+  return unwrap(*this).assign_if(/*exists=*/true, key, value);
 }
 
 void ObjectSpace::erase(std::string_view key) const {
-  internal().overwrite(key, std::nullopt, Access::kOnce).erase();
+  unwrap(*this).overwrite(key, std::nullopt, Access::kOnce).erase();
 }
 
 void ObjectSpace::put_first(std::string_view key, std::string_view value, Access access) const {
-  internal().check_open();
-  internal().wait_for_outbox();
-  WritePin pin = internal().overwrite(key, value, access);
-  internal().save_first(pin);
+  unwrap(*this).check_open();
+  unwrap(*this).wait_for_outbox();
+  WritePin pin = unwrap(*this).overwrite(key, value, access);
+  unwrap(*this).save_first(pin);
 }
 
 void ObjectSpace::erase_last(std::string_view key) const {
-  internal().check_open();
-  internal().wait_to_erase_last();
-  internal().overwrite(key, std::nullopt, Access::kOnce).erase_last();
+  unwrap(*this).check_open();
+  unwrap(*this).wait_to_erase_last();
+  unwrap(*this).overwrite(key, std::nullopt, Access::kOnce).erase_last();
 }
 
 std::uint64_t ObjectSpace::prefetch(std::span<const std::string_view> keys, Access access) const {
-  internal().watch().stop(keys.size());
-  return internal().prefetch(keys, access);
+  unwrap(*this).watch().stop(keys.size());
+  return unwrap(*this).prefetch(keys, access);
 }
 
-bool ObjectSpace::is_local(std::string_view key) const { return internal().is_local(key); }
+bool ObjectSpace::is_local(std::string_view key) const { return unwrap(*this).is_local(key); }
 
-void ObjectSpace::evict(std::string_view key) const { internal().evict(key); }
+void ObjectSpace::evict(std::string_view key) const { unwrap(*this).evict(key); }
 
-std::uint64_t ObjectSpace::count() const { return internal().count(); }
+std::uint64_t ObjectSpace::count() const { return unwrap(*this).count(); }
 
-bool ObjectSpace::empty() const { return internal().is_empty(); }
+bool ObjectSpace::empty() const { return unwrap(*this).is_empty(); }
 
 ObjectScan ObjectSpace::scan(bool keys_only) const {
-  return ObjectScan(std::make_unique<runtime::Scan>(internal(), keys_only, space_));
+  return ObjectScan(std::make_unique<runtime::Scan>(unwrap(*this), keys_only, space_));
 }
 
-void ObjectSpace::clear() const { internal().clear(); }
+void ObjectSpace::clear() const { unwrap(*this).clear(); }
 
 std::uint64_t ObjectSpace::new_id() const { return open_heap_of(*this).catalog().new_id(); }
 
@@ -118,13 +118,12 @@ std::shared_ptr<void> ObjectSpace::reserve_local(std::size_t bytes) const {
                                       heap.engine().reserve(bytes, heap.timeout()));
 }
 
-std::chrono::nanoseconds ObjectSpace::round_trip() const {
-  return open_heap_of(*this).fetcher().reader().round_trip();
-}
+SpaceAttachment::SpaceAttachment(const ObjectSpace& space)
+    : space_(unwrap(space).unowned_handle()) {}
 
 std::shared_ptr<SpaceAttachment> ObjectSpace::attachment(
     FunctionRef<std::shared_ptr<SpaceAttachment>()> make) const {
-  return internal().attachment(make);
+  return unwrap(*this).attachment(make);
 }
 
 ObjectScan::ObjectScan(std::unique_ptr<runtime::Scan> scan) : scan_(std::move(scan)) {}

@@ -44,12 +44,12 @@ void OwningRootType::open_if_listed(std::string_view type_name, Heap& heap, std:
 }
 
 void drop_values_when_freed(const ObjectSpace& space, DropValues drop) {
-  space.internal().heap().catalog().before_freeing(space.internal().id(), drop);
+  unwrap(space).heap().catalog().before_freeing(unwrap(space).id(), drop);
 }
 
 // The claims end when the caller's writes do, which take the root's name away.
 void drop_claims_when_freed(ObjectId root, ListClaims list) {
-  runtime::Catalog& catalog = objects_of(root.heap).internal().heap().catalog();
+  runtime::Catalog& catalog = unwrap(objects_of(root.heap)).heap().catalog();
   catalog.before_freeing(root.number, [root, list](const ObjectSpace& objects) {
     WritePin pin = objects.write(root.key(), Access::kOnce);
     if (!pin.exists()) return;

@@ -107,7 +107,7 @@ ReadPin detail::read_object(ObjectId id, Access access) {
 }
 
 bool detail::object_exists(ObjectId id) {
-  runtime::Space& objects = objects_of(id.heap).internal();
+  runtime::Space& objects = unwrap(objects_of(id.heap));
   runtime::Catalog& catalog = objects.heap().catalog();
   if (const runtime::PendingFrees& frees = catalog.pending_frees();
       frees.ended() != frees.added() && (frees.has(id) || !objects.read_if_resident(id.key()))) {

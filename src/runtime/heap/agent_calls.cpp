@@ -84,7 +84,7 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
                std::span<const std::string> keys,
                FunctionRef<void(std::string_view, std::string_view)> on_resident,
                FunctionRef<void(std::string_view)> on_partial, std::size_t in_flight) {
-  Space& space = handle.internal();
+  Space& space = unwrap(handle);
   AgentCalls calls(space, agent, arguments, on_partial, in_flight);
   std::vector<KeyList> shards(space.heap().shard_count());
   for (const std::string& key : keys) shards[shard_of(space, key)].push_back(&key);
@@ -119,7 +119,7 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
 
 void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
                FunctionRef<void(std::string_view)> on_partial) {
-  Space& space = handle.internal();
+  Space& space = unwrap(handle);
   space.save_all();
   AgentCalls calls(space, agent, arguments, on_partial, kMaxAgentRequests);
   for (protocol::ShardIndex shard = 0; shard < space.heap().shard_count(); ++shard) {

@@ -204,7 +204,7 @@ std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
     layouts_.erase(id.number);
     throw;
   }
-  if (!type.is_object) heap_.spaces().open(id.number, name).internal().note_empty();
+  if (!type.is_object) unwrap(heap_.spaces().open(id.number, name)).note_empty();
   return id.number;
 }
 
@@ -240,7 +240,7 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
         name, heap_.name(), root->type.spell()));
   }
   if (!root->type.is_object) {
-    return remove_container(name, heap_.spaces().open(root->id, name).internal(), [&] {
+    return remove_container(name, unwrap(heap_.spaces().open(root->id, name)), [&] {
       roots_.erase(name);
       if (owned == OwnedObjects::kLeave) forget_owned(root->id);
       lock.unlock();  // Other roots can be opened while this one is emptied.
@@ -364,7 +364,7 @@ void Catalog::free_leftovers() {
       if (still_named) garbage_.erase(scan.key());
     }
     if (still_named) continue;
-    heap_.spaces().open(id, "").internal().clear_for_good();
+    unwrap(heap_.spaces().open(id, "")).clear_for_good();
     if (!scan.value().empty()) layouts_.erase(id);
     unmark(id);
   }

@@ -49,7 +49,7 @@ std::uint64_t runtime::Space::prefetch(std::span<const std::string_view> keys, A
 
 void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_view> keys,
                        Access access) {
-  space_ = &space.internal();
+  space_ = &unwrap(space);
   space_->check_open();
   if (keys.size() > kMostKeys) throw InvalidArgument("a KeyBatch holds at most 64 keys");
   space_->watch().stop(keys.size());

@@ -36,6 +36,9 @@ class Space final : public SavedContainer {
  public:
   Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
 
+  /// For state that the space itself owns, where an ordinary handle would make a cycle.
+  ObjectSpace unowned_handle() { return ObjectSpace({std::shared_ptr<void>(), this}); }
+
   ReadPin read(std::string_view key, Access access) {
     if (key.size() != sizeof(std::uint64_t)) return read_named(key, access);
     return read_numbered(Stored<std::uint64_t>::load(key), access);
@@ -268,3 +271,13 @@ class PacedTime {
 };
 
 }  // namespace farheap::runtime
+
+namespace farheap {
+
+inline runtime::Space& unwrap(const ObjectSpace& handle) {
+  if (!handle.space_) [[unlikely]]
+    detail::throw_empty_handle();
+  return *handle.space_;
+}
+
+}  // namespace farheap

@@ -262,11 +262,11 @@ bool Space::is_local(std::string_view key) {
 namespace farheap {
 
 ReadPin ObjectSpace::read(std::string_view key, Access access) const {
-  return internal().read(key, access);
+  return unwrap(*this).read(key, access);
 }
 
 WritePin ObjectSpace::write(std::string_view key, Access access) const {
-  return internal().write(key, access);
+  return unwrap(*this).write(key, access);
 }
 
 void ReadPin::release() const noexcept { table_->end_read(slot_); }

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <mutex>
 
+#include "base/check.hpp"
 #include "base/units.hpp"
 #include "runtime/memory/dirty_map.hpp"
 
@@ -220,6 +221,7 @@ void Arena::release(Block block) {
 void Arena::account(std::int64_t committed, std::int64_t spare) {
   committed_ += committed;
   spare_bytes_ += spare;
+  FARHEAP_CHECK(committed_ >= 0 && spare_bytes_ >= 0);
   room_.store(limit_ - committed_ + spare_bytes_, std::memory_order_relaxed);
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
+
 namespace farheap::runtime {
 
 SegmentPool::SegmentPool(Block addresses, std::size_t segment_bytes, std::size_t page_bytes)
@@ -26,6 +28,8 @@ char* SegmentPool::take_spare() {
 }
 
 void SegmentPool::add_spare(char* segment) {
+  const auto offset = static_cast<std::size_t>(segment - addresses_.begin);
+  FARHEAP_CHECK(offset < used_bytes_ && offset % segment_bytes_ == 0);
   (closing_.contains(segment) ? held_back_ : spare_).push_back(segment);
 }
 

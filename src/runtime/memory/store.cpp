@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::runtime {
@@ -52,6 +53,7 @@ Entry* Store::protect_surely(std::uint64_t hash, SpaceIndex space, std::string_v
 void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
   constexpr std::uint32_t kLeftBehind = State::kWanted | State::kUpgrading | State::kBorrowed;
   const std::uint32_t state = old.state.load(std::memory_order_relaxed);
+  FARHEAP_CHECK((state & (State::kWriter | State::kDead)) == State::kWriter);
   fresh.ticket.store(old.ticket.load(std::memory_order_relaxed), std::memory_order_relaxed);
   fresh.state.store(state & ~kLeftBehind, std::memory_order_relaxed);
   index.replace(hash, old, fresh);
@@ -65,6 +67,7 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
 }
 
 void Store::drop(Entry& entry, std::uint64_t hash, bool remembered) {
+  FARHEAP_CHECK(entry.has(State::kWriter) && !entry.has(State::kDead));
   if (entry.has(State::kDirty)) dirty.clear(entry);
   const bool existed = !entry.has(State::kAbsent);
   if (existed) evicted.note_leaving(record_of(entry.space()), hash);

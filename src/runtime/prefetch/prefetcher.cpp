@@ -8,6 +8,8 @@
 #include <span>
 #include <string_view>
 
+#include "runtime/heap/open_heap.hpp"
+
 namespace farheap {
 namespace {
 
@@ -44,8 +46,9 @@ Prefetcher::Prefetcher(std::uint64_t chunk_items, std::size_t chunk_bytes)
 
 PrefetchPlan Prefetcher::visit(std::uint64_t item, ItemRange items, const ObjectSpace& space) {
   return visit(item, items, [&] {
-    return Conditions{std::chrono::steady_clock::now(), space.round_trip(),
-                      space.local_budget_bytes()};
+    const std::size_t budget = space.local_budget_bytes();  // Throws if the heap has closed.
+    return Conditions{std::chrono::steady_clock::now(),
+                      unwrap(space).heap().fetcher().reader().round_trip(), budget};
   });
 }
 

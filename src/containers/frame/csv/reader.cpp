@@ -46,7 +46,7 @@ class Loader {
          const CsvReadOptions& options)
       : frame_(frame),
         options_(options),
-        resources_(frame.internal().start().resources),
+        resources_(unwrap(frame).start().resources),
         source_(input, file_bytes, frame.space()),
         blocks_(open_blocks()),
         cells_(options),
