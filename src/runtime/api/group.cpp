@@ -3,6 +3,7 @@
 #include "farheap/detail/outside_group.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/tasks/scheduler.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap {
 
