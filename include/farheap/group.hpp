@@ -151,10 +151,9 @@ class Group {
   bool peek_bytes(const ObjectSpace& space, std::string_view key,
                   FunctionRef<void(std::string_view)> visit);
 
-  /// For the library's own use.
-  runtime::OpenGroup& internal() const { return open_; }
-
  private:
+  friend runtime::OpenGroup& unwrap(const Group& group);
+
   template <class Bytes>
   static Bytes existing(std::optional<Bytes> bytes) {
     if (!bytes) detail::throw_no_object();

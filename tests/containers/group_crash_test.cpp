@@ -69,7 +69,7 @@ std::uint64_t check_accounts(Heap& heap) {
   }
   EXPECT_EQ(heap.objects().count(), objects) << "a receipt has leaked";
   EXPECT_EQ(
-      heap.objects().internal().heap().spaces().open(runtime::GroupJournal::kContainer, "").count(),
+      unwrap(heap.objects()).heap().spaces().open(runtime::GroupJournal::kContainer, "").count(),
       0);
   return count;
 }
@@ -154,8 +154,7 @@ TEST_F(GroupCrashTest, RecoveryUndoesNoLaterWriteThatWasEvicted) {
 
 TEST_F(GroupCrashTest, OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut) {
   const auto format = [&] {
-    return std::string(
-        heap().objects().internal().heap().spaces().open(0, "").read("format").bytes());
+    return std::string(unwrap(heap().objects()).heap().spaces().open(0, "").read("format").bytes());
   };
   const auto number = heap().root<int>("number");
   heap().atomically([&](Group& group) { group.load(number); });

@@ -18,7 +18,7 @@ constexpr std::size_t kLeavesOfShortRange = 16;
 }  // namespace
 
 bool LeafWalk::next(std::string_view& key, std::string_view& value) {
-  space_.internal().check_open();
+  unwrap(space_).check_open();
   while (first_ >= end_) {
     if (!next_leaf()) return false;
   }

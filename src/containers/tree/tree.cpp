@@ -43,7 +43,9 @@ void check_entry(NodeEntry entry) {
 class OpenTree final : public detail::Tree, public detail::SharedState {
  public:
   OpenTree(const ObjectSpace& space, const TreeShape& shape)
-      : SharedState(space), shape_(shape), checkpoint_(space.borrow(), sizeof(TreeSummary)) {}
+      : SharedState(space),
+        shape_(shape),
+        checkpoint_(unwrap(space).unowned_handle(), sizeof(TreeSummary)) {}
 
   void recover() {
     checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
@@ -111,7 +113,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
       if (puts != was_present) count_if_committed(group, puts ? 1 : -1);
       return was_present;
     } catch (...) {
-      group.internal().fail(std::current_exception());  // A split may be half done.
+      unwrap(group).fail(std::current_exception());  // A split may be half done.
       throw;
     }
   }
@@ -247,8 +249,8 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   }
 
   void count_if_committed(Group& group, int change) {
-    const runtime::OpenGroup::OutsideBody outside(group.internal());
-    group.internal().when_settled(
+    const runtime::OpenGroup::OutsideBody outside(unwrap(group));
+    unwrap(group).when_settled(
         [this, change, open = std::make_shared<Checkpoint::Change>(checkpoint_)](bool committed) {
           if (committed) size_ += change;
         });
@@ -256,7 +258,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   template <class Body>
   std::invoke_result_t<Body&, Group&> in_group(Body body) {
-    return detail::atomically(space().internal().heap(), body);
+    return detail::atomically(unwrap(space()).heap(), body);
   }
 
   std::int64_t count_entries() const {

@@ -86,7 +86,7 @@ bool TreeEditor::erase(std::string_view key) {
 }
 
 NodeEntry TreeEditor::add_node(const NodeDraft& draft) {
-  const NodeId id = group_.internal().new_id();
+  const NodeId id = unwrap(group_).new_id();
   group_.create_bytes(space_, bytes_of(id), draft.encode(shape_));
   return {draft.low.value_or(draft.entries.front().key), keep(bytes_of(id))};
 }

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "farheap/function_ref.hpp"
+#include "farheap/group.hpp"
 #include "farheap/object_id.hpp"
 #include "farheap/task.hpp"
 #include "runtime/groups/members.hpp"
@@ -119,3 +120,9 @@ class OpenGroup {
 };
 
 }  // namespace farheap::runtime
+
+namespace farheap {
+
+inline runtime::OpenGroup& unwrap(const Group& group) { return group.open_; }
+
+}  // namespace farheap
