@@ -166,7 +166,7 @@ void OwnerMarks::hasten_barrier() {
       pool_was_full() ? kMostUnpaidMarks : marks_.local_budget_bytes() / kBudgetBytesPerMark;
   if (marked_ < most) return;
   if (!barrier_requested_ && !barrier_requested_.exchange(true)) {
-    marks_.internal().start_flush();
+    unwrap(marks_).start_flush();
   }
   if (marked_ < 2 * most) return;
   const Instant deadline = Clock::now() + kLongestPause;

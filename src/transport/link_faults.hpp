@@ -1,5 +1,5 @@
-// The fault rules as they apply to one link at its listening end, with that link's own random numbers.
-// Not thread-safe. The same seed and names give the same sequence of draws.
+// The fault rules as they apply to one link at its listening end, with that link's own random
+// numbers. Not thread-safe. The same seed and names give the same sequence of draws.
 #pragma once
 
 #include <random>

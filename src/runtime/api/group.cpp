@@ -2,8 +2,8 @@
 
 #include "farheap/detail/outside_group.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/tasks/scheduler.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
 

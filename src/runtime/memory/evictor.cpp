@@ -316,8 +316,7 @@ void Evictor::save_dirty(const Sweep& sweep, std::span<const Candidate> slice) {
   };
   for (const Candidate& resident : slice) {
     Entry& entry = *resident.entry;
-    if (!entry.has(State::kDirty) || (!promoting && resident.rule.is_met_by(entry.state)))
-      continue;
+    if (!entry.has(State::kDirty) || (!promoting && resident.rule.is_met_by(entry.state))) continue;
     if (!try_share(entry)) continue;
     if ((promoting && !store_.owner_of(entry).is_awaited(entry)) || is_deferred(resident)) {
       unshare(entry);
@@ -431,7 +430,8 @@ Evictor::Fate Evictor::evict_locked(const Candidate& resident, Queue queue) {
   return Fate::kGone;
 }
 
-Evictor::Fate Evictor::promote(const Candidate& resident, Queue queue, std::uint32_t thread_number) {
+Evictor::Fate Evictor::promote(const Candidate& resident, Queue queue,
+                               std::uint32_t thread_number) {
   Entry& entry = *resident.entry;
   if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
@@ -446,8 +446,7 @@ Evictor::Fate Evictor::promote(const Candidate& resident, Queue queue, std::uint
   // A held erasure cannot be dropped instead, so it must find room.
   const Urgency urgency = entry.has(State::kHeld) ? Urgency::kReadMiss : Urgency::kEviction;
   const std::string_view value = entry.value();
-  const bool is_hot =
-      deferred || entry.has(State::kHeld) || resident.rule.is_met_by(entry.state);
+  const bool is_hot = deferred || entry.has(State::kHeld) || resident.rule.is_met_by(entry.state);
   Entry* fresh = store_.log.try_allocate(is_hot ? Queue::kMain : Queue::kProbation, urgency,
                                          thread_number, entry.space(), entry.key(), value.size());
   if (fresh == nullptr) return evict_locked(resident, queue);
