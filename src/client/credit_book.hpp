@@ -123,7 +123,7 @@ class CreditBook {
   bool refuse_again(Waiter& waiter);
   void refuse(const Waiter& waiter);
   bool leader_is_late(const Waiter& waiter);
-  void overdraw_or_refuse(Waiter& waiter);
+  bool overdraw_or_refuse(Waiter& waiter);
   bool try_finish(Waiter& waiter, bool settled);
   void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
   std::exception_ptr explain(const Waiter& waiter) const;

@@ -25,6 +25,7 @@ constexpr Duration kReportingTime = 600ms;
 constexpr Duration kFullFor = 1s;
 constexpr Duration kFullRememberedFor = 30s;
 constexpr Duration kTimeToRepeat = 100ms;
+constexpr Duration kTimeToConfirm = 50ms;
 constexpr Duration kRefusalStandsFor = 200ms;
 // A program that is refused, makes room and tries again gets a fresh answer.
 constexpr int kRefusalsBeforeRepeating = 8;
@@ -89,15 +90,27 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
 }
 
 // An overdraft comes out of the pool's headroom for repairs, so a full pool allows none, and a full
-// server only a small one.
-void CreditBook::overdraw_or_refuse(Waiter& waiter) {
-  const bool pool_is_full = still_full_ && context_.now < full_at_ + kFullRememberedFor;
+// server only a small one. An old verdict of "full" counts only if a server has just refused too.
+// Returns false while that answer is awaited.
+bool CreditBook::overdraw_or_refuse(Waiter& waiter) {
+  const bool was_full = still_full_ && context_.now < full_at_ + kFullRememberedFor;
+  const bool is_confirmed = context_.now < full_at_ + kRefusalStandsFor ||
+                            std::ranges::any_of(
+                                budgets_[waiter.shard].accounts,
+                                [&](const auto& entry) {
+                                  return entry.second->spare() < waiter.bytes &&
+                                         entry.second->refused_ask >= waiter.since;
+                                });
+  if (was_full && !is_confirmed && !context_.due(waiter.since + kTimeToConfirm)) return false;
+  const bool pool_is_full = was_full && is_confirmed;
   if (pool_is_full) waiter.refusal = full_because_;
   if (pool_is_full || (!waiter.refusal.empty() && waiter.bytes > kLargestOverdraftOfFullServer)) {
-    return refuse(waiter);
+    refuse(waiter);
+    return true;
   }
   issue(budgets_[waiter.shard], waiter.bytes);
   waiter.done(nullptr);
+  return true;
 }
 
 bool CreditBook::try_finish(Waiter& waiter, bool settled) {
@@ -115,10 +128,7 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     refuse(waiter);
     return true;
   }
-  if (waiter.overdraws && waiter.done) {
-    overdraw_or_refuse(waiter);
-    return true;
-  }
+  if (waiter.overdraws && waiter.done && overdraw_or_refuse(waiter)) return true;
   if (context_.due(waiter.deadline)) {
     if (waiter.done) waiter.done(explain(waiter));
     return true;

@@ -231,6 +231,31 @@ TEST_F(WaitingWrite, InAFullPoolIsRefusedHoweverManyWaitForIt) {
   heap().flush();
 }
 
+TEST_F(WaitingWrite, IsNotRefusedForAPoolThatWasFullAWhileAgo) {
+  start(2, 32 * kMiB);
+  open_with(kKeys);
+  Heap ballast = Heap::open("ballast");
+  Map filler = ballast.root<Map>("filler");
+  const auto fill = [](Map& target, std::uint32_t key) {
+    for (;; ++key) target.put(key, std::string(20'000, 'f'));
+  };
+  EXPECT_THROW(fill(filler, 0), PoolFull);
+  EXPECT_THROW(fill(map(), kKeys.end), PoolFull);
+  heap().flush();
+  ballast.destroy();
+  ASSERT_EQ(table().read(0), 1);
+  std::this_thread::sleep_for(300ms);  // A refusal may be repeated for 200 ms.
+
+  pause_the_pool();
+  auto write = in_background([&] { map().find_for_write(0).resize(kLarge.size()); });
+  ASSERT_TRUE(is_waiting(write));
+  auto read = in_background([&] { return map().get(0).value().size(); });
+  EXPECT_TRUE(ends(read));
+  stage().heal();
+  EXPECT_NO_THROW(write.get());
+  EXPECT_EQ(read.get(), kLarge.size());
+}
+
 TEST_F(WaitingWrite, ThatLetGoLooksAgainWhetherTheObjectExists) {
   start_paused();
   const std::string other = kLarge.substr(kMiB / 2);
