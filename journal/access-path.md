@@ -124,6 +124,39 @@ Together they took the p99 at 8 M/s and half size from 17.9 ms to 168 and 149 µ
 - **That a flat profile means nothing to gain.** The three changes to batches are worth a fifth together, and none was a
   hot function. They removed waits that the profile had spread over every function that touched an object.
 
+## Against 202fcf5, and how long reads should gather
+
+On an idle machine at full size, alternating, in runs of 2 s. Each figure in a list is one run.
+
+| | 202fcf5 | With all of the above, and the [new write path](write-back.md) |
+|---|---|---|
+| Flat out, M/s | 10.0, 9.9, 10.6, and later in each process 9.8, 10.2, 9.9 | 12.9, 12.6, 11.3, and later 12.7, 13.1 |
+| Its longest flush, s | 1.0 to 1.6 | 0.7 |
+| p99 at 8 M/s, µs | 165, 157, 159 | 162, 155 |
+| p99 at 10 M/s | 154, 37 and 16 ms: overloaded | 215, 173, 189 µs |
+| `flat`, flat out, M/s | 5.1, 5.0, 5.4 | 5.5, 7.1 |
+| `flat`, p99 at 4 M/s, µs | 169, 149, 262 | 191, 173 |
+| `plain-threads`, p99 at 2 M/s, µs | 479, 135, 150 | 877, 154 |
+
+An earlier call on another such machine had a p99 of 329 µs at 8 M/s in its first process, and 201 µs at 10 M/s in its
+second, with the same program. We feared a regression, and guessed that reads gathered for too long. So the new
+program's runs above also varied the longest gathering, and the load at which gathering starts:
+
+| Longest, and starting at | p99 at 8 M/s, µs | p99 at 10 M/s | Flat out, M/s |
+|---|---|---|---|
+| **42 µs, 30% busy** (kept) | 162, 155 | 215, 173, 189 µs | 12.7, 13.1 |
+| 42 µs, 50% | 152, 151 | | |
+| 28 µs, 30% | 166, 148 | | |
+| 28 µs, 50% | 160, 168 | 178, 251, 633 µs | 11.7, 11.0 |
+| 20 µs, 60% | | 110 and 32 ms | 9.0, 10.2 |
+
+The guess was wrong. Shorter gathering takes 5 to 10 µs off the median and nothing off the tail, and costs up to a
+quarter of the rate. Starting later may be worth 5 µs, which is within the noise. The machines simply differ, and drift,
+by more than any of these settings.
+
+This is also why 13 M/s is out of this design's reach. Flat out is about 13, and a p99 of 200 µs needs about a fifth in
+hand. Dependent batches got worse with shorter gathering too (p99 325 and 294 µs at 4 M/s, against 286 and 233).
+
 ## What is left
 
 1. The kernel's sockets, at about a ninth of an access, and most of a lone miss.
