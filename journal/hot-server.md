@@ -242,3 +242,42 @@ an idle machine, one run each:
 | Delayed by 5 ms | 742, 735, 765, 631, 655, 684, 695, 684, 715 | 9 ms | 0.7 s |
 
 After 2 s both keep 91% or more, against a target of 90%.
+
+## The full set of runs at 4cc6cde
+
+These predate steering by load. Each figure in a list is one `hot-server` run of 3 s, on an idle Zen 5 machine with 32 vCPUs. The host's speed
+drifted: the same program's p99 varied threefold within a minute.
+
+| Options | Requests a second | p50, µs | p99, µs | Target |
+|---|---|---|---|---|
+| (1 M offered) | 1.0 M, of which 2% to 10% went to the second server | 80, 50, 77 | 415, 242, 406 | A p99 of 100 µs: **missed** |
+| `--clients 10` | 1.0 M | 26, 25, 26 | 98, 94, 97 | 1,000 clients within 1.5 times this: **missed**, at 4 times |
+| `--rate 8e5` | 0.8 M | 43 | 185 | |
+| `--rate 5e5` | 0.5 M | 28 | 108 | |
+| `--rate 1.3e6` | 1.3 M, of which 14% went to the second server | 162 | 2,993 | |
+| `--workers 1` | 0.29 M, two thirds of them on the second server | overloaded | overloaded | |
+| `--store memcached` | 0.56 M | overloaded | overloaded | |
+| `--store memcached --rate 5e5` | 0.5 M | 5,300 | 184,000 | |
+
+**The limit is the server, and not the senders.** At 1 M its workers are 94% to 98% busy, and a request's p99
+inside it is 213 to 406 µs. A request costs a worker 6 to 8 µs. Three quarters of that is in the kernel, which
+over loopback also delivers the reply. Ten clients do better because three of their requests in ten share
+a datagram with another. Two later runs at 1 M had p99s of 379 µs and 19.5 ms. The best at that rate, 134 µs, came
+from an earlier build at an hour when the host was faster. For a short tail, plan on 60,000 datagrams a second for each worker.
+
+| Question | Options | Result | Target |
+|---|---|---|---|
+| Do workers scale? | `--clients 200 --rate 3e6 --writes 0 --data 128MiB`, with 1 and 8 | 0.14 M datagrams a second, and 1.15 M: 8.0 times. In objects, 5.5 times, where the eight had all that was offered. | 6: met in datagrams |
+| With one shard, and 4 clients sending 90%? | `--clients 200 --rate 1e7 --writes 0 --shards 1 --heavy 4 --second-workers 1 --data 128MiB --cores 22 --background-cores 1`, with 1 and 8 | 1.07 and 0.74 M objects a second, against 6.1 and 5.7 M: 5.7 and 7.8 times. In datagrams, 9.1 and 7.2. | 6: met, but for one pair in objects |
+| Large requests on one worker? | `--workers 1 --clients 8 --objects 32 --rate 3e4 --writes 1.8` | 2.23, 2.22 and 1.88 M objects a second, of which 0.96 M are reads. The writers fell behind. | 2 M: met in two runs of three |
+| Twice the capacity? | `--workers 1 --second-workers 1 --clients 200 --light --rate 3.4e5 --data 128MiB` | Every request is answered, a third of them by the other copy. The worker answers 0.24, 0.23 and 0.21 M, in 0.14, 0.16 and 0.12 M datagrams beside its writes. | 90% of the first row's datagrams: met in two runs of three (94%, 109%, 84%) |
+| A light client meanwhile? | The same | p99 154, 98 and 193 µs | 200 µs: met |
+
+A client's waiting misses share datagrams, so a server that falls behind answers more objects in each. That
+flatters the lone worker when scaling is counted in objects.
+
+`farheap-bench hot-server --clients 1 --cores 4 --workers 1 --objects 8 --rate 4e4 --writes 0.5` gives
+one worker about what it gets in the main job at 5 M/s, with 160,000 writes a second. From a request's
+arrival in the kernel to the end of its reply's send, the p50 was 6 to 13 µs and the p99 20 to 65 µs, in four
+runs. Three of them lasted 1 s, with `--data 32MiB`. These machines' timer interrupts alone take about 35 µs, over 400 times a
+second.
