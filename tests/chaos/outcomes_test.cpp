@@ -38,6 +38,14 @@ TEST_F(CheckOutcomes, AnExcuseCoversOnlyItsOwnTime) {
   EXPECT_THAT(violations(), ElementsAre(Violation::kUnavailable));
 }
 
+TEST_F(CheckOutcomes, AnOwnerThatEndsLateAddsNothingToItsSuccessorsPeakRate) {
+  restart();
+  for (int i = 0; i < 10; ++i) take(1, Call::kFlush);
+  owner = 1;
+  take(1, Call::kRead, Outcome::kFenced);
+  EXPECT_EQ(check().peak_operations_per_s, 1);
+}
+
 TEST_F(CheckOutcomes, ACallThatNeverEndsIsAHang) {
   begin(Call::kPut);
   for (int i = 0; i < 100; ++i) take(1, Call::kFlush);

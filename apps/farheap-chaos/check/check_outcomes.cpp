@@ -35,6 +35,9 @@ class OutcomeCheck {
   /// From `contested` on, another process may have taken the heap.
   void replay(const Tenure& tenure, Position contested, bool follows_failed_open) {
     absl::btree_map<Position, WallTime> open_calls;
+    // The last owner may have outlived this one's start.
+    second_began_ = 0;
+    in_second_ = 0;
     for (Position position = tenure.first; position <= tenure.last; ++position) {
       const Event& event = events_[position];
       if (event.owner != tenure.owner || event.outcome == Outcome::kUnwritten) continue;

@@ -55,7 +55,7 @@ struct Report {
 
   std::uint64_t faults = 0;
   std::uint64_t operations = 0;
-  /// The most calls on one heap that ended in one second.
+  /// The most calls that one owner ended in one second.
   std::uint64_t peak_operations_per_s = 0;
   std::map<Container, std::uint64_t> container_operations;
   std::map<Outcome, std::uint64_t> errors;
