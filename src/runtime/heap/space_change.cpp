@@ -236,7 +236,9 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
   const std::size_t value_bytes = headroom.value_bytes();
   Entry* entry = &pin.table_->entry(pin.slot_);
   const auto fill = [&](Entry& target) {
-    if (!prefix.empty()) std::memmove(target.value_data(), prefix.data(), prefix.size());
+    if (!prefix.empty() && prefix.data() != target.value_data()) {
+      std::memmove(target.value_data(), prefix.data(), prefix.size());
+    }
     std::memset(target.value_data() + prefix.size(), 0, value_bytes - prefix.size());
   };
   if (pin.exists_ && value_bytes == entry->value_bytes()) {

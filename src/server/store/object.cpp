@@ -18,7 +18,7 @@ Piece* make_piece(Lane& lane, TableId table, std::uint64_t hash, std::string_vie
   piece->size = static_cast<std::uint32_t>(bytes.size());
   piece->object_hash = hash;
   piece->next.store(next, std::memory_order_relaxed);
-  std::ranges::copy(bytes, reinterpret_cast<char*>(piece + 1));
+  bytes.copy(reinterpret_cast<char*>(piece + 1), bytes.size());
   return piece;
 }
 
@@ -74,7 +74,7 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
   object->number_ = write.version.number;
   object->key_bytes_ = write.key.size();
   if (chained) {
-    std::ranges::copy(write.key, object->body() + sizeof(Link));
+    write.key.copy(object->body() + sizeof(Link), write.key.size());
     Piece* pages = write.pages != nullptr ? std::exchange(*write.pages, nullptr)
                                           : make_pages(lane, write.value, [](std::string_view) {});
     const std::string_view start = write.value.substr(0, small_part_of(write.value.size()));
@@ -82,7 +82,8 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
         make_chain(lane, table, write.hash, start, pages, [](std::string_view) {}),
         std::memory_order_relaxed);
   } else {
-    std::ranges::copy(write.value, std::ranges::copy(write.key, object->body()).out);
+    write.key.copy(object->body(), write.key.size());
+    write.value.copy(object->body() + write.key.size(), write.value.size());
   }
   return object;
 }
