@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPinnedTime = 3s;
 constexpr Duration kLongestPace = 20ms;
 constexpr int kEvictionStepsToHelp = 256;
+// Steps over pinned objects are slow, and one thread may be finding room for many reads in turn.
+constexpr Duration kLongestHelp = 5ms;
 constexpr int kEvictionStepsPerTurn = 8;
 constexpr int kBorrowAttempts = 4;
 
@@ -119,9 +121,12 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   if (wanted.value_bytes > store_.arena.segment_bytes()) {
     evictor_.expect_large_object(wanted.value_bytes);
   }
+  Instant help_until;
   for (int steps = 0;; ++steps) {
     if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
-    if (steps == kEvictionStepsToHelp || !evictor_.step(Clock::now(), thread)) break;
+    const Instant now = Clock::now();
+    if (steps == 0) help_until = now + kLongestHelp;
+    if (steps == kEvictionStepsToHelp || now >= help_until || !evictor_.step(now, thread)) break;
   }
   background_.keep_awake(*this);
   // While the pool is behind, erasures would pile up in the room that read misses need.
