@@ -7,8 +7,6 @@
 //   push BEGIN END              onto the vector "numbers"
 //   close     exit     return   the last two with status 0, and only `return` destroys the `Heap`
 //   static                      moves the `Heap` into a static variable
-#include <absl/base/config.h>
-
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
@@ -22,7 +20,6 @@ namespace farheap::faults {
 namespace {
 
 std::optional<Heap> static_heap;
-bool exits_with_heap_open = false;
 
 void obey(const std::string& line, Heap& heap, Table& table) {
   std::string verb;
@@ -32,8 +29,7 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "write") table.write(keys, version);
   if (verb == "flush") heap.flush();
   if (verb == "close") heap.close();
-  exits_with_heap_open = verb == "exit";
-  if (exits_with_heap_open) std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {
     if (verb == "evict") table.map().ref(key).evict();
     if (verb == "push") heap.root<Vector<std::uint32_t>>("numbers").push_back(key);
@@ -71,11 +67,6 @@ void serve(const char* commands, std::chrono::milliseconds timeout) {
 
 }  // namespace
 }  // namespace farheap::faults
-
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-// LeakSanitizer cannot see a suspended task's locals, and an open heap may have a flush waiting.
-extern "C" int __lsan_is_turned_off() { return farheap::faults::exits_with_heap_open ? 1 : 0; }
-#endif
 
 int main(int argc, char** argv) try {
   if (argc != 3) return 1;

@@ -10,6 +10,7 @@
 
 #include "base/system_error.hpp"
 #include "base/units.hpp"
+#include "runtime/tasks/leak_roots.hpp"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
 #include <sanitizer/asan_interface.h>
@@ -102,7 +103,10 @@ void Fiber::suspend() {
 [[gnu::no_sanitize_address]] boost::context::fiber Fiber::run(boost::context::fiber&& outside) {
   FARHEAP_ASAN(__sanitizer_finish_switch_fiber(nullptr, &outside_stack_, &outside_stack_bytes_);)
   outside_ = std::move(outside);
+  FARHEAP_ASAN(char* const top = stack_.data() + stack_.size() - kLeastStackBytes;
+               add_leak_roots(top, kLeastStackBytes);)
   for (; main_ != nullptr; suspend()) main_(argument_);
+  FARHEAP_ASAN(remove_leak_roots(top);)
   FARHEAP_ASAN(__sanitizer_start_switch_fiber(nullptr, outside_stack_, outside_stack_bytes_);)
   return std::move(outside_);
 }
