@@ -260,7 +260,7 @@ not met a planted bug, and none of them found a fault. Both faults came from old
 | Finding | Seen as | Cause |
 |---|---|---|
 | Every miss stopped for 6 to 10 s, in a repair of 1 GB | `slow_miss` and `unavailable`, in two of four runs of seed 18042 with `--bulk 2GiB`, on 7981a17 and 193f4cb | The repair's source was busy, so it was judged slow and ousted, though it was the only readable copy. 96e61b7 fixed it, and 400e960 its sibling. |
-| `PoolFull` in a pool that was mostly empty | `unexpected_error`, once, with seed 18081 on 193f4cb | A write that waited for a silent server was given the answer to a request of 8 s before. Its message quoted the old figures. |
+| `PoolFull` in a pool that was mostly empty | `unexpected_error`, once, with seed 18081 on 193f4cb | A write that waited for a silent server was given the answer to a request of 8 s before. Its message quoted the old figures. 30e7e9c fixed it. |
 
 **The easy guess was the machine.** The stall came at a load average of 220 on 32 cores. But the owner's threads that
 use only local objects kept their exact pace through it, and all the others stopped within 20 ms of each other. The second
@@ -270,6 +270,35 @@ source did not show it either.
 
 **The rate had been the machine's too.** No bulk run had passed 0.7 million accesses a second, and the history's one
 shared counter was the suspect. It took 1% of the owner's time, and its threads were getting a fifth of a core each.
+
+**A figure of the checker's own was wrong.** Its first count of the busiest second said 20 million calls, because a deposed
+owner that ended late made many of its successor's seconds count as one. The rates below come from the histories' times.
+
+## The runs for 0.3
+
+None had a violation. 9528ab1 differs from 30e7e9c by 13 lines, in how large values are copied and how long an allocation helps
+eviction. "Bulk" is `--clients 1 --bulk 2GiB --bulk-rate 3000000 --bulk-threads 6`, and its rate is the median and the best of
+the seconds that had queries, in millions of accesses. "Shared" is 32 vCPUs at a load average near 90.
+
+| Commit | Machine | Seed | Seconds | Options | Faults | Calls | Longest miss | Rate |
+|---|---|---|---|---|---|---|---|---|
+| 30e7e9c | Shared | 19001 | 900 | | 254 | 26.5 M | 0.93 s | |
+| | | 18081 | 400 | `--rate 8000` | 121 | 10.9 M | 0.13 s | |
+| | | 19002 | 600 | `--capacity 28MiB` | 127 | 8.2 M | 0.97 s | |
+| | | 15161 | 900 | Tiny | 186 | 8.7 M | 0.83 s | |
+| | 8 vCPUs | 18042 | 240 | Bulk | 40 | 213 M | 0.93 s | 1.2, 2.5 |
+| | | 19012 | 240 | Bulk | 27 | 256 M | 0.62 s | 1.1, 2.2 |
+| | | 19021 | 240 | Bulk | 56 | 273 M | 0.40 s | 1.2, 2.3 |
+| | | 19022 | 240 | Bulk | 53 | 288 M | 0.44 s | 1.3, 2.3 |
+| | | 19031 | 240 | Bulk, `--scenario single` | 38 | 325 M | 0.53 s | 1.5, 2.0 |
+| | | 19032 | 240 | Bulk, `--scenario overlap` | 96 | 222 M | 0.05 s | 1.2, 2.4 |
+| | Nine | 19041 | 700 | `work --rate 3000` | 33 of the pool, 49 of clients | 7.8 M | 0.09 s | |
+| | | 19043 | 370 | The same, at the same time | The last 17 of those, and 27 | 4.4 M | 0.07 s | |
+| 9528ab1 | Shared | 19052 | 240 | Bulk | 57 | 140 M | 0.11 s | 0.6, 1.6 |
+
+Run 19041 was killed before its planned end. Its heaps were then read whole and its histories checked by separate commands, so an owner that
+had crashed would not have been reported. Three more bulk runs were cut off unjudged when their machines were given up.
+Seed 18042's stall needed a slow repair, so its clean run here says little about the fix.
 
 ## What it cannot see
 
