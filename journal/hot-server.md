@@ -281,3 +281,42 @@ one worker about what it gets in the main job at 5 M/s, with 160,000 writes a se
 arrival in the kernel to the end of its reply's send, the p50 was 6 to 13 µs and the p99 20 to 65 µs, in four
 runs. Three of them lasted 1 s, with `--data 32MiB`. These machines' timer interrupts alone take about 35 µs, over 400 times a
 second.
+
+## On separate machines
+
+These runs, at 30e7e9c, ask where the load goes. Each server had one worker on a virtual machine of its own, with 6 vCPUs of AMD EPYC,
+and each client machine had 4. The network was a software tunnel, in which a read takes 2 to 6 ms and speeds vary between machines, so the
+microsecond targets cannot be judged. The client was a small program written for the purpose, not the main job. It read values of 64 B, evicted
+them again, and checked each. Ten times a second, each process also wrote a burst, flushed it and read it back. No answer was wrong, and no call threw.
+Shares are of `farheap_server_objects_read_total`, sampled each second. Each row is one run, and percentiles are rounded up by as much as 19%.
+
+**A hot server.** Twelve machines held 2,016 heaps, each with its own runtime, on two servers with `--read-width=1`. At first 1,129 preferred server A,
+and 887 server B. Single reads came at random times, from all heaps and then only from those of one server, for 6 s each. Flat out, the two
+completed 101,000 a second, hedges and shedding included. So 66,000 is about 1.3 times what one serves, though one was not measured alone.
+
+| 66,000 reads a second, from | B's share, `--rebalance=false` | p99 of each second, ms | B's share, rebalancing | p99 of each second, ms |
+|---|---|---|---|---|
+| All heaps | 53% | 33 to 1,247 | 56% | 110 to 1,247 |
+| Those that prefer A | 62% | 19 to 185 | 55% | 66 to 371 |
+| Those that prefer B | 56% | 23 to 66 | 71% | 23 to 185 |
+| Those that prefer A | 59% | 66 to 262 | 60% | 14 to 93 |
+
+Both servers shared the load from the first second of every move, and the offered rate was served. With rebalancing, the coordinator also swapped
+preferred copies, for a net 101 heaps. Reads leaned to B even in a nearly idle pool, probably because A's path was slower: A also got few reads in the runs below. So
+the row for B is the real test, and in its worst second B still had 77%.
+
+The tails are bad, and worst with the load spread evenly, which came first, straight after a step up from 12,000 a second. For up to 6 s on end both
+servers were over half busy and shed requests, answering and shedding together up to 3.4 times as many as were offered, and a read took up to 2 s. That looks like hedges and repeats
+feeding an overload, but the cause was not found. With such a baseline, the ratio of the p99s says nothing.
+
+**A slow server.** Four machines each read one heap of 500,000 keys flat out, in 64 concurrent queries of 16 keys, from four servers with default settings.
+One server had the fault for 14 or 15 s.
+
+| Fault | Its share of reads: before, first 2 s, then | Thousands of queries a second, the same | Kept after 2 s | Longest query, flush | The coordinator |
+|---|---|---|---|---|---|
+| Stopped for 50 ms in every 100 | 38%, 26%, 0.1% | 81, 66, 85 | 104% | 26 ms, 48 ms | Called it slow after 1.8 s |
+| 5 ms added to what it sends | 19%, 2.5%, 2.0% | 85, 70, 77 | 90% | 21 ms, 20 ms | Kept it. Reads were back within 2 s of the end. |
+| 40 ms added, 12 s after that | 33%, 1.1%, 0% | 86, 51, 74 | 86% | 57 ms, 50 ms | Called it slow after 1.3 s |
+
+The last misses the 90%. The rate stayed at 75 once the delay was lifted, with the server still avoided, so the loss is that of running on the
+other three. These queries are bound by round trips, and with no fault their rate varied from 75 to 95 from one second to another.
