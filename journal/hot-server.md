@@ -302,12 +302,13 @@ completed 101,000 a second, hedges and shedding included. So 66,000 is about 1.3
 | Those that prefer A | 59% | 66 to 262 | 60% | 14 to 93 |
 
 Both servers shared the load from the first second of every move, and the offered rate was served. With rebalancing, the coordinator also swapped
-preferred copies, for a net 101 heaps. Reads leaned to B even in a nearly idle pool, probably because A's path was slower: A also got few reads in the runs below. So
-the row for B is the real test, and in its worst second B still had 77%.
+preferred copies, for a net 105 heaps. Reads leaned to B even in a nearly idle pool, probably because A's path was slower: A also got few reads in the runs below. So
+the row for B is the real test, and in its worst second B still had 76%.
 
 The tails are bad, and worst with the load spread evenly, which came first, straight after a step up from 12,000 a second. For up to 6 s on end both
-servers were over half busy and shed requests, answering and shedding together up to 3.4 times as many as were offered, and a read took up to 2 s. That looks like hedges and repeats
+servers were over half busy and shed requests, answering and shedding together up to 3.5 times as many as were offered, and a read took up to 2 s. That looks like hedges and repeats
 feeding an overload, but the cause was not found. With such a baseline, the ratio of the p99s says nothing.
+In the earlier ramp to flat out, at 72,000 a second, the coordinator also called A slow, though it had no fault. With no third server, it kept its shards.
 
 **A slow server.** Four machines each read one heap of 500,000 keys flat out, in 64 concurrent queries of 16 keys, from four servers with default settings.
 One server had the fault for 14 or 15 s.
