@@ -208,8 +208,10 @@ TEST_F(SequenceCrashTest, OpeningFreesUnflushedChunksWithoutListingTheRest) {
     if (i % 10 == 9) words.front().evict(), words.back().evict();
   }
   Heap successor = Heap::open("test", {.take_over = true});
+  // The takeover itself compares the copies of recent writes, whose number varies.
+  const std::uint64_t at_open = successor.stats().bytes_received;
   const auto found = successor.root<Words>("words");
-  EXPECT_LT(successor.stats().bytes_received, kSize * sizeof(std::uint64_t));
+  EXPECT_LT(successor.stats().bytes_received - at_open, kSize);
   EXPECT_EQ(found.size(), kSize);
   EXPECT_EQ(found.space().count(), kSize + 1);
 }
