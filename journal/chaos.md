@@ -278,7 +278,7 @@ owner that ended late made many of its successor's seconds count as one. The rat
 
 None had a violation. 9528ab1 differs from 30e7e9c by 13 lines, in how large values are copied and how long an allocation helps
 eviction. "Bulk" is `--clients 1 --bulk 2GiB --bulk-rate 3000000 --bulk-threads 6`, and its rate is the median and the best of
-the seconds that had queries, in millions of accesses. "Shared" is 32 vCPUs at a load average near 90.
+the seconds that had queries, in millions of accesses. "Shared" is 32 vCPUs at a load average of up to about 100.
 
 | Commit | Machine | Seed | Seconds | Options | Faults | Calls | Longest miss | Rate |
 |---|---|---|---|---|---|---|---|---|
@@ -295,10 +295,14 @@ the seconds that had queries, in millions of accesses. "Shared" is 32 vCPUs at a
 | | Nine | 19041 | 700 | `work --rate 3000` | 33 of the pool, 49 of clients | 7.8 M | 0.09 s | |
 | | | 19043 | 370 | The same, at the same time | The last 17 of those, and 27 | 4.4 M | 0.07 s | |
 | 9528ab1 | Shared | 19052 | 240 | Bulk | 57 | 140 M | 0.11 s | 0.6, 1.6 |
+| | | 19053 | 240 | Bulk | 29 | 114 M | 3.4 s | 0.7, 2.5 |
+| | | 19051 | 780 | | 291 | 23.7 M | 0.93 s | |
+| | | 15161 | 900 | Tiny | 187 | 9.0 M | 0.72 s | |
 
 Run 19041 was killed before its planned end. Its heaps were then read whole and its histories checked by separate commands, so an owner that
 had crashed would not have been reported. Three more bulk runs were cut off unjudged when their machines were given up.
-Seed 18042's stall needed a slow repair, so its clean run here says little about the fix.
+Seed 18042's stall needed a slow repair, so its clean run here says little about the fix. In 19053, 82 reads waited 2 to 3.4 s
+when a server was killed just after another had been losing 19% of its packets. The cause is not known.
 
 ## What it cannot see
 
