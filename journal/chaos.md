@@ -302,7 +302,8 @@ the seconds that had queries, in millions of accesses. "Shared" is 32 vCPUs at a
 Run 19041 was killed before its planned end. Its heaps were then read whole and its histories checked by separate commands, so an owner that
 had crashed would not have been reported. Three more bulk runs were cut off unjudged when their machines were given up.
 Seed 18042's stall needed a slow repair, so its clean run here says little about the fix. In 19053, 82 reads waited 2 to 3.4 s
-when a server was killed just after another had been losing 19% of its packets. The cause is not known.
+when a server was killed 60 ms after another had been judged slow. By the logs' timing, their shared shards then had no
+readable member until the repair ended, so a larger heap would pass 5 s. That was not reproduced, and is not fixed.
 
 ## What it cannot see
 
