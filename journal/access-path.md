@@ -157,6 +157,22 @@ by more than any of these settings.
 This is also why 13 M/s is out of this design's reach. Flat out is about 13, and a p99 of 200 µs needs about a fifth in
 hand. Dependent batches got worse with shorter gathering too (p99 325 and 294 µs at 4 M/s, against 286 and 233).
 
+## Short runs flattered us
+
+Runs of 2 to 4 s held 10 M/s about as often as not, and one held 11. So we expected 9 M/s to hold for a minute. On 30e7e9c it did not, in
+any of three runs: its p99 was 169, 197 and 213 µs, with 5, 16 and 8 bad seconds. The median was only 71 to 79 µs. A 60 s run meets every slow spell of the host,
+and the rule allows three. We did not trace those seconds. **The flat-out rate rose by a quarter, and the rate that holds did not follow.**
+[docs/performance.md](../docs/performance.md) has the table.
+
+On the next machine even 8 M/s held only once in three, with medians of 103, 96 and 72 µs for the same program. 202fcf5 had held it twice in three,
+on yet another. The two were never run in turn for 60 s, so **a regression of the tail is not ruled out**. In turn for 2 s they were level at 8 M/s. The two bad runs
+sent fewer packets than the good one (0.107 an access against 0.115), so their threads were busier and gathered for longer. That fits a slower host, and
+it also fits a controller that settles in a worse state. Alternate the two versions for a minute each before anything else.
+
+Write-heavy traffic is the weakest case. `all-writes` failed at 2 M/s, two thirds of its flat-out rate, with flushes of 1.6 to 2.3 s and a p99 of up to
+59 ms. Yet on another machine it held 3 M/s for 2 s with the [test for stalled shards](write-back.md#a-stalled-shard) switched off, and had a p99 of 551 µs with it
+on. That is one pair of runs, and the first thing to repeat. The flat-out p99 is 20.2 to 20.4 ms in every run, which is the pacer's longest wait.
+
 ## What is left
 
 1. The kernel's sockets, at about a ninth of an access, and most of a lone miss.

@@ -50,3 +50,17 @@ in two runs of the three.
 
 Each of the newer runs at 5 M/s had one bad second in four, which the full size does not. A quarter of the cap has a quarter of
 the free room to ride out a hiccup, which is the likely cause.
+
+## Against commit 30e7e9c
+
+The quarter size again, alternating on an idle machine, with `--seconds 2 --rate max,5e6`. Once more `first-working` was killed at its cap
+in two runs of the three.
+
+| | `first-working` (one run) | 30e7e9c |
+|---|---|---|
+| Flat out, M/s | 5.9 | 12.3, 10.3, 12.3 |
+| p99 at 5 M/s, µs | 2,453 | 146, 150, 134 |
+| Load | 29 s | 3 s |
+
+The bad second at 5 M/s has gone, probably because a small budget now keeps [more room free](access-path.md#stalls-mattered-more-than-cycles).
+[This plot](latency-0.2.svg) is the p99 against the rate for version 0.2, RAM and the older memcached store, from runs of 3 s on Zen 5.
