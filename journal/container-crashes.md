@@ -75,6 +75,11 @@ of the marks in force lets an object's later changes share its first one's mark 
 barrier, which also erases them. Setting and resetting a field then takes 0.3 µs for a hot object.
 A cold one still pays for its mark, which costs about as much as making an object.
 
+**The objects in doubt were a set in local memory**, outside the budget, that every crash added to. Charging it would only
+have ended in `BudgetExceeded`. A mark cannot be looked up, since its key has a number that is never used twice, so each
+old one is rewritten with a fixed number, and a Bloom filter of 1/256 of the budget says when to look. Only a free asks: it
+does no harm to mark or count an object in doubt, so `share()` and moves never wait for that lookup.
+
 **An `update` that threw left a dangling field.** It works on a copy and promises to keep the old
 value, but `reset()` had already freed the object. No crash was needed. Frees now wait for the
 caller's write pins to end, and are dropped if a write was undone. That also made

@@ -39,7 +39,6 @@ OpenClaims& OpenClaims::find_or_add() {
 
 void OpenClaims::mark(ObjectId id) {
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
-  if (marks.is_in_doubt(id.number)) return;
   marks.open_change(id.number);
   OpenClaims& open = find_or_add();
   open.marked_.push_back(id);

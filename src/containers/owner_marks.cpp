@@ -1,5 +1,6 @@
 #include "containers/owner_marks.hpp"
 
+#include <algorithm>
 #include <chrono>
 #include <memory>
 #include <mutex>
@@ -10,6 +11,7 @@
 #include "containers/bytes_of.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/saved_pages.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -17,8 +19,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr protocol::ContainerId kMarksContainer = 4;
-// Marks are listed outside the budget, and their erasures wait inside it.
+// A barrier starts when there is a mark for this much of the budget.
 constexpr std::size_t kBudgetBytesPerMark = 16384;
+// The list of marks is charged in steps, at the size of a table that has just grown.
+constexpr std::size_t kMarksPerCharge = 256;
+constexpr std::size_t kBytesPerListedMark = 64;
+// The largest filter is wrong once in a hundred times with five million objects in doubt.
+constexpr std::size_t kBudgetBytesPerFilterByte = 256;
+constexpr std::size_t kLargestFilterBytes = std::size_t{8} << 20;
 // A full pool lets a heap overdraw by about twice this many marks, until its next barrier.
 constexpr std::size_t kMostUnpaidMarks = 512;
 // Learning that the pool is full is slow, so the answer is kept for a while.
@@ -46,11 +54,21 @@ OwnerMarks& OwnerMarks::of_heap(std::uint64_t heap) {
 OwnerMarks::OwnerMarks(const ObjectSpace& objects)
     : SharedState(objects),
       marks_({std::shared_ptr<void>(), &unwrap(objects).heap().space(kMarksContainer, "")}),
+      in_doubt_(
+          std::min(objects.local_budget_bytes() / kBudgetBytesPerFilterByte, kLargestFilterBytes)),
       spilled_tickets_(objects) {}
 
 void OwnerMarks::close() {
   SharedState::close();
   spilled_tickets_.close();
+  revise_charge();
+}
+
+void OwnerMarks::revise_charge() {
+  const std::size_t listed = marked_ / kMarksPerCharge * kMarksPerCharge * kBytesPerListedMark;
+  const auto due = static_cast<std::int64_t>(is_closed() ? 0 : listed + in_doubt_.used_bytes());
+  if (charged_bytes_ == due) return;
+  unwrap(marks_).heap().engine().store().arena.charge(due - charged_bytes_.exchange(due));
 }
 
 bool OwnerMarks::is_own(std::uint64_t object) const {
@@ -68,15 +86,20 @@ void OwnerMarks::read_old_marks_once() {
   old_marks_read_ = true;
 }
 
-// Nothing has been written to the container yet, so this does not flush.
+// The mark that lasts is saved before the one that it replaces is erased, and takes the same room.
 void OwnerMarks::read_old_marks() {
-  if (marks_.count() == 0) return;
-  any_in_doubt_ = true;
-  for (ObjectScan scan = marks_.scan(/*keys_only=*/true); scan.next();) {
-    const std::uint64_t object = Stored<Key>::load(scan.key()).object;
-    const std::lock_guard lock(shard_of(object).mutex);
-    shard_of(object).in_doubt.insert(object);
+  using runtime::SavedPages;
+  SavedPages pages(unwrap(marks_).heap(), kMarksContainer, SavedPages::Content::kKeys);
+  while (const auto page = pages.next()) {
+    for (const client::ScannedObject& mark : page->objects) {
+      const Key key = Stored<Key>::load(mark.key);
+      in_doubt_.add(key.object);
+      if (key.period == kForGood) continue;
+      save_unpaid_mark({key.object, kForGood});
+      marks_.erase(mark.key);
+    }
   }
+  revise_charge();
 }
 
 bool OwnerMarks::is_in_doubt(std::uint64_t object) {
@@ -84,10 +107,20 @@ bool OwnerMarks::is_in_doubt(std::uint64_t object) {
     read_old_marks_once();
     if (old_marks_lost_) return true;
   }
-  if (!any_in_doubt_) return false;
-  Shard& shard = shard_of(object);
-  const std::lock_guard lock(shard.mutex);
-  return shard.in_doubt.contains(object);
+  if (!in_doubt_.may_contain(object)) return false;
+  {
+    Shard& shard = shard_of(object);
+    const std::lock_guard lock(shard.mutex);
+    const auto found = shard.marks.find(object);
+    if (found != shard.marks.end() && found->second.awaits_lasting_mark) return true;
+  }
+  return static_cast<bool>(marks_.read(bytes_of(Key{object, kForGood})));
+}
+
+bool OwnerMarks::knows_at_once(std::uint64_t object) {
+  return (old_marks_read_ || is_own(object)) &&
+         (!in_doubt_.may_contain(object) ||
+          is_resident(unwrap(marks_), bytes_of(Key{object, kForGood})));
 }
 
 bool OwnerMarks::can_mark_at_once(std::uint64_t object) {
@@ -131,6 +164,10 @@ void OwnerMarks::save_mark(const Key& key) {
       unpaid_until_ = Clock::now() + kUnpaidTime;
     }
   }
+  save_unpaid_mark(key);
+}
+
+void OwnerMarks::save_unpaid_mark(const Key& key) {
   WritePin mark = unwrap(marks_).overwrite(bytes_of(key), std::nullopt, Access::kOnce);
   unwrap(marks_).resize(mark, 0, {}, /*unpaid=*/true);
   mark.save_first();
@@ -144,20 +181,28 @@ bool OwnerMarks::pool_was_full() const {
 void OwnerMarks::close_change(std::uint64_t object, bool in_doubt) {
   Shard& shard = shard_of(object);
   const std::lock_guard lock(shard.mutex);
+  Mark& mark = shard.marks.at(object);
   if (in_doubt) {
-    any_in_doubt_ = true;
-    shard.in_doubt.insert(object);
+    in_doubt_.add(object);
+    mark.awaits_lasting_mark = true;
   }
-  --shard.marks.at(object).open_changes;
+  --mark.open_changes;
 }
 
 void OwnerMarks::put_in_doubt(std::uint64_t object) {
-  if (is_in_doubt(object)) return;
   open_change(object);
   close_change(object, /*in_doubt=*/true);
 }
 
+void OwnerMarks::make_mark_last(std::uint64_t object) {
+  save_unpaid_mark({object, kForGood});
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.mutex);
+  shard.marks.at(object).awaits_lasting_mark = false;
+}
+
 void OwnerMarks::hasten_barrier() {
+  revise_charge();
   // The runtime starts a barrier in time for any held erasure, even of a key that was never there.
   if (!barrier_due_ && !barrier_due_.exchange(true)) {
     unwrap(marks_).overwrite(bytes_of(period_.load()), std::nullopt, Access::kOnce).erase_last();
@@ -180,12 +225,14 @@ void OwnerMarks::before_flush() {
   barrier_due_ = barrier_requested_ = false;
   if (marked_ == 0) return;
   std::vector<Key> settled;
+  std::vector<std::uint64_t> doubted;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
     marked_ -= absl::erase_if(shard.marks, [&](const auto& entry) {
       const auto& [object, mark] = entry;
-      if (mark.open_changes != 0) return false;
-      if (!shard.in_doubt.contains(object)) settled.push_back({object, mark.period});
+      if (mark.awaits_lasting_mark) doubted.push_back(object);
+      if (mark.open_changes != 0 || mark.awaits_lasting_mark) return false;
+      settled.push_back({object, mark.period});
       return true;
     });
   }
@@ -197,6 +244,8 @@ void OwnerMarks::before_flush() {
     // `ObjectSpace::erase_last` would pace this on the barrier that is calling it.
     unwrap(marks_).overwrite(bytes_of(settled[i]), std::nullopt, Access::kOnce).erase_last();
   }
+  for (const std::uint64_t object : doubted) make_mark_last(object);
+  revise_charge();
 }
 
 }  // namespace farheap::containers

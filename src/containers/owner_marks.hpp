@@ -3,11 +3,11 @@
 // An object's mark is saved before any later write, and erased after the first barrier that finds
 // no change to it open. So a restart that finds no mark has one saved field for a unique object,
 // and a count that covers every saved field for a shared one. An object whose mark is found is *in
-// doubt* for good, and is never freed by itself. Thread-safe.
+// doubt* for good, and no owner frees it. It then gets a mark whose key can be looked up, so local
+// memory holds only a filter of such objects. Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <atomic>
@@ -16,6 +16,7 @@
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 #include "containers/carried_claims.hpp"
+#include "containers/id_filter.hpp"
 #include "containers/spilled_tickets.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/task.hpp"
@@ -31,11 +32,11 @@ class OwnerMarks final : public detail::SharedState {
 
   bool is_in_doubt(std::uint64_t object);
   /// Whether `is_in_doubt`, or `open_change`, would return without waiting for the pool.
-  bool knows_at_once(std::uint64_t object) const { return old_marks_read_ || is_own(object); }
+  bool knows_at_once(std::uint64_t object);
   bool can_mark_at_once(std::uint64_t object);
   /// A hint that `open_change` is coming, so that its cache misses overlap the caller's own.
   void expect_change(std::uint64_t object) const;
-  /// Marks an object that is not in doubt. It works in a full pool.
+  /// Marks an object. It works in a full pool.
   void open_change(std::uint64_t object);
   /// Call it when the change's writes have ended. `in_doubt` keeps the mark for good.
   void close_change(std::uint64_t object, bool in_doubt);
@@ -57,6 +58,8 @@ class OwnerMarks final : public detail::SharedState {
 
  private:
   static constexpr std::uint64_t kMostUnpaidCounts = 1024;
+  /// The period of a mark that is kept for good.
+  static constexpr std::uint64_t kForGood = UINT64_MAX;
 
   /// No key is used twice, so a new mark never has to cancel the erasure of an old one.
   struct Key {
@@ -65,12 +68,13 @@ class OwnerMarks final : public detail::SharedState {
   };
   struct Mark {
     std::uint64_t period = 0;
-    std::uint64_t open_changes = 0;
+    std::uint32_t open_changes = 0;
+    /// The object is in doubt, and the next barrier writes the mark that is kept for good.
+    bool awaits_lasting_mark = false;
   };
   struct alignas(kCacheLineBytes) Shard {
     Mutex mutex;
     absl::flat_hash_map<std::uint64_t, Mark> marks;
-    absl::flat_hash_set<std::uint64_t> in_doubt;
   };
 
   Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
@@ -79,10 +83,15 @@ class OwnerMarks final : public detail::SharedState {
   void read_old_marks_once();
   void read_old_marks();
   void save_mark(const Key& key);
+  void save_unpaid_mark(const Key& key);
   bool pool_was_full() const;
+  void make_mark_last(std::uint64_t object);
+  /// Charges the budget for the filter and the list of marks, as they now are.
+  void revise_charge();
 
   ObjectSpace marks_;
-  std::atomic<bool> any_in_doubt_{false};
+  IdFilter in_doubt_;
+  std::atomic<std::int64_t> charged_bytes_{0};
   Mutex old_marks_mutex_;
   std::atomic<bool> old_marks_read_{false};
   std::atomic<bool> old_marks_lost_{false};

@@ -24,12 +24,11 @@ std::string old_mark_key(ObjectId id) { return std::string(id.key()) + 'm'; }
 
 LocalOwners& local_owners() { return per_process<LocalOwners>(); }
 
-// Holds an object's count exclusively.
+// Holds an object's count exclusively. If the object is in doubt, the count may be anything.
 class Count {
  public:
-  explicit Count(ObjectId id) : id_(id), space_(objects_of(id.heap)) {
-    if (OwnerMarks::of_heap(id.heap).is_in_doubt(id.number)) return;
-    pin_ = space_.write(count_key(id));
+  explicit Count(ObjectId id)
+      : id_(id), space_(objects_of(id.heap)), pin_(space_.write(count_key(id))) {
     const std::uint64_t stored = pin_.exists() ? Stored<std::uint64_t>::load(pin_.view()) : 1;
     if ((stored & kNoMarkBeside) != 0 || !space_.read(old_mark_key(id))) {
       owners_ = stored & ~kNoMarkBeside;
@@ -70,7 +69,6 @@ DropOutlook foresee_drop(ObjectId id) {
   if (local_owners().count(id) != 0) return kDoneAtOnce;
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   if (!marks.knows_at_once(id.number)) return kNeedsPool;
-  if (marks.is_in_doubt(id.number)) return kDoneAtOnce;
   std::optional<ReadPin> count = unwrap(objects_of(id.heap)).read_if_resident(count_key(id));
   const std::uint64_t stored = count && *count ? Stored<std::uint64_t>::load(count->bytes()) : 0;
   count.reset();
@@ -82,11 +80,14 @@ DropOutlook foresee_drop(ObjectId id) {
 void drop_owner(ObjectId id, FunctionRef<void()> free) {
   LocalOwners& local = local_owners();
   if (local.try_remove(id)) return;
-  OwnerMarks::of_heap(id.heap).expect_change(id.number);
+  OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
+  marks.expect_change(id.number);
+  const bool is_in_doubt = marks.is_in_doubt(id.number);
   {
     Count count(id);
     if (local.try_remove(id)) return;
     if (count.owners() != 1) return count.set(count.owners() - 1);
+    if (is_in_doubt) return;
     count.erase();
     local.set_being_freed(id, true);
   }
@@ -142,6 +143,7 @@ void prepare_for_field(ObjectId id) {
 
 std::uint64_t count_owners(ObjectId id) {
   unwrap(objects_of(id.heap)).heap().catalog().await_pending_frees();
+  if (containers::OwnerMarks::of_heap(id.heap).is_in_doubt(id.number)) return containers::kUnknown;
   const Count count(id);
   if (count.owners() == containers::kUnknown) return count.owners();
   return count.owners() + local_owners().count(id);

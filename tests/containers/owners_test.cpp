@@ -1,6 +1,10 @@
 // Unique and shared owners free exactly what nothing owns any more.
+#include <malloc.h>
+
 #include <memory>
 
+#include "base/units.hpp"
+#include "containers/owner_marks.hpp"
 #include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
@@ -133,6 +137,41 @@ TEST_F(OwnersTest, AnObjectThatEscapesAnUndoneUpdateIsNeverFreed) {
   heap();
   other.write()->next.reset();
   EXPECT_TRUE(root->next.exists());
+}
+
+TEST_F(OwnersTest, ObjectsInDoubtDoNotGrowTheProcess) {
+#ifdef FARHEAP_SANITIZED
+  GTEST_SKIP() << "the sanitizers have allocators of their own";
+#endif
+  const auto root = heap().root<Branch>("root");
+  const auto marks = [&]() -> auto& { return containers::OwnerMarks::of_heap(root.id().heap); };
+  const auto allocated = [&] {
+    heap().flush();
+    const struct mallinfo2 info = mallinfo2();
+    return info.uordblks + info.hblkhd;
+  };
+  // Every other one of these IDs is in doubt.
+  std::uint64_t next = root.id().number + 1;
+  const auto doubt = [&](int objects) {
+    for (; objects > 0; --objects, next += 2) {
+      marks().put_in_doubt(next);
+      marks().hasten_barrier();
+    }
+  };
+  const auto check_some = [&] {
+    for (std::uint64_t id = root.id().number + 1; id < next; id += 1000) {
+      ASSERT_TRUE(marks().is_in_doubt(id) && !marks().is_in_doubt(id + 1)) << id;
+    }
+  };
+  doubt(20'000);
+  const std::size_t before = allocated();
+  doubt(300'000);
+  check_some();
+  EXPECT_LT(allocated(), before + 2 * kMiB);
+  close_heap();
+  heap();
+  check_some();
+  EXPECT_LT(allocated(), before + 2 * kMiB);
 }
 
 TEST_F(OwnersTest, MovedObjectsAreFreedAsUsualAfterACleanClose) {
