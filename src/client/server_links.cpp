@@ -91,6 +91,12 @@ void ServerLinks::request(ServerId server, protocol::DataRequest::Body body, OnR
   peers_.at(server).pending.at(id).in_turn = in_turn;
 }
 
+void ServerLinks::request_relayed(ServerId server, protocol::DataRequest::Body body,
+                                  OnReply on_reply) {
+  request(server, std::move(body), std::move(on_reply));
+  peers_.at(server).pending.at(last_request_).in_turn = false;
+}
+
 void ServerLinks::request(ServerId server, std::uint64_t id,
                           std::span<const transport::SharedBytes> frame, OnReply on_reply) {
   Peer& peer = peers_.at(server);

@@ -39,6 +39,9 @@ class ServerLinks {
   std::size_t unanswered_bytes(protocol::ServerId server) const;
 
   void request(protocol::ServerId server, protocol::DataRequest::Body body, OnReply on_reply);
+  /// The same for a request whose answer waits on a third server. Its delay blames nobody.
+  void request_relayed(protocol::ServerId server, protocol::DataRequest::Body body,
+                       OnReply on_reply);
   /// For a frame that the caller has encoded, under an ID from `next_request_id()`.
   void request(protocol::ServerId server, std::uint64_t id,
                std::span<const transport::SharedBytes> frame, OnReply on_reply);

@@ -65,8 +65,9 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
 
   const protocol::Shard& shard = record.shards[request.shard];
   std::vector<ServerId> copies = protocol::readable_members(shard);
-  const bool shunned =
-      std::erase_if(copies, [&](ServerId copy) { return contains(request.shunned, copy); }) > 0;
+  const auto is_shunned = [&](ServerId copy) { return contains(request.shunned, copy); };
+  const bool shunned = std::erase_if(copies, is_shunned) > 0 ||
+                       std::ranges::any_of(shard.members, is_shunned, &protocol::Member::server);
   if (shard.lost || (shunned && copies.empty())) {
     fail(*progress,
          make_error<DataLost>(fmt::format(
@@ -78,6 +79,9 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   if (!replicator_.stream(request.shard).levelled()) return;
 
   if (!progress->refused.empty() && context_.due(progress->retry_at)) progress->refused.clear();
+  if (std::ranges::all_of(copies, [this](ServerId copy) { return links_.unreachable(copy); })) {
+    ask_filling_members(progress);
+  }
   std::erase_if(copies, [&](ServerId copy) {
     return !links_.ready(copy) || contains(progress->asked, copy) ||
            contains(progress->refused, copy);
@@ -103,14 +107,55 @@ void ShardRequests::ask(const std::shared_ptr<Progress>& progress, ServerId serv
   links_.request(server, progress->request.body,
                  [this, progress, server, objects](const protocol::DataReply::Body* reply) {
                    agent_objects_[server] -= objects;
+                   progress->asked.erase(std::ranges::find(progress->asked, server));
                    if (!progress->ended) on_reply(*progress, server, reply);
                  });
   links_.responsive(server);  // For the wake-up.
 }
 
+void ShardRequests::ask_filling_members(const std::shared_ptr<Progress>& progress) {
+  const ShardRequest& request = progress->request;
+  const protocol::Shard& shard = context_.record.shards[request.shard];
+  const auto may_answer = [&](const protocol::Member& member) {
+    return shard.source_completes(member) && links_.responsive(member.server) &&
+           !contains(progress->refused, member.server) && !contains(request.shunned, member.server);
+  };
+  const auto member = std::ranges::find_if(shard.members, may_answer);
+  if (member == shard.members.end()) return;
+  const ServerId server = member->server;
+  if (contains(progress->relaying, server) || !holds_epoch(server, request.shard)) return;
+  progress->relaying.push_back(server);
+  links_.request_relayed(server, request.body,
+                         [this, progress, server](const protocol::DataReply::Body* reply) {
+                           progress->relaying.erase(std::ranges::find(progress->relaying, server));
+                           if (!progress->ended) on_reply(*progress, server, reply);
+                         });
+}
+
+bool ShardRequests::holds_epoch(ServerId server, protocol::ShardIndex shard) {
+  const protocol::Epoch epoch = context_.record.shards[shard].epoch;
+  const std::pair name(shard, server);
+  if (const auto known = epoch_checks_.find(name);
+      known != epoch_checks_.end() && known->second.epoch == epoch) {
+    if (known->second.passed || !context_.due(known->second.ask_at)) return known->second.passed;
+  }
+  std::erase_if(epoch_checks_, [this](const auto& entry) {
+    return entry.second.epoch != context_.record.shards[entry.first.first].epoch;
+  });
+  epoch_checks_[name] = {.epoch = epoch, .ask_at = Instant::max()};
+  // A tail is given only at exactly the epoch, and past its end it is empty.
+  links_.request(server, protocol::ReadTail{shard, epoch, UINT64_MAX},
+                 [this, name, epoch](const protocol::DataReply::Body* reply) {
+                   const auto check = epoch_checks_.find(name);
+                   if (check == epoch_checks_.end() || check->second.epoch != epoch) return;
+                   check->second.passed = answer_in<protocol::ObjectPage>(reply) != nullptr;
+                   check->second.ask_at = context_.now + kRequestRetryPause;
+                 });
+  return false;
+}
+
 void ShardRequests::on_reply(Progress& progress, ServerId server,
                              const protocol::DataReply::Body* reply) const {
-  progress.asked.erase(std::ranges::find(progress.asked, server));
   const auto* refusal = answer_in<protocol::Refusal>(reply);
   if (refusal != nullptr && refusal->status == DataStatus::kBadRequest) {
     fail(progress, make_error<InvalidArgument>(std::string(refusal->reason)));

@@ -4,6 +4,8 @@
 // when that one refuses, disconnects or goes quiet, and the first answer wins. No coordinator is
 // involved. An agent call waits here while both copies have plenty of others, so a slow server
 // gets fewer.
+//
+// While no complete copy can be reached, a filling member is asked, which pulls what it lacks.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -49,14 +51,25 @@ class ShardRequests {
   struct Progress {
     ShardRequest request;
     bool ended = false;
-    ServerSet asked;    // These owe an answer.
-    ServerSet refused;  // These are not asked again before `retry_at`.
+    ServerSet asked;     // These owe an answer.
+    ServerSet relaying;  // So do these filling members.
+    ServerSet refused;   // These are not asked again before `retry_at`.
     Instant retry_at;
     Instant asked_at;
   };
 
+  struct EpochCheck {
+    protocol::Epoch epoch = 0;
+    bool passed = false;
+    Instant ask_at;
+  };
+
   void pursue(const std::shared_ptr<Progress>& progress);
   void ask(const std::shared_ptr<Progress>& progress, protocol::ServerId server);
+  void ask_filling_members(const std::shared_ptr<Progress>& progress);
+  /// A filling member that has not reached the shard's epoch may have missed writes unawares. If
+  /// that is not known, it is asked.
+  bool holds_epoch(protocol::ServerId server, protocol::ShardIndex shard);
   void on_reply(Progress& progress, protocol::ServerId server,
                 const protocol::DataReply::Body* reply) const;
   static void fail(Progress& progress, const std::exception_ptr& error);
@@ -67,6 +80,7 @@ class ShardRequests {
   std::list<std::shared_ptr<Progress>> requests_;
   /// How many objects each server's unanswered agent calls name.
   std::map<protocol::ServerId, std::size_t> agent_objects_;
+  std::map<std::pair<protocol::ShardIndex, protocol::ServerId>, EpochCheck> epoch_checks_;
 };
 
 }  // namespace farheap::client

@@ -18,20 +18,6 @@ namespace {
 
 constexpr std::ptrdiff_t kMostSpansOfAServer = 8;
 
-/// Where a span that starts at `since` starts once the usable ousted copies are merged into it.
-Epoch reach(const Shard& shard, Epoch since, const ServerTest& usable) {
-  for (bool extended = true; extended && since > 0;) {
-    extended = false;
-    for (const OustedCopy& copy : shard.ousted) {
-      if (copy.since < since && copy.until >= since && usable(copy.server)) {
-        since = copy.since;
-        extended = true;
-      }
-    }
-  }
-  return since;
-}
-
 /// Each span may yet bridge a gap, but a server that comes and goes must not swell the record for
 /// ever. Its oldest always stays, since the server goes by that, and so does a complete one.
 void keep_span(Shard& shard, const OustedCopy& span) {
@@ -52,12 +38,12 @@ bool covered(const Shard& shard, const ServerTest& usable) {
   for (const Member& member : shard.members) {
     if (usable(member.server)) since = std::min(since, member.since);
   }
-  return reach(shard, since, usable) == 0;
+  return shard.reach(since, usable) == 0;
 }
 
 ServerId best_source(const Shard& shard, const Member& member, const ServerTest& usable) {
   const Epoch held_since =
-      reach(shard, member.since, [&](ServerId id) { return id == member.server; });
+      shard.reach(member.since, [&](ServerId id) { return id == member.server; });
   ServerId best = 0;
   std::tuple best_rank(std::max<Epoch>(held_since, 1), false, false);
   const auto consider = [&](ServerId server, Epoch since, bool ousted) {
@@ -81,9 +67,7 @@ ServerId best_source(const Shard& shard, const Member& member, const ServerTest&
 void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Epoch epoch) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
   if (member == shard.members.end() || *member != Member{server, since, source}) return;
-  const Member* peer = shard.find_member(source);
-  const auto merged = [&](ServerId id) { return id == source || id == server; };
-  *member = {server, peer != nullptr && peer->complete() ? 0 : reach(shard, since, merged)};
+  *member = {server, shard.reach_with_source(*member)};
   if (shard.find_ousted(server) == nullptr) return;
   // Others may have pulled from its ousted copy, and must not be credited with what it has now.
   // A later `since` starts a fill over, and the span that it leaves out stays on record.
@@ -102,7 +86,7 @@ void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
     shard.members.erase(member);
     return;
   }
-  *member = {replacement, reach(shard, epoch, [&](ServerId id) { return id == replacement; })};
+  *member = {replacement, shard.reach(epoch, [&](ServerId id) { return id == replacement; })};
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {

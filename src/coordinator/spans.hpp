@@ -2,13 +2,11 @@
 // next. protocol/heap_record.hpp says what a copy's span is.
 #pragma once
 
-#include <functional>
-
 #include "protocol/heap_record.hpp"
 
 namespace farheap::coordinator {
 
-using ServerTest = std::function<bool(protocol::ServerId)>;
+using protocol::ServerTest;
 
 /// Whether the copies on servers that pass `usable` hold, between them, every saved write.
 bool covered(const protocol::Shard& shard, const ServerTest& usable);

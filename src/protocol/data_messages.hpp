@@ -61,7 +61,7 @@ struct Acknowledged {
 /// Comes first, and again after `kBehind`. With an owner epoch, it binds the connection to that
 /// owner of the heap, whose epoch and token must be those in the server's record: a higher epoch is
 /// `kBehind`, and anything else `kFenced`. With epoch 0 the peer is another server, which must
-/// hold the pool's secret, and sends only `Ping` and `Pull`.
+/// hold the pool's secret, and sends only pings and pulls.
 struct Hello {
   std::uint32_t version = kDataProtocolVersion;
   ServerId server = 0;
@@ -157,7 +157,11 @@ struct CreditGrant {
   FARHEAP_FIELDS(balance, over_quota)
 };
 
-// ---- Reads. Only a complete member answers them; any other says `kNotServed`. ----
+// ---- Reads ----
+//
+// A complete member answers them. So does a filling one that its source would complete, after it
+// has pulled what they read; the owner must know that it holds the owner's shard epoch. Any other
+// says `kNotServed`.
 
 struct StoredObject {
   ContainerId container = 0;
@@ -269,6 +273,15 @@ struct Pull {
   FARHEAP_FIELDS(heap, shard, shard_epoch, from_container, from_hash)
 };
 
+/// What a filling member pulls to answer a read: one container's objects and tombstones with a hash
+/// below `until_hash`. The source must be at exactly the shard epoch. The last page's `next` is
+/// `until_hash`.
+struct PullStretch {
+  Pull from;
+  std::optional<std::uint64_t> until_hash;  // Empty for the end of the shard.
+  FARHEAP_FIELDS(from, until_hash)
+};
+
 struct ObjectPage {
   Version saved;  // The sender's watermark.
   std::vector<StoredObject> objects;
@@ -279,7 +292,7 @@ struct ObjectPage {
 
 struct DataRequest {
   using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
-                            ReadTail, Pull, SaveNotice, ClaimCredit>;
+                            ReadTail, Pull, SaveNotice, ClaimCredit, PullStretch>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

@@ -25,6 +25,30 @@ bool Shard::settled() const {
   return ousted.empty() && std::ranges::all_of(members, &Member::complete);
 }
 
+Epoch Shard::reach(Epoch since, const ServerTest& usable) const {
+  for (bool extended = true; extended && since > 0;) {
+    extended = false;
+    for (const OustedCopy& copy : ousted) {
+      if (copy.since < since && copy.until >= since && usable(copy.server)) {
+        since = copy.since;
+        extended = true;
+      }
+    }
+  }
+  return since;
+}
+
+Epoch Shard::reach_with_source(const Member& member) const {
+  const Member* peer = find_member(member.source);
+  if (peer != nullptr && peer->complete()) return 0;
+  return reach(member.since,
+               [&](ServerId id) { return id == member.source || id == member.server; });
+}
+
+bool Shard::source_completes(const Member& member) const {
+  return !lost && !member.complete() && member.source != 0 && reach_with_source(member) == 0;
+}
+
 const std::string* HeapRecord::address_of(ServerId server) const {
   const ServerAddress* entry = find_server(servers, server);
   return entry == nullptr ? nullptr : &entry->address;

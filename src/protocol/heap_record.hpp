@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -26,7 +27,7 @@ inline constexpr std::size_t kMaxNameBytes = 255;
 /// A copy that takes the shard's writes.
 struct Member {
   ServerId server = 0;
-  /// Zero when complete. Otherwise the member is filling, and answers no read.
+  /// Zero when complete. Otherwise the member is filling, and answers no read by itself.
   Epoch since = 0;
   /// The member or ousted copy to pull from while filling; zero while there is none. A fill starts
   /// over when `since` or `source` changes, and only once the source holds the shard's epoch.
@@ -46,6 +47,8 @@ struct OustedCopy {
   bool operator==(const OustedCopy&) const = default;
   FARHEAP_FIELDS(server, since, until)
 };
+
+using ServerTest = std::function<bool(ServerId)>;
 
 struct Shard {
   /// The record's epoch when the set of members last changed, or a `DropOusted` took effect. A
@@ -67,6 +70,12 @@ struct Shard {
   bool holds(ServerId server) const;
   /// No member is filling and no copy is ousted, so saved tombstones may go.
   bool settled() const;
+  /// Where a span that starts at `since` starts once the usable ousted copies are merged into it.
+  Epoch reach(Epoch since, const ServerTest& usable) const;
+  /// Where a filling member's span will start once it has merged its source.
+  Epoch reach_with_source(const Member& member) const;
+  /// Whether the member is filling, and it and its source hold every saved write between them.
+  bool source_completes(const Member& member) const;
 
   bool operator==(const Shard&) const = default;
   FARHEAP_FIELDS(epoch, members, ousted, lost)

@@ -69,7 +69,7 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
 class AgentJob final : public Job {
  public:
   AgentJob(std::uint64_t id, Owner owner, const protocol::CallAgent& request,
-           const agents::Registry& agents)
+           const std::optional<Pulled>& pulled, const agents::Registry& agents)
       : Job(owner.heap->store().budget()),
         id_(id),
         owner_(std::move(owner)),
@@ -79,10 +79,11 @@ class AgentJob final : public Job {
         name_(request.agent),
         arguments_(request.arguments),
         keys_(request.keys.begin(), request.keys.end()),
-        walk_(request.from_hash) {}
+        pulled_(pulled),
+        walk_(request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
 
   std::optional<ReplyFrame> step() override {
-    const auto [status, table] = find_readable(owner_, shard_, container_);
+    const auto [status, table] = find_readable(owner_, shard_, container_, pulled_);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     try {
       if (short_of_memory_ || !may_feed(0)) return encode_refusal(id_, DataStatus::kNoSpace);
@@ -118,7 +119,7 @@ class AgentJob final : public Job {
 
   bool finished() const {
     if (!keys_.empty()) return next_key_ == keys_.size();
-    return !walk_.cursor() || (fed_bytes_ > 0 && page_full() && walk_.can_stop());
+    return walk_.ended() || (fed_bytes_ > 0 && page_full() && walk_.can_stop());
   }
 
   std::string finish() {
@@ -196,6 +197,7 @@ class AgentJob final : public Job {
   std::string name_;
   std::string arguments_;
   std::vector<std::string> keys_;
+  std::optional<Pulled> pulled_;
   Walk walk_;
 
   std::unique_ptr<Agent> agent_;
@@ -213,8 +215,9 @@ class AgentJob final : public Job {
 
 std::unique_ptr<Job> make_agent_job(std::uint64_t id, Owner owner,
                                     const protocol::CallAgent& request,
+                                    const std::optional<Pulled>& pulled,
                                     const agents::Registry& agents) {
-  return std::make_unique<AgentJob>(id, std::move(owner), request, agents);
+  return std::make_unique<AgentJob>(id, std::move(owner), request, pulled, agents);
 }
 
 }  // namespace farheap::server

@@ -24,14 +24,8 @@ constexpr int kMaxDoublings = 5;
 
 }  // namespace
 
-Filler::Filler(Holdings& holdings, std::size_t worker, Outputs& outputs, UpkeepQueue& upkeep)
-    : ledger_(holdings.ledger()),
-      board_(holdings.fills()),
-      counts_(holdings.counts(worker)),
-      lane_(holdings.store().lane(worker)),
-      outputs_(outputs),
-      upkeep_(upkeep),
-      run_(lane_, holdings.store().budget(), outputs) {}
+Filler::Filler(Holdings& holdings, Outputs& outputs, PageMerger& merger)
+    : ledger_(holdings.ledger()), board_(holdings.fills()), outputs_(outputs), merger_(merger) {}
 
 void Filler::tick(Instant now) {
   now_ = now;
@@ -86,9 +80,7 @@ Filler::Puller& Filler::free_puller_for(const Fill& fill) {
   const auto found = std::ranges::find_if(
       pullers_, [&](const Puller& puller) { return !puller.fill && puller.source == source; });
   if (found != pullers_.end()) return *found;
-  const ConnectionId connection = outputs_.dial(source, fill.source_address);
-  outputs_.send(connection,
-                protocol::encode(protocol::DataRequest{0, protocol::Hello{.server = source}}));
+  const ConnectionId connection = dial_source(outputs_, source, fill.source_address);
   return pullers_.emplace_back(Puller{connection, source});
 }
 
@@ -124,7 +116,10 @@ bool Filler::on_close(ConnectionId connection) {
 void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   std::optional<std::uint64_t> next_hash;
   protocol::ContainerId next_container = 0;
-  if (!merge(*fill, page) || !page.finish(next_hash, next_container)) {
+  const protocol::DataStatus status =
+      merger_.merge(fill->heap, fill->shard, fill->generation, page);
+  if (status == protocol::DataStatus::kBehind) fill->unanswered_since.reset();
+  if (status != protocol::DataStatus::kOk || !page.finish(next_hash, next_container)) {
     retry_later(std::move(fill));
   } else if (next_hash) {
     fill->state = FillState::kRunning;
@@ -136,35 +131,6 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
     fill->state = FillState::kDone;
     outputs_.report_soon();
   }
-}
-
-bool Filler::merge(Fill& fill, PageDecoder& page) {
-  const Room allowed{.growth_bytes = ledger_.strain().growth_bytes};
-  // Even an empty page carries the watermark.
-  for (bool more = true; more; more = page.has_objects()) {
-    while (page.has_objects() && !run_.full()) {
-      protocol::StoredObject object;
-      if (!page.next(object) || !run_.add(*fill.heap, fill.shard, write_of(object))) {
-        run_.clear();
-        return false;
-      }
-    }
-    const std::span<const ContainerWrite> writes = run_.prepare();
-    const Applied applied =
-        fill.heap->shard(fill.shard)
-            .fill(lane_, fill.generation, page.saved(), writes, run_.room(allowed));
-    run_.clear();
-    fill.heap->book_change(applied.growth_bytes);
-    counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
-    if (applied.status == protocol::DataStatus::kBehind) {
-      upkeep_.offer(fill.heap, fill.shard);
-      fill.unanswered_since.reset();
-    }
-    if (applied.status != protocol::DataStatus::kOk) return false;
-    lane_.quiesce();
-    outputs_.serve_reads();
-  }
-  return true;
 }
 
 bool Filler::should_hang_up(const Puller& puller) {

@@ -10,15 +10,13 @@
 
 #include "server/replica/holdings.hpp"
 #include "server/replica/outputs.hpp"
-#include "server/replica/replies.hpp"
-#include "server/replica/upkeep_queue.hpp"
-#include "server/replica/write_run.hpp"
+#include "server/replica/page_merger.hpp"
 
 namespace farheap::server {
 
 class Filler {
  public:
-  Filler(Holdings& holdings, std::size_t worker, Outputs& outputs, UpkeepQueue& upkeep);
+  Filler(Holdings& holdings, Outputs& outputs, PageMerger& merger);
 
   /// Notices silent sources, and keeps fills going on a worker that is never idle.
   void tick(Instant now);
@@ -42,7 +40,6 @@ class Filler {
   bool pull_next();
   Puller& free_puller_for(const Fill& fill);
   void take_page(std::shared_ptr<Fill> fill, PageDecoder& page);
-  bool merge(Fill& fill, PageDecoder& page);
   bool should_hang_up(const Puller& puller);
   void note_silence(Fill& fill) const;
   void retry_later(std::shared_ptr<Fill> fill);
@@ -50,11 +47,8 @@ class Filler {
 
   Ledger& ledger_;
   FillBoard& board_;
-  WorkerCounts& counts_;
-  Lane& lane_;
   Outputs& outputs_;
-  UpkeepQueue& upkeep_;
-  WriteRun run_;
+  PageMerger& merger_;
   Pullers pullers_;
   Instant now_;
   Instant next_tick_;

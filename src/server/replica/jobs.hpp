@@ -38,13 +38,24 @@ class Job {
   MemoryBudget::Charge charge_;
 };
 
+/// What a filling member has pulled for one read, which it may therefore answer.
+struct Pulled {
+  std::uint64_t generation = 0;
+  /// A scan must stop here.
+  std::optional<std::uint64_t> until_hash;
+};
+
 // Each takes a shard that is in range, and copies what it needs of the request.
 std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request,
-                                   std::size_t page_bytes);
+                                   const std::optional<Pulled>& pulled, std::size_t page_bytes);
 std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::Pull& request, std::size_t page_bytes);
+/// Null if the shard has left the request's epoch.
+std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::PullStretch& request, std::size_t page_bytes);
 std::unique_ptr<Job> make_agent_job(std::uint64_t id, Owner owner,
                                     const protocol::CallAgent& request,
+                                    const std::optional<Pulled>& pulled,
                                     const agents::Registry& agents);
 /// Its frame is an encoded `Digest`.
 std::unique_ptr<Job> make_digest_job(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard);
@@ -56,9 +67,15 @@ struct Readable {
 };
 
 inline Readable find_readable(const Owner& owner, protocol::ShardIndex shard,
-                              protocol::ContainerId container) {
+                              protocol::ContainerId container,
+                              const std::optional<Pulled>& pulled) {
   if (!owner.heap->is_owner(owner.epoch)) return {protocol::DataStatus::kFenced};
-  const TableMap* tables = owner.heap->shard(shard).readable();
+  ShardCopy& copy = owner.heap->shard(shard);
+  const TableMap* tables = copy.readable();
+  if (tables == nullptr && pulled) {
+    tables = copy.held();
+    if (copy.progress().generation != pulled->generation) tables = nullptr;
+  }
   if (tables == nullptr) return {protocol::DataStatus::kNotServed};
   return {.table = tables->find(container)};
 }

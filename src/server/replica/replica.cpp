@@ -24,7 +24,9 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
       outputs_(outputs),
       page_bytes_(page_bytes),
       writer_(holdings, worker, outputs),
-      filler_(holdings, worker, outputs, upkeep_) {
+      merger_(holdings, worker, outputs, upkeep_),
+      filler_(holdings, outputs, merger_),
+      read_through_(holdings, outputs, merger_) {
   lane_.enter();
 }
 
@@ -34,10 +36,12 @@ void Replica::on_accept(ConnectionId connection, transport::Identity identity) {
 
 void Replica::on_close(ConnectionId connection) {
   if (filler_.on_close(connection)) return;
+  if (read_through_.on_close(connection)) return resume_reads();
   const auto peer = peers_.extract(connection);
   if (peer.empty()) return;
   jobs_.drop(connection);
   pulls_.drop(connection);
+  read_through_.drop(connection);
   const Owner& owner = peer.mapped().owner;
   if (!owner.heap) return;
   if (owner.heap->disconnect_owner(owner.epoch)) outputs_.report_soon();
@@ -61,6 +65,8 @@ void Replica::on_control(const protocol::ControlMessage& message) {
 void Replica::tick(Instant now) {
   now_ = now;
   filler_.tick(now);
+  read_through_.tick(now);
+  resume_reads();
 }
 
 bool Replica::work(bool streams_idle, bool with_jobs) {
@@ -125,7 +131,7 @@ void Replica::refuse(const Call& call, protocol::DataStatus status, std::string_
 
 void Replica::enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes) {
   if (!(call.peer.is_server ? pulls_ : jobs_)
-           .add(call.connection, call.bytes + more_bytes, std::move(job))) {
+           .add(call.connection, call.frame.size() + more_bytes, std::move(job))) {
     refuse(call, protocol::DataStatus::kNoSpace, "too many long requests are waiting");
   }
 }
@@ -154,7 +160,7 @@ void Replica::answer_held_greetings() {
     HeapCopy& heap = *peer->second.owner.heap;
     if (now_ >= held.until) heap.give_up_on_deposed_owner();
     if (heap.has_deposed_owner()) return false;
-    welcome({held.connection, peer->second, held.id, 0});
+    welcome({held.connection, peer->second, held.id});
     return true;
   });
 }

@@ -13,6 +13,7 @@
 #include "agents/registry.hpp"
 #include "server/replica/filler.hpp"
 #include "server/replica/job_queue.hpp"
+#include "server/replica/read_through.hpp"
 #include "server/replica/stream_writer.hpp"
 #include "transport/credentials.hpp"
 
@@ -33,7 +34,8 @@ class Replica {
   /// Gives the time. Call it before other input, and every 20 ms or so while `wants_ticks()`.
   void tick(Instant now);
   bool wants_ticks() const {
-    return filler_.wants_ticks() || lane_.awaits_others() || !held_greetings_.empty();
+    return filler_.wants_ticks() || read_through_.wants_ticks() || lane_.awaits_others() ||
+           !held_greetings_.empty();
   }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
   /// Repairs give way unless the streams have nothing waiting.
@@ -53,7 +55,8 @@ class Replica {
     ConnectionId connection;
     Peer& peer;
     std::uint64_t id;
-    std::size_t bytes;
+    std::string_view frame;
+    std::optional<Pulled> pulled;  // Set when a read has waited for its pulls.
   };
 
   /// A new owner's greeting, which waits until the owner that it deposed has hung up.
@@ -63,7 +66,8 @@ class Replica {
     Instant until;
   };
 
-  void take_frame(ConnectionId connection, std::string_view frame);
+  void take_frame(ConnectionId connection, std::string_view frame,
+                  const std::optional<Pulled>& pulled = {});
   template <class Request>
   void dispatch(const Call& call, const Request& request);
   void serve(const Call& call, const protocol::Hello& hello);
@@ -78,7 +82,14 @@ class Replica {
   void serve(const Call& call, const protocol::CallAgent& request);
   void serve(const Call& call, const protocol::ReadTail& request);
   void serve(const Call& call, const protocol::Pull& pull);
+  void serve(const Call& call, const protocol::PullStretch& pull);
   void serve(const Call& call, const protocol::SaveNotice& save_notice);
+  /// Null if the pull has been refused.
+  std::shared_ptr<HeapCopy> admit_pull(const Call& call, const protocol::Pull& pull);
+  /// Returns whether the read now waits for pulls.
+  template <class Request>
+  bool pull_first(const Call& call, const Request& request);
+  void resume_reads();
   void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
 
@@ -103,7 +114,9 @@ class Replica {
   std::map<ConnectionId, Peer> peers_;
   StreamWriter writer_;
   UpkeepQueue upkeep_;
+  PageMerger merger_;
   Filler filler_;
+  ReadThrough read_through_;
   JobQueue jobs_{budget_};
   JobQueue pulls_{budget_};
   std::uint32_t turns_without_pulls_ = 0;

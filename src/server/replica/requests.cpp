@@ -44,6 +44,37 @@ bool has_overlong_list(std::string_view frame) {
          is_over(kMostSectionsOrKeys);
 }
 
+using Stretches = std::vector<ReadThrough::Stretch>;
+
+ReadThrough::Stretch stretch_of_key(protocol::HeapId heap, protocol::ContainerId container,
+                                    std::string_view key) {
+  const std::uint64_t hash = protocol::key_hash(protocol::container_seed(heap, container), key);
+  return {container, hash, hash == UINT64_MAX ? std::nullopt : std::optional(hash + 1)};
+}
+
+Stretches stretches_of(protocol::HeapId heap, const protocol::Read& read) {
+  return {stretch_of_key(heap, read.container, read.key)};
+}
+
+Stretches stretches_of(protocol::HeapId /*heap*/, const protocol::Scan& scan) {
+  return {{.container = scan.container, .from_hash = scan.from_hash, .one_page = true}};
+}
+
+Stretches stretches_of(protocol::HeapId /*heap*/, const protocol::Count& count) {
+  return {{count.container}};
+}
+
+Stretches stretches_of(protocol::HeapId heap, const protocol::CallAgent& call) {
+  if (call.keys.empty()) {
+    return stretches_of(heap, protocol::Scan{call.shard, call.container, call.from_hash});
+  }
+  Stretches stretches;
+  for (const std::string_view key : call.keys) {
+    stretches.push_back(stretch_of_key(heap, call.container, key));
+  }
+  return stretches;
+}
+
 }  // namespace
 
 void Replica::on_frame(ConnectionId connection, std::string_view frame) {
@@ -55,10 +86,13 @@ void Replica::on_frame(ConnectionId connection, std::string_view frame) {
   holdings_.ledger().expect(-bytes);
 }
 
-void Replica::take_frame(ConnectionId connection, std::string_view frame) {
+void Replica::take_frame(ConnectionId connection, std::string_view frame,
+                         const std::optional<Pulled>& pulled) {
   const auto peer = peers_.find(connection);
   if (peer == peers_.end()) {
-    filler_.on_frame(connection, frame);
+    if (!filler_.on_frame(connection, frame) && read_through_.on_frame(connection, frame)) {
+      resume_reads();
+    }
     return;
   }
   const auto request =
@@ -67,7 +101,7 @@ void Replica::take_frame(ConnectionId connection, std::string_view frame) {
     expel(connection);
     return;
   }
-  const Call call{connection, peer->second, request->id, frame.size()};
+  const Call call{connection, peer->second, request->id, frame, pulled};
   std::visit([&](const auto& body) { dispatch(call, body); }, request->body);
 }
 
@@ -78,7 +112,8 @@ void Replica::dispatch(const Call& call, const Request& request) {
   DataStatus status = DataStatus::kOk;
   if (owner.heap && !owner.heap->is_owner(owner.epoch)) {
     status = DataStatus::kFenced;
-  } else if constexpr (std::is_same_v<Request, protocol::Pull>) {
+  } else if constexpr (std::is_same_v<Request, protocol::Pull> ||
+                       std::is_same_v<Request, protocol::PullStretch>) {
     if (!call.peer.is_server) status = DataStatus::kDenied;
   } else if constexpr (!std::is_same_v<Request, protocol::Hello> &&
                        !std::is_same_v<Request, protocol::Ping>) {
@@ -94,7 +129,30 @@ void Replica::dispatch(const Call& call, const Request& request) {
     return;
   }
   if (owner.heap) owner.heap->note_owner_activity();
+  if constexpr (requires { stretches_of(0, request); }) {
+    if (pull_first(call, request)) return;
+  }
   serve(call, request);
+}
+
+template <class Request>
+bool Replica::pull_first(const Call& call, const Request& request) {
+  const std::shared_ptr<HeapCopy>& heap = call.peer.owner.heap;
+  return !call.pulled && heap->shard(request.shard).readable() == nullptr &&
+         read_through_.begin({call.connection, call.id, std::string(call.frame)}, heap,
+                             request.shard, stretches_of(heap->id(), request));
+}
+
+void Replica::resume_reads() {
+  for (const ReadThrough::Request& read : read_through_.take_ended()) {
+    const auto peer = peers_.find(read.connection);
+    if (peer == peers_.end()) continue;
+    if (read.pulled) {
+      take_frame(read.connection, read.frame, read.pulled);
+    } else {
+      refuse({read.connection, peer->second, read.id}, DataStatus::kNotServed);
+    }
+  }
 }
 
 void Replica::serve(const Call& call, const protocol::Hello& hello) {
@@ -186,7 +244,7 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
   const Owner& owner = call.peer.owner;
   const std::uint64_t hash =
       protocol::key_hash(protocol::container_seed(owner.heap->id(), read.container), read.key);
-  auto [status, table] = find_readable(owner, read.shard, read.container);
+  auto [status, table] = find_readable(owner, read.shard, read.container, call.pulled);
   if (protocol::shard_of(hash, owner.heap->shard_count()) != read.shard) {
     status = DataStatus::kBadRequest;
   }
@@ -227,11 +285,12 @@ void Replica::serve(const Call& call, const protocol::Mend& mend) {
 }
 
 void Replica::serve(const Call& call, const protocol::Scan& scan) {
-  enqueue(call, make_scan_job(call.id, call.peer.owner, scan, page_bytes_));
+  enqueue(call, make_scan_job(call.id, call.peer.owner, scan, call.pulled, page_bytes_));
 }
 
 void Replica::serve(const Call& call, const protocol::Count& count) {
-  const auto [status, table] = find_readable(call.peer.owner, count.shard, count.container);
+  const auto [status, table] =
+      find_readable(call.peer.owner, count.shard, count.container, call.pulled);
   if (status != DataStatus::kOk) {
     refuse(call, status);
     return;
@@ -241,11 +300,11 @@ void Replica::serve(const Call& call, const protocol::Count& count) {
 
 void Replica::serve(const Call& call, const protocol::CallAgent& request) {
   const std::size_t key_bytes = request.keys.size() * kBytesPerNamedKey;
-  if (!budget_.has_room(call.bytes + key_bytes)) {
+  if (!budget_.has_room(call.frame.size() + key_bytes)) {
     refuse(call, DataStatus::kNoSpace);
     return;
   }
-  enqueue(call, make_agent_job(call.id, call.peer.owner, request, agents_), key_bytes);
+  enqueue(call, make_agent_job(call.id, call.peer.owner, request, call.pulled, agents_), key_bytes);
 }
 
 void Replica::serve(const Call& call, const protocol::ReadTail& request) {
@@ -273,15 +332,35 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
   outputs_.send_objects(call.connection, page.finish(cursor, protocol::ContainerId{0}));
 }
 
-void Replica::serve(const Call& call, const protocol::Pull& pull) {
+std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::Pull& pull) {
   std::shared_ptr<HeapCopy> heap = holdings_.find(pull.heap);
   if (heap && pull.shard >= heap->shard_count()) {
     refuse(call, DataStatus::kNotServed);
-  } else if (!heap || heap->shard(pull.shard).progress().epoch < pull.shard_epoch) {
+    return nullptr;
+  }
+  if (!heap || heap->shard(pull.shard).progress().epoch < pull.shard_epoch) {
     want_record(pull.heap);
     refuse(call, DataStatus::kBehind);
-  } else {
+    return nullptr;
+  }
+  return heap;
+}
+
+void Replica::serve(const Call& call, const protocol::Pull& pull) {
+  if (std::shared_ptr<HeapCopy> heap = admit_pull(call, pull)) {
     enqueue(call, make_pull_job(call.id, std::move(heap), pull, page_bytes_));
+  }
+}
+
+void Replica::serve(const Call& call, const protocol::PullStretch& pull) {
+  std::shared_ptr<HeapCopy> heap = admit_pull(call, pull.from);
+  if (!heap) return;
+  if (pull.until_hash && *pull.until_hash < pull.from.from_hash) {
+    refuse(call, DataStatus::kBadRequest);
+  } else if (auto job = make_pull_job(call.id, std::move(heap), pull, page_bytes_)) {
+    enqueue(call, std::move(job));
+  } else {
+    refuse(call, DataStatus::kStale);
   }
 }
 

@@ -13,7 +13,9 @@ namespace farheap::server {
 
 class Walk {
  public:
-  explicit Walk(std::uint64_t from_hash = 0) : unlisted_(from_hash) {}
+  /// With `until_hash`, the walk ends there, and that is then its cursor.
+  explicit Walk(std::uint64_t from_hash = 0, std::optional<std::uint64_t> until_hash = {})
+      : until_(until_hash), unlisted_(from_hash) {}
 
   /// Offers objects and tombstones in hash order to `take(hash, object)`, for a few microseconds or
   /// until that returns false. A null table is an empty one.
@@ -22,7 +24,7 @@ class Walk {
     if (table == nullptr) {
       pending_.clear();
       next_ = 0;
-      unlisted_.reset();
+      unlisted_ = until_;
     } else if (next_ == pending_.size()) {
       list(*table);
     } else {
@@ -40,10 +42,11 @@ class Walk {
     }
   }
 
-  /// The hash of the first object not offered yet. Empty at the end.
+  /// The hash of the first object not offered yet. Empty at the end of the shard.
   std::optional<std::uint64_t> cursor() const {
     return next_ < pending_.size() ? pending_[next_].hash : unlisted_;
   }
+  bool ended() const { return cursor() == until_; }
   /// False between two keys with the same hash, which no cursor could tell apart.
   bool can_stop() const {
     return next_ == 0 || next_ == pending_.size() ||
@@ -64,6 +67,7 @@ class Walk {
 
   void list(const Table& table);
 
+  std::optional<std::uint64_t> until_;
   std::optional<std::uint64_t> unlisted_;
   std::vector<HashedObject> listed_;
   std::vector<Pending> pending_;

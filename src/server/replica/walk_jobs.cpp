@@ -10,20 +10,22 @@ using protocol::DataStatus;
 
 class ScanJob final : public Job {
  public:
-  ScanJob(std::uint64_t id, Owner owner, const protocol::Scan& request, std::size_t page_bytes)
+  ScanJob(std::uint64_t id, Owner owner, const protocol::Scan& request,
+          const std::optional<Pulled>& pulled, std::size_t page_bytes)
       : Job(owner.heap->store().budget()),
         id_(id),
         page_bytes_(page_bytes),
         owner_(std::move(owner)),
         request_(request),
-        walk_(request.from_hash) {}
+        pulled_(pulled),
+        walk_(request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
 
   std::optional<ReplyFrame> step() override {
-    const auto [status, table] = find_readable(owner_, request_.shard, request_.container);
+    const auto [status, table] = find_readable(owner_, request_.shard, request_.container, pulled_);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
-    if (!walk_.cursor() || (page_.holds(page_bytes_) && walk_.can_stop())) {
+    if (walk_.ended() || (page_.holds(page_bytes_) && walk_.can_stop())) {
       return page_.finish(walk_.cursor());
     }
     walk_.step(table, [this](std::uint64_t /*hash*/, const Object& object) {
@@ -38,23 +40,31 @@ class ScanJob final : public Job {
   std::size_t page_bytes_;
   Owner owner_;
   protocol::Scan request_;
+  std::optional<Pulled> pulled_;
   Walk walk_;
   PageEncoder page_ = PageEncoder::scan_result(owner_.heap->store().pages(), id_);
 };
 
-/// Walks every container of a shard, in order.
+/// Walks every container of a shard, in order, or a stretch of just one.
 class ShardWalk {
  public:
   ShardWalk(ShardCopy& shard, protocol::ContainerId container, std::uint64_t from_hash)
       : shard_(shard), container_(container), walk_(from_hash) {}
+  ShardWalk(ShardCopy& shard, const protocol::Pull& pull)
+      : ShardWalk(shard, pull.from_container, pull.from_hash) {}
+  ShardWalk(ShardCopy& shard, const protocol::PullStretch& pull)
+      : shard_(shard),
+        container_(pull.from.from_container),
+        last_container_(container_),
+        walk_(pull.from.from_hash, pull.until_hash) {}
 
   /// Returns false once everything has been offered.
   template <class Take>
   bool step(const TableMap& tables, Take&& take) {
     walk_.step(tables.find(container_), take);
-    if (walk_.cursor()) return true;
+    if (!walk_.ended()) return true;
     const auto next =
-        container_ == UINT64_MAX ? std::nullopt : shard_.first_container_from(container_ + 1);
+        container_ == last_container_ ? std::nullopt : shard_.first_container_from(container_ + 1);
     if (!next) return false;
     container_ = *next;
     walk_ = Walk();
@@ -67,20 +77,23 @@ class ShardWalk {
  private:
   ShardCopy& shard_;
   protocol::ContainerId container_;
+  protocol::ContainerId last_container_ = UINT64_MAX;
   Walk walk_;
 };
 
 class PullJob final : public Job {
  public:
-  PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
-          std::size_t page_bytes)
+  PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard,
+          ShardWalk walk, std::size_t page_bytes)
       : Job(heap->store().budget()),
         id_(id),
         page_bytes_(page_bytes),
         heap_(std::move(heap)),
-        shard_(heap_->shard(request.shard)),
+        shard_(heap_->shard(shard)),
         start_(shard_.progress()),
-        walk_(shard_, request.from_container, request.from_hash) {}
+        walk_(std::move(walk)) {}
+
+  protocol::Epoch shard_epoch() const { return start_.epoch; }
 
   std::optional<ReplyFrame> step() override {
     const TableMap* tables = shard_.held();
@@ -153,13 +166,23 @@ class DigestJob final : public Job {
 }  // namespace
 
 std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request,
-                                   std::size_t page_bytes) {
-  return std::make_unique<ScanJob>(id, std::move(owner), request, page_bytes);
+                                   const std::optional<Pulled>& pulled, std::size_t page_bytes) {
+  return std::make_unique<ScanJob>(id, std::move(owner), request, pulled, page_bytes);
 }
 
 std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::Pull& request, std::size_t page_bytes) {
-  return std::make_unique<PullJob>(id, std::move(heap), request, page_bytes);
+  ShardWalk walk(heap->shard(request.shard), request);
+  return std::make_unique<PullJob>(id, std::move(heap), request.shard, std::move(walk), page_bytes);
+}
+
+std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::PullStretch& request, std::size_t page_bytes) {
+  const protocol::ShardIndex shard = request.from.shard;
+  ShardWalk walk(heap->shard(shard), request);
+  auto job = std::make_unique<PullJob>(id, std::move(heap), shard, std::move(walk), page_bytes);
+  // In a later epoch the copy may have been dropped and begun again, and would look empty.
+  return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
 }
 
 std::unique_ptr<Job> make_digest_job(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard) {

@@ -1,4 +1,5 @@
 // Servers that answer, but only part of the time.
+#include "protocol/safety_rules.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -83,6 +84,33 @@ TEST_F(SlowServer, GoesOnServingReadsWhileItsShardsAreUnderRepair) {
   write_beside(*sim.servers[slow], 400ms, 10s);
   EXPECT_FALSE(is_member(slow));
   audit(sim);
+}
+
+TEST_F(SlowServer, StillSuppliesEveryKindOfReadWhenTheOtherCopyDiesDuringItsRepair) {
+  // A page holds one object and takes a round trip, so the repair lasts for minutes.
+  start({.servers = 4, .shards = 2, .page_bytes = 64});
+  constexpr Key kManyKeys = 30'000;
+  std::vector<Change> load;
+  for (Key key = kKeys; key < kManyKeys; ++key) load.push_back({key, 20});
+  ASSERT_EQ(await(owner->write(load)), Outcome::kOk);
+  sim.network.set_weather({.latency = 2ms});
+  const std::size_t slow = holder(0, 0);
+  const std::size_t other = holder(0, 1);
+  for (int round = 0; round < 20 && is_member(slow); ++round) {
+    write_beside(*sim.servers[slow], 200ms, 200ms);
+  }
+  ASSERT_FALSE(is_member(slow));
+  // The ousted copy misses these.
+  ASSERT_EQ(await(owner->write({{0, 100}, {1}, {2}, {3, 100}, {kManyKeys, 100}})), Outcome::kOk);
+  sim.servers[other] = nullptr;
+
+  for (Key key = 0; key < kKeys; ++key) ASSERT_EQ(await(owner->read(key), 1s), Outcome::kOk);
+  EXPECT_EQ(await(owner->read(kManyKeys), 1s), Outcome::kOk);
+  ASSERT_THAT(protocol::readable_members(shard(0)), ::testing::IsEmpty());
+  const std::array sweeps{owner->scan_around(0), owner->call_agent_around(1)};
+  for (const Ticket& sweep : sweeps) EXPECT_EQ(await(sweep, 300s), Outcome::kOk);
+  ASSERT_TRUE(world.run_until([&] { return sim.healthy(); }, 600s));
+  read_all();
 }
 
 TEST_F(SlowServer, StaysWhenNoOtherCanTakeItsPlace) {
