@@ -52,13 +52,13 @@ Job::Progress Engine::step(Instant now) {
   index_fitter_.step(now);
   repay_overdraft();
   evictor_.forget_large_objects(now);
-  const bool dropped = orphans_.step(now);
+  const bool dropped = sweeper_.step(now);
   store_.arena.limit_closing_time(now);
   int steps = 0;
   while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
   revise_pressure();
   if (steps != 0 || dropped || store_.arena.prepare_segments()) return Progress::kWorked;
-  return evictor_.has_work() || index_fitter_.has_work() || orphans_.has_work() ? Progress::kWaiting
+  return evictor_.has_work() || index_fitter_.has_work() || sweeper_.has_work() ? Progress::kWaiting
                                                                                 : Progress::kIdle;
 }
 
@@ -89,8 +89,13 @@ bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
   return evicted;
 }
 
-void Engine::abandon(std::span<const SpaceIndex> spaces) {
-  for (const SpaceIndex space : spaces) orphans_.adopt(space);
+void Engine::sweep_away(SpaceIndex space, Sweeper::Haste haste) {
+  sweeper_.add(space, haste);
+  background_.wake(*this);
+}
+
+void Engine::abandon(const void* group, std::span<const SpaceIndex> spaces) {
+  sweeper_.adopt(group, spaces);
   evictor_.wait_for_steps();
   background_.wake(*this);
 }

@@ -14,9 +14,9 @@
 #include "runtime/memory/evictor.hpp"
 #include "runtime/memory/index_fitter.hpp"
 #include "runtime/memory/memory_limit.hpp"
-#include "runtime/memory/orphans.hpp"
 #include "runtime/memory/pressure.hpp"
 #include "runtime/memory/store.hpp"
+#include "runtime/memory/sweeper.hpp"
 #include "runtime/memory/write_back_room.hpp"
 #include "runtime/memory/write_pacer.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -65,8 +65,11 @@ class Engine final : public Backlog, private Job {
       grow_index(false);
   }
 
-  /// Lets the entries of these spaces leave in the background. Their owners may end on return.
-  void abandon(std::span<const SpaceIndex> spaces);
+  /// Lets the space's entries leave in the background, and then removes it.
+  void sweep_away(SpaceIndex space, Sweeper::Haste haste);
+  /// The same for all that a group has left. Their owners may end after the background thread's
+  /// present turn.
+  void abandon(const void* group, std::span<const SpaceIndex> spaces);
 
   WriteBackRoom& write_back() { return write_back_; }
   Store& store() { return store_; }
@@ -86,7 +89,7 @@ class Engine final : public Backlog, private Job {
   Store store_;
   WriteBackRoom write_back_;
   Evictor evictor_;
-  Orphans orphans_{store_};
+  Sweeper sweeper_{store_};
   WritePacer pacer_;
   /// Worked out when memory is taken or freed, so that a miss reads one quiet cache line.
   alignas(kCacheLineBytes) std::atomic<Pressure> eviction_pressure_{0};

@@ -88,55 +88,121 @@ TEST_F(ClearTest, AFullPoolTakesAsMuchAgainAtOnce) {
   }
 }
 
-TEST_F(ClearTest, WritesThatItOvertakesVanishAndLaterOnesStay) {
+TEST_F(ClearTest, NeedsNoPoolAndKeepsWhatIsWrittenBeforeThePoolKnows) {
+  start_pool({.servers = 2});
   TextMap map = large_map();
   const std::uint64_t resident = kLargeMapKeys - 1;
   map.put(resident, "old");
-  PauseGate dropped("clear.dropped");
-  std::future<void> clearing = std::async(std::launch::async, [&] { map.clear(); });
-  dropped.wait_until_reached();
-  map.put(resident, "mid");
+  pool().pause(cluster::NodeKind::kServer, 0);
+  pool().pause(cluster::NodeKind::kServer, 1);
+  map.clear();
+  EXPECT_TRUE(map.empty());
+  for (std::uint64_t key = 0; key < kLargeMapKeys; key += 101) ASSERT_FALSE(map.contains(key));
+  EXPECT_TRUE(map.ref(0).is_local()) << "its erasure is not saved yet";
+  map.put(resident, "new");
+  map.put(0, "new");
+  EXPECT_EQ(map.size(), 2U);
+  EXPECT_EQ(std::ranges::distance(map.begin(), map.end()), 2);
+  pool().resume(cluster::NodeKind::kServer, 0);
+  pool().resume(cluster::NodeKind::kServer, 1);
+  map.ref(0).evict();
+  for (std::uint64_t key = 1; key < resident; key += 101) ASSERT_FALSE(map.contains(key));
+  expect_only({{0, "new"}, {resident, "new"}});
+}
+
+TEST_F(ClearTest, AWhollyResidentMapIsNotErasedKeyByKey) {
+  TextMap map = heap().root<TextMap>("map");
+  for (std::uint64_t key = 0; key < 10'000; ++key) map.put(key, "old");
   heap().flush();
-  std::future<void> putting =
-      std::async(std::launch::async, [&] { map.put(kLargeMapKeys, "new"); });
-  std::future<bool> reading = std::async(std::launch::async, [&] { return map.contains(0); });
-  dropped.release();
-  clearing.get();
-  putting.get();
-  EXPECT_FALSE(reading.get());
-  expect_only({{kLargeMapKeys, "new"}});
+  const HeapStats before = heap().stats();
+  map.clear();
+  heap().flush();
+  EXPECT_LT(heap().stats().total.accesses - before.total.accesses, 10U);
+  EXPECT_LT(write_backs() - before.total.write_backs, 10U);
+  expect_only({});
+}
+
+TEST_F(ClearTest, WhatWasResidentLeavesByItselfEvenPastAGuard) {
+  TextMap map = large_map();
+  map.put(3, "dirty");
+  ReadGuard<std::string> guard = map.find(3);
+  std::async(std::launch::async, [&] { map.clear(); }).get();
+  const auto await_dirty_bytes = [&](std::uint64_t bytes) {
+    while (heap().stats().total.dirty_bytes > bytes) std::this_thread::sleep_for(1ms);
+  };
+  await_dirty_bytes(100);
+  EXPECT_EQ(*guard, "dirty");
+  guard.reset();
+  await_dirty_bytes(0);
+  expect_only({});
 }
 
 TEST_F(ClearTest, AReplyThatWasOnItsWayBringsNothingBack) {
   TextMap map = large_map();
   heap().flush();
-  const std::uint64_t key = 7;
-  map.space().evict({reinterpret_cast<const char*>(&key), sizeof key});
+  map.ref(7).evict();
   PauseGate answered("fetch.answered");
-  std::future<bool> reading = std::async(std::launch::async, [&] { return map.contains(key); });
+  std::future<bool> reading = std::async(std::launch::async, [&] { return map.contains(7); });
   answered.wait_until_reached();
-  PauseGate removed("clear.removed");
-  std::future<void> clearing = std::async(std::launch::async, [&] { map.clear(); });
-  removed.wait_until_reached();
-  removed.release();
+  map.clear();
   answered.release();
-  clearing.get();
   reading.get();
-  EXPECT_FALSE(map.contains(key));
+  EXPECT_FALSE(map.contains(7));
 }
 
-TEST_F(ClearTest, AGuardsHolderMayMissWhileItRuns) {
+TEST_F(ClearTest, AGuardKeepsItsObjectForItsHolderAlone) {
   TextMap map = large_map();
   auto guard = map.find_for_write(3);
-  PauseGate removed("clear.removed");
-  std::future<void> clearing = std::async(std::launch::async, [&] { map.clear(); });
-  removed.wait_until_reached();
-  removed.release();
+  std::async(std::launch::async, [&] {
+    map.clear();
+    EXPECT_FALSE(map.contains(3));
+  }).get();
   EXPECT_FALSE(map.contains(4));
+  guard.assign(pattern(1, 5000));
+  EXPECT_EQ(map.get(3), pattern(1, 5000));
+  EXPECT_EQ(map.size(), 0U);
+  guard.reset();
+  EXPECT_FALSE(map.contains(3));
+  expect_only({});
+}
+
+TEST_F(ClearTest, GuardsExcludeEachOtherAcrossIt) {
+  TextMap map = large_map();
+  auto guard = map.find_for_write(3);
+  std::async(std::launch::async, [&] { map.clear(); }).get();
+  std::future<bool> inserting =
+      std::async(std::launch::async, [&] { return map.insert(3, "new"); });
+  EXPECT_EQ(inserting.wait_for(50ms), std::future_status::timeout);
   guard.assign("changed");
   guard.reset();
-  clearing.get();
-  expect_only({});
+  EXPECT_TRUE(inserting.get());
+  expect_only({{3, "new"}});
+}
+
+TEST_F(ClearTest, ManyInARowEachStartAfresh) {
+  TextMap map = large_map();
+  for (std::uint64_t round = 0; round < 200; ++round) {
+    map.clear();
+    ASSERT_TRUE(map.empty());
+    for (std::uint64_t key = 0; key <= round % 5; ++key) ASSERT_TRUE(map.insert(key, "some"));
+    ASSERT_EQ(map.size(), (round % 5) + 1);
+    map.ref(0).evict();
+  }
+  map.clear();
+  map.put(1, "last");
+  expect_only({{1, "last"}});
+}
+
+TEST_F(ClearTest, AHeapMayCloseWhileItsEntriesAreStillLeaving) {
+  const Runtime shared({.budget_bytes = kSmallBudgetBytes});
+  for (int round = 0; round < 3; ++round) {
+    Heap passing = Heap::open("passing", {.runtime = shared});
+    TextMap map = passing.root<TextMap>("map");
+    EXPECT_TRUE(map.empty());
+    for (std::uint64_t key = 0; key < kLargeMapKeys / 4; ++key) map.put(key, value_of(key));
+    map.clear();
+    passing.close();
+  }
 }
 
 // A counter is only ever raised by one or erased, so each thread knows what it may find.

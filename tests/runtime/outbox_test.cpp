@@ -204,6 +204,23 @@ TEST_F(OutboxTest, AShardThatIsNotAnsweredHoldsBackNoOther) {
   for (const Object& object : objects) EXPECT_FALSE(outbox.is_stalled(object.hash));
 }
 
+TEST_F(OutboxTest, NothingLaterIsSentUntilADropIsSaved) {
+  client::Done drop_saved;
+  outbox.drop(source, [] {}, [&](client::Done saved) { drop_saved = std::move(saved); });
+  write(objects[0], false);
+  save(objects[0], Order::kFirst);
+  write(objects[1], true);
+  save(objects[1], Order::kOrdinary);
+  outbox.seal();
+  on_sent = [](std::uint64_t) { ADD_FAILURE() << "a copy was sent too soon"; };
+  for (int turn = 0; turn < 200; ++turn) pump_and_acknowledge();
+  EXPECT_FALSE(is_saved(objects[0]) || is_saved(objects[1]));
+  on_sent = [](std::uint64_t) {};
+  ASSERT_TRUE(drop_saved);
+  drop_saved(nullptr);
+  drain();
+}
+
 TEST_F(OutboxTest, CopiesFromManyThreadsKeepEachKeysOrder) {
   constexpr std::uint64_t kThreads = 3;
   std::atomic<std::uint64_t> finished{0};

@@ -29,20 +29,37 @@ void SpaceCounters::spread() {
   mask_ = kLanes - 1;
 }
 
-// Removals are read first, so none is seen without its addition.
-bool SpaceCounters::has_resident_objects() const {
-  const std::uint64_t removed = sum(&Counters::objects_removed);
-  return sum(&Counters::objects_added) > removed;
+std::uint64_t SpaceCounters::scaled_sum(IndexedCount Counters::* field, SpaceIndex index) const {
+  std::uint64_t total = (first_.*field).scaled(index);
+  for (const Counters& lane : spread_lanes()) total += (lane.*field).scaled(index);
+  return total;
 }
 
-std::optional<std::uint64_t> SpaceCounters::resident_objects() const {
+// Removals are read first, so none is seen without its addition.
+bool SpaceCounters::has_resident_objects(SpaceIndex index) const {
+  const std::uint64_t removed = scaled_sum(&Counters::objects_removed, index);
+  return scaled_sum(&Counters::objects_added, index) != removed;
+}
+
+std::optional<std::uint64_t> SpaceCounters::resident_objects(SpaceIndex index) const {
   constexpr int kAttempts = 32;
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    const std::uint64_t removed = sum(&Counters::objects_removed);
-    const std::uint64_t added = sum(&Counters::objects_added);
-    if (sum(&Counters::objects_removed) == removed) return added - removed;
+    const std::uint64_t removed = scaled_sum(&Counters::objects_removed, index);
+    const std::uint64_t added = scaled_sum(&Counters::objects_added, index);
+    if (scaled_sum(&Counters::objects_removed, index) == removed) {
+      return (added - removed) / IndexedCount::kOne;
+    }
   }
   return std::nullopt;
+}
+
+void SpaceCounters::forget_objects_of(SpaceIndex index) {
+  const auto forget = [index](Counters& lane) {
+    lane.objects_added.forget(index);
+    lane.objects_removed.forget(index);
+  };
+  forget(first_);
+  for (Counters& lane : spread_lanes()) forget(lane);
 }
 
 }  // namespace farheap::runtime

@@ -9,8 +9,37 @@
 
 #include "base/spin_lock.hpp"
 #include "runtime/memory/arena.hpp"
+#include "runtime/memory/entry.hpp"
 
 namespace farheap::runtime {
+
+/// A count that belongs to one of a container's indexes, and so is zero again after a drop.
+class IndexedCount {
+ public:
+  /// Counts one, unless `index` is no longer the `current` one.
+  void add_one(SpaceIndex index, const std::atomic<SpaceIndex>& current) {
+    std::uint64_t seen = word_.load();
+    while (index == current.load() &&
+           !word_.compare_exchange_weak(seen, (scaled(seen, index) + kOne) | index)) {
+    }
+  }
+  /// The count times `kOne`, so that it wraps like any other number.
+  std::uint64_t scaled(SpaceIndex index) const { return scaled(word_.load(), index); }
+  /// Before an index is used again.
+  void forget(SpaceIndex index) {
+    if (std::uint64_t seen = word_.load(); seen % kOne == index)
+      word_.compare_exchange_strong(seen, 0);
+  }
+
+  static constexpr std::uint64_t kOne = std::uint64_t{1} << kSpaceIndexBits;
+
+ private:
+  static std::uint64_t scaled(std::uint64_t word, SpaceIndex index) {
+    return word % kOne == index ? word - index : 0;
+  }
+
+  std::atomic<std::uint64_t> word_{0};
+};
 
 struct alignas(kCacheLineBytes) Counters {
   void count_write() {
@@ -30,8 +59,8 @@ struct alignas(kCacheLineBytes) Counters {
   std::atomic<std::int64_t> dirty_bytes{0};
   /// These three are exact.
   std::atomic<std::int64_t> references{0};
-  std::atomic<std::uint64_t> objects_added{0};
-  std::atomic<std::uint64_t> objects_removed{0};
+  IndexedCount objects_added;
+  IndexedCount objects_removed;
   std::atomic<std::int64_t> paced_ns{0};
   std::atomic<std::uint64_t> write_backs{0};
   std::atomic<std::uint64_t> erasures_held{0};
@@ -63,18 +92,22 @@ class SpaceCounters {
     for (const Counters& lane : spread_lanes()) total += (lane.*field).load();
     return total;
   }
-  /// Whether an object was resident at some moment of the call.
-  bool has_resident_objects() const;
+  /// Whether an object was resident at some moment of the call. This and the next hold only if
+  /// the index is still the container's afterwards.
+  bool has_resident_objects(SpaceIndex index) const;
   /// How many were at one moment, or nothing if they keep changing.
-  std::optional<std::uint64_t> resident_objects() const;
+  std::optional<std::uint64_t> resident_objects(SpaceIndex index) const;
+  /// Before an index becomes the container's.
+  void forget_objects_of(SpaceIndex index);
 
  private:
   static constexpr std::uint64_t kAccessesBeforeSpreading = 4096;
   static constexpr std::uint32_t kLanes = 64;
 
   void spread();
-  std::span<const Counters> spread_lanes() const {
-    const Counters* lanes = lanes_.load();
+  std::uint64_t scaled_sum(IndexedCount Counters::* field, SpaceIndex index) const;
+  std::span<Counters> spread_lanes() const {
+    Counters* lanes = lanes_.load();
     return {lanes, lanes == &first_ ? 0 : kLanes};
   }
 

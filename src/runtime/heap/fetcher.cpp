@@ -47,7 +47,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
       wait({retry, this, patience.deadline, &heap_});
     }
     const Index::Locked home(store_.index, hash);
-    const Index::Slot* slot = find(home, space.index(), key);
+    const Index::Slot* slot = find(home, space, key);
     content = slot != nullptr ? slot->load() : 0;
   }
   if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, patience.deadline);
@@ -97,11 +97,11 @@ void Fetcher::warm(const Lookahead::Fetching& arrival) const {
   store_.dirty.prefetch(*whereabouts.entry);
 }
 
-Index::Slot* Fetcher::find(const Index::Locked& home, SpaceIndex space, std::string_view key) {
+Index::Slot* Fetcher::find(const Index::Locked& home, const Space& space, std::string_view key) {
   return home.find([&](std::uint64_t content) {
-    if (!Index::is_fetch(content)) return store_.index.entry_of(content)->is(space, key);
+    if (!Index::is_fetch(content)) return space.is_entry_of(*store_.index.entry_of(content), key);
     const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
-    return fetch.space->index() == space && fetch.key == key;
+    return fetch.space == &space && fetch.key == key;
   });
 }
 
@@ -123,7 +123,7 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
   const std::uint32_t generation = fetch->end.generation();
   for (;; engine_.grow_index(true)) {
     Index::Locked home(store_.index, object.hash);
-    if (find(home, space.index(), object.key) != nullptr) {
+    if (find(home, space, object.key) != nullptr) {
       fetch->release();
       return Start::kPresent;
     }
@@ -144,12 +144,13 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
   return Start::kStarted;
 }
 
-bool Fetcher::insert_over_fetch(Entry& entry, std::uint64_t hash) {
+bool Fetcher::insert_over_fetch(const Space& space, Entry& entry, std::uint64_t hash) {
   const std::uint64_t content = store_.index.content_of(entry, hash);
   engine_.grow_index_if_crowded();
   for (;; engine_.grow_index(true)) {
     Index::Locked home(store_.index, hash);
-    Index::Slot* slot = find(home, entry.space(), entry.key());
+    if (!space.admits(entry)) return false;
+    Index::Slot* slot = find(home, space, entry.key());
     if (slot == nullptr) {
       if (home.insert(content)) return true;
       continue;
@@ -202,12 +203,14 @@ Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
   Index::Locked home(store_.index, fetch.hash);
   const std::uint32_t number = engine_.fetches().number_of(fetch);
   Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash));
-  if (slot != nullptr && !fetch.space->drop_gate().admits_fetch_from(fetch.started)) [[unlikely]] {
+  const Space& space = *fetch.space;
+  if (slot != nullptr &&
+      !(space.admits(entry) && space.drop_gate().admits_fetch_from(fetch.started))) [[unlikely]] {
     home.erase(*std::exchange(slot, nullptr));
   }
   if (slot != nullptr) {
     const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
-    if (exists) ++counters.objects_added;
+    if (exists) space.count_resident(counters, entry);
     entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);
     slot->store(content, std::memory_order_release);
   } else {

@@ -48,8 +48,9 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Waits a little for what the caller's last prefetch started, and loads it into this core's
   /// cache.
   void await_prefetched();
-  /// Indexes a new entry, and cancels any fetch of it. False if the object is already resident.
-  bool insert_over_fetch(Entry& entry, std::uint64_t hash);
+  /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already, or
+  /// the space does not admit it.
+  bool insert_over_fetch(const Space& space, Entry& entry, std::uint64_t hash);
   /// Where an object that is becoming resident should go.
   Queue queue_for(std::uint64_t hash, Access access);
 
@@ -96,7 +97,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline);
   void warm(const Lookahead::Fetching& arrival) const;
-  Index::Slot* find(const Index::Locked& home, SpaceIndex space, std::string_view key);
+  Index::Slot* find(const Index::Locked& home, const Space& space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
   Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value,

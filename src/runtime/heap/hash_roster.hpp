@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/spin_lock.hpp"
+#include "farheap/function_ref.hpp"
 #include "runtime/memory/store.hpp"
 
 namespace farheap::runtime {
@@ -26,9 +27,16 @@ class HashRoster {
 
   /// Forgets what was added before.
   void start() {
-    stop();
-    recording_ = true;
+    restart([] {});
   }
+  /// The same, with `meanwhile` run so that no other call comes between the two.
+  void restart(FunctionRef<void()> meanwhile) {
+    const std::lock_guard lock(lock_);
+    forget_locked();
+    recording_ = true;
+    meanwhile();
+  }
+  bool is_recording() const { return recording_; }
   void stop() {
     if (!recording_.load(std::memory_order_relaxed)) return;
     const std::lock_guard lock(lock_);
@@ -57,8 +65,9 @@ class HashRoster {
 
   void stop_locked() {
     recording_ = false;
-    charge(std::exchange(hashes_, Hashes()).capacity(), 0);
+    forget_locked();
   }
+  void forget_locked() { charge(std::exchange(hashes_, Hashes()).capacity(), 0); }
   void charge(std::size_t before, std::size_t after) {
     const auto more = static_cast<std::int64_t>(after - before);
     if (more != 0) store_.arena.charge(more * std::int64_t{sizeof(std::uint64_t)});

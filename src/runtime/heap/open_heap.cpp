@@ -138,7 +138,9 @@ bool OpenHeap::has_told_of_loss() {
 
 bool OpenHeap::was_fenced_with_unsaved_writes() {
   wait_until([this] { return !barrier_.is_running(); });
-  bool unsaved = false;
+  bool unsaved = std::ranges::any_of(spaces_.all(), [](const auto& space) {
+    return space->is_flushed() && space->drop_gate().unsaved_drops() != 0;
+  });
   for_each_resident([&](const Entry& entry) {
     const auto& owner =
         static_cast<Space&>(engine_->store().owner_of(entry));  // NOLINT(*-downcast)
@@ -157,7 +159,9 @@ void OpenHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
   Store& store = engine_->store();
   for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
     store.index.for_each(partition, [&](const Entry& entry) {
-      if (store.group_of(entry) == this) visit(entry);
+      if (store.group_of(entry) != this) return;
+      const auto& owner = static_cast<Space&>(store.owner_of(entry));  // NOLINT(*-downcast)
+      if (!owner.is_stale(entry)) visit(entry);
     });
   }
 }
@@ -178,7 +182,7 @@ bool OpenHeap::is_guarded_by_caller(const Space* only) const {
   const Store& store = engine_->store();
   return Scheduler::pins().holds_any_of([&](const Entry& entry) {
     return store.arena.whole().contains(&entry) && store.group_of(entry) == this &&
-           (only == nullptr || entry.space() == only->index());
+           (only == nullptr || &store.owner_of(entry) == only);
   });
 }
 

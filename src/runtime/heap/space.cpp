@@ -28,7 +28,7 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
       heap_(heap),
       id_(id),
       paid_tables_(heap.shard_count()),
-      source_{id},
+      source_{.container = id, .index = &index_},
       name_(std::move(name)) {}
 
 void Space::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) {
@@ -131,7 +131,10 @@ void Space::evict(std::string_view key) {
   // Once what it found is saved, an object that is dirty again was written after the call began.
   for (bool saved_once = false;; saved_once = true) {
     const Pinned pinned = pin_resident(pins, lookup, true);
-    if (pinned.pin == kMissing) return;
+    if (pinned.pin == kMissing) {
+      if (drop_gate_.unsaved_drops() != 0) heap_.save_queued();
+      return;
+    }
     Entry& entry = *pinned.entry;
     WritePin pin = make_write_pin(pins, pinned);
     if (pins.is_reading(entry)) throw UsageError("evict() needs the caller's own guard released");
@@ -176,7 +179,7 @@ void Space::on_erasure_released() {
 }
 
 void Space::note_empty() {
-  store_.evicted.start(store_.record_of(index_));
+  store_.evicted.start(store_.record_of(index()));
   roster_.start();
   paid_tables_.clear();
 }
@@ -185,24 +188,33 @@ void Space::count_references(std::int64_t change) {
   counters(Scheduler::pins()).references += change;
 }
 
-void Space::on_dropped(bool existed) {
-  Counters& own = counters(Scheduler::pins());
-  if (existed) {
-    ++own.objects_removed;
-    roster_.stop();
+// Only a stale entry leaves with credit or changes of its own.
+void Space::on_leaving(const Resident& resident) {
+  const Entry& entry = *resident.entry;
+  const PinTable& pins = Scheduler::pins();
+  heap_.refund(resident.hash, charged_bytes(entry));
+  if (entry.has(State::kDirty)) {
+    count_dirty(pins, -static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
   }
-  --own.references;
+  if (entry.has(State::kAbsent) || is_stale(entry)) return;
+  counters(pins).objects_removed.add_one(entry.space(), index_);
+  roster_.stop();
 }
 
 bool Space::is_idle() {
   return attachment() == nullptr && counters_.sum(&Counters::references) == 0;
 }
 
+std::optional<std::uint64_t> Space::resident_objects() const {
+  return counters_.resident_objects(index());
+}
+
 std::uint64_t Space::count() {
   check_open();
   if (is_wholly_resident()) {
-    const std::optional<std::uint64_t> resident = counters_.resident_objects();
-    if (resident && is_wholly_resident()) return *resident;
+    const SpaceIndex counted = index();
+    const std::optional<std::uint64_t> resident = resident_objects();
+    if (resident && is_wholly_resident() && index() == counted) return *resident;
     std::uint64_t seen = 0;
     for (Scan scan(*this, true); scan.next();) ++seen;
     return seen;
@@ -215,7 +227,8 @@ std::uint64_t Space::count() {
 
 bool Space::is_empty() {
   check_open();
-  return !counters_.has_resident_objects() && count() == 0;
+  const SpaceIndex counted = index();
+  return !(counters_.has_resident_objects(counted) && index() == counted) && count() == 0;
 }
 
 std::shared_ptr<SpaceAttachment> Space::attachment(
@@ -242,7 +255,7 @@ void Space::detach() {
 
 void Space::close() {
   closed_ = true;
-  store_.evicted.stop(store_.record_of(index_));
+  store_.evicted.stop(store_.record_of(index()));
   roster_.stop();
   dirty_keys_.give_up();
 }

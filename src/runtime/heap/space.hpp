@@ -103,7 +103,7 @@ class Space final : public SavedContainer {
   }
   std::uint64_t count();
   bool is_empty();
-  /// Erases each key at most once.
+  /// Erases each key at most once. A guard keeps its object until it ends, for its holder alone.
   void clear();
   /// Faster, but it may erase a key twice, so the container must have no other caller.
   void clear_abandoned();
@@ -111,10 +111,21 @@ class Space final : public SavedContainer {
   /// the servers and to eviction. The next barrier covers it.
   void clear_for_good();
   const DropGate& drop_gate() const { return drop_gate_; }
+  /// Whether this is the key's entry, or a stale one that it had before a drop.
+  bool is_entry_of(const Entry& entry, std::string_view key) const {
+    return entry.key() == key && &store_.owner_of(entry) == this;
+  }
+  bool is_stale(const Entry& entry) const { return entry.space() != index_.load(); }
+  /// Whether a new entry may take its slot. Ask with that locked.
+  bool admits(const Entry& entry) const { return !is_stale(entry) && !closed_.load(); }
+  /// For an entry that has begun to exist, while it or its slot is locked.
+  void count_resident(Counters& lane, const Entry& entry) const {
+    lane.objects_added.add_one(entry.space(), index_);
+  }
   /// The container has no object, here or in the pool, and no caller.
   void note_empty();
   /// Whether every object that it has is resident. Once false, it stays so.
-  bool is_wholly_resident() const { return EvictedKeys::has_none_left(store_.record_of(index_)); }
+  bool is_wholly_resident() const { return EvictedKeys::has_none_left(store_.record_of(index())); }
   HashRoster& roster() { return roster_; }
   /// Counts what refers to this space besides handles: entries, fetches and held erasures.
   void count_references(std::int64_t change) override;
@@ -127,7 +138,8 @@ class Space final : public SavedContainer {
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
   bool is_saved(const Resident& resident) const override;
   bool is_stalled(std::uint64_t hash) const override;
-  void on_dropped(bool existed) override;
+  void on_leaving(const Resident& resident) override;
+  void on_dropped() override { count_references(-1); }
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;
   bool is_flushed() const override { return !temporary_; }
@@ -155,7 +167,7 @@ class Space final : public SavedContainer {
   protocol::ContainerId id() const { return id_; }
   PaidTables& paid_tables() { return paid_tables_; }
   std::uint64_t seed() const { return seed_; }
-  SpaceIndex index() const override { return index_; }
+  SpaceIndex index() const override { return index_.load(std::memory_order_acquire); }
   std::uint64_t hash(std::string_view key) const override { return protocol::key_hash(seed_, key); }
   Counters& counters(const PinTable& pins) { return counters_.of(pins.thread().thread_number()); }
   void count_access(const PinTable& pins) { counters_.count_access(pins.thread().thread_number()); }
@@ -171,6 +183,8 @@ class Space final : public SavedContainer {
   };
   /// A lookup's result is a pin, or one of `PinTable`'s refusals, or this.
   static constexpr PinTable::Pin kMissing = PinTable::kDeadlock - 1;
+  /// A read's result may also be this: a drop has erased the object. It has no entry.
+  static constexpr PinTable::Pin kCleared = kMissing - 1;
   struct Pinned {
     Entry* entry;
     PinTable::Pin pin;
@@ -198,7 +212,7 @@ class Space final : public SavedContainer {
   void pace(std::size_t new_bytes);
   static void wait_under_pin(WritePin& pin, Headroom& headroom);
   Allocation room_for(std::string_view key, std::size_t value_bytes) const {
-    return {Queue::kProbation, Urgency::kNormal, index_, key, value_bytes};
+    return {Queue::kProbation, Urgency::kNormal, index(), key, value_bytes};
   }
   bool try_leave_reserve(WritePin& pin);
   bool leave_reserve(WritePin& pin);
@@ -209,7 +223,9 @@ class Space final : public SavedContainer {
   /// Waits briefly if a barrier's lists are long.
   void wait_to_list();
   void cancel_hold(Entry& entry);
-  void count_new_object(const PinTable& pins, std::uint64_t hash);
+  void count_new_object(const PinTable& pins, const Resident& resident);
+  /// Nothing if the number keeps changing.
+  std::optional<std::uint64_t> resident_objects() const;
   void count_copies(std::span<const Outbox::Copy> copies);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_outside_group(const PinTable& pins) {
@@ -220,23 +236,19 @@ class Space final : public SavedContainer {
   [[noreturn]] void throw_closed() const;
 
   // In space_clear.cpp.
-  bool is_worth_dropping();
+  bool can_drop() const;
+  bool is_worth_a_sweep();
   void erase_each();
   void erase_unsaved();
-  void drop_and_reopen();
-  void queue_drop();
-  void finish_drop_step();
-  void wait_for_drop();
-  /// Adds the keys of those that it cannot lock to `guarded`.
-  void remove_entries_in(std::size_t partition, std::vector<std::string>& guarded);
-  /// For a locked entry whose value the pool will not need.
-  void remove_unsaved(Entry& entry);
+  void drop();
+  /// For a protected entry that the caller does not hold. A write removes it, if it can.
+  Pinned pin_stale(PinTable& pins, const Lookup& lookup, Entry& entry, bool insist);
 
   // Read on every access.
   const std::uint64_t seed_;
   Engine& engine_;
   Store& store_;
-  const SpaceIndex index_;
+  std::atomic<SpaceIndex> index_;
   std::atomic<bool> closed_{false};
   std::atomic<bool> unsaved_{false};
   const bool temporary_;

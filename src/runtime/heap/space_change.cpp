@@ -96,27 +96,21 @@ WritePin Space::create(std::string_view key, std::string_view value) {
   return pin;
 }
 
-// Returns an empty pin if another thread made the object resident first.
+// Returns an empty pin if another thread made the object resident first, or dropped the container.
 WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
                              std::optional<std::string_view> value, Queue queue) {
-  wait_for_drop();
+  check_open();
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
-  Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index_, lookup.key,
+  Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index(), lookup.key,
                             value ? value->size() : 0});
   if (value) value->copy(entry.value_data(), value->size());
   entry.change_locked(value ? State::kCharged : State::kAbsent, 0);
-  if (!heap_.fetcher().insert_over_fetch(entry, lookup.hash)) {
+  if (!heap_.fetcher().insert_over_fetch(*this, entry, lookup.hash)) {
     Store::discard(entry);
     return {};
   }
   count_references(1);
-  if (value) count_new_object(pins, lookup.hash);
-  // A drop that has just begun may have passed this slot, and would discard the entry's copies.
-  if (drop_gate_.is_closed()) [[unlikely]] {
-    entry.change_locked(0, State::kCharged);  // The caller refunds it.
-    remove_unsaved(entry);
-    return {};
-  }
+  if (value) count_new_object(pins, {&entry, lookup.hash});
   heap_.expect_credit_back();
   WritePin pin = make_write_pin(pins, {&entry, pins.adopt_write(entry)});
   pin.changed_ = true;
@@ -193,6 +187,7 @@ std::optional<WritePin> Space::write_if_local(std::string_view key, Access acces
 void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   Entry& old = pin.table_->entry(pin.slot_);
   store_.log.note_waste(old, old.bytes());
+  fresh.set_space(old.space());  // A drop may have come between their allocations.
   store_.supersede(old, fresh, hash);
   pin.table_->move_write(pin.slot_, fresh);
   pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
@@ -263,7 +258,7 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
     fill(*entry);
     move_to(pin, *entry, hash);
   }
-  pin.exists_ ? heap_.expect_credit_back() : count_new_object(*pin.table_, hash);
+  pin.exists_ ? heap_.expect_credit_back() : count_new_object(*pin.table_, {entry, hash});
   if (entry->has(State::kDirty)) {
     count_dirty(*pin.table_, static_cast<std::int64_t>(value_bytes) - old_bytes);
   }
@@ -291,7 +286,7 @@ void Space::erase(WritePin& pin) {
   }
   store_.log.note_waste(entry, entry.bytes());
   entry.resize_in_place(0);
-  ++counters(*pin.table_).objects_removed;
+  counters(*pin.table_).objects_removed.add_one(entry.space(), index_);
   heap_.expect_credit_back();
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
   pin.bytes_ = {};
@@ -343,9 +338,9 @@ void Space::end_write(WritePin& pin) noexcept {
   pins.end_write(pin.slot_);
 }
 
-void Space::count_new_object(const PinTable& pins, std::uint64_t hash) {
-  ++counters(pins).objects_added;
-  roster_.add(hash);
+void Space::count_new_object(const PinTable& pins, const Resident& resident) {
+  count_resident(counters(pins), *resident.entry);
+  roster_.add(resident.hash);
 }
 
 void Space::count_dirty(const PinTable& pins, std::int64_t bytes) {

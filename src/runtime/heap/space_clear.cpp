@@ -1,12 +1,14 @@
 // How a space is emptied: key by key if it is small, and otherwise by a drop.
 //
-// A drop empties the container on the servers with one record for each shard. From then on, the
-// outbox discards the container's copies, since they are older than the drop. A container that will
-// be used again must also lose its resident entries. Its gate keeps new ones out meanwhile.
+// A drop empties the container on the servers with one record for each shard. Here, it gives the
+// space a new index, which makes every resident entry *stale* at once. The outbox discards copies
+// of stale entries, and they leave in the background.
+//
+// A key has one slot at most, so a writer must first lock a stale entry and remove it. Guards thus
+// go on excluding each other across a drop. Only those who already hold a stale entry still see it.
 #include <string>
 #include <vector>
 
-#include "base/pause_point.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
 #include "runtime/heap/space.hpp"
@@ -20,21 +22,26 @@ namespace {
 constexpr std::uint64_t kSlotsPerErasure = 32;
 /// Erasing so few resident keys is as quick as a drop, and frees their memory at once.
 constexpr std::int64_t kFewEntries = 4096;
-constexpr std::size_t kEntriesAhead = 16;
-/// Longer than eviction or a call holds an entry. After it, the holder is taken to be a guard.
-constexpr Duration kEntryPatience = std::chrono::milliseconds(1);
+/// Each takes a round trip, in which the heap saves nothing else.
+constexpr int kMostUnsavedDrops = 8;
 
 }  // namespace
 
+// What is wholly resident must be cleared without waiting for the pool.
 void Space::clear() {
   check_open();
-  is_worth_dropping() ? drop_and_reopen() : erase_each();
+  const auto may_queue = [this] { return drop_gate_.unsaved_drops() < kMostUnsavedDrops; };
+  const bool is_small =
+      roster_.is_recording() && resident_objects().value_or(kFewEntries) < kFewEntries;
+  if (!can_drop() || (is_wholly_resident() && (is_small || !may_queue()))) return erase_each();
+  heap_.wait_for_pool(may_queue);
+  drop();
 }
 
 // A scan starts by saving what is dirty, which is wasted on objects that are about to go.
 void Space::clear_abandoned() {
   check_open();
-  if (is_worth_dropping()) return drop_and_reopen();
+  if (can_drop() && !is_wholly_resident() && is_worth_a_sweep()) return drop();
   erase_unsaved();
   erase_each();
 }
@@ -43,15 +50,14 @@ void Space::clear_for_good() {
   const bool is_small = is_wholly_resident() && counters_.sum(&Counters::references) <= kFewEntries;
   if (is_small || !heap_.session().can_drop()) return clear_abandoned();
   close();
-  while (!drop_gate_.try_close()) wait_for_drop();
-  queue_drop();
+  drop();
 }
 
-// What is wholly resident must be cleared without waiting for the pool.
-bool Space::is_worth_dropping() {
-  if (is_wholly_resident() || !heap_.session().can_drop() || heap_.is_guarded_by_caller(this)) {
-    return false;
-  }
+bool Space::can_drop() const {
+  return heap_.session().can_drop() && !heap_.is_guarded_by_caller(this);
+}
+
+bool Space::is_worth_a_sweep() {
   const auto entries = static_cast<std::uint64_t>(counters_.sum(&Counters::references));
   const std::uint64_t enough = store_.index.slots() / kSlotsPerErasure;
   if (entries >= enough) return true;
@@ -73,7 +79,7 @@ void Space::erase_unsaved() {
   std::vector<std::string> keys;
   for (std::size_t partition = 0; partition < store_.index.partitions(); ++partition) {
     store_.index.for_each(partition, [&](const Entry& entry) {
-      if (entry.space() == index_ && entry.has(State::kDirty)) keys.emplace_back(entry.key());
+      if (entry.space() == index() && entry.has(State::kDirty)) keys.emplace_back(entry.key());
     });
     for (const std::string& key : keys) overwrite(key, std::nullopt, Access::kOnce).erase();
     keys.clear();
@@ -81,81 +87,47 @@ void Space::erase_unsaved() {
   }
 }
 
-// A guard's holder may be waiting at the gate, so guarded entries are erased only once it is open.
-void Space::drop_and_reopen() {
-  while (!drop_gate_.try_close()) wait_for_drop();
-  queue_drop();
-  pause_point("clear.dropped");
-  std::vector<std::string> guarded;
-  for (std::size_t partition = 0; partition < store_.index.partitions(); ++partition) {
-    remove_entries_in(partition, guarded);
-    yield();
-  }
-  finish_drop_step();
-  pause_point("clear.removed");
-  wait_for_drop();
-  for (const std::string& key : guarded) overwrite(key, std::nullopt, Access::kOnce).erase();
-}
-
-void Space::queue_drop() {
+// The space is wholly resident afterwards, so no read goes to the pool until an object has left.
+// That takes a saved copy, and the outbox sends none until the drop is saved.
+void Space::drop() {
+  const SpaceIndex fresh = store_.add_space(*this, &heap_, seed_);
+  if (is_open()) store_.evicted.start(store_.record_of(fresh));
+  counters_.forget_objects_of(fresh);
+  const auto entries = static_cast<std::uint64_t>(counters_.sum(&Counters::references));
   count_references(1);
   heap_.expect_credit_back();
-  heap_.outbox().drop(source_, [this](client::Done saved) {
+
+  SpaceIndex former = 0;
+  const auto take_effect = [&] {
+    mark_unsaved();
+    drop_gate_.pass([&] { roster_.restart([&] { former = index_.exchange(fresh); }); });
+  };
+  heap_.outbox().drop(source_, take_effect, [this](client::Done saved) {
     heap_.session().drop(id_, [this, saved = std::move(saved)](const std::exception_ptr& error) {
+      if (!error) drop_gate_.on_drop_saved();
       saved(error);
-      if (!error) finish_drop_step();
       count_references(-1);
     });
   });
-}
-
-void Space::finish_drop_step() {
-  if (!drop_gate_.finish_step()) return;
-  source_.is_discarding = false;
   paid_tables_.clear();
-  drop_gate_.open();
+  store_.evicted.stop(store_.record_of(former));
+  const bool are_many = entries >= store_.index.slots() / kSlotsPerErasure ||
+                        dirty_bytes() >= store_.arena.limit_bytes() / kSlotsPerErasure;
+  engine_.sweep_away(former, are_many ? Sweeper::Haste::kSoon : Sweeper::Haste::kAtLeisure);
 }
 
-void Space::wait_for_drop() {
-  if (drop_gate_.is_closed()) [[unlikely]] {
-    heap_.wait_for_pool([this] { return !drop_gate_.is_closed() || !is_open(); });
-    check_open();
-  }
-}
-
-void Space::remove_entries_in(std::size_t partition, std::vector<std::string>& guarded) {
-  std::vector<Entry*> locked;
-  std::vector<std::string> held;
-  const auto remove_all = [&] {
-    locked.clear();
-    held.clear();
-    store_.index.for_each(partition, [&](Entry& entry) {
-      if (entry.space() != index_) return;
-      try_lock_unused(entry) ? locked.push_back(&entry) : held.push_back(std::string(entry.key()));
-    });
-    for (std::size_t i = 0; i < locked.size(); ++i) {
-      if (i + kEntriesAhead < locked.size()) {
-        prefetch_bytes(locked[i + kEntriesAhead]->start(), sizeof(Entry) + kCacheLineBytes / 2,
-                       true);
-      }
-      remove_unsaved(*locked[i]);
-    }
-    return held.empty();
-  };
-  if (remove_all()) return;
-  wait({.ready = remove_all, .deadline = Clock::now() + kEntryPatience});
-  guarded.insert(guarded.end(), held.begin(), held.end());
-}
-
-void Space::remove_unsaved(Entry& entry) {
-  const std::uint64_t hash = this->hash(entry.key());
-  heap_.refund(hash, charged_bytes(entry));
-  if (entry.has(State::kDirty)) {
-    count_dirty(Scheduler::pins(),
-                -static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
+// A stale entry proves that its key is absent, since no other can have taken the slot.
+Space::Pinned Space::pin_stale(PinTable& pins, const Lookup& lookup, Entry& entry, bool insist) {
+  if (!lookup.for_write) return {nullptr, kCleared};
+  const PinTable::Pin pin = pins.try_write(entry, false, insist);
+  if (!PinTable::is_pin(pin)) {
+    if (insist) entry.ask_for();
+    return {&entry, pin};
   }
   store_.log.note_waste(entry, entry.bytes());
-  store_.drop(entry, hash);
+  store_.drop(entry, lookup.hash);
+  pins.end_write(pin);
+  return {nullptr, kMissing};
 }
 
 }  // namespace farheap::runtime

@@ -24,8 +24,12 @@ std::string_view key_bytes(const std::uint64_t& number) {
 [[gnu::always_inline]] inline Space::Pinned Space::try_pin(PinTable& pins, const Lookup& lookup,
                                                            bool insist) {
   const HazardScope hazard(pins.lookup_slot());
-  Entry* entry = store_.index.protect(lookup.hash, index_, lookup.key, hazard.slot());
+  Entry* entry = store_.index.protect_if(
+      lookup.hash, hazard.slot(), [&](const Entry& any) { return is_entry_of(any, lookup.key); });
   if (entry == nullptr) return {nullptr, kMissing};
+  if (is_stale(*entry) && !pins.holds_any_of([&](const Entry& held) { return &held == entry; }))
+      [[unlikely]]
+    return pin_stale(pins, lookup, *entry, insist);
   const PinTable::Pin pin = lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)
                                              : pins.try_read(*entry, lookup.counts_as_use);
   if (insist && pin == PinTable::kBusy) entry->ask_for();
@@ -34,6 +38,8 @@ std::string_view key_bytes(const std::uint64_t& number) {
 
 [[gnu::always_inline]] inline ReadPin Space::make_read_pin(PinTable& pins, Pinned pinned) {
   ReadPin pin;
+  if (pinned.pin == kCleared) [[unlikely]]
+    return pin;
   if (pinned.entry->has(State::kAbsent)) [[unlikely]] {
     pins.end_read(pinned.pin);
     return pin;
@@ -100,7 +106,7 @@ template <class Key>
   if (hazard == nullptr) [[unlikely]]
     return read_surely(key, access);
   Entry* entry = protect_likely(*this, store_.index, key, *hazard);
-  if (entry == nullptr || !entry->is(index_, key_bytes(key))) [[unlikely]] {
+  if (entry == nullptr || !entry->is(index(), key_bytes(key))) [[unlikely]] {
     hazard->store(nullptr, std::memory_order_release);
     return read_surely(key, access);
   }
@@ -175,8 +181,9 @@ std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
   check_open();
   PinTable& pins = Scheduler::pins();
   const Pinned pinned = pin_resident(pins, {key, hash(key), false, false}, true);
-  if (pinned.pin == kMissing) return std::nullopt;
-  return make_read_pin(pins, pinned);
+  if (pinned.pin != kMissing) return make_read_pin(pins, pinned);
+  // While a drop is unsaved, the pool has only objects that are gone.
+  return drop_gate_.unsaved_drops() != 0 ? std::optional(ReadPin()) : std::nullopt;
 }
 
 [[gnu::flatten]] WritePin Space::try_write(std::string_view key) {
@@ -229,7 +236,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
     }
     if (pinned.pin != kMissing || !surely) return pinned;
     const HazardScope hazard(pins.lookup_slot());
-    if (store_.protect_surely(lookup.hash, index_, lookup.key, hazard.slot()) == nullptr) {
+    if (store_.protect_surely(lookup.hash, index(), lookup.key, hazard.slot()) == nullptr) {
       return pinned;
     }
   }
@@ -242,7 +249,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
     const Pinned pinned = pin_resident(pins, lookup, false);
     if (pinned.pin != kMissing) return pinned;
     watch_.note_miss();
-    wait_for_drop();
+    check_open();
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
     if (engine_.paces_writes()) pace(0);
   }
@@ -252,9 +259,10 @@ bool Space::is_local(std::string_view key) {
   check_open();
   watch_.stop();
   const HazardScope hazard(Scheduler::pins().lookup_slot());
-  const Entry* entry = store_.protect_surely(hash(key), index_, key, hazard.slot());
+  const Entry* entry = store_.protect_surely(hash(key), index(), key, hazard.slot());
+  if (entry == nullptr) return drop_gate_.unsaved_drops() != 0;
   // One in the reserve for read misses is saved, and cannot be written until there is room.
-  return entry != nullptr && !entry->has(State::kBorrowed);
+  return !entry->has(State::kBorrowed);
 }
 
 }  // namespace farheap::runtime

@@ -105,7 +105,7 @@ SpaceTable::Spaces SpaceTable::close() {
 void SpaceTable::leave_runtime() {
   std::vector<SpaceIndex> indexes;
   for (const auto& space : all()) indexes.push_back(space->index());
-  heap_.engine().abandon(indexes);
+  heap_.engine().abandon(&heap_, indexes);
   heap_.engine().store().arena.charge(-kBytesPerSpace * std::ssize(indexes));
 }
 

@@ -20,6 +20,7 @@ namespace farheap::runtime {
 
 /// A container's place in its runtime's table. Zero marks unused bytes in a segment.
 using SpaceIndex = std::uint32_t;
+inline constexpr int kSpaceIndexBits = 22;
 /// The number of the batch that last carried an entry to the pool. It wraps.
 using Ticket = std::uint32_t;
 
@@ -111,6 +112,10 @@ class Entry {
   }
 
   SpaceIndex space() const { return static_cast<SpaceIndex>((shape() & ~kRoomy) >> kSpaceShift); }
+  /// For an entry that is not yet in the index.
+  void set_space(SpaceIndex space) {
+    shape_.store(shape() ^ pack(this->space() ^ space, 0, 0), std::memory_order_release);
+  }
   std::string_view key() const { return {start() + kHeaderBytes, key_bytes(shape())}; }
   bool is(SpaceIndex space, std::string_view key) const {
     if ((shape() & ~kRoomy) >> kKeyShift != pack(space, key.size(), 0) >> kKeyShift) return false;

@@ -120,15 +120,21 @@ class Index {
     return {entry_of(content), kLengths[(content & ~offset_mask_) >> kLengthShift & 7U]};
   }
 
-  /// Finds the entry, and leaves it in `hazard`. The caller clears that, found or not.
-  [[gnu::always_inline]] Entry* protect(std::uint64_t hash, SpaceIndex space, std::string_view key,
-                                        HazardSlot& hazard) const {
+  /// Finds the entry that `matches` accepts, and leaves it in `hazard`. The caller clears that,
+  /// found or not.
+  template <class Matches>
+  [[gnu::always_inline]] Entry* protect_if(std::uint64_t hash, HazardSlot& hazard,
+                                           Matches matches) const {
     Entry* entry = nullptr;
     const Slot* found = probe(table_of(hash), hash, [&](const Slot& slot, std::uint64_t content) {
       entry = protect(slot, content, hazard);
-      return entry != nullptr && entry->is(space, key);
+      return entry != nullptr && matches(*entry);
     });
     return found != nullptr ? entry : nullptr;
+  }
+  [[gnu::always_inline]] Entry* protect(std::uint64_t hash, SpaceIndex space, std::string_view key,
+                                        HazardSlot& hazard) const {
+    return protect_if(hash, hazard, [&](const Entry& entry) { return entry.is(space, key); });
   }
   /// The same for the entry that is very likely this key's. The caller compares the key.
   [[gnu::always_inline]] Entry* protect_likely(std::uint64_t hash, HazardSlot& hazard) const {

@@ -8,7 +8,7 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::size_t kMaxSpaces = std::size_t{1} << 22;
+constexpr std::size_t kMaxSpaces = std::size_t{1} << kSpaceIndexBits;
 
 }  // namespace
 
@@ -69,16 +69,16 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
 void Store::drop(Entry& entry, std::uint64_t hash, bool remembered) {
   FARHEAP_CHECK(entry.has(State::kWriter) && !entry.has(State::kDead));
   if (entry.has(State::kDirty)) dirty.clear(entry);
-  const bool existed = !entry.has(State::kAbsent);
-  if (existed) evicted.note_leaving(record_of(entry.space()), hash);
+  if (!entry.has(State::kAbsent)) evicted.note_leaving(record_of(entry.space()), hash);
   EntryOwner& owner = owner_of(entry);
+  owner.on_leaving({&entry, hash});
   {
     Index::Locked home(index, hash);
     home.erase(home.slot_of(entry));
     if (remembered) home.add_ghost();
   }
   discard(entry);
-  owner.on_dropped(existed);
+  owner.on_dropped();
 }
 
 }  // namespace farheap::runtime

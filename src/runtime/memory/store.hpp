@@ -35,8 +35,10 @@ class EntryOwner {
   virtual bool is_saved(const Resident& resident) const = 0;
   /// Whether a key's shard lags far behind most others, as when one of its servers has stopped.
   virtual bool is_stalled(std::uint64_t /*hash*/) const { return false; }
-  /// One of its entries has left the index. The owner may end as soon as this returns.
-  virtual void on_dropped(bool existed) = 0;
+  /// One of its entries is about to leave the index.
+  virtual void on_leaving(const Resident& resident) = 0;
+  /// It has left. The owner may end as soon as this returns.
+  virtual void on_dropped() = 0;
   /// Whether a barrier is under way that has yet to reach this dirty entry.
   virtual bool is_awaited(const Entry& entry) const = 0;
   /// Such an entry has moved, perhaps to where the barrier has already been.
@@ -56,7 +58,8 @@ class Store {
     spaces()[space].owner = &owner;
   }
   EntryOwner& owner_of(const Entry& entry) const { return *spaces()[entry.space()].owner.load(); }
-  const void* group_of(const Entry& entry) const { return spaces()[entry.space()].group.load(); }
+  const void* group_of(SpaceIndex space) const { return spaces()[space].group.load(); }
+  const void* group_of(const Entry& entry) const { return group_of(entry.space()); }
   std::uint64_t hash_of(const Entry& entry) const {
     return protocol::key_hash(spaces()[entry.space()].seed.load(), entry.key());
   }

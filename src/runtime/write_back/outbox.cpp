@@ -94,16 +94,16 @@ void Outbox::save_first(Copy& copy) {
 }
 
 // With every lane locked, each copy is either in this ticket or an earlier one, or discarded.
-void Outbox::drop(Source& source, SendDrop send) {
+void Outbox::drop(Source& source, FunctionRef<void()> change_index, SendDrop send) {
   for (ShardLane& lane : lanes_) lane.lock().lock();
   const Ticket ticket = open_ticket();
-  source.is_discarding = true;
   source.drop_ticket = ticket;
   drops_.push_back({ticket, std::move(send)});
   raise(used_, ticket);
   raise(source.last_ticket, ticket);
-  for (ShardLane& lane : lanes_) lane.lock().unlock();
   close(ticket);
+  change_index();
+  for (ShardLane& lane : lanes_) lane.lock().unlock();
 }
 
 void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order,
@@ -136,7 +136,8 @@ void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticke
   Entry& entry = *copy.entry;
   const std::uint32_t state = entry.state.load();
   // A group that is sent before the drop must be whole.
-  copy.was_copied = !copy.source->is_discarding.load(std::memory_order_relaxed) ||
+  const std::atomic<SpaceIndex>* index = copy.source->index;
+  copy.was_copied = index == nullptr || entry.space() == index->load(std::memory_order_relaxed) ||
                     (order == Order::kGrouped && !is_after(ticket, copy.source->drop_ticket));
   if (copy.was_copied) {
     write_record(lane, copy, saver, order, ticket, counted);
@@ -271,6 +272,7 @@ void Outbox::enqueue(QueuedRun run) {
 
 // True once the whole batch has gone.
 bool Outbox::send(Batch& batch) {
+  if (drops_in_flight_ != 0) return false;
   if (!batch.first.empty()) {
     if (batch.first_waits && first_runs_in_flight_ != 0) return false;
     first_runs_in_flight_ += batch.first.size();
@@ -285,9 +287,11 @@ bool Outbox::send(Batch& batch) {
 }
 
 void Outbox::write(const Drop& drop) {
+  ++drops_in_flight_;
   drop.send([this, ticket = drop.ticket](const std::exception_ptr& error) {
     if (error) fail(error);
     if (has_failed()) return;
+    --drops_in_flight_;
     --batches_[ticket - saved_ticket() - 1].unsaved_runs;
     retire_saved();
   });

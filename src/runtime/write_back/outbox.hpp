@@ -55,9 +55,9 @@ class Outbox {
   /// A container that copies come from.
   struct Source {
     protocol::ContainerId container;
+    /// If it is given, entries with another index are marked clean but not copied.
+    const std::atomic<SpaceIndex>* index = nullptr;
     std::atomic<Ticket> last_ticket{0};
-    /// While this is set, its entries are marked clean but not copied.
-    std::atomic<bool> is_discarding{false};
     Ticket drop_ticket = 0;  // Every lane's lock guards it.
   };
 
@@ -83,9 +83,9 @@ class Outbox {
   void save(std::span<Copy> copies, Saver saver, bool only_if_dirty);
   /// The same for one entry that must be saved before every ordinary copy that is made later.
   void save_first(Copy& copy);
-  /// Starts discarding the container's copies, and calls `send` after all its earlier ones have
-  /// been sent. The open ticket is not saved until the drop is.
-  void drop(Source& source, SendDrop send);
+  /// Calls `change_index` between two tickets, and `send` once the earlier one has been sent. That
+  /// is not saved, and no later one is sent, until the drop is saved.
+  void drop(Source& source, FunctionRef<void()> change_index, SendDrop send);
   /// Once, before the next two.
   void allow_groups(Arena& arena, const GroupJournal& journal);
   bool has_room_for_group() const { return groups_.load()->room.admits(); }
@@ -236,6 +236,7 @@ class Outbox {
   std::size_t grouped_batches_ = 0;
   std::uint64_t copied_bytes_ = 0;
   std::size_t first_runs_in_flight_ = 0;
+  std::size_t drops_in_flight_ = 0;
   /// By shard, in the order of sending.
   std::vector<std::vector<Unsaved>> unsaved_;
   /// A batch that most shards have saved, and since when.
