@@ -32,6 +32,8 @@ class HotClient {
   virtual void forget(Keys keys) = 0;
   /// Touches all of its local memory, as a client that has been running for a while has.
   virtual void turn_over() {}
+  /// False if a read only shows that an answer came.
+  virtual bool has_values() const { return true; }
 };
 
 inline std::string heap_name_of(unsigned client) { return "client-" + std::to_string(client); }

@@ -9,7 +9,9 @@
 #include "cluster/local_cluster.hpp"
 #include "farheap/errors.hpp"
 #include "harness/child_process.hpp"
+#include "harness/fault_file.hpp"
 #include "harness/scenario.hpp"
+#include "scenarios/hot_server/bare_sockets.hpp"
 #include "scenarios/hot_server/load.hpp"
 #include "scenarios/hot_server/server_meter.hpp"
 
@@ -30,7 +32,10 @@ class HotServer : public Scenario {
     flags.add("--shards", shards_, "Shards in each heap");
     flags.add("--cores", reader_cores_, "Cores that send the clients' requests");
     flags.add("--background-cores", background_cores_, "Cores for the clients' write-back");
-    flags.add("--store", store_, "farheap or memcached");
+    flags.add("--tasks", load_.tasks, "The most requests in progress on each sending core");
+    flags.add("--faults", fault_rules_, "Rules for the servers' network, such as round_trip=3ms");
+    flags.add("--stall", stall_, "Stops both servers for this long as the timed part starts");
+    flags.add("--store", store_, "farheap, memcached, or sockets, which only echo");
     flags.add_bytes("--data", load_.data_bytes, "Bytes of values that are read");
     flags.add("--warm-up", load_.warm_up_s, "Seconds before the timed ones");
     flags.add("--seconds", load_.seconds, "Seconds that are timed");
@@ -51,21 +56,26 @@ class HotServer : public Scenario {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
     share_out_cpus();
-    Report report = store_ == "farheap" ? on_farheap() : on_memcached();
+    Report report = store_ == "farheap"   ? on_farheap()
+                    : store_ == "sockets" ? on_sockets()
+                                          : on_memcached();
     return report.set("store", store_)
         .set("workers", workers_)
         .set("cores", load_.reader_cpus.size());
   }
 
   void check_flags() const {
-    if (store_ != "farheap" && store_ != "memcached") {
-      throw InvalidArgument("--store is farheap or memcached");
+    if (store_ != "farheap" && store_ != "memcached" && store_ != "sockets") {
+      throw InvalidArgument("--store is farheap, memcached or sockets");
     }
     if (std::min({load_.clients, load_.objects_per_request, workers_, second_workers_,
-                  reader_cores_, background_cores_}) == 0 ||
+                  reader_cores_, background_cores_, load_.tasks}) == 0 ||
         load_.requests_per_s <= 0 || load_.seconds <= 0 || load_.writes_per_read < 0) {
       throw InvalidArgument(
-          "clients, objects, workers, cores, --rate and --seconds must be positive");
+          "clients, objects, workers, cores, tasks, --rate and --seconds must be positive");
+    }
+    if (store_ != "farheap" && (!fault_rules_.empty() || stall_ != Duration::zero())) {
+      throw InvalidArgument("--faults and --stall need --store farheap");
     }
     if (load_.heavy_clients > load_.clients) throw InvalidArgument("--heavy is over --clients");
     if (load_.moves != 0 && (store_ != "farheap" || load_.heavy_clients != 0 ||
@@ -114,24 +124,51 @@ class HotServer : public Scenario {
       const auto is_first_preferred = [&](unsigned number) {
         return parent.ask(heap_name_of(number)).number("prefers_hot") != 0;
       };
-      return run_hot_load(load_, open, {[&] { return parent.ask("mark"); }, is_first_preferred});
+      return run_hot_load(load_, open,
+                          {[&](bool on) { parent.ask(on ? "impair" : "heal"); },
+                           [&] { return parent.ask("mark"); }, is_first_preferred});
     });
     ServerMeter hot;
     ServerMeter second;
     // A heap reads from one server, and the roomier one is always chosen.
     const std::uint64_t hot_bytes = (load_.moves == 0 ? 8 : 1) * room_bytes();
-    cluster::LocalCluster pool(
-        {.uneven_servers = {{hot_bytes, workers_, hot_cpus_, {}, {hot.flag()}},
-                            {room_bytes(), second_workers_, second_cpus_, {}, {second.flag()}}},
-         .control_cpus = plan_.control,
-         .coordinator_flags = {"--read-width=1", fmt::format("--rebalance={}", rebalance_),
-                               fmt::format("--shards={}", shards_)}});
+    cluster::ClusterOptions options{
+        .uneven_servers = {{hot_bytes, workers_, hot_cpus_, {}, {hot.flag()}},
+                           {room_bytes(), second_workers_, second_cpus_, {}, {second.flag()}}},
+        .control_cpus = plan_.control,
+        .coordinator_flags = {"--read-width=1", fmt::format("--rebalance={}", rebalance_),
+                              fmt::format("--shards={}", shards_)}};
+    FaultFile faults;
+    if (!fault_rules_.empty()) faults.attach(options);
+    cluster::LocalCluster pool(std::move(options));
     pin_process(plan_.control);
     return child.run(pool.client_environment(), [&](const std::string& request) {
+      if (request == "impair" || request == "heal") {
+        if (!fault_rules_.empty()) faults.set({}, request == "impair" ? fault_rules_ : "");
+        return Report();
+      }
       if (request != "mark")
         return Report().set("prefers_hot", prefers_first_server(pool, request));
-      return Report().set("hot_server", hot.read()).set("second_server", second.read());
+      Report rates = Report().set("hot_server", hot.read()).set("second_server", second.read());
+      stall_servers(pool, std::exchange(stall_, {}));
+      return rates;
     });
+  }
+
+  static void stall_servers(cluster::LocalCluster& pool, Duration time) {
+    if (time == Duration::zero()) return;
+    for (const std::size_t server : {0, 1}) pool.pause(cluster::NodeKind::kServer, server);
+    std::this_thread::sleep_for(time);
+    for (const std::size_t server : {0, 1}) pool.resume(cluster::NodeKind::kServer, server);
+  }
+
+  Report on_sockets() {
+    EchoServer server(workers_);
+    ChildProcess child([&](Parent& /*parent*/) {
+      return run_hot_load(load_, [&](unsigned number) { return server.open_client(number); }, {});
+    });
+    server.start(hot_cpus_);
+    return child.run({});
   }
 
   Report on_memcached() {
@@ -161,6 +198,8 @@ class HotServer : public Scenario {
   unsigned shards_ = 64;
   unsigned reader_cores_ = 17;
   unsigned background_cores_ = 4;
+  std::string fault_rules_;
+  Duration stall_{};
   std::string store_ = "farheap";
   CpuPlan plan_;
   Cpus hot_cpus_;

@@ -40,7 +40,8 @@ class KeyRange {
   std::uint64_t read(const Keys& keys) const {
     std::uint64_t right = 0;
     client_->read(keys, [&](std::uint64_t key, std::string_view value) {
-      right += value.size() == bytes_of(key) && content_matches(value, seed_of(key)) ? 1 : 0;
+      const bool matches = value.size() == bytes_of(key) && content_matches(value, seed_of(key));
+      right += matches || !client_->has_values() ? 1 : 0;
     });
     return keys.size() - right;
   }

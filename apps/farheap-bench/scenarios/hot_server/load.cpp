@@ -9,6 +9,7 @@
 #include <future>
 #include <iterator>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -23,8 +24,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Later arrivals wait for a task to end, and their latency still runs from their intended start.
-constexpr std::size_t kMaxTasksPerThread = 64;
 constexpr std::size_t kStackBytes = 64 * kKiB;
 constexpr double kLightRequestsPerS = 250;
 constexpr std::size_t kMaxBurst = 1000;
@@ -60,7 +59,7 @@ struct alignas(64) Reader {
          before = std::exchange(now, Clock::now())) {
       if (now - before > kStall && before >= period.timed_from && now < period.end)
         stalled += now - before;
-      if (now >= due && tasks.running() < kMaxTasksPerThread) {
+      if (now >= due && tasks.running() < most_tasks) {
         next = {&pick_range(random, period.phase_of(due)), due};
         tasks.spawn([this, &period] { request(next, period); });
         due += from_seconds(random.exponential(1 / requests_per_s));
@@ -77,21 +76,19 @@ struct alignas(64) Reader {
 
   KeyRange& pick_range(Random& random, std::size_t phase) {
     if (!heavy.empty() && random.below(10) != 0) return heavy[random.below(heavy.size())];
-    if (phases.empty()) return ranges[random.below(ranges.size())];
+    if (phases[phase].senders.empty()) return ranges[random.below(ranges.size())];
     return ranges[phases[phase].senders[random.below(phases[phase].senders.size())]];
   }
 
   void record(Instant due, Instant ended, const Period& period) {
     if (due < period.timed_from) return;
-    if (!phases.empty()) {
-      phases[period.phase_of(due)].seconds[period.second_in_phase(due)].record(ended - due);
-    }
+    phases[period.phase_of(due)].seconds[period.second_in_phase(due)].record(ended - due);
     latency.record(ended - due);
     unfinished += ended >= period.end ? 1 : 0;
   }
 
   struct Phase {
-    std::vector<std::size_t> senders;  // Indices into `ranges`.
+    std::vector<std::size_t> senders;  // Indices into `ranges`. Empty if all send.
     std::vector<Histogram> seconds;
   };
   struct Arrival {
@@ -110,9 +107,10 @@ struct alignas(64) Reader {
 
   double requests_per_s = 0;
   std::size_t objects_per_request = 1;
+  std::size_t most_tasks = 0;
   std::vector<KeyRange> ranges;
   std::vector<KeyRange> heavy;
-  std::vector<Phase> phases;  // Empty if the load never moves.
+  std::vector<Phase> phases;
   Arrival next{};
   Histogram latency;  // Of every request that was due in the timed part.
   std::uint64_t finished = 0;
@@ -166,6 +164,10 @@ class Run {
     in_parallel(clients_.size(), [&](std::size_t i) { clients_[i]->turn_over(); });
     const std::size_t firsts = load.moves != 0 ? sort_by_preference() : 0;
     deal_keys();
+    for (Reader& reader : readers_) {
+      reader.most_tasks = load.tasks;
+      reader.phases.assign(load.moves + 1, {{}, std::vector<Histogram>(seconds_in_phase())});
+    }
     if (load.moves != 0) plan_phases(firsts);
     for_each_range([](KeyRange& range) {
       range.for_all([&](const KeyRange::Keys& keys) {
@@ -178,6 +180,7 @@ class Run {
   }
 
   Report measure() {
+    servers_.switch_faults(true);
     const Instant start = Clock::now() + 50ms;
     const Instant timed_from = start + from_seconds(load_.warm_up_s);
     const Duration phase = from_seconds(load_.seconds);
@@ -204,7 +207,9 @@ class Run {
     }
     reading.get();
     writing.get();
-    return report().merge(load_.moves == 0 ? marks.front() : report_phases(marks));
+    servers_.switch_faults(false);
+    if (load_.moves != 0) return report().merge(report_phases(marks));
+    return report().merge(marks.front()).set("second_p99_us", p99_of_each(seconds_of(0)));
   }
 
  private:
@@ -235,7 +240,7 @@ class Run {
     const std::size_t threads = shared_readers();
     const std::size_t seats = std::max<std::size_t>(load_.clients, threads);
     const std::size_t keys = std::max<std::size_t>(
-        load_.data_bytes / 256 / seats, 2 * kMaxTasksPerThread * load_.objects_per_request);
+        load_.data_bytes / 256 / seats, std::size_t{2} * load_.tasks * load_.objects_per_request);
     std::uint64_t number = 0;
     for (std::size_t seat = 0; seat < seats; ++seat) {
       Reader& reader = readers_[seat % threads];
@@ -281,8 +286,7 @@ class Run {
       std::vector<std::size_t> even;
       for (std::size_t i = 0; i < 2 * half; ++i) even.push_back(by_server[i % 2][i / 2]);
       for (unsigned phase = 0; phase <= load_.moves; ++phase) {
-        reader.phases.push_back({phase == 0 ? even : by_server[(phase - 1) % 2],
-                                 std::vector<Histogram>(seconds_in_phase())});
+        reader.phases[phase].senders = phase == 0 ? even : by_server[(phase - 1) % 2];
       }
     }
   }
@@ -291,22 +295,35 @@ class Run {
     return static_cast<std::size_t>(std::ceil(load_.seconds));
   }
 
+  std::vector<Histogram> seconds_of(std::size_t phase) const {
+    std::vector<Histogram> seconds(seconds_in_phase());
+    for (std::size_t second = 0; second < seconds.size(); ++second) {
+      for (std::size_t i = 0; i < shared_readers(); ++i) {
+        seconds[second].merge(readers_[i].phases[phase].seconds[second]);
+      }
+    }
+    return seconds;
+  }
+
+  static std::vector<double> p99_of_each(const std::vector<Histogram>& seconds) {
+    std::vector<double> p99s_us;
+    std::ranges::transform(seconds, std::back_inserter(p99s_us),
+                           [](const Histogram& second) { return second.quantile_us(0.99); });
+    return p99s_us;
+  }
+
   // A phase's first second is left for the clients to notice.
   Report report_phases(std::vector<Report> phases) const {
     double worst_p99_us = 0;
     double worst_second_us = 0;
     for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+      const std::vector<Histogram> seconds = seconds_of(phase);
       Histogram settled;
-      std::vector<double> p99s_us;
-      for (std::size_t second = 0; second < seconds_in_phase(); ++second) {
-        Histogram all;
-        for (const Reader& reader : readers_) all.merge(reader.phases[phase].seconds[second]);
-        p99s_us.push_back(all.quantile_us(0.99));
-        if (second == 0) continue;
-        settled.merge(all);
-        if (phase != 0) worst_second_us = std::max(worst_second_us, p99s_us.back());
+      for (const Histogram& second : std::span(seconds).subspan(1)) {
+        settled.merge(second);
+        if (phase != 0) worst_second_us = std::max(worst_second_us, second.quantile_us(0.99));
       }
-      phases[phase].merge(settled.report()).set("second_p99_us", p99s_us);
+      phases[phase].merge(settled.report()).set("second_p99_us", p99_of_each(seconds));
       if (phase != 0) worst_p99_us = std::max(worst_p99_us, settled.quantile_us(0.99));
     }
     return Report()

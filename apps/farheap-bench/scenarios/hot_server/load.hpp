@@ -18,6 +18,8 @@ struct HotLoad {
   double writes_per_read = 0.1;
   unsigned heavy_clients = 0;  // These few send nine requests in ten.
   bool light_client = false;   // One more, on a core of its own, which is timed apart.
+  /// On each thread. Later arrivals wait, and their latency still runs from their intended start.
+  unsigned tasks = 64;
   std::uint64_t data_bytes = 512 * kMiB;
   double warm_up_s = 2;
   double seconds = 10;
@@ -32,6 +34,8 @@ struct HotLoad {
 using OpenClient = std::function<std::unique_ptr<HotClient>(unsigned number)>;
 
 struct HotServers {
+  /// Called before the warm-up, and again before the last check.
+  std::function<void(bool on)> switch_faults = [](bool /*on*/) {};
   /// Called when the timed part starts, and as each phase ends. Those answers join the report.
   std::function<Report()> mark = [] { return Report(); };
   /// Only with `moves`.

@@ -1,0 +1,30 @@
+// The floor under `hot-server`: the same datagrams, with no sealing, no store and no runtime.
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/file_descriptor.hpp"
+#include "harness/cpus.hpp"
+#include "scenarios/hot_server/client.hpp"
+
+namespace farheap::bench {
+
+/// Each worker polls a socket of its own, and answers a request with a longer one that starts
+/// alike.
+class EchoServer {
+ public:
+  explicit EchoServer(unsigned workers);
+
+  void start(const Cpus& cpus);
+  /// It has one socket, to one worker. Its reads find empty values, and its writes go nowhere.
+  std::unique_ptr<HotClient> open_client(unsigned number) const;
+
+ private:
+  std::vector<FileDescriptor> sockets_;
+  std::vector<transport::Endpoint> endpoints_;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace farheap::bench
