@@ -52,8 +52,7 @@ Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& own
       sink_(sink),
       socket_(std::make_unique<transport::DatagramClient>(channel.endpoint, channel.keys)),
       max_bytes_in_flight_(socket_->receive_capacity_bytes()),
-      round_trip_(kFirstRoundTrip),
-      hedge_tokens_(kMaxHedgeTokens) {
+      round_trip_(kFirstRoundTrip) {
   urgent_.mean_item_bytes = 1024;
   bulk_.mean_item_bytes = kAimedReplyBytes / 4;
 }
@@ -228,7 +227,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   request.id = (builder.digest(next_serial_++) * kSlots) + slot;
   request.sent = now;
   request.bulk = queue == &bulk_;
-  request.overdue = request.hedged = false;
+  request.overdue = request.hedged = request.missing = false;
   request.expected_bytes = static_cast<std::uint32_t>(builder.count()) * queue->mean_item_bytes;
   bytes_in_flight_ += request.expected_bytes;
   // Each retry doubles the wait, and a reply takes about a nanosecond for each byte ahead of it.
@@ -243,8 +242,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
     mean_gap_ += (std::min(now - queue->last_sent, kLongestGap) - mean_gap_) / 32;
     mean_reads_ += (static_cast<float>(builder.count()) - mean_reads_) / 32;
   }
-  queue->last_sent = now;
-  hedge_tokens_ = std::min(hedge_tokens_ + 1, kMaxHedgeTokens);
+  hedges_.note_request(now - std::exchange(queue->last_sent, now));
   const std::string_view bytes = builder.finish(request.id);
   ++stats_.requests;
   stats_.bytes_sent += bytes.size();
@@ -289,7 +287,7 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
   window_ = std::max<std::uint16_t>(reply.signal().window, 1);
   load_ = reply.signal().load;
   trial_.note_reply(reply.id());
-  store_if_changed(suspect_, false);
+  store_if_changed(silent_since_, Instant::max());
 
   const std::size_t slot = reply.id() % kSlots;
   const bool known = (used_slots_ >> slot & 1U) != 0 && requests_[slot].id == reply.id() &&
@@ -299,6 +297,7 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
     reads.swap(request.reads);
     used_slots_ &= ~(1U << slot);
     if (!request.overdue) leave_window(request);
+    if (request.hedged && !reads.front()->is_claimed()) hedges_.note_needless_hedge();
 
     Queue& queue = request.bulk ? bulk_ : urgent_;
     const std::size_t item_bytes = bytes / reads.size();
@@ -320,6 +319,7 @@ void Link::note_trip(Duration trip, bool follows_a_pause) {
   round_trip_.store(afresh ? trip : mean + (std::min(trip, 2 * mean) - mean) / 8,
                     std::memory_order_relaxed);
   fastest_trip_ = measured_ ? std::min(trip, fastest_trip_ + fastest_trip_ / 256) : trip;
+  hedges_.note_trip(trip);
   measured_ = true;
 }
 
@@ -328,6 +328,7 @@ void Link::note_trip(Duration trip, bool follows_a_pause) {
 void Link::note_forgotten_reply(Instant now) {
   if (now < slowed_at_ + std::max<Duration>(patience(), 1ms)) return;
   slowed_at_ = now;
+  hedges_.note_trip(std::clamp<Duration>(now - forgotten_sent_at_, {}, kLongestRoundTrip));
   round_trip_.store(std::min(2 * round_trip(), kLongestRoundTrip), std::memory_order_relaxed);
 }
 
@@ -362,7 +363,7 @@ void Link::take_queued(Reads& out) {
 // Works out when a poll next has something to do, so that most polls take no lock.
 void Link::publish_state() {
   const bool bad_path = trial_.path_is_bad();
-  Instant timers_at = std::min(is_suspect() ? probe_at_ : Instant::max(), trial_.next_try_at());
+  Instant timers_at = std::min(is_suspect() ? report_at_ : Instant::max(), trial_.next_turn_at());
   Instant receive_at = is_suspect() && !bad_path ? Instant::min() : timers_at;
   for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
     const Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
@@ -421,7 +422,7 @@ Reads Link::close() {
   requests_ = std::vector<Request>();
   used_slots_ = 0;
   trial_ = {};
-  suspect_.store(false, std::memory_order_relaxed);
+  silent_since_.store(Instant::max(), std::memory_order_relaxed);
   publish_state();
   return held;
 }

@@ -17,6 +17,7 @@
 
 #include "base/spin_lock.hpp"
 #include "client/read_routes.hpp"
+#include "client/reader/hedge_budget.hpp"
 #include "client/reader/pace.hpp"
 #include "client/reader/path_trial.hpp"
 #include "client/reader/read.hpp"
@@ -35,6 +36,8 @@ class LinkOwner {
   virtual ~LinkOwner() = default;
   /// Takes over one reference to the read.
   virtual void reroute(Read& read, const Link* avoid) = 0;
+  /// The later of `silent_since` for this link and for the read's other copy. It takes no lock.
+  virtual Instant all_silent_since(const Read& read, const Link& link) const = 0;
 };
 
 struct LinkStats {
@@ -67,7 +70,9 @@ class Link {
   Reads close();
 
   /// A request is overdue and nothing has come since, so other copies should be tried first.
-  bool is_suspect() const { return suspect_.load(std::memory_order_relaxed); }
+  bool is_suspect() const { return silent_since() != Instant::max(); }
+  /// When it became suspect, or `Instant::max()`.
+  Instant silent_since() const { return silent_since_.load(std::memory_order_relaxed); }
   /// More is queued than the server will take.
   bool is_backed_up() const { return backed_up_.load(std::memory_order_relaxed); }
   /// Its datagrams, or the large ones, get no answer. It takes no reads until they do again.
@@ -87,9 +92,6 @@ class Link {
   static constexpr std::size_t kSlots = 32;
   static constexpr std::uint32_t kAllSlots = ~std::uint32_t{0};
 
-  // Each request earns one token. A hedge costs several, which bounds the extra load.
-  static constexpr int kHedgeCost = 8;
-  static constexpr int kMaxHedgeTokens = 32 * kHedgeCost;
   static constexpr Duration kForcedHedgeTime = std::chrono::milliseconds(2);
 
   struct Request {
@@ -100,6 +102,7 @@ class Link {
     bool bulk = false;
     bool overdue = false;
     bool hedged = false;
+    bool missing = false;
     Reads reads;
   };
   /// Ordinary reads and scans queue apart, and never share a request.
@@ -140,6 +143,9 @@ class Link {
   void judge(Read& read, const protocol::ReadItem& item, Answers& answers);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
+  Instant hedge_time(const Request& request, Instant now);
+  void hedge(Request& request, Instant now, Reads& to_reroute);
+  void start_trial(const Request& request, Instant now);
   void forget(Request& request, Instant now);
   void send_probe(std::string_view request);
   void note_trip(Duration trip, bool follows_a_pause);
@@ -155,7 +161,7 @@ class Link {
   ReadSink& sink_;
   std::unique_ptr<transport::DatagramClient> socket_;  // Reset under both socket locks.
   std::size_t max_bytes_in_flight_;
-  std::atomic<bool> suspect_{false};
+  std::atomic<Instant> silent_since_{Instant::max()};
   std::atomic<bool> backed_up_{false};
   std::atomic<bool> bad_path_{false};
   std::atomic<bool> strained_{false};
@@ -191,13 +197,12 @@ class Link {
   Queue bulk_;
   std::size_t bytes_in_flight_ = 0;
   std::uint64_t next_serial_ = 1;
-  int hedge_tokens_;
+  HedgeBudget hedges_;
   Duration fastest_trip_{};
   Duration mean_gap_ = std::chrono::microseconds(200);  // Between ordinary requests.
   Instant last_reply_;
   Instant slowed_at_;
-  Instant suspect_since_;
-  Instant probe_at_;
+  Instant forgotten_sent_at_;
   Instant report_at_;
   PathTrial trial_;
   LinkStats stats_;

@@ -1,10 +1,14 @@
 // What a link does about requests that are late or lost, and a server that is silent.
+//
+// Whatever it sends costs the server as much as a read, and an overloaded server makes all of its
+// clients late at once. So it repeats little, and more slowly the longer the trouble lasts.
 #include <algorithm>
 #include <bit>
 #include <chrono>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/check.hpp"
 #include "client/reader/link.hpp"
@@ -19,6 +23,7 @@ constexpr Duration kForgetTime = 10ms;
 constexpr Duration kLongestTimeOnDatagrams = 1s;
 constexpr std::uint8_t kNoMoreRetries = 16;
 constexpr Duration kSilenceToReport = 250ms;
+constexpr Duration kLongestPostponement = 500ms;
 
 }  // namespace
 
@@ -34,16 +39,10 @@ void Link::run_timers(Instant now) {
       Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
       if (now >= request.deadline) on_deadline(request, now, to_reroute);
     }
-    if (now >= trial_.next_try_at()) {
-      lost_request = trial_.try_again(now, patience());
-      probe = trial_.path_is_bad();
-      if (probe) take_queued(to_reroute);
-    }
-    if (is_suspect() && now >= probe_at_) {
-      probe = true;
-      probe_at_ = now + std::clamp<Duration>((now - suspect_since_) / 2, 1ms, 100ms);
-    }
-    if (probe && now >= report_at_) {
+    lost_request = trial_.take_turn(now, patience());
+    probe = !lost_request.empty() && trial_.path_is_bad();
+    if (probe) take_queued(to_reroute);
+    if ((is_suspect() || trial_.path_is_bad()) && now >= report_at_) {
       report_at_ = now + kSilenceToReport;
       report = !trial_.path_is_bad()                  ? PathFault::kNotKnown
                : now < last_reply_ + kSilenceToReport ? PathFault::kLosesLargeDatagrams
@@ -64,30 +63,56 @@ void Link::send_probe(std::string_view request) {
   if (socket_) socket_->send(request);
 }
 
+void Link::start_trial(const Request& request, Instant now) {
+  RequestBuffer buffer;
+  protocol::ReadRequestBuilder again(buffer);
+  for (const Read* read : request.reads) FARHEAP_CHECK(again.add(read->container, read->key));
+  trial_.start(again.finish(PathTrial::kRequestId), request.id, now);
+  forgotten_sent_at_ = request.sent;
+  if (!is_suspect()) report_at_ = now + kSilenceToReport;
+}
+
+// While its reads are still wanted, a request is kept if there is room: the server may have it in a
+// long queue, and its repeats further back.
 void Link::forget(Request& request, Instant now) {
-  if (!trial_.is_running()) {
-    RequestBuffer buffer;
-    protocol::ReadRequestBuilder again(buffer);
-    for (const Read* read : request.reads) FARHEAP_CHECK(again.add(read->container, read->key));
-    trial_.start(again.finish(PathTrial::kRequestId), request.id, now);
-    if (!is_suspect()) report_at_ = now + kSilenceToReport;
+  if (!std::exchange(request.missing, true) && !trial_.is_running()) start_trial(request, now);
+  if (std::cmp_less(std::popcount(used_slots_), kSlots / 2) &&
+      !std::ranges::all_of(request.reads, &Read::is_claimed)) {
+    request.deadline = now + kForgetTime;
+    return;
   }
   for (Read* read : request.reads) read->release();
   request.reads.clear();
   used_slots_ &= ~(1U << request.id % kSlots);
 }
 
+// When the request may be repeated. If that is now, it has been paid for.
+Instant Link::hedge_time(const Request& request, Instant now) {
+  // With every copy silent, another try would only join a queue.
+  const Instant since = owner_.all_silent_since(*request.reads.front(), *this);
+  const Duration silence = request.sent - std::min(since, request.sent);
+  const Instant earliest = request.sent + std::min(3 * silence, kLongestPostponement);
+  if (now < earliest) return std::min(earliest, now + std::max(kForcedHedgeTime, silence / 4));
+  const int retries = std::min<int>(request.reads.front()->retries, 8);
+  if (request.overdue || (retries == 0 && hedges_.try_spend())) return now;
+  const Duration wait = std::max({kForcedHedgeTime, 2 * patience(), hedges_.time_to_loss()});
+  return now + std::min(wait * (1 << 2 * std::max(retries - 1, 0)), kLongestPostponement);
+}
+
 // A late request is first overdue, then hedged as the budget allows, and at last forgotten.
 void Link::on_deadline(Request& request, Instant now, Reads& to_reroute) {
   if (request.hedged) return forget(request, now);
-  const bool forced = request.overdue;
-  if (!request.overdue) leave_window(request);
-  request.overdue = true;
-  if (!forced && hedge_tokens_ < kHedgeCost) {
-    request.deadline = now + std::max(kForcedHedgeTime, 2 * patience());
-    return;
+  request.deadline = hedge_time(request, now);
+  if (!std::exchange(request.overdue, true)) leave_window(request);
+  if (request.deadline <= now) hedge(request, now, to_reroute);
+  if (last_reply_ < request.sent && !is_suspect()) {
+    silent_since_.store(now, std::memory_order_relaxed);
+    report_at_ = now + kSilenceToReport;
   }
-  if (!forced) hedge_tokens_ -= kHedgeCost;
+  if (is_suspect()) take_queued(to_reroute);
+}
+
+void Link::hedge(Request& request, Instant now, Reads& to_reroute) {
   request.hedged = true;
   request.deadline = now + std::max(kForgetTime, 4 * patience());
   for (Read* read : request.reads) {
@@ -98,13 +123,6 @@ void Link::on_deadline(Request& request, Instant now, Reads& to_reroute) {
     to_reroute.push_back(read);
     ++stats_.hedged_reads;
   }
-  if (last_reply_ < request.sent && !is_suspect()) {
-    suspect_.store(true, std::memory_order_relaxed);
-    suspect_since_ = now;
-    probe_at_ = now + 1ms;
-    report_at_ = now + kSilenceToReport;
-  }
-  if (is_suspect()) take_queued(to_reroute);
 }
 
 }  // namespace farheap::client

@@ -10,7 +10,7 @@ namespace farheap::client {
 namespace {
 
 // After this, a read goes over a stream, which survives any loss and knows why a copy is silent.
-constexpr int kMaxRetries = 6;
+constexpr int kMaxRetries = 4;
 constexpr Duration kUsualRoundTrip = std::chrono::microseconds(100);
 
 // Such a link is no refuge from another's passing stall. A read goes there only once it is late.
@@ -96,6 +96,16 @@ void Reader::reroute(Read& read, const Link* avoid) {
     if (link == nullptr && read.claim()) sink_.needs_stream(read, 0);
   }
   read.release();
+}
+
+Instant Reader::all_silent_since(const Read& read, const Link& link) const {
+  Instant since = link.silent_since();
+  for (const Copy* copy : pair_of(read.hash).copies) {
+    if (copy == nullptr || copy->server.id == link.server()) continue;
+    const Link* other = copy->links.front().load(std::memory_order_acquire);
+    since = std::max(since, other != nullptr ? other->silent_since() : Instant::max());
+  }
+  return since;
 }
 
 // A copy's first worker, unless it is slow or full. Keeping to few links is what lets misses share

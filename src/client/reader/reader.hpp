@@ -59,6 +59,7 @@ class Reader final : private LinkOwner {
   using Attendants = absl::InlinedVector<int, 16>;
 
   void reroute(Read& read, const Link* avoid) override;
+  Instant all_silent_since(const Read& read, const Link& link) const override;
   Link* choose(const Read& read, const Link* avoid);
   Pair& pair_for(std::array<Copy*, 2> copies);
   Pair& pair_of(std::uint64_t hash) const;
