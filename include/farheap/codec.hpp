@@ -88,7 +88,11 @@ struct Stored<T> {
 
   static std::string_view bytes(In value, std::string& scratch) {
     scratch.clear();
-    Coder::encode(value, scratch);
+    if constexpr (HasCodec<T>) {
+      detail::encode_with_codec(value, scratch);
+    } else {
+      Coder::encode(value, scratch);
+    }
     return scratch;
   }
   static void check(std::string_view /*bytes*/) {}

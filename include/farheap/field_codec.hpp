@@ -37,7 +37,7 @@ class PartWriter {
   void put(const T& value) {
     if constexpr (HasCodec<T>) {
       std::string bytes;
-      Codec<T>::encode(value, bytes);
+      encode_with_codec(value, bytes);
       put_count(bytes.size());
       out_.append(bytes);
     } else if constexpr (CopiedWhole<T>) {

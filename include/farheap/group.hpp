@@ -87,8 +87,8 @@ class Group {
     std::string scratch;
     return Ptr<T>(make_object(Stored<T>::bytes(value, scratch)));
   }
-  /// Stored pointers to the object must be removed by this group or an earlier one, or flushed
-  /// away.
+  /// Remove stored pointers to the object first, or in this group, and no crash can leave them
+  /// dangling.
   template <Groupable T>
   void free(Ptr<T> pointer) {
     if (pointer) erase_bytes(pointer.space(), pointer.key());

@@ -28,6 +28,9 @@ namespace runtime {
 class OpenHeap;
 }
 
+template <class T>
+class UniquePtr;
+
 struct HeapOptions {
   /// Coordinator addresses, separated by commas. Empty means `FARHEAP_POOL`.
   std::string pool;
@@ -102,19 +105,10 @@ class Heap {
 
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
-    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
-    ObjectId id;
-    const auto store = [&](std::string_view bytes) { id = make_bytes(bytes); };
-    if constexpr (((std::is_lvalue_reference_v<Arguments> &&
-                    detail::HoldsClaims<std::remove_reference_t<Arguments>>) ||
-                   ...)) {
-      detail::add_value<T>(value, store);
-    } else {
-      detail::add_value<T>(*detail::Expiring(value), store);
-    }
-    return Ptr<T>(id);
+    return make_as<T>(Making::kPlain, std::forward<Arguments>(arguments)...);
   }
-  /// Visits every object from `make` that has not been freed, whether or not a root reaches it.
+  /// Visits every object that has not been freed, whether or not a root reaches it. After a crash,
+  /// it first waits until the owned objects that nothing reaches have been freed.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);
 
   /// Calls `body(Group&)`, and returns its result. A restart sees all or none of the writes, makes
@@ -145,14 +139,36 @@ class Heap {
   ObjectSpace objects() const;
 
  private:
+  template <Storable T, class... Arguments>
+  friend UniquePtr<T> make_unique(Heap& heap, Arguments&&... arguments);
+  enum class Making : bool { kPlain, kOwned };
+
   explicit Heap(std::shared_ptr<runtime::OpenHeap> heap);
   /// Both throw unless this process has the heap open, and `owned` also if it has been fenced.
   runtime::OpenHeap& opened() const;
   runtime::OpenHeap& owned() const;
   void close_quietly() noexcept;
-  ObjectId make_bytes(std::string_view bytes);
+  ObjectId make_bytes(Making making, std::string_view bytes);
+  ObjectSpace borrow_objects() const;
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
 
+  template <class T, class... Arguments>
+  Ptr<T> make_as(Making making, Arguments&&... arguments) {
+    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
+    ObjectId id;
+    const auto store = [&](std::string_view bytes) { id = make_bytes(making, bytes); };
+    if constexpr (!detail::HoldsClaims<T>) {
+      detail::add_value<T>({}, value, store);
+    } else if constexpr (((std::is_lvalue_reference_v<Arguments> &&
+                           detail::HoldsClaims<std::remove_reference_t<Arguments>>) ||
+                          ...)) {
+      detail::add_value<T>(borrow_objects(), value, store);
+    } else {
+      const detail::Expiring unless_stored(value);
+      detail::add_value<T>(borrow_objects(), value, store);
+    }
+    return Ptr<T>(id);
+  }
   template <class Root>
   static void open_owner(Heap& heap, std::string_view name) {
     if constexpr (Container<Root>) {

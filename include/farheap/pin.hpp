@@ -117,6 +117,7 @@ class WritePin : detail::WritePinState {
 
  private:
   friend class runtime::Space;
+  friend runtime::Space& unwrap(const WritePin& held) { return *held.space_; }
   void release() noexcept;
   runtime::Space& open_space() const;
 };

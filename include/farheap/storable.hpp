@@ -9,6 +9,11 @@
 //     static void encode(const Customer& customer, std::string& out);  // Appends to `out`.
 //     static Customer decode(std::string_view bytes);
 //   };
+//
+// If such a type could hold a far pointer, the program's heaps collect nothing after a crash, since
+// the pointer may not be recognised. A codec that writes any as its 16 bytes can say so:
+//
+//     static constexpr bool kShowsPointers = true;
 #pragma once
 
 #include <concepts>
@@ -19,6 +24,7 @@
 
 #include "farheap/detail/addresses.hpp"
 #include "farheap/detail/parts.hpp"
+#include "farheap/object_id.hpp"
 #include "farheap/pin.hpp"
 
 namespace farheap {
@@ -138,6 +144,35 @@ consteval bool has_one_encoding() {
   } else {
     return part_has_one_encoding<T>();
   }
+}
+
+/// False only if the type's parts show that it cannot.
+template <class T, class... Enclosing>
+consteval bool may_hold_far_pointers() {
+  if constexpr (std::is_reference_v<T> || std::is_pointer_v<T> || std::is_same_v<T, ObjectId>) {
+    return true;
+  } else if constexpr (std::is_scalar_v<T> || (std::is_same_v<T, Enclosing> || ...)) {
+    return false;
+  } else if constexpr (kFormOf<T> == Form::kWhole) {
+    return !std::is_trivially_copyable_v<T> || sizeof(T) >= sizeof(ObjectId) || holds_address<T>();
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      return (may_hold_far_pointers<std::remove_cv_t<Types>, T, Enclosing...>() || ...);
+    }(PartsOf<T>{});
+  }
+}
+
+bool note_codec_that_hides_pointers();
+/// Its initialiser runs when the program starts, and so before any such value is stored.
+template <class T>
+inline const bool kNotedCodec = note_codec_that_hides_pointers();
+
+template <class T>
+void encode_with_codec(const T& value, std::string& out) {
+  if constexpr (HasOwnCodec<T> && !requires { requires Codec<T>::kShowsPointers; }) {
+    if constexpr (may_hold_far_pointers<T>()) (void)&kNotedCodec<T>;
+  }
+  Codec<T>::encode(value, out);
 }
 
 /// Compilers quote a constraint that fails, and so show the advice.

@@ -12,13 +12,15 @@
 #include "farheap/ptr.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/saved_pages.hpp"
+#include "runtime/heap/unpaid_records.hpp"
 
 namespace farheap::containers {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr protocol::ContainerId kMarksContainer = 4;
+using runtime::kMarksContainer;
+
 // A barrier starts when there is a mark for this much of the budget.
 constexpr std::size_t kBudgetBytesPerMark = 16384;
 // The list of marks is charged in steps, at the size of a table that has just grown.
@@ -56,7 +58,9 @@ OwnerMarks::OwnerMarks(const ObjectSpace& objects)
       marks_({std::shared_ptr<void>(), &unwrap(objects).heap().space(kMarksContainer, "")}),
       in_doubt_(
           std::min(objects.local_budget_bytes() / kBudgetBytesPerFilterByte, kLargestFilterBytes)),
-      spilled_tickets_(objects) {}
+      spilled_tickets_(objects) {
+  unwrap(objects).heap().catalog().collector().note_local_owners();
+}
 
 void OwnerMarks::close() {
   SharedState::close();
@@ -168,9 +172,7 @@ void OwnerMarks::save_mark(const Key& key) {
 }
 
 void OwnerMarks::save_unpaid_mark(const Key& key) {
-  WritePin mark = unwrap(marks_).overwrite(bytes_of(key), std::nullopt, Access::kOnce);
-  unwrap(marks_).resize(mark, 0, {}, /*unpaid=*/true);
-  mark.save_first();
+  runtime::put_first_unpaid(unwrap(marks_), bytes_of(key));
 }
 
 bool OwnerMarks::pool_was_full() const {

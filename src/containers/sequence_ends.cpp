@@ -14,6 +14,7 @@
 #include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -90,7 +91,13 @@ std::unique_lock<Mutex> ChunkedSequence::lock_for_flush() {
 
 ItemRange ChunkedSequence::take_snapshot() {
   drain();
+  has_noted_removal_ = false;
   return intact_since_snapshot_ = {begin(), end()};
+}
+
+void ChunkedSequence::note_removal() {
+  unwrap(space()).heap().barrier().note_plain_write();
+  has_noted_removal_ = true;
 }
 
 void ChunkedSequence::publish_snapshot() {

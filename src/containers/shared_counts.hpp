@@ -6,14 +6,14 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 #include "farheap/function_ref.hpp"
 #include "farheap/object_id.hpp"
+#include "runtime/heap/object_keys.hpp"
 
 namespace farheap::containers {
 
-inline std::string count_key(ObjectId id) { return std::string(id.key()) + 'c'; }
+using runtime::count_key;
 
 enum class DropOutlook : std::uint8_t { kDoneAtOnce, kFreesObject, kNeedsPool };
 /// What `drop_owner` would do, as far as local memory can tell.

@@ -28,7 +28,7 @@ SharedState::SharedState(const ObjectSpace& space) : space_(unwrap(space).unowne
 
 std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space,
                                                  FunctionRef<std::shared_ptr<SharedState>()> make) {
-  const std::shared_ptr<SpaceAttachment> attachment = space.attachment(
+  const std::shared_ptr<SpaceAttachment> attachment = unwrap(space).attachment(
       [&]() -> std::shared_ptr<SpaceAttachment> { return std::make_shared<Attachment>(make()); });
   return dynamic_cast<const Attachment&>(*attachment).state();
 }

@@ -9,7 +9,7 @@
 #include "containers/bytes_of.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -31,6 +31,13 @@ struct BlockKey {
   std::array<char, 1 + sizeof(std::uint64_t)> bytes{};
 };
 
+// After a crash the copy may have the only pointer to an object, and the collector must see it.
+std::size_t cut_between_pointers(std::string_view bytes, std::size_t most, std::uint64_t heap) {
+  const std::size_t from = most - std::min(most, sizeof(ObjectId) - 1);
+  const std::size_t found = bytes.substr(0, most + sizeof heap - 1).find(bytes_of(heap), from);
+  return std::min(found, most);
+}
+
 }  // namespace
 
 void UndoCopy::Writer::add(std::string_view part) {
@@ -40,8 +47,9 @@ void UndoCopy::Writer::add(std::string_view part) {
 }
 
 void UndoCopy::Writer::stream(std::string_view bytes) {
+  const std::uint64_t heap = unwrap(copy_.space_).heap().catalog().pointer_id();
   while (block_.size() + bytes.size() >= kMaxChunkBytes) {
-    const std::size_t fitting = kMaxChunkBytes - block_.size();
+    const std::size_t fitting = cut_between_pointers(bytes, kMaxChunkBytes - block_.size(), heap);
     copy_.put(area_, block_.append(bytes.substr(0, fitting)));
     block_.clear();
     bytes.remove_prefix(fitting);

@@ -3,7 +3,9 @@
 
 #include "base/pause_point.hpp"
 #include "containers/crash_test.hpp"
+#include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
+#include "farheap/queue.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/write_back/group_journal.hpp"
 
@@ -114,7 +116,108 @@ const VictimRole kStamper("stamper", [](Progress& progress, std::uint64_t round)
   }
 });
 
-using GroupCrashTest = CrashTest;
+// Each holds a pointer, which is removed with no group.
+struct Holders {
+  explicit Holders(Heap& heap)
+      : map(heap.root<HashMap<int, Ptr<int>>>("map")),
+        queue(heap.root<Queue<Ptr<int>>>("queue")),
+        cache(heap.root<Cache<int, Ptr<int>>>("cache", 1 << 20)),
+        single(heap.root<Ptr<int>>("single")),
+        count(heap.root<int>("count")) {}
+
+  HashMap<int, Ptr<int>> map;
+  Queue<Ptr<int>> queue;
+  Cache<int, Ptr<int>> cache;
+  Ptr<Ptr<int>> single;
+  Ptr<int> count;
+};
+
+enum class Unlinking : std::uint8_t { kErase, kPop, kCachePut, kOpenGuard, kInTheGroup };
+
+const VictimRole kFreer("freer", [](Progress& progress, std::uint64_t argument) {
+  using enum Unlinking;
+  const auto unlinking = static_cast<Unlinking>(argument);
+  Heap heap = open_small_heap();
+  Holders holders(heap);
+  const Ptr<int> object = heap.make<int>(7);
+  if (unlinking == kErase) holders.map.put(0, object);
+  if (unlinking == kPop) holders.queue.append({nullptr, object});
+  if (unlinking == kCachePut) holders.cache.put(0, object);
+  if (unlinking >= kOpenGuard) holders.single.store(object);
+  heap.close();
+  heap = open_small_heap();
+  holders = Holders(heap);
+  holders.cache.put(1, nullptr);  // Only with credit in hand does a put wait outside its object.
+  heap.flush();
+
+  const PauseAction no_barrier("flush.started", [] { wait_until([] { return false; }); });
+  std::optional<WriteGuard<Ptr<int>>> guard;
+  if (unlinking == kErase) holders.map.erase(0);
+  if (unlinking == kPop) holders.queue.pop_back();
+  if (unlinking == kCachePut) holders.cache.put(0, nullptr);
+  if (unlinking == kOpenGuard) *guard.emplace(holders.single.write()) = nullptr;
+  if (unlinking == kInTheGroup) holders.map.put(1, nullptr);
+  heap.atomically([&](Group& group) {
+    ++group.write(holders.count);
+    if (unlinking == kInTheGroup) group.write(holders.single) = nullptr;
+    group.free(object);
+  });
+  if (object.exists()) throw std::logic_error("the object outlasted its free");
+  holders.count.evict();
+  progress.flushed = 1;
+  while (true) pause();
+});
+
+class GroupCrashTest : public CrashTest {
+ protected:
+  void free_and_crash(Unlinking unlinking) {
+    close_heap();
+    Victim(kFreer, static_cast<std::uint64_t>(unlinking)).kill_when([](const Progress& now) {
+      return now.flushed != 0;
+    });
+  }
+  int objects() {
+    int count = 0;
+    heap().for_each_object([&](ObjectId, std::string_view) { ++count; });
+    return count;
+  }
+};
+
+TEST_F(GroupCrashTest, AFreeLeavesNoPointerDanglingThatALostPlainWriteHadRemoved) {
+  using enum Unlinking;
+  int groups = 0;
+  for (const Unlinking unlinking : {kErase, kPop, kCachePut, kOpenGuard}) {
+    SCOPED_TRACE(static_cast<int>(unlinking));
+    free_and_crash(unlinking);
+    ++groups;
+    EXPECT_EQ(objects(), 2 + groups);
+    Holders holders(heap());
+    EXPECT_EQ(holders.count.load(), groups);
+    const Ptr<int> pointer = unlinking == kErase      ? holders.map.get(0).value()
+                             : unlinking == kPop      ? Ptr<int>(holders.queue[1])
+                             : unlinking == kCachePut ? holders.cache.get(0).value()
+                                                      : holders.single.load();
+    EXPECT_TRUE(pointer && pointer.exists());
+  }
+}
+
+TEST_F(GroupCrashTest, AFreeThatWaitedForPlainWritesIsFinishedAfterACrash) {
+  free_and_crash(Unlinking::kInTheGroup);
+  EXPECT_EQ(objects(), 2);
+  EXPECT_EQ(Holders(heap()).single.load(), nullptr);
+  const auto notes = [&] {
+    return unwrap(heap().objects()).heap().spaces().open(runtime::kNotesContainer, "").count();
+  };
+  EXPECT_EQ(notes(), 0U);
+
+  // With no crash, the next barrier takes both the object and its note.
+  const Ptr<int> object = heap().make<int>();
+  object.store(1);
+  heap().atomically([&](Group& group) { group.free(object); });
+  close_heap();
+  EXPECT_EQ(objects(), 2);
+  EXPECT_EQ(notes(), 0U);
+}
 
 TEST_F(GroupCrashTest, KeepsAPrefixOfWholeGroupsWithTheirMakesAndFrees) {
   std::uint64_t before = 0;

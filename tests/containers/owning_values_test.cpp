@@ -48,6 +48,7 @@ template <>
 struct farheap::Codec<farheap::testing::owning_values::Titled> {
   using Titled = testing::owning_values::Titled;
   using Field = UniqueField<std::string>;
+  static constexpr bool kShowsPointers = true;
 
   static void encode(const Titled& value, std::string& out) {
     std::string scratch;

@@ -205,6 +205,7 @@ class ChunkedSequence final : public SharedState {
   void evict(std::uint64_t position);
   void prefetch(std::uint64_t position, Access access);
 
+  using SharedState::space;
   void before_flush() override;
   void refuse_calls() noexcept override;
 
@@ -248,6 +249,8 @@ class ChunkedSequence final : public SharedState {
     count_removal();
   }
   void count_removal() {
+    if (!has_noted_removal_) [[unlikely]]
+      note_removal();
     removals_.store(removals_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
 
@@ -287,6 +290,8 @@ class ChunkedSequence final : public SharedState {
   /// These two need the lock. In between, the ledger's `save_new` does not.
   ItemRange take_snapshot();
   void publish_snapshot();
+  /// Tells the heap that the sequence has a removal which only a barrier will save.
+  void note_removal();
   void drain();
   void drain_if_local();
   void drain_into(WritePin& chunk);
@@ -326,6 +331,8 @@ class ChunkedSequence final : public SharedState {
   std::atomic<std::uint64_t> begin_{0};
   std::atomic<std::uint64_t> end_{0};
   std::atomic<bool> flush_waits_{false};
+  /// Since the last snapshot.
+  bool has_noted_removal_ = false;
   /// Positions below this fit the stage, and their chunk exists.
   std::uint64_t stage_limit_ = 0;
   /// The positions of the last publication, and of the last snapshot for one, less those that may

@@ -2,7 +2,7 @@
 
 #include "farheap/detail/outside_group.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
@@ -15,9 +15,13 @@ void detail::require_outside_group_slowly() {
 
 void detail::run_group(runtime::OpenHeap& heap, FunctionRef<void(Group&)> body) {
   if (!any_group_has_run.load(std::memory_order_relaxed)) any_group_has_run = true;
-  runtime::OpenGroup open(heap);
-  Group group(open);
-  open.run([&] { body(group); });
+  {
+    runtime::OpenGroup open(heap);
+    Group group(open);
+    open.run([&] { body(group); });
+    if (!open.has_held_frees()) return;
+  }
+  heap.catalog().objects().wait_to_erase_last();
 }
 
 std::optional<std::string_view> Group::read_bytes(const ObjectSpace& space, std::string_view key) {

@@ -181,13 +181,19 @@ ObjectSpace Heap::objects() const {
   return opened().handle(owned().catalog().objects());
 }
 
-ObjectId Heap::make_bytes(std::string_view bytes) { return owned().catalog().make_object(bytes); }
+ObjectId Heap::make_bytes(Making making, std::string_view bytes) {
+  runtime::Catalog& catalog = owned().catalog();
+  return making == Making::kOwned ? catalog.make_owned_object(bytes) : catalog.make_object(bytes);
+}
+
+ObjectSpace Heap::borrow_objects() const { return owned().catalog().objects().unowned_handle(); }
 
 ObjectId make_object(const ObjectSpace& space, std::string_view bytes) {
   return unwrap(space).heap().catalog().make_object(bytes);
 }
 
 void Heap::for_each_object(FunctionRef<void(ObjectId, std::string_view)> visit) {
+  owned().catalog().collector().await_pass();
   for (ObjectScan scan = objects().scan(); scan.next();) {
     // Longer keys hold the counts of shared owners.
     if (scan.key().size() != sizeof(std::uint64_t)) continue;

@@ -123,6 +123,8 @@ SpaceAttachment::SpaceAttachment(const ObjectSpace& space)
 
 std::shared_ptr<SpaceAttachment> ObjectSpace::attachment(
     FunctionRef<std::shared_ptr<SpaceAttachment>()> make) const {
+  // Nothing tells when the program's own container has changes that only its attachment knows of.
+  open_heap_of(*this).barrier().plain_writes().lose_track();
   return unwrap(*this).attachment(make);
 }
 

@@ -1,6 +1,8 @@
 // How a group makes its changes. Whatever can fail or wait comes first.
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
 #include "protocol/safety_rules.hpp"
@@ -15,6 +17,8 @@ bool changes_size(const Member& member) {
          !(member.pin.exists() && member.pin.view().size() == member.value.size());
 }
 
+std::uint64_t id_of(const Member& object) { return Stored<std::uint64_t>::load(object.key); }
+
 }  // namespace
 
 void OpenGroup::commit() {
@@ -28,9 +32,43 @@ void OpenGroup::commit() {
       heap_.wait_for_pool([this] { return heap_.outbox().has_room_for_group(); }, &heap_.engine());
     });
   }
+  const bool holds_frees = must_hold_frees();
+  if (Collector& collector = heap_.catalog().collector();
+      holds_frees && !collector.is_prepared_for_notes()) [[unlikely]] {
+    wait_unpinned([&] { collector.prepare_for_notes(); });
+  }
   Headrooms headrooms;
   gather_headroom(headrooms);
+  if (holds_frees) list_held_frees();
   apply(headrooms);
+}
+
+bool OpenGroup::is_free(const Member& member) const {
+  return member.change == Member::Change::kErase && member.space == &heap_.catalog().objects() &&
+         member.key.size() == sizeof(std::uint64_t) && member.pin.exists();
+}
+
+bool OpenGroup::must_hold_frees() {
+  return std::ranges::any_of(members_, [this](const Member& member) { return is_free(member); }) &&
+         (is_under_write_guard_ || heap_.barrier().plain_writes().any_unsaved());
+}
+
+void OpenGroup::list_held_frees() {
+  for (Member& member : members_) {
+    if (!is_free(member)) continue;
+    held_frees_.push_back({&member, heap_.catalog().collector().pin_freed_note(id_of(member))});
+    member.change = Member::Change::kNone;
+  }
+}
+
+// The barrier takes these for the group's own, and not for plain writes.
+void OpenGroup::hold_frees() {
+  pins_.set_group(this);
+  for (HeldFree& free : held_frees_) {
+    free.object->space->erase_last(free.object->pin);
+    if (free.note) unwrap(*free.note).erase_last(*free.note);
+  }
+  pins_.set_group(nullptr);
 }
 
 // On return every changed member is pinned, and each that changes size has a headroom, in order.
@@ -82,7 +120,13 @@ void OpenGroup::apply(Headrooms& headrooms) {
     changed.push_back(&member.pin);
     pause_point("group.applied_one");
   }
+  for (auto& [object, note] : held_frees_) {
+    if (note && heap_.catalog().collector().try_write_freed_note(*note, id_of(*object))) {
+      changed.push_back(&*note);
+    }
+  }
   if (protocol::needs_journal(changed.size())) Space::save_together(changed);
+  if (has_held_frees()) hold_frees();
 }
 
 }  // namespace farheap::runtime

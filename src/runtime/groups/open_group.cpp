@@ -33,6 +33,7 @@ OpenGroup::OpenGroup(OpenHeap& heap)
   if (pins_.group() != nullptr) {
     throw UsageError("groups do not nest; pass the Group that is open to the code that needs one");
   }
+  is_under_write_guard_ = pins_.write_pins() != 0;
   pins_.begin_unpinned_write();
 }
 
@@ -76,6 +77,7 @@ void OpenGroup::settle(bool committed) {
   for (const auto& action : when_settled_) action(committed);
   when_settled_.clear();
   for (Member& member : members_) member.pin.reset();
+  for (HeldFree& free : held_frees_) free.note.reset();
 }
 
 void OpenGroup::restart() {

@@ -7,6 +7,10 @@
 //
 // A group that is large, or keeps being overtaken, becomes the heap's one *senior* group, which
 // keeps its pins while it waits for an object.
+//
+// A freed object goes with the group only if every plain write is saved, since one of those may
+// have removed a pointer to it. Otherwise it waits for a barrier, as a plain free does, and what
+// goes with the group is a note for the collector.
 #pragma once
 
 #include <cstddef>
@@ -56,6 +60,7 @@ class OpenGroup {
   ~OpenGroup();
 
   void run(FunctionRef<void()> body);
+  bool has_held_frees() const { return !held_frees_.empty(); }
 
   /// As the calls of `Group`.
   std::optional<std::string_view> read(Space& space, std::string_view key);
@@ -81,6 +86,11 @@ class OpenGroup {
 
  private:
   using Headrooms = std::forward_list<Headroom>;
+  /// A free that waits for a barrier.
+  struct HeldFree {
+    Member* object;
+    std::optional<WritePin> note;
+  };
 
   bool try_once(FunctionRef<void()> body);
   void settle(bool committed);
@@ -100,17 +110,23 @@ class OpenGroup {
 
   void commit();
   void gather_headroom(Headrooms& headrooms);
+  bool is_free(const Member& member) const;
+  bool must_hold_frees();
+  void list_held_frees();
   void apply(Headrooms& headrooms);
+  void hold_frees();
 
   OpenHeap& heap_;
   PinTable& pins_;
   Members members_;
+  std::vector<HeldFree> held_frees_;
   std::size_t changed_bytes_ = 0;
   bool has_changes_ = false;
   /// The body must start again, even if it has swallowed the exception that says so.
   bool is_overtaken_ = false;
   bool lacks_pins_ = false;
   bool is_admitted_ = false;
+  bool is_under_write_guard_ = false;
   int restarts_ = 0;
   std::exception_ptr failure_;
   std::unique_lock<Mutex> seniority_;

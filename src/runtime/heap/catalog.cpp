@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/pause_point.hpp"
@@ -11,6 +12,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/unpaid_records.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -28,10 +30,13 @@ constexpr int kUsualFormat = 2;
 constexpr int kImportedFormat = 3;
 /// It may hold a journal of groups, which an open must finish.
 constexpr int kGroupFormat = 3;
-constexpr int kLatestFormat = 3;
+/// It may hold the collector's records, which every owner must keep true.
+constexpr int kCollectorFormat = 4;
+constexpr int kLatestFormat = 4;
 constexpr std::string_view kPointerIdKey = "pointer-id";
 constexpr std::string_view kIdBlockKey = "id-block";
-// An owner takes IDs in blocks, and each block is saved before any of its IDs is used.
+// An owner takes IDs in blocks, and each block is saved before any of its IDs is used. It counts
+// through the lower half, and an owned object has `kOwnedIdBit` as well.
 constexpr int kIdBlockBits = 32;
 
 using Number = Stored<std::uint64_t>;
@@ -51,30 +56,42 @@ Catalog::Catalog(OpenHeap& heap)
       settings_(borrowed(heap.space(kSettings, ""))),
       roots_(borrowed(heap.space(kRoots, ""))),
       garbage_(borrowed(heap.space(kGarbage, ""))),
-      layouts_(settings_) {
+      layouts_(settings_),
+      collector_(heap, unwrap(settings_)) {
   objects_.watch().enable();
 }
 
 void Catalog::start() {
   try {
-    const int format = read_format();
-    if (format == 0) return;
+    format_ = read_format();
+    if (format_ == 0) return;
     // Format 2 only adds to format 1, but a library that does not know the additions must keep out.
-    if (format < kUsualFormat) settings_.put_first(kFormatKey, std::to_string(kUsualFormat));
-    if (format >= kImportedFormat) read_pointer_id();
-    has_group_format_ = format >= kGroupFormat;
+    raise_format(kUsualFormat);
+    if (format_ >= kImportedFormat) read_pointer_id();
   } catch (const DataLost&) {
     read_pointer_id();  // What is in the other shards can still be read.
+    collector_.turn_off();
     return groups_.recover();
   }
-  if (has_group_format_) groups_.recover();
+  if (format_ >= kGroupFormat) groups_.recover();
+  if (format_ >= kCollectorFormat) collector_.start();
   spawn_chore([this] { free_leftovers(); });
+}
+
+void Catalog::raise_format(int format) {
+  if (format_ >= format) return;
+  put_first_unpaid(unwrap(settings_), kFormatKey, std::to_string(format));
+  format_ = format;
 }
 
 void Catalog::allow_groups() {
   const std::lock_guard lock(ids_mutex_);
-  if (!has_group_format_) settings_.put_first(kFormatKey, std::to_string(kGroupFormat));
-  has_group_format_ = true;
+  raise_format(kGroupFormat);
+}
+
+void Catalog::allow_collector() {
+  const std::lock_guard lock(ids_mutex_);
+  raise_format(kCollectorFormat);
 }
 
 int Catalog::read_format() const {
@@ -106,6 +123,12 @@ std::vector<protocol::ContainerId> Catalog::lasting_containers() {
   for (protocol::ContainerId id = 0; id < kFixedContainers; ++id) {
     if (id != kGarbage) containers.push_back(id);
   }
+  std::ranges::copy(root_containers(), std::back_inserter(containers));
+  return containers;
+}
+
+std::vector<protocol::ContainerId> Catalog::root_containers() {
+  std::vector<protocol::ContainerId> containers;
   for (ObjectScan scan = roots_.scan(); scan.next();) {
     const Root root = decode_root(scan.value());
     if (!root.type.is_object) containers.push_back(root.id);
@@ -114,7 +137,7 @@ std::vector<protocol::ContainerId> Catalog::lasting_containers() {
 }
 
 std::uint64_t Catalog::new_ids(std::uint64_t count) {
-  constexpr std::uint64_t kInBlock = (std::uint64_t{1} << kIdBlockBits) - 1;
+  constexpr std::uint64_t kInBlock = kOwnedIdBit - 1;
   for (std::uint64_t id = next_id_;;) {
     const std::uint64_t first = (id + count - 1) & ~(count - 1);
     const bool fits = (first & kInBlock) != 0;
@@ -135,8 +158,8 @@ void Catalog::reserve_ids() {
     WritePin pin = settings_.write(kIdBlockKey);
     if (pin.exists()) {
       block += Number::load(pin.view());
-    } else if (!has_group_format_) {
-      settings_.put_first(kFormatKey, std::to_string(kUsualFormat));
+    } else {
+      raise_format(kUsualFormat);
     }
     pin.assign(bytes_of(block));
     pin.save_first();
@@ -152,8 +175,15 @@ ObjectId Catalog::new_object_id() {
                                         [this] { return new_ids(IdRuns::kRunIds); })};
 }
 
-ObjectId Catalog::make_object(std::string_view bytes) {
-  const ObjectId id = new_object_id();
+ObjectId Catalog::make_owned_object(std::string_view bytes) {
+  objects_.check_open();
+  if (!collector_.admits_owned_ids()) return make_object(bytes);
+  const auto take_run = [this] { return new_ids(IdRuns::kRunIds) | kOwnedIdBit; };
+  return make_object(
+      {pointer_id_, owned_ids_.next(Scheduler::pins().thread().thread_number(), take_run)}, bytes);
+}
+
+ObjectId Catalog::make_object(ObjectId id, std::string_view bytes) {
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
@@ -239,6 +269,7 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
         "it as that first, or leave them allocated with abandon_root()",
         name, heap_.name(), root->type.spell()));
   }
+  if (owned == OwnedObjects::kLeave) collector_.keep_all();
   if (!root->type.is_object) {
     return remove_container(name, unwrap(heap_.spaces().open(root->id, name)), [&] {
       roots_.erase(name);
@@ -371,6 +402,7 @@ void Catalog::free_leftovers() {
 }
 
 void Catalog::finish() {
+  collector_.stop_pass();
   heap_.wait_for_pool([this] { return is_idle(); });
   // The next owner frees the temporaries that are still in use, but does not know their types.
   for (const std::shared_ptr<Space>& space : heap_.spaces().all()) {
@@ -385,6 +417,7 @@ void Catalog::finish() {
     empty.swap(empty_temporaries_);
   }
   for (const Space* space : empty) garbage_.erase(bytes_of(space->id()));
+  collector_.before_closing();
 }
 
 void Catalog::spawn_chore(std::function<void()> chore) {

@@ -16,6 +16,7 @@
 #include "farheap/ptr.hpp"
 #include "farheap/task.hpp"
 #include "protocol/object.hpp"
+#include "runtime/collector/collector.hpp"
 #include "runtime/groups/heap_groups.hpp"
 #include "runtime/heap/id_runs.hpp"
 #include "runtime/heap/pending_frees.hpp"
@@ -34,6 +35,9 @@ class Catalog {
   /// Marks the heap as one that may hold a journal, before any ordinary write that ends later.
   void allow_groups();
   HeapGroups& groups() { return groups_; }
+  /// The same for a heap that may hold the collector's records.
+  void allow_collector();
+  Collector& collector() { return collector_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.
   void finish();
   /// Starts nothing more.
@@ -52,16 +56,22 @@ class Catalog {
   void adopt_pointers(std::uint64_t pointer_id);
   /// What an export copies: every container but temporaries, garbage and the list of those.
   std::vector<protocol::ContainerId> lasting_containers();
+  std::vector<protocol::ContainerId> root_containers();
 
   Space& objects() const { return objects_; }
   std::uint64_t new_id() { return new_ids(1); }
   /// Any ID below this one is an earlier owner's.
   std::uint64_t first_own_id() const { return first_own_id_; }
-  const IdRuns& object_ids() const { return object_ids_; }
+  /// The runs that an object with this ID would come from.
+  const IdRuns& runs_of(std::uint64_t id) const {
+    return (id & kOwnedIdBit) != 0 ? owned_ids_ : object_ids_;
+  }
   /// Whether the next ID needs no round trip.
-  bool has_ids() const { return static_cast<std::uint32_t>(next_id_) != 0; }
+  bool has_ids() const { return next_id_ % kOwnedIdBit != 0; }
   ObjectId new_object_id();
-  ObjectId make_object(std::string_view bytes);
+  ObjectId make_object(std::string_view bytes) { return make_object(new_object_id(), bytes); }
+  /// The collector may free this one.
+  ObjectId make_owned_object(std::string_view bytes);
 
   ObjectSpace root_space(std::string_view name, std::string_view tag);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
@@ -102,7 +112,10 @@ class Catalog {
 
   /// Zero if nothing has been made in the heap. Throws if the format is too new.
   int read_format() const;
+  /// Needs `ids_mutex_`, once the heap has started.
+  void raise_format(int format);
   void read_pointer_id();
+  ObjectId make_object(ObjectId id, std::string_view bytes);
   std::optional<Root> find_root(std::string_view name);
   std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
   std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
@@ -133,10 +146,11 @@ class Catalog {
 
   Mutex roots_mutex_;
   Mutex ids_mutex_;
-  bool has_group_format_ = false;  // `ids_mutex_` guards it.
+  int format_ = 0;  // `ids_mutex_` guards it.
   std::atomic<std::uint64_t> next_id_{0};
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   IdRuns object_ids_;
+  IdRuns owned_ids_;
 
   std::mutex mutex_;
   std::vector<Space*> empty_temporaries_;
@@ -145,6 +159,7 @@ class Catalog {
   std::atomic<bool> stopped_{false};
   HeapGroups groups_{heap_};
   PendingFrees pending_frees_{*this};
+  Collector collector_;
 };
 
 }  // namespace farheap::runtime

@@ -198,6 +198,7 @@ Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
                                        std::string_view value, Instant now) {
   Counters& counters = fetch.space->counters(Scheduler::pins());
   add_unshared(counters.miss_ns, (now - fetch.started).count());
+  heap_.catalog().collector().see(fetch.container, fetch.key, value);
   value.copy(entry.value_data(), value.size());
   const Arrival arrival{&fetch, entry.whereabouts()};
   Index::Locked home(store_.index, fetch.hash);

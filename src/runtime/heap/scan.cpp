@@ -84,6 +84,9 @@ bool Scan::turn_page() {
     ask(asked.request);  // So that the caller can go on once the pool is back.
     throw;
   }
+  if (Collector& collector = space_.heap().catalog().collector(); collector.is_passing()) {
+    for (const auto& [key, value] : page_.objects) collector.see(space_.id(), key, value);
+  }
   position_ = prefetched_ = 0;
   page_version_ = asked.request.keys_only ? std::nullopt : asked.version;
   if (page_.next_hash) {

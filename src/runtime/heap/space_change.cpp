@@ -331,6 +331,7 @@ void Space::end_write(WritePin& pin) noexcept {
     store_.dirty.set(entry);
     dirty_keys_.add(entry.key());
     mark_unsaved();
+    heap_.barrier().note_plain_write();
     pause_point("write.marked");
     count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
   }

@@ -100,6 +100,7 @@ void Space::drop() {
   SpaceIndex former = 0;
   const auto take_effect = [&] {
     mark_unsaved();
+    heap_.barrier().note_plain_write();
     drop_gate_.pass([&] { roster_.restart([&] { former = index_.exchange(fresh); }); });
   };
   heap_.outbox().drop(source_, take_effect, [this](client::Done saved) {

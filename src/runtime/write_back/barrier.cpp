@@ -120,10 +120,16 @@ void Barrier::run_rounds() {
   }
 }
 
+// What a barrier's own attachments write is part of that barrier.
+void Barrier::note_first_plain_write() {
+  &Scheduler::pins() == own_pins_ ? plain_writes_.note_in_barrier() : plain_writes_.note();
+}
+
 // This barrier covers the erasures that came before, and those that its attachments make. One that
 // another thread makes meanwhile may follow a change, such as a pop, that its container will not
 // write until the next barrier.
 void Barrier::save_heap() {
+  plain_writes_.begin_barrier();
   std::deque<ObjectList> erasures = held_.take();
   held_since_ = Instant::max();
   // If it fails, a later barrier must take them up.
@@ -144,11 +150,19 @@ void Barrier::save_heap() {
     pause_point("flush.queued");
     wait_until_saved();
     pause_point("flush.saved");
-    if (erasures.front().empty()) return;
-    for (ObjectList& list : erasures) save_listed(list, State::kHeld);
-    wait_until_saved();
+    if (!erasures.front().empty()) release(erasures);
   });
+  plain_writes_.finish_barrier();
   copied_at_last_barrier_ = outbox_.copied_bytes();
+}
+
+void Barrier::release(std::deque<ObjectList>& erasures) {
+  ObjectList last(listed_);
+  for (ObjectList& list : erasures) save_listed(list, State::kHeld, &last);
+  wait_until_saved();
+  if (last.empty()) return;
+  save_listed(last, State::kHeld);
+  wait_until_saved();
 }
 
 void Barrier::save_container(const Round& round) {
@@ -221,11 +235,16 @@ void Barrier::warm(const ObjectList& list) const {
 }
 
 // Objects that are being written go to the back. Only when all that are left are, it waits for one.
-void Barrier::save_listed(ObjectList& list, std::uint32_t wanted_state) {
+void Barrier::save_listed(ObjectList& list, std::uint32_t wanted_state, ObjectList* put_off) {
   const auto try_first = [&] { return try_save_listed(list.objects().front(), wanted_state); };
   for (std::size_t done = 0, busy = 0; !list.empty(); ++done) {
     if (done % kEntriesPerTurn == kEntriesPerTurn - 1) yield();
     if (done % kObjectsToWarm == 0) warm(list);
+    if (put_off != nullptr && list.objects().front().container == released_last_) {
+      put_off->push(list.pop());
+      busy = 0;
+      continue;
+    }
     wait_for_room();
     if (busy == list.objects().size()) {
       outbox_.seal();
@@ -297,12 +316,14 @@ std::uint32_t Barrier::hold_erasure(SavedContainer& container, std::string_view 
     return serial;
   }
   // An open write may be the one that unlinks this object.
-  pins.after_writes([this, thread, alive = pins.write_pins() > 1 ? host_.keep_alive() : nullptr,
+  pins.after_writes([this, thread, is_plain = pins.group() == nullptr,
+                     alive = pins.write_pins() > 1 ? host_.keep_alive() : nullptr,
                      erasure = ListedObject{&container, std::string(key), serial}]() mutable {
     if (process_.is_inherited()) return;
     SavedContainer& erased_from = *erasure.container;
     held_.add(std::move(erasure), thread);
     erased_from.mark_unsaved();
+    if (is_plain) note_plain_write();
     background_.keep_awake(job_);
   });
   return serial;

@@ -21,6 +21,7 @@
 #include "runtime/write_back/dirty_pass.hpp"
 #include "runtime/write_back/held_erasures.hpp"
 #include "runtime/write_back/outbox.hpp"
+#include "runtime/write_back/plain_writes.hpp"
 
 namespace farheap::runtime {
 
@@ -59,6 +60,14 @@ class Barrier {
 
   /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
   std::uint32_t hold_erasure(SavedContainer& container, std::string_view key, PinTable& pins);
+  /// This container's held erasures go only when the others of their barrier are saved.
+  void release_after_others(const SavedContainer& container) { released_last_ = &container; }
+  /// Call it after a change outside any group, once a barrier that starts would save it.
+  void note_plain_write() {
+    if (!plain_writes_.any_since_barrier_began()) [[unlikely]]
+      note_first_plain_write();
+  }
+  PlainWrites& plain_writes() { return plain_writes_; }
   /// Adds an object to the pass that is under way.
   void save_by_key(SavedContainer& container, std::string_view key);
   /// Callers of those two should wait a little while this is false.
@@ -87,12 +96,15 @@ class Barrier {
   bool is_worth_its_cost(Duration held_for) const;
 
   void run_rounds();
+  void note_first_plain_write();
   void save_heap();
+  void release(std::deque<ObjectList>& erasures);
   void save_container(const Round& round);
   void save_dirty(const SavedContainer* only);
   void save_some_moved(ObjectList& later);
   void warm(const ObjectList& list) const;
-  void save_listed(ObjectList& list, std::uint32_t wanted_state);
+  /// It moves those of `released_last_` to `put_off`, if that is given.
+  void save_listed(ObjectList& list, std::uint32_t wanted_state, ObjectList* put_off = nullptr);
   bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);
   void wait_for_room();
@@ -111,6 +123,8 @@ class Barrier {
   ObjectList* own_erasures_ = nullptr;
   std::atomic<bool> waiting_for_guard_{false};
   HeldErasures held_;
+  const SavedContainer* released_last_ = nullptr;
+  PlainWrites plain_writes_;
 
   // The background thread's own.
   alignas(kCacheLineBytes) Instant held_since_ = Instant::max();

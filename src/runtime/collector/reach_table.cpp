@@ -1,0 +1,116 @@
+#include "runtime/collector/reach_table.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+#include <utility>
+
+namespace farheap::runtime {
+namespace {
+
+// With its key, its byte of the table's control and its place in the list of words to follow.
+constexpr std::size_t kBytesPerSlot = 33;
+constexpr std::size_t kMostSlotsPerWord = 2;
+
+}  // namespace
+
+ReachTable::ReachTable(Arena& arena, std::size_t most_bytes) : arena_(arena) {
+  for (Shard& shard : shards_) {
+    shard.most_words = most_bytes / kShards / kBytesPerSlot / kMostSlotsPerWord;
+  }
+}
+
+void ReachTable::for_each_id(std::uint64_t word, std::uint64_t bits,
+                             FunctionRef<void(std::uint64_t)> visit) {
+  for (; bits != 0; bits &= bits - 1) {
+    visit((word * kIdsPerWord) + static_cast<std::uint64_t>(std::countr_zero(bits)));
+  }
+}
+
+ReachTable::Word* ReachTable::find_word(Shard& shard, std::uint64_t object, bool may_add) {
+  const auto found = shard.words.find(object / kIdsPerWord);
+  if (found != shard.words.end()) return &found->second;
+  if (!may_add || shard.words.size() >= shard.most_words) return nullptr;
+  Word& added = shard.words[object / kIdsPerWord];
+  const auto bytes = static_cast<std::int64_t>(shard.words.capacity() * kBytesPerSlot);
+  if (bytes != shard.charged_bytes)
+    arena_.charge(bytes - std::exchange(shard.charged_bytes, bytes));
+  return &added;
+}
+
+void ReachTable::reach(std::uint64_t object, bool may_become_candidate) {
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.lock);
+  Word* const word = find_word(shard, object, may_become_candidate);
+  if (word == nullptr) return;
+  if ((word->candidates & bit_of(object)) != 0 && (word->candidates & word->reached) == 0) {
+    shard.to_follow.push_back(object / kIdsPerWord);
+  }
+  word->reached |= bit_of(object);
+}
+
+bool ReachTable::try_add_candidate(std::uint64_t object) {
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.lock);
+  Word* const word = find_word(shard, object, /*may_add=*/true);
+  if (word == nullptr || (word->reached & bit_of(object)) != 0) return false;
+  word->candidates |= bit_of(object);
+  return true;
+}
+
+bool ReachTable::is_unreached_candidate(std::uint64_t object) {
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.lock);
+  const Word* const word = find_word(shard, object, /*may_add=*/false);
+  return word != nullptr && (word->candidates & ~word->reached & bit_of(object)) != 0;
+}
+
+std::vector<std::uint64_t> ReachTable::take_reached(std::size_t wanted) {
+  std::vector<std::uint64_t> objects;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    for (; !shard.to_follow.empty() && objects.size() < wanted; shard.to_follow.pop_back()) {
+      Word& word = shard.words.at(shard.to_follow.back());
+      for_each_id(shard.to_follow.back(), word.candidates & word.reached,
+                  [&](std::uint64_t object) { objects.push_back(object); });
+      word.candidates &= ~word.reached;
+    }
+  }
+  return objects;
+}
+
+void ReachTable::take_unreached(std::size_t shard_number, FunctionRef<void(std::uint64_t)> visit) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> taken;
+  {
+    Shard& shard = shards_.at(shard_number);
+    const std::lock_guard lock(shard.lock);
+    for (auto& [number, word] : shard.words) {
+      const std::uint64_t unreached = word.candidates & ~word.reached;
+      if (unreached != 0) taken.emplace_back(number, unreached);
+      word.candidates &= word.reached;
+    }
+  }
+  for (const auto& [number, bits] : taken) for_each_id(number, bits, visit);
+}
+
+double ReachTable::fullness() {
+  double fullest = 0;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    fullest = std::max(
+        fullest, static_cast<double>(shard.words.size()) / static_cast<double>(shard.most_words));
+  }
+  return fullest;
+}
+
+void ReachTable::close() {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    shard.most_words = 0;
+    shard.words = decltype(shard.words)();
+    shard.to_follow = std::vector<std::uint64_t>();
+    arena_.charge(-std::exchange(shard.charged_bytes, 0));
+  }
+}
+
+}  // namespace farheap::runtime
