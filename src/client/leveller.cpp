@@ -1,6 +1,7 @@
 #include "client/leveller.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "client/soundness.hpp"
 #include "protocol/container_drop.hpp"
@@ -13,63 +14,70 @@ using namespace std::chrono_literals;
 using protocol::ShardIndex;
 
 constexpr Duration kTailRetryPause = 10ms;
-/// An open may already have waited 3 s for the last owner, and must take under 5.
-constexpr Duration kRepairPatience = 500ms;
-constexpr Duration kDropRetryPause = 100ms;
+constexpr Duration kSetAsideRetryPause = 20ms;
 
 }  // namespace
 
 void Leveller::follow_record() {
   for (ShardIndex index = 0; index < context_.shard_count(); ++index) {
     if (replicator_.stream(index).started()) continue;
-    const protocol::Shard& shard = context_.record.shards[index];
     std::shared_ptr<Survey>& survey = surveys_[index];
-    if (survey == nullptr || survey->epoch != shard.epoch) {
-      survey = std::make_shared<Survey>(Survey{.epoch = shard.epoch});
-      for (const protocol::Member& member : shard.members) survey->tails.push_back({member.server});
+    if (survey == nullptr || survey->epoch != context_.record.shards[index].epoch) {
+      survey = begin_survey(index);
     }
   }
+}
+
+std::shared_ptr<Leveller::Survey> Leveller::begin_survey(ShardIndex shard) const {
+  const protocol::Shard& copies = context_.record.shards[shard];
+  auto survey = std::make_shared<Survey>(Survey{copies.epoch, has_doubtful_copy(shard)});
+  for (const protocol::Member& member : copies.members) survey->tails.push_back({member.server});
+  return survey;
 }
 
 void Leveller::advance() {
-  std::erase_if(surveys_, [this](const auto& entry) { return pursue(entry.first, entry.second); });
-  ask_to_drop_ousted();
+  for (auto entry = surveys_.begin(); entry != surveys_.end();) {
+    entry = pursue(entry->first, entry->second) ? surveys_.erase(entry) : std::next(entry);
+  }
+  ask_to_set_aside();
 }
 
-void Leveller::ask_to_drop_ousted() {
-  protocol::DropOusted request{.owner = coordinator_.ownership()};
-  const auto answers = [this](protocol::ServerId server) { return links_.responsive(server); };
+void Leveller::ask_to_set_aside() {
+  protocol::SetAside request{.owner = coordinator_.ownership()};
   for (const auto& [shard, survey] : surveys_) {
-    if (!may_survey(shard) &&
-        std::ranges::any_of(protocol::readable_members(context_.record.shards[shard]), answers)) {
-      request.shards.push_back(shard);
+    if (survey->rewritten && replicator_.stream(shard).levelling_saved()) {
+      request.shards.push_back(
+          {shard, survey->epoch, survey->saved, context_.save_notice.saved_below_epoch[shard]});
     }
   }
-  if (request.shards.empty() || drop_pending_) return;
-  if (!drop_ousted_at_) drop_ousted_at_ = context_.now + kRepairPatience;
-  if (!context_.due(*drop_ousted_at_)) return;
-  drop_pending_ = true;
+  if (request.shards.empty() || !context_.due(set_aside_at_)) return;
+  set_aside_at_ = Instant::max();
   coordinator_.insist(std::move(request), [this](const protocol::HeapReply& /*reply*/) {
-    drop_pending_ = false;
-    drop_ousted_at_ = context_.now + kDropRetryPause;
+    set_aside_at_ = context_.now + kSetAsideRetryPause;
   });
 }
 
-bool Leveller::may_survey(ShardIndex shard) const {
+bool Leveller::has_doubtful_copy(ShardIndex shard) const {
   const protocol::Shard& copies = context_.record.shards[shard];
-  return copies.lost || std::ranges::all_of(copies.ousted, [&](const protocol::OustedCopy& copy) {
-           return copies.find_member(copy.server) != nullptr ||
-                  copy.until <= context_.save_notice.saved_below_epoch[shard];
-         });
+  return !copies.lost && std::ranges::any_of(copies.ousted, [&](const protocol::OustedCopy& copy) {
+    return copies.may_hold_unsaved(copy, context_.save_notice.saved_below_epoch[shard]);
+  });
 }
 
-bool Leveller::pursue(ShardIndex shard, const std::shared_ptr<Survey>& survey) {
+bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
   const std::uint64_t closed_by = context_.save_notice.closed_by;
   if (closed_by != 0 && closed_by + 1 == context_.record.owner_epoch) {
-    replicator_.start(shard, rewrite(shard, {}));
+    replicator_.start(shard);
     return true;
   }
-  if (!may_survey(shard)) return false;
+  if (survey->provisional != has_doubtful_copy(shard)) survey = begin_survey(shard);
+  const protocol::Shard& copies = context_.record.shards[shard];
+  // The leader could set nothing aside. The repair will bring the ousted copy's tail to the
+  // members.
+  if (survey->provisional &&
+      (copies.pulls_from_ousted() || protocol::readable_members(copies).empty())) {
+    return false;
+  }
   bool done = true;
   for (Tail& tail : survey->tails) {
     if (!tail.cursor) continue;
@@ -78,8 +86,11 @@ bool Leveller::pursue(ShardIndex shard, const std::shared_ptr<Survey>& survey) {
       ask(shard, survey, tail);
     }
   }
-  if (done) replicator_.start(shard, rewrite(shard, *survey));
-  return done;
+  if (!done || std::exchange(survey->rewritten, true)) return false;
+  replicator_.level(shard, rewrite(shard, *survey));
+  survey->objects.clear();
+  if (!survey->provisional) replicator_.start(shard);
+  return !survey->provisional;
 }
 
 void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail) {

@@ -4,10 +4,10 @@
 // tail. So this reads all the members' tails within one shard epoch, and starts the new stream by
 // rewriting the newest state of each object named.
 //
-// An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. Unless a
-// save_notice shows that it can hold nothing unsaved, it must therefore go before the shard is
-// read. A short repair is waited for, and otherwise the leader is asked to drop the copy. After a
-// clean close there is nothing to level at all.
+// An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. Unless a save
+// notice shows that it can hold nothing unsaved, the members are first levelled without it, and the
+// leader then sets it aside to take back whatever they lacked. That changes the shard's epoch, and
+// levelling starts over. After a clean close there is nothing to level at all.
 #pragma once
 
 #include <map>
@@ -47,15 +47,19 @@ class Leveller {
 
   struct Survey {
     protocol::Epoch epoch = 0;
+    /// It began while an ousted copy could hold unsaved writes, and so cannot start the stream.
+    bool provisional = false;
+    bool rewritten = false;
     std::vector<Tail> tails;
     protocol::Version saved;
     std::map<std::pair<protocol::ContainerId, std::string>, Newest> objects;
   };
 
-  bool may_survey(protocol::ShardIndex shard) const;
-  void ask_to_drop_ousted();
+  std::shared_ptr<Survey> begin_survey(protocol::ShardIndex shard) const;
+  bool has_doubtful_copy(protocol::ShardIndex shard) const;
+  void ask_to_set_aside();
   /// Returns whether the shard's stream has started.
-  bool pursue(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey);
+  bool pursue(protocol::ShardIndex shard, std::shared_ptr<Survey>& survey);
   void ask(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail);
   void merge(Survey& survey, const protocol::ObjectPage& page) const;
   WriteBatch rewrite(protocol::ShardIndex shard, const Survey& survey) const;
@@ -64,8 +68,7 @@ class Leveller {
   ServerLinks& links_;
   CoordinatorLink& coordinator_;
   Replicator& replicator_;
-  std::optional<Instant> drop_ousted_at_;
-  bool drop_pending_ = false;
+  Instant set_aside_at_;  // The maximum while an answer is awaited.
   /// The shards whose streams have not started. Replies keep a replaced survey alive.
   std::map<protocol::ShardIndex, std::shared_ptr<Survey>> surveys_;
 };

@@ -48,14 +48,15 @@ void Replicator::write(WriteBatch batch, Done saved) {
   }
 }
 
-void Replicator::start(ShardIndex shard, WriteBatch levelling) {
-  std::vector<Run> runs;
-  if (!levelling.empty()) {
-    ++unsaved_batches_;
-    runs = runs_of(std::move(levelling),
-                   [this](const std::exception_ptr&) { context_.routes_changed = true; });
-  }
-  streams_[shard].start(std::move(runs));
+void Replicator::level(ShardIndex shard, WriteBatch levelling) {
+  if (levelling.empty()) return;
+  ++unsaved_batches_;
+  streams_[shard].level(runs_of(
+      std::move(levelling), [this](const std::exception_ptr&) { context_.routes_changed = true; }));
+}
+
+void Replicator::start(ShardIndex shard) {
+  streams_[shard].start();
   context_.routes_changed = true;
 }
 

@@ -21,8 +21,9 @@ class Replicator {
       : context_(context), links_(links), credit_(credit) {}
 
   void write(WriteBatch batch, Done saved);
-  /// Lets the shard's writes go, after those in `levelling`.
-  void start(protocol::ShardIndex shard, WriteBatch levelling);
+  void level(protocol::ShardIndex shard, WriteBatch levelling);
+  /// Lets the shard's other writes go.
+  void start(protocol::ShardIndex shard);
 
   const ShardStream& stream(protocol::ShardIndex shard) const { return streams_[shard]; }
   bool idle() const { return unsaved_batches_ == 0; }

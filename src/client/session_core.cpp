@@ -102,8 +102,8 @@ void SessionCore::adopt(const protocol::HeapRecord& record) {
   links_.follow_record();
   credit_.follow_record();
   replicator_.follow_record();
-  leveller_.follow_record();
   save_notifier_.follow_record();
+  leveller_.follow_record();
   // At once: the next acknowledgement may save a write that a former member lacks.
   publish_routes();
 }

@@ -11,7 +11,7 @@ namespace farheap::client {
 void ShardStream::follow(const protocol::Shard& shard) {
   if (shard.epoch == epoch_) return;
   epoch_ = shard.epoch;
-  if (started_) earlier_epochs_runs_ = saved_runs_ + (runs_.size() - spent_);
+  earlier_epochs_runs_ = saved_runs_ + (runs_.size() - spent_);
   copies_.clear();
   for (const protocol::Member& member : shard.members) {
     rewind(copies_.emplace_back(Copy{.server = member.server, .acknowledged = saved_runs_}));
@@ -19,23 +19,22 @@ void ShardStream::follow(const protocol::Shard& shard) {
 }
 
 void ShardStream::append(Run run) {
-  runs_.push_back(std::move(run));
-  if (started_) number_from(runs_.size() - 1);
+  started_ ? number(std::move(run)) : held_back_.push_back(std::move(run));
 }
 
-void ShardStream::start(std::vector<Run> levelling) {
-  levelling_runs_ = levelling.size();
-  std::ranges::move(runs_, std::back_inserter(levelling));
-  runs_ = std::move(levelling);
+void ShardStream::level(std::vector<Run> levelling) {
+  levelling_runs_ += levelling.size();
+  for (Run& run : levelling) number(std::move(run));
+}
+
+void ShardStream::start() {
   started_ = true;
-  number_from(0);
+  for (Run& run : std::exchange(held_back_, {})) number(std::move(run));
 }
 
-void ShardStream::number_from(std::size_t index) {
-  for (; index < runs_.size(); ++index) {
-    runs_[index].first_number = next_number_;
-    next_number_ += runs_[index].record_count;
-  }
+void ShardStream::number(Run run) {
+  run.first_number = std::exchange(next_number_, next_number_ + run.record_count);
+  runs_.push_back(std::move(run));
 }
 
 ShardStream::Copy* ShardStream::find_copy(protocol::ServerId server) {
@@ -47,7 +46,7 @@ ShardStream::Copy* ShardStream::find_copy(protocol::ServerId server) {
 
 const Run* ShardStream::next_run(const Copy& copy) const {
   const std::size_t index = spent_ + (copy.sent - saved_runs_);
-  return started_ && index < runs_.size() ? &runs_[index] : nullptr;
+  return index < runs_.size() ? &runs_[index] : nullptr;
 }
 
 void ShardStream::rewind(Copy& copy) {
@@ -74,6 +73,7 @@ void ShardStream::take_saved(std::vector<Run>& saved) {
 std::vector<Run> ShardStream::take_all() {
   runs_.erase(runs_.begin(), runs_.begin() + static_cast<std::ptrdiff_t>(spent_));
   spent_ = 0;
+  std::ranges::move(std::exchange(held_back_, {}), std::back_inserter(runs_));
   return std::exchange(runs_, {});
 }
 

@@ -46,12 +46,14 @@ class ShardStream {
   };
 
   void follow(const protocol::Shard& shard);
-  /// Writes wait, unnumbered, until the levelling writes have been put before them.
+  /// Writes wait, unnumbered, until the stream starts. Levelling writes go before them.
   void append(Run run);
-  void start(std::vector<Run> levelling);
+  void level(std::vector<Run> levelling);
+  void start();
 
   bool started() const { return started_; }
-  bool levelled() const { return started_ && saved_runs_ >= levelling_runs_; }
+  bool levelling_saved() const { return saved_runs_ >= levelling_runs_; }
+  bool levelled() const { return started_ && levelling_saved(); }
   bool all_saved() const { return levelled() && spent_ == runs_.size(); }
   bool earlier_epochs_saved() const { return levelled() && saved_runs_ >= earlier_epochs_runs_; }
   protocol::Epoch epoch() const { return epoch_; }
@@ -68,7 +70,7 @@ class ShardStream {
   std::vector<Run> take_all();
 
  private:
-  void number_from(std::size_t index);
+  void number(Run run);
 
   protocol::Epoch epoch_ = 0;
   absl::InlinedVector<Copy, 3> copies_;
@@ -76,6 +78,7 @@ class ShardStream {
 
   std::vector<Run> runs_;  // The first `spent_` are saved and empty. A deque costs more when idle.
   std::size_t spent_ = 0;
+  std::vector<Run> held_back_;
   bool started_ = false;
   std::uint64_t levelling_runs_ = 0;
   std::uint64_t earlier_epochs_runs_ = 0;

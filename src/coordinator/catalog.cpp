@@ -136,7 +136,10 @@ void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
   Shard& current = record.shards[index];
   FARHEAP_CHECK(shard.members.size() >= 2);
   FARHEAP_CHECK(has_earliest_writes(shard) || !has_earliest_writes(current));
-  if (!same_members(shard, current)) shard.epoch = record.epoch;
+  // A new owner that has read the members' tails must learn if an ousted copy adds to them.
+  if (!same_members(shard, current) || shard.pulls_from_ousted() != current.pulls_from_ousted()) {
+    shard.epoch = record.epoch;
+  }
   count_copies(heap.id(), shard, 1);
   count_copies(heap.id(), current, -1);
   current = std::move(shard);

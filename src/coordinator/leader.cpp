@@ -218,11 +218,15 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Repor
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::DropOusted& request) {
+  serve(link, tenant, protocol::SetAside{request.request, request.owner});
+}
+
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::SetAside& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
   if (pool_.confirmed(*heap)) {
-    for (const ShardIndex index : request.shards) {
-      if (index < heap->record.shards.size()) repairer_.drop_ousted(*heap, index);
+    for (const protocol::LevelledShard& levelled : request.shards) {
+      if (levelled.shard < heap->record.shards.size()) repairer_.set_aside(*heap, levelled);
     }
   }
   pool_.actions.send(link, HeapReply{.request = request.request});

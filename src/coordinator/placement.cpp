@@ -191,7 +191,8 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
   Server* best = nullptr;
   std::optional<std::tuple<bool, bool, bool, bool, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
-    if (!server.audible || shard.find_member(id) != nullptr || !has_room(server, bytes, false)) {
+    if (!server.audible || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
+        !has_room(server, bytes, false)) {
       continue;
     }
     const bool compromise = !suits(server, shard, leaver, bytes);

@@ -131,29 +131,19 @@ void Repairer::note_slow(Heap& heap, Server& server) {
   review(heap.id());
 }
 
-void Repairer::drop_ousted(Heap& heap, ShardIndex index) {
-  Shard shard = heap.record.shards[index];
-  const auto suffices = [&](const Member& member) {
-    return member.complete() && pool_.roster.at(member.server).audible;
-  };
-  if (std::ranges::none_of(shard.members, suffices)) return;
-  // A member's own earlier span is in the same memory, and so is levelled with the rest.
-  const auto former = [&](const protocol::OustedCopy& copy) {
-    return shard.find_member(copy.server) == nullptr;
-  };
-  if (std::ranges::none_of(shard.ousted, former)) return;
-  for (const protocol::OustedCopy& copy : shard.ousted) {
-    if (former(copy)) pool_.note_drop(copy.server, heap, index);
+void Repairer::set_aside(Heap& heap, const protocol::LevelledShard& levelled) {
+  Shard shard = heap.record.shards[levelled.shard];
+  if (shard.epoch != levelled.shard_epoch || shard.pulls_from_ousted() ||
+      std::ranges::none_of(shard.members, &Member::complete)) {
+    return;
   }
-  std::erase_if(shard.ousted, former);
-  for (Member& member : shard.members) {
-    if (member.complete()) continue;
-    member.source =
-        best_source(shard, member, [&](ServerId id) { return pool_.roster.at(id).up(); });
+  for (protocol::OustedCopy& copy : shard.ousted) {
+    if (!shard.may_hold_unsaved(copy, levelled.saved_below_epoch)) continue;
+    copy.state = protocol::OustedCopy::State::kSetAside;
+    copy.cutoff = levelled.watermark;
+    shard.epoch = heap.next_epoch();
   }
-  // The owner reads tails at this epoch, and so only from members that pull from them no more.
-  shard.epoch = heap.next_epoch();
-  pool_.catalog.set_shard(heap, index, std::move(shard));
+  pool_.catalog.set_shard(heap, levelled.shard, std::move(shard));
   review(heap.id());
 }
 

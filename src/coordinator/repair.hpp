@@ -1,7 +1,7 @@
 // Brings each shard back to two complete copies in different domains, on servers that are staying.
 //
-// A copy is dropped only when every member is complete, or at a new owner's request when one is. A
-// member that may still be alive is ousted only when live copies add up to a complete one. So no
+// A copy is dropped only when every member is complete, or if it is set aside and cannot roll back.
+// A member that may still be alive is ousted only when live copies add up to a complete one. So no
 // verdict, however wrong, loses data. The last member that serves reads is ousted only when clients
 // cannot reach it.
 #pragma once
@@ -34,8 +34,8 @@ class Repairer {
   void complain(Heap& heap, Server& server);
   /// The server answers the heap's owner, but slowly.
   void note_slow(Heap& heap, Server& server);
-  /// Gives up the copies on former members, if the shard has a complete member that is heard.
-  void drop_ousted(Heap& heap, ShardIndex index);
+  /// Has the copies on former members take back what the new owner did not level.
+  void set_aside(Heap& heap, const protocol::LevelledShard& levelled);
   void tick();
   /// Carries out the reviews that are due.
   void run();

@@ -92,6 +92,7 @@ class Review {
   void mend(ShardIndex index) {
     Shard shard = heap_.record.shards[index];
     accept_last_fills(shard, index);
+    accept_rollbacks(shard, index);
     // The loop changes the members, so it runs over the record's own list.
     for (const Member& member : heap_.record.shards[index].members) {
       if (failed(*shard.find_member(member.server))) replace(shard, index, member.server);
@@ -119,9 +120,38 @@ class Review {
     }
   }
 
+  void accept_rollbacks(Shard& shard, ShardIndex index) {
+    for (const OustedCopy& copy : heap_.record.shards[index].ousted) {
+      const Server& holder = server(copy.server);
+      const protocol::HeapReport* report = holder.report_on(heap_.id());
+      if (!shard.is_set_aside(copy.server) || report == nullptr || report->epoch < shard.epoch)
+        continue;
+      const auto its = [&](const OustedCopy& other) { return other.server == copy.server; };
+      const auto says_so = [&](const protocol::FillReport& fill) {
+        return fill.heap == heap_.id() && fill.shard == index && fill.source == copy.server;
+      };
+      if (std::ranges::any_of(holder.latest.fills, says_so)) {
+        for (OustedCopy& span : shard.ousted) {
+          if (its(span)) span.state = OustedCopy::State::kRolledBack;
+        }
+      } else {
+        pool_.actions.events.push_back(fmt::format(
+            "server {} cannot take back unsaved writes to shard {} of heap {}, so its copy goes",
+            holder.about.address, index, hex_id(heap_.id())));
+        pool_.note_drop(copy.server, heap_, index);
+        std::erase_if(shard.ousted, its);
+      }
+    }
+  }
+
+  /// Whether the server is heard, and its copy could be pulled from.
+  bool can_supply(const Shard& shard, ServerId id) const {
+    return server(id).audible && !shard.is_set_aside(id);
+  }
+
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
     const bool others_suffice =
-        covered(shard, [&](ServerId id) { return id != leaver && server(id).audible; });
+        covered(shard, [&](ServerId id) { return id != leaver && can_supply(shard, id); });
     if (!others_suffice && !gone(leaver)) {
       // Its fill may have stalled for want of room.
       if (lasting(heap_.stalls, leaver)) pool_.stranded.extend(pool_.now);
@@ -151,7 +181,7 @@ class Review {
     if (middle.server == leaver) {
       return covered(shard, [&](ServerId id) {
         const protocol::HeapReport* report = server(id).report_on(heap_.id());
-        return id != leaver && server(id).audible && report != nullptr &&
+        return id != leaver && can_supply(shard, id) && report != nullptr &&
                report->epoch >= std::max(shard.epoch, heap_.leaver_changed_in);
       });
     }
@@ -185,7 +215,8 @@ class Review {
   void choose_sources(Shard& shard) const {
     for (Member& member : shard.members) {
       if (member.complete()) continue;
-      member.source = best_source(shard, member, [&](ServerId id) { return server(id).up(); });
+      member.source = best_source(
+          shard, member, [&](ServerId id) { return server(id).up() && !shard.is_set_aside(id); });
     }
   }
 

@@ -84,13 +84,30 @@ struct ReportBadPath {
   FARHEAP_FIELDS(request, owner, server, only_large)
 };
 
-/// These shards have ousted copies that may hold an earlier owner's unsaved writes, and the owner
-/// cannot wait for the repair. Where a complete member is heard, the leader drops those copies and
-/// raises the shard's epoch. Repeat it until the record shows that.
+/// No longer sent. It is answered and changes nothing, so its sender waits for the repair.
 struct DropOusted {
   std::uint64_t request = 0;
   Ownership owner;
   std::vector<ShardIndex> shards;
+  FARHEAP_FIELDS(request, owner, shards)
+};
+
+/// The owner has read every member's tail at this shard epoch, and its rewrite of them is saved.
+struct LevelledShard {
+  ShardIndex shard = 0;
+  Epoch shard_epoch = 0;
+  Version watermark;            // The members' highest. All that they had above it was rewritten.
+  Epoch saved_below_epoch = 0;  // From the save notice. A copy ousted by then needs nothing.
+  FARHEAP_FIELDS(shard, shard_epoch, watermark, saved_below_epoch)
+};
+
+/// These shards have ousted copies that may hold an earlier owner's unsaved writes. Where the shard
+/// is still at that epoch, has a complete member and pulls from no ousted copy, the leader sets
+/// them aside with the watermark as their cutoff. Repeat it until the shard's epoch changes.
+struct SetAside {
+  std::uint64_t request = 0;
+  Ownership owner;
+  std::vector<LevelledShard> shards;
   FARHEAP_FIELDS(request, owner, shards)
 };
 

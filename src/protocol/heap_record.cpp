@@ -11,7 +11,50 @@ const Entry* find_server(const std::vector<Entry>& entries, ServerId server) {
   return found == entries.end() ? nullptr : &*found;
 }
 
+struct WireCopy {
+  ServerId server = 0;
+  Epoch since = 0;
+  Epoch until = 0;
+  FARHEAP_FIELDS(server, since, until)
+};
+
+/// In the entry for a state, `since` has it above this bit and the cutoff's owner epoch below.
+constexpr int kStateShift = 62;
+constexpr Epoch kOwnerEpochMask = (Epoch{1} << kStateShift) - 1;
+
 }  // namespace
+
+void OustedCopies::put_to(WireWriter& out) const {
+  std::vector<WireCopy> entries;
+  for (const OustedCopy& copy : *this) {
+    entries.push_back({copy.server, copy.since, copy.until});
+    if (copy.state == OustedCopy::State::kAsOusted) continue;
+    const Epoch state = static_cast<Epoch>(copy.state) << kStateShift;
+    entries.push_back(
+        {copy.server, state | (copy.cutoff.owner_epoch & kOwnerEpochMask), copy.cutoff.number});
+  }
+  out.put(entries);
+}
+
+bool OustedCopies::get_from(WireReader& in) {
+  std::vector<WireCopy> entries;
+  if (!in.get(entries)) return false;
+  clear();
+  for (const WireCopy& entry : entries) {
+    const auto state = static_cast<OustedCopy::State>(entry.since >> kStateShift);
+    if (state == OustedCopy::State::kAsOusted) {
+      push_back({entry.server, entry.since, entry.until});
+      continue;
+    }
+    if (state > OustedCopy::State::kRolledBack || empty() || back().server != entry.server ||
+        back().state != OustedCopy::State::kAsOusted) {
+      return false;
+    }
+    back().state = state;
+    back().cutoff = {entry.since & kOwnerEpochMask, entry.until};
+  }
+  return true;
+}
 
 const Member* Shard::find_member(ServerId server) const { return find_server(members, server); }
 
@@ -19,6 +62,25 @@ const OustedCopy* Shard::find_ousted(ServerId server) const { return find_server
 
 bool Shard::holds(ServerId server) const {
   return find_member(server) != nullptr || find_ousted(server) != nullptr;
+}
+
+bool Shard::is_set_aside(ServerId server) const {
+  return std::ranges::any_of(ousted, [&](const OustedCopy& copy) {
+    return copy.server == server && copy.state == OustedCopy::State::kSetAside;
+  });
+}
+
+// A member's own earlier span is in the same memory, and so is levelled with the rest.
+bool Shard::may_hold_unsaved(const OustedCopy& copy, Epoch saved_below_epoch) const {
+  return copy.state == OustedCopy::State::kAsOusted && copy.until > saved_below_epoch &&
+         find_member(copy.server) == nullptr;
+}
+
+bool Shard::pulls_from_ousted() const {
+  return std::ranges::any_of(members, [&](const Member& member) {
+    const Member* source = find_member(member.source);
+    return member.source != 0 && (source == nullptr || !source->complete());
+  });
 }
 
 bool Shard::settled() const {

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/data_messages.hpp"
 #include "protocol/object.hpp"
 #include "protocol/wire.hpp"
 
@@ -40,27 +41,44 @@ struct Member {
 
 /// A former member. It takes no write and serves no read, but may be a repair's source.
 struct OustedCopy {
+  enum class State : std::uint8_t {
+    kAsOusted,
+    /// A new owner has levelled the members without it. Its server must take back every write above
+    /// the cutoff, and until then is neither a source nor admitted again.
+    kSetAside,
+    kRolledBack,  // It has done so, and holds no write that is not saved.
+  };
+
   ServerId server = 0;
   Epoch since = 0;
   Epoch until = 0;
+  State state = State::kAsOusted;
+  Version cutoff;
 
   bool operator==(const OustedCopy&) const = default;
-  FARHEAP_FIELDS(server, since, until)
+};
+
+/// Releases before 0.3 know only a copy's server and span. So any other state follows its copy as a
+/// second entry for that server, with a `since` so late that they never use it.
+struct OustedCopies : std::vector<OustedCopy> {
+  using vector::vector;
+
+  void put_to(WireWriter& out) const;
+  [[nodiscard]] bool get_from(WireReader& in);
 };
 
 using ServerTest = std::function<bool(ServerId)>;
 
 struct Shard {
-  /// The record's epoch when the set of members last changed, or a `DropOusted` took effect. A
-  /// member that becomes complete, or any other change of order, source or ousted copies, leaves it
-  /// alone and so stalls no write.
+  /// The record's epoch when the set of members last changed, a copy was set aside, or
+  /// `pulls_from_ousted()` changed. Any other change leaves it alone, and so stalls no write.
   Epoch epoch = 0;
   /// Two, or three during a planned move. Reads prefer the first complete one.
   std::vector<Member> members;
   /// A server keeps its data when it moves between the two lists, and drops it when in neither.
   /// It is in both when it has been admitted again. If its earliest `since` is later than the epoch
   /// of its last record, it starts that shard empty, or erased objects would come back.
-  std::vector<OustedCopy> ousted;
+  OustedCopies ousted;
   /// The copies that could complete the shard are known to be gone. Reads throw `DataLost`; writes
   /// are still saved.
   bool lost = false;
@@ -68,6 +86,12 @@ struct Shard {
   const Member* find_member(ServerId server) const;
   const OustedCopy* find_ousted(ServerId server) const;
   bool holds(ServerId server) const;
+  bool is_set_aside(ServerId server) const;
+  /// Whether the copy may hold a write that levelling the members would not cover, given that all
+  /// that was sent below that epoch is saved.
+  bool may_hold_unsaved(const OustedCopy& copy, Epoch saved_below_epoch) const;
+  /// Whether some member's source is an ousted copy.
+  bool pulls_from_ousted() const;
   /// No member is filling and no copy is ousted, so saved tombstones may go.
   bool settled() const;
   /// Where a span that starts at `since` starts once the usable ousted copies are merged into it.

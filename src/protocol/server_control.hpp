@@ -67,6 +67,9 @@ enum class FillState : std::uint8_t {
 
 /// A shard for which the server is a filling member with a source. Both epoch and source are copied
 /// from the `Member`, so that a late report cannot complete a later fill.
+///
+/// With the server itself as its source, it says that a copy that was set aside has rolled back. A
+/// server that reports the record without that cannot roll back.
 struct FillReport {
   HeapId heap = 0;
   ShardIndex shard = 0;

@@ -4,6 +4,7 @@
 // count, an optional one byte, and a variant its one-byte index, so a variant of messages is a
 // protocol: append new alternatives at its end. Decoding never reads out of bounds, and allocates
 // only in proportion to the bytes that it has consumed. A decoded `string_view` borrows the input.
+// A type with a layout of its own has `put_to` and `get_from` instead of fields.
 #pragma once
 
 #include <array>
@@ -34,6 +35,8 @@ template <class T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
 template <class T>
 concept HasFields = requires(const T& value) { value.fields(); };
+template <class T>
+concept HasOwnLayout = requires { &T::put_to; };
 
 /// Unchecked access for hot paths that have already tested their bounds.
 template <Scalar T>
@@ -97,6 +100,10 @@ class WireWriter {
   template <HasFields T>
   void put(const T& message) {
     std::apply([&](const auto&... field) { (this->put(field), ...); }, message.fields());
+  }
+  template <HasOwnLayout T>
+  void put(const T& value) {
+    value.put_to(*this);
   }
 
  private:
@@ -177,6 +184,10 @@ class WireReader {
   template <HasFields T>
   [[nodiscard]] bool get(T& message) {
     return std::apply([&](auto&... field) { return (this->get(field) && ...); }, message.fields());
+  }
+  template <HasOwnLayout T>
+  [[nodiscard]] bool get(T& value) {
+    return value.get_from(*this);
   }
 
  private:

@@ -42,6 +42,29 @@ TEST_F(Restart, WithAServerDoesNotWaitForTheRepair) {
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
 }
 
+TEST_F(Restart, BesideAPausedServerLosesNothingWhenTheSurvivorDies) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  hold_repairs();
+  stage().pause(server(0));
+  other.kill();
+  pool().add_server();
+  open();
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
+  table().write(kFirstHalf, 2);
+  table().push_out(kKeys);
+
+  stage().kill(server(1));
+  stage().resume(server(0));
+  network().heal();
+  const Tally expected{{2, 1000}, {1, 1000}};
+  EXPECT_EQ(table().tally(kKeys), expected);
+  pool().wait_until_healthy();
+  lose_server(2, kKeys);
+  EXPECT_EQ(table().tally(kKeys), expected);
+}
+
 TEST_F(Restart, ListsObjectsThatNoRootReaches) {
   start(2);
   OtherOwner other(pool());

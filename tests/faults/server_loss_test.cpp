@@ -57,6 +57,27 @@ TEST_F(ServerLoss, AnOustedCopyFinishesTheRepairWhenTheSurvivorDies) {
   EXPECT_EQ(table().tally(kKeys), expected);
 }
 
+TEST_F(ServerLoss, OfTheLastCompleteMemberKeepsNoReadWaitingForTheRepair) {
+  start(2);
+  open_with(kKeys, {.timeout = 5s});
+  hold_repairs();
+  stage().pause(server(0));
+  wait_for_servers(1);
+  pool().add_server();
+  insist([&] { table().write({0, 4}, 2); });
+  table().write({4, 8}, kAbsent);
+  insist([&] { table().push_out(kKeys); });
+
+  stage().kill(server(1));
+  // The repair now takes a long round trip for each of 64 shards, a few at a time.
+  network().heal();
+  network().delay("server-*", "server-*", 400ms);
+  stage().resume(server(0));
+  const Tally expected{{2, 4}, {kAbsent, 4}, {1, 4}};
+  EXPECT_EQ(table().tally({0, 12}), expected);
+  network().heal();
+}
+
 TEST_F(ServerLoss, OfBothCopiesIsDataLostWhileOtherShardsWork) {
   start(3);
   open_with(kKeys);

@@ -134,11 +134,7 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     if (!reply.applied || !stored) continue;
     if (world.tracing()) world.trace("{}", describe(*stored));
     if (stored->epoch < record_.epoch) continue;
-    const bool overtaken =
-        (deaths() >= 2 && admits_the_dead(*stored)) || drops_ousted_copy(*stored);
-    if (overtaken && deaths() > 0 && !survives(*stored)) {
-      model.excuse_every_loss();
-    }
+    if (deaths() >= 2 && admits_the_dead(*stored) && !survives(*stored)) model.excuse_every_loss();
     record_ = std::move(*stored);
   }
   return reply;
@@ -169,18 +165,6 @@ bool Simulation::admits_the_dead(const protocol::HeapRecord& record) const {
           record_.shards.empty() || record_.shards[index].find_member(member.server) == nullptr;
       if (admitted && find_server(member.server) == nullptr) return true;
     }
-  }
-  return false;
-}
-
-bool Simulation::drops_ousted_copy(const protocol::HeapRecord& record) const {
-  for (std::size_t index = 0; index < std::min(record.shards.size(), record_.shards.size());
-       ++index) {
-    const protocol::Shard& shard = record.shards[index];
-    const auto dropped = [&](const protocol::OustedCopy& copy) {
-      return !shard.holds(copy.server) && find_server(copy.server) != nullptr;
-    };
-    if (!shard.settled() && std::ranges::any_of(record_.shards[index].ousted, dropped)) return true;
   }
   return false;
 }

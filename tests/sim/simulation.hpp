@@ -79,8 +79,6 @@ class Simulation {
   /// An order can be long on its way. If the server that it admits and the shard's other member
   /// have both died meanwhile, that is two lost memories, though no fault could foresee it.
   bool admits_the_dead(const protocol::HeapRecord& record) const;
-  /// The same goes for the order to give up an ousted copy, if the survivor has died meanwhile.
-  bool drops_ousted_copy(const protocol::HeapRecord& record) const;
   /// How many servers have lost their memory so far.
   std::size_t deaths() const;
 

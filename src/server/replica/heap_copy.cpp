@@ -45,11 +45,11 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
     }
     ledger_.cancel_credit(account_);
   }
-  std::uint64_t dropped_bytes = 0;
+  std::int64_t growth_bytes = 0;
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
-    dropped_bytes += shard(index).adopt(lane, record, record_->epoch, self);
+    growth_bytes += shard(index).adopt(lane, record, record_->epoch, self);
   }
-  ledger_.adjust(account_, -static_cast<std::int64_t>(dropped_bytes));
+  ledger_.adjust(account_, growth_bytes);
   record_ = std::move(adopted);
   changed_ = true;
 }

@@ -5,13 +5,14 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <memory_resource>
 #include <optional>
 #include <string_view>
 
 #include "protocol/data_messages.hpp"
-#include "server/store/slot.hpp"
+#include "server/store/object.hpp"
 
 namespace farheap::server {
 
@@ -22,6 +23,9 @@ class KeyLog {
     protocol::ContainerId container = 0;
     bool erased = false;
     std::string_view key;  // Lasts until the entry is popped.
+    /// An older version, which whoever pops the entry must retire.
+    Object* replaced = nullptr;
+    bool same_size = false;  // As the version that replaced it.
 
     std::size_t bytes() const { return kHeaderBytes + key.size(); }
   };
@@ -40,7 +44,9 @@ class KeyLog {
     char* at = protocol::store(end_, entry.version.owner_epoch);
     at = protocol::store(protocol::store(at, entry.version.number), entry.container);
     at = protocol::store(at, static_cast<std::uint16_t>(entry.key.size()));
-    end_ = protocol::store_bytes(protocol::store(at, entry.erased), entry.key);
+    at = protocol::store(protocol::store(at, entry.erased),
+                         std::bit_cast<std::uint64_t>(entry.replaced));
+    end_ = protocol::store_bytes(protocol::store(at, entry.same_size), entry.key);
     bytes_ += bytes;
     ++pushed_;
   }
@@ -83,7 +89,7 @@ class KeyLog {
   }
 
  private:
-  static constexpr std::size_t kHeaderBytes = 27;
+  static constexpr std::size_t kHeaderBytes = 36;
   static constexpr std::size_t kAheadBytes = 8 * kCacheLineBytes;
 
   struct Chunk {
@@ -99,7 +105,9 @@ class KeyLog {
     return {.version = {protocol::load<std::uint64_t>(at), protocol::load<std::uint64_t>(at + 8)},
             .container = protocol::load<protocol::ContainerId>(at + 16),
             .erased = protocol::load<bool>(at + 26),
-            .key = {at + kHeaderBytes, protocol::load<std::uint16_t>(at + 24)}};
+            .key = {at + kHeaderBytes, protocol::load<std::uint16_t>(at + 24)},
+            .replaced = std::bit_cast<Object*>(protocol::load<std::uint64_t>(at + 27)),
+            .same_size = protocol::load<bool>(at + 35)};
   }
   const char* end_of(const Chunk& chunk) const { return &chunk == last_ ? end_ : chunk.end; }
   void add_chunk(std::size_t entry_bytes);

@@ -109,8 +109,11 @@ Ledger::Strain Ledger::strain() {
   const std::lock_guard hold(lock_);
   const std::int64_t left =
       capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) - totals_.used_bytes;
+  // Other workers are given the same room at the same time.
+  const std::int64_t undo_bytes = (slack() - (totals_.credit_bytes / kUnusedShareDivisor)) / 2;
   return {.growth_bytes = left < 0 ? 0 : std::max(left, capped(kLargeBufferBytes)),
-          .crowded = overhead() > 0 && committed_bytes() >= limit_bytes_};
+          .crowded = overhead() > 0 && committed_bytes() >= limit_bytes_,
+          .undo_bytes = undo_bytes};
 }
 
 std::uint64_t Ledger::overhead_bytes() {
@@ -133,14 +136,13 @@ std::int64_t Ledger::committed_bytes() const {
 }
 
 // Half of the margin is left for prepaid writes to round up into.
-std::int64_t Ledger::overhead() const {
+std::int64_t Ledger::slack() const {
   const MemoryBudget& budget = store_.budget();
   const std::int64_t footprints = totals_.used_bytes + capped(store_.discarded_bytes());
   const std::int64_t absorbed =
       ((capped(budget.plan().held_bytes) - capacity_bytes_) / 2) +
       (std::max<std::int64_t>(capacity_bytes_ - footprints, 0) / kUnusedShareDivisor);
-  return std::max<std::int64_t>(
-      capped(budget.held_bytes()) - footprints - expected_bytes_ - absorbed, 0);
+  return absorbed + footprints + expected_bytes_ - capped(budget.held_bytes());
 }
 
 }  // namespace farheap::server

@@ -7,6 +7,7 @@
 // the server's margin cannot absorb of that is overhead, and counts as used.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -41,6 +42,8 @@ class Ledger {
     std::int64_t growth_bytes = 0;
     /// More overhead would take the room that is kept for repair.
     bool crowded = false;
+    /// How much may be kept to undo unsaved writes, with no room taken from anyone's credit.
+    std::int64_t undo_bytes = 0;
   };
 
   Ledger(Store& store, std::uint64_t capacity_bytes);
@@ -73,7 +76,9 @@ class Ledger {
  private:
   void book(Account& account, std::int64_t used_change, std::int64_t credit);
   std::int64_t committed_bytes() const;
-  std::int64_t overhead() const;
+  std::int64_t overhead() const { return std::max<std::int64_t>(-slack(), 0); }
+  /// How much more can be held beside the footprints before it counts as overhead.
+  std::int64_t slack() const;
 
   Store& store_;
   const std::int64_t capacity_bytes_;

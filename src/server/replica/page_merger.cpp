@@ -24,7 +24,8 @@ PageMerger::PageMerger(Holdings& holdings, std::size_t worker, Outputs& outputs,
 
 DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                              std::uint64_t generation, PageDecoder& page) {
-  const Room allowed{.growth_bytes = ledger_.strain().growth_bytes};
+  const Ledger::Strain strain = ledger_.strain();
+  Room allowed{.growth_bytes = strain.growth_bytes, .undo_bytes = strain.undo_bytes};
   // Even an empty page carries the watermark.
   for (bool more = true; more; more = page.has_objects()) {
     while (page.has_objects() && !run_.full()) {
@@ -38,6 +39,7 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
     const Applied applied =
         heap->shard(shard).fill(lane_, generation, page.saved(), writes, run_.room(allowed));
     run_.clear();
+    allowed.undo_bytes -= applied.kept_bytes;
     heap->book_change(applied.growth_bytes);
     counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
     if (applied.status == DataStatus::kBehind) upkeep_.offer(heap, shard);

@@ -30,16 +30,30 @@ protocol::Heartbeat Reporter::heartbeat(Instant now) {
     if (report.shards.empty()) {
       reported_.erase(heap->id());
     } else {
+      last.rolled_back.clear();
+      for (const protocol::ShardUsage& usage : report.shards) {
+        if (heap->shard(usage.shard).rolled_back()) last.rolled_back.push_back(usage.shard);
+      }
       last.report = std::move(report);
     }
   }
+  add_rollbacks(beat);
   return beat;
 }
 
 protocol::Heartbeat Reporter::full_heartbeat() const {
   protocol::Heartbeat beat = totals();
   for (const auto& [heap, last] : reported_) beat.heaps.push_back(last.report);
+  add_rollbacks(beat);
   return beat;
+}
+
+void Reporter::add_rollbacks(protocol::Heartbeat& beat) const {
+  for (const auto& [heap, last] : reported_) {
+    for (const protocol::ShardIndex shard : last.rolled_back) {
+      beat.fills.push_back({heap, shard, 0, holdings_.self(), protocol::FillState::kDone});
+    }
+  }
 }
 
 std::optional<protocol::LoadReport> Reporter::load_report(Instant now) {

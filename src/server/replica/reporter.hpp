@@ -27,9 +27,11 @@ class Reporter {
   struct Reported {
     protocol::HeapReport report;
     std::optional<Instant> last_active;
+    std::vector<protocol::ShardIndex> rolled_back;  // As of the report, or later.
   };
 
   protocol::Heartbeat totals() const;
+  void add_rollbacks(protocol::Heartbeat& beat) const;
   void measure_load(Instant now);
 
   Holdings& holdings_;

@@ -13,6 +13,7 @@ namespace {
 using protocol::DataStatus;
 
 constexpr int kTombstonesPerSlice = 16;
+constexpr std::size_t kRetiredTogether = 32;
 constexpr std::size_t kUsualLogBytes = std::size_t{64} << 10;
 
 /// The first epoch whose writes the server's copy is meant to hold. Empty if it holds no copy.
@@ -44,16 +45,19 @@ ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, pro
       saved_tombstones_(store.metadata()),
       dropped_through_(&store.metadata()) {}
 
-std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
-                               protocol::Epoch previous, protocol::ServerId self) {
+std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
+                              protocol::Epoch previous, protocol::ServerId self) {
   const std::lock_guard hold(lock_);
   const protocol::Shard none;
   const protocol::Shard& shard = record.removed ? none : record.shards[index_];
   const std::optional<protocol::Epoch> start = span_start(shard, self);
   // A span that starts after the last record seen here is a new one. The old data may have been
   // dropped in a record that never arrived, and could bring back objects erased since.
-  const std::uint64_t dropped_bytes = !start || *start > previous ? discard_all(lane) : 0;
+  Applied applied;
+  if (!start || *start > previous)
+    applied.growth_bytes = -static_cast<std::int64_t>(discard_all(lane));
   if (start && !tables_) tables_ = std::make_unique<TableMap>(store_.metadata());
+  follow_set_aside(lane, shard, self, applied);
 
   const protocol::Member* found = shard.find_member(self);
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
@@ -68,7 +72,7 @@ std::uint64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   const bool serves = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
   readable_.store(serves ? tables_.get() : nullptr, std::memory_order_release);
   offer_upkeep();
-  return dropped_bytes;
+  return applied.growth_bytes;
 }
 
 std::uint64_t ShardCopy::discard_all(Lane& lane) {
@@ -78,6 +82,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   TableMap::discard_all(lane, std::move(tables_));
   ++generation_;
   saved_ = newest_ = {};
+  free_all_kept(lane);
   tail_.clear();
   saved_tombstones_.clear();
   dropped_through_.clear();
@@ -106,13 +111,13 @@ DataStatus ShardCopy::check(Epochs epochs) const {
 Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
                          std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
-  Applied applied{check(epochs)};
-  if (applied.status != DataStatus::kOk) return applied;
-  raise_watermark(saved);
+  if (const DataStatus status = check(epochs); status != DataStatus::kOk) return {status};
+  raise_watermark(lane, saved);
   const bool closed =
       !room.for_any ||
       (!room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_);
-  OpenTable open;
+  Merging merging{room.undo_bytes};
+  Applied& applied = merging.applied;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
     if (change.write.version <= saved_) continue;
@@ -122,7 +127,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
       applied.status = DataStatus::kNoSpace;
       break;
     }
-    merge(lane, change, false, open, applied);
+    merge(lane, change, merging);
     if (change.container == protocol::kDropsContainer && !sweeps_.empty()) {
       applied.status = DataStatus::kNoSpace;
       break;
@@ -136,13 +141,16 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
                         std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};
-  raise_watermark(saved);
-  Applied applied;
-  OpenTable open;
+  raise_watermark(lane, saved);
+  Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
+  Applied& applied = merging.applied;
   for (const ContainerWrite& change : writes) {
     if (!room.for_any || unmet_growth(change, room) != 0)
       return {DataStatus::kNoSpace, applied.growth_bytes};
-    merge(lane, change, false, open, applied);
+    if (change.write.version > saved_) {
+      pulled_unsaved_through_ = std::max(pulled_unsaved_through_, change.write.version);
+    }
+    merge(lane, change, merging);
   }
   if (!sweeps_.empty()) applied.status = DataStatus::kBehind;
   return applied;
@@ -160,11 +168,10 @@ Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Versi
   if (stored->version().owner_epoch == owner_epoch && stored->version() > as_of) return {};
   // An erasure that the other copy has forgotten has no version. It is no newer than the watermark.
   if (sound.write.erased) sound.write.version = std::max(sound.write.version, saved_);
-  Applied applied;
-  OpenTable open;
-  merge(lane, sound, true, open, applied);
+  Merging merging{.force = true};
+  merge(lane, sound, merging);
   offer_upkeep();
-  return applied;
+  return merging.applied;
 }
 
 DataStatus ShardCopy::read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
@@ -199,7 +206,7 @@ void ShardCopy::forget_some(Lane& lane, Applied& applied) {
       table->forget(lane, hash, entry.key, entry.version);
       const auto drop = protocol::ContainerDrop::of(entry.container, entry.key);
       if (drop && table->find(hash, entry.key) == nullptr) forget_drop(*drop);
-      if (table->empty()) discard_table(lane, entry.container, applied);
+      if (table->empty()) lane.discard(take_table(lane, entry.container, applied));
     }
     saved_tombstones_.pop();
   }
@@ -222,9 +229,24 @@ void ShardCopy::prefetch_tombstones() const {
 Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container, Applied& applied) {
   if (Table* table = tables_->find(container)) return *table;
   const std::uint64_t seed = protocol::container_seed(heap_, container);
+  return add_table(lane, container, Table::make(store_, seed, range_), applied);
+}
+
+Table& ShardCopy::add_table(Lane& lane, protocol::ContainerId container,
+                            std::unique_ptr<Table> table, Applied& applied) {
   const std::uint64_t before = tables_->footprint();
-  Table& table = tables_->add(lane, container, Table::make(store_, seed, range_));
-  count_growth(static_cast<std::int64_t>(tables_->footprint() - before), applied);
+  Table& added = tables_->add(lane, container, std::move(table));
+  count_growth(static_cast<std::int64_t>(tables_->footprint() + added.footprint() - before),
+               applied);
+  return added;
+}
+
+std::unique_ptr<Table> ShardCopy::take_table(Lane& lane, protocol::ContainerId container,
+                                             Applied& applied) {
+  const std::uint64_t before = tables_->footprint();
+  std::unique_ptr<Table> table = tables_->take(lane, container);
+  count_growth(static_cast<std::int64_t>(tables_->footprint() - before - table->footprint()),
+               applied);
   return table;
 }
 
@@ -258,25 +280,37 @@ void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
   bytes_.store(this->bytes() + bytes, std::memory_order_relaxed);
 }
 
-void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
-                      Applied& applied) {
+void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging) {
   const Write& write = change.write;
-  if (was_dropped(change)) return;
+  Applied& applied = merging.applied;
+  if (was_dropped(change)) return note_dropped_write(change, merging);
   if (const auto drop = protocol::ContainerDrop::of(change.container, write.key)) {
-    open.writer.reset();
-    apply_drop(lane, *drop, applied);
+    merging.writer.reset();
+    apply_drop(lane, *drop, write.version, merging);
   }
-  if (!open.writer || open.container != change.container) {
-    open.writer.reset();
-    open.writer.emplace(table_for(lane, change.container, applied));
-    open.container = change.container;
+  if (!merging.writer || merging.container != change.container) {
+    merging.writer.reset();
+    merging.writer.emplace(table_for(lane, change.container, applied));
+    merging.container = change.container;
   }
-  const Table::Change made = open.writer->merge(lane, write, force);
+  const Table::Change made = merging.writer->merge(lane, write, merging.force);
   if (made.outcome == Table::Outcome::kTooManyCollisions) applied.status = DataStatus::kBadRequest;
+  if (made.outcome == Table::Outcome::kSuperseded &&
+      made.old->version() > std::max(saved_, write.version)) {
+    keep_late_write(lane, change, made.old->version(), merging);
+  }
   if (made.outcome != Table::Outcome::kApplied) return;
   count_growth(made.footprint_bytes, applied);
   newest_ = std::max(newest_, write.version);
-  const KeyLog::Entry entry{write.version, change.container, write.erased, write.key};
+  KeyLog::Entry entry{write.version, change.container, write.erased, write.key};
+  entry.same_size = made.footprint_bytes == 0;
+  if (made.old != nullptr) {
+    if (write.version > saved_ && may_keep(made.old->footprint(), write.version, merging)) {
+      entry.replaced = made.old;
+    } else {
+      made.old->retire(lane, entry.same_size);
+    }
+  }
   if (write.version > saved_) {
     tail_.push(entry);
   } else if (write.erased) {
@@ -284,14 +318,26 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, bool force, Open
   }
 }
 
-void ShardCopy::raise_watermark(protocol::Version saved) {
+void ShardCopy::raise_watermark(Lane& lane, protocol::Version saved) {
   if (saved <= saved_) return;
   saved_ = saved;
   if (refused_ <= saved_) note_refusal({}, 0);
   tail_.prefetch_ends();
-  for (; !tail_.empty() && tail_.front().version <= saved_; tail_.pop()) {
-    if (tail_.front().erased) saved_tombstones_.push(tail_.front());
+  while (!tail_.empty() && tail_.front().version <= saved_) {
+    // Fetching a few replaced objects before retiring any lets their cache misses overlap.
+    absl::InlinedVector<std::pair<Object*, bool>, kRetiredTogether> replaced;
+    for (; replaced.size() < kRetiredTogether && !tail_.empty() && tail_.front().version <= saved_;
+         tail_.pop()) {
+      KeyLog::Entry entry = tail_.front();
+      if (Object* object = std::exchange(entry.replaced, nullptr)) {
+        __builtin_prefetch(object, 1);
+        replaced.emplace_back(object, entry.same_size);
+      }
+      if (entry.erased) saved_tombstones_.push(entry);
+    }
+    for (const auto& [object, same_size] : replaced) object->retire(lane, same_size);
   }
+  if (!dropped_tables_.empty()) free_dropped_tables(lane, saved_);
   offer_upkeep();
 }
 

@@ -28,6 +28,7 @@ struct ContainerWrite {
 struct Applied {
   protocol::DataStatus status = protocol::DataStatus::kOk;
   std::int64_t growth_bytes = 0;
+  std::int64_t kept_bytes = 0;  // Out of `Room::undo_bytes`.
 };
 
 /// What the server can take just now.
@@ -38,6 +39,8 @@ struct Room {
   bool for_long_logs = true;
   /// False refuses every write. Watermarks still rise, and so free memory.
   bool for_any = true;
+  /// How much may be kept of what unsaved writes replace.
+  std::int64_t undo_bytes = 0;
 };
 
 class ShardCopy {
@@ -60,9 +63,9 @@ class ShardCopy {
   ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, protocol::HeapId heap,
             protocol::ShardIndex index, HashRange range);
 
-  /// Follows a new record. `previous` is the epoch of the one before. Returns the bytes dropped.
-  std::uint64_t adopt(Lane& lane, const protocol::HeapRecord& record, protocol::Epoch previous,
-                      protocol::ServerId self);
+  /// Follows a new record. `previous` is the epoch of the one before. Returns the growth.
+  std::int64_t adopt(Lane& lane, const protocol::HeapRecord& record, protocol::Epoch previous,
+                     protocol::ServerId self);
 
   /// Null unless this is a complete member.
   const TableMap* readable() const { return readable_.load(std::memory_order_acquire); }
@@ -71,6 +74,8 @@ class ShardCopy {
   std::optional<protocol::ContainerId> first_container_from(protocol::ContainerId container);
   std::uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   Progress progress();
+  /// Whether the record has this copy set aside, and it has taken back all above the cutoff.
+  bool rolled_back() const { return rolled_back_; }
 
   void prefetch_for_writing() const { prefetch_bytes(this, sizeof *this); }
   /// Applies part of the owner's stream. It stops at a write that there is no room for.
@@ -102,10 +107,23 @@ class ShardCopy {
   Upkeep keep_up(Lane& lane);
 
  private:
-  /// The table that a run of writes last went to, which stays locked for the next.
-  struct OpenTable {
+  /// A run of writes that is being applied.
+  struct Merging {
+    std::int64_t undo_bytes = 0;  // What is left of the room for it.
+    bool is_fill = false;
+    bool force = false;
+    Applied applied;
+    /// The table that the last write went to stays locked for the next.
     protocol::ContainerId container = 0;
     std::optional<Table::Writer> writer;
+  };
+
+  /// A drop that is not saved yet.
+  struct DroppedTable {
+    protocol::Version version;
+    protocol::ContainerId container = 0;
+    protocol::Version earlier_through;  // Of the container's last drop.
+    std::unique_ptr<Table> table;       // Null if it was empty.
   };
 
   struct Sweep {
@@ -116,13 +134,15 @@ class ShardCopy {
 
   protocol::DataStatus check(Epochs epochs) const;
   Table& table_for(Lane& lane, protocol::ContainerId container, Applied& applied);
+  Table& add_table(Lane& lane, protocol::ContainerId container, std::unique_ptr<Table> table,
+                   Applied& applied);
+  std::unique_ptr<Table> take_table(Lane& lane, protocol::ContainerId container, Applied& applied);
   /// How much the write would grow, if that is more than there is room for, and otherwise zero.
   std::int64_t unmet_growth(const ContainerWrite& change, const Room& room) const;
   void note_refusal(protocol::Version version, std::int64_t bytes);
   void count_growth(std::int64_t bytes, Applied& applied);
-  void merge(Lane& lane, const ContainerWrite& change, bool force, OpenTable& open,
-             Applied& applied);
-  void raise_watermark(protocol::Version saved);
+  void merge(Lane& lane, const ContainerWrite& change, Merging& merging);
+  void raise_watermark(Lane& lane, protocol::Version saved);
   bool needs_upkeep() const { return !sweeps_.empty() || (settled_ && !saved_tombstones_.empty()); }
   void offer_upkeep();
   void forget_some(Lane& lane, Applied& applied);
@@ -131,10 +151,29 @@ class ShardCopy {
 
   // In shard_drops.cpp.
   bool was_dropped(const ContainerWrite& change) const;
-  void apply_drop(Lane& lane, const protocol::ContainerDrop& drop, Applied& applied);
+  void apply_drop(Lane& lane, const protocol::ContainerDrop& drop, protocol::Version version,
+                  Merging& merging);
   void forget_drop(const protocol::ContainerDrop& drop);
   void sweep_some(Lane& lane, Applied& applied);
-  void discard_table(Lane& lane, protocol::ContainerId container, Applied& applied);
+
+  // In shard_undo.cpp.
+  /// Whether there is room to keep so much until that version is saved.
+  bool may_keep(std::uint64_t bytes, protocol::Version until, Merging& merging);
+  /// For a write that has arrived after a newer one that is not saved.
+  void keep_late_write(Lane& lane, const ContainerWrite& change, protocol::Version winner,
+                       Merging& merging);
+  /// The same for one that has arrived after its container's drop.
+  void note_dropped_write(const ContainerWrite& change, const Merging& merging);
+  /// Takes the table out of use. Returns null if there is no room to keep it.
+  std::unique_ptr<Table> keep_table(Lane& lane, protocol::ContainerId container,
+                                    protocol::Version until, Merging& merging);
+  std::unique_ptr<Table> reclaim_table(DroppedTable& dropped);
+  void free_dropped_tables(Lane& lane, protocol::Version through);
+  void free_all_kept(Lane& lane);
+  void follow_set_aside(Lane& lane, const protocol::Shard& shard, protocol::ServerId self,
+                        Applied& applied);
+  void restore_tables(Lane& lane, protocol::Version cutoff, Applied& applied);
+  void restore_objects(Lane& lane, protocol::Version cutoff, Applied& applied);
 
   std::atomic<const TableMap*> readable_{nullptr};
   std::atomic<const TableMap*> held_{nullptr};
@@ -163,6 +202,12 @@ class ShardCopy {
   /// The newest drop of each container, while its tombstone is kept.
   std::pmr::map<protocol::ContainerId, protocol::Version> dropped_through_;
   std::vector<Sweep> sweeps_;
+  std::vector<DroppedTable> dropped_tables_;
+  /// The newest write that cannot be taken back.
+  protocol::Version no_undo_through_;
+  /// The newest that a fill has brought unsaved, and so without what it replaced.
+  protocol::Version pulled_unsaved_through_;
+  std::atomic<bool> rolled_back_{false};
 };
 
 /// Whether the stored bytes still match the client's checksum.

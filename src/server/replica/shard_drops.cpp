@@ -1,8 +1,9 @@
 // How a shard's copy empties a container. protocol/container_drop.hpp gives the rules.
 //
-// Usually the whole table goes at once, and is freed in the background. If it already has newer
-// objects, as when a repair brings the drop late, it is swept for the older ones. Until that ends,
-// the drop is not acknowledged and the repair does not finish, so nobody reads what is left.
+// Usually the whole table goes at once, and once the drop is saved it is freed in the background.
+// If it already has newer objects, as when a repair brings the drop late, it is swept for the older
+// ones. Until that ends, the drop is not acknowledged and the repair does not finish, so nobody
+// reads what is left.
 #include "server/replica/shard_copy.hpp"
 
 namespace farheap::server {
@@ -13,17 +14,21 @@ bool ShardCopy::was_dropped(const ContainerWrite& change) const {
   return found != dropped_through_.end() && change.write.version <= found->second;
 }
 
-void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop, Applied& applied) {
+void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop,
+                           protocol::Version version, Merging& merging) {
   protocol::Version& through = dropped_through_[drop.container];
   if (drop.through <= through) return;
-  through = drop.through;
+  DroppedTable dropped{version, drop.container, std::exchange(through, drop.through)};
   const Table* table = tables_->find(drop.container);
-  if (table == nullptr) return;
-  if (table->newest() <= drop.through) {
-    discard_table(lane, drop.container, applied);
-  } else {
+  if (table != nullptr && table->newest() > drop.through) {
     sweeps_.push_back({drop.container, drop.through});
+    no_undo_through_ = std::max(no_undo_through_, version);
     offer_upkeep();
+  } else if (version > saved_) {
+    if (table != nullptr) dropped.table = keep_table(lane, drop.container, version, merging);
+    dropped_tables_.push_back(std::move(dropped));
+  } else if (table != nullptr) {
+    lane.discard(take_table(lane, drop.container, merging.applied));
   }
 }
 
@@ -45,16 +50,10 @@ void ShardCopy::sweep_some(Lane& lane, Applied& applied) {
       count_growth(-static_cast<std::int64_t>(object->footprint()), applied);
       table->remove(lane, hash, object->key());
     }
-    if (table->empty()) discard_table(lane, sweep.container, applied);
+    if (table->empty()) lane.discard(take_table(lane, sweep.container, applied));
   }
   sweep.next_hash = next.value_or(0);
   if (!next) sweeps_.pop_back();
-}
-
-void ShardCopy::discard_table(Lane& lane, protocol::ContainerId container, Applied& applied) {
-  const std::uint64_t before = tables_->footprint() + tables_->find(container)->footprint();
-  tables_->discard(lane, container);
-  count_growth(static_cast<std::int64_t>(tables_->footprint() - before), applied);
 }
 
 }  // namespace farheap::server

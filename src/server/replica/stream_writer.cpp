@@ -23,7 +23,9 @@ StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outp
 protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write& write) {
   written_.sections.assign(write.sections.size(), DataStatus::kOk);
   const Ledger::Strain strain = ledger_.strain();
-  allowed_ = {.growth_bytes = strain.growth_bytes, .for_long_logs = !strain.crowded};
+  allowed_ = {.growth_bytes = strain.growth_bytes,
+              .for_long_logs = !strain.crowded,
+              .undo_bytes = strain.undo_bytes};
   growth_bytes_ = 0;
   for (std::size_t section = 0; section < write.sections.size(); ++section) {
     const DataStatus status = gather(owner, write, section);
@@ -74,7 +76,7 @@ void StreamWriter::end_slice(const Owner& owner, const protocol::Write& write) {
 
 void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
   const std::span<const ContainerWrite> writes = run_.prepare();
-  const Room room = run_.room(allowed_);
+  Room room = run_.room(allowed_);
   for (std::size_t i = 0; i < stretches_.size(); ++i) {
     const auto [section, first] = stretches_[i];
     const std::size_t end = i + 1 < stretches_.size() ? stretches_[i + 1].first : writes.size();
@@ -83,6 +85,8 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
                                 .write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
                                        writes.subspan(first, end - first), room);
     growth_bytes_ += applied.growth_bytes;
+    room.undo_bytes -= applied.kept_bytes;
+    allowed_.undo_bytes -= applied.kept_bytes;
     if (applied.status != DataStatus::kOk) written_.sections[section] = applied.status;
   }
   counts_.objects_written.add(writes.size());

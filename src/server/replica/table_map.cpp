@@ -24,13 +24,13 @@ Table& TableMap::add(Lane& lane, protocol::ContainerId container, std::unique_pt
   return added;
 }
 
-void TableMap::discard(Lane& lane, protocol::ContainerId container) {
+std::unique_ptr<Table> TableMap::take(Lane& lane, protocol::ContainerId container) {
   auto entry = tables_.extract(container);
   FARHEAP_CHECK(!entry.empty());
   Cells& now = *cells_;
   now.set(container, nullptr);
-  lane.discard(std::move(entry.mapped()));
   if (now.cells.size() > kSparseCellsPerTable * (tables_.size() + kFirstCells)) rebuild(lane);
+  return std::move(entry.mapped());
 }
 
 void TableMap::rebuild(Lane& lane) {

@@ -29,7 +29,8 @@ class TableMap {
   /// What the tables themselves count for, apart from their objects.
   std::uint64_t footprint() const { return protocol::tables_footprint(tables_.size()); }
   Table& add(Lane& lane, protocol::ContainerId container, std::unique_ptr<Table> table);
-  void discard(Lane& lane, protocol::ContainerId container);
+  /// Readers may still have the table, so it must end in `Lane::discard`.
+  std::unique_ptr<Table> take(Lane& lane, protocol::ContainerId container);
   /// Readers that already have the map go on seeing every object.
   static void discard_all(Lane& lane, std::unique_ptr<TableMap> map);
   std::optional<protocol::ContainerId> first_from(protocol::ContainerId container) const;

@@ -31,6 +31,8 @@ class Store {
   MetadataHeap& metadata() { return metadata_; }
   /// The footprint of discarded tables whose memory is not free yet.
   std::uint64_t discarded_bytes() const { return discarded_bytes_.load(std::memory_order_relaxed); }
+  /// For a table that is out of use, but kept for now.
+  void count_as_discarded(std::int64_t bytes) { discarded_bytes_ += bytes; }
 
  private:
   friend class Lane;

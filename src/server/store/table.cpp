@@ -54,7 +54,7 @@ Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
     if (!room) return {Outcome::kTooManyCollisions};
     place = *room;
   } else if (write.version <= old->version() && !force) {
-    return {};
+    return {.old = old};
   }
 
   const Object* object = Object::make(lane, id_, write);
@@ -70,9 +70,16 @@ Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
     index_.replace(place, *entry, object);
     count(*old, -1);
     growth -= static_cast<std::int64_t>(old->footprint());
-    old->retire(lane, growth == 0);
   }
-  return {Outcome::kApplied, growth};
+  return {Outcome::kApplied, growth, old};
+}
+
+Table::Change Table::merge(Lane& lane, const Write& write, bool force) {
+  const Change made = Writer(*this).merge(lane, write, force);
+  if (made.outcome == Outcome::kApplied && made.old != nullptr) {
+    made.old->retire(lane, made.footprint_bytes == 0);
+  }
+  return made;
 }
 
 void Table::forget(Lane& lane, std::uint64_t hash, std::string_view key,

@@ -37,12 +37,15 @@ class Table {
   struct Change {
     Outcome outcome = Outcome::kSuperseded;
     std::int64_t footprint_bytes = 0;
+    /// What the table held under the key, if anything.
+    Object* old = nullptr;
   };
 
   /// Holds the lock for a run of writes. Taking it drains the CPU's store buffer, so do it seldom.
   class Writer {
    public:
     explicit Writer(Table& table) : table_(table), hold_(table.lock_) {}
+    /// The caller must retire the object that it replaces.
     Change merge(Lane& lane, const Write& write, bool force) {
       return table_.merge_locked(lane, write, force);
     }
@@ -84,9 +87,7 @@ class Table {
   }
 
   /// Applies the write if it is newer than what the table holds, or with `force`.
-  Change merge(Lane& lane, const Write& write, bool force = false) {
-    return Writer(*this).merge(lane, write, force);
-  }
+  Change merge(Lane& lane, const Write& write, bool force = false);
   /// Removes the key's tombstone if that is no newer than `version`.
   void forget(Lane& lane, std::uint64_t hash, std::string_view key, protocol::Version version);
   /// Removes the key's object or tombstone, and leaves no trace of it.

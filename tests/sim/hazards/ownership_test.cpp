@@ -53,13 +53,13 @@ TEST_P(HalfWritten, AnOustedCopyCannotBringItBackAfterTheFirstRead) {
   sim.servers[leading]->pause();
   owner = &sim.start_owner({.take_over = true});
   ASSERT_TRUE(eventually([&] { return !sim.record().shards[0].ousted.empty(); }));
-  world.run_for(300ms);
-  EXPECT_EQ(owner->opened(), Outcome::kPending);
+  world.run_for(1s);
+  ASSERT_EQ(owner->opened(), Outcome::kOk);
+  read_all();
   sim.servers[lagging] = nullptr;
   sim.servers[leading]->resume();
   sim.start_server(lagging);
   heal();
-  ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
   read_all();
   audit(sim);
 }
@@ -78,18 +78,83 @@ TEST_P(HalfWritten, AttachDoesNotWaitForALongRepair) {
   audit(sim);
 }
 
-TEST_P(HalfWritten, ACopyThatAttachGaveUpNeverAnswersThoughTheSurvivorDies) {
+TEST_P(HalfWritten, TheSurvivorMayDieBeforeTheOustedCopyIsSetAside) {
   hold_repairs();
   sim.servers[leading]->pause();
-  reopen({.timeout = 5s});
-  read_all();
+  owner = &sim.start_owner({.take_over = true});
+  ASSERT_TRUE(eventually([&] { return !sim.record().shards[0].ousted.empty(); }));
   sim.servers[lagging] = nullptr;
   sim.servers[leading]->resume();
   sim.start_server(lagging);
   heal();
-  world.run_for(5s);
-  sim.model.excuse_every_loss();
-  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+  ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
+  read_all();
+  audit(sim);
+}
+
+/// An owner crashes with an overwrite, an erase, an insert and a drop on one server alone, which is
+/// paused. Its successor reads every key without that server.
+class SetAsideCopy : public Hazard {
+ protected:
+  void SetUp() override {
+    start({.shards = 1});
+    sleeper = holder(0, 0);
+    survivor = holder(0, 1);
+    sim.network.block(owner->address(), server_address(survivor));
+    ASSERT_EQ(container_of(0), container_of(kKeys));
+    owner->write({{0, 100, false}, {2}, {kKeys, 100, false}});
+    owner->write({{0, 50, false}});
+    world.run_for(1ms);
+    owner->drop(container_of(1));
+    world.run_for(10ms);
+    ASSERT_TRUE(stored(sleeper, kKeys) && !stored(sleeper, 1) && !stored(sleeper, 2));
+    hold_repairs();
+    sim.servers[sleeper]->pause();
+    crash_owner();
+    reopen({.timeout = 5s});
+    before = contents();
+    ASSERT_TRUE(before[1] && before[2] && !before[kKeys]);
+  }
+
+  std::vector<Value> contents() {
+    std::vector<Value> values;
+    for (Key key = 0; key <= kKeys; ++key) values.push_back(get(key));
+    return values;
+  }
+
+  void lose_survivor_and_check() {
+    sim.servers[survivor] = nullptr;
+    world.run_for(5s);
+    if (sim.servers[sleeper]->paused()) sim.servers[sleeper]->resume();
+    heal();
+    EXPECT_EQ(contents(), before);
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    EXPECT_EQ(contents(), before);
+    audit(sim);
+  }
+
+  std::size_t sleeper = 0;
+  std::size_t survivor = 0;
+  std::vector<Value> before;
+};
+
+TEST_F(SetAsideCopy, WakesAfterTheSurvivorsDeathAndSuppliesWhatWasRead) {
+  lose_survivor_and_check();
+}
+
+TEST_F(SetAsideCopy, WakesBeforeIt) {
+  sim.servers[sleeper]->resume();
+  world.run_for(1s);
+  lose_survivor_and_check();
+}
+
+TEST_F(SetAsideCopy, OutlastsAnotherOwnerAndAnotherLeader) {
+  put(3);
+  crash_owner();
+  sim.start_coordinator(0);
+  reopen();
+  before = contents();
+  lose_survivor_and_check();
 }
 
 TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {

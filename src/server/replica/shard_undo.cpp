@@ -1,0 +1,159 @@
+// How a shard's copy takes back writes that were never saved.
+//
+// A copy that is ousted while its owner crashes may hold writes that no member has. The next owner
+// reads past them, so they must go before the copy can be a source again. Until a write is saved,
+// the copy therefore keeps what it replaced: an object in the write's tail entry, and a dropped
+// table in `dropped_tables_`. Where it cannot, it notes that it has no way back past that write.
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/units.hpp"
+#include "server/replica/shard_copy.hpp"
+
+namespace farheap::server {
+namespace {
+
+/// Keeping a table delays only the reuse of its credit, of which an owner holds a bounded amount.
+constexpr std::uint64_t kMostCountedForATable = 8 * kMiB;
+
+}  // namespace
+
+bool ShardCopy::may_keep(std::uint64_t bytes, protocol::Version until, Merging& merging) {
+  if (std::cmp_greater(bytes, merging.undo_bytes)) {
+    no_undo_through_ = std::max(no_undo_through_, until);
+    return false;
+  }
+  merging.undo_bytes -= static_cast<std::int64_t>(bytes);
+  merging.applied.kept_bytes += static_cast<std::int64_t>(bytes);
+  return true;
+}
+
+void ShardCopy::keep_late_write(Lane& lane, const ContainerWrite& change, protocol::Version winner,
+                                Merging& merging) {
+  const Write& write = change.write;
+  if (!may_keep(protocol::footprint(write.key.size(), write.value.size()), winner, merging)) return;
+  tail_.push({winner, change.container, false, write.key, Object::make(lane, 0, write)});
+}
+
+void ShardCopy::note_dropped_write(const ContainerWrite& change, const Merging& merging) {
+  const Write& write = change.write;
+  for (const DroppedTable& dropped : dropped_tables_) {
+    if (dropped.container != change.container || write.version <= dropped.earlier_through) continue;
+    const Object* kept = dropped.table ? dropped.table->find(write.hash, write.key) : nullptr;
+    if (kept != nullptr && kept->version() >= write.version) return;
+    protocol::Version& through = merging.is_fill ? pulled_unsaved_through_ : no_undo_through_;
+    through = std::max(through, dropped.version);
+  }
+}
+
+std::unique_ptr<Table> ShardCopy::keep_table(Lane& lane, protocol::ContainerId container,
+                                             protocol::Version until, Merging& merging) {
+  std::unique_ptr<Table> table = take_table(lane, container, merging.applied);
+  if (!may_keep(std::min(table->footprint(), kMostCountedForATable), until, merging)) {
+    lane.discard(std::move(table));
+    return nullptr;
+  }
+  store_.count_as_discarded(static_cast<std::int64_t>(table->footprint()));
+  return table;
+}
+
+std::unique_ptr<Table> ShardCopy::reclaim_table(DroppedTable& dropped) {
+  if (dropped.table)
+    store_.count_as_discarded(-static_cast<std::int64_t>(dropped.table->footprint()));
+  return std::move(dropped.table);
+}
+
+void ShardCopy::free_dropped_tables(Lane& lane, protocol::Version through) {
+  std::erase_if(dropped_tables_, [&](DroppedTable& dropped) {
+    if (dropped.version > through) return false;
+    if (auto table = reclaim_table(dropped)) lane.discard(std::move(table));
+    return true;
+  });
+}
+
+void ShardCopy::free_all_kept(Lane& lane) {
+  tail_.read_from(0, [&](const KeyLog::Entry& entry) {
+    if (entry.replaced != nullptr) entry.replaced->retire(lane);
+    return true;
+  });
+  free_dropped_tables(lane, {UINT64_MAX, UINT64_MAX});
+  no_undo_through_ = pulled_unsaved_through_ = {};
+}
+
+void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, protocol::ServerId self,
+                                 Applied& applied) {
+  // What a fill brought counts only once the copy is credited with it.
+  const auto extends_span = [&](protocol::Epoch since, protocol::Epoch until) {
+    return member_ && since < member_->since && until > member_->since;
+  };
+  const protocol::Member* member = shard.find_member(self);
+  bool credited = member != nullptr && extends_span(member->since, UINT64_MAX);
+  std::optional<protocol::Version> cutoff;
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    if (copy.server != self) continue;
+    credited = credited || extends_span(copy.since, copy.until);
+    if (copy.state == protocol::OustedCopy::State::kSetAside)
+      cutoff = std::max(copy.cutoff, saved_);
+  }
+  if (credited) no_undo_through_ = std::max(no_undo_through_, pulled_unsaved_through_);
+
+  const bool can_roll_back = cutoff && no_undo_through_ <= *cutoff;
+  if (can_roll_back) {
+    restore_tables(lane, *cutoff, applied);
+    restore_objects(lane, *cutoff, applied);
+  }
+  rolled_back_ = can_roll_back;
+}
+
+void ShardCopy::restore_tables(Lane& lane, protocol::Version cutoff, Applied& applied) {
+  std::ranges::sort(dropped_tables_, {}, &DroppedTable::version);
+  for (; !dropped_tables_.empty() && dropped_tables_.back().version > cutoff;
+       dropped_tables_.pop_back()) {
+    DroppedTable& dropped = dropped_tables_.back();
+    if (tables_->find(dropped.container) != nullptr) {
+      lane.discard(take_table(lane, dropped.container, applied));
+    }
+    if (auto table = reclaim_table(dropped)) {
+      add_table(lane, dropped.container, std::move(table), applied);
+    }
+    dropped_through_[dropped.container] = dropped.earlier_through;
+    forget_drop({dropped.container});
+  }
+}
+
+void ShardCopy::restore_objects(Lane& lane, protocol::Version cutoff, Applied& applied) {
+  std::vector<std::pair<protocol::ContainerId, const Object*>> earlier;
+  tail_.read_from(0, [&](const KeyLog::Entry& entry) {
+    if (entry.version <= cutoff) return true;
+    if (entry.replaced != nullptr && entry.replaced->version() <= cutoff) {
+      earlier.emplace_back(entry.container, entry.replaced);
+    }
+    Table* table = tables_->find(entry.container);
+    if (table == nullptr) return true;
+    const std::uint64_t hash = table->hash_of(entry.key);
+    const Object* object = table->find(hash, entry.key);
+    if (object == nullptr || object->version() <= cutoff) return true;
+    count_growth(-static_cast<std::int64_t>(object->footprint()), applied);
+    table->remove(lane, hash, entry.key);
+    if (table->empty()) lane.discard(take_table(lane, entry.container, applied));
+    return true;
+  });
+
+  // The newest of a key's earlier versions wins, in whatever order they come.
+  Merging merging;
+  std::string scratch;
+  for (const auto& [container, object] : earlier) {
+    const Write write{
+        .hash = protocol::key_hash(protocol::container_seed(heap_, container), object->key()),
+        .key = object->key(),
+        .value = object->value(scratch),
+        .version = object->version(),
+        .checksum = object->checksum(),
+        .erased = object->erased()};
+    merge(lane, {container, write}, merging);
+  }
+  applied.growth_bytes += merging.applied.growth_bytes;
+}
+
+}  // namespace farheap::server
