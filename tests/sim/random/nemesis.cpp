@@ -12,14 +12,16 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
       workload_(workload),
       longest_gap_(world_.pick<Duration>({500ms, 1500ms, 3s})) {
   // Each seed leaves about half of the kinds out, so that the rest meet each other more often.
-  for (const Fault fault :
-       {&Nemesis::kill_server, &Nemesis::pause_server, &Nemesis::kill_during_repair,
-        &Nemesis::kill_coordinator, &Nemesis::pause_coordinator, &Nemesis::cut_link,
-        &Nemesis::isolate_host, &Nemesis::reset_streams, &Nemesis::stop_etcd,
-        &Nemesis::restore_etcd, &Nemesis::drain_server, &Nemesis::corrupt_object,
-        &Nemesis::crash_owner, &Nemesis::crash_owner_mid_write, &Nemesis::close_owner,
-        &Nemesis::start_rival, &Nemesis::lose_control_plane, &Nemesis::stop_server,
-        &Nemesis::slow_server}) {
+  for (const Fault fault : {&Nemesis::kill_server,        &Nemesis::pause_server,
+                            &Nemesis::kill_during_repair, &Nemesis::kill_coordinator,
+                            &Nemesis::pause_coordinator,  &Nemesis::cut_link,
+                            &Nemesis::isolate_host,       &Nemesis::reset_streams,
+                            &Nemesis::stop_etcd,          &Nemesis::restore_etcd,
+                            &Nemesis::drain_server,       &Nemesis::corrupt_object,
+                            &Nemesis::crash_owner,        &Nemesis::crash_owner_mid_write,
+                            &Nemesis::close_owner,        &Nemesis::start_rival,
+                            &Nemesis::lose_control_plane, &Nemesis::stop_server,
+                            &Nemesis::slow_server,        &Nemesis::crash_owner_beside_a_pause}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
   world_.after(world_.up_to(2s), [this] { strike(); });
@@ -62,8 +64,9 @@ std::string Nemesis::random_address() {
   return random_server();
 }
 
-void Nemesis::kill_server() {
-  const std::size_t index = world_.below(simulation_.servers.size());
+void Nemesis::kill_server() { kill(world_.below(simulation_.servers.size())); }
+
+void Nemesis::kill(std::size_t index) {
   auto& server = simulation_.servers[index];
   if (!server || simulation_.etcd_is_behind() || !simulation_.can_lose(server->id())) return;
   world_.trace("FAULT: {} dies", server->address());
@@ -218,6 +221,29 @@ void Nemesis::crash_owner_mid_write() {
   block(owner->address(), random_server());
   workload_.write_some(*owner);
   world_.after(world_.up_to(5ms), [this] { crash_owner(); });
+}
+
+// One server sleeps through the reattach with writes that the other lacks, and the other then dies.
+void Nemesis::crash_owner_beside_a_pause() {
+  Owner* owner = workload_.current();
+  if (owner == nullptr || owner->paused() || simulation_.record().shards.empty()) return;
+  const protocol::Shard& shard = world_.pick(simulation_.record().shards);
+  const std::size_t first = world_.below(2);
+  const std::size_t sleeper = simulation_.index_of(shard.members[first].server);
+  const std::size_t survivor = simulation_.index_of(shard.members[1 - first].server);
+  if (std::max(sleeper, survivor) == simulation_.servers.size()) return;
+  block(owner->address(), server_address(survivor));
+  for (std::size_t index = 0; index < simulation_.servers.size(); ++index) {
+    block(server_address(index), server_address(survivor));
+  }
+  for (int batch = 0; batch < 8; ++batch) workload_.write_some(*owner);
+  world_.after(world_.up_to(50ms), [this, sleeper] {
+    if (const auto& server = simulation_.servers[sleeper]) pause(*server);
+    crash_owner();
+  });
+  world_.after(1s + world_.up_to(2s), [this, survivor] {
+    if (!stopped_) kill(survivor);
+  });
 }
 
 void Nemesis::close_owner() {

@@ -33,6 +33,7 @@ class Nemesis {
   std::string random_address();
 
   void kill_server();
+  void kill(std::size_t index);
   void stop_server();
   void pause_server();
   void slow_server();
@@ -49,6 +50,7 @@ class Nemesis {
   void corrupt_object();
   void crash_owner();
   void crash_owner_mid_write();
+  void crash_owner_beside_a_pause();
   void close_owner();
   void start_rival();
 
