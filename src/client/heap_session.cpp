@@ -61,7 +61,10 @@ class PostingSession final : public HeapSession {
 
   void read(ContainerId container, std::string key, std::size_t expected_bytes,
             Reply<std::optional<std::string_view>> reply) override {
-    call(&SessionCore::read, container, std::move(key), std::move(reply), expected_bytes);
+    driver_->post_direct(
+        [=, key = std::move(key), reply = std::move(reply)](SessionCore& core) mutable {
+          core.read(container, std::move(key), std::move(reply), expected_bytes);
+        });
   }
   void report_corrupt(ServerId server, ContainerId container, std::string key) override {
     call(&SessionCore::report_corrupt, server, container, std::move(key));

@@ -15,6 +15,14 @@ namespace {
 constexpr transport::StreamOptions kLinkOptions{.slice_bytes = 192 * kKiB};
 /// Less than this is sent before another core has fetched the connection's state.
 constexpr std::size_t kBytesWorthSharing = 16 * kKiB;
+constexpr Duration kUnhurriedAdvance = std::chrono::microseconds(500);
+
+bool is_read_result(std::string_view frame) {
+  protocol::WireReader reader(frame);
+  protocol::DataReply reply{.body = protocol::ReadResult{}};
+  std::uint8_t kind = 0;
+  return reader.get(reply.id) && reader.get(kind) && kind == reply.body.index();
+}
 
 LinkEnd to_link_end(const transport::CloseReason& reason) {
   using Kind = transport::CloseReason::Kind;
@@ -49,14 +57,24 @@ SessionCore& SessionDriver::wake() {
   return *core_;
 }
 
+SessionCore& SessionDriver::wake_without_hurry() {
+  const Instant now = Clock::now();
+  core_->set_time(now);
+  if (timer_ && timer_due_ > now + kUnhurriedAdvance) {
+    timer_due_ = now + kUnhurriedAdvance;
+    timer_->start_at(timer_due_);
+  }
+  return *core_;
+}
+
 void SessionDriver::advance() {
   advance_posted_ = false;
   if (ended()) return;
   core_->set_time(Clock::now());
-  const Instant next = core_->advance();
+  timer_due_ = core_->advance();
   flush_laden_links();
-  if (next != Instant::max()) {
-    timer_->start_at(next);
+  if (timer_due_ != Instant::max()) {
+    timer_->start_at(timer_due_);
   } else if (timer_) {
     timer_->cancel();
   }
@@ -84,7 +102,7 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
   transport::Connection::Handlers handlers;
   handlers.on_frame = [this, link](std::string_view frame) {
     bytes_received_.fetch_add(frame.size(), std::memory_order_relaxed);
-    wake().on_frame(link, frame);
+    (is_read_result(frame) ? wake_without_hurry() : wake()).on_frame(link, frame);
   };
   handlers.on_close = [this, link](const transport::CloseReason& reason) {
     wake().on_end(link, to_link_end(reason));

@@ -29,6 +29,13 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
       request(self->wake());
     });
   }
+  /// The same for a request that the core acts on at once, so that `advance` can wait.
+  template <class Request>
+  void post_direct(Request request) {
+    loop_.post([self = shared_from_this(), request = std::move(request)]() mutable {
+      request(self->wake_without_hurry());
+    });
+  }
   /// For any thread, as are the core's thread-safe parts.
   SessionCore& core() { return *core_; }
   bool ended() const { return ended_.load(); }
@@ -49,6 +56,8 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
 
   /// Gives the core the time, and arranges one `advance` after this turn's events.
   SessionCore& wake();
+  /// The same, but one `advance` may serve many such events. It costs as much as a read does.
+  SessionCore& wake_without_hurry();
   void advance();
   void flush_laden_links();
 
@@ -62,6 +71,7 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   /// Those that have been given a large frame since the last flush.
   std::vector<LinkId> laden_links_;
   std::unique_ptr<transport::Timer> timer_;
+  Instant timer_due_ = Instant::max();
   bool advance_posted_ = false;
 
   std::atomic<bool> ended_{false};

@@ -39,7 +39,9 @@ std::size_t agent_objects(const protocol::DataRequest::Body& request) {
 }  // namespace
 
 void ShardRequests::submit(ShardRequest request) {
+  const bool is_read = std::holds_alternative<protocol::Read>(request.body);
   requests_.push_back(std::make_shared<Progress>(Progress{.request = std::move(request)}));
+  if (is_read) pursue(requests_.back());
 }
 
 void ShardRequests::advance() {

@@ -42,6 +42,7 @@ class ShardRequests {
   ShardRequests(SessionContext& context, ServerLinks& links, const Replicator& replicator)
       : context_(context), links_(links), replicator_(replicator) {}
 
+  /// A read is asked for at once, and may fail inside this call. Others wait for `advance`.
   void submit(ShardRequest request);
 
   void advance();
