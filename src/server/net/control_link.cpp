@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "server/net/time_slicer.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -131,9 +133,11 @@ void ControlLink::lose(Link& link, const std::string& why) {
 void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
 
 void ControlLink::beat_on_time() {
-  beat();
-  if (const auto load = reporter_.load_report(Clock::now()))
+  TimeSlicer give_way;
+  broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now(), give_way)));
+  if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
     broadcast(protocol::encode_control(*load));
+  }
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));
   follow_stop_request();

@@ -76,7 +76,7 @@ class Collector final : public prometheus::Collectable {
         gauge("overhead_bytes", "The part of used_bytes that is not footprint",
               holdings_.ledger().overhead_bytes()),
         gauge("heaps", "Heaps of which it holds a shard",
-              std::ranges::count_if(holdings_.heaps(), &HeapCopy::holds_any)),
+              std::ranges::count_if(*holdings_.heaps(), &HeapCopy::holds_any)),
         gauge("fills_running", "Shards being pulled", count_fills(protocol::FillState::kRunning)),
         gauge("fills_stalled", "Shards whose source is silent, or that lack room",
               count_fills(protocol::FillState::kStalled)),

@@ -44,7 +44,7 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
   if (heap->has_deposed_owner()) ++depositions_;
 
   const std::lock_guard hold(mutex_);
-  heaps_[record.heap] = heap;
+  if (heaps_.emplace(record.heap, heap).second) listed_ = nullptr;
   if (held_before && !heap->holds_any()) dropped_.push_back(record.heap);
   forget_old_heaps();
   return heap;
@@ -60,6 +60,7 @@ void Holdings::forget_old_heaps() {
     dropped_.push_back(oldest->first);
   } else {
     heaps_.erase(oldest);
+    listed_ = nullptr;
   }
 }
 
@@ -69,12 +70,13 @@ std::shared_ptr<HeapCopy> Holdings::find(protocol::HeapId heap) const {
   return found == heaps_.end() ? nullptr : found->second;
 }
 
-std::vector<std::shared_ptr<HeapCopy>> Holdings::heaps() const {
-  std::vector<std::shared_ptr<HeapCopy>> all;
+std::shared_ptr<const Holdings::HeapList> Holdings::heaps() const {
   const std::lock_guard hold(mutex_);
+  if (listed_) return listed_;
+  HeapList all;
   all.reserve(heaps_.size());
   for (const auto& [id, heap] : heaps_) all.push_back(heap);
-  return all;
+  return listed_ = std::make_shared<const HeapList>(std::move(all));
 }
 
 }  // namespace farheap::server

@@ -69,8 +69,9 @@ class Holdings {
   std::shared_ptr<HeapCopy> find(protocol::HeapId heap) const;
   /// Changes when a record may have deposed an owner that is still connected.
   std::uint64_t depositions() const { return depositions_.load(std::memory_order_acquire); }
+  using HeapList = std::vector<std::shared_ptr<HeapCopy>>;
   /// Includes heaps that were dropped lately.
-  std::vector<std::shared_ptr<HeapCopy>> heaps() const;
+  std::shared_ptr<const HeapList> heaps() const;
 
  private:
   void forget_old_heaps();
@@ -85,6 +86,8 @@ class Holdings {
 
   mutable std::mutex mutex_;
   std::map<protocol::HeapId, std::shared_ptr<HeapCopy>> heaps_;
+  /// Null when `heaps_` has changed. Listing thousands of heaps afresh takes a millisecond.
+  mutable std::shared_ptr<const HeapList> listed_;
   std::deque<protocol::HeapId> dropped_;
 };
 

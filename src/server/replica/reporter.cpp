@@ -12,10 +12,11 @@ constexpr Duration kShortestMeasurement = std::chrono::milliseconds(100);
 
 }  // namespace
 
-protocol::Heartbeat Reporter::heartbeat(Instant now) {
+protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between_heaps) {
   measure_load(now);
   protocol::Heartbeat beat = totals();
-  for (const auto& heap : holdings_.heaps()) {
+  for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
+    between_heaps();
     const bool changed = heap->take_changed();
     const auto known = reported_.find(heap->id());
     if (known == reported_.end() && !changed) continue;
@@ -56,7 +57,8 @@ void Reporter::add_rollbacks(protocol::Heartbeat& beat) const {
   }
 }
 
-std::optional<protocol::LoadReport> Reporter::load_report(Instant now) {
+std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
+                                                          FunctionRef<void()> between_heaps) {
   const auto elapsed_us = static_cast<std::uint64_t>(std::max<std::int64_t>(
       (now - std::exchange(load_reported_at_, now)) / std::chrono::microseconds(1), 1));
   // Rounded up, or a thousand light heaps would add up to nothing.
@@ -69,7 +71,8 @@ std::optional<protocol::LoadReport> Reporter::load_report(Instant now) {
   };
   protocol::LoadReport load{gain(&WorkerCounts::awake_ns, awake_ns_),
                             gain(&WorkerCounts::starved_ns, starved_ns_)};
-  for (const auto& heap : holdings_.heaps()) {
+  for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
+    between_heaps();
     const std::uint64_t read_ns = heap->take_read_ns();
     if (read_ns > 0 && busy_percent_ >= protocol::kHotPercent) {
       load.heaps.push_back({heap->id(), millicores(read_ns)});

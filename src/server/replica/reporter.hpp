@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/clock.hpp"
+#include "farheap/function_ref.hpp"
 #include "server/replica/holdings.hpp"
 
 namespace farheap::server {
@@ -15,11 +16,11 @@ class Reporter {
   explicit Reporter(Holdings& holdings) : holdings_(holdings) {}
 
   /// Lists the heaps that have changed since the last call. Send it on every open link.
-  protocol::Heartbeat heartbeat(Instant now);
+  protocol::Heartbeat heartbeat(Instant now, FunctionRef<void()> between_heaps = [] {});
   /// Lists every heap as of the last `heartbeat()`. Send it on a new link, after `Join`.
   protocol::Heartbeat full_heartbeat() const;
   /// Covers the time since the last call. Empty if the server was about idle.
-  std::optional<protocol::LoadReport> load_report(Instant now);
+  std::optional<protocol::LoadReport> load_report(Instant now, FunctionRef<void()> between_heaps);
   /// As of the last `heartbeat()`.
   bool holds_shards() const { return !reported_.empty(); }
 
