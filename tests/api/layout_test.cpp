@@ -68,6 +68,14 @@ struct Aligned {
   Int d, e;
   alignas(16) Int f;
 };
+enum class Side : std::uint8_t { kBuy, kSell };
+enum Level { kLow, kHigh };
+struct Flags {
+  char tag;
+  unsigned kind : 3;
+  Side side : 1;
+  bool urgent : 1;
+};
 }  // namespace before
 
 namespace after {
@@ -139,6 +147,25 @@ struct Shrunk {
 struct Renamed {
   Long id, cents;
 };
+enum class Side : std::uint8_t { kBuy, kHold, kSell };
+enum class LongerSide : std::uint8_t { kBid, kSell, kHold };
+template <class, char>
+struct Outer {
+  enum Level { kHigh, kLow };
+};
+struct WiderFlags {
+  char tag;
+  unsigned kind : 4;
+  before::Side side : 1;
+  bool urgent : 1;
+};
+struct ShiftedFlags {
+  char tag;
+  unsigned kind : 3;
+  before::Side side : 1;
+  bool : 1;
+  bool urgent : 1;
+};
 }  // namespace after
 
 template <class T>
@@ -209,6 +236,7 @@ struct Codec<runtime::layouts::after::CodedWithSameItems>
 namespace farheap::runtime::layouts {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
 
@@ -282,6 +310,29 @@ TEST(LayoutTest, SeesWhatItCanOfClassesThatAreNotPlainStructs) {
               EndsWith("was id, and is now cents"));
 }
 
+TEST(LayoutTest, SeesBitFieldsThatGrowOrMove) {
+  EXPECT_THAT((difference<before::Flags, after::WiderFlags>()),
+              EndsWith("WiderFlags was 3-bit, and is now 4-bit"));
+  EXPECT_THAT((difference<before::Flags, after::ShiftedFlags>()),
+              EndsWith("1-bit was at offset 12, and is now at offset 13"));
+}
+
+TEST(LayoutTest, SeesEnumeratorsThatChangeTheirValues) {
+  EXPECT_THAT((difference<Holder<before::Side>, Holder<after::Side>>()),
+              AllOf(HasSubstr("the enumerator kSell of"), EndsWith(".held was 1, and is now 2")));
+  EXPECT_THAT((difference<Holder<before::Level>, Holder<after::Outer<int, ','>::Level>>()),
+              EndsWith(".held was 1, and is now 0"));
+  EXPECT_EQ((difference<Holder<before::Side>, Holder<after::LongerSide>>()), "none");
+}
+
+TEST(LayoutTest, AcceptsOneThatWasStoredWithoutBitFieldsAndEnumerators) {
+  RootType stored = type_of<before::Flags>();
+  stored.layouts =
+      "struct N7farheap7runtime7layouts6before5FlagsE 4 - 1:tag:0 2 3 4\nint - 1 -\nuint - 4 -\n"
+      "enum N7farheap7runtime7layouts6before4SideE 1 -\nbool - 1 -\n\n";
+  EXPECT_EQ(find_difference(stored, type_of<before::Flags>(), Renaming::kRefused), std::nullopt);
+}
+
 TEST(LayoutTest, LeavesItsFieldsToACodecButNotWhatTheyPointTo) {
   EXPECT_EQ((difference<before::Coded, after::CodedWithSameItems>()), "none");
   EXPECT_THAT((difference<before::Coded, after::Coded>()), EndsWith("Coded.items[]).price is new"));
@@ -332,13 +383,13 @@ TEST(LayoutTest, TheTextIsFixed) {
             " 10:age:120 11:unknown:128 12:coded:144"
             R"(
 bool - 1 -
-enum N7farheap7runtime7layouts6ColourE 1 -
+enum N7farheap7runtime7layouts6ColourE 1 kRed=0
 array - 2 - 13
 standard optional 0 - 14
 struct N7farheap7runtime7layouts6PackedE 9 - 15:tag:0 16:number:1
 opaque N7farheap7runtime7layouts4RealE 8 xxxxx...
 nameless N7farheap7runtime7layouts6TaggedE 16 - 17 18
-struct N7farheap7runtime7layouts6before4BitsE 24 - 16:first:0 16:second:8 19
+struct N7farheap7runtime7layouts6before4BitsE 24 - 16:first:0 16:second:8 19:1-bit:128
 nameless N7farheap7runtime7layouts6before7DerivedE 24 - 20 21 22
 opaque NSt6chrono8durationIlSt5ratioILl1ELl1EEEE 8 xxxxxxxx
 pointer Ptr 0 - 23
@@ -347,7 +398,7 @@ array - 3 - 25
 float - 8 -
 int - 1 -
 int - 8 -
-enum - 4 -
+enum - 4 kNumber=0,kReal=1
 opaque - 0 -
 uint - 4 -
 struct N7farheap7runtime7layouts6before4PairE 16 - 16:id:0 16:cents:8

@@ -12,6 +12,8 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/bit_fields.hpp"
+#include "farheap/detail/enumerators.hpp"
 #include "farheap/detail/field_names.hpp"
 #include "farheap/storable.hpp"
 
@@ -59,6 +61,9 @@ struct Shape {
   std::vector<std::optional<FieldLocation>> locations = {};
   /// Of an opaque class, if it can be seen: `x` for each byte of a field, and `.` for padding.
   std::string used_bytes = {};
+  /// One for each part of a struct that has bit-fields, if they can be seen.
+  std::vector<BitRange> bit_fields = {};
+  PrintedValues enumerators = {};
 };
 
 /// The description, marked so that it can be cut out of a type tag.
@@ -183,15 +188,20 @@ Shape structure_of() {
   } else if constexpr (std::is_pointer_v<T> || std::is_member_pointer_v<T>) {
     return {kAddress, nullptr, sizeof(T)};
   } else if constexpr (std::is_enum_v<T>) {
-    return {kEnum, type, sizeof(T)};
+    return {.kind = kEnum,
+            .pointer_type = type,
+            .size = sizeof(T),
+            .enumerators = print_enumerators<T>()};
   } else if constexpr (requires { typename FarTarget<T>::type; }) {
     return {kFarPointer, type, 0, kMakers<false, typename FarTarget<T>::type>};
   } else if constexpr (kFormOf<T> == Form::kArray) {
     return {kArray, nullptr, Parts<T>::kLength, makers_of<kAsBytes>(PartsOf<T>{})};
   } else if constexpr (kFormOf<T> == Form::kStruct) {
     return [&]<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
-      return Shape{kStruct, type, kSize, makers_of<kAsBytes>(PartsOf<T>{}),
-                   std::vector<std::optional<FieldLocation>>{locate_field<T, kIndex>()...}};
+      Shape shape{kStruct, type, kSize, makers_of<kAsBytes>(PartsOf<T>{}),
+                  std::vector<std::optional<FieldLocation>>{locate_field<T, kIndex>()...}};
+      if constexpr (kAsBytes) shape.bit_fields = locate_bit_fields<T>(PartsOf<T>{});
+      return shape;
     }(std::make_index_sequence<kFieldCount<T>>{});
   } else if constexpr (kFormOf<T> != Form::kWhole) {
     return {kStandard, type, 0, makers_of<kAsBytes>(PartsOf<T>{})};

@@ -44,6 +44,20 @@ std::string last_identifier(std::string_view text) {
   return {first.base(), last.base()};
 }
 
+// Each value has as many commas within it as the others, from the names of enclosing templates.
+std::string list_enumerators(detail::PrintedValues printed) {
+  const std::vector<std::string> pieces = absl::StrSplit(printed.text, ',');
+  if (pieces.size() % printed.count != 0) return {};
+  std::vector<std::string> enumerators;
+  for (std::size_t value = 0; value < printed.count; ++value) {
+    const std::string name =
+        last_identifier(pieces[((value + 1) * pieces.size() / printed.count) - 1]);
+    if (name.empty() || absl::ascii_isdigit(static_cast<unsigned char>(name.front()))) continue;
+    enumerators.push_back(fmt::format("{}={}", name, value));
+  }
+  return fmt::format("{}", fmt::join(enumerators, ","));
+}
+
 void check_readable(bool readable) {
   if (!readable) {
     throw TypeMismatch("this library cannot read the layout that a root was stored with");
@@ -89,10 +103,15 @@ Layout::Layout(Shape::Maker root) {
   while (types_.size() < makers.size()) {
     const Shape shape = makers[types_.size()]();
     Type type{shape.kind, name_of_shape(shape), shape.size, shape.used_bytes};
+    if (shape.enumerators.count != 0) type.details = list_enumerators(shape.enumerators);
     for (std::size_t i = 0; i < shape.parts.size(); ++i) {
       const auto index = std::ranges::find(makers, shape.parts[i]) - makers.begin();
       Part& part = type.parts.emplace_back(Part{static_cast<std::size_t>(index)});
       if (part.type == makers.size()) makers.push_back(shape.parts[i]);
+      if (i < shape.bit_fields.size() && shape.bit_fields[i].width != 0) {
+        part.name = fmt::format("{}-bit", shape.bit_fields[i].width);
+        part.offset = shape.bit_fields[i].first;
+      }
       if (i >= shape.locations.size() || !shape.locations[i]) continue;
       part.name = last_identifier(shape.locations[i]->text);
       part.offset = shape.size == 0 ? 0 : shape.locations[i]->offset;
@@ -133,7 +152,7 @@ std::string Layout::text() const {
   std::string text;
   for (const Type& type : types_) {
     text += fmt::format("{} {} {} {}", kKindNames.at(static_cast<std::size_t>(type.kind)),
-                        or_dash(type.name), type.size, or_dash(type.used_bytes));
+                        or_dash(type.name), type.size, or_dash(type.details));
     for (const Part& part : type.parts) {
       text += fmt::format(" {}", part.type);
       if (!part.name.empty()) text += fmt::format(":{}:{}", part.name, part.offset);

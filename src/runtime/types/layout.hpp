@@ -24,7 +24,8 @@ class Layout {
 
   struct Part {
     std::size_t type = 0;
-    /// Empty if it cannot be seen, and then the offset means nothing.
+    /// Empty if it cannot be seen, and then the offset means nothing. A bit-field has its width for
+    /// a name, as in `3-bit`, and its offset is in bits.
     std::string name;
     std::size_t offset = 0;
   };
@@ -33,7 +34,8 @@ class Layout {
     /// Mangled. For a standard type or a far pointer, the plain name of its template.
     std::string name;
     std::size_t size = 0;
-    std::string used_bytes;
+    /// An opaque class's used bytes, or enumerators as in `kRed=0,kGreen=1`. Empty if not seen.
+    std::string details;
     std::vector<Part> parts;
   };
 

@@ -1,7 +1,9 @@
 // Walks two layouts side by side.
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -25,13 +27,14 @@ class LayoutComparison {
     if (!is_same_sort(old, now)) return differs(path, stored_.spell(stored), wanted_.spell(wanted));
     if (old.kind == Kind::kIncomplete || now.kind == Kind::kIncomplete) return std::nullopt;
     if (old.kind == Kind::kCodec) return compare_pointers(stored, wanted, path);
+    if (old.kind == Kind::kEnum) return compare_enumerators(old, now, path);
     if (old.kind == now.kind) {
       if (Difference found = compare_parts(old, now, path)) return found;
     }
     if (old.size != now.size) return differs(path, storage_of(old), storage_of(now));
-    if (!old.used_bytes.empty() && !now.used_bytes.empty() && old.used_bytes != now.used_bytes) {
-      return differs(path, "laid out as " + old.used_bytes,
-                     "laid out as " + now.used_bytes + " (a dot is a byte of padding)");
+    if (!old.details.empty() && !now.details.empty() && old.details != now.details) {
+      return differs(path, "laid out as " + old.details,
+                     "laid out as " + now.details + " (a dot is a byte of padding)");
     }
     return std::nullopt;
   }
@@ -102,6 +105,21 @@ class LayoutComparison {
     }
     if (now.parts.size() > shared) return path_to(now, shared, path) + " is new";
     if (old.parts.size() > shared) return path_to(old, shared, path) + " is gone";
+    return std::nullopt;
+  }
+
+  // Enumerators may come, go or be renamed, but one that stays must keep its value.
+  static Difference compare_enumerators(const Type& old, const Type& now, const std::string& path) {
+    using Values = std::map<std::string, std::string>;
+    const auto values_of = [](const Type& type) -> Values {
+      return absl::StrSplit(type.details, absl::ByAnyChar(",="), absl::SkipEmpty());
+    };
+    const Values before = values_of(old);
+    for (const auto& [name, value] : values_of(now)) {
+      const auto was = before.find(name);
+      if (was == before.end() || was->second == value) continue;
+      return differs(fmt::format("the enumerator {} of {}", name, path), was->second, value);
+    }
     return std::nullopt;
   }
 
