@@ -4,12 +4,10 @@
 // overlap their misses, hold one guard at a time, and are not atomic as a group.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -17,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/key_batch.hpp"
@@ -34,7 +33,7 @@ class HashMap {
   /// `const K&`, or a view for strings and vectors. `Value` likewise.
   using Key = typename Stored<K>::In;
   using Value = typename Stored<V>::In;
-  class iterator;
+  using iterator = detail::EntryIterator<K, V, ObjectScan>;
 
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
@@ -141,9 +140,7 @@ class HashMap {
 
   /// Starts fetching the remote keys in shared packets, and returns without waiting.
   void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
-    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
-      with_key_bytes(keys.subspan(at), [&](auto views) { space_.prefetch(views, access); });
-    }
+    detail::for_each_key_batch(keys, [&](auto views) { space_.prefetch(views, access); });
   }
   /// Prefetches the keys, and calls `visit(index)` once for each, in no fixed order: local keys go
   /// first, while the others are on their way. `visit` makes the access, of any kind.
@@ -197,34 +194,9 @@ class HashMap {
   const ObjectSpace& space() const { return space_; }
 
  private:
-  static constexpr std::size_t kBatchKeys = KeyBatch::kMostKeys;
+  using KeyBytes = detail::KeyBytes<K>;
+  static constexpr std::size_t kBatchKeys = detail::kBatchKeys;
   static constexpr bool kValuesOwn = detail::HoldsClaims<V>;
-
-  class KeyBytes {
-   public:
-    explicit KeyBytes(Key key) : bytes_(Stored<K>::bytes(key, scratch_)) {}
-    operator std::string_view() const { return bytes_; }  // NOLINT(google-explicit-constructor)
-
-   private:
-    std::string scratch_;
-    std::string_view bytes_;
-  };
-
-  // Gives `use` the bytes of the first batch of keys.
-  template <class Use>
-  static void with_key_bytes(std::span<const K> keys, Use use) {
-    // Left unset, because a short batch would pay for all of them.
-    union Views {
-      Views() {}  // NOLINT(modernize-use-equals-default)
-      std::array<std::string_view, kBatchKeys> all;
-    } views;
-    std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
-    const std::size_t count = std::min(keys.size(), kBatchKeys);
-    for (std::size_t i = 0; i < count; ++i) {
-      views.all[i] = Stored<K>::bytes(keys[i], scratch[i % scratch.size()]);
-    }
-    use(std::span<const std::string_view>(views.all.data(), count));
-  }
 
   // Keeps one to two batches of fetches ahead of the visits.
   template <class Visit>
@@ -234,8 +206,8 @@ class HashMap {
     const auto batch_at = [&](std::size_t at) -> KeyBatch& { return batches[at / kBatchKeys % 2]; };
     const auto look_up = [&](std::size_t at) {
       if (at >= keys.size()) return;
-      with_key_bytes(keys.subspan(at),
-                     [&](auto views) { batch_at(at).look_up(space_, views, access); });
+      detail::with_key_bytes(keys.subspan(at),
+                             [&](auto views) { batch_at(at).look_up(space_, views, access); });
     };
     look_up(0);
     for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
@@ -249,38 +221,6 @@ class HashMap {
   }
 
   ObjectSpace space_;
-};
-
-template <class K, class V>
-class HashMap<K, V>::iterator {
- public:
-  using iterator_category = std::input_iterator_tag;
-  using value_type = std::pair<K, V>;
-  using difference_type = std::ptrdiff_t;
-  using reference = const value_type&;
-  using pointer = const value_type*;
-
-  iterator() = default;
-  explicit iterator(ObjectScan scan) : scan_(std::make_shared<ObjectScan>(std::move(scan))) {
-    ++*this;
-  }
-
-  reference operator*() const { return *entry_; }  // NOLINT(bugprone-unchecked-optional-access)
-  pointer operator->() const { return std::addressof(**this); }
-  iterator& operator++() {
-    if (scan_->next()) {
-      entry_.emplace(Stored<K>::load(scan_->key()), Stored<V>::load(scan_->value()));
-    } else {
-      entry_.reset();
-    }
-    return *this;
-  }
-  void operator++(int) { ++*this; }
-  bool operator==(std::default_sentinel_t /*end*/) const { return !entry_; }
-
- private:
-  std::shared_ptr<ObjectScan> scan_;
-  std::optional<value_type> entry_;
 };
 
 }  // namespace farheap

@@ -6,12 +6,9 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -21,6 +18,7 @@
 #include <vector>
 
 #include "farheap/detail/handle.hpp"
+#include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/tree.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 #include "farheap/group.hpp"
@@ -36,7 +34,7 @@ class OrderedMap {
   /// `const K&`, or a view for strings and vectors. `Value` likewise.
   using Key = typename Stored<K>::In;
   using Value = typename Stored<V>::In;
-  class iterator;
+  using iterator = detail::EntryIterator<K, V, detail::TreeScan>;
   class Range;
 
   /// Get one from `Heap::root` or `Heap::temporary`.
@@ -98,15 +96,7 @@ class OrderedMap {
 
   /// Starts fetching the keys' leaves in shared packets. It waits only for remote inner nodes.
   void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
-    std::array<std::string_view, kBatchKeys> views;
-    std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
-    for (std::size_t at = 0; at < keys.size(); at += kBatchKeys) {
-      const std::size_t count = std::min(kBatchKeys, keys.size() - at);
-      for (std::size_t i = 0; i < count; ++i) {
-        views[i] = key_bytes(keys[at + i], scratch[i % scratch.size()]);
-      }
-      tree_->prefetch(std::span(views).first(count), access);
-    }
+    detail::for_each_key_batch(keys, [&](auto views) { tree_->prefetch(views, access); });
   }
   std::vector<std::optional<V>> get_many(std::span<const K> keys,
                                          Access access = Access::kNormal) const {
@@ -144,26 +134,11 @@ class OrderedMap {
   friend class Group;
   using Edit = detail::TreeEdit;
   using Old = std::optional<std::string_view>;
-  static constexpr std::size_t kBatchKeys = 64;
+  using KeyBytes = detail::KeyBytes<K>;
+  static constexpr std::size_t kBatchKeys = detail::kBatchKeys;
   template <class T>
   static constexpr auto kWidth = static_cast<std::uint16_t>(Flat<T> ? sizeof(T) : 0);
 
-  static std::string_view key_bytes(Key key, std::string& scratch) {
-    if constexpr (std::is_floating_point_v<K>) {
-      if (std::isnan(key))
-        throw InvalidArgument("NaN has no place in an order, so it cannot be a key");
-    }
-    return Stored<K>::bytes(key, scratch);
-  }
-  class KeyBytes {
-   public:
-    explicit KeyBytes(Key key) : bytes_(key_bytes(key, scratch_)) {}
-    operator std::string_view() const { return bytes_; }  // NOLINT(google-explicit-constructor)
-
-   private:
-    std::string scratch_;
-    std::string_view bytes_;
-  };
   static bool is_less(std::string_view a, std::string_view b) {
     if constexpr (std::is_same_v<K, std::string>) {
       return a < b;
@@ -197,8 +172,8 @@ class OrderedMap {
 };
 
 /// A loop gives a copy of each entry that is in the range throughout, once and in order. It holds
-/// no guard, so it may change the map, but it may give what an entry was up to a leaf's worth of
-/// steps ago. Leaves are fetched ahead, further as the loop goes on.
+/// no guard, so it may change the map, and it sees every write that ends before it reaches the
+/// key. Leaves are fetched ahead, further as the loop goes on.
 template <class K, class V>
 class OrderedMap<K, V>::Range {
  public:
@@ -214,7 +189,7 @@ class OrderedMap<K, V>::Range {
     return other;
   }
 
-  iterator begin() const { return iterator(map_, range_); }
+  iterator begin() const { return iterator(detail::TreeScan(map_.space_, map_.tree_, range_)); }
   std::default_sentinel_t end() const { return {}; }
   std::optional<value_type> front() const {
     const iterator first = begin();
@@ -234,51 +209,6 @@ class OrderedMap<K, V>::Range {
 
   OrderedMap map_;
   detail::TreeRange range_;
-};
-
-template <class K, class V>
-class OrderedMap<K, V>::iterator {
- public:
-  using iterator_category = std::input_iterator_tag;
-  using value_type = std::pair<K, V>;
-  using difference_type = std::ptrdiff_t;
-  using reference = const value_type&;
-  using pointer = const value_type*;
-
-  iterator() = default;
-
-  reference operator*() const {
-    if (!entry_) detail::throw_empty_handle();
-    return *entry_;
-  }
-  pointer operator->() const { return std::addressof(**this); }
-  iterator& operator++() {
-    if (!walk_) detail::throw_empty_handle();
-    std::string_view key;
-    std::string_view value;
-    if (walk_->cursor->next(key, value)) {
-      entry_.emplace(Stored<K>::load(key), Stored<V>::load(value));
-    } else {
-      entry_.reset();
-    }
-    return *this;
-  }
-  void operator++(int) { ++*this; }
-  bool operator==(std::default_sentinel_t /*end*/) const { return !entry_; }
-
- private:
-  friend class Range;
-  struct Walk {
-    OrderedMap map;
-    std::unique_ptr<detail::TreeCursor> cursor;
-  };
-  iterator(const OrderedMap& map, const detail::TreeRange& range)
-      : walk_(std::make_shared<Walk>(Walk{map, map.tree_->scan(range)})) {
-    ++*this;
-  }
-
-  std::shared_ptr<Walk> walk_;
-  std::optional<value_type> entry_;
 };
 
 }  // namespace farheap

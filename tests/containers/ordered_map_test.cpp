@@ -187,6 +187,29 @@ TEST_F(OrderedMapTest, HasBoundsAndEnds) {
   EXPECT_THAT(map.get_many(std::array{20, 21}), ElementsAre("20", std::nullopt));
 }
 
+TEST_F(OrderedMapTest, ALoopSeesTheWritesAheadOfIt) {
+  constexpr int kKeys = 3000;
+  for (const int step : {1, -1}) {
+    auto map = heap().temporary<OrderedMap<int, int>>();
+    const auto range = step == 1 ? map.range() : map.range().reversed();
+    // Each entry makes the next, with or without a group.
+    map.put(0, 1);
+    for (const auto& [key, sum] : range) {
+      const auto put_next = [&](Group& group) { group.put(map, key + step, sum + 1); };
+      if (sum < kKeys) key % 2 == 0 ? map.put(key + step, sum + 1) : heap().atomically(put_next);
+    }
+    ASSERT_EQ(map.size(), kKeys);
+    // Each erases the next, and carries a total past it. Leaves merge on the way.
+    int last = 0;
+    for (const auto& [key, value] : range) {
+      ASSERT_TRUE(map.erase(key) && map.erase(key + step));
+      if (map.contains(key + (2 * step))) map.put(key + (2 * step), value - 1);
+      last = value;
+    }
+    EXPECT_EQ(last, 2 - (kKeys / 2));
+  }
+}
+
 TEST_F(OrderedMapTest, RefusesWhatItCannotHoldAndChangesNothing) {
   auto map = heap().root<OrderedMap<std::string, std::string>>("map");
   for (int round = 0; round < 2; ++round) {

@@ -8,7 +8,9 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
+#include "farheap/detail/handle.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/group.hpp"
 #include "farheap/object_space.hpp"
@@ -86,6 +88,24 @@ class Tree {
   virtual void prefetch(std::span<const std::string_view> keys, Access access) const = 0;
   virtual bool is_local(std::string_view key) const = 0;
   virtual void evict(std::string_view key) const = 0;
+};
+
+/// A cursor that keeps its tree alive, with the calls of `ObjectScan`.
+class TreeScan {
+ public:
+  TreeScan(ObjectSpace space, Handle<Tree> tree, const TreeRange& range)
+      : space_(std::move(space)), tree_(std::move(tree)), cursor_(tree_->scan(range)) {}
+
+  bool next() { return cursor_->next(key_, value_); }
+  std::string_view key() const { return key_; }
+  std::string_view value() const { return value_; }
+
+ private:
+  ObjectSpace space_;
+  Handle<Tree> tree_;
+  std::unique_ptr<TreeCursor> cursor_;
+  std::string_view key_;
+  std::string_view value_;
 };
 
 }  // namespace detail

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "containers/tree/descent.hpp"
 #include "runtime/heap/space.hpp"
@@ -19,13 +20,25 @@ constexpr std::size_t kLeavesOfShortRange = 16;
 
 bool LeafWalk::next(std::string_view& key, std::string_view& value) {
   unwrap(space_).check_open();
+  if (std::exchange(is_within_leaf_, false) && *version_ != copied_version_) [[unlikely]] {
+    drop_rest_of_leaf();
+    copy_leaf(/*fetches_ahead=*/false);
+  }
   while (first_ >= end_) {
     if (!next_leaf()) return false;
   }
+  is_within_leaf_ = true;
   const std::size_t index = rest_.reversed ? --end_ : first_++;
   key = leaf_->key(index);
   value = leaf_->value(index);
   return true;
+}
+
+void LeafWalk::drop_rest_of_leaf() {
+  const std::string_view last_given = leaf_->key(rest_.reversed ? end_ : first_ - 1);
+  (rest_.reversed ? rest_.high : rest_.low) = {std::string(last_given), false};
+  has_rest_ = true;
+  first_ = end_ = 0;
 }
 
 Access LeafWalk::access() const {
@@ -41,11 +54,18 @@ TreePlace LeafWalk::start() const {
 
 std::optional<TreePlace> LeafWalk::next_leaf() {
   if (!has_rest_) return std::nullopt;
+  const std::optional<TreePlace> place = copy_leaf(/*fetches_ahead=*/true);
+  ++leaves_;
+  return place;
+}
+
+std::optional<TreePlace> LeafWalk::copy_leaf(bool fetches_ahead) {
   TreePlace place = start();
   place.key = start_key_.assign(place.key);
   const auto look = [&](NodeId id, auto visit) {
     return look_in(space_)(id, [&](std::string_view bytes) {
-      if (const Node node(bytes, shape_); node.level() == 1) prefetch_after(node, place);
+      if (const Node node(bytes, shape_); fetches_ahead && node.level() == 1)
+        prefetch_after(node, place);
       visit(bytes);
     });
   };
@@ -53,9 +73,10 @@ std::optional<TreePlace> LeafWalk::next_leaf() {
     const ReadPin pin = space_.read(bytes_of(id), access());
     const std::optional<Node> leaf = node_covering(pin.bytes(), shape_, place, 0);
     if (leaf) take(leaf_.emplace(bytes_.assign(leaf->bytes()), shape_));
+    version_ = &versions_.of(id);
+    copied_version_ = *version_;
     return leaf.has_value();
   });
-  ++leaves_;
   return exists ? std::optional(place) : std::nullopt;
 }
 

@@ -83,6 +83,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
         WritePin pin = space().write(bytes_of(id));
         const auto leaf = node_covering(pin.view(), shape_, TreePlace::at(key), 0);
         if (leaf) outcome = edit_in_place(pin, *leaf, key, decide);
+        versions_.note_change(id);
         return leaf.has_value();
       });
       if (!has_leaf) {
@@ -108,6 +109,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     const bool puts = edit.kind == TreeEdit::Kind::kPut;
     if (puts) check_entry({key, edit.value});
     try {
+      note_changes_if_committed(group);
       TreeEditor editor(group, space(), shape_);
       const bool was_present = puts ? editor.put({key, edit.value}) : editor.erase(key);
       if (puts != was_present) count_if_committed(group, puts ? 1 : -1);
@@ -120,7 +122,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   void clear() override {
     require_open();
-    LeafWalk walk(space(), shape_, {});
+    LeafWalk walk(space(), shape_, versions_, {});
     while (const std::optional<TreePlace> place = walk.next_leaf()) {
       empty_leaf(*place);
       merge_if_small(*place);
@@ -129,7 +131,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   std::unique_ptr<detail::TreeCursor> scan(detail::TreeRange range) const override {
     require_open();
-    return std::make_unique<LeafWalk>(space(), shape_, std::move(range));
+    return std::make_unique<LeafWalk>(space(), shape_, versions_, std::move(range));
   }
 
   // A level at a time, so that remote inner nodes share packets too.
@@ -229,7 +231,10 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   void merge_if_small(TreePlace place) {
     try {
       const runtime::ErrorsUnheard by_the_caller;
-      in_group([&](Group& group) { TreeEditor(group, space(), shape_).merge_if_small(place, 0); });
+      in_group([&](Group& group) {
+        note_changes_if_committed(group);
+        TreeEditor(group, space(), shape_).merge_if_small(place, 0);
+      });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
       // A small leaf only wastes space.
     }
@@ -243,8 +248,16 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
       const Checkpoint::Change change(checkpoint_);
       const auto count = static_cast<std::int64_t>(leaf->count());
       pin.assign(NodeDraft{.low = leaf->low(), .high = leaf->high()}.encode(shape_));
+      versions_.note_change(id);
       size_ -= count;
       return true;
+    });
+  }
+
+  // A group still has its pins when it settles.
+  void note_changes_if_committed(Group& group) {
+    unwrap(group).when_settled([this](bool committed) {
+      if (committed) versions_.note_change_of_any();
     });
   }
 
@@ -274,6 +287,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   const TreeShape shape_;
   alignas(kCacheLineBytes) Checkpoint checkpoint_;
   std::atomic<std::int64_t> size_{0};
+  mutable LeafVersions versions_;
 };
 
 }  // namespace

@@ -1,0 +1,105 @@
+// What `HashMap` and `OrderedMap` have in common: the bytes of keys, and an iterator over entries.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstddef>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "farheap/codec.hpp"
+#include "farheap/key_batch.hpp"
+
+namespace farheap::detail {
+
+inline constexpr std::size_t kBatchKeys = KeyBatch::kMostKeys;
+
+template <class K>
+std::string_view bytes_of_key(typename Stored<K>::In key, std::string& scratch) {
+  if constexpr (std::is_floating_point_v<K> && !HasCodec<K>) {
+    if (std::isnan(key))
+      throw InvalidArgument("NaN has no place in an order, so it cannot be a key");
+  }
+  return Stored<K>::bytes(key, scratch);
+}
+
+/// It may refer to the key, which must outlast it.
+template <class K>
+class KeyBytes {
+ public:
+  explicit KeyBytes(typename Stored<K>::In key) : bytes_(bytes_of_key<K>(key, scratch_)) {}
+  operator std::string_view() const { return bytes_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  std::string scratch_;
+  std::string_view bytes_;
+};
+
+/// Gives `use` the bytes of the first batch of keys.
+template <class K, class Use>
+void with_key_bytes(std::span<const K> keys, Use use) {
+  // Left unset, because a short batch would pay for all of them.
+  union Views {
+    Views() {}  // NOLINT(modernize-use-equals-default)
+    std::array<std::string_view, kBatchKeys> all;
+  } views;
+  std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
+  const std::size_t count = std::min(keys.size(), kBatchKeys);
+  for (std::size_t i = 0; i < count; ++i) {
+    views.all[i] = bytes_of_key<K>(keys[i], scratch[i % scratch.size()]);
+  }
+  use(std::span<const std::string_view>(views.all.data(), count));
+}
+
+/// The same for each batch in turn.
+template <class K, class Use>
+void for_each_key_batch(std::span<const K> keys, Use use) {
+  for (std::size_t at = 0; at < keys.size(); at += kBatchKeys)
+    with_key_bytes(keys.subspan(at), use);
+}
+
+/// Gives a copy of each entry. A `Cursor` has the calls of `ObjectScan`.
+template <class K, class V, class Cursor>
+class EntryIterator {
+ public:
+  using iterator_category = std::input_iterator_tag;
+  using value_type = std::pair<K, V>;
+  using difference_type = std::ptrdiff_t;
+  using reference = const value_type&;
+  using pointer = const value_type*;
+
+  EntryIterator() = default;
+  explicit EntryIterator(Cursor cursor) : cursor_(std::make_shared<Cursor>(std::move(cursor))) {
+    ++*this;
+  }
+
+  reference operator*() const {
+    if (!entry_) throw_empty_handle();
+    return *entry_;
+  }
+  pointer operator->() const { return std::addressof(**this); }
+  EntryIterator& operator++() {
+    if (!cursor_) throw_empty_handle();
+    if (cursor_->next()) {
+      entry_.emplace(Stored<K>::load(cursor_->key()), Stored<V>::load(cursor_->value()));
+    } else {
+      entry_.reset();
+    }
+    return *this;
+  }
+  void operator++(int) { ++*this; }
+  bool operator==(std::default_sentinel_t /*end*/) const { return !entry_; }
+
+ private:
+  std::shared_ptr<Cursor> cursor_;
+  std::optional<value_type> entry_;
+};
+
+}  // namespace farheap::detail
