@@ -164,6 +164,14 @@ const VictimRole kScattering("scattering", [](Progress& progress, std::uint64_t)
   flush_and_await_death(heap, progress);
 });
 
+const VictimRole kUnlisting("unlisting", [](Progress& progress, std::uint64_t) {
+  Heap heap = open_small_heap();
+  auto map = heap.root<HashMap<int, Unlisted>>("map");
+  for (int i = 0; i < 50'000; ++i) map.put(0, Unlisted(make_chain(heap, 1)));
+  heap.close();
+  progress.flushed = 1;
+});
+
 class CollectorTest : public CrashTest {
  protected:
   void run_and_kill(const VictimRole& role, auto argument) {
@@ -273,6 +281,11 @@ TEST_F(CollectorTest, RunsAfterACrashUntilOnePassHasFinished) {
   close_heap();
   tags();
   EXPECT_EQ(passes, 2);
+}
+
+TEST_F(CollectorTest, RunsWithNoCrashAfterManyFieldsThatNoClassListed) {
+  run_and_kill(kUnlisting, 0);
+  EXPECT_EQ(tags().size(), 1U);
 }
 
 TEST_F(CollectorTest, OnlyAHeapThatHasOwnedObjectsKeepsOlderLibrariesOut) {

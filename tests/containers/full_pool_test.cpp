@@ -1,9 +1,15 @@
 // In a full pool, growth fails cleanly, while flushing and removal still work.
+#include <unistd.h>
+
+#include "base/pause_point.hpp"
 #include "farheap/cache.hpp"
+#include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "support/small_heap.hpp"
+#include "support/victim.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -24,6 +30,29 @@ std::uint64_t fill(Add add) {
       return number;
     }
   }
+}
+
+const VictimRole kRemover("remover", [](Progress& progress, std::uint64_t) {
+  Heap heap = open_small_heap();
+  auto map = heap.root<HashMap<std::uint64_t, std::array<char, 1000>>>("map");
+  fill([&](std::uint64_t key) { map.put(key, {}); });
+  // These use up what credit is left on every shard.
+  for (int shards = 0; shards < 20; ++shards) fill([&](std::uint64_t) { heap.make<char>(); });
+  progress.started = unwrap(map.space()).id();
+  const PauseAction stop("root.freeing", [&] {
+    progress.flushed = 1;
+    while (true) pause();
+  });
+  heap.remove_root("map");
+});
+
+TEST_F(ContainersInFullPoolTest, ARootWhoseRemovalACrashCutShortIsFreed) {
+  Victim victim(kRemover, 0);
+  const std::uint64_t id =
+      victim.kill_when([](const Progress& now) { return now.flushed != 0; }).started;
+  EXPECT_TRUE(heap().root_names().empty());
+  close_heap();
+  EXPECT_EQ(unwrap(heap().objects()).heap().spaces().open(id, "").count(), 0U);
 }
 
 TEST_F(ContainersInFullPoolTest, KeepWhatTheyAcceptedAndCanBeEmptied) {

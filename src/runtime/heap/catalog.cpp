@@ -293,11 +293,7 @@ void Catalog::remove_container(std::string_view name, Space& space, FunctionRef<
         "a root cannot be removed while the caller holds a guard on one of its entries");
   }
   if (const auto attachment = space.attachment()) attachment->before_removal();
-  try {
-    mark_as_garbage(space.id(), name);
-  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
-    // Freeing must work in a full pool. A crash from here on only wastes space.
-  }
+  put_first_unpaid(unwrap(garbage_), bytes_of(space.id()), name);  // Freeing works in a full pool.
   heap_.save_queued();  // A mark on a named root means nothing.
   unname();             // The last step that may fail.
   pause_point("root.unnamed");
