@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/system_error.hpp"
@@ -40,6 +41,15 @@ std::size_t stride_of(const mmsghdr& received) {
 
 ReceiveBuffer::ReceiveBuffer() : memory_(kSlots * kSlotBytes, Mapping::Pages::kSmall) {}
 
+/// What siblings share.
+struct DatagramClient::Channel {
+  Channel(const Endpoint& address, const ChannelKeys& secrets) : server(address), keys(secrets) {}
+
+  const Endpoint server;
+  const ChannelKeys keys;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> requests{0};
+};
+
 struct DatagramClient::Halves {
   explicit Halves(const ChannelKeys& keys)
       : sealer(keys.id, keys.request_key), reassembler(keys.id, keys.reply_key) {}
@@ -57,22 +67,31 @@ struct DatagramClient::Halves {
 };
 
 DatagramClient::DatagramClient(const Endpoint& server, const ChannelKeys& keys)
-    : socket_(open_socket(server, SOCK_DGRAM)) {
+    : DatagramClient(std::make_shared<Channel>(server, keys)) {}
+
+DatagramClient::DatagramClient(std::shared_ptr<Channel> channel)
+    : channel_(std::move(channel)), socket_(open_socket(channel_->server, SOCK_DGRAM)) {
+  const Endpoint& server = channel_->server;
   if (!socket_ || connect(socket_.get(), server.address(), server.address_length()) != 0) {
     const int error = errno;
     throw_errno<Unavailable>("cannot make a socket for " + server.to_string(), error);
   }
-  halves_ = std::make_unique<Halves>(keys);
+  halves_ = std::make_unique<Halves>(channel_->keys);
   halves_->buffer_bytes = grow_buffers(socket_, kSocketBufferBytes);
   set_option(socket_, SOL_UDP, UDP_GRO, 1);
 }
 
 DatagramClient::~DatagramClient() = default;
 
+std::unique_ptr<DatagramClient> DatagramClient::open_sibling() const {
+  return std::unique_ptr<DatagramClient>(new DatagramClient(channel_));
+}
+
 bool DatagramClient::send(std::string_view request) {
   FARHEAP_CHECK(request.size() <= kMaxRequestBytes);
   std::array<char, kPacketBytes> packet;
-  halves_->sealer.seal(request, packet.data());
+  halves_->sealer.seal_as(channel_->requests.fetch_add(1, std::memory_order_relaxed), request,
+                          packet.data());
   if (::send(socket_.get(), packet.data(), train_bytes(request.size()), 0) >= 0) return true;
   halves_->note_error();
   return false;

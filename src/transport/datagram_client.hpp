@@ -34,6 +34,11 @@ class DatagramClient {
   DatagramClient& operator=(const DatagramClient&) = delete;
   ~DatagramClient();
 
+  /// Another socket on the same channel, which gets the replies to its own requests. Any thread may
+  /// call this. Each socket refuses repeats by itself, so the caller must be able to tell a reply
+  /// to one socket's request from a reply to another's. Throws as the constructor does.
+  std::unique_ptr<DatagramClient> open_sibling() const;
+
   /// Seals and sends at most kMaxRequestBytes. Never blocks. False means that it surely was lost.
   bool send(std::string_view request);
 
@@ -51,7 +56,12 @@ class DatagramClient {
   int fd() const { return socket_.get(); }
 
  private:
+  struct Channel;
   struct Halves;
+
+  explicit DatagramClient(std::shared_ptr<Channel> channel);
+
+  std::shared_ptr<Channel> channel_;
   FileDescriptor socket_;
   std::unique_ptr<Halves> halves_;
 };

@@ -30,11 +30,11 @@ ChannelKeys::Key derive_key(const ChannelKeys::Key& root, std::uint64_t generati
 KeyGeneration::KeyGeneration(const ChannelKeys::Key& root, std::uint64_t generation)
     : number(generation), cipher(generation == 0 ? root : derive_key(root, generation)) {}
 
-void Sealer::seal(std::string_view message, char* train) {
+void Sealer::seal_as(std::uint64_t number, std::string_view message, char* train) {
   // At a million messages a second, the counter lasts for two years.
-  FARHEAP_CHECK(message.size() <= kMaxReplyBytes && next_number_ < kCanRotate);
+  FARHEAP_CHECK(message.size() <= kMaxReplyBytes && number < kCanRotate);
   const std::uint64_t counter =
-      next_number_++ | kCanRotate | (rotates_.load(std::memory_order_relaxed) ? kRotated : 0);
+      number | kCanRotate | (rotates_.load(std::memory_order_relaxed) ? kRotated : 0);
   if (key_generation(counter) != key_.number) [[unlikely]]
     key_ = KeyGeneration(root_, key_generation(counter));
   PacketHeader header{.channel = channel_,

@@ -30,7 +30,9 @@ class Sealer {
     if (!rotates_.load(std::memory_order_relaxed)) rotates_.store(true, std::memory_order_relaxed);
   }
   /// Writes the message's packets end to end: train_bytes(message.size()) in all.
-  void seal(std::string_view message, char* train);
+  void seal(std::string_view message, char* train) { seal_as(next_number_++, message, train); }
+  /// For sealers that share a key. No number may ever be used twice among them.
+  void seal_as(std::uint64_t number, std::string_view message, char* train);
   void prefetch() const { key_.cipher.prefetch(); }
 
  private:

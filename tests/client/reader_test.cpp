@@ -3,11 +3,13 @@
 #include "client/reader/reader.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <chrono>
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +38,7 @@ struct LoadedServer {
         reply.add_status(protocol::ReadStatus::kAbsent);
       }
       last_id = parser.id();
+      client_ports.insert(request.path.client.port());
       socket.reply(request.path,
                    reply.finish(id_to_echo.value_or(last_id),
                                 {.window = 32, .load = load, .busy_percent = busy_percent}));
@@ -51,6 +54,7 @@ struct LoadedServer {
   std::size_t longest_request = SIZE_MAX;
   std::size_t reads = 0;
   std::uint64_t last_id = 0;
+  std::set<std::uint16_t> client_ports;
   std::optional<std::uint64_t> id_to_echo;
 };
 
@@ -70,6 +74,7 @@ class ReaderTest : public testing::Test, private ReadSink {
     Read& read = reads_.emplace_back();
     read.started = now;
     read.key = key;
+    read.lane = lane;
     read.retain();
     reader.enqueue(read);
     return read;
@@ -80,7 +85,7 @@ class ReaderTest : public testing::Test, private ReadSink {
     now += gap;
     for (int i = 1; i < reads_at_once; ++i) queue_read();
     Read& read = queue_read();
-    reader.send_ready(now);
+    reader.send_ready(now, {}, lane);
     return read;
   }
 
@@ -120,6 +125,7 @@ class ReaderTest : public testing::Test, private ReadSink {
   Duration gap = 1ms;
   Duration first_trip = kTrip;
   int reads_at_once = 1;
+  LaneIndex lane = kCommonLane;
   std::string key;
   bool may_use_streams = false;
   std::size_t stream_reads = 0;
@@ -250,6 +256,115 @@ TEST(BusyCoresTest, OneCoreIsTheOnlyOneUntilAnotherIsBusyOrItStops) {
   EXPECT_EQ(run({3, 3, 5}), -1);
   EXPECT_EQ(run({5}), 5);
   EXPECT_EQ(run({}), -1);
+}
+
+TEST(LaneChoiceTest, OfThreadsThatKeepMeetingAllButOneMoveUntilTheyGatherOrAreAlone) {
+  LaneChoice choice;
+  Instant now = Clock::now();
+  const auto lanes_of = [&](const std::vector<std::uint32_t>& threads, Duration gap, bool gathers) {
+    std::set<LaneIndex> lanes;
+    for (int round = 0; round < 10; ++round) {
+      lanes.clear();
+      for (const auto thread : threads) lanes.insert(choice.choose(thread, gathers, now += gap));
+    }
+    return lanes;
+  };
+  const std::set common{kCommonLane};
+  EXPECT_EQ(lanes_of({1}, 20us, false), common);
+  EXPECT_EQ(lanes_of({1, 2, 3}, 1ms, false), common);
+  const std::set apart = lanes_of({1, 2, 3}, 20us, false);
+  EXPECT_EQ(apart.size(), 3U);
+  EXPECT_TRUE(apart.contains(kCommonLane));
+  EXPECT_EQ(lanes_of({1, 2, 3}, 20us, true), common);
+  EXPECT_EQ(lanes_of({1, 2, 3}, 20us, false).size(), 3U);
+  EXPECT_EQ(lanes_of({1, 2, 3}, 10ms, false), common);
+}
+
+class PrivateLaneTest : public ReaderTest {
+ protected:
+  /// Polls only the read's own lane, as its waiter does.
+  bool is_answered(const Read& read, const std::vector<LoadedServer*>& by) {
+    for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
+      for (LoadedServer* server : by) server->serve();
+      reader.poll_lane(read.lane, now += 10us, {});
+    }
+    return read.is_claimed();
+  }
+
+  void read_in_every_lane() {
+    for (lane = 0; lane < kLanes; ++lane) {
+      ASSERT_TRUE(is_answered(start_read(), {&first, &second}));
+    }
+  }
+};
+
+TEST_F(PrivateLaneTest, EachHasItsOwnSocketAndRequestIdsOnTheOneChannel) {
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
+  std::set<std::uint64_t> ids;
+  for (int round = 0; round < 3; ++round) {
+    for (lane = 0; lane < kLanes; ++lane) {
+      ASSERT_TRUE(is_answered(start_read(), {&first}));
+      EXPECT_TRUE(ids.insert(first.last_id).second);
+    }
+  }
+  EXPECT_EQ(first.client_ports.size(), kLanes);
+  EXPECT_EQ(first.socket.counters().rejected, 0U);
+}
+
+TEST_F(PrivateLaneTest, HalfOfThemReadTheSecondCopyUnlessItIsBusier) {
+  read_in_every_lane();
+  EXPECT_EQ(second.reads, kLanes / 2);
+  lane = 1;
+  EXPECT_EQ(share_of_second(100), 1);
+  second.busy_percent = 90;
+  share_of_second(500);
+  EXPECT_LT(share_of_second(500), 0.03);
+}
+
+TEST_F(PrivateLaneTest, ALateReadIsAnsweredByTheOtherCopy) {
+  read_in_every_lane();
+  for (lane = 1; lane <= 2; ++lane) {
+    const Read& read = start_read();
+    now += 5ms;
+    EXPECT_TRUE(is_answered(read, {lane == 1 ? &first : &second}));
+  }
+}
+
+TEST_F(PrivateLaneTest, AServerWithAQueueIsAskedOnTheCommonLink) {
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
+  first.load = 1;
+  read_in_every_lane();
+  first.client_ports.clear();
+  read_in_every_lane();
+  EXPECT_EQ(first.client_ports.size(), 1U);
+  first.load = 0;
+  now += 1s;
+  read_in_every_lane();
+  EXPECT_EQ(first.client_ports.size(), kLanes);
+}
+
+TEST_F(PrivateLaneTest, ReadsMoveOnWhenTheirServerLeavesTheRoutes) {
+  lane = 2;
+  const Read& read = start_read();
+  reader.set_routes({.servers = {second.route()}, .shards = {{1, {0}}}});
+  EXPECT_TRUE(is_answered(read, {&second}));
+  EXPECT_EQ(read.references, 0U);
+}
+
+TEST_F(PrivateLaneTest, AReadThatNobodyWaitsForIsFinishedByAPollOfAllLanes) {
+  lane = 2;
+  EXPECT_EQ(share_of_second(10), 0);
+  EXPECT_FALSE(reader.has_work());
+}
+
+TEST_F(PrivateLaneTest, TheyLeaveMostDescriptorsToTheProgram) {
+  rlimit before{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &before), 0);
+  const rlimit low{4 * static_cast<rlim_t>(second.socket.fd()), before.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low), 0);
+  read_in_every_lane();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &before), 0);
+  EXPECT_EQ(first.client_ports.size() + second.client_ports.size(), 1U);
 }
 
 class BadPathTest : public ReaderTest, public testing::WithParamInterface<PathFault> {};

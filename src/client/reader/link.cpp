@@ -33,7 +33,7 @@ constexpr Duration kPatiencePerLoad = 4us;
 
 // Below this, a server's queue is too short to be worth steering around.
 constexpr int kEasyPercent = 40;
-constexpr float kReadsInASharedPacket = 1.5F;
+constexpr float kReadsInASharedPacket = 2.5F;
 
 transport::ReceiveBuffer& receive_buffer() { return per_thread<transport::ReceiveBuffer>(); }
 
@@ -47,10 +47,21 @@ void store_if_changed(std::atomic<T>& target, T value) {
 }  // namespace
 
 Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink)
+    : Link(server, std::make_unique<transport::DatagramClient>(channel.endpoint, channel.keys),
+           owner, sink) {}
+
+// The lanes share a channel, so their request IDs are kept apart.
+Link::Link(const Link& common, LaneIndex lane)
+    : Link(common.server_, common.socket_->open_sibling(), common.owner_, common.sink_) {
+  next_serial_ += std::uint64_t{lane} << 56;
+}
+
+Link::Link(protocol::ServerId server, std::unique_ptr<transport::DatagramClient> socket,
+           LinkOwner& owner, ReadSink& sink)
     : server_(server),
       owner_(owner),
       sink_(sink),
-      socket_(std::make_unique<transport::DatagramClient>(channel.endpoint, channel.keys)),
+      socket_(std::move(socket)),
       max_bytes_in_flight_(socket_->receive_capacity_bytes()),
       round_trip_(kFirstRoundTrip) {
   urgent_.mean_item_bytes = 1024;
@@ -58,7 +69,7 @@ Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& own
 }
 
 bool Link::enqueue(Read& read) {
-  Inbox& inbox = inboxes_[read.lane % kInboxes];
+  Inbox& inbox = inboxes_[read.inbox % kInboxes];
   if (!read.bulk) {
     const std::lock_guard lock(inbox.lock);
     const std::uint8_t count = inbox.count.load(std::memory_order_relaxed);
@@ -286,6 +297,7 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
   const bool follows_a_pause = now > std::exchange(last_reply_, now) + Condition::kLifetime;
   window_ = std::max<std::uint16_t>(reply.signal().window, 1);
   load_ = reply.signal().load;
+  if (load_ != 0 && !has_met_a_queue(now)) queue_heard_at_.store(now, std::memory_order_relaxed);
   trial_.note_reply(reply.id());
   store_if_changed(silent_since_, Instant::max());
 

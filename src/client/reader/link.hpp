@@ -54,10 +54,14 @@ class Link {
 
   /// Throws `Unavailable` if it cannot have a socket.
   Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink);
+  /// A private lane's link to the same worker as `common`, which must be open.
+  Link(const Link& common, LaneIndex lane);
 
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read);
-  void prefetch_inbox(std::uint32_t lane) const { prefetch_for_write(&inboxes_[lane % kInboxes]); }
+  void prefetch_inbox(std::uint32_t number) const {
+    prefetch_for_write(&inboxes_[number % kInboxes]);
+  }
   /// A core, or `kNobody` while the link is idle.
   int attendant() const { return attendant_.load(std::memory_order_relaxed); }
   void take_over(int core, Instant now, Pace pace);
@@ -77,14 +81,21 @@ class Link {
   bool is_backed_up() const { return backed_up_.load(std::memory_order_relaxed); }
   /// Its datagrams, or the large ones, get no answer. It takes no reads until they do again.
   bool has_bad_path() const { return bad_path_.load(std::memory_order_relaxed); }
+  bool is_in_trouble() const { return is_suspect() || is_backed_up() || has_bad_path(); }
+  /// Whether a reply has lately said that requests queue at the server.
+  bool has_met_a_queue(Instant now) const {
+    return now < queue_heard_at_.load(std::memory_order_relaxed) + kQueueMemory;
+  }
   bool may_call_for_steering() const { return strained_.load(std::memory_order_relaxed); }
   /// Empty if nothing has been heard lately.
   std::optional<Condition> condition(Instant now);
   protocol::ServerId server() const { return server_; }
+  /// Only while it is open.
+  int descriptor() const { return socket_->fd(); }
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
   void add_stats(LinkStats& total);
 
-  /// The owner's list of open links.
+  /// Its lane's list of open links.
   std::atomic<Link*> next{nullptr};
 
  private:
@@ -92,6 +103,7 @@ class Link {
   static constexpr std::size_t kSlots = 32;
   static constexpr std::uint32_t kAllSlots = ~std::uint32_t{0};
 
+  static constexpr Duration kQueueMemory = std::chrono::milliseconds(20);
   static constexpr Duration kForcedHedgeTime = std::chrono::milliseconds(2);
 
   struct Request {
@@ -115,7 +127,8 @@ class Link {
     std::uint32_t mean_item_bytes = 0;
     Instant last_sent;
   };
-  /// Where one lane's ordinary reads are dropped off. It is all that most misses touch of a link.
+  /// Where a few threads' ordinary reads are dropped off. It is all that most misses touch of a
+  /// link.
   struct alignas(kCacheLineBytes) Inbox {
     SpinLock lock;
     bool closed = false;
@@ -124,6 +137,9 @@ class Link {
   };
   using Answers = absl::InlinedVector<Answer, 32>;
   using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
+
+  Link(protocol::ServerId server, std::unique_ptr<transport::DatagramClient> socket,
+       LinkOwner& owner, ReadSink& sink);
 
   std::string_view take_request(Instant now, RequestBuffer& buffer);
   Instant urgent_may_go_at() const;
@@ -165,6 +181,7 @@ class Link {
   std::atomic<bool> backed_up_{false};
   std::atomic<bool> bad_path_{false};
   std::atomic<bool> strained_{false};
+  std::atomic<Instant> queue_heard_at_{};
   std::atomic<std::uint8_t> busy_percent_{0};
   std::atomic<int> attendant_{kNobody};
 

@@ -12,6 +12,11 @@
 
 namespace farheap::client {
 
+/// All threads use the common lane's links. Each other lane is private to a few threads.
+using LaneIndex = std::uint8_t;
+inline constexpr LaneIndex kCommonLane = 0;
+inline constexpr LaneIndex kLanes = 9;
+
 /// A hedged read is in several requests at once. The first to claim it answers it, and its owner
 /// may reuse it only when `references` is back at zero.
 struct Read {
@@ -26,7 +31,9 @@ struct Read {
   /// Part of a scan: it gives way to other reads.
   bool bulk = false;
   /// Threads that differ here mostly queue their reads without meeting.
-  std::uint8_t lane = 0;
+  std::uint8_t inbox = 0;
+  /// Whoever waits for the read polls this lane.
+  std::atomic<LaneIndex> lane{kCommonLane};
   protocol::ContainerId container = 0;
   std::uint64_t hash = 0;
   Instant started;

@@ -1,8 +1,11 @@
 #include "client/reader/reader.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <chrono>
 #include <random>
+#include <utility>
 
 #include "farheap/errors.hpp"
 
@@ -12,6 +15,15 @@ namespace {
 // After this, a read goes over a stream, which survives any loss and knows why a copy is silent.
 constexpr int kMaxRetries = 4;
 constexpr Duration kUsualRoundTrip = std::chrono::microseconds(100);
+
+constexpr std::size_t kMostPrivateLinks = 128;
+constexpr Duration kSpillTime = std::chrono::milliseconds(2);
+
+// The kernel hands out the lowest free descriptor, so this leaves the program three quarters.
+bool can_spare(int descriptor) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && std::cmp_less(descriptor, limit.rlim_cur / 4);
+}
 
 // Such a link is no refuge from another's passing stall. A read goes there only once it is late.
 bool is_far_slower(const Link& link, const Link& other) {
@@ -50,9 +62,9 @@ void Reader::set_routes(const ReadRoutes& routes) {
       Pair& pair = pair_for(copies);
       const Pair* before = shards_[shard].exchange(&pair);
       // The coordinator has swapped copies that were sharing the load, which they go on doing.
-      if (before != nullptr && before != &pair && before->steering.share() > 0 &&
+      if (before != nullptr && before != &pair && before->steering[kCommonLane].share() > 0 &&
           before->copies == std::array{copies[1], copies[0]}) {
-        pair.steering.set_share(1 - before->steering.share());
+        pair.steering[kCommonLane].set_share(1 - before->steering[kCommonLane].share());
       }
     }
     for (const auto& copy : copies_) {
@@ -61,15 +73,24 @@ void Reader::set_routes(const ReadRoutes& routes) {
       for (auto& slot : copy->links) {
         Link* link = slot.exchange(nullptr);
         if (link == nullptr) continue;
-        unlist(*link);
+        lanes_[kCommonLane].remove(*link);
         dropped.push_back(link);
+      }
+      for (LaneIndex lane = 0; lane < kLanes; ++lane) {
+        Link* link = copy->private_links[lane].exchange(nullptr);
+        if (link == nullptr) continue;
+        lanes_[lane].remove(*link);
+        dropped.push_back(link);
+        --private_links_;
+        may_open_private_links_ = true;
       }
     }
   }
   for (Link* link : dropped) {
     for (Read* read : link->close()) reroute(*read, nullptr);
   }
-  if (!dropped.empty()) send_ready(Clock::now());
+  if (dropped.empty()) return;
+  for (Lane& lane : lanes_) lane.send_ready(Clock::now(), {});
 }
 
 Reader::Pair& Reader::pair_for(std::array<Copy*, 2> copies) {
@@ -81,11 +102,12 @@ Reader::Pair& Reader::pair_of(std::uint64_t hash) const {
   return *shards_[shard].load(std::memory_order_acquire);
 }
 
-void Reader::expect(std::uint64_t hash, std::uint32_t lane) const {
+void Reader::expect(std::uint64_t hash, std::uint32_t thread_number) const {
+  if (lane_choice_.is_private(thread_number)) return;
   const Copy* copy = pair_of(hash).copies.front();
   const Link* link =
       copy != nullptr ? copy->links.front().load(std::memory_order_acquire) : nullptr;
-  if (link != nullptr) link->prefetch_inbox(lane);
+  if (link != nullptr) link->prefetch_inbox(thread_number);
 }
 
 void Reader::reroute(Read& read, const Link* avoid) {
@@ -111,9 +133,8 @@ Instant Reader::all_silent_since(const Read& read, const Link& link) const {
 // A copy's first worker, unless it is slow or full. Keeping to few links is what lets misses share
 // packets. Null means a stream.
 Link* Reader::choose(const Read& read, const Link* avoid) {
-  Pair& pair = pair_of(read.hash);
-  auto [first, second] = pair.copies;
-  if (second != nullptr && is_steered_to_second(pair, read.started)) std::swap(first, second);
+  if (Link* link = choose_private(read)) return link;
+  const auto [first, second] = in_order(pair_of(read.hash), kCommonLane, read.started);
   Link* backed_up = nullptr;
   Link* doubtful = nullptr;
   for (Copy* copy : {first, second}) {
@@ -136,22 +157,27 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
   return other != nullptr ? other : doubtful;
 }
 
-bool Reader::is_steered_to_second(Pair& pair, Instant now) {
-  const auto [first, second] = pair.copies;
-  Steering& steering = pair.steering;
-  const Link* preferred = first->links.front().load(std::memory_order_acquire);
+// The copy that this lane should ask comes first.
+std::array<Reader::Copy*, 2> Reader::in_order(Pair& pair, LaneIndex lane, Instant now) {
+  auto [first, second] = pair.copies;
+  if (second == nullptr) return pair.copies;
+  if (lane % 2 != 0) std::swap(first, second);
+  Steering& steering = pair.steering[lane];
+  const Link* preferred = first->first_link(lane);
   if (steering.share() == 0 && (preferred == nullptr || !preferred->may_call_for_steering())) {
-    return false;
+    return {first, second};
   }
   if (steering.is_due(now)) {
-    steering.revise(now, condition_of(*first, now), condition_of(*second, now));
+    steering.revise(now, condition_of(first->first_link(lane), now),
+                    condition_of(second->first_link(lane), now));
   }
-  return random_fraction_at(now, steering_salt_) < steering.share();
+  if (random_fraction_at(now, steering_salt_ * (lane + 1)) < steering.share())
+    std::swap(first, second);
+  return {first, second};
 }
 
 // A copy with no recent news is taken to be as good as any, so that it gets tried.
-Condition Reader::condition_of(const Copy& copy, Instant now) const {
-  Link* link = copy.links.front().load(std::memory_order_acquire);
+Condition Reader::condition_of(Link* link, Instant now) const {
   if (link == nullptr) return {.round_trip = std::min(round_trip(), kUsualRoundTrip)};
   const std::optional<Condition> heard = link->condition(now);
   return heard ? *heard : Condition{.round_trip = round_trip()};
@@ -181,31 +207,81 @@ Link* Reader::open_link(Copy& copy, std::size_t channel) {
     return nullptr;  // Out of descriptors. The stream is already open.
   }
   Link* link = links_.back().get();
-  link->next.store(open_links_.load());
-  open_links_.store(link);
+  lanes_[kCommonLane].add(*link);
   copy.links[channel].store(link);
   return link;
 }
 
-// The link keeps its `next`, so a thread that is standing on it can go on.
-void Reader::unlist(const Link& link) {
-  std::atomic<Link*>* at = &open_links_;
-  while (at->load() != &link) at = &at->load()->next;
-  at->store(link.next.load());
+// Half of the private lanes prefer the second copy: they share no packets, so spreading them costs
+// nothing. They serve only while all is well. Repeats, and reads of a server that has a queue, go
+// to the common links, which keep to the server's window. Null means those.
+Link* Reader::choose_private(const Read& read) {
+  const LaneIndex lane = read.lane.load(std::memory_order_relaxed);
+  if (lane == kCommonLane) return nullptr;
+  Copy* copy = in_order(pair_of(read.hash), lane, read.started).front();
+  Link* link = nullptr;
+  if (copy != nullptr && read.retries.load(std::memory_order_relaxed) == 0) {
+    const Link* common = copy->first_link(kCommonLane);
+    if (common == nullptr) common = open_link(*copy, 0);
+    if (common != nullptr && !common->is_in_trouble()) {
+      link = copy->first_link(lane);
+      if (link == nullptr && may_open_private_links_) link = open_private_link(*copy, lane);
+    }
+  }
+  if (link != nullptr && !link->is_in_trouble() && !link->has_met_a_queue(read.started))
+    return link;
+  spilled_at_[lane].store(Instant::max(), std::memory_order_relaxed);
+  return nullptr;
 }
 
-bool Reader::has_work() const {
-  for (const Link* link = open_links_; link != nullptr; link = link->next) {
-    if (link->has_work()) return true;
+Link* Reader::open_private_link(Copy& copy, LaneIndex lane) {
+  const std::lock_guard lock(mutex_);
+  if (copy.dropped || copy.private_links[lane] != nullptr) return copy.private_links[lane];
+  std::unique_ptr<Link> link;
+  try {
+    link = std::make_unique<Link>(*copy.links.front(), lane);
+  } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): the common link serves instead.
   }
-  return false;
+  if (!link || private_links_ == kMostPrivateLinks || !can_spare(link->descriptor())) {
+    may_open_private_links_ = false;
+    return nullptr;
+  }
+  ++private_links_;
+  lanes_[lane].add(*links_.emplace_back(std::move(link)));
+  return copy.private_links[lane] = links_.back().get();
 }
+
+bool Reader::has_spilled(LaneIndex lane, Instant now) {
+  const Instant at = spilled_at_[lane].load(std::memory_order_relaxed);
+  if (at == Instant::max()) spilled_at_[lane].store(now, std::memory_order_relaxed);
+  return now - kSpillTime < at;
+}
+
+void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
+  lanes_[lane].send_ready(now, pace);
+  if (has_spilled(lane, now)) lanes_[kCommonLane].send_ready(now, pace);
+}
+
+bool Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
+  if (lanes_[lane].poll(now, pace)) return true;
+  return lane != kCommonLane && (has_spilled(lane, now) || !lanes_[lane].has_work()) &&
+         lanes_[kCommonLane].poll(now, pace);
+}
+
+bool Reader::poll(Instant now, Pace pace) {
+  bool replied = false;
+  for (Lane& lane : lanes_) {
+    if (!lane.poll(now, pace)) continue;
+    replied = true;
+    now = Clock::now();
+  }
+  return replied;
+}
+
+bool Reader::has_work() const { return std::ranges::any_of(lanes_, &Lane::has_work); }
 
 Duration Reader::round_trip() const {
-  Duration shortest = Duration::max();
-  for (const Link* link = open_links_; link != nullptr; link = link->next) {
-    shortest = std::min(shortest, link->round_trip());
-  }
+  const Duration shortest = lanes_[kCommonLane].shortest_round_trip();
   return shortest == Duration::max() ? kUsualRoundTrip : shortest;
 }
 

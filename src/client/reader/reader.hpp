@@ -11,7 +11,8 @@
 #include <vector>
 
 #include "client/read_routes.hpp"
-#include "client/reader/busy_cores.hpp"
+#include "client/reader/lane.hpp"
+#include "client/reader/lane_choice.hpp"
 #include "client/reader/link.hpp"
 
 namespace farheap::client {
@@ -23,15 +24,21 @@ class Reader final : private LinkOwner {
   /// The first call comes before any read.
   void set_routes(const ReadRoutes& routes);
 
-  /// Takes over one reference to the read. It leaves with the next `send_ready` or `poll`.
+  /// The lane for the reads that this thread is about to queue.
+  LaneIndex choose_lane(std::uint32_t thread_number, Pace pace, Instant now) {
+    return lane_choice_.choose(thread_number, pace.gather_time != Duration::zero(), now);
+  }
+  /// Takes over one reference to the read. It leaves with its lane's next `send_ready` or `poll`.
   void enqueue(Read& read) { reroute(read, nullptr); }
-  /// A hint that a read with this hash is about to be queued.
-  void expect(std::uint64_t hash, std::uint32_t lane) const;
-  void send_ready(Instant now, Pace pace = {});
-  /// True if any reply came.
+  /// A hint that this thread is about to queue a read with this hash.
+  void expect(std::uint64_t hash, std::uint32_t thread_number) const;
+  void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
+  /// Moves one lane's reads along. True if any reply came.
+  bool poll_lane(LaneIndex lane, Instant now, Pace pace);
+  /// The same for every lane.
   bool poll(Instant now, Pace pace = {});
   /// For the background thread: polls in place of a lone busy thread, if there is one.
-  bool stand_in(Instant now);
+  bool stand_in(Instant now) { return lanes_[kCommonLane].stand_in(now); }
   bool has_work() const;
 
   Duration round_trip() const;
@@ -42,9 +49,16 @@ class Reader final : private LinkOwner {
   /// kept, without its sockets, for the life of the reader.
   struct Copy {
     explicit Copy(const ReadServer& from) : server(from), links(from.channels.size()) {}
+    /// The lane's link to the first worker, if it has one yet.
+    Link* first_link(LaneIndex lane) const {
+      return (lane == kCommonLane ? links.front() : private_links[lane])
+          .load(std::memory_order_acquire);
+    }
 
     ReadServer server;
     std::vector<std::atomic<Link*>> links;  // Each is made when it is first needed.
+    /// By lane. They lead to the first worker.
+    std::array<std::atomic<Link*>, kLanes> private_links{};
     bool dropped = false;
   };
   /// The copies of some shards, the preferred first. Either may be null. It is kept as they are.
@@ -52,36 +66,37 @@ class Reader final : private LinkOwner {
     explicit Pair(std::array<Copy*, 2> both) : copies(both) {}
 
     const std::array<Copy*, 2> copies;
-    Steering steering;
+    std::array<Steering, kLanes> steering;
   };
-
-  /// The core of each link that is in use.
-  using Attendants = absl::InlinedVector<int, 16>;
 
   void reroute(Read& read, const Link* avoid) override;
   Instant all_silent_since(const Read& read, const Link& link) const override;
   Link* choose(const Read& read, const Link* avoid);
   Pair& pair_for(std::array<Copy*, 2> copies);
   Pair& pair_of(std::uint64_t hash) const;
-  bool is_steered_to_second(Pair& pair, Instant now);
-  Condition condition_of(const Copy& copy, Instant now) const;
+  std::array<Copy*, 2> in_order(Pair& pair, LaneIndex lane, Instant now);
+  Condition condition_of(Link* link, Instant now) const;
   Link* other_worker(Copy& copy, const Link* avoid);
   Link* open_link(Copy& copy, std::size_t channel);
-  Attendants attendants() const;
-  void relieve_busiest(int core, Instant now, Pace pace);
-  Pace for_core(int core, Pace pace) const;
-  void unlist(const Link& link);
+  Link* choose_private(const Read& read);
+  Link* open_private_link(Copy& copy, LaneIndex lane);
+  bool has_spilled(LaneIndex lane, Instant now);
 
   ReadSink& sink_;
   const std::uint64_t steering_salt_;
   std::vector<std::atomic<Pair*>> shards_;
-  std::atomic<Link*> open_links_{nullptr};
-  BusyCores busy_cores_;
+  std::atomic<bool> may_open_private_links_{true};
+  std::array<Lane, kLanes> lanes_;
+  /// When one of each private lane's reads last went to a common link. It is
+  /// `Instant::max()` until a poll dates it.
+  std::array<std::atomic<Instant>, kLanes> spilled_at_{};
+  LaneChoice lane_choice_;
 
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<Copy>> copies_;
   std::map<std::array<Copy*, 2>, Pair> pairs_;
   std::vector<std::unique_ptr<Link>> links_;
+  std::size_t private_links_ = 0;
 };
 
 }  // namespace farheap::client

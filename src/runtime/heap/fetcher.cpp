@@ -16,13 +16,32 @@ constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
 
 }  // namespace
 
+Fetcher::Fetcher(OpenHeap& heap, Engine& engine)
+    : heap_(heap), engine_(engine), store_(engine.store()) {
+  for (client::LaneIndex lane = 0; lane < client::kLanes; ++lane) {
+    lane_pollers_[lane].fetcher = this;
+    lane_pollers_[lane].lane = lane;
+  }
+}
+
+bool Fetcher::start_and_send(Space& space, std::span<const Wanted> objects, Access access,
+                             Instant now) {
+  PinTable& pins = Scheduler::pins();
+  pins.lookahead().clear();
+  const client::Pace pace = Scheduler::of_this_thread().pace();
+  const client::LaneIndex lane =
+      access == Access::kOnce ? client::kCommonLane
+                              : reader_.choose_lane(pins.thread().thread_number(), pace, now);
+  const bool all_started = std::ranges::all_of(objects, [&](const Wanted& object) {
+    return start(space, object, access, lane, now) != Start::kNoFetchFree;
+  });
+  reader_.send_ready(now, pace, lane);
+  return all_started;
+}
+
 void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access access) {
   const Instant now = Clock::now();
-  Scheduler::pins().lookahead().clear();
-  for (const Wanted& object : objects) {
-    if (start(space, object, access, now) == Start::kNoFetchFree) break;
-  }
-  reader_.send_ready(now, Scheduler::of_this_thread().pace());
+  start_and_send(space, objects, access, now);
   engine_.background().keep_awake(heap_);
   heap_.help(now, Helper::kBusy);
 }
@@ -36,13 +55,12 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
 
   std::uint64_t content = store_.index.peek(hash);
   if (!Index::is_fetch(content)) {
-    Scheduler::pins().lookahead().clear();
-    Start started = start(space, {key, hash}, access, now);
-    reader_.send_ready(now, Scheduler::of_this_thread().pace());
+    const bool started = start_and_send(space, std::array{Wanted{key, hash}}, access, now);
     heap_.help(now, Helper::kBusy);
-    if (started == Start::kNoFetchFree) {
+    if (!started) {
       const auto retry = [&] {
-        return start(space, {key, hash}, access, Clock::now()) != Start::kNoFetchFree;
+        return start(space, {key, hash}, access, client::kCommonLane, Clock::now()) !=
+               Start::kNoFetchFree;
       };
       wait({retry, this, patience.deadline, &heap_});
     }
@@ -58,13 +76,14 @@ void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant 
                              Instant deadline) {
   const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
   const std::uint32_t generation = fetch.end.generation();
+  const client::LaneIndex lane = fetch.lane.load(std::memory_order_relaxed);
   if (!store_.index.contains(hash, content)) return;
   const std::span upcoming = Scheduler::pins().lookahead().from(engine_.fetches().id(), hash);
   // A busy thread does best to come back to a task once, when all that it asked for is there.
   if (upcoming.size() > 1 && Scheduler::of_this_thread().has_other_tasks()) {
     wait_for_all(upcoming, std::min(deadline, now + kWaitForWholeBatch));
   }
-  wait_for_all(std::array{Lookahead::Fetching{hash, &fetch.end, generation}}, deadline);
+  wait_for_all(std::array{Lookahead::Fetching{hash, &fetch.end, generation, lane}}, deadline);
   // A waiter polls for itself, so the background thread is needed only once it gives up.
   if (!fetch.end.has_come_since(generation)) engine_.background().keep_awake(heap_);
 }
@@ -76,6 +95,7 @@ void Fetcher::await_prefetched() {
 }
 
 void Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline) {
+  if (fetches.empty()) return;
   Watch watch;
   const auto all_ended = [&] {
     for (const Lookahead::Fetching& each : fetches) prefetch_for_read(each.end);
@@ -85,7 +105,7 @@ void Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant
     if (!fetches.empty()) watch = {&fetches.front().end->word(), fetches.front().generation};
     return fetches.empty();
   };
-  wait({all_ended, this, deadline, &heap_, &watch});
+  wait({all_ended, &lane_pollers_[fetches.front().lane], deadline, &heap_, &watch});
 }
 
 // Another core has probably installed it.
@@ -105,13 +125,15 @@ Index::Slot* Fetcher::find(const Index::Locked& home, const Space& space, std::s
   });
 }
 
-Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access, Instant now) {
+Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
+                              client::LaneIndex lane, Instant now) {
   PinTable& pins = Scheduler::pins();
   Fetch* fetch = engine_.fetches().try_take(pins.thread().thread_number(), reserve_);
   if (fetch == nullptr) return Start::kNoFetchFree;
   fetch->claimed.store(false, std::memory_order_relaxed);
   fetch->retries.store(0, std::memory_order_relaxed);
-  fetch->lane = static_cast<std::uint8_t>(pins.thread().thread_number());
+  fetch->lane.store(lane, std::memory_order_relaxed);
+  fetch->inbox = static_cast<std::uint8_t>(pins.thread().thread_number());
   fetch->bulk = access == Access::kOnce;
   fetch->container = space.id();
   fetch->hash = object.hash;
@@ -137,7 +159,7 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
     answered(std::array{client::Answer{fetch, false, {}}}, now);
     return Start::kStarted;
   }
-  pins.lookahead().add(engine_.fetches().id(), {object.hash, &fetch->end, generation});
+  pins.lookahead().add(engine_.fetches().id(), {object.hash, &fetch->end, generation, lane});
   space.counters(pins).misses.fetch_add(1, std::memory_order_relaxed);
   fetch->references.store(2, std::memory_order_relaxed);  // The index's, and the reader's.
   reader_.enqueue(*fetch);

@@ -5,6 +5,7 @@
 // there, so a slow reply can never displace a newer value, however long after that it comes.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <exception>
@@ -33,7 +34,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     Instant deadline = Instant::max();
   };
 
-  Fetcher(OpenHeap& heap, Engine& engine) : heap_(heap), engine_(engine), store_(engine.store()) {}
+  Fetcher(OpenHeap& heap, Engine& engine);
 
   /// A hint that `prefetch` is about to be given this object.
   void expect_start(std::uint64_t hash) const {
@@ -55,8 +56,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Queue queue_for(std::uint64_t hash, Access access);
 
   bool poll(Instant now, client::Pace pace) override {
-    while (kept_bytes_.load(std::memory_order_relaxed) != 0 && install_kept(now)) {
-    }
+    retry_kept(now);
     return reader_.poll(now, pace);
   }
   bool has_work() const { return kept_bytes_ != 0 || reader_.has_work(); }
@@ -91,9 +91,21 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     Fetch* fetch;
     Whereabouts whereabouts;
   };
+  struct LanePoller final : ReplySource {
+    bool poll(Instant now, client::Pace pace) override {
+      fetcher->retry_kept(now);
+      return fetcher->reader_.poll_lane(lane, now, pace);
+    }
+
+    Fetcher* fetcher = nullptr;
+    client::LaneIndex lane = client::kCommonLane;
+  };
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
 
-  Start start(Space& space, const Wanted& object, Access access, Instant now);
+  /// Stops at the first that finds no fetch free, and then returns false.
+  bool start_and_send(Space& space, std::span<const Wanted> objects, Access access, Instant now);
+  Start start(Space& space, const Wanted& object, Access access, client::LaneIndex lane,
+              Instant now);
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline);
   void warm(const Lookahead::Fetching& arrival) const;
@@ -109,6 +121,10 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
 
   void keep_until_room(Fetch& fetch, bool exists, std::string_view value, Instant now);
+  void retry_kept(Instant now) {
+    while (kept_bytes_.load(std::memory_order_relaxed) != 0 && install_kept(now)) {
+    }
+  }
   bool install_kept(Instant now);
   void give_up_on(const KeptAnswer& answer);
 
@@ -128,6 +144,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Store& store_;
   const FetchPool::Reserve reserve_{engine_.fetches()};
   client::Reader reader_{*this};
+  std::array<LanePoller, client::kLanes> lane_pollers_;
   std::atomic<std::uint64_t> failure_serial_{0};
   std::atomic<bool> stopped_{false};
   std::atomic<std::size_t> kept_bytes_{0};

@@ -48,6 +48,8 @@ class Lookahead {
     std::uint64_t hash;
     const FetchEnd* end;
     std::uint32_t generation;
+    /// The reader's lane that brings it.
+    std::uint8_t lane;
   };
 
   void clear() { fetching_.clear(); }

@@ -1,14 +1,9 @@
-// Which core serves which of a heap's links.
-//
-// A packet costs its core about 10 us, so a core that attends several links has little time left
-// for its own tasks. Links are spread over the busy cores, and a lone one leaves them all to the
-// background thread.
+#include "client/reader/lane.hpp"
+
 #include <sched.h>
 
 #include <algorithm>
 #include <chrono>
-
-#include "client/reader/reader.hpp"
 
 namespace farheap::client {
 namespace {
@@ -24,13 +19,40 @@ constexpr Duration kShortGather = 20us;
 
 }  // namespace
 
-void Reader::send_ready(Instant now, Pace pace) {
-  if (pace.gather_time > kShortGather) return;
-  for (Link* link = open_links_; link != nullptr; link = link->next) link->send_ready(now, pace);
+void Lane::add(Link& link) {
+  link.next.store(links_.load());
+  links_.store(&link);
 }
 
-bool Reader::poll(Instant now, Pace pace) {
-  for (Link* link = open_links_; link != nullptr; link = link->next) link->prefetch_attendance();
+// The link keeps its `next`, so a thread that is standing on it can go on.
+void Lane::remove(const Link& link) {
+  std::atomic<Link*>* at = &links_;
+  while (at->load() != &link) at = &at->load()->next;
+  at->store(link.next.load());
+}
+
+bool Lane::has_work() const {
+  for (const Link* link = links_; link != nullptr; link = link->next) {
+    if (link->has_work()) return true;
+  }
+  return false;
+}
+
+Duration Lane::shortest_round_trip() const {
+  Duration shortest = Duration::max();
+  for (const Link* link = links_; link != nullptr; link = link->next) {
+    shortest = std::min(shortest, link->round_trip());
+  }
+  return shortest;
+}
+
+void Lane::send_ready(Instant now, Pace pace) {
+  if (pace.gather_time > kShortGather) return;
+  for (Link* link = links_; link != nullptr; link = link->next) link->send_ready(now, pace);
+}
+
+bool Lane::poll(Instant now, Pace pace) {
+  for (Link* link = links_; link != nullptr; link = link->next) link->prefetch_attendance();
   if (pace.is_busy) {
     const int core = sched_getcpu();
     busy_cores_.note(core, now);
@@ -38,7 +60,7 @@ bool Reader::poll(Instant now, Pace pace) {
     pace = for_core(core, pace);
   }
   bool replied = false;
-  for (Link* link = open_links_; link != nullptr; link = link->next) {
+  for (Link* link = links_; link != nullptr; link = link->next) {
     if (link->poll(now, pace)) {
       replied = true;
       now = Clock::now();
@@ -47,29 +69,29 @@ bool Reader::poll(Instant now, Pace pace) {
   return replied;
 }
 
-bool Reader::stand_in(Instant now) {
+bool Lane::stand_in(Instant now) {
   const std::optional<int> busy = busy_cores_.the_only_one(now);
   const int core = sched_getcpu();
   if (!busy || busy == core || attendants().size() < kLinksWorthStandingIn) return false;
   now = Clock::now();
-  for (Link* link = open_links_; link != nullptr; link = link->next) {
+  for (Link* link = links_; link != nullptr; link = link->next) {
     if (link->attendant() == busy) link->take_over(core, now, kStandInPace);
   }
   return poll(now, kStandInPace);
 }
 
-Reader::Attendants Reader::attendants() const {
+Lane::Attendants Lane::attendants() const {
   Attendants cores;
-  for (const Link* link = open_links_; link != nullptr; link = link->next) {
+  for (const Link* link = links_; link != nullptr; link = link->next) {
     if (const int core = link->attendant(); core != Link::kNobody) cores.push_back(core);
   }
   return cores;
 }
 
-void Reader::relieve_busiest(int core, Instant now, Pace pace) {
+void Lane::relieve_busiest(int core, Instant now, Pace pace) {
   const Attendants cores = attendants();
   const auto too_many = std::ranges::count(cores, core) + 2;
-  for (Link* link = open_links_; link != nullptr; link = link->next) {
+  for (Link* link = links_; link != nullptr; link = link->next) {
     if (std::ranges::count(cores, link->attendant()) < too_many) continue;
     link->take_over(core, now, pace);
     return;
@@ -77,7 +99,7 @@ void Reader::relieve_busiest(int core, Instant now, Pace pace) {
 }
 
 // A core that is left with many links sends fewer packets on each.
-Pace Reader::for_core(int core, Pace pace) const {
+Pace Lane::for_core(int core, Pace pace) const {
   const auto attended = std::ranges::count(attendants(), core);
   pace.gather_time = pace.gather_time * std::clamp<std::ptrdiff_t>(attended, 2, 4) / 2;
   return pace;
