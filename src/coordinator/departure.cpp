@@ -18,14 +18,14 @@ bool drain_is_stuck(const Pool& pool, const Server& server) {
 }
 
 /// Another server that is on its way out, or has ended lately and has no successor yet.
-const Server* expected_back(Pool& pool, const Server& leaver) {
+const Server* expected_back(Pool& pool, const Server& leaver, bool even_if_stuck) {
   for (const auto& [id, server] : pool.roster.servers()) {
     if (&server == &leaver) continue;
     const bool absent = !server.up() && !server.forgotten &&
                         pool.now - server.heard_at < kExpectedBackFor &&
                         !pool.roster.hears_at(server.about.address);
     const bool leaving = server.up() && server.stop_asked_at && server.assigned.draining &&
-                         !drain_is_stuck(pool, server);
+                         (even_if_stuck || !drain_is_stuck(pool, server));
     if (absent || leaving) return &server;
   }
   return nullptr;
@@ -38,12 +38,20 @@ bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
          pool.two_copies_bytes() + space.credit_bytes <= space.limit_bytes();
 }
 
+/// Whether the server is sure not to be let go while `leaver` is away. A stored drain comes before
+/// any such permission. One that is draining has none if this leader gave it none, and it has gone
+/// on running since it stopped listening to earlier leaders.
+bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
+  if (!server.steadily_heard_since(*leaver.stop_asked_at)) return false;
+  return !server.assigned.draining || (!server.let_go && server.shown_roll.term == pool.term &&
+                                       server.steadily_heard_since(server.shown_roll.term_since));
+}
+
 /// The shards that keep the leaver from going. A lost one cannot move, and has nothing to lose.
 std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suffices) {
   const auto is_twin = [&](const protocol::Member& member) {
     const Server& other = pool.roster.at(member.server);
-    return member.complete() && &other != &leaver && !other.assigned.draining &&
-           other.steadily_heard_since(*leaver.stop_asked_at);
+    return member.complete() && &other != &leaver && will_stay(pool, other, leaver);
   };
   std::size_t needed = 0;
   for (const auto& [id, copies] : leaver.assigned.copies_by_heap) {
@@ -71,7 +79,7 @@ std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {
   if (!leaver.reported || !pool.has_heard_every_server())
     return "the leader is hearing the servers";
 
-  const Server* awaited = expected_back(pool, leaver);
+  const Server* awaited = expected_back(pool, leaver, /*even_if_stuck=*/!leaver.assigned.draining);
   const bool hands_over = pool_can_spare(pool, leaver) && !drain_is_stuck(pool, leaver);
   const std::size_t needed = count_needed_copies(pool, leaver, !hands_over && awaited == nullptr);
   const bool its_turn = awaited == nullptr ? hands_over : pool_can_easily_spare(pool, leaver);
@@ -80,7 +88,10 @@ std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {
     leaver.assigned.transferring_at = pool.now;
     repairer.review_heaps_on(leaver);
   }
-  if (needed == 0) return {};
+  if (needed == 0) {
+    leaver.let_go = true;
+    return {};
+  }
   if (leaver.assigned.draining && hands_over)
     return fmt::format("{} shards have yet to move", needed);
   if (awaited != nullptr) {

@@ -112,6 +112,7 @@ void Leader::link_closed(LinkId link) {
 
 void Leader::tick() {
   repairer_.tick();
+  repairer_.run();  // Repairs have the first claim on any room.
   balancer_.tick();
   load_spreader_.tick();
   if (remove_abandoned_imports(pool_)) allowances_.note_removal();
@@ -204,7 +205,11 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Repor
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportSlow& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
-  if (Server* server = holder_of(*heap, request.server)) repairer_.note_slow(*heap, *server);
+  Server* server = holder_of(*heap, request.server);
+  // One that is late because it has too much to do needs less load, and a repair would add more.
+  if (server != nullptr && !starvation_.is_saturated(*server, pool_.now)) {
+    repairer_.note_slow(*heap, *server);
+  }
   pool_.actions.send(link, HeapReply{.request = request.request});
 }
 

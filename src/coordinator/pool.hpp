@@ -21,6 +21,8 @@ struct Pool {
   std::mt19937_64& random;
   const Instant& now;
   Instant elected_at = now;
+  /// Of this leader's rolls. A server that shows it takes no more orders from an earlier leader.
+  std::uint64_t term = 0;
   Catalog catalog{roster, actions, random};
   /// Heaps with a shard in repair or on the move, or waiting for a place. Periodic work looks at
   /// these alone.
@@ -37,6 +39,8 @@ struct Pool {
   bool spans_domains = false;
   /// When a failed or draining member last had to stay, because no server would take its place.
   Streak stranded;
+  /// The same for a member that is down, alone.
+  Streak repair_stranded;
   /// The bytes that servers are about to drop, as moves and repairs end.
   std::map<ServerId, std::uint64_t> dropping;
 

@@ -161,6 +161,7 @@ void RollCall::stored(Pool& pool) {
   if (step_ == Step::kStoringBallot) {
     // A server of the first release keeps whatever it is sent, so the ballot is the best known.
     offered_ = heard_;
+    pool.term = term_;
     offered_.move_to_term(term_, stored_.generation());
     for_every_server_ = true;
     step_ = Step::kCheckingCatalog;

@@ -167,6 +167,7 @@ class Review {
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) {
       if (!slow(leaver)) pool_.stranded.extend(pool_.now);
+      if (!server(leaver).up()) pool_.repair_stranded.extend(pool_.now);
       return;
     }
     placer().book(leaver, *target, role_of(shard, leaver), bytes);
@@ -228,6 +229,8 @@ class Review {
   }
 
   void move_away(ShardIndex index, Server& leaver) {
+    // Room that turns up goes to a waiting repair first.
+    if (pool_.repair_stranded.active(pool_.now)) return;
     // Only its targets limit a drain, so that as many as possible pull at once.
     if (!leaver.assigned.draining && busy_moving(leaver)) return;
     const Shard& shard = heap_.record.shards[index];

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr double kStarvedShare = 0.35;
 constexpr double kUnstarvedShare = 0.06;
 constexpr std::uint32_t kLeastStarvedMillicores = 200;
+constexpr double kSaturatedShare = 0.8;
+constexpr Duration kStarvationRememberedFor = 2s;
 constexpr Duration kStarvedFor = 950ms;
 constexpr Duration kReportStandsFor = 1s;
 
@@ -21,6 +23,7 @@ bool StarvationWatch::note(ServerId server, const protocol::LoadReport& load, In
   Report& report = reports_[server];
   report.at = now;
   report.starved_share = load.starved_millicores / std::max(1.0, 1.0 * load.awake_millicores);
+  if (report.starved_share >= kStarvedShare) report.ever_starved.extend(now);
   if (report.starved_share < kStarvedShare || load.starved_millicores < kLeastStarvedMillicores) {
     report.starved = {};
     return false;
@@ -34,6 +37,13 @@ bool StarvationWatch::note(ServerId server, const protocol::LoadReport& load, In
   }
   std::ranges::sort(others);
   return !others.empty() && others[others.size() / 2] <= kUnstarvedShare;
+}
+
+bool StarvationWatch::is_saturated(const Server& server, Instant now) const {
+  const auto report = reports_.find(server.id());
+  return server.rates.busy_share >= kSaturatedShare && report != reports_.end() &&
+         now - report->second.at <= kReportStandsFor &&
+         !report->second.ever_starved.within(kStarvationRememberedFor, now);
 }
 
 }  // namespace farheap::coordinator

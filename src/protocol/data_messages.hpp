@@ -264,6 +264,10 @@ struct ReadTail {
 /// must have reached `shard_epoch` (else `kBehind`), so that it refuses older writes, and must hold
 /// the shard, as a member or ousted. The puller merges by version, keeps every tombstone
 /// until it is complete, and puts in its tail what is above both its own watermark and the page's.
+///
+/// After the objects come the older versions that the unsaved ones replaced, and then a tombstone
+/// of version zero, which only says that those are all there. A source that lacks some sends
+/// neither.
 struct Pull {
   HeapId heap = 0;
   ShardIndex shard = 0;

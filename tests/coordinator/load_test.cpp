@@ -166,6 +166,23 @@ TEST_F(Load, AServerThatLosesHalfOfItsCoreIsReplacedUnlessAllDo) {
   EXPECT_FALSE(members(heap).contains(1));
 }
 
+TEST_F(Load, AServerThatIsLateFromOverloadIsNotReplacedUnlessItAlsoLosesItsCore) {
+  start(4);
+  const HeapId heap = open("a", kMiB);
+  server(1).busy_percent = 100;
+  const auto report_for = [&](Duration duration, std::uint32_t starved, bool late) {
+    for (const Instant end = now + duration; now < end; run_for(250ms)) {
+      leader().machine->receive(1, LoadReport{1000, starved}, now);
+      if (late) ask(ReportSlow{.owner = owner(heap), .server = 1});
+    }
+  };
+  report_for(1s, 10, false);
+  report_for(10s, 10, true);
+  EXPECT_TRUE(members(heap).contains(1));
+  report_for(500ms, 500, true);
+  EXPECT_FALSE(members(heap).contains(1));
+}
+
 TEST_F(Load, ASlowServerKeepsTheShardsOfWhichItIsTheOnlyCompleteMember) {
   start(4);
   const HeapId heap = open("a", kMiB);

@@ -23,6 +23,14 @@ class Drop : public ReplicaTest {
     return {protocol::ContainerDrop{kContainer, {1, number}}.key_in(kHeap, 0, 1), std::nullopt,
             protocol::kDropsContainer};
   }
+  /// Returns whether it reports that it has taken back the writes after this one.
+  bool set_aside_second_server(std::uint64_t cutoff) {
+    shard().ousted = {
+        {2, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
+    set_members({{1}, filling(3, 0)});
+    publish();
+    return fill_state(2) == protocol::FillState::kDone;
+  }
   static std::uint64_t count(TestOwner& owner) {
     return owner.ask_for<protocol::CountResult>(protocol::Count{0, kContainer}).objects;
   }
@@ -104,6 +112,34 @@ TEST_F(Drop, ReachesACopyThatMissedItAndWasAdmittedAgain) {
   publish();
   EXPECT_EQ(count(absent), 1U);
   EXPECT_EQ(used_bytes(2), used_bytes(1));
+}
+
+TEST_F(Drop, ThatWasNeverSavedIsTakenBackWithTheWritesAroundIt) {
+  TestOwner owner = owner_at(2);
+  fill(owner);
+  const std::uint64_t before = used_bytes(2);
+  owner.write(kObjects + 2, {{"1", "unsaved"}, {"kept", std::nullopt, kOther}}, kObjects);
+  // This one was refused at first, so it comes after a newer write, and is then saved.
+  owner.write(kObjects + 1, {{"1", "new"}});
+  owner.write(kObjects + 4, {drop_through(kObjects + 3), {"2", "later"}});
+  ASSERT_TRUE(set_aside_second_server(kObjects + 1));
+  EXPECT_EQ(used_bytes(2), before);
+
+  set_members({{1}, {2}});
+  shard().ousted.clear();
+  publish();
+  EXPECT_EQ(count(owner), kObjects - 1);
+  EXPECT_EQ(owner.read("1"), "new");
+  EXPECT_EQ(owner.read("2"), "old");
+  EXPECT_EQ(owner.read("kept", kOther), "v");
+}
+
+TEST_F(Drop, ThatSweptAContainerCannotBeTakenBackAndTheServerSaysSo) {
+  TestOwner owner = owner_at(2);
+  fill(owner);
+  owner.write(kObjects + 2, {{"1", "new"}});
+  owner.write(kObjects + 1, {drop_through(kObjects)});
+  EXPECT_FALSE(set_aside_second_server(kObjects));
 }
 
 TEST_F(Drop, ThatIsMalformedOrReachesAheadOfItselfIsRefused) {

@@ -26,13 +26,19 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
                              std::uint64_t generation, PageDecoder& page) {
   const Ledger::Strain strain = ledger_.strain();
   Room allowed{.growth_bytes = strain.growth_bytes, .undo_bytes = strain.undo_bytes};
+  protocol::Version without_undo;
   // Even an empty page carries the watermark.
   for (bool more = true; more; more = page.has_objects()) {
     while (page.has_objects() && !run_.full()) {
       protocol::StoredObject object;
-      if (!page.next(object) || !run_.add(*heap, shard, write_of(object))) {
+      const bool decoded = page.next(object);
+      if (decoded && object.version == protocol::Version{}) {
+        without_undo = {};
+      } else if (!decoded || !run_.add(*heap, shard, write_of(object))) {
         run_.clear();
         return DataStatus::kBadRequest;
+      } else if (object.version > page.saved()) {
+        without_undo = std::max(without_undo, object.version);
       }
     }
     const std::span<const ContainerWrite> writes = run_.prepare();
@@ -47,6 +53,7 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
     lane_.quiesce();
     outputs_.serve_reads();
   }
+  heap->shard(shard).note_pulled_without_undo(without_undo);
   return DataStatus::kOk;
 }
 

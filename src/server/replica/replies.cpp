@@ -95,6 +95,11 @@ void PageEncoder::add_stored(protocol::ContainerId container, const Object& obje
   frame_.append_value(pool_, object);
 }
 
+void PageEncoder::add_stored(const protocol::StoredObject& object) {
+  count_item();
+  WireWriter(frame_.bytes()).put(object);
+}
+
 void PageEncoder::add_scanned(const Object& object, bool keys_only) {
   count_item();
   WireWriter out(frame_.bytes());

@@ -28,6 +28,7 @@ class PageEncoder {
   static std::size_t memory_for(std::size_t page_bytes) { return 2 * (page_bytes + kPageBytes); }
 
   void add_stored(protocol::ContainerId container, const Object& object);
+  void add_stored(const protocol::StoredObject& object);
   void add_scanned(const Object& object, bool keys_only);
   bool holds(std::size_t bytes) const { return count_ > 0 && frame_.size() >= bytes; }
 

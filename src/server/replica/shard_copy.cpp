@@ -147,9 +147,6 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   for (const ContainerWrite& change : writes) {
     if (!room.for_any || unmet_growth(change, room) != 0)
       return {DataStatus::kNoSpace, applied.growth_bytes};
-    if (change.write.version > saved_) {
-      pulled_unsaved_through_ = std::max(pulled_unsaved_through_, change.write.version);
-    }
     merge(lane, change, merging);
   }
   if (!sweeps_.empty()) applied.status = DataStatus::kBehind;

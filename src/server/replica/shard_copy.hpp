@@ -10,7 +10,9 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "protocol/container_drop.hpp"
@@ -94,6 +96,13 @@ class ShardCopy {
   using TakeObject = absl::FunctionRef<bool(protocol::ContainerId, const Object&)>;
   protocol::DataStatus read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
                                  TakeObject take);
+
+  /// Offers the older versions that are kept of these objects, if none is missing and they are
+  /// within `most_bytes`. Returns whether it did.
+  using Names = std::map<protocol::ContainerId, std::set<std::string, std::less<>>>;
+  bool read_replaced(const Names& names, std::size_t most_bytes, TakeObject take);
+  /// A fill has brought unsaved writes up to this one, without what they replaced.
+  void note_pulled_without_undo(protocol::Version through);
 
   /// True for one caller when there are tombstones to forget or tables to sweep. That caller then
   /// calls `keep_up()` until there is no more.
@@ -205,7 +214,7 @@ class ShardCopy {
   std::vector<DroppedTable> dropped_tables_;
   /// The newest write that cannot be taken back.
   protocol::Version no_undo_through_;
-  /// The newest that a fill has brought unsaved, and so without what it replaced.
+  /// The newest that a fill has brought unsaved, without what it replaced.
   protocol::Version pulled_unsaved_through_;
   std::atomic<bool> rolled_back_{false};
 };

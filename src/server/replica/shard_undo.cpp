@@ -5,6 +5,7 @@
 // the copy therefore keeps what it replaced: an object in the write's tail entry, and a dropped
 // table in `dropped_tables_`. Where it cannot, it notes that it has no way back past that write.
 #include <algorithm>
+#include <mutex>
 #include <string>
 #include <utility>
 
@@ -79,6 +80,32 @@ void ShardCopy::free_all_kept(Lane& lane) {
   });
   free_dropped_tables(lane, {UINT64_MAX, UINT64_MAX});
   no_undo_through_ = pulled_unsaved_through_ = {};
+}
+
+bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeObject take) {
+  const std::lock_guard hold(lock_);
+  if (std::max(no_undo_through_, pulled_unsaved_through_) > saved_ ||
+      names.contains(protocol::kDropsContainer)) {
+    return false;
+  }
+  std::vector<std::pair<protocol::ContainerId, const Object*>> found;
+  std::size_t bytes = 0;
+  tail_.read_from(0, [&](const KeyLog::Entry& entry) {
+    if (entry.replaced == nullptr) return true;
+    const auto keys = names.find(entry.container);
+    if (keys == names.end() || !keys->second.contains(entry.key)) return true;
+    found.emplace_back(entry.container, entry.replaced);
+    bytes += protocol::footprint(entry.key.size(), entry.replaced->value_bytes());
+    return bytes <= most_bytes;
+  });
+  if (bytes > most_bytes) return false;
+  for (const auto& [container, object] : found) take(container, *object);
+  return true;
+}
+
+void ShardCopy::note_pulled_without_undo(protocol::Version through) {
+  const std::lock_guard hold(lock_);
+  pulled_unsaved_through_ = std::max(pulled_unsaved_through_, through);
 }
 
 void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, protocol::ServerId self,

@@ -102,11 +102,13 @@ class PullJob final : public Job {
       return encode_refusal(id_, DataStatus::kNoSpace);
     const bool more = walk_.step(*tables, [this](std::uint64_t /*hash*/, const Object& object) {
       page_.add_stored(walk_.container(), object);
+      if (object.version() > start_.saved) unsaved_[walk_.container()].emplace(object.key());
       return !page_.holds(page_bytes_);
     });
     if (more && (!page_.holds(page_bytes_) || !walk_.within().can_stop())) {
       return std::nullopt;
     }
+    if (!unsaved_.empty()) add_replaced();
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
     if (shard_.progress().generation != start_.generation) {
       return encode_refusal(id_, DataStatus::kStale);
@@ -115,12 +117,23 @@ class PullJob final : public Job {
   }
 
  private:
+  void add_replaced() {
+    const auto add = [this](protocol::ContainerId container, const Object& object) {
+      page_.add_stored(container, object);
+      return true;
+    };
+    if (!shard_.read_replaced(unsaved_, protocol::kPageBytes, add)) return;
+    const auto& [container, keys] = *unsaved_.begin();
+    page_.add_stored({.container = container, .erased = true, .key = *keys.begin()});
+  }
+
   std::uint64_t id_;
   std::size_t page_bytes_;
   std::shared_ptr<HeapCopy> heap_;
   ShardCopy& shard_;
   ShardCopy::Progress start_;
   ShardWalk walk_;
+  ShardCopy::Names unsaved_;
   PageEncoder page_ = PageEncoder::object_page(heap_->store().pages(), id_, start_.saved);
 };
 

@@ -157,6 +157,34 @@ TEST_F(SetAsideCopy, OutlastsAnotherOwnerAndAnotherLeader) {
   lose_survivor_and_check();
 }
 
+TEST_F(Hazard, ACopyThatWasFilledWithUnsavedWritesCanTakeThemBack) {
+  start({.servers = 4, .shards = 1});
+  const std::size_t first = holder(0, 0);
+  const std::size_t source = holder(0, 1);
+  const Value saved = get(0);
+  world.run_for(100ms);
+  sim.network.block(owner->address(), server_address(first));
+  ASSERT_EQ(await(owner->write({{0, 100, false}, {1}}), 10ms), Outcome::kPending);
+  crash_owner();
+  // With no owner, those writes stay unsaved while the shard moves.
+  sim.drain(source, true);
+  const auto second = [&] { return sim.index_of(sim.record().shards[0].members[1].server); };
+  ASSERT_TRUE(eventually([&] { return sim.healthy() && second() != source; }));
+  const std::size_t sleeper = second();
+  ASSERT_NE(stored(sleeper, 0), saved);
+
+  hold_repairs();
+  sim.servers[sleeper]->pause();
+  reopen();
+  ASSERT_EQ(get(0), saved);
+  sim.servers[first] = nullptr;
+  sim.servers[sleeper]->resume();
+  heal();
+  EXPECT_EQ(get(0), saved);
+  read_all();
+  audit(sim);
+}
+
 TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {
   start({.shards = 1});
   const std::size_t leading = holder(0, 0);

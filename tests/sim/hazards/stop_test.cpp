@@ -48,6 +48,59 @@ TEST_F(Stop, OneOfTwoGoesAndTheOtherWaitsForItToReturn) {
   audit(sim);
 }
 
+class StopInAFullPool : public Stop,
+                        public ::testing::WithParamInterface<std::tuple<int, int, int, int>> {};
+
+TEST_P(StopInAFullPool, BothServersGoInTheEnd) {
+  const auto [servers, shards, gap_s, percent] = GetParam();
+  start({.servers = static_cast<std::size_t>(servers),
+         .shards = static_cast<std::uint32_t>(shards),
+         .capacity_bytes = 1 << 20,
+         .page_bytes = 65536,
+         .rebalance = true});
+  for (Key key = kKeys; sim.heap_bytes() < sim.limit_bytes() * percent / 100 &&
+                        await(owner->write({{key, 8000}})) == Outcome::kOk;)
+    ++key;
+  int restarts = 0;
+  for (std::size_t index = 0; index < 2; ++index) {
+    sim.stop_server(index, [&, index] {
+      world.after(5s, [&, index] {
+        sim.start_server(index);
+        ++restarts;
+      });
+    });
+    world.run_for(std::chrono::seconds(gap_s));
+  }
+  ASSERT_TRUE(world.run_until([&] { return restarts == 2; }, 120s));
+  read_all();
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, StopInAFullPool,
+                         ::testing::Combine(::testing::Values(3, 4, 5, 6),
+                                            ::testing::Values(2, 3, 5, 8, 16, 64),
+                                            ::testing::Values(0, 16),
+                                            ::testing::Values(30, 50, 70, 100)));
+
+TEST_F(Stop, TwoThatShareAShardWhichFitsNowhereElseGoInTurn) {
+  start({.servers = 2, .shards = 1, .capacity_bytes = 4 << 20, .page_bytes = 65536});
+  for (Key key = kKeys; key < kKeys + 150; ++key)
+    ASSERT_EQ(await(owner->write({{key, 8000}})), Outcome::kOk);
+  // Together they have room to spare, so both drains are admitted.
+  for (int i = 0; i < 6; ++i) sim.add_server(1 << 20);
+  world.run_for(2s);
+  int restarts = 0;
+  for (std::size_t index = 0; index < 2; ++index) {
+    sim.stop_server(index, [&, index] {
+      world.after(5s, [&, index] {
+        sim.start_server(index);
+        ++restarts;
+      });
+    });
+  }
+  ASSERT_TRUE(world.run_until([&] { return restarts == 2; }, 120s));
+  audit(sim);
+}
+
 TEST_F(Stop, ATwinThatHasDiedUnnoticedDoesNotCount) {
   start({.servers = 2});
   sim.network.block(server_address(1), "*");
