@@ -52,8 +52,25 @@ end beside short transfers, so one group at a time may keep its locks.
 Prepaying the journal would fail same-size overwrites and frees in a full pool, which must work. It is unpaid, and
 a batch closes at 4 MiB of grouped copies, so that it fits the eighth of a server that even the smallest pool keeps free.
 
-A free cannot both go with its group and wait for a barrier, as a plain free does. It goes with the group, and the
-guide says that the unlinking must be grouped or flushed.
+## Frees
+
+A free cannot both go with its group and wait for a barrier, as a plain free does. At first it went with the group, so a
+pointer dangled if a plain write had removed it and the crash lost that write.
+
+| Option | Verdict |
+|---|---|
+| Flush before a group that frees | Both promises hold, but a local access waits for the network, and for everything that is dirty. |
+| See whether the group itself removes the pointer | A plain write may have removed a second one. |
+| Always wait for a barrier | A program that uses only groups would leak at each crash, where it had not. |
+| Wait only if a plain write may be unsaved | Chosen. |
+
+The heap has one flag for that, which a write sets when it dirties an object, and a finished barrier clears. Pops, a cache's waiting
+puts and a guard around the group dirty nothing at first, so they count too. A free that waits leaves a note with its group, and
+[the collector](collecting.md) frees the object after a crash unless a pointer has come back. Notes are erased one round trip after their objects,
+or a crash between the two would leak.
+
+A group that makes one object and frees another took 1.6 to 1.8 µs, and 3.3 to 3.8 with a plain write before each (three runs each, on an
+overloaded machine).
 
 ## Checks
 

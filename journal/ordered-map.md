@@ -38,3 +38,10 @@ nodes, where the other finds everything in cache. Remembering the last leaf woul
 
 A search first gave up on a damaged tree after 100,000 new starts. With `no-journal` planted, each failing lookup spun through all of them.
 A lower limit could fail a writer at a busy end of a sound tree. It now gives up when it is led to the *same* wrong node a hundred times running.
+
+## A loop's copy of its leaf
+
+The copy hid writes that had ended, so a loop that put each next key stopped after the first. Pinning the leaf for each step
+would cost a lookup for each entry. Instead each step compares one version number, and searches again from its last key if that has
+moved. Seven numbers are shared among the leaves, so another thread's writes cost a loop a search for one in seven, and a group moves them
+all. Writers leave them alone while no loop is open.

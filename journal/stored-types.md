@@ -18,6 +18,8 @@ Public headers take no third-party library, so Boost.PFR was out.
 | Evaluate an initialiser that notes its target's type | Field types of derived structs | Used. GCC crashes if the target is an anonymous union, which is skipped. |
 | `bit_cast` from bytes at compile time | Whether any member, private or not, is a pointer, reference or union | Used for classes that cannot be taken apart. |
 | Cast there and back, and read each byte | Which bytes are padding | Used for the same classes. The compilers disagree on `long double`. |
+| Set each bit of a specimen, and see which field changes | The width and place of each bit-field | Used. GCC has no way to give their names. |
+| Print the values 0 to 127 as one list of template arguments | Enumerators | Used. Only one that has moved is an error, so they may be added or renamed. A closing `kCount` looks just like one that was pushed along, and is refused too. |
 
 Wrong guesses:
 

@@ -88,10 +88,13 @@ const VictimRole kEscaping("escaping", [](Progress& progress, std::uint64_t argu
   Heap heap = open_small_heap();
   Heap other = open_small_heap("other");
   UniquePtr<Node> owner = make_chain(heap, static_cast<int>(argument), 2);
-  if (escape == kReleased) (void)owner.release();
-  if (escape == kInOtherHeap) other.root<Queue<Node>>("queue").push_back({0, std::move(owner)});
-  if (escape == kGuardInOtherHeap) other.root<Node>("node").write()->child.reset(std::move(owner));
-  if (escape == kAbandoned) {
+  if (escape == kReleased) {
+    (void)owner.release();
+  } else if (escape == kInOtherHeap) {
+    other.root<Queue<Node>>("queue").push_back({0, std::move(owner)});
+  } else if (escape == kGuardInOtherHeap) {
+    other.root<Node>("node").write()->child.reset(std::move(owner));
+  } else if (escape == kAbandoned) {
     heap.root<Owners>("owners").put(0, std::move(owner));
     heap.abandon_root("owners");
   }
@@ -157,7 +160,7 @@ const VictimRole kScattering("scattering", [](Progress& progress, std::uint64_t)
   UniquePtr<Node> chain;
   for (int i = 0; i < kScattered; ++i) {
     chain = make_unique<Node>(heap, 1, std::move(chain));
-    if (i % 100 == 99) owners.put(i, std::move(chain));
+    if (i % 100 == 99) owners.put(i, std::exchange(chain, nullptr));
     if (i % 1000 == 0) garbage.push_back(make_chain(heap, -1));
     for (int skipped = 0; skipped < 63; ++skipped) make_unique<char>(heap);
   }

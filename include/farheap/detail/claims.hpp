@@ -84,7 +84,7 @@ void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
 /// `UsageError` for a copy.
 void take_claim(const AnyOwningField& field);
 /// Call it before a claim leaves a far object other than by being given up. Until the caller's open
-/// writes are saved, a crash makes the object one that is never freed by itself.
+/// writes are saved, a crash makes the object one that only the collector frees.
 void start_move(ObjectId id);
 
 /// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
@@ -117,7 +117,7 @@ class ValueChange {
   /// the field is a copy of one that is stored elsewhere.
   void adopt(const AnyOwningField& field);
   /// The same for a field that is already in place, so that a copy cannot be refused. Its object
-  /// gains an owner if it is shared, and is otherwise never freed by itself.
+  /// gains an owner if it is shared, and is otherwise left to the collector.
   void adopt_in_place(const AnyOwningField& field) noexcept;
   /// For a field of a new value that will not be stored. Ends its claim, if that became loose
   /// during this change.

@@ -165,8 +165,9 @@ bool Collector::try_write_freed_note(WritePin& note, std::uint64_t object) {
     if (unpaid_notes_ != 0) unpaid_notes_ = 0;
     return true;
   }
-  return unpaid_notes_ < kMostUnpaidNotes && ++unpaid_notes_ <= kMostUnpaidNotes &&
-         notes_.try_resize(note, headroom, {}, /*unpaid=*/true);
+  if (unpaid_notes_ >= kMostUnpaidNotes) return false;
+  ++unpaid_notes_;
+  return notes_.try_resize(note, headroom, {}, /*unpaid=*/true);
 }
 
 }  // namespace farheap::runtime
