@@ -201,6 +201,8 @@ class Program {
                  "Silence before a heap can be reopened");
     node.add_option("--rebalance", policy.rebalance, "Whether to even out the servers")
         ->default_str("true");
+    node.add_option("--hot-percent", policy.hot_percent, "How busy a server is before reads move")
+        ->check(CLI::Range(protocol::kLeastHotPercent, std::uint32_t{100}));
   }
 
   void add_cluster(CLI::App& parent) {

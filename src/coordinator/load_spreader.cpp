@@ -12,11 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kHotShare = protocol::kHotPercent / 100.0;
-/// A hot server is cooled to this, if the others are cooler still.
-constexpr double kCoolShare = kHotShare - 0.2;
-/// A smaller difference between two servers is taken for noise.
-constexpr double kLeastGapShare = 0.1;
 /// For the records to arrive, and for a whole heartbeat interval to pass under them.
 constexpr Duration kTakesEffectIn = 600ms;
 /// Copying shards is load too, so a burst must not start it.
@@ -25,6 +20,12 @@ constexpr Duration kMovesAfter = 5s;
 constexpr double kWriteSeconds = 0.3e-6;
 /// A server that is this much busier than its reads and writes explain has other work.
 constexpr double kMostScale = 4;
+
+double hot_share(const Policy& policy) { return policy.hot_percent / 100.0; }
+/// A hot server is cooled to this, if the others are cooler still.
+double cool_share(const Policy& policy) { return 0.6 * hot_share(policy); }
+/// A smaller difference between two servers is taken for noise.
+double least_gap_share(const Policy& policy) { return 0.2 * hot_share(policy); }
 
 double workers_of(const Server& server) { return std::max(server.about.workers, 1U); }
 
@@ -39,6 +40,7 @@ std::vector<ShardIndex> shards_read_from(const Heap& heap, const Server& server)
 }  // namespace
 
 void LoadSpreader::note(const Server& server, protocol::LoadReport load) {
+  if (server.latest.busy_percent < pool_.policy.hot_percent) return;
   HotServer& state = hot_[server.id()];
   state.hot.extend(pool_.now);
   state.heaps = std::move(load.heaps);
@@ -50,7 +52,8 @@ void LoadSpreader::tick() {
   for (auto& [id, state] : hot_) {
     Server* server = pool_.roster.find(id);
     if (pool_.policy.rebalance && server != nullptr && server->takes_shards() &&
-        server->rates.busy_share >= kHotShare && pool_.now - state.changed_at >= kTakesEffectIn) {
+        server->rates.busy_share >= hot_share(pool_.policy) &&
+        pool_.now - state.changed_at >= kTakesEffectIn) {
       cool(*server, state);
     }
     state.heaps.clear();
@@ -68,7 +71,7 @@ void LoadSpreader::cool(Server& server, HotServer& state) {
   const auto each_heap = [&](auto change, bool just_one) {
     bool changed = false;
     for (const protocol::HeapLoad& load : state.heaps) {
-      if (server.rates.busy_share <= kCoolShare || (changed && just_one)) break;
+      if (server.rates.busy_share <= cool_share(pool_.policy) || (changed && just_one)) break;
       Heap* heap = pool_.catalog.find(load.heap);
       if (heap == nullptr || load.millicores == 0 || !pool_.confirmed(*heap)) continue;
       const std::size_t shards = shards_read_from(*heap, server).size();
@@ -81,13 +84,13 @@ void LoadSpreader::cool(Server& server, HotServer& state) {
   const bool may_move =
       state.hot.length(pool_.now) >= kMovesAfter && server.assigned.transfers == 0;
   // One kind of change at a time, since each makes the heaps' loads out of date.
-  if (each_heap(&LoadSpreader::swap_within_homes, false) ||
-      each_heap(&LoadSpreader::swap_every_shard, false) ||
-      (may_move && each_heap(&LoadSpreader::move_preferred_copies, true))) {
-    state.changed_at = pool_.now;
-    pool_.actions.events.push_back(fmt::format("server {} at {} is hot, so some reads go elsewhere",
-                                               hex_id(server.id()), server.about.address));
-  }
+  const bool swapped = each_heap(&LoadSpreader::swap_within_homes, false) ||
+                       each_heap(&LoadSpreader::swap_every_shard, false);
+  if (!swapped && !(may_move && each_heap(&LoadSpreader::move_preferred_copies, true))) return;
+  state.changed_at = pool_.now;
+  pool_.actions.events.push_back(
+      fmt::format("server {} at {} is hot, so {}", hex_id(server.id()), server.about.address,
+                  swapped ? "some reads go to other copies" : "some shards move off it"));
 }
 
 bool LoadSpreader::swap_within_homes(Server& server, Heap& heap, double shard_cores) {
@@ -96,7 +99,7 @@ bool LoadSpreader::swap_within_homes(Server& server, Heap& heap, double shard_co
   for (const ShardIndex index : shards_read_from(heap, server)) {
     const protocol::Shard& shard = heap.record.shards[index];
     const Server& second = pool_.roster.at(shard.members.back().server);
-    if (server.rates.busy_share > kCoolShare && is_movable(pool_, shard) &&
+    if (server.rates.busy_share > cool_share(pool_.policy) && is_movable(pool_, shard) &&
         placer.widening(second, Role::kPreferred) == 0 &&
         placer.widening(server, Role::kSecond) == 0 &&
         try_shift(server, {{server.id(), -shard_cores}, {second.id(), shard_cores}})) {
@@ -151,7 +154,7 @@ bool LoadSpreader::move_preferred_copies(Server& server, Heap& heap, double shar
   }
   const double cores = shard_cores * static_cast<double>(shards.size());
   // A server that is hot with other work gains nothing from losing a few reads.
-  if (coolest == nullptr || cores / workers_of(server) < kLeastGapShare / 100 ||
+  if (coolest == nullptr || cores / workers_of(server) < least_gap_share(pool_.policy) / 100 ||
       !try_shift(server, {{server.id(), -cores}, {coolest->id(), cores}})) {
     return false;
   }
@@ -165,7 +168,7 @@ bool LoadSpreader::try_shift(const Server& server, const Shift& shift) {
     const Server& other = pool_.roster.at(entry.first);
     const double share = other.rates.busy_share + (entry.second / workers_of(other));
     return entry.second <= 0 || (other.takes_shards() && pool_.now >= other.avoided_until &&
-                                 share <= server.rates.busy_share - kLeastGapShare);
+                                 share <= server.rates.busy_share - least_gap_share(pool_.policy));
   };
   if (!std::ranges::all_of(shift, can_take)) return false;
   // The next heartbeats correct these guesses.

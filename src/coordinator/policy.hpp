@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "protocol/heap_record.hpp"
+#include "protocol/server_control.hpp"
 
 namespace farheap::coordinator {
 
@@ -21,6 +22,8 @@ struct Policy {
   Duration owner_timeout = std::chrono::seconds(3);
   /// Whether shards move to even out the servers. They always move off a full one.
   bool rebalance = true;
+  /// A server that is busier than this may have reads moved away.
+  std::uint32_t hot_percent = protocol::kHotPercent;
 };
 
 }  // namespace farheap::coordinator

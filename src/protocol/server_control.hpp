@@ -103,15 +103,16 @@ struct HeapLoad {
   FARHEAP_FIELDS(heap, millicores)
 };
 
-/// A server that is busier than this may have reads moved away.
+/// How busy a server must be to count as hot: by default, and at the least.
 inline constexpr std::uint32_t kHotPercent = 50;
+inline constexpr std::uint32_t kLeastHotPercent = 2;
 
 /// Follows each regular heartbeat of a server that is at work, and covers the time since the last.
 struct LoadReport {
   std::uint32_t awake_millicores = 0;
   /// The part of that in which a worker was stopped, throttled or kept from its core.
   std::uint32_t starved_millicores = 0;
-  std::vector<HeapLoad> heaps;  // Only from a server that is hot.
+  std::vector<HeapLoad> heaps;  // Only from a server that may count as hot.
   FARHEAP_FIELDS(awake_millicores, starved_millicores, heaps)
 };
 

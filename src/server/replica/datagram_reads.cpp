@@ -34,7 +34,6 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
     lookups_.push_back({item.container, item.key, hash, &shard});
   }
   heap.note_owner_activity();
-  heap.note_read(parser.count());
   requests_.push_back({&owner, parser.id(), first, parser.count()});
   return requests_.size() - 1;
 }
@@ -84,7 +83,9 @@ std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal 
     reply = protocol::ReadReplyBuilder(reply_, request.count);
     for (std::size_t i = 0; i < request.count; ++i) reply.add_status(ReadStatus::kFenced);
   }
-  return reply.finish(request.id, signal);
+  const std::string_view bytes = reply.finish(request.id, signal);
+  request.owner->heap->note_read(request.count, bytes.size());
+  return bytes;
 }
 
 void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, const Lookup& lookup) {

@@ -50,9 +50,15 @@ class HeapCopy {
   /// Whether there was any since the last call.
   bool take_owner_activity() { return active_.exchange(false, std::memory_order_relaxed); }
 
-  /// Estimates what a datagram that asks for so many objects costs a worker.
-  void note_read(std::size_t objects) {
-    read_ns_.fetch_add(kPacketNs + (objects * kObjectNs), std::memory_order_relaxed);
+  /// Estimates what a datagram that asked for so many objects has cost a worker.
+  void note_read(std::size_t objects, std::size_t reply_bytes) {
+    read_ns_.fetch_add(kPacketNs + (objects * kObjectNs) + (reply_bytes / kBytesPerNs),
+                       std::memory_order_relaxed);
+  }
+  /// Starts to load what a datagram touches here.
+  void prefetch_for_reads() const {
+    prefetch_for_read(this);
+    prefetch_for_write(&read_ns_);
   }
   /// The sum since the last call.
   std::uint64_t take_read_ns() { return read_ns_.exchange(0, std::memory_order_relaxed); }
@@ -77,6 +83,7 @@ class HeapCopy {
  private:
   static constexpr std::uint64_t kPacketNs = 4500;
   static constexpr std::uint64_t kObjectNs = 120;
+  static constexpr std::uint64_t kBytesPerNs = 3;
 
   const protocol::HeapId id_;
   std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.

@@ -74,11 +74,11 @@ std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
   for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
     between_heaps();
     const std::uint64_t read_ns = heap->take_read_ns();
-    if (read_ns > 0 && busy_percent_ >= protocol::kHotPercent) {
+    if (read_ns > 0 && busy_percent_ >= protocol::kLeastHotPercent) {
       load.heaps.push_back({heap->id(), millicores(read_ns)});
     }
   }
-  if (load.awake_millicores < kLeastReportedMillicores) return std::nullopt;
+  if (load.awake_millicores < kLeastReportedMillicores && load.heaps.empty()) return std::nullopt;
   return load;
 }
 

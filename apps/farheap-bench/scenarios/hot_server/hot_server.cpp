@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -29,6 +30,7 @@ class HotServer : public Scenario {
     flags.add("--workers", workers_, "The hot server's worker cores");
     flags.add("--second-workers", second_workers_, "Those of the server with the second copies");
     flags.add("--rebalance", rebalance_, "Lets the coordinator move reads off the hot server");
+    flags.add("--spare-servers", spares_, "Servers of one worker, which join once all is loaded");
     flags.add("--shards", shards_, "Shards in each heap");
     flags.add("--cores", reader_cores_, "Cores that send the clients' requests");
     flags.add("--background-cores", background_cores_, "Cores for the clients' write-back");
@@ -95,13 +97,15 @@ class HotServer : public Scenario {
 
   void share_out_cpus() {
     const unsigned readers = reader_cores_ + (load_.light_client ? 1 : 0);
-    plan_ = CpuPlan::share_out(readers + background_cores_, workers_ + second_workers_);
+    plan_ = CpuPlan::share_out(readers + background_cores_, workers_ + second_workers_ + spares_);
     std::tie(load_.reader_cpus, load_.background_cpus) =
         split(plan_.process, readers, background_cores_);
     if (load_.light_client && load_.reader_cpus.size() == 1) {
       load_.reader_cpus.push_back(load_.reader_cpus.front());
     }
-    std::tie(hot_cpus_, second_cpus_) = split(plan_.servers, workers_, second_workers_);
+    Cpus two = plan_.servers;
+    if (spares_ != 0) std::tie(two, spare_cpus_) = split(two, workers_ + second_workers_, spares_);
+    std::tie(hot_cpus_, second_cpus_) = split(two, workers_, second_workers_);
   }
 
   std::uint64_t room_bytes() const {
@@ -125,11 +129,12 @@ class HotServer : public Scenario {
         return parent.ask(heap_name_of(number)).number("prefers_hot") != 0;
       };
       return run_hot_load(load_, open,
-                          {[&](bool on) { parent.ask(on ? "impair" : "heal"); },
+                          {[&](bool on) { parent.ask(on ? "begin" : "end"); },
                            [&] { return parent.ask("mark"); }, is_first_preferred});
     });
     ServerMeter hot;
     ServerMeter second;
+    std::vector<ServerMeter> spares(spares_);
     // A heap reads from one server, and the roomier one is always chosen.
     const std::uint64_t hot_bytes = (load_.moves == 0 ? 8 : 1) * room_bytes();
     cluster::ClusterOptions options{
@@ -143,16 +148,41 @@ class HotServer : public Scenario {
     cluster::LocalCluster pool(std::move(options));
     pin_process(plan_.control);
     return child.run(pool.client_environment(), [&](const std::string& request) {
-      if (request == "impair" || request == "heal") {
-        if (!fault_rules_.empty()) faults.set({}, request == "impair" ? fault_rules_ : "");
+      if (request == "begin" || request == "end") {
+        if (!fault_rules_.empty()) faults.set({}, request == "begin" ? fault_rules_ : "");
+        if (request == "begin") add_spares(pool, spares);
         return Report();
       }
       if (request != "mark")
         return Report().set("prefers_hot", prefers_first_server(pool, request));
       Report rates = Report().set("hot_server", hot.read()).set("second_server", second.read());
+      std::vector<Report> spare_rates;
+      std::ranges::transform(spares, std::back_inserter(spare_rates), &ServerMeter::read);
+      if (!spares.empty()) rates.set("spare_servers", spare_rates);
+      if (rebalance_) rates.merge(count_load_shifts(pool));
       stall_servers(pool, std::exchange(stall_, {}));
       return rates;
     });
+  }
+
+  // They are small, so that evening out the servers gives them next to nothing.
+  void add_spares(cluster::LocalCluster& pool, const std::vector<ServerMeter>& meters) const {
+    for (std::size_t i = 0; i < meters.size(); ++i) {
+      pool.add_server(
+          {load_.data_bytes, 1, {spare_cpus_[i % spare_cpus_.size()]}, {}, {meters[i].flag()}});
+    }
+    if (!meters.empty()) pool.wait_until_healthy();
+  }
+
+  static Report count_load_shifts(const cluster::LocalCluster& pool) {
+    std::size_t swaps = 0;
+    std::size_t moves = 0;
+    std::ifstream log(pool.log_file(cluster::NodeKind::kCoordinator, 0));
+    for (std::string line; std::getline(log, line);) {
+      swaps += line.ends_with("is hot, so some reads go to other copies") ? 1 : 0;
+      moves += line.ends_with("is hot, so some shards move off it") ? 1 : 0;
+    }
+    return Report().set("swaps", swaps).set("moves", moves);
   }
 
   static void stall_servers(cluster::LocalCluster& pool, Duration time) {
@@ -194,6 +224,7 @@ class HotServer : public Scenario {
   HotLoad load_;
   unsigned workers_ = 8;
   unsigned second_workers_ = 2;
+  unsigned spares_ = 0;
   bool rebalance_ = false;
   unsigned shards_ = 64;
   unsigned reader_cores_ = 17;
@@ -204,6 +235,7 @@ class HotServer : public Scenario {
   CpuPlan plan_;
   Cpus hot_cpus_;
   Cpus second_cpus_;
+  Cpus spare_cpus_;
 };
 
 const Registered<HotServer> kHotServer("hot-server", "Sends many clients' misses to one server");

@@ -180,7 +180,7 @@ class Run {
   }
 
   Report measure() {
-    servers_.switch_faults(true);
+    servers_.switch_load(true);
     const Instant start = Clock::now() + 50ms;
     const Instant timed_from = start + from_seconds(load_.warm_up_s);
     const Duration phase = from_seconds(load_.seconds);
@@ -207,7 +207,7 @@ class Run {
     }
     reading.get();
     writing.get();
-    servers_.switch_faults(false);
+    servers_.switch_load(false);
     if (load_.moves != 0) return report().merge(report_phases(marks));
     return report().merge(marks.front()).set("second_p99_us", p99_of_each(seconds_of(0)));
   }

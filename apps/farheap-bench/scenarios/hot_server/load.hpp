@@ -35,7 +35,7 @@ using OpenClient = std::function<std::unique_ptr<HotClient>(unsigned number)>;
 
 struct HotServers {
   /// Called before the warm-up, and again before the last check.
-  std::function<void(bool on)> switch_faults = [](bool /*on*/) {};
+  std::function<void(bool on)> switch_load = [](bool /*on*/) {};
   /// Called when the timed part starts, and as each phase ends. Those answers join the report.
   std::function<Report()> mark = [] { return Report(); };
   /// Only with `moves`.
