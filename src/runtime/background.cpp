@@ -81,7 +81,7 @@ void Background::run() {
     if (worked) {
       polling = std::min(polling + kPollingPerWork * (now - start), kMaxPolling);
     } else if (polling > Duration::zero()) {
-      sched_yield();
+      if (!offer_idle_time(now)) sched_yield();
       now = Clock::now();
       polling -= now - start;
     } else if (!stopping_) {
@@ -91,6 +91,11 @@ void Background::run() {
       now = Clock::now();
     }
   }
+}
+
+bool Background::offer_idle_time(Instant now) {
+  return std::ranges::any_of(jobs_,
+                             [&](const Listed& each) { return each.job->use_idle_time(now); });
 }
 
 // A job stays listed for a while after its flag is lowered, so a waker that saw the flag just

@@ -22,6 +22,8 @@ class Job {
 
   virtual ~Job() = default;
   virtual Progress step(Instant now) = 0;
+  /// For work that is not worth staying awake for. True if there was any.
+  virtual bool use_idle_time(Instant /*now*/) { return false; }
 
  private:
   friend class Background;
@@ -67,6 +69,7 @@ class Background {
   void unlist(const Job& job);
   void run();
   bool step_jobs(Instant now);
+  bool offer_idle_time(Instant now);
 
   transport::EventLoop loop_;
   std::vector<Listed> jobs_;

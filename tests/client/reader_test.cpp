@@ -11,8 +11,10 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <thread>
 #include <vector>
 
+#include "base/cpus.hpp"
 #include "transport/datagram_server.hpp"
 
 namespace farheap::client {
@@ -248,14 +250,47 @@ TEST(BusyCoresTest, OneCoreIsTheOnlyOneUntilAnotherIsBusyOrItStops) {
   Instant now = Clock::now();
   const auto run = [&](std::vector<int> busy) {
     for (std::size_t i = 0; i < 100; ++i, now += 300us) {
-      if (!busy.empty()) cores.note(busy[i % busy.size()], now);
+      if (!busy.empty()) cores.note(busy[i % busy.size()], 40us, now);
     }
     return cores.the_only_one(now).value_or(-1);
   };
   EXPECT_EQ(run({3}), 3);
   EXPECT_EQ(run({3, 3, 5}), -1);
   EXPECT_EQ(run({5}), 5);
+  EXPECT_EQ(cores.gather_time(now), 40us);
   EXPECT_EQ(run({}), -1);
+  EXPECT_EQ(cores.gather_time(now), std::nullopt);
+}
+
+TEST_F(ReaderTest, OnlyAnIdleCoreServesALinkThatAnotherAttends) {
+  const Cpus cpus = allowed_cpus();
+  if (cpus.size() < 2) GTEST_SKIP() << "it needs two cores";
+  const auto poll_on = [&](int cpu, Duration later, bool is_busy) {
+    std::jthread([&] {
+      pin_thread({cpu});
+      reader.poll(now + later, {.gather_time = 40us, .is_busy = is_busy});
+    }).join();
+  };
+  const Read& read = queue_read();
+  poll_on(cpus.front(), 0us, true);
+  while (first.reads == 0) first.serve();
+  poll_on(cpus.back(), 20us, true);
+  EXPECT_FALSE(read.is_claimed());
+  for (int tries = 0; tries < 10'000 && !read.is_claimed(); ++tries)
+    poll_on(cpus.back(), 20us, false);
+  EXPECT_TRUE(read.is_claimed());
+}
+
+TEST_F(ReaderTest, TheBackgroundThreadHelpsOnlyWhileCoresAreBusyAndKeepsToTheirGathering) {
+  queue_read();
+  reader.help(now);
+  EXPECT_EQ(reader.stats().requests, 0U);
+  reader.poll(now, {.gather_time = 40us});
+  queue_read();
+  reader.help(now + 30us);
+  EXPECT_EQ(reader.stats().requests, 1U);
+  reader.help(now + 40us);
+  EXPECT_EQ(reader.stats().requests, 2U);
 }
 
 TEST(LaneChoiceTest, OfThreadsThatKeepMeetingAllButOneMoveUntilTheyGatherOrAreAlone) {

@@ -13,9 +13,9 @@ using namespace std::chrono_literals;
 // With fewer, a lone core does better to keep them.
 constexpr std::size_t kLinksWorthStandingIn = 3;
 // It leaves the background thread time for write-back.
-constexpr Pace kStandInPace{.gather_time = 48us, .patience = 48us};
-// Reads that gather for longer can as well wait for the next poll.
-constexpr Duration kShortGather = 20us;
+constexpr Duration kStandInGatherTime = 48us;
+
+constexpr auto kAnyLink = [](const Link&, Instant) { return true; };
 
 }  // namespace
 
@@ -46,27 +46,44 @@ Duration Lane::shortest_round_trip() const {
   return shortest;
 }
 
-void Lane::send_ready(Instant now, Pace pace) {
-  if (pace.gather_time > kShortGather) return;
-  for (Link* link = links_; link != nullptr; link = link->next) link->send_ready(now, pace);
+void Lane::send_now(Instant now) {
+  for (Link* link = links_; link != nullptr; link = link->next) link->send_due(now, {});
+}
+
+template <class Filter>
+bool Lane::poll_if(Filter wanted, Instant now, Duration gather_time) {
+  bool replied = false;
+  for (Link* link = links_; link != nullptr; link = link->next) {
+    if (!wanted(*link, now) || !link->poll(now, gather_time)) continue;
+    replied = true;
+    now = Clock::now();
+  }
+  return replied;
 }
 
 bool Lane::poll(Instant now, Pace pace) {
+  if (pace.gather_time == Duration::zero()) return poll_if(kAnyLink, now, {});
+  const int core = sched_getcpu();
+  busy_cores_.note(core, pace.gather_time, now);
+  if (!pace.is_busy) return poll_if(kAnyLink, now, pace.gather_time);
+
   for (Link* link = links_; link != nullptr; link = link->next) link->prefetch_attendance();
-  if (pace.is_busy) {
-    const int core = sched_getcpu();
-    busy_cores_.note(core, now);
-    if (!busy_cores_.the_only_one(now)) relieve_busiest(core, now, pace);
-    pace = for_core(core, pace);
-  }
-  bool replied = false;
-  for (Link* link = links_; link != nullptr; link = link->next) {
-    if (link->poll(now, pace)) {
-      replied = true;
-      now = Clock::now();
-    }
-  }
-  return replied;
+  if (!busy_cores_.the_only_one(now)) relieve_busiest(core, now, pace.gather_time);
+  // A core that is left with many links sends fewer packets on each.
+  const auto attended = std::ranges::count(attendants(), core);
+  return poll_attended(core, now,
+                       pace.gather_time * std::clamp<std::ptrdiff_t>(attended, 2, 4) / 2);
+}
+
+bool Lane::poll_attended(int core, Instant now, Duration gather_time) {
+  const auto attends = [&](Link& link, Instant at) {
+    return link.try_attend(core, at, gather_time);
+  };
+  return poll_if(attends, now, gather_time);
+}
+
+bool Lane::poll_quiet_links(Instant now, Instant since) {
+  return poll_if([&](const Link& link, Instant) { return link.last_sent() <= since; }, now, {});
 }
 
 bool Lane::stand_in(Instant now) {
@@ -75,9 +92,14 @@ bool Lane::stand_in(Instant now) {
   if (!busy || busy == core || attendants().size() < kLinksWorthStandingIn) return false;
   now = Clock::now();
   for (Link* link = links_; link != nullptr; link = link->next) {
-    if (link->attendant() == busy) link->take_over(core, now, kStandInPace);
+    if (link->attendant() == busy) link->take_over(core, now, kStandInGatherTime);
   }
-  return poll(now, kStandInPace);
+  return poll_attended(core, now, kStandInGatherTime);
+}
+
+bool Lane::help(Instant now) {
+  const std::optional<Duration> gather_time = busy_cores_.gather_time(now);
+  return gather_time && poll_if(kAnyLink, now, *gather_time);
 }
 
 Lane::Attendants Lane::attendants() const {
@@ -88,21 +110,14 @@ Lane::Attendants Lane::attendants() const {
   return cores;
 }
 
-void Lane::relieve_busiest(int core, Instant now, Pace pace) {
+void Lane::relieve_busiest(int core, Instant now, Duration gather_time) {
   const Attendants cores = attendants();
   const auto too_many = std::ranges::count(cores, core) + 2;
   for (Link* link = links_; link != nullptr; link = link->next) {
     if (std::ranges::count(cores, link->attendant()) < too_many) continue;
-    link->take_over(core, now, pace);
+    link->take_over(core, now, gather_time);
     return;
   }
-}
-
-// A core that is left with many links sends fewer packets on each.
-Pace Lane::for_core(int core, Pace pace) const {
-  const auto attended = std::ranges::count(attendants(), core);
-  pace.gather_time = pace.gather_time * std::clamp<std::ptrdiff_t>(attended, 2, 4) / 2;
-  return pace;
 }
 
 }  // namespace farheap::client

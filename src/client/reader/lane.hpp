@@ -1,7 +1,7 @@
 // A set of links that are polled together, and which core serves each of them.
 //
-// A packet costs its core about 10 us, so a core that attends several links has little time left
-// for its own tasks. Links are spread over the busy cores, and a lone one leaves them all to the
+// A packet costs its core about 10 us, so whoever has nothing else to do serves any link that is
+// due. Busy cores share the links out among themselves, and a lone one leaves them all to the
 // background thread.
 #pragma once
 
@@ -11,6 +11,7 @@
 
 #include "client/reader/busy_cores.hpp"
 #include "client/reader/link.hpp"
+#include "client/reader/pace.hpp"
 
 namespace farheap::client {
 
@@ -21,11 +22,16 @@ class Lane {
   /// The link must outlive the lane, because a thread may still be looking at it.
   void remove(const Link& link);
 
-  void send_ready(Instant now, Pace pace);
-  /// True if any reply came.
+  /// Sends what is queued, with no gathering.
+  void send_now(Instant now);
+  /// This and the next three return whether any reply came.
   bool poll(Instant now, Pace pace);
+  /// Polls the links that have sent nothing since then.
+  bool poll_quiet_links(Instant now, Instant since);
   /// For the background thread: polls in place of a lone busy thread, if there is one.
   bool stand_in(Instant now);
+  /// For the background thread, while it is idle: polls if any core is busy.
+  bool help(Instant now);
   bool has_work() const;
   /// `Duration::max()` if it has no link.
   Duration shortest_round_trip() const;
@@ -35,8 +41,10 @@ class Lane {
   using Attendants = absl::InlinedVector<int, 16>;
 
   Attendants attendants() const;
-  void relieve_busiest(int core, Instant now, Pace pace);
-  Pace for_core(int core, Pace pace) const;
+  void relieve_busiest(int core, Instant now, Duration gather_time);
+  bool poll_attended(int core, Instant now, Duration gather_time);
+  template <class Filter>
+  bool poll_if(Filter wanted, Instant now, Duration gather_time);
 
   std::atomic<Link*> links_{nullptr};
   BusyCores busy_cores_;

@@ -1,7 +1,5 @@
 #include "client/reader/link.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <bit>
 #include <chrono>
@@ -117,42 +115,39 @@ void Link::drain(Inbox& inbox) {
 
 bool Link::is_due_to_send(Instant now, Duration least_gap) const {
   return now >= send_at_.load(std::memory_order_relaxed) ||
-         (now >= open_at_.load(std::memory_order_relaxed) &&
-          now >= last_sent_.load(std::memory_order_relaxed) + least_gap && has_mail());
+         (now >= open_at_.load(std::memory_order_relaxed) && now >= last_sent() + least_gap &&
+          has_mail());
 }
 
-bool Link::try_attend(Instant now, Pace pace) {
-  const int core = sched_getcpu();
+bool Link::try_attend(int core, Instant now, Duration gather_time) {
   const Instant attended_at = attended_at_.load(std::memory_order_relaxed);
   if (attendant() != core) {
-    if (now < attended_at + pace.patience ||
-        !(has_work_.load(std::memory_order_relaxed) || is_due_to_send(now, pace.gather_time))) {
+    if (now < attended_at + gather_time ||
+        !(has_work_.load(std::memory_order_relaxed) || is_due_to_send(now, gather_time))) {
       return false;
     }
-    take_over(core, now, pace);
+    take_over(core, now, gather_time);
   } else if (now >= attended_at) {
-    if (now > last_sent_.load(std::memory_order_relaxed) + kIdleTime && !has_work()) {
+    if (now > last_sent() + kIdleTime && !has_work()) {
       attendant_.store(kNobody, std::memory_order_relaxed);
       return false;
     }
-    note_attendance(now, pace);
+    note_attendance(now, gather_time);
   }
   return true;
 }
 
-void Link::take_over(int core, Instant now, Pace pace) {
+void Link::take_over(int core, Instant now, Duration gather_time) {
   attendant_.store(core, std::memory_order_relaxed);
-  note_attendance(now, pace);
+  note_attendance(now, gather_time);
 }
 
 // It is dated ahead, so that it is seldom written.
-void Link::note_attendance(Instant now, Pace pace) {
-  attended_at_.store(now + Pace::kLeastPatience / 2 + pace.gather_time / 4,
-                     std::memory_order_relaxed);
+void Link::note_attendance(Instant now, Duration gather_time) {
+  attended_at_.store(now + 2us + gather_time / 4, std::memory_order_relaxed);
 }
 
-bool Link::poll(Instant now, Pace pace) {
-  if (!try_attend(now, pace)) return false;
+bool Link::poll(Instant now, Duration gather_time) {
   std::size_t replies = 0;
   if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
     const std::lock_guard lock(receive_lock_, std::adopt_lock);
@@ -164,12 +159,8 @@ bool Link::poll(Instant now, Pace pace) {
   }
   // A reply may be waiting behind the ones just taken, so look again before calling it late.
   if (replies == 0 && now >= timers_at_.load(std::memory_order_relaxed)) run_timers(now);
-  send_due(replies == 0 ? now : Clock::now(), pace.gather_time);
+  send_due(replies == 0 ? now : Clock::now(), gather_time);
   return replies != 0;
-}
-
-void Link::send_ready(Instant now, Pace pace) {
-  if (try_attend(now, pace)) send_due(now, pace.gather_time);
 }
 
 void Link::send_due(Instant now, Duration least_gap) {

@@ -1,8 +1,8 @@
 // The reads that are queued for, or in flight to, one worker of one server.
 //
-// All threads share a link, so their misses share packets. One core, its attendant, sends what is
-// ready and takes in what has come, so the socket, the cipher and the queues stay in its
-// cache. Another takes over when it stays away. Each queued or sent read holds one reference.
+// Any thread may queue reads and poll, so misses share packets. Among busy cores only one, the
+// link's attendant, polls it, which keeps the socket, the cipher and the queues in one cache.
+// Each queued or sent read holds one reference.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -18,7 +18,6 @@
 #include "base/spin_lock.hpp"
 #include "client/read_routes.hpp"
 #include "client/reader/hedge_budget.hpp"
-#include "client/reader/pace.hpp"
 #include "client/reader/path_trial.hpp"
 #include "client/reader/read.hpp"
 #include "client/reader/steering.hpp"
@@ -64,12 +63,16 @@ class Link {
   }
   /// A core, or `kNobody` while the link is idle.
   int attendant() const { return attendant_.load(std::memory_order_relaxed); }
-  void take_over(int core, Instant now, Pace pace);
+  /// Whether this core is the attendant now. It takes over from one that has stayed away.
+  bool try_attend(int core, Instant now, Duration gather_time);
+  void take_over(int core, Instant now, Duration gather_time);
   void prefetch_attendance() const { prefetch_for_read(&attended_at_); }
   bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
-  void send_ready(Instant now, Pace pace);
+  /// When an ordinary request last left.
+  Instant last_sent() const { return last_sent_.load(std::memory_order_relaxed); }
+  void send_due(Instant now, Duration least_gap);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
-  bool poll(Instant now, Pace pace);
+  bool poll(Instant now, Duration gather_time);
   /// Frees the socket, and returns the references that the link held.
   Reads close();
 
@@ -149,9 +152,7 @@ class Link {
   bool has_mail() const;
   void drain_inboxes();
   void drain(Inbox& inbox);
-  bool try_attend(Instant now, Pace pace);
-  void note_attendance(Instant now, Pace pace);
-  void send_due(Instant now, Duration least_gap);
+  void note_attendance(Instant now, Duration gather_time);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);
@@ -185,7 +186,7 @@ class Link {
   std::atomic<std::uint8_t> busy_percent_{0};
   std::atomic<int> attendant_{kNobody};
 
-  // What the attendant checks before it takes any lock.
+  // What a poll checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
   std::atomic<bool> expects_several_{false};
   std::atomic<Instant> send_at_{Instant::max()};

@@ -1,21 +1,15 @@
-// How eagerly a thread that polls should serve the links. A busy thread does best to send fewer and
-// fuller packets, and to leave each link where it is.
+// How eagerly a thread that polls should serve the links.
 #pragma once
-
-#include <chrono>
 
 #include "base/clock.hpp"
 
 namespace farheap::client {
 
 struct Pace {
-  static constexpr Duration kLeastPatience = std::chrono::microseconds(2);
-
-  /// The least time between two packets to one server.
+  /// The least time between two packets to one server. It is zero unless the caller's core is short
+  /// of time.
   Duration gather_time{};
-  /// How long a link's attendant may stay away before the caller takes over.
-  Duration patience = kLeastPatience;
-  /// The caller has tasks to run, and polls between them.
+  /// The caller has a task to get back to, so it serves only the links that its core attends.
   bool is_busy = false;
 };
 

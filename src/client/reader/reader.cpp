@@ -90,7 +90,7 @@ void Reader::set_routes(const ReadRoutes& routes) {
     for (Read* read : link->close()) reroute(*read, nullptr);
   }
   if (dropped.empty()) return;
-  for (Lane& lane : lanes_) lane.send_ready(Clock::now(), {});
+  for (Lane& lane : lanes_) lane.send_now(Clock::now());
 }
 
 Reader::Pair& Reader::pair_for(std::array<Copy*, 2> copies) {
@@ -258,8 +258,9 @@ bool Reader::has_spilled(LaneIndex lane, Instant now) {
 }
 
 void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
-  lanes_[lane].send_ready(now, pace);
-  if (has_spilled(lane, now)) lanes_[kCommonLane].send_ready(now, pace);
+  if (pace.gather_time != Duration::zero()) return;
+  lanes_[lane].send_now(now);
+  if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
 bool Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
@@ -275,6 +276,12 @@ bool Reader::poll(Instant now, Pace pace) {
     replied = true;
     now = Clock::now();
   }
+  return replied;
+}
+
+bool Reader::poll_quiet_links(Instant since) {
+  bool replied = false;
+  for (Lane& lane : lanes_) replied = lane.poll_quiet_links(Clock::now(), since) || replied;
   return replied;
 }
 

@@ -32,12 +32,15 @@ class Reader final : private LinkOwner {
   void enqueue(Read& read) { reroute(read, nullptr); }
   /// A hint that this thread is about to queue a read with this hash.
   void expect(std::uint64_t hash, std::uint32_t thread_number) const;
+  /// Reads that gather are left to the next poll.
   void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
   /// Moves one lane's reads along. True if any reply came.
   bool poll_lane(LaneIndex lane, Instant now, Pace pace);
   /// The same for every lane.
   bool poll(Instant now, Pace pace = {});
-  /// For the background thread: polls in place of a lone busy thread, if there is one.
+  /// These three are for the background thread. `Lane` explains them.
+  bool poll_quiet_links(Instant since);
+  bool help(Instant now) { return lanes_[kCommonLane].help(now); }
   bool stand_in(Instant now) { return lanes_[kCommonLane].stand_in(now); }
   bool has_work() const;
 

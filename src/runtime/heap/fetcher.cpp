@@ -28,7 +28,7 @@ bool Fetcher::start_and_send(Space& space, std::span<const Wanted> objects, Acce
                              Instant now) {
   PinTable& pins = Scheduler::pins();
   pins.lookahead().clear();
-  const client::Pace pace = Scheduler::of_this_thread().pace();
+  const client::Pace pace = Scheduler::of_this_thread().pace(now);
   const client::LaneIndex lane =
       access == Access::kOnce ? client::kCommonLane
                               : reader_.choose_lane(pins.thread().thread_number(), pace, now);

@@ -55,9 +55,10 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Where an object that is becoming resident should go.
   Queue queue_for(std::uint64_t hash, Access access);
 
-  bool poll(Instant now, client::Pace pace) override {
+  /// Moves along the fetches that nobody seems to have waited for since then.
+  bool poll_neglected(Instant now, Instant since) {
     retry_kept(now);
-    return reader_.poll(now, pace);
+    return reader_.poll_quiet_links(since);
   }
   bool has_work() const { return kept_bytes_ != 0 || reader_.has_work(); }
   client::Reader& reader() { return reader_; }
@@ -102,6 +103,10 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   };
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
 
+  bool poll(Instant now, client::Pace pace) override {
+    retry_kept(now);
+    return reader_.poll(now, pace);
+  }
   /// Stops at the first that finds no fetch free, and then returns false.
   bool start_and_send(Space& space, std::span<const Wanted> objects, Access access, Instant now);
   Start start(Space& space, const Wanted& object, Access access, client::LaneIndex lane,

@@ -171,7 +171,7 @@ Job::Progress OpenHeap::step(Instant now) {
   bool waiting = barrier_.tick(now);
   if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;
   if (now >= next_read_poll_) {
-    if (fetcher_.poll(now, {.patience = kReadPollPeriod / 2})) progress = Progress::kWorked;
+    if (fetcher_.poll_neglected(now, now - kReadPollPeriod / 2)) progress = Progress::kWorked;
     next_read_poll_ = now + kReadPollPeriod;
     waiting = waiting || fetcher_.has_work();
   }

@@ -114,6 +114,7 @@ class OpenHeap final : public Job,
   void fence(std::exception_ptr error);
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
+  bool use_idle_time(Instant now) override { return fetcher_.reader().help(now); }
   bool use_spare_time(Instant now) override { return help(now, Helper::kIdle); }
   void wait_for_barrier(FunctionRef<bool()> is_done) override;
   void flush_attachments() override;

@@ -8,15 +8,17 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <cstddef>
 
+#include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 
 namespace farheap::runtime {
 
 class CoreWaiter {
  public:
-  CoreWaiter() : count_(count_here()) {
+  CoreWaiter() : count_(this_core().waiters) {
     count_.fetch_add(1, std::memory_order_relaxed);
     ++of_this_thread;
   }
@@ -29,16 +31,24 @@ class CoreWaiter {
 
   /// Whether another thread waits on the caller's core. A hint, since threads move.
   static bool has_company() {
-    return count_here().load(std::memory_order_relaxed) > of_this_thread;
+    return this_core().waiters.load(std::memory_order_relaxed) > of_this_thread;
+  }
+  /// The same, or within the last millisecond. Such a core probably has threads that are about to
+  /// wait, too.
+  static bool is_core_shared(Instant now) {
+    std::atomic<Instant>& shared_at = this_core().shared_at;
+    if (has_company()) shared_at.store(now, std::memory_order_relaxed);
+    return now < shared_at.load(std::memory_order_relaxed) + std::chrono::milliseconds(1);
   }
 
  private:
   struct alignas(kCacheLineBytes) Core {
     std::atomic<int> waiters;
+    std::atomic<Instant> shared_at;
   };
 
-  static std::atomic<int>& count_here() {
-    return cores[static_cast<std::size_t>(sched_getcpu()) % cores.size()].waiters;
+  static Core& this_core() {
+    return cores[static_cast<std::size_t>(sched_getcpu()) % cores.size()];
   }
 
   static inline std::array<Core, 512> cores{};

@@ -37,9 +37,7 @@ class LoadMeter {
   }
 
   client::Pace pace() const {
-    return {.gather_time = gather_time_,
-            .patience = client::Pace::kLeastPatience + gather_time_,
-            .is_busy = gather_time_ != Duration::zero()};
+    return {.gather_time = gather_time_, .is_busy = spent_ != Spent::kIdle};
   }
 
  private:

@@ -27,7 +27,7 @@ constexpr const char* kWaitedAcrossFork =
 constexpr Duration kBurstTimePerSource = 4us;
 // Threads that take turns on a core keep it as busy as tasks would, and gain as much by fewer
 // packets.
-constexpr client::Pace kPaceOnASharedCore{.gather_time = 32us, .patience = 10us};
+constexpr client::Pace kPaceOnASharedCore{.gather_time = 36us};
 
 // Spins at first, then lets other threads have the core, and at last sleeps, for a time that is
 // small beside how long the wait has already been.
@@ -177,9 +177,9 @@ bool Scheduler::poll() {
   return round.ran;
 }
 
-client::Pace Scheduler::pace() const {
+client::Pace Scheduler::pace(Instant now) const {
   if (!waiting_.empty()) return load_.pace();
-  return CoreWaiter::has_company() ? kPaceOnASharedCore : client::Pace{};
+  return CoreWaiter::is_core_shared(now) ? kPaceOnASharedCore : client::Pace{};
 }
 
 bool Scheduler::wait_on_thread(const Wait& wait) {
@@ -199,8 +199,10 @@ bool Scheduler::wait_on_thread(const Wait& wait) {
     Instant deadline = wait.deadline;
     for (const auto& task : waiting_) deadline = std::min(deadline, task->deadline);
     if (round.replies_due && !waiter) waiter.emplace();
-    back_off(now - idle_since, round.replies_due, waiter && CoreWaiter::has_company(),
-             deadline - now);
+    const bool shares_core = waiter && CoreWaiter::is_core_shared(now);
+    back_off(now - idle_since, round.replies_due, shares_core, deadline - now);
+    // Its answer has probably come while others had the core. Their packets can wait for them.
+    if (shares_core && waiting_.empty() && wait.ready()) return true;
   }
 }
 
@@ -216,7 +218,7 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
     if (std::ranges::find(sources, source) == sources.end()) sources.push_back(source);
   }
   load_.start_round(now);
-  const client::Pace round_pace = pace();
+  const client::Pace round_pace = pace(now);
   next_round_in_burst_ =
       now + round_pace.gather_time / 3 + kBurstTimePerSource * (std::ssize(sources) - 1);
   round.replies_due = !sources.empty();

@@ -80,7 +80,7 @@ class Scheduler {
   void spawn(TaskGroup& group, std::function<void()> body);
   /// Runs each task that can go on, once. True if any did.
   bool poll();
-  client::Pace pace() const;
+  client::Pace pace(Instant now) const;
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
  private:
