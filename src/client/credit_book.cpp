@@ -63,6 +63,11 @@ void CreditBook::overdraw(ChargeName name) {
 
 void CreditBook::settle(ShardIndex shard, std::uint64_t charged_bytes) {
   budgets_[shard].issued -= std::min(budgets_[shard].issued, charged_bytes);
+  for (const auto& [server, account] : budgets_[shard].accounts) {
+    if (account->claimed == 0 || charged_bytes == 0) continue;
+    account->claimed -= std::min(account->claimed, charged_bytes);
+    account->overclaimed = account->overclaimed || account->scarce;
+  }
 }
 
 void CreditBook::on_balance(ServerId server, const protocol::Balance& balance) {
@@ -222,12 +227,29 @@ void CreditBook::claim_if_needed(ServerId server, Account& account) {
   links_.request(server, protocol::ClaimCredit{static_cast<std::uint64_t>(bytes)},
                  [](const auto*) {});
   account.claiming = true;
+  account.claimed = static_cast<std::uint64_t>(bytes);
   account.lapsed = true;  // So that the balance is asked for at once.
+}
+
+// A claim may have covered writes that had landed already. Once they are saved, that would be
+// credit that the pool never sold. So where credit is short, all that is spare is returned and
+// bought again.
+void CreditBook::return_overclaim(ServerId server, Account& account) {
+  account.asking = true;
+  account.wanted = account.issued;
+  account.balance = std::min(account.balance, account.wanted);
+  links_.request(server, protocol::AskCredit{0, account.wanted}, [this, server](const auto*) {
+    if (const auto found = accounts_.find(server); found != accounts_.end())
+      found->second.asking = false;
+  });
+  account.overclaimed = false;
+  account.lapsed = true;
 }
 
 void CreditBook::ask_if_needed(ServerId server, Account& account) {
   if (!links_.ready(server)) account.lapsed = account.claim_due = true;
   if (account.asking || !links_.ready(server)) return;
+  if (account.overclaimed && !account.claim_due) return return_overclaim(server, account);
   claim_if_needed(server, account);
   // A server that cannot meet the need gives little, so waiters make their case one at a time.
   const std::uint64_t needed =

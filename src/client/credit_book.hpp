@@ -56,9 +56,11 @@ class CreditBook {
     /// The share of what is issued that has yet to land there, from when its balance last showed
     /// it.
     double unlanded_share = 0;
-    bool claiming = false;  // The balance does not show the last claim yet.
-    Instant ask_at;         // The earliest time to ask in the background,
-    Instant plead_at;       // and on behalf of a waiter.
+    bool claiming = false;      // The balance does not show the last claim yet.
+    std::uint64_t claimed = 0;  // The last claim, less what has been saved since.
+    bool overclaimed = false;   // What is spare may have come from it.
+    Instant ask_at;             // The earliest time to ask in the background,
+    Instant plead_at;           // and on behalf of a waiter.
     Duration pause{};
     Instant answered_at;
     /// When the last request was sent, if it was given less than it needed.
@@ -76,7 +78,7 @@ class CreditBook {
     std::uint64_t awaited = 0;
     std::uint64_t first_awaited = 0;  // By the oldest waiter.
 
-    std::uint64_t spare() const { return balance > issued ? balance - issued : 0; }
+    std::uint64_t spare() const { return balance > issued && !overclaimed ? balance - issued : 0; }
   };
 
   struct Budget {
@@ -112,6 +114,7 @@ class CreditBook {
   static std::uint64_t fair_share(const Budget& budget);
   void shrink_idle_targets();
   void give_back();
+  void return_overclaim(protocol::ServerId server, Account& account);
   void ask_if_needed(protocol::ServerId server, Account& account);
   void claim_if_needed(protocol::ServerId server, Account& account);
   void on_grant(protocol::ServerId server, const protocol::AskCredit& request, Instant asked,

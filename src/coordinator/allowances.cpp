@@ -75,6 +75,8 @@ void Allowances::follow_drops() {
     leaver.assigned.outgoing_bytes = excess(leaver.assigned.outgoing_bytes, bytes);
     pool_ration_.lower(id, bytes);
     if (leaver.audible) send_allowance(leaver);
+    undropped_bytes_ += bytes;
+    pool_.catalog.when_stored([this, dropped = bytes] { undropped_bytes_ -= dropped; });
   }
 }
 
@@ -181,6 +183,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
   const std::uint64_t budget = space_.limit_bytes();
   if (exhausted(pool_ration_, budget)) {
     if (std::ranges::any_of(pool_.roster.servers(), is_unheard)) return {};
+    if (undropped_bytes_ / 2 > std::max(bytes, budget / 256)) return {};
     if (worth_recalling(space_.credit_bytes, budget)) recall_.from_every_heap();
     return {fmt::format("the pool has used {} of the {} bytes that it does not keep for repair; "
                         "free some objects, or add a server",

@@ -70,7 +70,9 @@ class Allowances {
   Balancer& balancer_;
   std::map<ServerId, Account> accounts_;
   Recall recall_{pool_};
-  Space space_;          // As of the last round.
+  Space space_;  // As of the last round.
+  /// Copies that still count as used, because the order to drop them is waiting for etcd.
+  std::uint64_t undropped_bytes_ = 0;
   bool moving_ = false;  // Some credit is then held on three members, and will come back by itself.
   Ration pool_ration_;
   std::map<std::string, Ration> tenant_rations_;

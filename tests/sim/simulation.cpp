@@ -44,7 +44,7 @@ void Simulation::start(const Shape& shape) {
 
 void Simulation::watch_limit() {
   // Credit that was granted before a member fell out of reach is spent without that member's.
-  if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 32)) {
+  if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 64)) {
     world.violate(fmt::format("the heap takes {} bytes, and the pool's limit is {}", heap_bytes(),
                               limit_bytes()));
     return;

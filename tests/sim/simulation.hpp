@@ -59,7 +59,7 @@ class Simulation {
   /// The footprint of two copies of the heap, however many it has just now.
   std::uint64_t heap_bytes() const;
   /// The capacity of all servers, running or not, less the room to repair the largest. It is a
-  /// violation for `heap_bytes()` ever to pass this by more than a 32nd of one server.
+  /// violation for `heap_bytes()` ever to pass this by more than a 64th of one server.
   std::uint64_t limit_bytes() const;
 
   World world;

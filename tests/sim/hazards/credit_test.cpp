@@ -162,6 +162,46 @@ TEST_F(Credit, ServersThatWereOnceOutOfReachAreRoomLikeAnyOther) {
   EXPECT_EQ(fill(((allowed * 9 / 10) - sim.heap_bytes()) / 2), Outcome::kOk);
 }
 
+TEST_F(Credit, CopiesThatWaitForASlowEtcdToDropThemDoNotMakeThePoolFull) {
+  start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(sim.limit_bytes() * 80 / 200), Outcome::kOk);
+  hold_repairs();
+  sim.network.block(owner->address(), server_address(0));
+  ASSERT_EQ(fill(kMiB / 8), Outcome::kOk);
+  ASSERT_FALSE(sim.healthy());
+  world.run_for(1s);
+  heal();
+  sim.network.block(coordinator_address(0), kEtcdAddress);
+  world.after(1500ms, [&] { heal(); });
+  world.run_for(300ms);
+  EXPECT_EQ(fill(sim.limit_bytes() * 5 / 200), Outcome::kOk);
+}
+
+TEST_F(Credit, ClaimsForWritesThatHadLandedAreNotSpentOnNewOnes) {
+  start({.servers = 2, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  constexpr Key kBatch = 20;
+  std::vector<Change> frees;
+  std::vector<Change> writes;
+  for (Key key = kKeys; key < kKeys + kBatch; ++key) {
+    frees.push_back({key});
+    writes.push_back({key, kValueBytes});
+  }
+  ASSERT_EQ(await(owner->write(frees)), Outcome::kOk);
+  world.run_for(2s);
+  const Ticket write = owner->write(writes, 100ms);
+  ASSERT_TRUE(eventually([&] { return write->paid; }));
+  world.run_for(90ms);
+  // The writes land, but their answers are lost with the connections.
+  sim.network.block("*", owner->address());
+  world.run_for(20ms);
+  sim.network.reset_streams(owner->address());
+  heal();
+  ASSERT_EQ(await(write), Outcome::kOk);
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  EXPECT_LE(sim.heap_bytes(), sim.limit_bytes());
+}
+
 TEST_F(Credit, AnOwnerThatHasJustFreedSpaceGivesTheLeaderTimeToHearOfIt) {
   start({.servers = 4, .shards = 64, .page_bytes = 64 * kKiB});
   set_quota(4 * kMiB);
