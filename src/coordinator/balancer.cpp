@@ -78,6 +78,7 @@ void Balancer::tick() {
   due_at_ = pool_.now + kBalanceInterval;
   if (pool_.stranded.within(2 * kBalanceInterval, pool_.now)) make_room_for_repair();
   if (!pool_.policy.rebalance) return;
+  widener_.tick();
   survey();
   // Moves would take bandwidth from a repair. One that is stuck may need the room that they make.
   const auto repairs = [](const Server* server) {

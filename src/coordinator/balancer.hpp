@@ -1,5 +1,5 @@
 // Moves shards from fuller servers to emptier ones, which is also how a new server gets its share
-// and how a heap that outgrows its servers widens.
+// and how a heap that slowly outgrows its servers widens.
 //
 // It moves all that a heap has on a server when it can, and otherwise single shards among the
 // heap's home servers, since both keep its width. Every move leaves its target emptier than its
@@ -12,6 +12,7 @@
 #include "coordinator/gatherer.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/pool.hpp"
+#include "coordinator/widener.hpp"
 
 namespace farheap::coordinator {
 
@@ -46,6 +47,7 @@ class Balancer {
 
   Pool& pool_;
   Gatherer gatherer_{pool_};
+  Widener widener_{pool_};
   Instant due_at_;
   std::map<ServerId, Streak> overloaded_;
   /// From the last survey. The servers that take shards, emptiest first.

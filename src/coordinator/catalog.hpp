@@ -61,6 +61,7 @@ struct Heap {
   std::map<ServerId, Streak> complaints;    // Servers that the owner cannot reach.
   std::map<ServerId, Streak> stalls;        // Servers whose fills get nowhere.
   std::map<ServerId, Streak> slow_reports;  // Servers that keep the owner waiting.
+  Streak surges;                            // It is growing fast for the size of its servers.
   Instant moved_for_load_at;
 
   HeapId id() const { return record.heap; }

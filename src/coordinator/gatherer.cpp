@@ -8,6 +8,8 @@ namespace farheap::coordinator {
 namespace {
 
 constexpr std::size_t kHeapsInOneRun = 256;
+/// A load that has only paused would have to widen its heap again.
+constexpr Duration kCalmBeforeGathering = std::chrono::seconds(30);
 
 Server* emptiest_home(Pool& pool, const Placer& placer, const protocol::Shard& shard,
                       const Server& stray, std::uint64_t bytes) {
@@ -50,6 +52,7 @@ void Gatherer::run() {
     if (next == names.end()) next = names.begin();
     last_name_ = next->first;
     Heap& heap = *pool_.catalog.find(next->second);
+    if (heap.surges.within(kCalmBeforeGathering, pool_.now)) continue;
     const HeapSpread spread(pool_, heap, levels);
     if (!spread.has_strays(Role::kPreferred) && !spread.has_strays(Role::kSecond)) continue;
     if (pool_.unsettled.contains(heap.id()) || !pool_.confirmed(heap)) continue;

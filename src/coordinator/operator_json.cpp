@@ -1,6 +1,7 @@
 #include "coordinator/operator_json.hpp"
 
 #include <cmath>
+#include <set>
 
 namespace farheap::coordinator {
 namespace {
@@ -67,6 +68,8 @@ Json tenants_json(const std::vector<TenantStatus>& tenants) {
 Json heap_json(Pool& pool, const Heap& heap) {
   const HeapRecord& record = heap.record;
   const ShardCounts counts = count_shards(pool, heap);
+  std::set<ServerId> read_from;
+  for (const protocol::Shard& shard : record.shards) read_from.insert(shard.members.front().server);
   return {{"id", hex_id(record.heap)},
           {"tenant", record.tenant},
           {"name", record.name},
@@ -76,6 +79,7 @@ Json heap_json(Pool& pool, const Heap& heap) {
           {"epoch", record.epoch},
           {"used_bytes", pool.heap_bytes(heap)},
           {"server_count", record.servers.size()},
+          {"read_width", read_from.size()},
           {"shard_count", record.shards.size()},
           {"degraded_shards", counts.degraded},
           {"moving_shards", counts.moving},

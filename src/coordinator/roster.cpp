@@ -58,7 +58,8 @@ const protocol::HeapReport* Server::report_on(HeapId heap) const {
 
 std::uint64_t Server::credit_per_shard(HeapId heap) const {
   const protocol::HeapReport* report = report_on(heap);
-  return report == nullptr ? 0 : report->credit_bytes / report->shards.size();
+  return report == nullptr || report->shards.empty() ? 0
+                                                     : report->credit_bytes / report->shards.size();
 }
 
 std::uint64_t Server::bytes_in(HeapId heap, protocol::ShardIndex shard) const {

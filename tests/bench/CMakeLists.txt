@@ -66,6 +66,10 @@ farheap_bench_test(Fleet fleet --servers 6 --capacity 4MiB --clients 3 --heaps 8
 farheap_bench_test(BigHeap big-heap --objects 300000 --cap 48MiB --length 400ms --rate 2e4 --cores 2
                    --servers 4)
 farheap_bench_test(Growth growth --budget 256MiB --objects 300000 --threads 2 --close)
+farheap_bench_test(Outgrow outgrow --servers 10 --capacity 8MiB --budget 8MiB
+                   --coordinator-flags "--read-width=2 --scatter-width=2")
+farheap_bench_test(CrowdedFleet fleet --servers 12 --capacity 4MiB --clients 2 --heaps 6
+                   --heap-data 2MiB --spread 2 --crowd 0.8 --phases crowd,drain,join --patience 10s)
 farheap_bench_test(Past past --threads 64 --accesses 10000 --budget 8MiB)
 farheap_bench_test(SpeedUp speed-up --data 8MiB --few 1 --many 2 --length 100ms)
 farheap_bench_test(SmallCalls small-calls ${small} --servers 3 --entries 50000 --rate 2e4

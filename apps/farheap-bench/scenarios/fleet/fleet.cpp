@@ -17,9 +17,9 @@ using Phase = Report (Phases::*)();
 
 Phase phase_named(const std::string& name) {
   const std::map<std::string, Phase> phases{
-      {"balance", &Phases::balance}, {"idle", &Phases::idle},  {"serve", &Phases::serve},
-      {"kill", &Phases::kill},       {"join", &Phases::join},  {"drain", &Phases::drain},
-      {"fill", &Phases::fill},       {"pause", &Phases::pause}};
+      {"balance", &Phases::balance}, {"idle", &Phases::idle},   {"serve", &Phases::serve},
+      {"kill", &Phases::kill},       {"join", &Phases::join},   {"drain", &Phases::drain},
+      {"fill", &Phases::fill},       {"pause", &Phases::pause}, {"crowd", &Phases::crowd}};
   const auto found = phases.find(name);
   if (found == phases.end()) throw InvalidArgument("--phases has no '" + name + "'");
   return found->second;
@@ -66,7 +66,7 @@ class Fleet : public Scenario {
       for (const std::string& name : names) {
         const double stored = records_stored(*pool);
         Report figures = (phases.*phase_named(name))();
-        figures.set("records_stored", records_stored(*pool) - stored);
+        figures.set("records_stored", records_stored(*pool) - stored).merge(phases.widths());
         note(fmt::format("{}: {}", name, figures.json()));
         report.set(name, figures);
       }

@@ -64,8 +64,9 @@ ServerSummary server_at(const ClusterStatus& status, const std::string& address)
   return found == status.servers.end() ? ServerSummary{} : *found;
 }
 
-/// How many servers took shards in a repair, and the largest share of its bytes that one took.
-Report repair_spread(const ClusterStatus& before, const ClusterStatus& after, double lost_bytes) {
+/// How many servers took shards from one that left, and the largest share that one took.
+Report spread_of(const ClusterStatus& before, const ClusterStatus& after,
+                 const ServerSummary& leaver, const std::string& event) {
   std::size_t targets = 0;
   std::uint64_t most = 0;
   for (const ServerSummary& server : after.servers) {
@@ -74,8 +75,9 @@ Report repair_spread(const ClusterStatus& before, const ClusterStatus& after, do
     most = std::max(most, server.used_bytes - std::min(server.used_bytes, earlier.used_bytes));
   }
   return Report()
-      .set("repair_targets", targets)
-      .set("largest_share_of_repair", static_cast<double>(most) / lost_bytes);
+      .set(event + "_targets", targets)
+      .set("largest_share_of_" + event,
+           static_cast<double>(most) / static_cast<double>(leaver.used_bytes));
 }
 
 /// The share of the space outside the repair headroom that holds objects.
@@ -83,6 +85,11 @@ double used_share(const ClusterStatus& status) {
   const auto json = nlohmann::json::parse(status.json);
   return static_cast<double>(status.used_bytes) /
          (json.at("capacity_bytes").get<double>() - json.at("headroom_bytes").get<double>());
+}
+
+double share_of_capacity(const ClusterStatus& status) {
+  return static_cast<double>(status.used_bytes) /
+         nlohmann::json::parse(status.json).at("capacity_bytes").get<double>();
 }
 
 }  // namespace
@@ -180,7 +187,7 @@ Report Phases::fail(int signal) {
     return now.healthy && now.servers_up < before.servers_up;
   };
   outcome.add(serve_until(repaired, killed, "repair_s", report).report());
-  return report.merge(repair_spread(before, after, static_cast<double>(held.used_bytes)))
+  return report.merge(spread_of(before, after, held, "repair"))
       .set("longest_query_ms", outcome.longest_query_ms);
 }
 
@@ -203,34 +210,76 @@ Report Phases::join() {
 }
 
 Report Phases::drain() {
-  const std::string address = fullest(pool_.status()).address;
+  const ClusterStatus before = pool_.status();
+  const ServerSummary& leaver = fullest(before);
+  std::size_t index = 0;
+  while (pool_.address(NodeKind::kServer, index) != leaver.address) ++index;
+  const std::vector<pid_t> pid{pool_.pid(NodeKind::kServer, index)};
+  const double cpu_before_s = cpu_seconds(pid);
   const Instant start = Clock::now();
-  pool_.call("server.drain", nlohmann::json{{"server", address}}.dump());
+  pool_.call("server.drain", nlohmann::json{{"server", leaver.address}}.dump());
   std::uint64_t degraded = 0;
+  ClusterStatus after;
+  double cpu_s = 0;
   const auto drained = [&](const ClusterStatus& now) {
+    after = now;
+    cpu_s = cpu_seconds(pid) - cpu_before_s;
     degraded = std::max(degraded, now.degraded_shards);
-    return server_at(now, address).shards == 0;
+    return server_at(now, leaver.address).shards == 0;
   };
   Report report;
   const Outcome outcome = serve_until(drained, start, "drain_s", report);
-  for (std::size_t i = 0; report.number("drain_s") > 0 && i < pool_.count(NodeKind::kServer); ++i) {
-    if (pool_.address(NodeKind::kServer, i) == address) pool_.kill(NodeKind::kServer, i);
+  if (const double seconds = report.number("drain_s"); seconds > 0) {
+    pool_.kill(NodeKind::kServer, index);
+    report.set("drained_mb_per_s", static_cast<double>(leaver.used_bytes) / 1e6 / seconds)
+        .set("leaver_cores", cpu_s / seconds);
   }
-  return report.set("most_degraded_shards", degraded)
+  return report.merge(spread_of(before, after, leaver, "drain"))
+      .set("most_degraded_shards", degraded)
       .set("longest_flush_ms", outcome.longest_flush_ms);
+}
+
+Report Phases::widths() const {
+  const auto heaps = nlohmann::json::parse(pool_.call("heap.list"));
+  double sum = 0;
+  double most = 0;
+  for (const auto& heap : heaps) {
+    sum += heap.at("read_width").get<double>();
+    most = std::max(most, heap.at("read_width").get<double>());
+  }
+  return Report()
+      .set("mean_read_width", sum / static_cast<double>(heaps.size()))
+      .set("most_read_width", most)
+      .set("pool_fullness", share_of_capacity(pool_.status()));
+}
+
+// In steps, as a pool fills in life, so that the balancer keeps up.
+Report Phases::crowd() {
+  constexpr double kLargestStep = 0.1;
+  constexpr double kCloseEnough = 0.005;
+  for (;;) {
+    balance();
+    const double share = share_of_capacity(pool_.status());
+    const double lacking = workload_.crowd - share;
+    if (lacking < kCloseEnough) return {};
+    objects_ *= (share + std::min(lacking, kLargestStep)) / share;
+    if (clients_.order({Order::Verb::kGrow, static_cast<std::uint64_t>(objects_)}).refused_heaps !=
+        0) {
+      throw InvalidArgument("--crowd leaves the pool less than its repair headroom");
+    }
+  }
 }
 
 Report Phases::fill() {
   const Instant start = Clock::now();
-  auto objects = static_cast<double>(workload_.heap_bytes) / kValueBytes;
   // Each round ends before the next begins, so the last that nobody was refused in is a floor.
   for (;;) {
     std::this_thread::sleep_for(kReportsArrive);
     const ClusterStatus status = pool_.status();
     const double share = used_share(status);
-    objects *= (share + std::clamp((0.86 - share) / 2, 0.03, 0.25)) / share;
+    objects_ *= (share + std::clamp((0.86 - share) / 2, 0.03, 0.25)) / share;
     note(Report().set("filled", share).set("after_s", to_seconds(Clock::now() - start)).json());
-    const auto count = static_cast<std::uint64_t>(objects);
+    const auto count = static_cast<std::uint64_t>(objects_);
     if (clients_.order({Order::Verb::kGrow, count}).refused_heaps == 0) continue;
     std::this_thread::sleep_for(kReportsArrive);
     return Report()

@@ -24,6 +24,9 @@ class Phases {
   Report join();
   Report drain();
   Report fill();
+  Report crowd();
+  /// How many servers the heaps read from, and how full the pool is.
+  Report widths() const;
 
  private:
   using Test = std::function<bool(const cluster::ClusterStatus&)>;
@@ -38,6 +41,8 @@ class Phases {
   cluster::LocalCluster& pool_;
   Clients& clients_;
   Duration patience_;
+  /// In a heap of average weight.
+  double objects_ = static_cast<double>(workload_.heap_bytes) / kValueBytes;
 };
 
 }  // namespace farheap::bench::fleet

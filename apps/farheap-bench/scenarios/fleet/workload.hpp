@@ -20,6 +20,7 @@ struct Workload {
     flags.add("--rate", rate, "Accesses a second for each heap; 0 is flat out");
     flags.add("--batch", batch, "Keys in a query");
     flags.add("--seconds", seconds, "How long each timed phase lasts");
+    flags.add("--crowd", crowd, "The share of the pool's capacity that the `crowd` phase fills");
     flags.add("--name", name, "The start of each heap's name");
   }
   unsigned heap_count() const { return heaps == 0 ? clients : heaps; }
@@ -31,6 +32,7 @@ struct Workload {
   double rate = 500;
   unsigned batch = 16;
   double seconds = 5;
+  double crowd = 0.9;
   std::string name = "fleet";
 };
 

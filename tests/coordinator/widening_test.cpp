@@ -1,0 +1,68 @@
+// A heap that grows fast spreads before its servers fill, and one that does not stays narrow.
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace protocol;
+
+class Widening : public ModelPool {
+ protected:
+  static constexpr Duration kStep = 250ms;
+
+  /// Grows each heap's shards evenly. Moves end only once in 4 s. Returns the most that any
+  /// server held meanwhile, as a share of its capacity.
+  double load(const std::vector<HeapId>& heaps, std::uint64_t shard_bytes, Duration length) {
+    double fullest = 0;
+    const std::int64_t steps = length / kStep;
+    for (std::int64_t step = 1; step <= steps; ++step) {
+      for (const HeapId heap : heaps) sizes[heap] = shard_bytes * step / steps;
+      for (ModelServer& model : servers) {
+        model.fills = step % 16 < 2 ? FillState::kDone : FillState::kRunning;
+      }
+      run_for(kStep);
+      for (const ModelServer& model : servers) {
+        fullest = std::max(fullest, static_cast<double>(model.used_bytes(sizes)) / kGiB);
+      }
+    }
+    for (ModelServer& model : servers) model.fills = FillState::kDone;
+    return fullest;
+  }
+  /// The size at which the heaps together fill this many servers.
+  static std::uint64_t shard_bytes_for(double servers, std::size_t heaps = 1) {
+    return static_cast<std::uint64_t>(servers * kGiB / (2 * kDefaultShardCount)) / heaps;
+  }
+};
+
+TEST_F(Widening, KeepsAheadOfABulkLoad) {
+  start(24);
+  const HeapId heap = open("bulk");
+  EXPECT_LT(load({heap}, shard_bytes_for(24 * 0.7), 30s), 0.95);
+}
+
+TEST_F(Widening, LeavesALoadThatFitsWhereItIs) {
+  start(24);
+  const HeapId heap = open("small");
+  load({heap}, shard_bytes_for(8 * 0.2), 2s);
+  EXPECT_EQ(members(heap).size(), 8U);
+}
+
+TEST_F(Widening, IsUndoneIfTheLoadEndsEarly) {
+  start(24);
+  const HeapId heap = open("brief");
+  load({heap}, shard_bytes_for(8 * 0.5), 5s);
+  EXPECT_GT(members(heap, 0).size(), 4U);
+  run_for(40s);
+  EXPECT_EQ(members(heap, 0).size(), 4U);
+}
+
+TEST_F(Widening, LeavesHeapsNarrowInAPoolThatFillsEvenly) {
+  start(16);
+  std::vector<HeapId> heaps;
+  for (int index = 0; index < 8; ++index) heaps.push_back(open(std::to_string(index)));
+  load(heaps, shard_bytes_for(16 * 0.8, heaps.size()), 10s);
+  for (const HeapId heap : heaps) EXPECT_EQ(members(heap, 0).size(), 4U);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator
