@@ -57,9 +57,24 @@ Job::Progress Engine::step(Instant now) {
   int steps = 0;
   while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
   revise_pressure();
-  if (steps != 0 || dropped || store_.arena.prepare_segments()) return Progress::kWorked;
+  const bool prepared = start_preparing_memory();
+  if (steps != 0 || dropped || prepared) return Progress::kWorked;
   return evictor_.has_work() || index_fitter_.has_work() || sweeper_.has_work() ? Progress::kWaiting
                                                                                 : Progress::kIdle;
+}
+
+// Small pages are quick enough to touch here.
+bool Engine::start_preparing_memory() {
+  const auto start = [this](Prefaulter& prefaulter) {
+    const bool handed_on = store_.arena.pages() == Mapping::Pages::kHuge && prefaulter.wake();
+    return !handed_on && prefaulter.step();
+  };
+  const bool fitted = index_fitter_.has_memory_to_fit() && start(index_prefaulter_);
+  return (store_.arena.wants_segments() && start(segment_prefaulter_)) || fitted;
+}
+
+bool Engine::prepare_segments() {
+  return store_.arena.prepare_segments([this](Block block) { store_.dirty.prepare(block); });
 }
 
 void Engine::wait_for_pacer() {

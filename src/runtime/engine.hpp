@@ -14,6 +14,7 @@
 #include "runtime/memory/evictor.hpp"
 #include "runtime/memory/index_fitter.hpp"
 #include "runtime/memory/memory_limit.hpp"
+#include "runtime/memory/prefaulter.hpp"
 #include "runtime/memory/pressure.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/sweeper.hpp"
@@ -80,6 +81,9 @@ class Engine final : public Backlog, private Job {
  private:
   Progress step(Instant now) override;
   void revise_pressure();
+  /// Has memory touched ahead of need, or given back. True if this thread did some of that.
+  bool start_preparing_memory();
+  bool prepare_segments();
   void follow_memory_limit();
   void repay_overdraft();
   std::size_t evictable_bytes() const;
@@ -98,6 +102,9 @@ class Engine final : public Backlog, private Job {
   alignas(kCacheLineBytes) std::atomic<std::int64_t> overdrawn_bytes_{0};
 
   alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
+  /// One each, since the index takes much at once, and segments are needed all the time.
+  Prefaulter index_prefaulter_{[this] { return index_fitter_.fit_memory(); }};
+  Prefaulter segment_prefaulter_{[this] { return prepare_segments(); }};
   Background background_;
   std::optional<transport::Timer> limit_timer_;
 };

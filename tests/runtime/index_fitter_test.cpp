@@ -33,11 +33,20 @@ class IndexFitterTest : public testing::Test {
     if (slot != nullptr) partition.erase(*slot);
     return slot != nullptr;
   }
-  void step() { fitter_.step(Clock::now() + 1h); }
+  void step() {
+    fitter_.step(Clock::now() + 1h);
+    fitter_.fit_memory();
+  }
   void settle() {
     do {
       step();
-    } while (fitter_.has_work());
+    } while (fitter_.has_work() || fitter_.has_memory_to_fit());
+  }
+  /// Leaves the budget too little room to take memory ahead of need.
+  std::int64_t crowd_budget() {
+    const std::int64_t bytes = store_.arena.room() - std::int64_t{7 * kMiB};
+    store_.arena.charge(bytes);
+    return bytes;
   }
 
   Store store_{64 * kMiB, [] {}};
@@ -49,6 +58,7 @@ TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
   std::uint32_t count = 0;
   while (count < 500'000) insert(count++);
   settle();
+  const std::int64_t others_bytes = crowd_budget();
   settle();
   while (count % 1000 != 0 || store_.index.load() < 0.66) insert(count++);
   const std::size_t crowded_bytes = store_.arena.committed_bytes();
@@ -59,9 +69,51 @@ TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
   } while (fitter_.has_work());
   EXPECT_GT(store_.arena.committed_bytes(), crowded_bytes + kMiB);
 
+  store_.arena.charge(-others_bytes);
   while (count != 0) ASSERT_TRUE(erase(--count));
   settle();
   EXPECT_EQ(store_.arena.committed_bytes(), empty_bytes);
+}
+
+TEST_F(IndexFitterTest, InsertsGrowTheTableInMemoryThatWasTakenAhead) {
+  std::uint32_t count = 0;
+  while (count < 100'000) insert(count++);
+  settle();
+  for (int growth = 0; growth < 3; ++growth) {
+    settle();
+    const std::size_t bytes = fitter_.bytes();
+    for (const std::size_t slots = store_.index.slots(); store_.index.slots() == slots;) {
+      insert(count++);
+      if (store_.index.is_crowded()) fitter_.help(false);
+    }
+    EXPECT_EQ(fitter_.bytes(), bytes);
+  }
+}
+
+TEST_F(IndexFitterTest, AnInsertThatStillHasRoomLeavesLateMemoryToOthers) {
+  std::uint32_t count = 0;
+  while (count < 100'000) insert(count++);
+  settle();
+  crowd_budget();
+  settle();
+  const std::size_t bytes = fitter_.bytes();
+  while (count % 100 != 0 || store_.index.load() < 0.72) {
+    insert(count++);
+    fitter_.help(false);
+  }
+  EXPECT_TRUE(fitter_.has_memory_to_fit());
+  EXPECT_EQ(fitter_.bytes(), bytes);
+}
+
+TEST_F(IndexFitterTest, MemoryTakenAheadMakesWayForObjects) {
+  for (std::uint32_t number = 0; number < 500'000; ++number) insert(number);
+  settle();
+  settle();
+  const std::size_t table_bytes = store_.index.slots() / Index::kBucketSlots * kCacheLineBytes;
+  EXPECT_GT(fitter_.bytes(), table_bytes);
+  crowd_budget();
+  settle();
+  EXPECT_EQ(fitter_.bytes(), table_bytes);
 }
 
 TEST_F(IndexFitterTest, NoInsertWaitsForAResizeThatIsLate) {

@@ -118,20 +118,33 @@ void Arena::set_limit(std::size_t bytes, std::size_t grace_bytes) {
   trim();
 }
 
-bool Arena::prepare_segments() {
+bool Arena::wants_segments() const {
+  const std::lock_guard lock(lock_);
+  return wants_segments_locked();
+}
+
+// Enough to ride out a slow page at full speed, but little beside what is already in use.
+bool Arena::wants_segments_locked() const {
+  const std::size_t used = segments_.used_bytes() / segment_bytes_;
+  const std::size_t wanted =
+      std::max(std::min<std::size_t>(used / 4, 32), std::min<std::size_t>(used / 8, 256));
+  const std::size_t next_bytes = segments_.next_uncommitted_bytes();
+  return segments_.spare_count() < wanted && next_bytes != 0 &&
+         limit_ - committed_ >= cost(next_bytes);
+}
+
+bool Arena::prepare_segments(FunctionRef<void(Block)> also_prepare) {
+  // Opening waits for every page fault that is under way, so it is done before the lock is taken.
+  const std::size_t page_bytes = pages_ == Mapping::Pages::kHuge ? kHugePageBytes : segment_bytes_;
+  open_segments(std::min(used_ranges().front().bytes + page_bytes, large_start_));
   Block block;
   {
     const std::lock_guard lock(lock_);
-    const std::size_t wanted =
-        std::min<std::size_t>(segments_.used_bytes() / segment_bytes_ / 4, 32);
-    if (segments_.spare_count() >= wanted ||
-        limit_ - committed_ < cost(segments_.next_uncommitted_bytes())) {
-      return false;
-    }
+    if (!wants_segments_locked()) return false;
     block = commit_segments();
   }
-  if (block.bytes == 0) return false;
   memory_.populate(static_cast<std::size_t>(block.begin - memory_.data()), block.bytes);
+  also_prepare(block);
   give_back(block);
   return true;
 }
@@ -142,9 +155,16 @@ void Arena::limit_closing_time(Instant now) {
   if (now >= closing_since_ + kLongestClosing) trim(0);
 }
 
+void Arena::open_segments(std::size_t bytes) {
+  if (bytes <= open_segment_bytes_) return;
+  const std::lock_guard lock(opening_mutex_);
+  open_segments_.extend_to(bytes);
+  open_segment_bytes_ = std::max(bytes, open_segment_bytes_.load());
+}
+
 Block Arena::commit_segments() {
   const Block block = segments_.take_uncommitted();
-  open_segments_.extend_to(segments_.used_bytes());
+  open_segments(segments_.used_bytes());
   account(cost(block.bytes), 0);
   return block;
 }

@@ -9,11 +9,13 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <optional>
 
 #include "base/clock.hpp"
 #include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
+#include "farheap/function_ref.hpp"
 #include "runtime/memory/block.hpp"
 #include "runtime/memory/segment_pool.hpp"
 
@@ -43,8 +45,10 @@ class Arena {
   void charge(std::int64_t bytes);
   /// For a moment, what is committed may stay above it by `grace_bytes` and a huge page.
   void set_limit(std::size_t bytes, std::size_t grace_bytes);
-  /// Faults in more spare segments if few are ready. True if it did.
-  bool prepare_segments();
+  /// Whether few spare segments are ready, and the budget has room for more.
+  bool wants_segments() const;
+  /// If so, it faults some in, shows them to `also_prepare`, and returns true.
+  bool prepare_segments(FunctionRef<void(Block)> also_prepare);
 
   /// The huge page that is to be given back as soon as eviction has emptied it, or nothing.
   Block closing_page() const {
@@ -60,6 +64,8 @@ class Arena {
   std::size_t committed_bytes() const { return static_cast<std::size_t>(committed_.load()); }
 
  private:
+  bool wants_segments_locked() const;
+  void open_segments(std::size_t bytes);
   Block commit_segments();
   void add_spare_segments(Block block);
   std::optional<Block> commit_large(std::size_t bytes);
@@ -72,6 +78,8 @@ class Arena {
   const Mapping::Pages pages_;
   const std::size_t large_start_;
   Mapping memory_;
+  std::mutex opening_mutex_;
+  std::atomic<std::size_t> open_segment_bytes_{0};
   OpenRange open_segments_{memory_, 0, large_start_};
   OpenRange open_large_{memory_, large_start_, memory_.size() - large_start_};
 

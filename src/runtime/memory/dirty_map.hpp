@@ -28,6 +28,11 @@ class DirtyMap {
         bits_(bytes / kBytesPerMapByte, pages),
         flags_(bytes / kCardBytes, Mapping::Pages::kSmall) {}
 
+  /// Faults in the bits for this memory.
+  void prepare(Block block) const {
+    bits_.populate(static_cast<std::size_t>(block.begin - base_) / kBytesPerMapByte,
+                   block.bytes / kBytesPerMapByte);
+  }
   void prefetch(const Entry& entry) const { prefetch_for_write(&word(entry)); }
   void set(const Entry& entry) {
     word(entry).fetch_or(bit(entry));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <thread>
 
 namespace farheap::runtime {
 namespace {
@@ -16,32 +17,48 @@ constexpr double kCrowdedLoad = 0.64;
 constexpr double kCrowdedTinyLoad = 0.45;
 constexpr std::uint32_t kTinyPartitionBuckets = 48;
 
+// Memory is held ahead of need only while this share of the budget is free besides.
+constexpr std::size_t kBudgetBytesPerRoomByte = 8;
 constexpr std::size_t kBucketsToTakeAtOnce = 4096;
 constexpr std::size_t kBucketsToMoveAtOnce = 512;
 constexpr Duration kTimeBetweenLooks = 1s;
 constexpr Duration kTimeBetweenHelpersLooks = 4ms;
+constexpr Duration kPauseForLateGrowth = 50us;
 // Each step is followed by a rest of this many times its length.
 constexpr int kRestPerWork = 2;
 
 }  // namespace
 
-IndexFitter::IndexFitter(Store& store) : store_(store) {
-  pay_for(store_.index.partitions() * Index::kMinPartitionBuckets);
+IndexFitter::IndexFitter(Store& store)
+    : store_(store), table_buckets_(store.index.partitions() * Index::kMinPartitionBuckets) {
+  buckets_to_hold_ = table_buckets_;
+  pay_for(table_buckets_);
+  store_.index.prepare(0, table_buckets_);
 }
 
 void IndexFitter::step(Instant now) {
-  if (now < next_step_ && (has_work() == was_resizing_)) return;
+  // The table may fill, or the budget, long before the next look is due.
+  const std::size_t committed = store_.arena.committed_bytes();
+  const bool has_grown =
+      committed > committed_at_last_step_ + std::min(bytes() / 4, store_.arena.limit_bytes() / 64);
+  if (now < next_step_ && has_work() == was_resizing_ && !has_grown) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
   advance(false);
+  committed_at_last_step_ = committed;
   const Instant done = Clock::now();
   was_resizing_ = has_work();
   next_step_ = done + (was_resizing_ ? kRestPerWork * (done - now) : kTimeBetweenLooks);
 }
 
 void IndexFitter::help(bool found_no_room) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || !(store_.index.take_crowded() || found_no_room)) return;
+  if (!store_.index.take_crowded() && !found_no_room) return;
+  std::unique_lock lock(mutex_, std::defer_lock);
+  const bool lacks_memory = has_work() && paid_buckets_ < buckets_to_hold_;
+  if ((lacks_memory && !found_no_room) || !lock.try_lock()) {
+    if (has_work()) std::this_thread::sleep_for(kPauseForLateGrowth);
+    return;
+  }
   // Some inserts go far at any load.
   const Instant now = Clock::now();
   if (!has_work() && !found_no_room && now < helped_at_ + kTimeBetweenHelpersLooks) return;
@@ -49,11 +66,24 @@ void IndexFitter::help(bool found_no_room) {
   advance(found_no_room);
 }
 
+bool IndexFitter::fit_memory() {
+  if (!has_memory_to_fit()) return false;
+  const std::lock_guard lock(mutex_);
+  if (paid_buckets_ > buckets_to_hold_) {
+    store_.index.release_from(buckets_to_hold_);
+    pay_for(buckets_to_hold_);
+    return true;
+  }
+  // Eviction first makes up for the last step.
+  if (!has_memory_to_fit() || store_.arena.room() < 0) return false;
+  take_memory();
+  return true;
+}
+
 void IndexFitter::advance(bool must_grow) {
   if (!has_work()) return plan(must_grow);
-  if (needs_memory()) {
-    // Eviction first makes up for the last step.
-    if (must_grow || store_.arena.room() >= 0) take_memory();
+  if (paid_buckets_ < buckets_to_hold_) {
+    if (must_grow) take_memory();  // The caller has to wait for it anyway.
     return;
   }
   for (std::size_t buckets = 0; buckets < kBucketsToMoveAtOnce && has_work();
@@ -63,24 +93,49 @@ void IndexFitter::advance(bool must_grow) {
 }
 
 void IndexFitter::plan(bool must_grow) {
-  const Index& index = store_.index;
-  const double load = std::max(index.load(), must_grow ? kCrowdedLoad : 0);
-  const bool tiny = least_buckets_ < kTinyPartitionBuckets;
-  if (load >= kSparseLoad && load < (tiny ? kCrowdedTinyLoad : kCrowdedLoad)) return;
-  // A small table costs little memory and fills quickly, so it grows in longer steps.
-  const bool small = tiny || least_buckets_ < index.most_partition_buckets() / 32;
-  const double fitted = least_buckets_ * load / (small ? kFittedLoad * 2 / 3 : kFittedLoad);
-  wanted_buckets_ = std::clamp(static_cast<std::uint32_t>(fitted), Index::kMinPartitionBuckets,
-                               index.most_partition_buckets());
+  const std::size_t partitions = store_.index.partitions();
+  const double load = std::max(store_.index.load(), must_grow ? kCrowdedLoad : 0);
+  const double crowded = least_buckets_ < kTinyPartitionBuckets ? kCrowdedTinyLoad : kCrowdedLoad;
+  const std::uint32_t next_buckets = fitted_buckets(crowded);
+  if (load >= kSparseLoad && load < crowded) return look_ahead(next_buckets);
+  wanted_buckets_ = fitted_buckets(load);
+  if (wanted_buckets_ > least_buckets_) {
+    // What was taken ahead will do, though the load has gone a little further.
+    if (paid_buckets_ >= partitions * next_buckets) wanted_buckets_ = next_buckets;
+    wanted_buckets_ = std::max(wanted_buckets_, most_buckets_);  // So that no partition moves down.
+  }
+  buckets_to_hold_ = std::max(table_buckets_, partitions * wanted_buckets_);
   resizing_ = wanted_buckets_ != least_buckets_;
-  // So that every partition moves up, or stays.
-  if (wanted_buckets_ > least_buckets_) wanted_buckets_ = std::max(wanted_buckets_, most_buckets_);
   moved_ = packed_buckets_ = 0;
+}
+
+// A small table costs little memory and fills quickly, so it grows in longer steps.
+std::uint32_t IndexFitter::fitted_buckets(double load) const {
+  const std::uint32_t most = store_.index.most_partition_buckets();
+  const bool small = least_buckets_ < std::max(kTinyPartitionBuckets, most / 32);
+  const double fitted = least_buckets_ * load / (small ? kFittedLoad * 2 / 3 : kFittedLoad);
+  return std::clamp(static_cast<std::uint32_t>(fitted), Index::kMinPartitionBuckets, most);
+}
+
+// It is given back before eviction would begin, so it never costs an object its place.
+void IndexFitter::look_ahead(std::uint32_t next_buckets) {
+  const std::size_t next = std::max(table_buckets_, store_.index.partitions() * next_buckets);
+  const auto cost = static_cast<std::int64_t>((next - table_buckets_) * sizeof(Index::Bucket));
+  const bool has_it = buckets_to_hold_ == next;
+  const bool affords =
+      store_.arena.pages() == Mapping::Pages::kHuge && spare_bytes() >= (has_it ? cost : 2 * cost);
+  buckets_to_hold_ = affords ? next : table_buckets_;
+}
+
+std::int64_t IndexFitter::spare_bytes() const {
+  const std::size_t ahead_bytes = bytes() - (table_buckets_ * sizeof(Index::Bucket));
+  return store_.arena.room() + static_cast<std::int64_t>(ahead_bytes) -
+         static_cast<std::int64_t>(store_.arena.limit_bytes() / kBudgetBytesPerRoomByte);
 }
 
 void IndexFitter::take_memory() {
   const std::size_t before = paid_buckets_;
-  pay_for(std::min(before + kBucketsToTakeAtOnce, store_.index.partitions() * wanted_buckets_));
+  pay_for(std::min<std::size_t>(before + kBucketsToTakeAtOnce, buckets_to_hold_));
   store_.index.prepare(before, paid_buckets_);
 }
 
@@ -97,12 +152,9 @@ void IndexFitter::move_partition() {
                              static_cast<std::uint32_t>(packed_buckets_ - first));
   }
   if (++moved_ < index.partitions()) return;
-  if (grows) {
-    most_buckets_ = wanted_buckets_;
-  } else {
-    index.release_from(packed_buckets_);
-    pay_for(packed_buckets_);
-  }
+  if (grows) most_buckets_ = wanted_buckets_;
+  table_buckets_ = grows ? index.partitions() * wanted_buckets_ : packed_buckets_;
+  buckets_to_hold_ = table_buckets_;
   least_buckets_ = wanted_buckets_;
   resizing_ = false;
 }

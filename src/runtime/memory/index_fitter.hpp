@@ -3,6 +3,9 @@
 // A resize is many short steps, which any thread may take, so no call waits for the whole of one.
 // It is done in place: a table that grows first takes its new memory and then moves its partitions
 // from the last, and one that shrinks moves them from the first.
+//
+// Memory is taken and given back apart from those steps, since first touches are slow. While the
+// budget has plenty of room, that of the next growth is taken ahead of need.
 #pragma once
 
 #include <atomic>
@@ -22,9 +25,13 @@ class IndexFitter {
   /// For the background thread: takes a step if one is due.
   void step(Instant now);
   bool has_work() const { return resizing_.load(std::memory_order_relaxed); }
-  /// For a thread whose inserts are crowded: takes a step, unless another thread is taking one.
+  /// For a thread whose inserts are crowded: takes a step, or if it cannot, pauses briefly.
   /// The fuller the table, the more often that happens, so growth keeps ahead of any rate.
   void help(bool found_no_room);
+
+  bool has_memory_to_fit() const { return paid_buckets_ != buckets_to_hold_; }
+  /// Takes a little memory, or gives back what is not wanted. False if it could do neither.
+  bool fit_memory();
 
   /// What the index takes of the budget.
   std::size_t bytes() const { return paid_buckets_ * sizeof(Index::Bucket); }
@@ -32,17 +39,23 @@ class IndexFitter {
  private:
   void advance(bool must_grow);
   void plan(bool must_grow);
-  bool needs_memory() const { return paid_buckets_ < store_.index.partitions() * wanted_buckets_; }
+  /// The size of partition that suits this load.
+  std::uint32_t fitted_buckets(double load) const;
+  void look_ahead(std::uint32_t next_buckets);
+  /// What the budget could spare if the index held only its table.
+  std::int64_t spare_bytes() const;
   void take_memory();
   void move_partition();
   void pay_for(std::size_t buckets);
 
   Store& store_;
   std::atomic<std::size_t> paid_buckets_{0};
+  std::atomic<std::size_t> buckets_to_hold_{0};
   std::atomic<bool> resizing_{false};
   /// The background thread's own.
   Instant next_step_;
   bool was_resizing_ = false;
+  std::size_t committed_at_last_step_ = 0;
 
   std::mutex mutex_;
   Instant helped_at_;
@@ -50,6 +63,8 @@ class IndexFitter {
   std::uint32_t least_buckets_ = Index::kMinPartitionBuckets;
   std::uint32_t most_buckets_ = Index::kMinPartitionBuckets;
   std::uint32_t wanted_buckets_ = Index::kMinPartitionBuckets;
+  /// Where the last partition ends, outside a resize.
+  std::size_t table_buckets_;
   std::size_t moved_ = 0;
   /// Where the partitions that a shrinking has moved end.
   std::size_t packed_buckets_ = 0;

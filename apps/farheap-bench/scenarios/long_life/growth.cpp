@@ -65,6 +65,7 @@ class Growth : public Scenario {
     flags.add_bytes("--budget", budget_bytes_, "The runtime's; only what is used is touched");
     flags.add("--objects", objects_, "Entries of 16 B, which must all fit");
     flags.add("--threads", threads_, "Threads that put");
+    flags.add("--spare-cores", spare_cores_, "For the runtime's own threads");
     flags.add("--close", close_, "Flushes and closes at the end, which fills the pool's memory");
   }
 
@@ -73,7 +74,7 @@ class Growth : public Scenario {
     constexpr std::uint64_t kFootprintBytes = 72;
     const Rig rig{.cap_bytes = 0,
                   .data_bytes = objects_ * kFootprintBytes / 2,
-                  .cores = threads_ + 1,
+                  .cores = threads_ + spare_cores_,
                   .servers = 2};
     return rig.run({.measure = [&](Parent&) { return measure(); }});
   }
@@ -127,6 +128,7 @@ class Growth : public Scenario {
   std::uint64_t budget_bytes_ = 48'000'000'000;
   std::uint64_t objects_ = 140'000'000;
   unsigned threads_ = 4;
+  unsigned spare_cores_ = 3;
   bool close_ = false;
 };
 
