@@ -35,10 +35,14 @@ class KeyBatch {
   /// It leaves resident objects past the first `loaded_keys` for `visit` to load.
   void find_or_fetch(std::span<const std::string_view> keys, Access access, std::size_t most_bytes,
                      std::size_t loaded_keys);
+  /// Those of the candidates that were found in the same slot as this key. Each is a bit.
+  std::uint64_t same_as(std::size_t index, std::uint64_t candidates) const;
 
   runtime::Space* space_ = nullptr;
   std::size_t count_ = 0;
   std::uint64_t remote_ = 0;
+  /// Other threads are using these. Loading one ahead would take it from its holder.
+  std::uint64_t contended_ = 0;
   std::array<Place, kMostKeys> places_;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 
+#include "farheap/task.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -219,6 +220,25 @@ TEST_F(HashMapTest, ForEachReadyVisitsEachKeyOnceAndLocalOnesFirst) {
     order.resize(std::min<std::size_t>(count, 64));
     EXPECT_TRUE(std::ranges::is_partitioned(order, [](std::size_t i) { return i % 3 != 0; }));
   }
+}
+
+TEST_F(HashMapTest, ForEachReadyVisitsAKeyThatOthersWantInOneGo) {
+  auto map = heap().root<HashMap<std::uint64_t, std::uint64_t>>("map");
+  const std::vector<std::uint64_t> keys{1, 7, 2, 7, 1, 3, 4, 5, 6, 7, 8};
+  for (const std::uint64_t key : keys) map.put(key, 0);
+  bool wanted = false;
+  TaskGroup holder;
+  holder.spawn([&] {
+    const auto guard = map.find_for_write(7);
+    while (!wanted) yield();
+  });
+  wanted = true;
+  EXPECT_EQ(map.get(7), 0U);
+
+  std::vector<std::size_t> order;
+  map.for_each_ready(keys, [&](std::size_t i) { order.push_back(i); });
+  EXPECT_EQ(order, (std::vector<std::size_t>{0, 1, 3, 9, 2, 4, 5, 6, 7, 8, 10}));
+  holder.wait();
 }
 
 TEST_F(HashMapTest, IteratingAResidentMapFetchesFewValuesAndSeesThoseEvictedMeanwhile) {

@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/contended_keys.hpp"
 #include "runtime/heap/found_key.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -81,8 +82,9 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
     prefetch_for_read(homes[i] + (homes[i]->spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
     space_->heap().fetcher().expect_start(hashes[i]);
   }
+  contended_ = runtime::ContendedKeys::of_this_thread.among({hashes.data(), keys.size()});
   const auto load = [&](std::size_t i) {
-    index.whereabouts_of(places_[i].content).prefetch(for_write);
+    if ((contended_ >> i & 1) == 0) index.whereabouts_of(places_[i].content).prefetch(for_write);
   };
   for (std::uint64_t bits = ~unfound & first_bits(std::min(keys.size(), loaded_keys)); bits != 0;)
     load(take_lowest(bits));
@@ -105,6 +107,15 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
   if (!missing.empty()) space_->heap().fetcher().prefetch(*space_, missing, access);
 }
 
+std::uint64_t KeyBatch::same_as(std::size_t index, std::uint64_t candidates) const {
+  std::uint64_t same = 0;
+  while (candidates != 0) {
+    const std::size_t i = take_lowest(candidates);
+    same |= static_cast<std::uint64_t>(places_[i].slot == places_[index].slot) << i;
+  }
+  return same;
+}
+
 void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   if (count_ == 0) return;
   const Index& index = space_->heap().engine().store().index;
@@ -112,9 +123,16 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   const bool for_write = space_->counters(Scheduler::pins()).writes_often();
   const std::uint64_t local = ~remote_ & first_bits(count_);
   const bool local_first = order == Order::kLocalFirst;
-  std::uint64_t unloaded = local & ~first_bits(kKeysLoadedAhead);
-  for (std::uint64_t bits = local_first ? local : first_bits(count_); bits != 0;) {
-    const std::size_t i = take_lowest(bits);
+  std::uint64_t unloaded = local & ~first_bits(kKeysLoadedAhead) & ~contended_;
+  // All visits to a contended key come together, so that its lines come to this core only once.
+  std::uint64_t repeats = 0;
+  for (std::uint64_t bits = local_first ? local : first_bits(count_); (bits | repeats) != 0;) {
+    const bool is_repeat = repeats != 0;
+    const std::size_t i = is_repeat ? take_lowest(repeats) : take_lowest(bits);
+    if (local_first && !is_repeat && (contended_ >> i & 1) != 0) {
+      repeats = same_as(i, bits & contended_);
+      bits &= ~repeats;
+    }
     if (unloaded != 0) {
       index.whereabouts_of(places_[take_lowest(unloaded)].content).prefetch(for_write);
     }

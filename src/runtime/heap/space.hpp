@@ -193,6 +193,7 @@ class Space final : public SavedContainer {
   Pinned try_pin(PinTable& pins, const Lookup& lookup, bool insist);
   /// The same, after spinning briefly if another holds it.
   Pinned try_pin_soon(PinTable& pins, const Lookup& lookup);
+  Pinned spin_for_pin(PinTable& pins, const Lookup& lookup);
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);

@@ -1,8 +1,10 @@
 // How a space finds and pins its objects.
+#include <algorithm>
 #include <utility>
 
 #include "farheap/errors.hpp"
 #include "runtime/groups/open_group.hpp"
+#include "runtime/heap/contended_keys.hpp"
 #include "runtime/heap/found_key.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
@@ -12,7 +14,12 @@ namespace farheap::runtime {
 namespace {
 
 // Most guards end within a microsecond, which is less than it costs to switch away and come back.
-constexpr int kSpinsForGuard = 64;
+// Each look takes a cache line from the holder, so they are few, and grow rarer.
+constexpr int kFirstPausesForGuard = 24;
+constexpr int kMostPausesForGuard = 256;
+// In all: with something else to do, and without.
+constexpr int kBriefPausesInAll = 128;
+constexpr int kLongPausesInAll = 1024;
 
 std::string_view key_bytes(std::string_view key) { return key; }
 std::string_view key_bytes(const std::uint64_t& number) {
@@ -213,8 +220,18 @@ std::optional<ReadPin> Space::try_read(std::string_view key) {
 [[gnu::always_inline]] inline Space::Pinned Space::try_pin_soon(PinTable& pins,
                                                                 const Lookup& lookup) {
   Pinned pinned = try_pin(pins, lookup, false);
-  for (int spins = 0; pinned.pin == PinTable::kBusy && spins < kSpinsForGuard; ++spins) {
-    cpu_relax();
+  return pinned.pin == PinTable::kBusy ? spin_for_pin(pins, lookup) : pinned;
+}
+
+[[gnu::noinline]] Space::Pinned Space::spin_for_pin(PinTable& pins, const Lookup& lookup) {
+  ContendedKeys::of_this_thread.add(lookup.hash);
+  const bool is_brief = pins.group() != nullptr || Scheduler::of_this_thread().has_other_tasks();
+  Pinned pinned{nullptr, PinTable::kBusy};
+  for (int pauses = kFirstPausesForGuard, left = is_brief ? kBriefPausesInAll : kLongPausesInAll;
+       pinned.pin == PinTable::kBusy && left > 0;
+       pauses = std::min(2 * pauses, kMostPausesForGuard)) {
+    for (int i = 0; i < pauses; ++i) cpu_relax();
+    left -= pauses;
     pinned = try_pin(pins, lookup, false);
   }
   return pinned;

@@ -1,10 +1,13 @@
 // `farheap-bench speed-up`: the main job's queries on resident data, with few threads and many.
 //
-// The table in RAM runs beside it, to show what the machine and the checker allow.
+// The table in RAM runs beside it, to show what the machine and the checker allow. Work that
+// touches no shared memory shows what the cores alone do.
+#include <array>
 #include <atomic>
 #include <memory>
 
 #include "harness/rig.hpp"
+#include "job/content.hpp"
 #include "job/farheap_store.hpp"
 #include "job/job.hpp"
 #include "job/ram_store.hpp"
@@ -34,6 +37,7 @@ class SpeedUp : public Scenario {
       return Report()
           .merge(far)
           .set("ram", ram)
+          .set("nothing_shared", compare(work_alone))
           .set("wrong", far.number("wrong") + ram.number("wrong"));
     }});
   }
@@ -48,21 +52,38 @@ class SpeedUp : public Scenario {
     const Bookkeeping bookkeeping(data_bytes_);
     Job job(store, bookkeeping.versions(), {.unpinned = true});
     job.load();
-    const auto compare = [&](double zipf) {
-      const Traffic traffic(store, job.checker(), {.zipf = zipf, .write_share = write_share_});
-      const Rate few = rate_of(traffic, few_);
-      const Rate many = rate_of(traffic, many_);
-      return Report()
-          .set("few_per_s", few.per_s)
-          .set("many_per_s", many.per_s)
-          .set("share_of_linear", (many.per_s / many_) / (few.per_s / few_))
-          .set("share_of_linear_by_cpu_time", many.per_cpu_s / few.per_cpu_s);
+    const auto with = [&](double zipf, double write_share) {
+      const Traffic traffic(store, job.checker(), {.zipf = zipf, .write_share = write_share});
+      return compare([&](std::uint64_t seed) { traffic.query(seed); });
     };
-    Report report = Report().set("uniform", compare(0)).set("zipf", compare(0.99));
+    Report report = Report()
+                        .set("uniform", with(0, write_share_))
+                        .set("zipf", with(0.99, write_share_))
+                        .set("uniform_few_writes", with(0, kFewWrites))
+                        .set("zipf_few_writes", with(0.99, kFewWrites));
     return report.set("misses", store.counters().misses).set("wrong", job.checker().wrong());
   }
 
-  Rate rate_of(const Traffic& traffic, unsigned threads) const {
+  /// A query's work on its values, with no table and nothing shared.
+  static void work_alone(std::uint64_t seed) {
+    std::array<char, Checker::kMeanValueBytes> value{};
+    fill_content(value, seed);
+    for (std::size_t i = 0; i < kKeysPerQuery; ++i) advance_content(value, seed + i, seed + i + 1);
+  }
+
+  template <class Query>
+  Report compare(Query query) const {
+    const Rate few = rate_of(query, few_);
+    const Rate many = rate_of(query, many_);
+    return Report()
+        .set("few_per_s", few.per_s)
+        .set("many_per_s", many.per_s)
+        .set("share_of_linear", (many.per_s / many_) / (few.per_s / few_))
+        .set("share_of_linear_by_cpu_time", many.per_cpu_s / few.per_cpu_s);
+  }
+
+  template <class Query>
+  Rate rate_of(Query query, unsigned threads) const {
     std::atomic<double> accesses{0};
     std::atomic<double> cpu_s{0};
     const Instant began = Clock::now();
@@ -70,13 +91,15 @@ class SpeedUp : public Scenario {
       Random random(thread);
       std::uint64_t queries = 0;
       do {
-        traffic.query(random.next());
+        query(random.next());
       } while (++queries % 16 != 0 || Clock::now() < began + length_);
       accesses += static_cast<double>(queries * kKeysPerQuery);
       cpu_s += thread_cpu_s();
     });
     return {.per_s = accesses / to_seconds(Clock::now() - began), .per_cpu_s = accesses / cpu_s};
   }
+
+  static constexpr double kFewWrites = 0.05;
 
   std::uint64_t data_bytes_ = kGiB;
   unsigned few_ = 7;
