@@ -16,7 +16,14 @@ PinTable::Pin PinTable::remember(Entry& entry, bool write) {
   return pin;
 }
 
-std::uint32_t PinTable::draw_streak_step() { return State::kStreakUnit; }
+// The write that ends a bias takes a cache line from every thread. So the more threads there are,
+// the fewer reads count toward one.
+std::uint32_t PinTable::draw_streak_step() {
+  constexpr std::uint32_t kGoldenRatio = 0x9E3779B9;
+  constexpr std::uint32_t kMostThreads = 64;
+  const std::uint64_t others = std::min(ThreadHazards::count(), kMostThreads) - 1;
+  return (streak_draw_ += kGoldenRatio) * others >> 32 == 0 ? State::kStreakUnit : 0;
+}
 
 PinTable::Pin PinTable::try_read(Entry& entry, bool counts_as_use) {
   std::uint32_t state = entry.state.load();
@@ -65,6 +72,8 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
   }
   upgrading_ = nullptr;
   state = (state | State::kWriter) & ~(State::kWanted | State::kUpgrading | State::kStreak);
+  // The caller's own biased pins must stay visible to later writers.
+  if ((state & State::kBiased) != 0 && !is_reading(entry)) state &= ~State::kBiased;
   entry.state.store(counts_as_use ? State::after_use(state) : state, std::memory_order_relaxed);
   return adopt_write(entry);
 }
