@@ -85,7 +85,17 @@ asked for staying remote, and programs may too. Whoever knows the next keys has 
 | Iterating a resident map of 256 KiB values | 87, 85 µs | 24, 22 µs | Pages leave values out while they turn out to be resident (aafb58b). |
 | Remote read of 16 MiB | 25, 23 ms | 21, 26 ms | Its buffers are filled in huge pages (98f0410). **No gain shows.** |
 
-Those reads land in memory that was never touched. In a loop over memory that was, one takes 7.9 ms. A server
+A cached read is about 190 instructions, and a quarter of them compared a bucket's seven tags one by one. Each change below was
+linked into one program, which read 16 objects in turn. These are the best of 21 million-read passes, on a busy machine:
+
+| Change | Time | Verdict |
+|---|---|---|
+| None | 20.1 to 21.3 ns in seven runs of eight | |
+| The tags compared in two SSE2 vectors | 15.2 to 16.6 ns in seven of eight | Kept |
+| Thread-locals in the initial-exec model | About 0.5 ns less, in two runs | A shared object that holds the library might then fail to load. |
+| The hazard pointer stored with no fence | No less, in two runs | The fence was the first suspect, and wrongly. |
+
+The 16 MiB reads land in memory that was never touched. In a loop over memory that was, one takes 7.9 ms. A server
 is quiet while it copies such a value, so the client used to ask the other copy too, and took in both answers
 over its budget. It now waits 10 ns for each byte first (7011e13).
 

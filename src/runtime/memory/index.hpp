@@ -21,6 +21,18 @@
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
 
+// ThreadSanitizer would take a vector load of slots for a race.
+#if defined(__has_feature)
+#if __has_feature(thread_sanitizer)
+#define FARHEAP_SCALAR_INDEX
+#endif
+#endif
+#if !defined(__x86_64__) || defined(__SANITIZE_THREAD__)
+#define FARHEAP_SCALAR_INDEX
+#else
+#include <emmintrin.h>
+#endif
+
 namespace farheap::runtime {
 
 class Index {
@@ -254,6 +266,7 @@ class Index {
   }
   /// A bit for each slot that has this tag. Zero gives the empty ones.
   [[gnu::always_inline]] static unsigned slots_with(const Bucket& bucket, std::uint64_t tag) {
+#ifdef FARHEAP_SCALAR_INDEX
     unsigned bits = 0;
 #pragma GCC unroll 7
     for (std::uint32_t at = 0; at < kBucketSlots; ++at) {
@@ -262,6 +275,19 @@ class Index {
               << at;
     }
     return bits;
+#else
+    // The bucket is eight words, of which the first is no slot. A tag lies in a word's upper half.
+    const auto compare_four = [&](std::size_t first_word) {
+      const float* halves = reinterpret_cast<const float*>(&bucket) + (2 * first_word);
+      const __m128 uppers =
+          _mm_shuffle_ps(_mm_load_ps(halves), _mm_load_ps(halves + 4), _MM_SHUFFLE(3, 1, 3, 1));
+      return _mm_cmpeq_epi32(_mm_srli_epi32(_mm_castps_si128(uppers), kTagShift - 32),
+                             _mm_set1_epi32(static_cast<int>(tag)));
+    };
+    const __m128i equal = _mm_packs_epi32(compare_four(0), compare_four(4));
+    return static_cast<unsigned>(_mm_movemask_epi8(_mm_packs_epi16(equal, _mm_setzero_si128()))) >>
+           1;
+#endif
   }
   template <class Matches>
   [[gnu::always_inline]] static Slot* probe(Table table, std::uint64_t hash, Matches matches) {
