@@ -38,13 +38,11 @@ bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
          pool.two_copies_bytes() + space.credit_bytes <= space.limit_bytes();
 }
 
-/// Whether the server is sure not to be let go while `leaver` is away. A stored drain comes before
-/// any such permission. One that is draining has none if this leader gave it none, and it has gone
-/// on running since it stopped listening to earlier leaders.
+/// Whether the server has no permission to go: this leader has given it none, and it has gone on
+/// running since it stopped listening to earlier leaders.
 bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
-  if (!server.steadily_heard_since(*leaver.stop_asked_at)) return false;
-  return !server.assigned.draining || (!server.let_go && server.shown_roll.term == pool.term &&
-                                       server.steadily_heard_since(server.shown_roll.term_since));
+  return !server.assigned.let_go && server.shown_roll.term == pool.term &&
+         server.steadily_heard_since(std::max(*leaver.stop_asked_at, server.shown_roll.term_since));
 }
 
 /// The shards that keep the leaver from going. A lost one cannot move, and has nothing to lose.
@@ -89,7 +87,7 @@ std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {
     repairer.review_heaps_on(leaver);
   }
   if (needed == 0) {
-    leaver.let_go = true;
+    leaver.assigned.let_go = true;
     return {};
   }
   if (leaver.assigned.draining && hands_over)

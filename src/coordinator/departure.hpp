@@ -2,9 +2,7 @@
 //
 // It is drained first, as soon as the others have the room. Only if they never will, because the
 // pool is too small and no server is expected back, does it go with copies, and then only while
-// each of them has a complete twin on a server that stays. The drain is stored before it is let go,
-// so a later leader cannot let that other server go too, unless it has heard this one go on
-// running.
+// each of them has a complete twin on a server that no leader has let go.
 #pragma once
 
 #include <string>

@@ -41,6 +41,7 @@ struct Assignment {
   Instant transferring_at;           // When it last had any.
   bool repairing = false;            // One of those fills is a repair, and has a source.
   bool draining = false;
+  bool let_go = false;  // It has been told that it may stop.
 };
 
 struct Rates {
@@ -78,7 +79,6 @@ struct Server {
   Instant suspected_until;  // A client has lately failed to reach it.
   Instant watched_until;    // The leader is waiting for it, whether or not it holds copies.
   std::optional<Instant> stop_asked_at;  // It wants to leave.
-  bool let_go = false;                   // This leader has said that it may.
   Instant went_down_at;
   Instant avoided_until;   // It has been slow or flapping, and gets shards only in need.
   Duration avoided_for{};  // The last time.
