@@ -9,10 +9,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Shares of the slots in use. Past the last, one lookup in five needs a second cache line.
+// Shares of the slots in use. Fuller buckets spill, and a lookup then waits for a second cache line.
+// See journal/access-path.md.
 constexpr double kSparseLoad = 0.2;
-constexpr double kFittedLoad = 0.5;
-constexpr double kCrowdedLoad = 0.64;
+constexpr double kFittedLoad = 0.39;
+constexpr double kCrowdedLoad = 0.5;
 // Among thousands of tiny partitions, one fills by chance at a lower load.
 constexpr double kCrowdedTinyLoad = 0.45;
 constexpr std::uint32_t kTinyPartitionBuckets = 48;
