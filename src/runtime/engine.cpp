@@ -54,11 +54,12 @@ Job::Progress Engine::step(Instant now) {
   evictor_.forget_large_objects(now);
   const bool dropped = sweeper_.step(now);
   store_.arena.limit_closing_time(now);
+  const bool cleaned = evictor_.clean_ahead(Scheduler::pins());
   int steps = 0;
   while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
   revise_pressure();
   const bool prepared = start_preparing_memory();
-  if (steps != 0 || dropped || prepared) return Progress::kWorked;
+  if (steps != 0 || cleaned || dropped || prepared) return Progress::kWorked;
   return evictor_.has_work() || index_fitter_.has_work() || sweeper_.has_work() ? Progress::kWaiting
                                                                                 : Progress::kIdle;
 }
@@ -94,8 +95,7 @@ bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
   const Pressure eviction = eviction_pressure_.load(std::memory_order_relaxed);
   const Pressure sending = sending_pressure_.load(std::memory_order_relaxed);
   if (helper == Helper::kIdle &&
-      std::max({eviction, sending, flush_pressure}) >= kIdleThreadsSend &&
-      background_.loop().work_share().help()) {
+      std::max({eviction, sending, flush_pressure}) >= kIdleThreadsSend && help_to_send()) {
     return true;
   }
   if (!calls_for(eviction, helper)) return false;
@@ -104,12 +104,20 @@ bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
   return evicted;
 }
 
+// Once writers are held up, the rate matters more than any one query's delay.
+bool Engine::help_to_send() {
+  const bool writers_wait = eviction_pressure_.load(std::memory_order_relaxed) >= kFullPressure - 1;
+  return background_.loop().work_share().help(writers_wait ? WorkShare::Stint::kWhole
+                                                           : WorkShare::Stint::kShort);
+}
+
 void Engine::sweep_away(SpaceIndex space, Sweeper::Haste haste) {
   sweeper_.add(space, haste);
   background_.wake(*this);
 }
 
 void Engine::abandon(const void* group, std::span<const SpaceIndex> spaces) {
+  evictor_.wait_for_steps();  // One that is saving must find the same owner for all of its entries.
   sweeper_.adopt(group, spaces);
   evictor_.wait_for_steps();
   background_.wake(*this);
@@ -146,7 +154,9 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
     if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
     const Instant now = Clock::now();
     if (steps == 0) help_until = now + kLongestHelp;
-    if (steps == kEvictionStepsToHelp || now >= help_until || !evictor_.step(now, thread)) break;
+    if (steps == kEvictionStepsToHelp || now >= help_until) break;
+    const bool sent = wanted.urgency == Urgency::kNormal && help_to_send();
+    if (!sent && !evictor_.step(now, thread)) break;
   }
   background_.keep_awake(*this);
   // While the pool is behind, erasures would pile up in the room that read misses need.

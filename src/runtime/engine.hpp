@@ -84,6 +84,7 @@ class Engine final : public Backlog, private Job {
   /// Has memory touched ahead of need, or given back. True if this thread did some of that.
   bool start_preparing_memory();
   bool prepare_segments();
+  bool help_to_send();
   void follow_memory_limit();
   void repay_overdraft();
   std::size_t evictable_bytes() const;

@@ -49,8 +49,9 @@ void Connection::flush_together(std::span<Connection* const> connections) {
   for (Connection* connection : connections) streams.push_back(connection->stream_.get());
   for (int round = 0; round < kMostRounds && !streams.empty(); ++round) {
     streams.front()->loop().work_share().run(
-        streams.size(),
-        [&](std::size_t index, std::size_t seat) { streams[index]->write_slice(seat); });
+        streams.size(), [&](std::size_t index, std::size_t seat, WorkShare::Stint stint) {
+          streams[index]->write_slice(seat, stint);
+        });
     const auto done = std::ranges::remove_if(streams, std::not_fn(&Stream::can_write));
     streams.erase(done.begin(), done.end());
   }

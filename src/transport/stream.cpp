@@ -216,7 +216,7 @@ bool Stream::resize_buffer(std::size_t bytes) {
   return false;
 }
 
-void Stream::write_slice(std::size_t seat) {
+void Stream::write_slice(std::size_t seat, WorkShare::Stint stint) {
   if (!wire_) return;
   wire_->push();
   std::string& sealed = loop_.scratch(seat);
@@ -224,8 +224,9 @@ void Stream::write_slice(std::size_t seat) {
   sealed += std::exchange(tls_.output(), {});
   std::array<char, TlsSession::kRecordBytes> scratch;
   const std::size_t slice_bytes =
-      seat != 0 ? kHelpersSliceBytes
-                : std::max(options_.slice_bytes, queue_.bytes() > kLongRunBytes ? kReadBytes : 0);
+      stint == WorkShare::Stint::kShort
+          ? kHelpersSliceBytes
+          : std::max(options_.slice_bytes, queue_.bytes() > kLongRunBytes ? kReadBytes : 0);
   for (std::size_t taken = 0; taken < slice_bytes && can_write();) {
     const std::string_view record = queue_.pop(scratch);
     tls_.encrypt(record, sealed);

@@ -30,7 +30,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void flush();
   /// Touches neither the loop nor another stream, so it may be shared work. The turn that `send`
   /// scheduled does the rest. Any seat but the first writes only a short slice.
-  void write_slice(std::size_t seat = 0);
+  void write_slice(std::size_t seat = 0, WorkShare::Stint stint = WorkShare::Stint::kWhole);
   bool can_write() const { return opened_ && wire_ && !queue_.empty() && wire_->has_room(); }
   void pause_reading(bool paused);
   bool release_buffer() { return reader_.release_memory(); }

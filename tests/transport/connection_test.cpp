@@ -73,7 +73,7 @@ TEST_F(ConnectionTest, FramesFlushedByOtherThreadsArriveWholeAndInOrder) {
   std::vector<Connection*> senders(4);
   for (Connection*& sender : senders) sender = open_link().first.connection.get();
   const std::jthread helper([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) loop.work_share().help();
+    while (!stop.stop_requested()) loop.work_share().help(WorkShare::Stint::kShort);
   });
   std::vector<std::string> frames;
   for (std::uint32_t round = 1; round <= 50; ++round) {

@@ -64,7 +64,7 @@ class DirtyMap {
     flag(card).store(false);
     const std::size_t before = out.size();
     for (std::size_t at = card * kWordsPerCard; at < (card + 1) * kWordsPerCard; ++at) {
-      for (std::uint64_t bits = words()[at].load(); bits != 0; bits &= bits - 1) {
+      for (std::uint64_t bits = word(at).load(); bits != 0; bits &= bits - 1) {
         const std::size_t place =
             (at * kWordBits) + static_cast<std::size_t>(std::countr_zero(bits));
         out.push_back(
@@ -76,9 +76,17 @@ class DirtyMap {
   std::size_t offset(const Entry& entry) const {
     return static_cast<std::size_t>(entry.start() - base_);
   }
-  Word* words() const { return reinterpret_cast<Word*>(bits_.data()); }
+  // Objects that came in one reply are neighbours, and several threads dirty them at once. So a
+  // card's words take its cache lines in turn.
+  Word& word(std::size_t number) const {
+    constexpr std::size_t kPerLine = kCacheLineBytes / sizeof(Word);
+    constexpr std::size_t kLines = kWordsPerCard / kPerLine;
+    const std::size_t within = number % kWordsPerCard;
+    return reinterpret_cast<Word*>(
+        bits_.data())[number - within + (within % kLines * kPerLine) + (within / kLines)];
+  }
   Word& word(const Entry& entry) const {
-    return words()[offset(entry) / Entry::kAlignment / kWordBits];
+    return word(offset(entry) / Entry::kAlignment / kWordBits);
   }
   std::uint64_t bit(const Entry& entry) const {
     return std::uint64_t{1} << (offset(entry) / Entry::kAlignment % kWordBits);

@@ -28,7 +28,7 @@ constexpr std::size_t kSlackDivisor = 64;
 constexpr std::size_t kHiccupBytes = std::size_t{16} << 20;
 constexpr std::size_t kSmallSlackDivisor = 28;
 // After this, the few entries that one slow server has yet to save make way, if room is short.
-constexpr Duration kStragglerPatience = 1ms;
+constexpr Duration kStragglerPatience = 4ms;
 // Objects that a stalled shard cannot take are moved on like hot ones, so that they fill neither
 // their blocks nor the outbox. Past this share of the budget in this time, writers are paced.
 constexpr std::size_t kDeferralDivisor = 4;
@@ -36,6 +36,8 @@ constexpr Duration kDeferralPeriod = 10s;
 constexpr std::size_t kEntriesPerStep = 32;
 // After this, another thread may go on with a sweep.
 constexpr Duration kLongestAbsence = 100us;
+// Threads that kept looking for work while all of it waits for the pool would slow those who save.
+constexpr Duration kRestTime = 25us;
 constexpr Duration kLargeObjectMemory = 1s;
 
 // Visits entries from `at` until `visit` returns false, and returns where the next one starts.
@@ -111,13 +113,18 @@ bool Evictor::step(Instant now, std::uint32_t thread_number) {
   if (!seat.lock.try_lock()) return false;
   const std::lock_guard lock(seat.lock, std::adopt_lock);
   if (!seat.sweep) {
+    if (now < seat.rests_until) return false;
     SweepPtr sweep = take_sweep(now);
-    if (!sweep) return false;
+    if (!sweep) {
+      if (set_aside_bytes_.load(std::memory_order_relaxed) != 0) seat.rests_until = now + kRestTime;
+      return false;
+    }
     if (still_waits_for_pool(*sweep, now)) {
       const Instant until = now + std::max(kSaveTime, (now - sweep->started) / 8);
       set_aside(set_aside_, std::move(sweep), until);
       return true;
     }
+    sweep->awaits_pool = false;
     seat.sweep = std::move(sweep);
     ++under_way_count_;
   }
@@ -127,8 +134,14 @@ bool Evictor::step(Instant now, std::uint32_t thread_number) {
   return true;
 }
 
+bool Evictor::clean_ahead(PinTable& pins) {
+  const std::lock_guard lock(cleaning_);
+  return cleaner_.step(pins.lookup_slot());
+}
+
 void Evictor::wait_for_steps() {
   for (Seat& seat : seats_) const std::lock_guard lock(seat.lock);
+  const std::lock_guard lock(cleaning_);
 }
 
 Evictor::SweepPtr Evictor::adopt_sweep(Instant now) {
@@ -202,24 +215,33 @@ bool Evictor::is_held_back(Instant now) {
   return since > now - kLongestHoldBack;
 }
 
-// The entry that was copied last is usually the last to be saved.
-bool Evictor::still_waits_for_pool(Sweep& sweep, Instant now) {
-  if (sweep.next != 0 || sweep.unsaved == nullptr || must_make_way(sweep, now)) return false;
-  Entry& entry = *sweep.unsaved;
-  bool waits = false;
-  if (now - sweep.started <= kUnsavedPatience && try_share(entry)) {
-    const Resident resident{&entry, store_.hash_of(entry)};
-    waits = !entry.has(State::kDirty | State::kHeld) &&
-            !store_.owner_of(entry).is_saved(resident) && !is_deferred(resident);
-    unshare(entry);
+// A pass over a block whose entries have not been saved would only get in the sender's way, so a
+// few are looked at first.
+bool Evictor::still_waits_for_pool(const Sweep& sweep, Instant now) const {
+  constexpr std::size_t kSamples = 6;
+  if (!sweep.awaits_pool || now - sweep.started > kUnsavedPatience) return false;
+  const std::size_t samples = std::min(kSamples, sweep.left.size());
+  std::size_t waiting = 0;
+  for (std::size_t i = 0; i < samples; ++i) {
+    waiting += waits_for_pool(sweep.left[sweep.left.size() - 1 - (i * sweep.left.size() / samples)])
+                   ? 1
+                   : 0;
   }
-  if (!waits) sweep.unsaved = nullptr;
+  return waiting > (must_make_way(sweep, now) ? samples / 3 : 0);
+}
+
+bool Evictor::waits_for_pool(const Resident& resident) const {
+  Entry& entry = *resident.entry;
+  if (!try_share(entry)) return false;
+  const bool waits = !entry.has(State::kDirty | State::kHeld) &&
+                     !store_.owner_of(entry).is_saved(resident) && !is_deferred(resident);
+  unshare(entry);
   return waits;
 }
 
 bool Evictor::must_make_way(const Sweep& sweep, Instant now) const {
   return now - sweep.started >= kStragglerPatience && sweep.victim.queue != Queue::kBorrowed &&
-         store_.arena.is_segment(sweep.victim.block) && is_short_of(slack_bytes() / 4 * 3);
+         store_.arena.is_segment(sweep.victim.block) && is_short_of(slack_bytes() / 2);
 }
 
 void Evictor::set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant until) {
@@ -253,7 +275,6 @@ void Evictor::walk_slice(Sweep& sweep) {
   const std::size_t before = sweep.left.size();
   const Queue queue = sweep.victim.queue;
   const auto salt = static_cast<std::uint64_t>(sweep.started.time_since_epoch().count());
-  float total_weight = 0;
   const auto list = [&](Entry& entry, bool dead, std::size_t bytes) {
     if (dead) return true;
     const std::uint64_t hash = store_.hash_of(entry);
@@ -261,12 +282,14 @@ void Evictor::walk_slice(Sweep& sweep) {
     KeepRule rule = size_bias_.rule_for(weight, static_cast<std::uint16_t>((hash >> 16) + salt));
     if (sweep.victim.early) rule.uses = 0;
     if (queue != Queue::kMain || entry.has(State::kAbsent)) rule.uses = 1;
-    total_weight += weight;
-    sweep.left.push_back({{&entry, hash}, rule});
+    sweep.weight_walked += weight;
+    sweep.left.push_back({{&entry, hash}, rule, static_cast<std::uint32_t>(bytes)});
     return sweep.left.size() < before + kEntriesPerStep;
   };
   sweep.walked_to = walk(sweep.walked_to, sweep.victim.last(), list);
-  if (queue == Queue::kProbation) size_bias_.learn(total_weight, sweep.left.size() - before);
+  if (queue == Queue::kProbation && sweep.walked_to >= sweep.victim.last()) {
+    size_bias_.learn(sweep.weight_walked, sweep.left.size());
+  }
 }
 
 void Evictor::prepare(Sweep& sweep, std::size_t end) const {
@@ -299,7 +322,6 @@ void Evictor::settle_slice(Sweep& sweep, std::uint32_t thread_number) {
     const Fate fate = sweep.promoting ? promote(resident, sweep.victim.queue, thread_number)
                                       : evict_if_cold(resident, sweep.victim.queue);
     if (fate == Fate::kGone) continue;
-    if (fate == Fate::kUnsaved) sweep.unsaved = resident.entry;
     sweep.fates |= 1U << static_cast<unsigned>(fate);
     sweep.left[sweep.kept++] = resident;
   }
@@ -339,7 +361,7 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
   // Hot entries move last, so that the room they take is given back at once.
   const auto bytes_left = [&] {
     std::size_t bytes = 0;
-    for (const Candidate& resident : sweep->left) bytes += resident.entry->bytes();
+    for (const Candidate& resident : sweep->left) bytes += resident.bytes;
     return bytes;
   };
   const bool has_stragglers = (fates & (bit(Fate::kUnsaved) | bit(Fate::kRefused))) != 0;
@@ -376,9 +398,12 @@ Evictor::SweepPtr Evictor::end_pass(SweepPtr sweep, Instant now) {
     if (!offer_gaps(*sweep)) keep_in_place(*sweep);
     return nullptr;
   }
+  sweep->awaits_pool = unsaved && !refused;
   // A refusal in spite of admission may last, as when the heap is fenced.
   std::deque<SweepPtr>& list = refused && !sweep->admitted ? refused_ : set_aside_;
-  set_aside(list, std::move(sweep), now + std::max(unsaved ? kSaveTime : kPinTime, waited / 4));
+  // One that was refused resumes as soon as there is room, whatever its time.
+  const Duration pause = &list == &refused_ ? kLongestHoldBack : unsaved ? kSaveTime : kPinTime;
+  set_aside(list, std::move(sweep), now + std::max(pause, waited / 4));
   return nullptr;
 }
 
@@ -409,6 +434,10 @@ Evictor::Fate Evictor::evict_if_cold(const Candidate& resident, Queue queue) {
   if (entry.has(State::kHeld)) return Fate::kHot;
   if (resident.rule.is_met_by(entry.state) && queue != Queue::kBorrowed) return Fate::kHot;
   if (!try_lock_unused(entry)) return Fate::kPinned;
+  if (!entry.has(State::kDirty | State::kHeld) && store_.owner_of(entry).is_saved(resident)) {
+    drop(resident, queue);
+    return Fate::kGone;
+  }
   if (!is_deferred(resident)) return evict_locked(resident, queue);
   entry.change_locked(0, State::kWriter);
   return Fate::kHot;
@@ -425,9 +454,13 @@ Evictor::Fate Evictor::evict_locked(const Candidate& resident, Queue queue) {
     if (held) return Fate::kPinned;
     return dirty ? Fate::kRefused : Fate::kUnsaved;
   }
-  const bool was_new = queue == Queue::kProbation || queue == Queue::kBorrowed;
-  store_.drop(entry, resident.hash, was_new && resident.rule.remembered);
+  drop(resident, queue);
   return Fate::kGone;
+}
+
+void Evictor::drop(const Candidate& resident, Queue queue) {
+  const bool was_new = queue == Queue::kProbation || queue == Queue::kBorrowed;
+  store_.drop(*resident.entry, resident.hash, was_new && resident.rule.remembered);
 }
 
 Evictor::Fate Evictor::promote(const Candidate& resident, Queue queue,

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "runtime/memory/cleaner.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/memory/size_bias.hpp"
 #include "runtime/memory/store.hpp"
@@ -28,6 +29,8 @@ class Evictor {
   bool has_lost_eighths(int eighths) const {
     return is_short_of(slack_bytes() / 8 * (8 - eighths));
   }
+  /// For the background thread: saves some of what is soon to be evicted. True if it did.
+  bool clean_ahead(PinTable& pins);
   /// Frees one block of the reserve for read misses. True if there was one.
   bool recycle_borrowed(Instant now, std::uint32_t thread_number);
   /// Returns once each step that was under way has ended.
@@ -46,6 +49,7 @@ class Evictor {
  private:
   struct Candidate : Resident {
     KeepRule rule;
+    std::uint32_t bytes = 0;
   };
   /// A sweep goes through its block once, and then through what is left as often as it must.
   struct Sweep {
@@ -59,11 +63,12 @@ class Evictor {
     std::size_t prepared = 0;
     unsigned fates = 0;
     unsigned passes = 0;
+    float weight_walked = 0;
     bool promoting = false;
     /// There was room to save its entries when it began or resumed, so they need not ask again.
     bool admitted = false;
-    /// The last entry that the last pass left for the pool.
-    Entry* unsaved = nullptr;
+    /// The last pass left entries that are on their way to the pool.
+    bool awaits_pool = false;
     Instant started;
     Instant retry_at;
   };
@@ -73,6 +78,7 @@ class Evictor {
     SpinLock lock;
     SweepPtr sweep;
     std::atomic<Instant> left_at{Instant::max()};
+    Instant rests_until;
   };
   /// An unsaved entry is on its way to the pool. A refused one found no room in the outbox.
   enum class Fate : std::uint8_t { kGone, kHot, kPinned, kUnsaved, kRefused };
@@ -83,7 +89,8 @@ class Evictor {
   SweepPtr take_sweep(Instant now);
   SweepPtr adopt_sweep(Instant now);
   bool is_held_back(Instant now);
-  bool still_waits_for_pool(Sweep& sweep, Instant now);
+  bool still_waits_for_pool(const Sweep& sweep, Instant now) const;
+  bool waits_for_pool(const Resident& resident) const;
   bool must_make_way(const Sweep& sweep, Instant now) const;
   void set_aside(std::deque<SweepPtr>& list, SweepPtr sweep, Instant until);
   SweepPtr resume_sweep(Instant now, bool admitted);
@@ -98,6 +105,7 @@ class Evictor {
   bool is_deferred(const Resident& resident) const;
   void spend_on_deferral(std::size_t bytes);
   Fate evict_if_cold(const Candidate& resident, Queue queue);
+  void drop(const Candidate& resident, Queue queue);
   Fate evict_locked(const Candidate& resident, Queue queue);
   Fate promote(const Candidate& resident, Queue queue, std::uint32_t thread_number);
   void keep_in_place(const Sweep& sweep);
@@ -112,12 +120,15 @@ class Evictor {
   std::atomic<Instant> held_back_since_{Instant::max()};
   /// When the objects that were deferred will no longer count against their limit.
   std::atomic<Instant> deferrals_repaid_at_{};
-  SizeBias size_bias_;
-  SpinLock lock_;
+  alignas(kCacheLineBytes) SizeBias size_bias_;
+  alignas(kCacheLineBytes) SpinLock lock_;
   std::deque<SweepPtr> set_aside_;
   /// Those that the outbox had no room for. They get it before any new block, oldest first.
   std::deque<SweepPtr> refused_;
   std::array<Seat, 16> seats_;
+  /// It is held as a seat is.
+  SpinLock cleaning_;
+  Cleaner cleaner_{store_, write_back_};
 };
 
 }  // namespace farheap::runtime

@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Shares of the slots in use. Fuller buckets spill, and a lookup then waits for a second cache line.
-// See journal/access-path.md.
+// Shares of the slots in use. Fuller buckets spill, and a lookup then waits for a second cache
+// line. See journal/access-path.md.
 constexpr double kSparseLoad = 0.2;
 constexpr double kFittedLoad = 0.39;
 constexpr double kCrowdedLoad = 0.5;

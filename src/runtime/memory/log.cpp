@@ -346,7 +346,24 @@ std::optional<QueuedBlock> Log::pop_victim(Instant now, double shortage) {
              fifo(Queue::kMain).blocks.empty()) {
     queue = Queue::kProbation;
   }
+  if (queue == Queue::kProbation) has_uncleaned_.store(true, std::memory_order_relaxed);
   return pop_oldest(queue);
+}
+
+// A caller that has fallen behind skips the segments that it would finish too late.
+std::optional<Block> Log::next_to_clean(std::size_t lead_bytes) {
+  if (!has_uncleaned_.load(std::memory_order_relaxed)) return std::nullopt;
+  const std::lock_guard lock(lock_);
+  const Fifo& probation = fifo(Queue::kProbation);
+  const std::size_t lead =
+      std::min(lead_bytes / arena_.segment_bytes(), probation.blocks.size() / 2);
+  cleaning_place_ = std::max(cleaning_place_, probation.first_place + (lead / 4));
+  while (cleaning_place_ < probation.first_place + lead) {
+    const Block block = probation.blocks[cleaning_place_++ - probation.first_place].block;
+    if (arena_.is_segment(block)) return block;
+  }
+  has_uncleaned_.store(false, std::memory_order_relaxed);
+  return std::nullopt;
 }
 
 std::optional<QueuedBlock> Log::pop_borrowed() {

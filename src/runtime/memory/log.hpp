@@ -57,6 +57,8 @@ class Log {
 
   /// The next block to evict from, or to pack. `shortage` is from 0 to 1, when no room is left.
   std::optional<QueuedBlock> pop_victim(Instant now, double shortage);
+  /// A segment that stays in probation, about this far from its end, and that no earlier call gave.
+  std::optional<Block> next_to_clean(std::size_t lead_bytes);
   /// A block of the reserve for read misses, so that no cached object is put at risk.
   std::optional<QueuedBlock> pop_borrowed();
   /// A queued block in the arena's closing page, out of its turn.
@@ -139,6 +141,9 @@ class Log {
   std::atomic<bool> has_emptied_{false};
   std::vector<QueuedBlock> emptied_;
   std::size_t waste_cursor_ = 0;
+  std::size_t cleaning_place_ = 0;
+  /// Whether `next_to_clean` may have one to give.
+  std::atomic<bool> has_uncleaned_{false};
   std::vector<Offer> offers_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> offered_bytes_{0};
   std::atomic<std::int64_t> demand_bytes_{0};

@@ -15,6 +15,7 @@ using Pressure = int;
 /// From these on:
 inline constexpr Pressure kIdleThreadsHelp = 2;
 inline constexpr Pressure kBusyThreadsHelp = 3;
+inline constexpr Pressure kBarrierIsLate = 3;
 inline constexpr Pressure kWritesArePaced = 4;
 /// Sending comes in longer pieces than other work, so idle threads take it later.
 inline constexpr Pressure kIdleThreadsSend = 4;

@@ -7,7 +7,9 @@
 namespace farheap::runtime {
 namespace {
 
+// When the pool is the limit, each saver's rate follows its share.
 constexpr WriteBackRoom::Bytes kSharePercent = {70, 20, 10};
+constexpr WriteBackRoom::Bytes kSharePercentBesideLateBarrier = {35, 55, 10};
 
 }  // namespace
 
@@ -31,8 +33,11 @@ Pressure WriteBackRoom::pressure() const {
 
 std::int64_t WriteBackRoom::used_sixteenths(Saver saver) const {
   const auto index = static_cast<std::size_t>(saver);
+  const Bytes& percent = late_barriers_.load(std::memory_order_relaxed) != 0
+                             ? kSharePercentBesideLateBarrier
+                             : kSharePercent;
   return queued_[index].load(std::memory_order_relaxed) * 1600 /
-         (allowance_bytes_ * kSharePercent[index]);
+         (allowance_bytes_ * percent[index]);
 }
 
 void WriteBackRoom::count(const Bytes& bytes, int sign) {

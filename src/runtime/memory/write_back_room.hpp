@@ -35,6 +35,9 @@ class WriteBackRoom {
   /// A barrier fills its share whenever it runs, so that is left out.
   Pressure pressure() const;
 
+  /// While any barrier is behind its schedule, barriers have the largest share.
+  void count_late_barriers(int change) { late_barriers_ += change; }
+
   /// Whatever exceeds the allowance, such as a large object, is taken from the budget.
   void take(const Bytes& bytes) { count(bytes, 1); }
   void give_back(const Bytes& bytes) { count(bytes, -1); }
@@ -47,6 +50,7 @@ class WriteBackRoom {
   const std::int64_t allowance_bytes_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> total_{0};
   std::array<std::atomic<std::int64_t>, kSavers> queued_{};
+  std::atomic<int> late_barriers_{0};
 };
 
 }  // namespace farheap::runtime

@@ -1,25 +1,19 @@
 #include "runtime/write_back/dirty_pass.hpp"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <chrono>
 #include <mutex>
 #include <utility>
 
-#include "base/units.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 namespace {
 
 // A pass should end within this time. Pressure is full when it lags that schedule by so much.
-constexpr Duration kPassSchedule = std::chrono::milliseconds(600);
+constexpr Duration kPassSchedule = std::chrono::milliseconds(650);
 constexpr Duration kMostLag = std::chrono::milliseconds(200);
-constexpr std::size_t kEntriesPerCopy = 16;
-constexpr std::size_t kEntriesAhead = 2 * kEntriesPerCopy;
-constexpr std::size_t kBytesPerCopy = 32 * kKiB;
-constexpr std::size_t kCardsPerCollection = 1024;
+constexpr std::size_t kEntriesToHelpWith = 2 * DirtyWalk::kFew;
 
 }  // namespace
 
@@ -35,8 +29,9 @@ void DirtyPass::start(const SavedContainer* only) {
     const std::lock_guard lock(stripe.lock);
     const Block part{segments.begin, std::min(segments.bytes, stripe_bytes_.load())};
     segments = {part.end(), segments.bytes - part.bytes};
-    stripe.range = &stripe == &stripes_.back() ? large_blocks : part;
-    stripe.end_address = reinterpret_cast<std::uintptr_t>(stripe.range.end());
+    const Block range = &stripe == &stripes_.back() ? large_blocks : part;
+    stripe.walk.start(range);
+    stripe.end_address = reinterpret_cast<std::uintptr_t>(range.end());
     publish_position(stripe);
   }
   started_ = Clock::now();
@@ -44,12 +39,11 @@ void DirtyPass::start(const SavedContainer* only) {
 }
 
 void DirtyPass::finish(ObjectList& busy) {
-  pressure_ = 0;
+  set_pressure(0);
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.lock);
     stripe.next_address = kNoAddress;
-    stripe.entries = std::vector<Entry*>();
-    stripe.prefetched = stripe.saved = 0;
+    stripe.walk.stop();
     for (ListedObject& object : std::exchange(stripe.busy, {})) busy.push(std::move(object));
   }
   stage_ = Stage::kOff;
@@ -82,7 +76,14 @@ double DirtyPass::share_done() const {
 
 void DirtyPass::revise_pressure(Instant now) {
   const double lag = (now - started_ - (kPassSchedule * share_done())) / kMostLag;
-  publish(pressure_, static_cast<Pressure>(std::clamp(lag, 0.0, 1.0) * kFullPressure));
+  set_pressure(static_cast<Pressure>(std::clamp(lag, 0.0, 1.0) * kFullPressure));
+}
+
+void DirtyPass::set_pressure(Pressure next) {
+  const bool is_late = next >= kBarrierIsLate;
+  if (is_late != (pressure() >= kBarrierIsLate))
+    outbox_.room().count_late_barriers(is_late ? 1 : -1);
+  publish(pressure_, next);
 }
 
 bool DirtyPass::help() {
@@ -90,7 +91,7 @@ bool DirtyPass::help() {
   // Each thread keeps to a stripe of its own while it can, and the background thread starts at 0.
   const std::size_t own = Scheduler::pins().thread().thread_number() % (kSegmentStripes - 1);
   for (std::size_t i = 1; i <= kSegmentStripes; ++i) {
-    if (try_advance(stripes_[(own + i) % kSegmentStripes], kEntriesAhead)) return true;
+    if (try_advance(stripes_[(own + i) % kSegmentStripes], kEntriesToHelpWith)) return true;
   }
   return false;
 }
@@ -106,71 +107,39 @@ bool DirtyPass::try_advance(Stripe& stripe, std::size_t entries) {
   const auto is_over = [&] { return stripe.next_address.load() == kNoAddress; };
   if (is_over() || !stripe.lock.try_lock()) return false;
   const std::lock_guard lock(stripe.lock, std::adopt_lock);
-  for (std::size_t done = 0; done < entries && !is_over() && outbox_.has_room(Saver::kBarrier);
-       done += kEntriesPerCopy) {
-    if (stripe.entries.size() - stripe.saved < kEntriesAhead) collect(stripe);
+  if (is_over()) return false;
+  for (std::size_t done = 0;
+       done < entries && stripe.walk.position() != nullptr && outbox_.has_room(Saver::kBarrier);
+       done += DirtyWalk::kFew) {
     // Nothing is loaded for the next step, which another core may take.
-    const std::size_t ahead = stripe.saved + std::min(kEntriesAhead, entries - done);
-    for (; stripe.prefetched < std::min(ahead, stripe.entries.size()); ++stripe.prefetched) {
-      Entry& entry = *stripe.entries[stripe.prefetched];
-      prefetch_for_write(&entry.state);
-      Whereabouts{&entry, Whereabouts::kUsualBytes}.prefetch(false);
-      store_.dirty.prefetch(entry);
-    }
-    stripe.saved += save_few(stripe);
-    if (stripe.saved == stripe.entries.size()) publish_position(stripe);
+    save_few(stripe, done + DirtyWalk::kFew < entries);
   }
-  if (!is_over()) publish_position(stripe);
+  publish_position(stripe);
   return true;
 }
 
-void DirtyPass::collect(Stripe& stripe) {
-  std::vector<Entry*>& entries = stripe.entries;
-  entries.erase(entries.begin(), entries.begin() + static_cast<std::ptrdiff_t>(stripe.saved));
-  stripe.prefetched -= std::min(stripe.prefetched, std::exchange(stripe.saved, 0));
-  Block& range = stripe.range;
-  const Block some{range.begin, std::min(range.bytes, kCardsPerCollection * DirtyMap::kCardBytes)};
-  const std::size_t bytes = store_.dirty.collect(some, entries, 4 * kEntriesAhead);
-  range = {range.begin + bytes, range.bytes - bytes};
-}
-
 void DirtyPass::publish_position(Stripe& stripe) {
-  if (stripe.saved < stripe.entries.size()) {
-    stripe.next_address = reinterpret_cast<std::uintptr_t>(stripe.entries[stripe.saved]);
-  } else if (stripe.range.bytes != 0) {
-    stripe.next_address = reinterpret_cast<std::uintptr_t>(stripe.range.begin);
-  } else {
-    stripe.next_address = kNoAddress;
-    --stripes_left_;
-  }
+  const char* position = stripe.walk.position();
+  stripe.next_address =
+      position != nullptr ? reinterpret_cast<std::uintptr_t>(position) : kNoAddress;
+  if (position == nullptr) --stripes_left_;
 }
 
-// Returns how many it dealt with.
-std::size_t DirtyPass::save_few(Stripe& stripe) {
-  const std::span left = std::span(stripe.entries).subspan(stripe.saved);
-  const HazardScope hazard(Scheduler::pins().lookup_slot());
-  absl::InlinedVector<Resident, kEntriesPerCopy> shared;
-  SavedContainer* container = nullptr;
-  std::size_t done = 0;
-  for (std::size_t bytes = 0;
-       done < std::min(left.size(), kEntriesPerCopy) && bytes < kBytesPerCopy; ++done) {
-    Entry& entry = *left[done];
-    hazard.slot().exchange(&entry);
-    if (!store_.dirty.contains(entry) || store_.group_of(entry) != group_) continue;
-    auto& owner = static_cast<SavedContainer&>(store_.owner_of(entry));  // NOLINT(*-downcast)
-    if (!wants(owner)) continue;
-    if (try_share(entry)) {
-      container = &owner;
-      entry.whereabouts().prefetch(false);
-      shared.push_back({&entry, store_.hash_of(entry)});
-      bytes += entry.bytes();
-    } else {
-      stripe.busy.push_back({&owner, std::string(entry.key())});
-    }
-  }
-  if (container != nullptr) container->save(shared, Saver::kBarrier);
+void DirtyPass::save_few(Stripe& stripe, bool goes_on) {
+  const auto container_of = [this](const Entry& entry) {
+    return &static_cast<SavedContainer&>(store_.owner_of(entry));  // NOLINT(*-downcast)
+  };
+  const DirtyWalk::Shared shared = stripe.walk.share_few(
+      store_, Scheduler::pins().lookup_slot(), goes_on,
+      [&](const Entry& entry, const DirtyWalk::Shared& /*taken*/) {
+        const bool wanted = store_.group_of(entry) == group_ && wants(*container_of(entry));
+        return wanted ? DirtyWalk::Choice::kTake : DirtyWalk::Choice::kSkip;
+      },
+      [&](const Entry& entry) {
+        stripe.busy.push_back({container_of(entry), std::string(entry.key())});
+      });
+  if (!shared.empty()) container_of(*shared.front().entry)->save(shared, Saver::kBarrier);
   for (const Resident& each : shared) unshare(*each.entry);
-  return done;
 }
 
 }  // namespace farheap::runtime

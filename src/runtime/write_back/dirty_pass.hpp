@@ -12,6 +12,7 @@
 
 #include "base/clock.hpp"
 #include "runtime/memory/block.hpp"
+#include "runtime/memory/dirty_walk.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/pressure.hpp"
 #include "runtime/write_back/object_list.hpp"
@@ -54,19 +55,15 @@ class DirtyPass {
     std::uintptr_t end_address = 0;
     /// Guards the rest.
     SpinLock lock;
-    /// What is left to look at.
-    Block range;
-    std::vector<Entry*> entries;
-    std::size_t prefetched = 0;
-    std::size_t saved = 0;
+    DirtyWalk walk;
     std::vector<ListedObject> busy;
   };
 
   double share_done() const;
+  void set_pressure(Pressure next);
   bool wants(const SavedContainer& container) const;
   bool try_advance(Stripe& stripe, std::size_t entries);
-  void collect(Stripe& stripe);
-  std::size_t save_few(Stripe& stripe);
+  void save_few(Stripe& stripe, bool goes_on);
   void publish_position(Stripe& stripe);
 
   Store& store_;

@@ -22,8 +22,8 @@ constexpr Duration kGatherTimeBehindOthers = 8ms;
 constexpr std::size_t kSmallBatchesInFlight = 2;
 constexpr std::size_t kBatchesInAllowance = 12;
 constexpr Duration kIdleTimeBeforeRelease = 10ms;
-// Healthy servers answer one batch within this time of each other.
-constexpr Duration kStallTime = 3ms;
+// Healthy servers answer one batch within this time of each other, though some are busy with reads.
+constexpr Duration kStallTime = 10ms;
 // A lane tells the room of its copies in steps of this size, to keep off the room's cache line.
 constexpr std::uint32_t kCountingStepBytes = 2048;
 

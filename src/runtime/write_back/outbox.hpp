@@ -79,6 +79,7 @@ class Outbox {
 
   /// Savers ask before they copy, but the outbox never refuses a copy.
   bool has_room(Saver saver) const;
+  WriteBackRoom& room() const { return room_; }
   /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
   void save(std::span<Copy> copies, Saver saver, bool only_if_dirty);
   /// The same for one entry that must be saved before every ordinary copy that is made later.
