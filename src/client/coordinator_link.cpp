@@ -87,8 +87,15 @@ void CoordinatorLink::move_on(std::string trouble) {
   const bool round_ended = ++failures_ % addresses_.size() == 0;
   const auto rounds = static_cast<int>(failures_ / addresses_.size());
   dial_at_ = context_.now + (round_ended ? std::min(kRetryPause * rounds, kLongestPause) : 0ms);
-  for (auto& [id, pending] : pending_) pending.sent = false;
   context_.record_is_stale = true;
+  std::vector<OnReply> given_up;
+  for (auto entry = pending_.begin(); entry != pending_.end();) {
+    Pending& pending = entry->second;
+    const bool ends = std::exchange(pending.sent, false) && pending.once;
+    if (ends) given_up.push_back(std::move(pending.on_reply));
+    entry = ends ? pending_.erase(entry) : std::next(entry);
+  }
+  for (const OnReply& on_reply : given_up) on_reply({.verdict = Verdict::kRetry});
 }
 
 void CoordinatorLink::watch_if_needed() {

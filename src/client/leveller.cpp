@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 using protocol::ShardIndex;
 
 constexpr Duration kTailRetryPause = 10ms;
-constexpr Duration kSetAsideRetryPause = 20ms;
+constexpr Duration kSetAsideRetryPause = 100ms;
 
 }  // namespace
 
@@ -52,7 +52,7 @@ void Leveller::ask_to_set_aside() {
   }
   if (request.shards.empty() || !context_.due(set_aside_at_)) return;
   set_aside_at_ = Instant::max();
-  coordinator_.insist(std::move(request), [this](const protocol::HeapReply& /*reply*/) {
+  coordinator_.ask_once(std::move(request), [this](const protocol::HeapReply& /*reply*/) {
     set_aside_at_ = context_.now + kSetAsideRetryPause;
   });
 }

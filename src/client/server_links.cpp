@@ -159,7 +159,7 @@ void ServerLinks::note_bad_path(ServerId server, bool only_large) {
   if (peer.bad_path_notes < kBadPathNotesToReport || peer.path_report_pending) return;
   peer.bad_path_notes = 0;
   peer.path_report_pending = true;
-  coordinator_.ask(
+  coordinator_.ask_once(
       protocol::ReportBadPath{
           .owner = coordinator_.ownership(), .server = server, .only_large = only_large},
       [this, server](const protocol::HeapReply& /*reply*/) {
@@ -248,11 +248,12 @@ void ServerLinks::time_answer(Peer& peer, const Pending& answered, std::size_t r
   if (context_.now < peer.report_slow_at || peer.slow_report_pending) return;
   peer.report_slow_at = context_.now + kReportAfter;
   peer.slow_report_pending = true;
-  coordinator_.ask(protocol::ReportSlow{.owner = coordinator_.ownership(), .server = peer.server},
-                   [this, server = peer.server](const protocol::HeapReply& /*reply*/) {
-                     const auto found = peers_.find(server);
-                     if (found != peers_.end()) found->second.slow_report_pending = false;
-                   });
+  coordinator_.ask_once(
+      protocol::ReportSlow{.owner = coordinator_.ownership(), .server = peer.server},
+      [this, server = peer.server](const protocol::HeapReply& /*reply*/) {
+        const auto found = peers_.find(server);
+        if (found != peers_.end()) found->second.slow_report_pending = false;
+      });
 }
 
 void ServerLinks::on_end(LinkId link, const LinkEnd& end) {

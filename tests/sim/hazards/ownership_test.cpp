@@ -216,6 +216,18 @@ TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {
   EXPECT_TRUE(stored(leading, keys.back()) == stored(lagging, keys.back()));
 }
 
+TEST_F(Hazard, AttachOutlastsTheRepairUnderACoordinatorThatCannotSetACopyAside) {
+  start({});
+  sim.coordinators[0]->is_old = true;
+  hold_repairs();
+  const std::size_t victim = holder(0, 0);
+  crash_owner();
+  sim.servers[victim] = nullptr;
+  world.after(2s, [&] { heal(); });
+  reopen({.timeout = 5s});
+  read_all();
+}
+
 TEST_F(Hazard, AttachDoesNotWaitForARepairThatTheLastOwnerOutlived) {
   start({});
   hold_repairs();

@@ -38,7 +38,12 @@ void CoordinatorNode::on_accept(Socket socket, const std::string& peer_address) 
 }
 
 void CoordinatorNode::on_frame(Socket socket, std::string_view frame) {
-  machine_.receive(socket, protocol::decode_control(frame).value(), world().now());
+  protocol::ControlMessage message = protocol::decode_control(frame).value();
+  if (is_old && message.index() >= protocol::ControlMessage(protocol::DropOusted{}).index()) {
+    network().close(socket);
+    return on_close(socket);
+  }
+  machine_.receive(socket, std::move(message), world().now());
   act();
 }
 

@@ -28,6 +28,9 @@ class CoordinatorNode final : public Process {
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
 
+  /// It hangs up on any kind of message that release 0.2 did not have.
+  bool is_old = false;
+
  private:
   void tick();
   void act();
