@@ -59,7 +59,6 @@ class FetchPool {
   /// Returns a fetch with one reference, or null if none was found free.
   Fetch* try_take(std::uint32_t thread_number, const Reserve& reserve) {
     // Each thread goes round its own stretch, and only then looks further.
-    thread_local std::uint32_t turn = 0;
     Fetch* const stretch = &at(thread_number * kStretch & (common_count_ - 1));
     const Fetch& later = stretch[(turn + 8) % kStretch];
     prefetch_for_write(&later);
@@ -68,6 +67,13 @@ class FetchPool {
       if (Fetch& fetch = stretch[++turn % kStretch]; try_claim(fetch)) return &fetch;
     }
     return try_take_beyond(*stretch, reserve);
+  }
+
+  /// A hint that this thread is about to take one.
+  void expect_take(std::uint32_t thread_number) const {
+    const Fetch& next =
+        at((thread_number * kStretch & (common_count_ - 1)) + ((turn + 1) % kStretch));
+    prefetch_bytes(reinterpret_cast<const char*>(&next), sizeof next, true);
   }
 
   Fetch& at(std::uint32_t number) const { return reinterpret_cast<Fetch*>(memory_.data())[number]; }
@@ -81,6 +87,7 @@ class FetchPool {
  private:
   static constexpr std::uint32_t kStretch = 128;
   static inline std::atomic<std::uint64_t> last_id{0};
+  static inline constinit thread_local std::uint32_t turn = 0;
 
   static bool try_claim(Fetch& fetch) {
     std::uint32_t free = 0;

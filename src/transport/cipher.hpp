@@ -20,6 +20,7 @@ class Cipher {
   /// Decrypts in place all but the tag at the end, and says whether that is authentic.
   bool open(std::uint64_t counter, std::span<char> sealed);
   void prefetch() const { gcm_->prefetch(); }
+  const void* key_schedule() const { return gcm_.get(); }
 
  private:
   std::unique_ptr<Gcm> gcm_;

@@ -92,6 +92,7 @@ bool DatagramClient::send(std::string_view request) {
   std::array<char, kPacketBytes> packet;
   halves_->sealer.seal_as(channel_->requests.fetch_add(1, std::memory_order_relaxed), request,
                           packet.data());
+  halves_->reassembler.prefetch();
   if (::send(socket_.get(), packet.data(), train_bytes(request.size()), 0) >= 0) return true;
   halves_->note_error();
   return false;
@@ -125,6 +126,13 @@ std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
     halves_->sealer.rotate_keys();
   }
   return replies;
+}
+
+void DatagramClient::list_state(PrefetchList& list) const {
+  list.add(*this);
+  list.add(*halves_);
+  list.add(channel_->requests);
+  list.add(halves_->sealer.key_schedule(), 6 * kCacheLineBytes);
 }
 
 std::uint64_t DatagramClient::refusals() const {

@@ -11,6 +11,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/mapping.hpp"
+#include "base/prefetch_list.hpp"
 #include "transport/channel.hpp"
 #include "transport/endpoint.hpp"
 
@@ -47,6 +48,9 @@ class DatagramClient {
   /// the kernel a search for a second.
   std::size_t receive(ReceiveBuffer& buffer, absl::FunctionRef<void(std::string_view)> on_reply,
                       bool expects_several = true);
+
+  /// For the thread that sends.
+  void list_state(PrefetchList& list) const;
 
   /// How many times the server's host has said that nothing listens on the port. Only a hint.
   std::uint64_t refusals() const;

@@ -29,6 +29,7 @@ struct ActiveChannel {
 
 struct Channel {
   void* context;
+  std::span<const char> also_used;
   std::unique_ptr<ActiveChannel> active;
   ChannelKeys keys;
   std::string client_name;
@@ -91,6 +92,7 @@ struct DatagramServer::State {
       if (channel == channels.end() || !channel->second.active) continue;
       found[count] = channel->second.active.get();
       __builtin_prefetch(channel->second.context);
+      prefetch_bytes(channel->second.also_used.data(), channel->second.also_used.size(), false);
       for (std::size_t at = 0; at < sizeof(ActiveChannel); at += kCacheLineBytes) {
         __builtin_prefetch(reinterpret_cast<const char*>(found[count]) + at);
       }
@@ -155,9 +157,10 @@ DatagramServer::DatagramServer(const Endpoint& address, FaultInjector& faults)
 DatagramServer::~DatagramServer() = default;
 
 void DatagramServer::add_channel(const ChannelKeys& keys, void* context,
-                                 std::string_view client_name) {
+                                 std::string_view client_name, std::span<const char> also_used) {
   const bool id_was_free =
-      state_->channels.emplace(keys.id, Channel{context, nullptr, keys, std::string(client_name)})
+      state_->channels
+          .emplace(keys.id, Channel{context, also_used, nullptr, keys, std::string(client_name)})
           .second;
   FARHEAP_CHECK(id_was_free);
 }

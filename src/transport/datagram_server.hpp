@@ -59,7 +59,8 @@ class DatagramServer {
 
   /// `client_name` is Connection::client_name(), for fault rules. An unused channel costs about
   /// 200 bytes.
-  void add_channel(const ChannelKeys& keys, void* context, std::string_view client_name = {});
+  void add_channel(const ChannelKeys& keys, void* context, std::string_view client_name = {},
+                   std::span<const char> also_used = {});
   void remove_channel(ChannelId id);
 
   /// Reports each reply's time from the request's arrival in the kernel to the end of its send,

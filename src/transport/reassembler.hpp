@@ -24,6 +24,7 @@ class Reassembler {
   /// Takes packets laid end to end, all of `stride` bytes but the last, and overwrites them.
   /// Returns the number of messages that they completed.
   std::size_t add(std::span<char> packets, std::size_t stride, OnMessage on_message);
+  void prefetch() const { opener_.prefetch(); }
   bool peer_can_rotate() const { return opener_.peer_can_rotate(); }
 
  private:

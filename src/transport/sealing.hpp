@@ -34,6 +34,7 @@ class Sealer {
   /// For sealers that share a key. No number may ever be used twice among them.
   void seal_as(std::uint64_t number, std::string_view message, char* train);
   void prefetch() const { key_.cipher.prefetch(); }
+  const void* key_schedule() const { return key_.cipher.key_schedule(); }
 
  private:
   ChannelId channel_;

@@ -430,6 +430,14 @@ Reads Link::close() {
   return held;
 }
 
+void Link::list_state(PrefetchList& list) {
+  const std::scoped_lock lock(send_lock_, lock_);
+  list.add(*this);
+  list.add(requests_.data(), 2 * kCacheLineBytes);
+  list.add(urgent_.reads.data(), 1);
+  if (socket_) socket_->list_state(list);
+}
+
 void Link::add_stats(LinkStats& total) {
   const std::lock_guard lock(lock_);
   total.requests += stats_.requests;

@@ -96,6 +96,8 @@ class Link {
   /// Only while it is open.
   int descriptor() const { return socket_->fd(); }
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
+  /// Adds what a lone read touches.
+  void list_state(PrefetchList& list);
   void add_stats(LinkStats& total);
 
   /// Its lane's list of open links.

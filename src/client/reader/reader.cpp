@@ -110,6 +110,27 @@ void Reader::expect(std::uint64_t hash, std::uint32_t thread_number) const {
   if (link != nullptr) link->prefetch_inbox(thread_number);
 }
 
+void Reader::warm_up(std::uint64_t hash, Instant now) {
+  constexpr Duration kColdAfter = std::chrono::microseconds(200);
+  Pair& pair = pair_of(hash);
+  const Duration unused = now - pair.used_at.load(std::memory_order_relaxed);
+  if (unused > kColdAfter / 4) pair.used_at.store(now, std::memory_order_relaxed);
+  if (unused < kColdAfter) return;
+  prefetch_bytes(reinterpret_cast<const char*>(&pair.state), sizeof pair.state, false);
+  prefetch_for_read(&lanes_[kCommonLane]);
+  prefetch_for_read(&spilled_at_[kCommonLane]);
+  pair.state.prefetch();
+  if (now < pair.listed_at.load(std::memory_order_relaxed) + std::chrono::milliseconds(250)) return;
+  pair.listed_at.store(now, std::memory_order_relaxed);
+  pair.state.clear();
+  for (const Copy* copy : pair.copies) {
+    if (copy == nullptr) continue;
+    pair.state.add(copy, kCacheLineBytes);
+    pair.state.add(copy->links.front());
+    if (Link* link = copy->first_link(kCommonLane)) link->list_state(pair.state);
+  }
+}
+
 void Reader::reroute(Read& read, const Link* avoid) {
   while (!read.is_claimed()) {
     Link* link =

@@ -33,6 +33,8 @@ class Reader final : private LinkOwner {
   /// A hint that this thread is about to queue a read with this hash.
   void expect(std::uint64_t hash, std::uint32_t thread_number) const;
   /// Reads that gather are left to the next poll.
+  /// The same hint, for a heap that may not have missed for a while.
+  void warm_up(std::uint64_t hash, Instant now);
   void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
   /// Moves one lane's reads along. True if any reply came.
   bool poll_lane(LaneIndex lane, Instant now, Pace pace);
@@ -69,7 +71,10 @@ class Reader final : private LinkOwner {
     explicit Pair(std::array<Copy*, 2> both) : copies(both) {}
 
     const std::array<Copy*, 2> copies;
+    std::atomic<Instant> used_at{};
+    std::atomic<Instant> listed_at{};
     std::array<Steering, kLanes> steering;
+    PrefetchList state;
   };
 
   void reroute(Read& read, const Link* avoid) override;

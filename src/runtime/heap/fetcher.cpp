@@ -49,6 +49,13 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
 void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
                     Patience& patience) {
   const Instant now = Clock::now();
+  if (patience.deadline == Instant::max()) {
+    PinTable& pins = Scheduler::pins();
+    engine_.fetches().expect_take(pins.thread().thread_number());
+    prefetch_for_write(&store_.record_of(space.index()));
+    prefetch_for_write(&space.counters(pins));
+    reader_.warm_up(hash, now);
+  }
   if (now >= patience.deadline) heap_.throw_unavailable();
   patience.deadline = std::min(patience.deadline, now + heap_.timeout());
   const std::uint64_t failures_before = failure_serial_.load();

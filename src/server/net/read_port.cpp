@@ -27,7 +27,8 @@ ReadPort::ReadPort(const transport::Endpoint& address, transport::FaultInjector&
 void ReadPort::add_channel(const transport::ChannelKeys& keys, Owner owner,
                            const std::string& client_name) {
   const std::lock_guard hold(lock_);
-  socket_.add_channel(keys, &(channels_[keys.id] = {std::move(owner)}), client_name);
+  const std::span heaps_start(reinterpret_cast<const char*>(owner.heap.get()), 2 * kCacheLineBytes);
+  socket_.add_channel(keys, &(channels_[keys.id] = {std::move(owner)}), client_name, heaps_start);
 }
 
 void ReadPort::remove_channel(transport::ChannelId id) {
