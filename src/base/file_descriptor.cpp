@@ -1,7 +1,11 @@
 #include "base/file_descriptor.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <mutex>
 #include <unordered_set>
 
@@ -46,6 +50,19 @@ void FileDescriptor::reset(int fd) {
   }
   fd_ = fd;
   closes_on_fork_ = false;
+}
+
+// A failure costs only time, later.
+void make_room_for_descriptors() {
+  constexpr rlim_t kSpare = 256;
+  const NoFork no_fork;
+  const FileDescriptor lowest_free(::eventfd(0, EFD_CLOEXEC));
+  rlimit limit{};
+  if (!lowest_free || ::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  const rlim_t wanted =
+      std::min((2 * static_cast<rlim_t>(lowest_free.get())) + kSpare, limit.rlim_cur - 1);
+  const FileDescriptor highest(
+      ::fcntl(lowest_free.get(), F_DUPFD_CLOEXEC, static_cast<int>(wanted)));
 }
 
 }  // namespace farheap

@@ -37,4 +37,9 @@ class FileDescriptor {
   ProcessMark process_;
 };
 
+/// Grows the process's table of descriptors to over twice those that are open. In a process with
+/// several threads the kernel takes about 20 ms to grow it, which a miss that opens a socket must
+/// not wait for.
+void make_room_for_descriptors();
+
 }  // namespace farheap

@@ -24,7 +24,10 @@ constexpr Duration kMaxPolling = 20ms;
 
 }  // namespace
 
-Background::Background() : thread_([this] { run(); }) {}
+Background::Background() {
+  make_room_for_descriptors();  // It is free while this may be the only thread.
+  thread_ = std::thread([this] { run(); });
+}
 
 void Background::stop() {
   stopping_ = true;

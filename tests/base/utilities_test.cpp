@@ -2,10 +2,14 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <fstream>
+#include <string>
 #include <thread>
+#include <vector>
 
 #include "base/check.hpp"
 #include "base/crc32c.hpp"
+#include "base/file_descriptor.hpp"
 #include "base/mapping.hpp"
 #include "base/pause_point.hpp"
 #include "base/per_thread.hpp"
@@ -13,6 +17,23 @@
 
 namespace farheap {
 namespace {
+
+int descriptor_table_size() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "FDSize:";) {
+  }
+  int size = 0;
+  status >> size;
+  return size;
+}
+
+TEST(FileDescriptorTest, AfterRoomIsMadeMoreDescriptorsDoNotGrowTheTable) {
+  make_room_for_descriptors();
+  const int size = descriptor_table_size();
+  std::vector<FileDescriptor> opened;
+  while (opened.size() < 200) ASSERT_TRUE(opened.emplace_back(::dup(STDERR_FILENO)));
+  EXPECT_EQ(descriptor_table_size(), size);
+}
 
 TEST(Crc32cTest, MatchesTheStandardCheckValueInOnePieceOrSeveral) {
   EXPECT_EQ(crc32c("123456789"), 0xE3069283);

@@ -7,6 +7,7 @@
 #include <random>
 #include <utility>
 
+#include "base/file_descriptor.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::client {
@@ -39,7 +40,9 @@ float random_fraction_at(Instant now, std::uint64_t salt) {
 
 }  // namespace
 
-Reader::Reader(ReadSink& sink) : sink_(sink), steering_salt_(std::random_device()()) {}
+Reader::Reader(ReadSink& sink) : sink_(sink), steering_salt_(std::random_device()()) {
+  make_room_for_descriptors();
+}
 
 void Reader::set_routes(const ReadRoutes& routes) {
   std::vector<Link*> dropped;
