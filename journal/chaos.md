@@ -303,7 +303,7 @@ Run 19041 was killed before its planned end. Its heaps were then read whole and 
 had crashed would not have been reported. Three more bulk runs were cut off unjudged when their machines were given up.
 Seed 18042's stall needed a slow repair, so its clean run here says little about the fix. In 19053, 82 reads waited 2 to 3.4 s
 when a server was killed 60 ms after another had been judged slow. By the logs' timing, their shared shards then had no
-readable member until the repair ended, so a larger heap would pass 5 s. That was not reproduced, and is not fixed.
+readable member until the repair ended, so a larger heap would pass 5 s. [A filling member now answers](ousted-copies.md).
 
 ## What it cannot see
 

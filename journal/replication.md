@@ -58,10 +58,8 @@ to save all that it had ever sent to A, then A holds nothing uneven. Only that o
 says so to the servers, as it does after a clean close. The statement is true whichever server repeats
 it, and losing it costs only the wait.
 
-That left a process and a server that fail together, which at real size kept the program out for 4 to 11 minutes. So the first
-option is now the fallback: after half a second, the owner has the leader discard A. It costs `DataLost` only if A was merely paused and B
-then dies, which is two failed servers. A fourth way would keep A, and have C refuse to finish from it if A's tail holds anything that
-C has not seen rewritten. That saves some of those cases, but needs a new outcome of a fill on every server, and was not built.
+That left a process and a server that fail together, which at real size kept the program out for 4 to 11 minutes. Discarding A after half a second
+fixed that, and made a pause and a death `DataLost` again. The second option [turned out cheap](ousted-copies.md), and is what runs now.
 
 ## Is each rule needed, and would a test say so?
 

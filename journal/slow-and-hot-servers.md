@@ -37,7 +37,7 @@ first ousted server, which had come back, and the filling member. That keeps the
 Now a report of slowness is ignored while the server takes part in one of the heap's repairs. And the last member that serves reads stays, unless it is
 gone or a client cannot reach it. That also covers one that only the coordinator cannot hear:
 the fill goes on from the ousted copy, and the member leaves when that ends. The cost is that writes keep the slow server's pace until then.
-Reading from ousted copies was not tried, since they miss later writes.
+If that member dies, reads go [through the filling one](ousted-copies.md).
 
 To force it, a pool of four held 256 MiB, and repairs were slowed by 300 ms between servers. One server was cut from the coordinator for 3.5 s, and then
 a source of its repair got the second fault. These are single runs on a busy machine.
@@ -46,6 +46,12 @@ a source of its repair got the second fault. These are single runs on a busy mac
 |---|---|---|---|
 | 40 ms more to the owner | 16 | 10 s, the deadline | 84 ms |
 | Cut from the coordinator | 15 | 10 s, the deadline | 40 ms |
+
+## Hot is not slow
+
+In a ramp to flat out, a sound server was called slow. Its log does not say who judged it, but an owner's report would explain it: reads go before
+writes, so a saturated server answers its streams late, and the others do not. Ousting it adds a repair to the overload. Such a report is now ignored while the
+server is over 80% busy and has had its cores for 2 s. One that is stopped half of the time is busy too, but starved. This is tested in the model only.
 
 ## A hot server
 

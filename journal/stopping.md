@@ -27,6 +27,24 @@ A request to stop is a fault with no restraint on which servers get it. These we
 | In a full pool the last shard fitted nowhere, and the server never left. | 15 of 900 full pools, with the next row | A drain that has moved nothing for 15 s falls back on the last resort. |
 | Two drains were admitted where one fitted. | | The room for a drain counts the copies that are missing. |
 
+## Two that were stuck
+
+Two servers of a full pool were once seen draining for good. A grid of 192 forced runs, over servers, shards, fullness and the gap between the requests,
+stuck three times. The random seeds had not: their 64 small shards always pack.
+
+| Cause | Fix |
+|---|---|
+| The first server left with a shard that fitted nowhere. When it came back, the second one's drain took its room before the repair did. | No drain moves while a repair waits for room, and none starts beside a stuck one. |
+| The balancer, making room for that repair, took it instead. | Repairs are placed first in each tick. |
+| Both were draining, and shared a shard that fitted nowhere. Neither counted as the other's twin. This was found by reading. | The lock is now the permission to go, not the drain. |
+
+Cancelling one of the two drains looked simpler, but its permission may already be on its way. A leader instead remembers whom it has let go. For earlier
+leaders' permissions, the twin must have shown this leader's term and then gone on running.
+
+A server that holds nothing leaves after 10 s with no leader. No saved write can be lost so, because none is saved until every member holds the record.
+If both members of a shard leave in the instant between a new heap's record reaching etcd and reaching them, that empty heap has a lost shard and must be
+removed. Preventing that takes a second transaction for every new heap, or a reboot that hangs, and was not built.
+
 # The limit of a full pool
 
 `farheap-chaos --seed 15161` took a pool of 10 MiB servers 6 to 11% over its limit, after which one failure
@@ -70,3 +88,15 @@ An owner also spends the survivor's credit while the other member is out of reac
 
 With no tolerance at all, 23 of 600 full-pool seeds passed the limit before the corrected claim and the unsold part, and 8 do
 now. The worst is by one object of 8 KB on both copies, under overlapping faults. The invariant allows two.
+
+## Claims that made credit
+
+The invariant had been widened from a 64th of a server to a 32nd, and even that was not enough. Of 4,500 full-pool seeds, 12 passed a 64th and three a 32nd, the worst
+by 54 KB on servers of 1 MiB. The guess was credit spent on one copy, which is inherent. Traces of each server's balance showed mostly something else: after a broken link the owner
+claimed credit for writes whose answers were lost. They had landed, so once they were saved the claim was spare, and was spent again.
+
+Counting landed bytes exactly is impossible when the answers are lost. So while credit is short, the owner returns all that is spare as the claimed writes are saved, and buys
+it again. No seed of those 4,500 then passed a 64th, and two of 10,000 more did, by under 4 KB. A forced run overshot by 4% of the limit before, and not at all after.
+
+The new timing made a forced test fail for another reason. A commit to etcd took over half a second just as 17 moves ended. The leader no longer counted the leavers' copies as outgoing, the
+servers still held them, and a pool at 83% answered `PoolFull`. It now says to try again while such an order waits.

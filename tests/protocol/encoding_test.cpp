@@ -4,6 +4,7 @@
 #include "protocol/checksum.hpp"
 #include "protocol/data_messages.hpp"
 #include "protocol/datagram_read.hpp"
+#include "protocol/heap_record.hpp"
 #include "protocol/write_record.hpp"
 
 namespace farheap::protocol {
@@ -27,6 +28,18 @@ constexpr auto kEncoded = "\xfe\xff\1\0\0\0\2\0\0\0ab\1\0\0\0\3\1\1\2\1xy"sv;
 TEST(Wire, HasAFixedLayout) {
   EXPECT_EQ(encode(kSample), kEncoded);
   EXPECT_EQ(decode<Everything>(kEncoded), kSample);
+}
+
+TEST(Wire, AnOustedCopysStateFitsTheLayoutOfEarlierReleases) {
+  using OldCopies = std::vector<std::array<std::uint64_t, 3>>;
+  OustedCopies copies{{7, 0, 4}, {8, 4, 6}};
+  EXPECT_EQ(encode(copies), encode(OldCopies{{7, 0, 4}, {8, 4, 6}}));
+  copies.front().state = OustedCopy::State::kSetAside;
+  copies.front().cutoff = {2, 9};
+  constexpr std::uint64_t kMarked = (std::uint64_t{1} << 62) + 2;
+  EXPECT_EQ(encode(copies), encode(OldCopies{{7, 0, 4}, {7, kMarked, 9}, {8, 4, 6}}));
+  EXPECT_EQ(decode<OustedCopies>(encode(copies)), copies);
+  EXPECT_FALSE(decode<OustedCopies>(encode(OldCopies{{8, 4, 6}, {7, kMarked, 9}})));
 }
 
 TEST(Wire, RefusesTooFewBytesOrTooMany) {
