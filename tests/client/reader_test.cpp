@@ -281,6 +281,31 @@ TEST_F(ReaderTest, OnlyAnIdleCoreServesALinkThatAnotherAttends) {
   EXPECT_TRUE(read.is_claimed());
 }
 
+TEST_F(ReaderTest, AnAttendantIsToldWhenAReplyIsLikelyAndWhenItMaySendAgain) {
+  std::jthread([&] {
+    pin_thread({allowed_cpus().front()});
+    share_of_second(50);
+    const auto poll_after = [&](Duration time) {
+      return reader.poll_lane(kCommonLane, now + time, {.gather_time = 70us, .is_busy = true});
+    };
+    now += gap;
+    const Read& read = queue_read();
+    const Duration likely = poll_after(0us).again_at - now;
+    EXPECT_GT(likely, kTrip * 3 / 4);
+    EXPECT_LE(likely, kTrip);
+    const Duration soon = poll_after(kTrip).again_at - now;
+    EXPECT_GT(soon, kTrip);
+    EXPECT_LT(soon, kTrip + 10us);
+
+    for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
+      first.serve();
+      poll_after(kTrip);
+    }
+    EXPECT_EQ(poll_after(kTrip).again_at, now + 70us);
+    EXPECT_EQ(poll_after(80us).again_at, Instant::max());
+  }).join();
+}
+
 TEST_F(ReaderTest, TheBackgroundThreadHelpsOnlyWhileCoresAreBusyAndKeepsToTheirGathering) {
   queue_read();
   reader.help(now);

@@ -61,11 +61,11 @@ bool Lane::poll_if(Filter wanted, Instant now, Duration gather_time) {
   return replied;
 }
 
-bool Lane::poll(Instant now, Pace pace) {
-  if (pace.gather_time == Duration::zero()) return poll_if(kAnyLink, now, {});
+Polled Lane::poll(Instant now, Pace pace) {
+  if (pace.gather_time == Duration::zero()) return {poll_if(kAnyLink, now, {})};
   const int core = sched_getcpu();
   busy_cores_.note(core, pace.gather_time, now);
-  if (!pace.is_busy) return poll_if(kAnyLink, now, pace.gather_time);
+  if (!pace.is_busy) return {poll_if(kAnyLink, now, pace.gather_time)};
 
   for (Link* link = links_; link != nullptr; link = link->next) link->prefetch_attendance();
   if (!busy_cores_.the_only_one(now)) relieve_busiest(core, now, pace.gather_time);
@@ -75,11 +75,17 @@ bool Lane::poll(Instant now, Pace pace) {
                        pace.gather_time * std::clamp<std::ptrdiff_t>(attended, 2, 4) / 2);
 }
 
-bool Lane::poll_attended(int core, Instant now, Duration gather_time) {
-  const auto attends = [&](Link& link, Instant at) {
-    return link.try_attend(core, at, gather_time);
+// An empty look costs a microsecond, so a busy core waits until a reply is likely.
+Polled Lane::poll_attended(int core, Instant now, Duration gather_time) {
+  const auto is_due = [&](Link& link, Instant at) {
+    return link.try_attend(core, at, gather_time) && link.is_worth_a_poll(at, gather_time);
   };
-  return poll_if(attends, now, gather_time);
+  Polled polled{.replied = poll_if(is_due, now, gather_time)};
+  for (const Link* link = links_; link != nullptr; link = link->next) {
+    if (link->attendant() != core) continue;
+    polled.again_at = std::min(polled.again_at, link->next_worth_a_poll(now, gather_time));
+  }
+  return polled;
 }
 
 bool Lane::poll_quiet_links(Instant now, Instant since) {
@@ -94,7 +100,7 @@ bool Lane::stand_in(Instant now) {
   for (Link* link = links_; link != nullptr; link = link->next) {
     if (link->attendant() == busy) link->take_over(core, now, kStandInGatherTime);
   }
-  return poll_attended(core, now, kStandInGatherTime);
+  return poll_attended(core, now, kStandInGatherTime).replied;
 }
 
 bool Lane::help(Instant now) {

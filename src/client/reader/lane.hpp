@@ -24,9 +24,9 @@ class Lane {
 
   /// Sends what is queued, with no gathering.
   void send_now(Instant now);
-  /// This and the next three return whether any reply came.
-  bool poll(Instant now, Pace pace);
-  /// Polls the links that have sent nothing since then.
+  Polled poll(Instant now, Pace pace);
+  /// Polls the links that have sent nothing since then. This and the next two return whether any
+  /// reply came.
   bool poll_quiet_links(Instant now, Instant since);
   /// For the background thread: polls in place of a lone busy thread, if there is one.
   bool stand_in(Instant now);
@@ -42,7 +42,7 @@ class Lane {
 
   Attendants attendants() const;
   void relieve_busiest(int core, Instant now, Duration gather_time);
-  bool poll_attended(int core, Instant now, Duration gather_time);
+  Polled poll_attended(int core, Instant now, Duration gather_time);
   template <class Filter>
   bool poll_if(Filter wanted, Instant now, Duration gather_time);
 

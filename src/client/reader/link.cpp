@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kIdleTime = 1ms;
+constexpr Duration kSecondLook = 3us;
 constexpr Duration kLongestGap = 200us;
 constexpr std::size_t kFullRequestReads = 32;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
@@ -106,7 +107,7 @@ void Link::drain_inboxes() {
 void Link::drain(Inbox& inbox) {
   const std::lock_guard lock(inbox.lock);
   for (Read* read : std::span(inbox.reads).first(inbox.count)) {
-    prefetch_for_read(read);
+    prefetch_for_write(read);  // Its answer will write to it.
     urgent_.reads.push_back(read);
   }
   inbox.count.store(0, std::memory_order_relaxed);
@@ -117,6 +118,19 @@ bool Link::is_due_to_send(Instant now, Duration least_gap) const {
   return now >= send_at_.load(std::memory_order_relaxed) ||
          (now >= open_at_.load(std::memory_order_relaxed) && now >= last_sent() + least_gap &&
           has_mail());
+}
+
+bool Link::is_worth_a_poll(Instant now, Duration gather_time) const {
+  return now >= reply_likely_at_.load(std::memory_order_relaxed) ||
+         is_due_to_send(now, gather_time);
+}
+
+// The later a reply is, the less often it is looked for.
+Instant Link::next_worth_a_poll(Instant now, Duration gather_time) const {
+  Instant reply_at = reply_likely_at_.load(std::memory_order_relaxed);
+  if (reply_at <= now) reply_at = now + kSecondLook + (now - reply_at) / 2;
+  const Instant send_at = last_sent() + gather_time;
+  return send_at > now ? std::min(send_at, reply_at) : reply_at;
 }
 
 bool Link::try_attend(int core, Instant now, Duration gather_time) {
@@ -269,6 +283,10 @@ void Link::on_reply(std::string_view reply, Instant now) {
       owner_.reroute(*std::exchange(read, nullptr), this);
     } else if (item.status != protocol::ReadStatus::kDeferred) {
       judge(*read, item, answers);
+      if (answers.size() == kAnswersAtOnce) {
+        sink_.answered(answers, now);
+        answers.clear();
+      }
     } else if (Read& again = *std::exchange(read, nullptr); !enqueue(again)) {
       owner_.reroute(again, this);
     }
@@ -368,8 +386,12 @@ void Link::publish_state() {
   const bool bad_path = trial_.path_is_bad();
   Instant timers_at = std::min(is_suspect() ? report_at_ : Instant::max(), trial_.next_turn_at());
   Instant receive_at = is_suspect() && !bad_path ? Instant::min() : timers_at;
+  Instant likely_at = timers_at;
+  // It is under the mean, or late polls would lengthen the trips that they measure.
+  const Duration likely_trip = std::min(round_trip() * 7 / 8, fastest_trip_ + 15us);
   for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
     const Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
+    likely_at = std::min(likely_at, request.sent + likely_trip);
     receive_at =
         std::min(receive_at, request.sent + std::min<Duration>(fastest_trip_ * 3 / 4, 40us));
     timers_at = std::min(timers_at, request.deadline);
@@ -379,6 +401,7 @@ void Link::publish_state() {
                                    bulk_.size() != 0 ? bulk_may_go_at() : Instant::max());
   const std::size_t queued = urgent_.size() + bulk_.size();
   store_if_changed(receive_at_, receive_at);
+  store_if_changed(reply_likely_at_, likely_at);
   store_if_changed(expects_several_,
                    !std::has_single_bit(used_slots_) || is_suspect() || trial_.is_running());
   store_if_changed(timers_at_, timers_at);

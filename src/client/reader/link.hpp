@@ -70,6 +70,10 @@ class Link {
   bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
   /// When an ordinary request last left.
   Instant last_sent() const { return last_sent_.load(std::memory_order_relaxed); }
+  /// For a busy attendant: whether a reply is likely by now, or a request or a timer is due.
+  bool is_worth_a_poll(Instant now, Duration gather_time) const;
+  /// When that will next be so, for one that has just polled.
+  Instant next_worth_a_poll(Instant now, Duration gather_time) const;
   void send_due(Instant now, Duration least_gap);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
   bool poll(Instant now, Duration gather_time);
@@ -140,7 +144,9 @@ class Link {
     std::atomic<std::uint8_t> count{0};
     std::array<Read*, 15> reads{};
   };
-  using Answers = absl::InlinedVector<Answer, 32>;
+  /// The first answers of a long reply need not wait for the last to be installed.
+  static constexpr std::size_t kAnswersAtOnce = 12;
+  using Answers = absl::InlinedVector<Answer, kAnswersAtOnce>;
   using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
 
   Link(protocol::ServerId server, std::unique_ptr<transport::DatagramClient> socket,
@@ -195,7 +201,9 @@ class Link {
   /// When reads in the inbox may go.
   std::atomic<Instant> open_at_{Instant::min()};
   std::atomic<Instant> last_sent_{};
+  /// When a reply can first have come, and when one probably has.
   std::atomic<Instant> receive_at_{Instant::max()};
+  std::atomic<Instant> reply_likely_at_{Instant::max()};
   alignas(kCacheLineBytes) std::atomic<Instant> attended_at_{};
 
   std::array<Inbox, kInboxes> inboxes_;

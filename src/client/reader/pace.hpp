@@ -1,4 +1,4 @@
-// How eagerly a thread that polls should serve the links.
+// How eagerly a thread that polls should serve the links, and what came of it.
 #pragma once
 
 #include "base/clock.hpp"
@@ -11,6 +11,12 @@ struct Pace {
   Duration gather_time{};
   /// The caller has a task to get back to, so it serves only the links that its core attends.
   bool is_busy = false;
+};
+
+struct Polled {
+  bool replied = false;
+  /// When a link that the caller attends next has something for it to do.
+  Instant again_at = Instant::max();
 };
 
 }  // namespace farheap::client

@@ -287,16 +287,17 @@ void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
-bool Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
-  if (lanes_[lane].poll(now, pace)) return true;
-  return lane != kCommonLane && (has_spilled(lane, now) || !lanes_[lane].has_work()) &&
-         lanes_[kCommonLane].poll(now, pace);
+Polled Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
+  const Polled own = lanes_[lane].poll(now, pace);
+  const bool looks_further =
+      lane != kCommonLane && !own.replied && (has_spilled(lane, now) || !lanes_[lane].has_work());
+  return looks_further ? lanes_[kCommonLane].poll(now, pace) : own;
 }
 
 bool Reader::poll(Instant now, Pace pace) {
   bool replied = false;
   for (Lane& lane : lanes_) {
-    if (!lane.poll(now, pace)) continue;
+    if (!lane.poll(now, pace).replied) continue;
     replied = true;
     now = Clock::now();
   }

@@ -36,9 +36,9 @@ class Reader final : private LinkOwner {
   /// The same hint, for a heap that may not have missed for a while.
   void warm_up(std::uint64_t hash, Instant now);
   void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
-  /// Moves one lane's reads along. True if any reply came.
-  bool poll_lane(LaneIndex lane, Instant now, Pace pace);
-  /// The same for every lane.
+  /// Moves one lane's reads along.
+  Polled poll_lane(LaneIndex lane, Instant now, Pace pace);
+  /// The same for every lane. True if any reply came.
   bool poll(Instant now, Pace pace = {});
   /// These three are for the background thread. `Lane` explains them.
   bool poll_quiet_links(Instant since);

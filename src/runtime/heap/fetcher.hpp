@@ -93,7 +93,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     Whereabouts whereabouts;
   };
   struct LanePoller final : ReplySource {
-    bool poll(Instant now, client::Pace pace) override {
+    client::Polled poll(Instant now, client::Pace pace) override {
       fetcher->retry_kept(now);
       return fetcher->reader_.poll_lane(lane, now, pace);
     }
@@ -103,9 +103,9 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   };
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
 
-  bool poll(Instant now, client::Pace pace) override {
+  client::Polled poll(Instant now, client::Pace pace) override {
     retry_kept(now);
-    return reader_.poll(now, pace);
+    return {reader_.poll(now, pace)};
   }
   /// Stops at the first that finds no fetch free, and then returns false.
   bool start_and_send(Space& space, std::span<const Wanted> objects, Access access, Instant now);

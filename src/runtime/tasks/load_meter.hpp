@@ -43,7 +43,7 @@ class LoadMeter {
  private:
   static constexpr Duration kLongestStep = std::chrono::microseconds(100);
   static constexpr Duration kWindow = std::chrono::milliseconds(2);
-  static constexpr Duration kMostGather = std::chrono::microseconds(42);
+  static constexpr Duration kMostGather = std::chrono::microseconds(48);
   static constexpr double kEasy = 0.3;
   static constexpr double kFull = 0.85;
 

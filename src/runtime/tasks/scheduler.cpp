@@ -219,31 +219,47 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
   }
   load_.start_round(now);
   const client::Pace round_pace = pace(now);
-  next_round_in_burst_ =
-      now + round_pace.gather_time / 3 + kBurstTimePerSource * (std::ssize(sources) - 1);
   round.replies_due = !sources.empty();
-  for (ReplySource* source : sources)
-    round.replied = source->poll(now, round_pace) || round.replied;
+  for (ReplySource* source : sources) {
+    const client::Polled polled = source->poll(now, round_pace);
+    round.replied = round.replied || polled.replied;
+    if (polled.again_at >= round.poll_again_at) continue;
+    round.attended = source;
+    round.poll_again_at = polled.again_at;
+  }
+  run_ready_tasks(now, round_pace, round);
+  next_round_in_burst_ = std::min(now + round_pace.gather_time / 3, round.poll_again_at) +
+                         kBurstTimePerSource * (std::ssize(sources) - 1);
+  using Spent = LoadMeter::Spent;
+  load_.note(waiting_.empty()             ? Spent::kElsewhere
+             : round.ran || round.replied ? Spent::kBusy
+                                          : Spent::kIdle);
+  return round;
+}
 
-  // Oldest first. Tasks that are spawned meanwhile wait for the next round.
+// Oldest first. Tasks that are spawned meanwhile wait for the next round.
+void Scheduler::run_ready_tasks(Instant now, client::Pace pace, Round& round) {
   bool ended = false;
+  bool time_has_passed = false;
   // NOLINTNEXTLINE(modernize-loop-convert): a task that runs may add to the vector.
   for (std::size_t i = 0, count = waiting_.size(); i < count; ++i) {
     Task& task = *waiting_[i];
+    // Other threads' tasks wait for the links that this one attends.
+    if (round.attended != nullptr && task.replies == round.attended &&
+        std::exchange(time_has_passed, false)) {
+      if (const Instant later = Clock::now(); later >= round.poll_again_at) {
+        round.poll_again_at = task.replies->poll(later, pace).again_at;
+      }
+    }
     if (!task.may_run(now)) continue;
     run(task);
-    round.ran = true;
+    round.ran = time_has_passed = true;
     if (task.group != nullptr) continue;
     std::unique_ptr<Task> done = std::move(waiting_[i]);
     if (idle_.size() < kMaxIdleTasks) idle_.push_back(std::move(done));
     ended = true;
   }
   if (ended) std::erase(waiting_, nullptr);
-  using Spent = LoadMeter::Spent;
-  load_.note(waiting_.empty()             ? Spent::kElsewhere
-             : round.ran || round.replied ? Spent::kBusy
-                                          : Spent::kIdle);
-  return round;
 }
 
 }  // namespace farheap::runtime

@@ -21,8 +21,8 @@ namespace farheap::runtime {
 class ReplySource {
  public:
   virtual ~ReplySource() = default;
-  /// Sends reads, and takes in replies. True if any came.
-  virtual bool poll(Instant now, client::Pace pace) = 0;
+  /// Sends reads, and takes in replies.
+  virtual client::Polled poll(Instant now, client::Pace pace) = 0;
 };
 
 /// Background work that a waiting thread may share in.
@@ -118,11 +118,15 @@ class Scheduler {
     bool replies_due = false;
     /// That of one of the waits, if any has one.
     Backlog* backlog = nullptr;
+    /// The source that first wants another poll. A task may end it, so it is only compared.
+    const ReplySource* attended = nullptr;
+    Instant poll_again_at = Instant::max();
   };
 
   static void task_main(void* argument) noexcept;
   void run(Task& task);
   Round run_round(Instant now, const Wait* own);
+  void run_ready_tasks(Instant now, client::Pace pace, Round& round);
   bool wait_on_thread(const Wait& wait);
 
   PinTable own_pins_;
