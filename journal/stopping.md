@@ -41,9 +41,17 @@ stuck three times. The random seeds had not: their 64 small shards always pack.
 Cancelling one of the two drains looked simpler, but its permission may already be on its way. A leader instead remembers whom it has let go. For earlier
 leaders' permissions, the twin must have shown this leader's term and then gone on running.
 
-A server that holds nothing leaves after 10 s with no leader. No saved write can be lost so, because none is saved until every member holds the record.
-If both members of a shard leave in the instant between a new heap's record reaching etcd and reaching them, that empty heap has a lost shard and must be
-removed. Preventing that takes a second transaction for every new heap, or a reboot that hangs, and was not built.
+## An empty server with no leader
+
+It used to leave after 10 s. That loses no saved write, since none is saved until every member holds the record, and the simulator
+spared servers that had not heard of a new heap. But only at its first epoch. One seed in about 170,000 ended with a count that was never answered: a
+server had been cut off since the heap was made, left as empty, and its twin had died. The heap was never written, and had lost shards for good.
+
+| Option | Verdict |
+|---|---|
+| Store a new heap twice, and open it only once its servers hold it | It also covers two deaths in that instant, but slows every first open. Not built. |
+| Leave only when every coordinator's port refuses | The leader may have died between storing and sending. Not built. |
+| Always wait for a leader | Chosen. An empty pool whose coordinators were stopped first now needs SIGKILL, as one with heaps does. |
 
 # The limit of a full pool
 

@@ -4,8 +4,7 @@
 
 namespace farheap::server {
 
-protocol::OperatorCall StopRequest::next_call() {
-  ++unanswered_calls_;
+protocol::OperatorCall StopRequest::next_call() const {
   return {"server.stop", fmt::format(R"({{"server": "{:016x}"}})", self_)};
 }
 
@@ -14,12 +13,12 @@ void StopRequest::answered(const protocol::OperatorReply& reply) {
     granted_ = true;
   } else if (reply.verdict != protocol::Verdict::kNotLeader) {
     waiting_for_ = reply.body;
-    if (reply.verdict == protocol::Verdict::kRetry) unanswered_calls_ = 0;
+    call_is_unknown_ = reply.verdict == protocol::Verdict::kInvalid;
   }
 }
 
 bool StopRequest::may_leave(bool holds_shards) const {
-  return granted_ || (!holds_shards && unanswered_calls_ > 10'000 / protocol::kHeartbeatIntervalMs);
+  return granted_ || (!holds_shards && call_is_unknown_);
 }
 
 }  // namespace farheap::server

@@ -12,19 +12,20 @@ class StopRequest {
  public:
   explicit StopRequest(protocol::ServerId self) : self_(self) {}
 
-  protocol::OperatorCall next_call();
+  protocol::OperatorCall next_call() const;
   /// For replies from a coordinator that the server obeys.
   void answered(const protocol::OperatorReply& reply);
 
-  /// A server that holds nothing waits only ten seconds for a leader that is not there.
+  /// Even a server that holds nothing needs a leader's word: a record that gives it a new heap's
+  /// shards may have been stored, and not have reached it.
   bool may_leave(bool holds_shards) const;
   /// For the log.
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:
   protocol::ServerId self_;
-  std::uint32_t unanswered_calls_ = 0;  // Unlike a time, this does not run on through a pause.
   bool granted_ = false;
+  bool call_is_unknown_ = false;  // The leader is of a release that has no such call.
   std::string waiting_for_ = "no leading coordinator has answered";
 };
 

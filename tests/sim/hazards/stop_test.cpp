@@ -111,17 +111,35 @@ TEST_F(Stop, ATwinThatHasDiedUnnoticedDoesNotCount) {
   read_all();
 }
 
-TEST_F(Stop, WithNoLeaderOnlyAnEmptyServerGoes) {
+TEST_F(Stop, WithNoLeaderNoServerGoes) {
   start({.servers = 3});
   const std::size_t empty = sim.add_server(std::uint64_t{1} << 20);
   sim.coordinators[0] = nullptr;
   sim.stop_server(holder(0, 0));
   sim.stop_server(empty);
   world.run_for(20s);
-  EXPECT_EQ(running(), 3);
-  EXPECT_EQ(sim.servers[empty], nullptr);
+  EXPECT_EQ(running(), 4);
   sim.start_coordinator(0);
   EXPECT_TRUE(eventually([&] { return running() == 2; }));
+}
+
+TEST_F(Stop, ServersThatHaveNotHeardOfANewHeapDoNotTakeItsShardsWithThem) {
+  sim.start({.servers = 2});
+  world.run_for(2s);
+  sim.start_owner();
+  ASSERT_TRUE(eventually([&] { return sim.record().heap != 0; }));
+  sim.coordinators[0] = nullptr;
+  sim.owners.clear();
+  for (std::size_t index = 0; index < 2; ++index) {
+    sim.stop_server(index,
+                    [&, index] { world.after(1s, [&, index] { sim.start_server(index); }); });
+  }
+  world.run_for(30s);
+  sim.start_coordinator(0);
+  world.run_for(30s);
+  reopen();
+  put(0);
+  read_all();
 }
 
 TEST_F(Stop, TheLastServerGoesOnceTheHeapsAreRemoved) {

@@ -82,16 +82,7 @@ void Nemesis::kill(std::size_t index) {
 
 // Whichever servers are asked, and whatever they hold, nothing may be lost.
 void Nemesis::stop_server() {
-  // A server that has yet to hear of a new heap takes itself to be empty, and so may just go.
-  const protocol::HeapRecord& record = simulation_.record();
-  const auto uninformed = [&](const protocol::ServerAddress& named) {
-    ServerNode* server = simulation_.find_server(named.server);
-    return server != nullptr && !server->record(record.heap);
-  };
-  if (record.heap == 0 || simulation_.etcd_is_behind() ||
-      (record.epoch == 1 && std::ranges::any_of(record.servers, uninformed))) {
-    return;
-  }
+  if (simulation_.record().heap == 0 || simulation_.etcd_is_behind()) return;
   const bool everywhere = world_.one_in(4);
   const std::size_t chosen = world_.below(simulation_.servers.size());
   for (std::size_t index = 0; index < simulation_.servers.size(); ++index) {
