@@ -306,6 +306,19 @@ TEST_F(ReaderTest, AnAttendantIsToldWhenAReplyIsLikelyAndWhenItMaySendAgain) {
   }).join();
 }
 
+TEST_F(ReaderTest, ABusyThreadSendsAtOnceForAHeapThatSeldomMisses) {
+  const auto is_sent_after = [&](Duration pause) {
+    const std::uint64_t before = reader.stats().requests;
+    reader.note_miss(0, now += pause);
+    queue_read();
+    reader.send_ready(now, {.gather_time = 40us, .is_busy = true});
+    return reader.stats().requests != before;
+  };
+  EXPECT_TRUE(is_sent_after(1ms));
+  EXPECT_TRUE(is_sent_after(1ms));
+  EXPECT_FALSE(is_sent_after(20us));
+}
+
 TEST_F(ReaderTest, TheBackgroundThreadHelpsOnlyWhileCoresAreBusyAndKeepsToTheirGathering) {
   queue_read();
   reader.help(now);

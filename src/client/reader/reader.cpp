@@ -17,6 +17,9 @@ namespace {
 constexpr int kMaxRetries = 4;
 constexpr Duration kUsualRoundTrip = std::chrono::microseconds(100);
 
+constexpr Duration kSeldom = std::chrono::microseconds(200);
+constexpr Duration kListLifetime = std::chrono::milliseconds(250);
+
 constexpr std::size_t kMostPrivateLinks = 128;
 constexpr Duration kSpillTime = std::chrono::milliseconds(2);
 
@@ -113,17 +116,23 @@ void Reader::expect(std::uint64_t hash, std::uint32_t thread_number) const {
   if (link != nullptr) link->prefetch_inbox(thread_number);
 }
 
-void Reader::warm_up(std::uint64_t hash, Instant now) {
-  constexpr Duration kColdAfter = std::chrono::microseconds(200);
-  Pair& pair = pair_of(hash);
-  const Duration unused = now - pair.used_at.load(std::memory_order_relaxed);
-  if (unused > kColdAfter / 4) pair.used_at.store(now, std::memory_order_relaxed);
-  if (unused < kColdAfter) return;
+bool Reader::note_miss(std::uint64_t hash, Instant now) {
+  const Duration gap = now - missed_at_.load(std::memory_order_relaxed);
+  if (gap > kSeldom / 2) missed_at_.store(now, std::memory_order_relaxed);
+  const bool seldom = gap >= kSeldom;
+  if (seldom != seldom_misses_.load(std::memory_order_relaxed)) {
+    seldom_misses_.store(seldom, std::memory_order_relaxed);
+  }
+  if (seldom) prefetch_state(pair_of(hash), now);
+  return seldom;
+}
+
+void Reader::prefetch_state(Pair& pair, Instant now) {
   prefetch_bytes(reinterpret_cast<const char*>(&pair.state), sizeof pair.state, false);
   prefetch_for_read(&lanes_[kCommonLane]);
   prefetch_for_read(&spilled_at_[kCommonLane]);
   pair.state.prefetch();
-  if (now < pair.listed_at.load(std::memory_order_relaxed) + std::chrono::milliseconds(250)) return;
+  if (now < pair.listed_at.load(std::memory_order_relaxed) + kListLifetime) return;
   pair.listed_at.store(now, std::memory_order_relaxed);
   pair.state.clear();
   for (const Copy* copy : pair.copies) {
@@ -282,12 +291,14 @@ bool Reader::has_spilled(LaneIndex lane, Instant now) {
 }
 
 void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
-  if (pace.gather_time != Duration::zero()) return;
+  if (pace.gather_time != Duration::zero() && !seldom_misses_.load(std::memory_order_relaxed))
+    return;
   lanes_[lane].send_now(now);
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
 Polled Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
+  if (seldom_misses_.load(std::memory_order_relaxed)) pace = {};
   const Polled own = lanes_[lane].poll(now, pace);
   const bool looks_further =
       lane != kCommonLane && !own.replied && (has_spilled(lane, now) || !lanes_[lane].has_work());

@@ -33,8 +33,10 @@ class Reader final : private LinkOwner {
   /// A hint that this thread is about to queue a read with this hash.
   void expect(std::uint64_t hash, std::uint32_t thread_number) const;
   /// Reads that gather are left to the next poll.
-  /// The same hint, for a heap that may not have missed for a while.
-  void warm_up(std::uint64_t hash, Instant now);
+  /// Call it before each miss or batch of them. A heap that seldom misses has left the CPU's
+  /// caches, and has nothing to gather. Returns whether it is such a heap, whose state is then on
+  /// its way.
+  bool note_miss(std::uint64_t hash, Instant now);
   void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
   /// Moves one lane's reads along.
   Polled poll_lane(LaneIndex lane, Instant now, Pace pace);
@@ -71,7 +73,6 @@ class Reader final : private LinkOwner {
     explicit Pair(std::array<Copy*, 2> both) : copies(both) {}
 
     const std::array<Copy*, 2> copies;
-    std::atomic<Instant> used_at{};
     std::atomic<Instant> listed_at{};
     std::array<Steering, kLanes> steering;
     PrefetchList state;
@@ -80,6 +81,7 @@ class Reader final : private LinkOwner {
   void reroute(Read& read, const Link* avoid) override;
   Instant all_silent_since(const Read& read, const Link& link) const override;
   Link* choose(const Read& read, const Link* avoid);
+  void prefetch_state(Pair& pair, Instant now);
   Pair& pair_for(std::array<Copy*, 2> copies);
   Pair& pair_of(std::uint64_t hash) const;
   std::array<Copy*, 2> in_order(Pair& pair, LaneIndex lane, Instant now);
@@ -94,6 +96,8 @@ class Reader final : private LinkOwner {
   const std::uint64_t steering_salt_;
   std::vector<std::atomic<Pair*>> shards_;
   std::atomic<bool> may_open_private_links_{true};
+  std::atomic<bool> seldom_misses_{false};
+  std::atomic<Instant> missed_at_{};
   std::array<Lane, kLanes> lanes_;
   /// When one of each private lane's reads last went to a common link. It is
   /// `Instant::max()` until a poll dates it.

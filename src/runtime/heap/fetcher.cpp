@@ -41,21 +41,24 @@ bool Fetcher::start_and_send(Space& space, std::span<const Wanted> objects, Acce
 
 void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access access) {
   const Instant now = Clock::now();
+  if (!objects.empty()) note_miss(space, objects.front().hash, now);
   start_and_send(space, objects, access, now);
   engine_.background().keep_awake(heap_);
   heap_.help(now, Helper::kBusy);
 }
 
+void Fetcher::note_miss(Space& space, std::uint64_t hash, Instant now) {
+  if (!reader_.note_miss(hash, now)) return;
+  PinTable& pins = Scheduler::pins();
+  engine_.fetches().expect_take(pins.thread().thread_number());
+  prefetch_for_write(&store_.record_of(space.index()));
+  prefetch_for_write(&space.counters(pins));
+}
+
 void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
                     Patience& patience) {
   const Instant now = Clock::now();
-  if (patience.deadline == Instant::max()) {
-    PinTable& pins = Scheduler::pins();
-    engine_.fetches().expect_take(pins.thread().thread_number());
-    prefetch_for_write(&store_.record_of(space.index()));
-    prefetch_for_write(&space.counters(pins));
-    reader_.warm_up(hash, now);
-  }
+  if (patience.deadline == Instant::max()) note_miss(space, hash, now);
   if (now >= patience.deadline) heap_.throw_unavailable();
   patience.deadline = std::min(patience.deadline, now + heap_.timeout());
   const std::uint64_t failures_before = failure_serial_.load();

@@ -109,6 +109,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   }
   /// Stops at the first that finds no fetch free, and then returns false.
   bool start_and_send(Space& space, std::span<const Wanted> objects, Access access, Instant now);
+  void note_miss(Space& space, std::uint64_t hash, Instant now);
   Start start(Space& space, const Wanted& object, Access access, client::LaneIndex lane,
               Instant now);
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
