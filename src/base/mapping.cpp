@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/check.hpp"
 #include "base/system_error.hpp"
@@ -72,6 +73,15 @@ void Mapping::populate(std::size_t offset, std::size_t bytes) const {
   FARHEAP_CHECK(offset + bytes <= bytes_);
   const std::size_t first = round_down(offset, page_bytes());
   madvise(data_ + first, offset + bytes - first, MADV_POPULATE_WRITE);
+}
+
+void Mapping::touch(std::size_t offset, std::size_t bytes) const {
+  FARHEAP_CHECK(offset + bytes <= bytes_);
+  const std::size_t step = page_bytes();
+  for (std::size_t at = round_down(offset, step); at < offset + bytes; at += step) {
+    char zero = 0;  // This writes to the page, but never changes it.
+    std::atomic_ref(data_[at]).compare_exchange_strong(zero, 0);
+  }
 }
 
 void Mapping::release(std::size_t offset, std::size_t bytes) const {

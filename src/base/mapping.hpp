@@ -46,6 +46,9 @@ class Mapping {
   void keep_on_fork() const;
   /// Faults a range in now, so that a hot path never has to. Its contents are unchanged.
   void populate(std::size_t offset, std::size_t bytes) const;
+  /// The same by ordinary faults. Since Linux 6.4, those do not hold up a `malloc` that needs more
+  /// memory in another thread, as `populate` does.
+  void touch(std::size_t offset, std::size_t bytes) const;
   /// Gives the whole pages within a range back to the kernel. They read as zero afterwards.
   void release(std::size_t offset, std::size_t bytes) const;
 

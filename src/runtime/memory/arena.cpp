@@ -143,7 +143,7 @@ bool Arena::prepare_segments(FunctionRef<void(Block)> also_prepare) {
     if (!wants_segments_locked()) return false;
     block = commit_segments();
   }
-  memory_.populate(static_cast<std::size_t>(block.begin - memory_.data()), block.bytes);
+  memory_.touch(static_cast<std::size_t>(block.begin - memory_.data()), block.bytes);
   also_prepare(block);
   give_back(block);
   return true;

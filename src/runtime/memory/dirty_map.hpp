@@ -30,8 +30,8 @@ class DirtyMap {
 
   /// Faults in the bits for this memory.
   void prepare(Block block) const {
-    bits_.populate(static_cast<std::size_t>(block.begin - base_) / kBytesPerMapByte,
-                   block.bytes / kBytesPerMapByte);
+    bits_.touch(static_cast<std::size_t>(block.begin - base_) / kBytesPerMapByte,
+                block.bytes / kBytesPerMapByte);
   }
   void prefetch(const Entry& entry) const { prefetch_for_write(&word(entry)); }
   void set(const Entry& entry) {

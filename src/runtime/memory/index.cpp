@@ -62,7 +62,7 @@ Index::Index(std::span<char> memory, std::size_t budget_bytes)
 
 void Index::prepare(std::size_t first, std::size_t end) {
   open_.extend_to(end * sizeof(Bucket));
-  memory_.populate(first * sizeof(Bucket), (end - first) * sizeof(Bucket));
+  memory_.touch(first * sizeof(Bucket), (end - first) * sizeof(Bucket));
   // Or it would be allocated with a partition frozen.
   const std::size_t most_contents = (((end / partitions()) + 1) * kBucketSlots) + 1;
   if (moving_.capacity() < most_contents) moving_.resize(2 * most_contents);
