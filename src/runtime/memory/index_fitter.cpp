@@ -1,8 +1,9 @@
 #include "runtime/memory/index_fitter.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <chrono>
-#include <thread>
 
 namespace farheap::runtime {
 namespace {
@@ -24,9 +25,14 @@ constexpr std::size_t kBucketsToTakeAtOnce = 4096;
 constexpr std::size_t kBucketsToMoveAtOnce = 512;
 constexpr Duration kTimeBetweenLooks = 1s;
 constexpr Duration kTimeBetweenHelpersLooks = 4ms;
-constexpr Duration kPauseForLateGrowth = 50us;
+constexpr Duration kPauseForLateGrowth = 100us;
 // Each step is followed by a rest of this many times its length.
 constexpr int kRestPerWork = 2;
+
+// It does not sleep, since a virtual core that has gone idle can take milliseconds to wake.
+void pause_for_late_growth() {
+  for (const Instant end = Clock::now() + kPauseForLateGrowth; Clock::now() < end;) sched_yield();
+}
 
 }  // namespace
 
@@ -57,7 +63,7 @@ void IndexFitter::help(bool found_no_room) {
   std::unique_lock lock(mutex_, std::defer_lock);
   const bool lacks_memory = has_work() && paid_buckets_ < buckets_to_hold_;
   if ((lacks_memory && !found_no_room) || !lock.try_lock()) {
-    if (has_work()) std::this_thread::sleep_for(kPauseForLateGrowth);
+    if (has_work()) pause_for_late_growth();
     return;
   }
   // Some inserts go far at any load.
