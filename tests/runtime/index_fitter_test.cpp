@@ -81,6 +81,7 @@ TEST_F(IndexFitterTest, InsertsGrowTheTableInMemoryThatWasTakenAhead) {
   settle();
   for (int growth = 0; growth < 3; ++growth) {
     settle();
+    settle();  // The first may end with another growth, before any look ahead.
     const std::size_t bytes = fitter_.bytes();
     for (const std::size_t slots = store_.index.slots(); store_.index.slots() == slots;) {
       insert(count++);
