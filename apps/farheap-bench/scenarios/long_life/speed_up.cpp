@@ -73,6 +73,7 @@ class SpeedUp : public Scenario {
 
   template <class Query>
   Report compare(Query query) const {
+    rate_of(query, many_);  // Or the first run alone would pay for making objects dirty.
     const Rate few = rate_of(query, few_);
     const Rate many = rate_of(query, many_);
     return Report()
