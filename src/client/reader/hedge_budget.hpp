@@ -25,7 +25,7 @@ class HedgeBudget {
     longest_trip_ = std::max(trip, longest_trip_ - longest_trip_ / 8);
   }
   /// The request was answered before its repeat was.
-  void note_needless_hedge() { tokens_ = std::max((tokens_ / 4) - (3 * kHedgeCost), -kMostTokens); }
+  void note_needless_hedge() { tokens_ = std::max(tokens_ - (3 * kHedgeCost), -kMostTokens); }
 
   bool try_spend() {
     if (tokens_ < kHedgeCost) return false;
