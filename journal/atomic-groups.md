@@ -66,7 +66,7 @@ pointer dangled if a plain write had removed it and the crash lost that write.
 
 The heap has one flag for that, which a write sets when it dirties an object, and a finished barrier clears. Pops, a cache's waiting
 puts and a guard around the group dirty nothing at first, so they count too. A free that waits leaves a note with its group, and
-[the collector](collecting.md) frees the object after a crash unless a pointer has come back. Notes are erased one round trip after their objects,
+[a pass](collecting.md) frees the object after a crash unless a pointer has come back. Notes are erased one round trip after their objects,
 or a crash between the two would leak.
 
 A group that makes one object and frees another took 1.6 to 1.8 µs, and 3.3 to 3.8 with a plain write before each (three runs each, on an

@@ -2,77 +2,95 @@
 
 ## The problem
 
-Every ordering that keeps a field from dangling errs toward a leak. A crash left behind each owned object that was made
-but not yet linked, unlinked but not yet freed, or held by a temporary, and whatever those owned. A free waits for a
-barrier, which may be a minute away, so that is not only a few objects. Nothing ever took them back.
+Every ordering that keeps a field from dangling errs toward a leak. A crash leaves behind each object that was made
+but not yet linked, unlinked but not yet freed, or held by a temporary, and whatever those own. A free waits for a
+barrier, which may be a minute away, so that is not only a few objects. A program could list them, but had to work out
+for itself which no root reaches.
 
-A wrong free is far worse than a leak, and three things make one easy. The library does not know an object's type. A
-plain `Ptr`'s ID may be kept anywhere. And an open must not wait for work in proportion to the heap.
+A wrong free is far worse than a leak, and three things make one easy. The library does not know an object's type. An
+ID may be kept anywhere. And an open must not wait for work in proportion to the heap.
 
-## Options
+## The first design was wrong
 
-Only the last was built. The others fell on paper.
+Commits 6f24dcf and dca2432 traced the heap in the background after each crash, and freed every object from `make_unique` or
+`make_shared` that no stored pointer reached. The guess was that an owned object with no owner is garbage.
 
-| Option | Why not |
+It is not. P3 says that a restart can reattach to every object written before a barrier, and the released manual
+says that `for_each_object` finds them. A flushed object that a local `UniquePtr` held, or a job that had been popped and was
+in hand, was freed before it could be listed. The design's own main test asserted that. We had checked it against "no pointer
+dangles", and not against the other promises.
+
+The cost should have been a warning. To guess safely it needed all of this, which has gone:
+
+| Place where an owner could hide | What it took |
 |---|---|
-| An intent record with each make and drop, settled at the next open | Two more writes for each. To settle one, it must name the value that may hold the object, and sorts, stages and waiting puts move values about. |
-| Make each owning write an atomic group | A sequence's ends are not objects until a flush, and nothing covers local owners or temporaries. |
-| Find the objects that nothing mentions, and free each with its type | The program may lack the type. And a dead parent's fields may be stale, so its children may have other owners. |
-| Count mentions, and free down the tree | A child's pointer to its parent keeps both for ever. |
-| A call that stops the program and traces | It is no default. |
-| Trace bytes in the background, from the opening | Chosen. |
+| A plain `Ptr`, whose ID may be anywhere | A bit in the ID of each owned object, and a second run of IDs for each thread |
+| `release()` | A saved note for its run of 16,384 IDs, so `release()` could wait and throw |
+| A field in another heap | Every store of an owning value said which heap it went to |
+| `abandon_root`, and a local owner that outlasts an opening | A record to erase, and a table of flags in each process |
+| An older library, which records none of these | Format 4, for any heap with one owned object |
 
-- **An owned object has a bit in its ID.** So nothing is written for each object, and a heap with no owners pays one load
-  for each miss. Objects from earlier versions have no such bit, and are never collected.
-- **Any 16 bytes that start with the heap's ID are a pointer.** That needs no types, sees into classes that list nothing, and keeps
-  an ownerless object that a plain `Ptr` reaches, which the promise of no dangling pointers requires. A stale one, as in a
-  popped element, keeps its object until a later pass.
+## What may be freed without asking
+
+| Objects | Verdict |
+|---|---|
+| Made after the last completed flush | No. Each flush would have to save a mark for each run of IDs. `evict()` also saves an object, so those would need a record too, and it still takes a trace. |
+| Dropped or freed, with the free lost | No. In the pool they look just like objects in hand. A note for each free would tell them apart, but doubles its cost, and makes every heap read itself after a crash. |
+| Freed by a group | Yes. The program has freed them, and a group promises all or nothing: a job that is counted as done must not be listed again. [The group leaves a note](atomic-groups.md#frees). |
+
+A note cannot simply be obeyed, since a lost plain write may have brought a pointer back. Hiding noted objects from
+`for_each_object` needs no trace, but then hides some that a root reaches. So the background pass stays for these alone. It runs only if there are notes,
+and a library that ignores them only leaks, so they need no new format.
+
+- **Any 16 bytes that start with the heap's ID are a pointer.** That needs no types, and sees into classes that list nothing.
+  A stale one, as in a popped element, keeps its object.
 - **The barrier is on fetches.** A scan is no snapshot, and a pointer can move from where it has not looked to where it has, or
   into a local variable. A barrier on writes misses the local, and a blind put has no old value to show. But at the
-  opening nothing is resident, so every pointer that the program can get comes through a fetch or a scan. The same
-  hook does the tracing: the pass only has to fetch what it has reached.
+  opening nothing is resident, so every pointer that the program can get comes through a fetch or a scan.
 
-That is also why a pass cannot start later in an opening.
+## The rest: one call
 
-## Where an owner can hide
-
-Each of these would be a wrong free. All but the last have a test that failed with the guard taken out.
-
-| Place | Answer |
+| Option | Verdict |
 |---|---|
-| `release()`, after which the ID may be in a file | A saved note exempts its run of 16,384 IDs. One for each object would have to be erased by every free. |
-| A field in another heap | The same, so each store now says which heap it goes to. Turning collection off in a process with two heaps was simpler, but one open would then wait for the other's pool. |
-| A `Codec` that writes a pointer as text, or compresses it | A program that has a codec for a type which may hold one collects nothing. No test at run time can tell, since such a store need not involve the library. `kShowsPointers` lifts it. |
-| A local owner that outlasts an opening | A process that has had owners in a heap makes no pass there. |
-| A sort's copy, whose blocks cut through elements | It never cuts a pointer. Before that, a crash in a rearrangement of 10,000 elements lost 6 objects. |
-| An older library, which records none of these | The heap becomes format 4. |
+| An intent record with each make and drop | Two more writes for each. It must name the value that may hold the object, and sorts, stages and waiting puts move values about. |
+| Find the objects that nothing mentions, and free each with its type | The program may lack the type. And a dead parent's fields may be stale, so its children may have other owners. |
+| Count mentions, and free down the tree | A child's pointer to its parent keeps both for ever. |
+| `heap.collect()` on an open heap | It cannot see an object that this process popped before the call, unless every pop and `take` records it. |
+| An option of `open`, for a background pass | It has no downtime. But it has no moment at which to say what it freed, and it keeps every race of the first design for every object. |
+| `Heap::collect(name)` on a closed heap | Chosen. |
 
-`abandon_root` exempts everything so far.
+Only the last was built. A closed heap has no local owners and nothing moves, so there is no race to reason about. It needs no
+record and no bit, so it also frees plain objects and those of old releases. Pointers outside the heap are for the caller to name. The price is
+that the heap is out of use meanwhile. One crash leaks little, so that can wait for a planned stop.
 
-## Memory
+Its marks are exact, since a false one in a Bloom filter would stop the trace short. They take two bits for each ID, in words
+of 64. The first design took a random part of the heap when they did not fit a thirty-second of the budget, and could miss a dead ring.
+With the budget to itself, `collect` takes a quarter, which at 48 GB covers 11 billion dense IDs, and otherwise throws.
 
-The marks are exact, since a false one in a Bloom filter would stop the trace short. They take two bits for each ID in words
-of 64, and a thirty-second of the budget at most. An object whose word finds no room counts as a root. The next pass then takes
-half as many runs of IDs, chosen at random. In such a heap a dead structure that spans runs goes slowly, and a dead ring that
-spans many may stay.
+Single runs with 256 B objects and 1% more as garbage, a budget of 64 MiB and 3 servers, on an overloaded machine:
 
-## What it costs
+| Heap | `collect`, with its open and close |
+|---|---|
+| 500,000 objects, each reached from a map's entry | 1.1 s |
+| The same, in chains of ten | 1.6 s |
+| One chain of 20,000 | 1.1 s |
 
-Single runs with 256 B objects, a budget of 64 MiB and 3 servers, on a machine with three times as many busy threads as cores.
-The pass rests for three quarters of the time, unless `for_each_object` is waiting for it.
+The first design's passes over heaps of these shapes took 3.0, 17 and 3.1 s, since they rested for three quarters of the time. The pass for
+notes rests in the same way. Its effect on a program's latency was not measured.
 
-| Heap | Open | Pass | Without its rests |
-|---|---|---|---|
-| 500,000 objects, each owned by a map's entry | 0.09 s | 3.0 s | 0.8 s |
-| The same, in chains of ten | 0.06 s | 17 s | 1.4 s |
-| One chain of 20,000 | 0.02 s | 3.1 s | 1.2 s |
+## Wrong frees that tests found
 
-Its effect on a program's latency was not measured. A program that never stays up for a whole pass collects nothing.
+| Cause | Answer |
+|---|---|
+| A sort's copy cut blocks through pointers, and a crash in a rearrangement of 10,000 elements lost 6 objects. | No block ends inside a pointer. |
+| A `Codec` writes a pointer as text, or compresses it. | A program with a codec for a type that may hold one writes no notes, and cannot collect. No test at run time can tell. `kShowsPointers` lifts it. |
+| An agent, such as `read_part`, gave the program a pointer that no fetch had shown to the pass. | A call of an agent stops the pass. Its result may be in any form, so searching it would not do. |
+| A note outlasted the return of its object's pointer. The object was freed after a later crash, when it was in hand. | The pass erases the note of an object that it reaches. |
 
 ## What is left
 
 | Leak | Why |
 |---|---|
-| A plain `Ptr` that was made and not linked, or whose `free()` had not reached the pool | Its ID may be kept outside the heap. A note for each free would make it collectable, as a group's is, but doubles the cost of a free, and makes every such heap read itself after a crash. |
-| A shared object whose count a crash left high, once its last real owner goes | Bytes do not tell a field from a `Ptr`, so a pass cannot mend counts. The pass after the next crash frees it, so it is one crash's worth, and does not add up. |
-| A cycle of shared owners, in a program that never crashes | It is the program's own doing, as with `std::shared_ptr`. A pass frees it too. |
+| Whatever a crash leaves, in a program that never calls `collect` | P3 |
+| A shared object whose count a crash left high, once its last real owner goes | Bytes do not tell a field from a `Ptr`, so `collect` cannot mend counts. The next one frees it. |
+| An object that only a stale pointer reaches | The trace knows no types. |

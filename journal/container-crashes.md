@@ -67,7 +67,7 @@ a guard.
 | Save the old holder before the new one | A swap needs each saved before the other. |
 | A token that says which field is the real owner | The other field still dangles once the owner frees. |
 | One mark for the whole heap | After any crash nothing old could be freed. |
-| The same mark as for a count | Chosen. A crash leaves only what was moving to [the collector](collecting.md). |
+| The same mark as for a count | Chosen. A crash leaves only what was moving to [`Heap::collect`](collecting.md). |
 
 Marks first lay beside their objects, so every free of a unique object would have fetched one. They
 now have a container of their own, which is read once and is empty after a clean close. A local table

@@ -68,7 +68,7 @@ A migration stores copies on purpose, and a crash must leave either root whole. 
 temporary container as having a second claim. Whichever root is dropped uses that up, so success and failure run the
 same code.
 
-After a crash, the objects of a temporary, or of a root that was half removed, are left to [the collector](collecting.md): the next owner
+After a crash, the objects of a temporary, or of a root that was half removed, are left to [`Heap::collect`](collecting.md): the next owner
 does not know the type. Emptying a root before it loses its name would avoid that, but a crash would then leave it half empty.
 
 ## What a shared field costs

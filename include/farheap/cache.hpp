@@ -75,7 +75,7 @@ class Cache {
     if constexpr (detail::HoldsClaims<V>) {
       std::optional<V> computed;
       const detail::Expiring unless_stored(computed);
-      detail::OwningReplacement<V> replacement(space_);
+      detail::OwningReplacement<V> replacement;
       return get_or([&] { return replacement.prepare(computed.emplace(compute())); }, &replacement);
     } else {
       const auto encoded = [&] {
@@ -105,7 +105,7 @@ class Cache {
     std::string key_scratch;
     const std::string_view key_bytes = Stored<K>::bytes(key, key_scratch);
     if constexpr (detail::HoldsClaims<V>) {
-      detail::OwningReplacement<V> replacement(space_);
+      detail::OwningReplacement<V> replacement;
       core_->put(key_bytes, replacement.prepare(value), lifetime, &replacement);
     } else {
       std::string value_scratch;

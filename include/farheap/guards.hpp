@@ -156,7 +156,6 @@ auto update_pinned(WritePin& pin, Change&& change) {
     }
   }();
   OwningChange<T> claims;
-  claims.stores_in(pin);
   if (pin.exists()) claims.replaces(pin.view());
   std::string scratch;
   if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {

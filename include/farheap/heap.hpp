@@ -7,6 +7,7 @@
 #include <chrono>
 #include <concepts>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
@@ -27,9 +28,6 @@ namespace farheap {
 namespace runtime {
 class OpenHeap;
 }
-
-template <class T>
-class UniquePtr;
 
 struct HeapOptions {
   /// Coordinator addresses, separated by commas. Empty means `FARHEAP_POOL`.
@@ -105,11 +103,30 @@ class Heap {
 
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
-    return make_as<T>(Making::kPlain, std::forward<Arguments>(arguments)...);
+    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
+    ObjectId id;
+    const auto store = [&](std::string_view bytes) { id = make_bytes(bytes); };
+    if constexpr (((std::is_lvalue_reference_v<Arguments> &&
+                    detail::HoldsClaims<std::remove_reference_t<Arguments>>) ||
+                   ...)) {
+      detail::add_value<T>(value, store);
+    } else {
+      detail::add_value<T>(*detail::Expiring(value), store);
+    }
+    return Ptr<T>(id);
   }
   /// Visits every object that has not been freed, whether or not a root reaches it. After a crash,
-  /// it first waits until the owned objects that nothing reaches have been freed.
+  /// it first waits until the frees that groups had made are finished.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);
+  /// Opens a heap that is not in use, frees every object that none of its roots reaches, closes it,
+  /// and returns how many that was. It reads the whole heap. An object whose only pointer is kept
+  /// elsewhere, as in a file or another heap, is freed too, unless `keep` returns true for it or
+  /// for one that reaches it. `keep` must not change the heap.
+  static std::uint64_t collect(
+      std::string_view name, const HeapOptions& options = {},
+      FunctionRef<bool(ObjectId id, std::string_view bytes)> keep = [](ObjectId, std::string_view) {
+        return false;
+      });
 
   /// Calls `body(Group&)`, and returns its result. A restart sees all or none of the writes, makes
   /// and frees that go through the group, and none without the groups that it read from. The body
@@ -139,36 +156,14 @@ class Heap {
   ObjectSpace objects() const;
 
  private:
-  template <Storable T, class... Arguments>
-  friend UniquePtr<T> make_unique(Heap& heap, Arguments&&... arguments);
-  enum class Making : bool { kPlain, kOwned };
-
   explicit Heap(std::shared_ptr<runtime::OpenHeap> heap);
   /// Both throw unless this process has the heap open, and `owned` also if it has been fenced.
   runtime::OpenHeap& opened() const;
   runtime::OpenHeap& owned() const;
   void close_quietly() noexcept;
-  ObjectId make_bytes(Making making, std::string_view bytes);
-  ObjectSpace borrow_objects() const;
+  ObjectId make_bytes(std::string_view bytes);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
 
-  template <class T, class... Arguments>
-  Ptr<T> make_as(Making making, Arguments&&... arguments) {
-    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
-    ObjectId id;
-    const auto store = [&](std::string_view bytes) { id = make_bytes(making, bytes); };
-    if constexpr (!detail::HoldsClaims<T>) {
-      detail::add_value<T>({}, value, store);
-    } else if constexpr (((std::is_lvalue_reference_v<Arguments> &&
-                           detail::HoldsClaims<std::remove_reference_t<Arguments>>) ||
-                          ...)) {
-      detail::add_value<T>(borrow_objects(), value, store);
-    } else {
-      const detail::Expiring unless_stored(value);
-      detail::add_value<T>(borrow_objects(), value, store);
-    }
-    return Ptr<T>(id);
-  }
   template <class Root>
   static void open_owner(Heap& heap, std::string_view name) {
     if constexpr (Container<Root>) {

@@ -44,7 +44,7 @@ class List {
       }
     }
     void update(FunctionRef<void(T&)> change) const {
-      detail::rewrite<T>(nodes->nodes(), change, [&](auto rewrite) { nodes->update(id, rewrite); });
+      detail::rewrite<T>(change, [&](auto rewrite) { nodes->update(id, rewrite); });
     }
     bool is_rearranging() const { return false; }
     bool is_same(const Place& other) const { return nodes == other.nodes && id == other.id; }
@@ -172,7 +172,7 @@ class List {
   iterator add(Nodes::Id id, Side side, Value value) {
     Place added{nodes_.get()};
     detail::add_value<T>(
-        space_, value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
+        value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
     return iterator(added);
   }
   Taken<T> pop(Side side) {

@@ -26,7 +26,7 @@ class Queue : public detail::Indexed<T> {
   static std::string type_tag() { return "Queue<" + farheap::type_tag<T>() + ">"; }
 
   void push_front(typename Stored<T>::In value) {
-    detail::add_value<T>(this->space(), value,
+    detail::add_value<T>(value,
                          [&](std::string_view bytes) { this->sequence().push_front(bytes); });
   }
   void push_front(T&& value)

@@ -1,7 +1,7 @@
 // Shared ownership of a far object: `SharedPtr` in local memory, and `SharedField` in a far object.
 //
 // The count is kept in the heap. A crash can leave it too high, but never too low, and the object
-// then waits for the collector. As with `std::shared_ptr`, the program must break its own cycles.
+// then waits for `Heap::collect`. As with `std::shared_ptr`, the program must break its own cycles.
 // unique_ptr.hpp says how the library finds owning fields.
 #pragma once
 
@@ -26,7 +26,7 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
  public:
   SharedPtr() = default;
   SharedPtr(std::nullptr_t) {}
-  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.hand_over(), /*alone=*/true) {
+  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release(), /*alone=*/true) {
     detail::start_count(this->id());
   }
   SharedPtr(const SharedPtr&) = default;

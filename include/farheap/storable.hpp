@@ -10,8 +10,8 @@
 //     static Customer decode(std::string_view bytes);
 //   };
 //
-// If such a type could hold a far pointer, the program's heaps collect nothing after a crash, since
-// the pointer may not be recognised. A codec that writes any as its 16 bytes can say so:
+// If such a type could hold a far pointer, `Heap::collect` refuses to run, since it might not
+// recognise the pointer. A codec that writes any as its 16 bytes can say so:
 //
 //     static constexpr bool kShowsPointers = true;
 #pragma once

@@ -21,20 +21,17 @@
 
 namespace farheap {
 
-template <class T>
-class SharedPtr;
-
-/// It must go before its heap closes, or the object stays allocated. After a crash, an object from
-/// `make_unique` is freed unless a stored pointer reaches it.
+/// It must go before its heap closes, or the object stays allocated. So does a crash leave it,
+/// for `Heap::for_each_object` to list or `Heap::collect` to free.
 template <class T>
 class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
  public:
   UniquePtr() = default;
   UniquePtr(std::nullptr_t) {}
   explicit UniquePtr(Ptr<T> adopted) { this->exchange_pointer(adopted); }
-  UniquePtr(UniquePtr&& other) noexcept : UniquePtr(other.hand_over()) {}
+  UniquePtr(UniquePtr&& other) noexcept : UniquePtr(other.release()) {}
   UniquePtr& operator=(UniquePtr&& other) noexcept {
-    const UniquePtr old(this->exchange_pointer(other.hand_over()));
+    const UniquePtr old(this->exchange_pointer(other.release()));
     return *this;
   }
   UniquePtr(const UniquePtr&) = delete;
@@ -43,29 +40,20 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
     if (*this) detail::give_up_quietly(release_claim());
   }
 
-  /// Gives up ownership. The object then lasts until it is freed, whatever crashes. Recording that
-  /// may wait for the pool, and if it throws, this is still the owner.
-  [[nodiscard]] Ptr<T> release() {
-    detail::exempt_from_collection(this->id());
-    return hand_over();
-  }
+  /// Gives up ownership without freeing the object.
+  [[nodiscard]] Ptr<T> release() noexcept { return this->exchange_pointer(nullptr); }
   /// Frees the object now. Unlike the destructor, it reports a failure.
   void reset() { detail::give_up(release_claim()); }
 
  private:
-  friend class SharedPtr<T>;
-  friend class UniqueField<T>;
-
-  /// To another owner.
-  Ptr<T> hand_over() noexcept { return this->exchange_pointer(nullptr); }
   detail::Claim release_claim() {
-    return detail::claim_on<T>(hand_over().id(), detail::Sharing::kUnique);
+    return detail::claim_on<T>(release().id(), detail::Sharing::kUnique);
   }
 };
 
 template <Storable T, class... Arguments>
 UniquePtr<T> make_unique(Heap& heap, Arguments&&... arguments) {
-  return UniquePtr<T>(heap.make_as<T>(Heap::Making::kOwned, std::forward<Arguments>(arguments)...));
+  return UniquePtr<T>(heap.make<T>(std::forward<Arguments>(arguments)...));
 }
 
 /// 16 bytes and trivially copyable. A stored field owns its object, and so does a new one until it
@@ -75,7 +63,7 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
  public:
   UniqueField() = default;
   /// For a value that is about to be stored.
-  UniqueField(UniquePtr<T> owner) { this->hold(owner.hand_over()); }
+  UniqueField(UniquePtr<T> owner) { this->hold(owner.release()); }
 
   /// Takes the new object. If this field owned the old one, that is freed when the caller's writes
   /// end, unless an `update` that made this call throws.
@@ -84,7 +72,7 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
   /// Throws `UsageError` if this field is a copy.
   [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T> owner) {
     UniquePtr<T> old(this->take());
-    this->hold(owner.hand_over());
+    this->hold(owner.release());
     return old;
   }
   /// Throws `UsageError` if either is a copy.

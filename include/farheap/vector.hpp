@@ -101,7 +101,6 @@ class Vector : public detail::Indexed<T> {
     detail::ElementBuffer<T> originals = detail::chunk_buffer<T>(range);
     while (!range.empty()) {
       detail::OwningChange<std::span<T>> claims;
-      claims.stores_in(this->space());
       const auto change_first = [&](std::uint64_t count) {
         std::span<T> run = buffer.first(count);
         claims.replaces(detail::as_chars<T>(run));

@@ -95,7 +95,6 @@ class Ring final : public LinkedNodes, public SharedState {
     checkpoint_.save([&] { return std::string(bytes_of(summary_)); });
   }
 
-  const ObjectSpace& nodes() const override { return space(); }
   std::uint64_t size() const override {
     require_open();
     return size_.load(std::memory_order_acquire);

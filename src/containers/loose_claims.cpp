@@ -106,14 +106,14 @@ void spill(TicketShard& shard, std::uint64_t heap, SpilledTickets& spilled) {
 void start_spill(TicketShard& shard, std::uint64_t heap, std::shared_ptr<void> token) noexcept try {
   const runtime::ErrorsUnheard by_the_caller;
   SpilledTickets& spilled = OwnerMarks::of_heap(heap).spilled_tickets();
-  runtime::Catalog& catalog = unwrap(detail::objects_of(heap)).heap().catalog();
-  // So many are probably in a class that the library cannot see into, and that frees nothing.
-  catalog.collector().note_leak();
   if (!token) return spill(shard, heap, spilled);
-  catalog.spawn_chore([&shard, heap, &spilled, token]() mutable {
-    const std::shared_ptr<void> until_done = std::move(token);
-    spill(shard, heap, spilled);
-  });
+  unwrap(detail::objects_of(heap))
+      .heap()
+      .catalog()
+      .spawn_chore([&shard, heap, &spilled, token]() mutable {
+        const std::shared_ptr<void> until_done = std::move(token);
+        spill(shard, heap, spilled);
+      });
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   // They stay good where they are, until the next try.
 }

@@ -10,6 +10,7 @@
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/saved_pages.hpp"
 #include "runtime/heap/unpaid_records.hpp"
@@ -58,9 +59,7 @@ OwnerMarks::OwnerMarks(const ObjectSpace& objects)
       marks_({std::shared_ptr<void>(), &unwrap(objects).heap().space(kMarksContainer, "")}),
       in_doubt_(
           std::min(objects.local_budget_bytes() / kBudgetBytesPerFilterByte, kLargestFilterBytes)),
-      spilled_tickets_(objects) {
-  unwrap(objects).heap().catalog().collector().note_local_owners();
-}
+      spilled_tickets_(objects) {}
 
 void OwnerMarks::close() {
   SharedState::close();

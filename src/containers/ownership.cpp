@@ -1,6 +1,5 @@
 // The freeing of what has lost its last owner.
 #include <algorithm>
-#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -14,9 +13,7 @@
 #include "containers/shared_counts.hpp"
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/ptr.hpp"
-#include "runtime/api/open_heaps.hpp"
 #include "runtime/errors_unheard.hpp"
-#include "runtime/groups/open_group.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::detail {
@@ -56,8 +53,7 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
   const auto free = [&] { free_object(claim.id, claim.list_held, held); };
   if (claim.sharing == Sharing::kShared) return containers::drop_owner(claim.id, free);
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
-  if (marks.is_in_doubt(claim.id.number)) return heap_of(claim).catalog().collector().note_leak();
-  if (marks.carried().try_take(claim.id)) return;
+  if (marks.is_in_doubt(claim.id.number) || marks.carried().try_take(claim.id)) return;
   if (claim.sharing == Sharing::kAlone) objects_of(claim.id.heap).erase(count_key(claim.id));
   free();
 }
@@ -214,15 +210,6 @@ void free_with_owned(ObjectId id, ListClaims list_held) {
   std::vector<Claim> held;
   free_object(id, list_held, held);
   end_claims_now_or_later(std::move(held));
-}
-
-void exempt_from_collection(ObjectId id) {
-  if ((id.number & runtime::kOwnedIdBit) == 0) return;
-  runtime::Space* const objects = runtime::find_objects(id.heap);
-  if (objects == nullptr || !objects->is_open()) return;
-  std::optional<runtime::OpenGroup::OutsideBody> outside;
-  if (runtime::OpenGroup* group = runtime::Scheduler::pins().group()) outside.emplace(*group);
-  objects->heap().catalog().collector().keep(id.number);
 }
 
 void start_move(ObjectId id) {

@@ -246,21 +246,7 @@ void ValueChange::replaces(std::string_view old_value, ListClaims list) {
   value_->replaces(old_value, list);
 }
 
-void ValueChange::stores_in(const ObjectSpace& holder) {
-  holder_heap_ = unwrap(holder).heap().catalog().pointer_id();
-}
-
-void ValueChange::stores_in(const WritePin& holder) {
-  holder_heap_ = unwrap(holder).heap().catalog().pointer_id();
-}
-
-// The collector of the object's heap does not look into other heaps.
-void ValueChange::exempt_if_foreign(const AnyOwningField& field) const {
-  if (field.claim.id.heap != holder_heap_) exempt_from_collection(field.claim.id);
-}
-
 void ValueChange::adopt(const AnyOwningField& field) {
-  exempt_if_foreign(field);
   const OpenValue::Source source = value_->adopt(field);
   if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
   if (source == OpenValue::Source::kNone) {
@@ -281,11 +267,6 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
     if (source == OpenValue::Source::kNone) keep_for_copy(field);
   } catch (const std::exception&) {
     if (source == OpenValue::Source::kNone) *field.content = {};  // It would dangle.
-  }
-  try {
-    exempt_if_foreign(field);
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-    // The exemption is on its way, and the next flush of the object's heap waits for it.
   }
 }
 

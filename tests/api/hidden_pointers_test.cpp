@@ -1,4 +1,4 @@
-// A program whose codec could hide a pointer has nothing collected after a crash.
+// A program whose codec could hide a pointer cannot collect.
 #include <unistd.h>
 
 #include <sstream>
@@ -51,7 +51,7 @@ using HiddenPointersTest = SmallHeapTest;
 
 TEST_F(HiddenPointersTest, KeepTheirObjectsThroughACrash) {
   Victim(kSpeller, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
-  heap().for_each_object([](ObjectId, std::string_view) {});
+  EXPECT_THROW(Heap::collect("test"), UsageError);
   EXPECT_EQ(heap().root<Spelt>("spelt").load().pointer.load(), 7);
 }
 

@@ -129,6 +129,16 @@ class Backup : public ShellTest {
   cluster::ScratchFolder folder_;
 };
 
+TEST_F(Backup, CollectingAnImportedHeapFreesOnlyWhatNoRootReaches) {
+  store_every_kind(heap());
+  heap().make<int>();
+  export_test_heap();
+  succeed({"heap", "import", path(), "copy"});
+  EXPECT_EQ(Heap::collect("copy"), 1U);
+  Heap copy = open_small_heap("copy");
+  expect_every_kind(copy);
+}
+
 TEST_F(Backup, EveryKindOfContainerAndPointerIsWholeInAnotherPool) {
   store_every_kind(heap());
   export_test_heap();

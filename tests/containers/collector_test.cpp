@@ -1,6 +1,4 @@
-// After a crash, the owned objects that nothing reaches are freed, and no others.
-//
-// A process that has had owners in a heap makes no pass there, so victims do all the making.
+// What a crash leaves unreachable stays until `Heap::collect`, which frees that and nothing else.
 #include <unistd.h>
 
 #include <set>
@@ -8,6 +6,7 @@
 #include "base/pause_point.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/farheap.hpp"
+#include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::testing::collector {
@@ -69,7 +68,9 @@ const VictimRole kOneOfEach("one-of-each", [](Progress& progress, std::uint64_t)
   auto temporary = heap.temporary<Owners>();
   temporary.put(0, make_chain(heap, -4));
 
-  heap.make<Node>(1, make_chain(heap, 2, 3));
+  heap.make<Node>(-5, make_chain(heap, -6));
+
+  heap.root<Node>("single").store({1, make_chain(heap, 2, 3)});
   heap.root<Owners>("owners").put(0, make_chain(heap, 3, 300));
   const UniquePtr<Node> pointed_at = make_chain(heap, 4, 2);
   heap.root<Vector<Ptr<Node>>>("pointers").push_back(pointed_at->child.get());
@@ -77,29 +78,43 @@ const VictimRole kOneOfEach("one-of-each", [](Progress& progress, std::uint64_t)
   heap.root<HashMap<ObjectId, int>>("keys").put(in_key.id(), 0);
   heap.root<List<Unlisted>>("unlisted").push_back(Unlisted(make_chain(heap, 6)));
   heap.root<Cache<int, Named>>("named", 1 << 20).put(0, {"odd", make_chain(heap, 7)});
+  auto ordered = heap.root<OrderedMap<ObjectId, Ptr<Node>>>("ordered");
+  for (int i = 0; i < 300; ++i) ordered.put(heap.make<Node>(8).id(), heap.make<Node>(9));
+  heap.root<Queue<Named>>("queue").push_back({"x", make_chain(heap, 10)});
   flush_and_await_death(heap, progress);
 });
 
-enum class Escape : std::uint8_t { kNone, kReleased, kInOtherHeap, kGuardInOtherHeap, kAbandoned };
-
-const VictimRole kEscaping("escaping", [](Progress& progress, std::uint64_t argument) {
-  using enum Escape;
-  const auto escape = static_cast<Escape>(argument);
+// The group makes each later opening look for frees to finish.
+const VictimRole kHolding("holding", [](Progress& progress, std::uint64_t) {
   Heap heap = open_small_heap();
-  Heap other = open_small_heap("other");
-  UniquePtr<Node> owner = make_chain(heap, static_cast<int>(argument), 2);
-  if (escape == kReleased) {
-    (void)owner.release();
-  } else if (escape == kInOtherHeap) {
-    other.root<Queue<Node>>("queue").push_back({0, std::move(owner)});
-  } else if (escape == kGuardInOtherHeap) {
-    other.root<Node>("node").write()->child.reset(std::move(owner));
-  } else if (escape == kAbandoned) {
-    heap.root<Owners>("owners").put(0, std::move(owner));
-    heap.abandon_root("owners");
-  }
-  other.flush();
-  flush_and_await_death(heap, progress);
+  const Ptr<Node> single = heap.root<Node>("single");
+  const Ptr<int> freed = heap.make<int>();
+  auto jobs = heap.root<Queue<Named>>("jobs");
+  jobs.push_back({"job", make_chain(heap, 2, 2)});
+  heap.root<Owners>("owners").put(0, make_chain(heap, 3));
+  heap.flush();
+  const UniquePtr<Node> local = make_chain(heap, 1);
+  const auto popped = jobs.pop_front();
+  const auto taken = heap.root<Owners>("owners").take(0);
+  const SharedPtr<Node> shared = make_shared<Node>(heap, 4);
+  heap.flush();
+
+  const PauseAction no_barrier("flush.started", [] { wait_until([] { return false; }); });
+  single.write()->tag = 0;
+  const Ptr<Node> last = heap.make<Node>(5);
+  heap.atomically([&](Group& group) { group.free(freed); });
+  last.evict();
+  heap.make<Node>(6).evict();
+  progress.flushed = 1;
+  while (true) pause();
+});
+
+const VictimRole kCollecting("collecting", [](Progress& progress, std::uint64_t has_freed) {
+  const PauseAction stop(has_freed != 0 ? "collector.freed" : "collector.read_root", [&] {
+    progress.flushed = 1;
+    while (true) pause();
+  });
+  Heap::collect("test");
 });
 
 struct Holder {
@@ -110,7 +125,7 @@ using Holders = HashMap<std::uint64_t, Holder>;
 constexpr std::uint64_t kHolders = 1000;
 constexpr std::uint64_t kFlushPeriod = 1500;
 
-// It makes, shares, moves and drops, while the pass for the last crash runs.
+// It makes, shares, moves and drops.
 const VictimRole kChurning("churning", [](Progress& progress, std::uint64_t round) {
   Heap heap = open_small_heap();
   auto holders = heap.root<Holders>("holders");
@@ -127,15 +142,6 @@ const VictimRole kChurning("churning", [](Progress& progress, std::uint64_t roun
   });
 });
 
-const VictimRole kStoring("storing", [](Progress& progress, std::uint64_t) {
-  Heap heap = open_small_heap();
-  heap.root<Owners>("owners").put(0, make_chain(heap, 1, 2));
-  const UniquePtr<Node> pointed_at = make_chain(heap, 2);
-  heap.root<HashMap<int, Ptr<Node>>>("pointers").put(0, pointed_at.get());
-  const UniquePtr<Node> garbage = make_chain(heap, -1);
-  flush_and_await_death(heap, progress);
-});
-
 constexpr int kElements = 10'000;
 
 // Only the copy is left with the elements, and its blocks end at every place within one.
@@ -148,31 +154,6 @@ const VictimRole kRearranging("rearranging", [](Progress& progress, std::uint64_
     std::fill(vector.begin(), vector.end(), Named{});
     flush_and_await_death(heap, progress);
   });
-});
-
-// More words of IDs than the table has room for under the smallest budget.
-constexpr int kScattered = 5000;
-
-const VictimRole kScattering("scattering", [](Progress& progress, std::uint64_t) {
-  Heap heap = open_small_heap();
-  auto owners = heap.root<Owners>("owners");
-  std::vector<UniquePtr<Node>> garbage;
-  UniquePtr<Node> chain;
-  for (int i = 0; i < kScattered; ++i) {
-    chain = make_unique<Node>(heap, 1, std::move(chain));
-    if (i % 100 == 99) owners.put(i, std::exchange(chain, nullptr));
-    if (i % 1000 == 0) garbage.push_back(make_chain(heap, -1));
-    for (int skipped = 0; skipped < 63; ++skipped) make_unique<char>(heap);
-  }
-  flush_and_await_death(heap, progress);
-});
-
-const VictimRole kUnlisting("unlisting", [](Progress& progress, std::uint64_t) {
-  Heap heap = open_small_heap();
-  auto map = heap.root<HashMap<int, Unlisted>>("map");
-  for (int i = 0; i < 50'000; ++i) map.put(0, Unlisted(make_chain(heap, 1)));
-  heap.close();
-  progress.flushed = 1;
 });
 
 class CollectorTest : public CrashTest {
@@ -189,36 +170,83 @@ class CollectorTest : public CrashTest {
         [&](ObjectId, std::string_view bytes) { found.insert(Stored<Node>::load(bytes).tag); });
     return found;
   }
+  std::uint64_t collect(std::size_t budget_bytes = kSmallBudgetBytes) {
+    close_heap();
+    return Heap::collect("test", {.runtime = Runtime({.budget_bytes = budget_bytes})});
+  }
   ObjectSpace container(protocol::ContainerId id) {
     return unwrap(heap().objects()).heap().spaces().open(id, "");
   }
 };
 
-TEST_F(CollectorTest, FreesWhatOnlyTheDeadProcessHeldAndNothingElse) {
-  run_and_kill(kOneOfEach, 0);
-  Tags expected{1, 2, 2, 2, 4, 4, 5, 6, 7};
-  for (int i = 0; i < 300; ++i) expected.insert(3);
+Tags reachable_of_each() {
+  Tags tags{1, 2, 2, 2, 4, 4, 5, 6, 7, 10};
+  for (int i = 0; i < 300; ++i) tags.insert({3, 8, 9});
+  return tags;
+}
+
+TEST_F(CollectorTest, WhatWasInHandAtAFlushOutlastsTwoCrashesAndAClose) {
+  run_and_kill(kHolding, 0);
+  const Tags expected{0, 1, 2, 2, 3, 4, 5, 6};
+  EXPECT_EQ(tags(), expected);
+  run_and_kill(kIdler, 0);
   EXPECT_EQ(tags(), expected);
   close_heap();
+
+  EXPECT_TRUE(heap().root<Queue<Named>>("jobs").empty());
+  Tags read;
+  heap().for_each_object([&](ObjectId id, std::string_view) {
+    const Node node = Ptr<Node>(id).load();
+    read.insert(node.tag);
+    EXPECT_TRUE(!node.child || node.child->parent.id() == id);
+  });
+  EXPECT_EQ(read, expected);
+}
+
+TEST_F(CollectorTest, FreesWhatNoRootReachesAndNothingElse) {
+  run_and_kill(kOneOfEach, 0);
+  const Tags expected = reachable_of_each();
+  const std::size_t before = tags().size();
+  EXPECT_EQ(before, expected.size() + 305);
+  EXPECT_EQ(collect(), before - expected.size());
+  EXPECT_EQ(tags(), expected);
   EXPECT_EQ(heap().objects().count(), expected.size()) << "a count is left";
+  EXPECT_EQ(collect(), 0U);
 }
 
-TEST_F(CollectorTest, SparesObjectsWhoseOwnerIsOutOfItsSight) {
-  using enum Escape;
-  Tags expected;
-  for (const Escape escape : {kReleased, kInOtherHeap, kGuardInOtherHeap, kAbandoned}) {
-    run_and_kill(kEscaping, escape);
-    run_and_kill(kEscaping, kNone);
-    expected.insert({static_cast<int>(escape), static_cast<int>(escape)});
-    EXPECT_EQ(tags(), expected);
-  }
+TEST_F(CollectorTest, SparesWhatTheCallerKeepsAndWhatThatReaches) {
+  const ObjectId kept = make_chain(heap(), 1, 500).release().id();
+  heap().make<Node>(-1);
+  close_heap();
+  const auto fail = [](ObjectId, std::string_view) -> bool { throw std::range_error("no"); };
+  EXPECT_THROW(Heap::collect("test", {}, fail), std::range_error);
+  EXPECT_EQ(Heap::collect("test", {}, [&](ObjectId id, std::string_view) { return id == kept; }),
+            1U);
+  EXPECT_EQ(tags().count(1), 500U);
 }
 
-TEST_F(CollectorTest, CrashesAtAnyInstantLeaveJustWhatIsReachable) {
+TEST_F(CollectorTest, RefusesAHeapThatIsInUseOrAbsent) {
+  const UniquePtr<Node> local = make_chain(heap(), 1);
+  heap().flush();
+  EXPECT_THROW(Heap::collect("test"), HeapInUse);
+  EXPECT_THROW(Heap::collect("absent"), NotFound);
+  EXPECT_EQ(local->tag, 1);
+}
+
+TEST_F(CollectorTest, CanBeRepeatedAfterItCrashes) {
+  run_and_kill(kOneOfEach, 0);
+  for (const bool has_freed : {false, true}) run_and_kill(kCollecting, has_freed);
+  EXPECT_EQ(tags(), reachable_of_each());
+  collect();
+  EXPECT_EQ(heap().objects().count(), reachable_of_each().size()) << "a count is left";
+}
+
+TEST_F(CollectorTest, LeavesJustWhatIsReachableAfterCrashesAtAnyInstant) {
   for (std::uint64_t round = 0; round < kRounds; ++round) {
     SCOPED_TRACE(round);
     crash(kChurning, round, kFlushPeriod);
     if (round % 4 != 3) continue;
+    collect();
     std::set<ObjectId> listed;
     heap().for_each_object([&](ObjectId id, std::string_view) { listed.insert(id); });
     std::set<ObjectId> reached;
@@ -237,68 +265,38 @@ TEST_F(CollectorTest, CrashesAtAnyInstantLeaveJustWhatIsReachable) {
   }
 }
 
-TEST_F(CollectorTest, SparesWhatTheProgramTakesOutBeforeThePassGetsThere) {
-  run_and_kill(kStoring, 0);
-  std::atomic<bool> taken{false};
-  const PauseAction hold("collector.started", [&] { wait_until([&] { return taken.load(); }); });
-  const Owned<UniqueField<Node>> fetched = heap().root<Owners>("owners").take(0);
-  auto pointers = heap().root<HashMap<int, Ptr<Node>>>("pointers");
-  for (const auto& [key, scanned] : pointers) pointers.discard(key);
-  heap().flush();
-  taken = true;
-  EXPECT_EQ(tags(), (Tags{1, 1, 2}));
-}
-
-TEST_F(CollectorTest, SparesTheOwnersOfAProcessThatOpensItsHeapAgain) {
-  UniquePtr<Node> owner = make_chain(heap(), 1);
-  run_and_kill(kIdler, 0);
-  EXPECT_EQ(tags(), Tags{1});
-}
-
 TEST_F(CollectorTest, SeesPointersInTheCopyOfARearrangement) {
   run_and_kill(kRearranging, 0);
+  EXPECT_EQ(collect(), 0U);
   EXPECT_EQ(tags().size(), kElements);
 }
 
-TEST_F(CollectorTest, TakesAHeapInPartsIfItsTableDoesNotFitTheBudget) {
-  run_and_kill(kScattering, 0);
-  for (int crashes = 0; tags().contains(-1); ++crashes) {
-    ASSERT_LT(crashes, 200);
-    run_and_kill(kIdler, 0);
+TEST_F(CollectorTest, FreesWhatAClassThatListsNoFieldsHasDropped) {
+  for (int i = 0; i < 5000; ++i) {
+    heap().root<HashMap<int, Unlisted>>("map").put(0, Unlisted(make_chain(heap(), i)));
   }
-  EXPECT_EQ(tags().size(), kScattered);
+  collect();
+  EXPECT_EQ(tags(), Tags{4999});
 }
 
-TEST_F(CollectorTest, RunsAfterACrashUntilOnePassHasFinished) {
-  run_and_kill(kStoring, 0);
-  std::atomic<int> passes{0};
-  std::atomic<bool> holds{true};
-  const PauseAction count("collector.started", [&] {
-    ++passes;
-    wait_until([&] { return !holds; });
-  });
-  unwrap(heap().objects()).heap().catalog().collector().stop_pass();
-  holds = false;
-  close_heap();
-  EXPECT_EQ(tags(), (Tags{1, 1, 2}));
-  close_heap();
-  tags();
-  EXPECT_EQ(passes, 2);
+TEST_F(CollectorTest, FreesNothingIfItsTableDoesNotFitTheBudget) {
+  const ObjectId garbage = heap().make<Node>(-1).id();
+  {
+    // Each of these takes a word of the table.
+    auto pointers = heap().root<Vector<ObjectId>>("pointers");
+    for (std::uint64_t i = 1; i < 40'000; ++i) {
+      pointers.push_back({garbage.heap, garbage.number + (64 * i)});
+    }
+  }
+  EXPECT_THROW(collect(), BudgetExceeded);
+  EXPECT_EQ(tags(), Tags{-1});
+  EXPECT_EQ(collect(4 * kSmallBudgetBytes), 1U);
 }
 
-TEST_F(CollectorTest, RunsWithNoCrashAfterManyFieldsThatNoClassListed) {
-  run_and_kill(kUnlisting, 0);
-  EXPECT_EQ(tags().size(), 1U);
-}
-
-TEST_F(CollectorTest, OnlyAHeapThatHasOwnedObjectsKeepsOlderLibrariesOut) {
-  const auto format = [&] { return std::string(container(0).read("format").bytes()); };
-  heap().make<int>();
-  close_heap();
-  EXPECT_EQ(format(), "2");
-  make_unique<int>(heap());
-  close_heap();
-  EXPECT_EQ(format(), "4");
+TEST_F(CollectorTest, OwnedObjectsKeepNoOlderLibraryOut) {
+  heap().root<Owners>("owners").put(0, make_chain(heap(), 1));
+  collect();
+  EXPECT_EQ(container(0).read("format").bytes(), "2");
 }
 
 }  // namespace

@@ -5,7 +5,11 @@
 #include "containers/crash_test.hpp"
 #include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
+#include "farheap/ordered_map.hpp"
 #include "farheap/queue.hpp"
+#include "farheap/vector.hpp"
+#include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/write_back/group_journal.hpp"
 
@@ -122,17 +126,32 @@ struct Holders {
       : map(heap.root<HashMap<int, Ptr<int>>>("map")),
         queue(heap.root<Queue<Ptr<int>>>("queue")),
         cache(heap.root<Cache<int, Ptr<int>>>("cache", 1 << 20)),
+        ordered(heap.root<OrderedMap<int, Ptr<int>>>("ordered")),
+        list(heap.root<List<Ptr<int>>>("list")),
+        vector(heap.root<Vector<Ptr<int>>>("vector")),
         single(heap.root<Ptr<int>>("single")),
         count(heap.root<int>("count")) {}
 
   HashMap<int, Ptr<int>> map;
   Queue<Ptr<int>> queue;
   Cache<int, Ptr<int>> cache;
+  OrderedMap<int, Ptr<int>> ordered;
+  List<Ptr<int>> list;
+  Vector<Ptr<int>> vector;
   Ptr<Ptr<int>> single;
   Ptr<int> count;
 };
 
-enum class Unlinking : std::uint8_t { kErase, kPop, kCachePut, kOpenGuard, kInTheGroup };
+enum class Unlinking : std::uint8_t {
+  kErase,
+  kPop,
+  kCachePut,
+  kOrderedErase,
+  kListPop,
+  kClear,
+  kOpenGuard,
+  kInTheGroup
+};
 
 const VictimRole kFreer("freer", [](Progress& progress, std::uint64_t argument) {
   using enum Unlinking;
@@ -143,6 +162,9 @@ const VictimRole kFreer("freer", [](Progress& progress, std::uint64_t argument) 
   if (unlinking == kErase) holders.map.put(0, object);
   if (unlinking == kPop) holders.queue.append({nullptr, object});
   if (unlinking == kCachePut) holders.cache.put(0, object);
+  if (unlinking == kOrderedErase) holders.ordered.put(0, object);
+  if (unlinking == kListPop) holders.list.push_back(object);
+  if (unlinking == kClear) holders.vector.push_back(object);
   if (unlinking >= kOpenGuard) holders.single.store(object);
   heap.close();
   heap = open_small_heap();
@@ -155,6 +177,9 @@ const VictimRole kFreer("freer", [](Progress& progress, std::uint64_t argument) 
   if (unlinking == kErase) holders.map.erase(0);
   if (unlinking == kPop) holders.queue.pop_back();
   if (unlinking == kCachePut) holders.cache.put(0, nullptr);
+  if (unlinking == kOrderedErase) holders.ordered.erase(0);
+  if (unlinking == kListPop) holders.list.pop_back();
+  if (unlinking == kClear) holders.vector.clear();
   if (unlinking == kOpenGuard) *guard.emplace(holders.single.write()) = nullptr;
   if (unlinking == kInTheGroup) holders.map.put(1, nullptr);
   heap.atomically([&](Group& group) {
@@ -186,17 +211,21 @@ class GroupCrashTest : public CrashTest {
 TEST_F(GroupCrashTest, AFreeLeavesNoPointerDanglingThatALostPlainWriteHadRemoved) {
   using enum Unlinking;
   int groups = 0;
-  for (const Unlinking unlinking : {kErase, kPop, kCachePut, kOpenGuard}) {
+  for (const Unlinking unlinking :
+       {kErase, kPop, kCachePut, kOrderedErase, kListPop, kClear, kOpenGuard}) {
     SCOPED_TRACE(static_cast<int>(unlinking));
     free_and_crash(unlinking);
     ++groups;
     EXPECT_EQ(objects(), 2 + groups);
     Holders holders(heap());
     EXPECT_EQ(holders.count.load(), groups);
-    const Ptr<int> pointer = unlinking == kErase      ? holders.map.get(0).value()
-                             : unlinking == kPop      ? Ptr<int>(holders.queue[1])
-                             : unlinking == kCachePut ? holders.cache.get(0).value()
-                                                      : holders.single.load();
+    Ptr<int> pointer = holders.single.load();
+    if (unlinking == kErase) pointer = holders.map.get(0).value();
+    if (unlinking == kPop) pointer = holders.queue[1];
+    if (unlinking == kCachePut) pointer = holders.cache.get(0).value();
+    if (unlinking == kOrderedErase) pointer = holders.ordered.get(0).value();
+    if (unlinking == kListPop) pointer = holders.list.front();
+    if (unlinking == kClear) pointer = holders.vector.at(0);
     EXPECT_TRUE(pointer && pointer.exists());
   }
 }

@@ -14,8 +14,6 @@ namespace farheap::detail {
 template <class V>
 class OwningReplacement final : public CacheCore::Replacement {
  public:
-  explicit OwningReplacement(const ObjectSpace& cache) : cache_(cache) {}
-
   /// Returns the bytes to store.
   std::string prepare(typename Stored<V>::In value) {
     V stored = copy_of<V>(value_.emplace(copy_of<V>(value)));
@@ -26,7 +24,7 @@ class OwningReplacement final : public CacheCore::Replacement {
   }
   void begin(std::optional<std::string_view> old_value) override {
     if (!whole_store_) whole_store_.emplace();
-    claims_.emplace().stores_in(cache_);
+    claims_.emplace();
     if (old_value) claims_->replaces(*old_value);
     V stored = copy_of<V>(*value_);
     claims_->adopt(stored);
@@ -34,7 +32,6 @@ class OwningReplacement final : public CacheCore::Replacement {
   void commit() override { claims_->commit(); }
 
  private:
-  const ObjectSpace& cache_;
   /// So that nothing is freed between two attempts, or under the cache's locks.
   std::optional<ValueChange> whole_store_;
   std::optional<V> value_;

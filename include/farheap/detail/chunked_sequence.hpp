@@ -205,7 +205,6 @@ class ChunkedSequence final : public SharedState {
   void evict(std::uint64_t position);
   void prefetch(std::uint64_t position, Access access);
 
-  using SharedState::space;
   void before_flush() override;
   void refuse_calls() noexcept override;
 

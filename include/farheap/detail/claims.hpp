@@ -71,10 +71,6 @@ void give_up_quietly(std::span<const Claim> claims) noexcept;
 /// Frees an object whoever owns it, and ends the claims that it holds.
 void free_with_owned(ObjectId id, ListClaims list_held);
 
-/// Call it before a claim goes where the collector of the object's heap cannot look. It may wait
-/// for the pool.
-void exempt_from_collection(ObjectId id);
-
 /// Turns the caller's claim into a loose one, and returns the content of a field that carries it.
 ObjectId make_loose(ObjectId id);
 /// Ends the field's claim if that is loose. A stored field's ends when its write does.
@@ -84,7 +80,7 @@ void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
 /// `UsageError` for a copy.
 void take_claim(const AnyOwningField& field);
 /// Call it before a claim leaves a far object other than by being given up. Until the caller's open
-/// writes are saved, a crash makes the object one that only the collector frees.
+/// writes are saved, a crash makes the object one that only `Heap::collect` frees.
 void start_move(ObjectId id);
 
 /// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
@@ -110,14 +106,11 @@ class ValueChange {
 
   /// Notes the value that is there now. Call it under that value's write pin.
   void replaces(std::string_view old_value, ListClaims list);
-  /// Says where the new value goes. Call it before adopting fields.
-  void stores_in(const ObjectSpace& holder);
-  void stores_in(const WritePin& holder);
   /// Finds the claim for a field of the new value, and clears its ticket. Throws `UsageError` if
   /// the field is a copy of one that is stored elsewhere.
   void adopt(const AnyOwningField& field);
   /// The same for a field that is already in place, so that a copy cannot be refused. Its object
-  /// gains an owner if it is shared, and is otherwise left to the collector.
+  /// gains an owner if it is shared, and is otherwise left to `Heap::collect`.
   void adopt_in_place(const AnyOwningField& field) noexcept;
   /// For a field of a new value that will not be stored. Ends its claim, if that became loose
   /// during this change.
@@ -127,10 +120,7 @@ class ValueChange {
   void commit() noexcept;
 
  private:
-  void exempt_if_foreign(const AnyOwningField& field) const;
-
   std::unique_ptr<containers::OpenValue> value_;
-  std::uint64_t holder_heap_ = 0;
 };
 
 /// While it lasts, copies of a root's fields may be stored in the successor that a migration

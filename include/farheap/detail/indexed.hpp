@@ -71,7 +71,7 @@ class Indexed {
   }
 
   void push_back(Value value) {
-    add_value<T>(space_, value, [&](std::string_view bytes) {
+    add_value<T>(value, [&](std::string_view bytes) {
       if constexpr (Packed<T>) {
         if (sequence_->try_push_back<kPackingOf<T>>(bytes.data())) return;
       }
@@ -94,8 +94,7 @@ class Indexed {
     if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
                   std::same_as<std::ranges::range_value_t<Range>, T>) {
       if constexpr (HoldsClaims<T>) {
-        add_value<std::vector<T>>(space_, values,
-                                  [&](std::string_view all) { sequence_->append(all); });
+        add_value<std::vector<T>>(values, [&](std::string_view all) { sequence_->append(all); });
       } else {
         sequence_->append(as_chars<T>(values));
       }

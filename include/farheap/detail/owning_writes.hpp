@@ -18,7 +18,6 @@ template <class T, bool kOwns = HoldsClaims<T>>
 class OwningChange {
  public:
   void replaces(std::string_view /*old_value*/) {}
-  void stores_in(const auto& /*holder*/) {}
   void adopt(T& /*value*/) {}
   void discard(const T& /*value*/) {}
   void commit() {}
@@ -28,7 +27,6 @@ template <class T>
 class OwningChange<T, true> {
  public:
   void replaces(std::string_view old_value) { change_.replaces(old_value, &list_claims<T>); }
-  void stores_in(const auto& holder) { change_.stores_in(holder); }
   void adopt(T& value) {
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
   }
@@ -74,13 +72,12 @@ T copy_of(typename Stored<T>::In value) {
   }
 }
 
-/// Calls `store(bytes)`, which adds the value to `holder` where there was none, or throws.
+/// Calls `store(bytes)`, which adds the value where there was none, or throws.
 template <class T, class Store>
-void add_value(const ObjectSpace& holder, typename Stored<T>::In value, Store store) {
+void add_value(typename Stored<T>::In value, Store store) {
   std::string scratch;
   if constexpr (HoldsClaims<T>) {
     OwningChange<T> claims;
-    claims.stores_in(holder);
     T stored = copy_of<T>(value);
     claims.adopt(stored);
     store(Stored<T>::bytes(stored, scratch));
@@ -93,7 +90,6 @@ void add_value(const ObjectSpace& holder, typename Stored<T>::In value, Store st
 template <class T>
 void assign_pinned(WritePin& pin, typename Stored<T>::In value) {
   OwningChange<T> claims;
-  claims.stores_in(pin);
   if (pin.exists()) claims.replaces(pin.view());
   T stored = copy_of<T>(value);
   claims.adopt(stored);
@@ -167,7 +163,6 @@ class OwningPin : public WritePin {
 
   void reset() noexcept {
     if (change_ && exists()) {
-      change_->stores_in(*this);
       for_each_owning_field(Stored<T>::view(view()),
                             [&](const AnyOwningField& field) { change_->adopt_in_place(field); });
       change_->commit();

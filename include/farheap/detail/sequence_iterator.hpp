@@ -57,8 +57,7 @@ struct SequencePlace {
     sequence->write(position, Stored<T>::bytes(value, scratch));
   }
   void update(FunctionRef<void(T&)> change) const {
-    rewrite<T>(sequence->space(), change,
-               [&](auto new_bytes) { sequence->update(position, new_bytes); });
+    rewrite<T>(change, [&](auto new_bytes) { sequence->update(position, new_bytes); });
   }
   /// Elements then move as copies, and their claims stay with the sequence.
   bool is_rearranging() const { return sequence->is_rearranged_by_caller(); }

@@ -57,9 +57,8 @@ T load(Lend lend) {
 /// Turns a change of a value into a change of its bytes. `update(rewrite)` stores what
 /// `rewrite(old_bytes)` returns, or throws.
 template <class T, class Update>
-void rewrite(const ObjectSpace& holder, FunctionRef<void(T&)> change, Update update) {
+void rewrite(FunctionRef<void(T&)> change, Update update) {
   OwningChange<T> claims;
-  claims.stores_in(holder);
   std::optional<T> value;
   std::string scratch;
   update([&](std::string_view bytes) {

@@ -181,12 +181,7 @@ ObjectSpace Heap::objects() const {
   return opened().handle(owned().catalog().objects());
 }
 
-ObjectId Heap::make_bytes(Making making, std::string_view bytes) {
-  runtime::Catalog& catalog = owned().catalog();
-  return making == Making::kOwned ? catalog.make_owned_object(bytes) : catalog.make_object(bytes);
-}
-
-ObjectSpace Heap::borrow_objects() const { return owned().catalog().objects().unowned_handle(); }
+ObjectId Heap::make_bytes(std::string_view bytes) { return owned().catalog().make_object(bytes); }
 
 ObjectId make_object(const ObjectSpace& space, std::string_view bytes) {
   return unwrap(space).heap().catalog().make_object(bytes);
@@ -199,6 +194,17 @@ void Heap::for_each_object(FunctionRef<void(ObjectId, std::string_view)> visit) 
     if (scan.key().size() != sizeof(std::uint64_t)) continue;
     visit({opened().catalog().pointer_id(), Stored<std::uint64_t>::load(scan.key())}, scan.value());
   }
+}
+
+std::uint64_t Heap::collect(std::string_view name, const HeapOptions& options,
+                            FunctionRef<bool(ObjectId, std::string_view)> keep) {
+  runtime::Barrier::check_may_flush();
+  HeapOptions existing = options;
+  existing.create = false;
+  Heap heap = open(name, existing);
+  const std::uint64_t freed = heap.owned().catalog().collector().collect(keep);
+  heap.close();
+  return freed;
 }
 
 const std::string& Heap::name() const { return opened().name(); }

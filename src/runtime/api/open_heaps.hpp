@@ -13,8 +13,6 @@ class Space;
 /// another heap with the same pointers is open.
 void register_objects(std::uint64_t heap, Space& objects);
 void unregister_objects(std::uint64_t heap, const Space& objects);
-/// Null if no such heap is open.
-Space* find_objects(std::uint64_t heap);
 /// In order of ID.
 std::vector<std::uint64_t> registered_heaps();
 

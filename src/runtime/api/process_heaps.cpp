@@ -126,12 +126,3 @@ bool flush_or_report(OpenHeap& heap) noexcept {
 }
 
 }  // namespace farheap::runtime
-
-// Heaps are already open only if the codec is in a library that has been loaded since.
-bool farheap::detail::note_codec_that_hides_pointers() {
-  runtime::Collector::keep_all_in_process();
-  for (const auto& heap : runtime::copy_of_open_heaps()) {
-    if (heap->catalog().objects().is_open()) heap->catalog().collector().keep_all();
-  }
-  return true;
-}

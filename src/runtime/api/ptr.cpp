@@ -47,8 +47,14 @@ runtime::Space* recall(std::uint64_t heap) {
 
 [[gnu::noinline]] runtime::Space& look_up(std::uint64_t heap) {
   if (heap == 0) throw UsageError("a null farheap::Ptr was dereferenced");
-  if (runtime::Space* objects = runtime::find_objects(heap)) return *objects;
-  throw UsageError("a farheap::Ptr was used while its heap is not open in this process");
+  const NoFork no_fork;
+  const std::lock_guard lock(registry().mutex);
+  const auto found = registry().heaps.find(heap);
+  if (found == registry().heaps.end()) {
+    throw UsageError("a farheap::Ptr was used while its heap is not open in this process");
+  }
+  remembered[heap % remembered.size()] = {heap, generation, found->second.back()};
+  return *found->second.back();
 }
 
 // Apart, so that the usual case saves no registers.
@@ -57,16 +63,6 @@ runtime::Space* recall(std::uint64_t heap) {
 }
 
 }  // namespace
-
-runtime::Space* runtime::find_objects(std::uint64_t heap) {
-  if (Space* objects = recall(heap)) return objects;
-  const NoFork no_fork;
-  const std::lock_guard lock(registry().mutex);
-  const auto found = registry().heaps.find(heap);
-  if (found == registry().heaps.end()) return nullptr;
-  remembered[heap % remembered.size()] = {heap, generation, found->second.back()};
-  return found->second.back();
-}
 
 void runtime::register_objects(std::uint64_t heap, Space& objects) {
   const NoFork no_fork;

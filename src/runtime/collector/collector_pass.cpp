@@ -1,16 +1,17 @@
 #include "runtime/collector/collector_pass.hpp"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/hash/hash.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <chrono>
-#include <utility>
+#include <optional>
 #include <vector>
 
 #include "base/pause_point.hpp"
-#include "base/random_id.hpp"
 #include "farheap/detail/claims.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::runtime {
@@ -18,7 +19,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kBudgetBytesPerTableByte = 32;
+// The table may take one of this many parts of the budget.
+constexpr std::size_t kBudgetPartsBesideProgram = 32;
+constexpr std::size_t kBudgetPartsAlone = 4;
 constexpr std::size_t kObjectsPerTurn = 64;
 // It works for a quarter of the time, its waits for the pool included.
 constexpr int kRestPerWork = 3;
@@ -34,15 +37,14 @@ std::uint64_t leading_id(std::string_view bytes) {
 
 }  // namespace
 
-CollectorPass::CollectorPass(OpenHeap& heap, const CollectorRecord& record)
+CollectorPass::CollectorPass(OpenHeap& heap, Setting setting)
     : heap_(heap),
-      record_(record),
+      setting_(setting),
       objects_(heap.catalog().objects().unowned_handle()),
-      notes_(heap.space(kNotesContainer, "").unowned_handle()),
       pointer_id_(heap.catalog().pointer_id()),
-      salt_(random_id()),
       table_(heap.engine().store().arena,
-             objects_.local_budget_bytes() / kBudgetBytesPerTableByte) {}
+             objects_.local_budget_bytes() /
+                 (setting == Setting::kAlone ? kBudgetPartsAlone : kBudgetPartsBesideProgram)) {}
 
 // A program that names an object may have kept its ID outside the heap.
 void CollectorPass::see(protocol::ContainerId container, std::string_view key,
@@ -67,137 +69,130 @@ void CollectorPass::see_pointers(std::string_view bytes) {
 }
 
 void CollectorPass::reach(std::uint64_t object) {
-  if (!is_in_this_part(object)) return;
-  table_.reach(object, !has_read_notes_ || was_made_as_owned(object, record_.first_owned_id));
+  if (object < heap_.catalog().first_own_id()) table_.reach(object, !knows_all_candidates_);
 }
 
-bool CollectorPass::is_in_this_part(std::uint64_t object) const {
-  return object < heap_.catalog().first_own_id() &&
-         (record_.parts == 1 || absl::HashOf(salt_, object / IdRuns::kRunIds) % record_.parts == 0);
-}
-
-std::optional<double> CollectorPass::run() {
+// A note whose object has been reached goes too, since the program has that object back. One that
+// found no room in the table waits for the next opening.
+void CollectorPass::finish_noted_frees() {
   const absl::Cleanup close = [this] { table_.close(); };
   try {
     pause_point("collector.started");
-    const bool has_freed_objects = read_notes();
-    if (has_freed_objects || record_.first_owned_id < heap_.catalog().first_own_id()) {
-      read_roots();
-      read_objects();
-      free_unreached();
-    }
-    const double fullness = table_.fullness();
-    erase_obsolete_records();
-    return fullness;
-  } catch (const PassStopped&) {
-    return std::nullopt;
-  } catch (const Error&) {
-    return std::nullopt;  // Whatever it could not read may hold a pointer.
+    if (!add_noted_candidates()) return;
+    read_roots();
+    read_objects(
+        [&](ObjectId id, std::string_view) { return table_.is_unreached_candidate(id.number); });
+    free_unreached();
+    erase_records(kNotesContainer, [&](std::uint64_t object) { return table_.covers(object); });
+  } catch (const PassStopped&) {  // NOLINT(bugprone-empty-catch)
+    // The next opening starts again.
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // Whatever it could not read may hold a pointer.
   }
 }
 
-// Returns whether a group has freed anything.
-bool CollectorPass::read_notes() {
-  bool has_freed_objects = false;
-  for_each_saved(kNotesContainer, [&](const client::ScannedObject& note) {
-    const std::uint64_t object = leading_id(note.key);
-    has_kept_runs_ = has_kept_runs_ || note.key == CollectorRecord::kept_key(object);
-    if (note.key != record_.freed_key(object) || !is_in_this_part(object)) return;
-    has_freed_objects = table_.try_add_candidate(object) || has_freed_objects;
+std::uint64_t CollectorPass::free_all_unreached(Keep keep) {
+  const absl::Cleanup close = [this] { table_.close(); };
+  read_roots();
+  read_objects([&](ObjectId id, std::string_view bytes) {
+    if (!table_.is_reached(id.number) && keep(id, bytes)) reach(id.number);
+    return table_.try_add_candidate(id.number);
   });
-  has_read_notes_ = true;
-  return has_freed_objects;
+  follow_reached();
+  if (table_.has_overflowed()) {
+    throw BudgetExceeded(fmt::format(
+        "the objects of heap \"{}\" are too many to collect within a quarter of the budget, so "
+        "none was freed; use a runtime with a larger one",
+        heap_.name()));
+  }
+  const std::uint64_t freed = free_unreached();
+  heap_.flush();  // No object may outlast its count or its marks.
+  pause_point("collector.freed");
+  for (const protocol::ContainerId container : {unwrap(objects_).id(), kMarksContainer}) {
+    erase_records(container, [&](std::uint64_t object) { return !table_.is_reached(object); });
+  }
+  return freed;
+}
+
+// This owner finishes the frees that it notes itself.
+bool CollectorPass::add_noted_candidates() {
+  bool found = false;
+  for_each_saved(kNotesContainer, Content::kKeys, [&](const client::ScannedObject& note) {
+    const std::uint64_t object = leading_id(note.key);
+    if (object >= heap_.catalog().first_own_id()) return;
+    table_.try_add_candidate(object);
+    found = true;
+  });
+  knows_all_candidates_ = true;
+  return found;
 }
 
 void CollectorPass::read_roots() {
-  std::vector<protocol::ContainerId> roots;
-  insist([&] { roots = heap_.catalog().root_containers(); });
-  for (const protocol::ContainerId root : roots) {
-    for_each_saved(root, [&](const auto& entry) { see(root, entry.key, entry.value); });
+  Catalog::RootIds roots;
+  take_step([&] { roots = heap_.catalog().root_ids(); });
+  for (const std::uint64_t object : roots.objects) reach(object);
+  for (const protocol::ContainerId root : roots.containers) {
+    for_each_saved(root, Content::kKeysAndValues,
+                   [&](const auto& entry) { see(root, entry.key, entry.value); });
     pause_point("collector.read_root");
   }
 }
 
-void CollectorPass::read_objects() {
-  for_each_saved(unwrap(objects_).id(), [&](const client::ScannedObject& object) {
-    if (object.key.size() == kIdBytes && holds_back_as_candidate(leading_id(object.key))) return;
-    see_pointers(object.value);
+void CollectorPass::read_objects(Keep is_candidate) {
+  for_each_saved(unwrap(objects_).id(), Content::kKeysAndValues, [&](const auto& object) {
+    // Longer keys hold the counts of shared owners.
+    if (object.key.size() != kIdBytes) return;
+    if (!is_candidate({pointer_id_, leading_id(object.key)}, object.value)) {
+      see_pointers(object.value);
+    }
   });
 }
 
-// The pointers in a candidate count only once it has been reached.
-bool CollectorPass::holds_back_as_candidate(std::uint64_t object) {
-  if (!is_in_this_part(object)) return false;
-  if (table_.is_unreached_candidate(object)) return true;
-  if (!was_made_as_owned(object, record_.first_owned_id)) return false;
-  bool is_kept = false;
-  if (has_kept_runs_)
-    insist([&] { is_kept = bool(notes_.read(CollectorRecord::kept_key(object))); });
-  return !is_kept && table_.try_add_candidate(object);
-}
-
-// Fetching an object shows it to `see`, and one that is resident has been shown already.
+// If the program has changed one of these, `see` has been shown it as it was.
 void CollectorPass::follow_reached() {
   while (true) {
     const std::vector<std::uint64_t> reached = table_.take_reached(kObjectsPerTurn);
     if (reached.empty()) return;
     std::vector<std::string_view> keys;
+    keys.reserve(reached.size());
     for (const std::uint64_t& object : reached) {
-      const std::string_view key(reinterpret_cast<const char*>(&object), kIdBytes);
-      if (!objects_.is_local(key)) keys.push_back(key);
+      keys.emplace_back(reinterpret_cast<const char*>(&object), kIdBytes);
     }
-    insist([&] {
+    take_step([&] {
       objects_.prefetch(keys, Access::kOnce);
-      for (const std::string_view key : keys) objects_.read(key, Access::kOnce);
+      for (const std::string_view key : keys) {
+        if (const ReadPin pin = objects_.read(key, Access::kOnce)) see_pointers(pin.bytes());
+      }
     });
     rest();
   }
 }
 
 // The write that removed an object's last pointer may not be saved yet.
-void CollectorPass::free_unreached() {
-  for (std::size_t shard = 0, freed = 0; shard < ReachTable::kShards; ++shard) {
+std::uint64_t CollectorPass::free_unreached() {
+  std::uint64_t freed = 0;
+  for (std::size_t shard = 0; shard < ReachTable::kShards; ++shard) {
     follow_reached();
-    table_.take_unreached(shard, [&](std::uint64_t number) {
-      const ObjectId object{pointer_id_, number};
-      insist([&] {
-        objects_.erase(count_key(object));
-        objects_.erase_last(object.key());
-      });
+    table_.take_unreached(shard, [&](std::uint64_t object) {
+      take_step([&] { objects_.erase_last(ObjectId{pointer_id_, object}.key()); });
       if (++freed % kObjectsPerTurn == 0) rest();
     });
   }
+  return freed;
 }
 
-// This owner erases the marks and notes that it makes itself.
-void CollectorPass::erase_obsolete_records() {
-  const ObjectSpace marks = heap_.space(kMarksContainer, "").unowned_handle();
-  const auto is_gone = [&](std::uint64_t object) {
-    return object < heap_.catalog().first_own_id() && !exists(object);
-  };
-  for_each_saved(kMarksContainer, [&](const client::ScannedObject& mark) {
-    if (is_gone(leading_id(mark.key))) insist([&] { marks.erase_last(mark.key); });
-  });
-  for_each_saved(kNotesContainer, [&](const client::ScannedObject& note) {
-    const std::uint64_t object = leading_id(note.key);
-    const bool is_obsolete =
-        note.key.size() == kIdBytes
-            ? object < std::min(record_.first_owned_id, heap_.catalog().first_own_id())
-            : note.key != record_.freed_key(object) || is_gone(object);
-    if (is_obsolete) insist([&] { notes_.erase_last(note.key); });
+void CollectorPass::erase_records(protocol::ContainerId container,
+                                  FunctionRef<bool(std::uint64_t)> is_obsolete) {
+  const ObjectSpace records = heap_.space(container, "").unowned_handle();
+  for_each_saved(container, Content::kKeys, [&](const client::ScannedObject& record) {
+    if (is_obsolete(leading_id(record.key))) take_step([&] { records.erase_last(record.key); });
   });
 }
 
-bool CollectorPass::exists(std::uint64_t object) {
-  bool found = false;
-  insist([&] { found = bool(objects_.read(ObjectId{pointer_id_, object}.key(), Access::kOnce)); });
-  return found;
-}
-
-void CollectorPass::for_each_saved(protocol::ContainerId container, Visit visit) {
-  SavedPages pages(heap_, container, SavedPages::Content::kKeysAndValues);
+void CollectorPass::for_each_saved(protocol::ContainerId container, Content content, Visit visit) {
+  SavedPages pages(heap_, container, content);
   for (std::optional<client::ScanPage> page;; rest()) {
-    insist([&] { page = pages.next(); });
+    take_step([&] { page = pages.next(); });
     if (!page) return;
     for (std::size_t i = 0; i < page->objects.size(); ++i) {
       if (i % kObjectsPerTurn == kObjectsPerTurn - 1) yield();
@@ -206,7 +201,8 @@ void CollectorPass::for_each_saved(protocol::ContainerId container, Visit visit)
   }
 }
 
-void CollectorPass::insist(FunctionRef<void()> action) {
+void CollectorPass::take_step(FunctionRef<void()> action) {
+  if (setting_ == Setting::kAlone) return action();
   for (;; sleep_for(kLongestRest)) {
     if (is_stopping_ || heap_.catalog().is_stopped()) throw PassStopped{};  // NOLINT(*-baseclass)
     try {
@@ -220,6 +216,7 @@ void CollectorPass::insist(FunctionRef<void()> action) {
 }
 
 void CollectorPass::rest() {
+  if (setting_ == Setting::kAlone) return;
   const Duration worked = Clock::now() - working_since_;
   if (is_awaited_ || worked < kShortestWork) return yield();
   sleep_for(std::min(kRestPerWork * worked, kLongestRest));

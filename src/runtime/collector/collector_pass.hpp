@@ -1,9 +1,9 @@
-// One search for the objects that may be collected and that no stored pointer reaches.
+// One search for the objects that no stored pointer reaches.
 //
 // It knows no types. Any 16 bytes that look like a pointer into this heap count as one, in a key or
 // a value of any root, and in any object that stays.
 //
-// The program runs meanwhile, and moves pointers about. But a pass begins with the opening, when
+// A program that runs meanwhile moves pointers about. But such a pass begins with the opening, when
 // nothing is resident, so the program can only have a pointer that came from the pool since. The
 // pass is shown all of those bytes before the program is. So whatever was reachable at the opening
 // is reached, unless the program has overwritten the pointer without ever seeing it.
@@ -11,13 +11,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <optional>
-#include <span>
 #include <string_view>
 
 #include "base/clock.hpp"
+#include "farheap/object_id.hpp"
 #include "farheap/object_space.hpp"
-#include "runtime/collector/collector_records.hpp"
 #include "runtime/collector/reach_table.hpp"
 #include "runtime/heap/saved_pages.hpp"
 
@@ -25,10 +23,16 @@ namespace farheap::runtime {
 
 class CollectorPass {
  public:
-  CollectorPass(OpenHeap& heap, const CollectorRecord& record);
+  using Keep = FunctionRef<bool(ObjectId id, std::string_view bytes)>;
+  /// Beside the program it rests between steps, outwaits the pool, and takes little memory.
+  enum class Setting : bool { kBesideProgram, kAlone };
 
-  /// In a task, once. Returns how full its table became, or nothing if it did not finish.
-  std::optional<double> run();
+  CollectorPass(OpenHeap& heap, Setting setting);
+
+  /// One of these runs, once. The first frees only what a group has noted, and throws nothing.
+  void finish_noted_frees();
+  /// Returns how many it has freed.
+  std::uint64_t free_all_unreached(Keep keep);
 
   /// The rest are thread-safe. This one is for an object that has come from the pool.
   void see(protocol::ContainerId container, std::string_view key, std::string_view value);
@@ -39,36 +43,34 @@ class CollectorPass {
   std::uint64_t steps() const { return steps_; }
 
  private:
+  using Content = SavedPages::Content;
   using Visit = FunctionRef<void(const client::ScannedObject&)>;
 
   void see_pointers(std::string_view bytes);
   void reach(std::uint64_t object);
-  bool is_in_this_part(std::uint64_t object) const;
-  bool holds_back_as_candidate(std::uint64_t object);
 
-  bool read_notes();
+  /// Returns whether there are any.
+  bool add_noted_candidates();
   void read_roots();
-  void read_objects();
+  /// The pointers in a candidate count only once it has been reached.
+  void read_objects(Keep is_candidate);
   void follow_reached();
-  void free_unreached();
-  void erase_obsolete_records();
+  std::uint64_t free_unreached();
+  /// Of a container whose keys start with an object's ID.
+  void erase_records(protocol::ContainerId container, FunctionRef<bool(std::uint64_t)> is_obsolete);
 
-  void for_each_saved(protocol::ContainerId container, Visit visit);
-  bool exists(std::uint64_t object);
-  /// Repeats `action` until the pool answers. Throws if the pass is to stop.
-  void insist(FunctionRef<void()> action);
+  void for_each_saved(protocol::ContainerId container, Content content, Visit visit);
+  /// Beside the program, it repeats `action` until the pool answers, or throws if it is to stop.
+  void take_step(FunctionRef<void()> action);
   void rest();
 
   OpenHeap& heap_;
-  const CollectorRecord record_;
+  const Setting setting_;
   const ObjectSpace objects_;
-  const ObjectSpace notes_;
   const std::uint64_t pointer_id_;
-  const std::uint64_t salt_;
   ReachTable table_;
-  /// Until then, any object may turn out to be one that a group has freed.
-  std::atomic<bool> has_read_notes_{false};
-  bool has_kept_runs_ = false;
+  /// After that, a pointer to any other object need not be recorded.
+  std::atomic<bool> knows_all_candidates_{false};
 
   std::atomic<bool> is_stopping_{false};
   std::atomic<bool> is_awaited_{false};

@@ -1,6 +1,5 @@
 #include "runtime/collector/reach_table.hpp"
 
-#include <algorithm>
 #include <bit>
 #include <mutex>
 #include <utility>
@@ -30,7 +29,11 @@ void ReachTable::for_each_id(std::uint64_t word, std::uint64_t bits,
 ReachTable::Word* ReachTable::find_word(Shard& shard, std::uint64_t object, bool may_add) {
   const auto found = shard.words.find(object / kIdsPerWord);
   if (found != shard.words.end()) return &found->second;
-  if (!may_add || shard.words.size() >= shard.most_words) return nullptr;
+  if (!may_add) return nullptr;
+  if (shard.words.size() >= shard.most_words) {
+    has_overflowed_ = true;
+    return nullptr;
+  }
   Word& added = shard.words[object / kIdsPerWord];
   const auto bytes = static_cast<std::int64_t>(shard.words.capacity() * kBytesPerSlot);
   if (bytes != shard.charged_bytes)
@@ -65,6 +68,19 @@ bool ReachTable::is_unreached_candidate(std::uint64_t object) {
   return word != nullptr && (word->candidates & ~word->reached & bit_of(object)) != 0;
 }
 
+bool ReachTable::is_reached(std::uint64_t object) {
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.lock);
+  const Word* const word = find_word(shard, object, /*may_add=*/false);
+  return word != nullptr && (word->reached & bit_of(object)) != 0;
+}
+
+bool ReachTable::covers(std::uint64_t object) {
+  Shard& shard = shard_of(object);
+  const std::lock_guard lock(shard.lock);
+  return find_word(shard, object, /*may_add=*/false) != nullptr;
+}
+
 std::vector<std::uint64_t> ReachTable::take_reached(std::size_t wanted) {
   std::vector<std::uint64_t> objects;
   for (Shard& shard : shards_) {
@@ -91,16 +107,6 @@ void ReachTable::take_unreached(std::size_t shard_number, FunctionRef<void(std::
     }
   }
   for (const auto& [number, bits] : taken) for_each_id(number, bits, visit);
-}
-
-double ReachTable::fullness() {
-  double fullest = 0;
-  for (Shard& shard : shards_) {
-    const std::lock_guard lock(shard.lock);
-    fullest = std::max(
-        fullest, static_cast<double>(shard.words.size()) / static_cast<double>(shard.most_words));
-  }
-  return fullest;
 }
 
 void ReachTable::close() {

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -29,14 +30,16 @@ class ReachTable {
   /// False if it has been reached, or there is no room for it.
   bool try_add_candidate(std::uint64_t object);
   bool is_unreached_candidate(std::uint64_t object);
+  bool is_reached(std::uint64_t object);
+  /// Whether it has found room for this object.
+  bool covers(std::uint64_t object);
+  bool has_overflowed() const { return has_overflowed_; }
 
   /// Takes about this many of the candidates that have been reached. They are candidates no more.
   std::vector<std::uint64_t> take_reached(std::size_t wanted);
   /// Takes all of one shard's other candidates. `visit` may wait.
   void take_unreached(std::size_t shard, FunctionRef<void(std::uint64_t object)> visit);
 
-  /// The share of its room that the fullest shard has used.
-  double fullness();
   /// Gives the memory back. Later calls record nothing.
   void close();
 
@@ -66,6 +69,7 @@ class ReachTable {
   Word* find_word(Shard& shard, std::uint64_t object, bool may_add);
 
   Arena& arena_;
+  std::atomic<bool> has_overflowed_{false};
   std::array<Shard, kShards> shards_;
 };
 

@@ -17,8 +17,6 @@ bool changes_size(const Member& member) {
          !(member.pin.exists() && member.pin.view().size() == member.value.size());
 }
 
-std::uint64_t id_of(const Member& object) { return Stored<std::uint64_t>::load(object.key); }
-
 }  // namespace
 
 void OpenGroup::commit() {
@@ -33,10 +31,6 @@ void OpenGroup::commit() {
     });
   }
   const bool holds_frees = must_hold_frees();
-  if (Collector& collector = heap_.catalog().collector();
-      holds_frees && !collector.is_prepared_for_notes()) [[unlikely]] {
-    wait_unpinned([&] { collector.prepare_for_notes(); });
-  }
   Headrooms headrooms;
   gather_headroom(headrooms);
   if (holds_frees) list_held_frees();
@@ -56,7 +50,7 @@ bool OpenGroup::must_hold_frees() {
 void OpenGroup::list_held_frees() {
   for (Member& member : members_) {
     if (!is_free(member)) continue;
-    held_frees_.push_back({&member, heap_.catalog().collector().pin_freed_note(id_of(member))});
+    held_frees_.push_back({&member, heap_.catalog().collector().pin_freed_note(member.key)});
     member.change = Member::Change::kNone;
   }
 }
@@ -121,7 +115,7 @@ void OpenGroup::apply(Headrooms& headrooms) {
     pause_point("group.applied_one");
   }
   for (auto& [object, note] : held_frees_) {
-    if (note && heap_.catalog().collector().try_write_freed_note(*note, id_of(*object))) {
+    if (note && heap_.catalog().collector().try_write_freed_note(*note, object->key)) {
       changed.push_back(&*note);
     }
   }

@@ -29,7 +29,10 @@ class AgentCalls {
         agent_(agent),
         arguments_(arguments),
         on_partial_(on_partial),
-        in_flight_(in_flight) {}
+        in_flight_(in_flight) {
+    // An agent could hand the program a pointer that the pass has not seen.
+    space.heap().catalog().collector().stop_pass();
+  }
 
   void start(protocol::ShardIndex shard, std::vector<std::string> keys) {
     while (calls_.size() >= in_flight_) finish_one();

@@ -30,13 +30,10 @@ constexpr int kUsualFormat = 2;
 constexpr int kImportedFormat = 3;
 /// It may hold a journal of groups, which an open must finish.
 constexpr int kGroupFormat = 3;
-/// It may hold the collector's records, which every owner must keep true.
-constexpr int kCollectorFormat = 4;
-constexpr int kLatestFormat = 4;
+constexpr int kLatestFormat = 3;
 constexpr std::string_view kPointerIdKey = "pointer-id";
 constexpr std::string_view kIdBlockKey = "id-block";
-// An owner takes IDs in blocks, and each block is saved before any of its IDs is used. It counts
-// through the lower half, and an owned object has `kOwnedIdBit` as well.
+// An owner takes IDs in blocks, and each block is saved before any of its IDs is used.
 constexpr int kIdBlockBits = 32;
 
 using Number = Stored<std::uint64_t>;
@@ -57,7 +54,7 @@ Catalog::Catalog(OpenHeap& heap)
       roots_(borrowed(heap.space(kRoots, ""))),
       garbage_(borrowed(heap.space(kGarbage, ""))),
       layouts_(settings_),
-      collector_(heap, unwrap(settings_)) {
+      collector_(heap) {
   objects_.watch().enable();
 }
 
@@ -70,11 +67,12 @@ void Catalog::start() {
     if (format_ >= kImportedFormat) read_pointer_id();
   } catch (const DataLost&) {
     read_pointer_id();  // What is in the other shards can still be read.
-    collector_.turn_off();
     return groups_.recover();
   }
-  if (format_ >= kGroupFormat) groups_.recover();
-  if (format_ >= kCollectorFormat) collector_.start();
+  if (format_ >= kGroupFormat) {
+    groups_.recover();
+    collector_.start_pass();
+  }
   spawn_chore([this] { free_leftovers(); });
 }
 
@@ -87,11 +85,6 @@ void Catalog::raise_format(int format) {
 void Catalog::allow_groups() {
   const std::lock_guard lock(ids_mutex_);
   raise_format(kGroupFormat);
-}
-
-void Catalog::allow_collector() {
-  const std::lock_guard lock(ids_mutex_);
-  raise_format(kCollectorFormat);
 }
 
 int Catalog::read_format() const {
@@ -123,21 +116,21 @@ std::vector<protocol::ContainerId> Catalog::lasting_containers() {
   for (protocol::ContainerId id = 0; id < kFixedContainers; ++id) {
     if (id != kGarbage) containers.push_back(id);
   }
-  std::ranges::copy(root_containers(), std::back_inserter(containers));
+  std::ranges::copy(root_ids().containers, std::back_inserter(containers));
   return containers;
 }
 
-std::vector<protocol::ContainerId> Catalog::root_containers() {
-  std::vector<protocol::ContainerId> containers;
+Catalog::RootIds Catalog::root_ids() {
+  RootIds ids;
   for (ObjectScan scan = roots_.scan(); scan.next();) {
     const Root root = decode_root(scan.value());
-    if (!root.type.is_object) containers.push_back(root.id);
+    (root.type.is_object ? ids.objects : ids.containers).push_back(root.id);
   }
-  return containers;
+  return ids;
 }
 
 std::uint64_t Catalog::new_ids(std::uint64_t count) {
-  constexpr std::uint64_t kInBlock = kOwnedIdBit - 1;
+  constexpr std::uint64_t kInBlock = (std::uint64_t{1} << kIdBlockBits) - 1;
   for (std::uint64_t id = next_id_;;) {
     const std::uint64_t first = (id + count - 1) & ~(count - 1);
     const bool fits = (first & kInBlock) != 0;
@@ -175,15 +168,8 @@ ObjectId Catalog::new_object_id() {
                                         [this] { return new_ids(IdRuns::kRunIds); })};
 }
 
-ObjectId Catalog::make_owned_object(std::string_view bytes) {
-  objects_.check_open();
-  if (!collector_.admits_owned_ids()) return make_object(bytes);
-  const auto take_run = [this] { return new_ids(IdRuns::kRunIds) | kOwnedIdBit; };
-  return make_object(
-      {pointer_id_, owned_ids_.next(Scheduler::pins().thread().thread_number(), take_run)}, bytes);
-}
-
-ObjectId Catalog::make_object(ObjectId id, std::string_view bytes) {
+ObjectId Catalog::make_object(std::string_view bytes) {
+  const ObjectId id = new_object_id();
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
@@ -269,7 +255,6 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
         "it as that first, or leave them allocated with abandon_root()",
         name, heap_.name(), root->type.spell()));
   }
-  if (owned == OwnedObjects::kLeave) collector_.keep_all();
   if (!root->type.is_object) {
     return remove_container(name, unwrap(heap_.spaces().open(root->id, name)), [&] {
       roots_.erase(name);
@@ -413,7 +398,6 @@ void Catalog::finish() {
     empty.swap(empty_temporaries_);
   }
   for (const Space* space : empty) garbage_.erase(bytes_of(space->id()));
-  collector_.before_closing();
 }
 
 void Catalog::spawn_chore(std::function<void()> chore) {

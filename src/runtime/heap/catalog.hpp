@@ -35,8 +35,6 @@ class Catalog {
   /// Marks the heap as one that may hold a journal, before any ordinary write that ends later.
   void allow_groups();
   HeapGroups& groups() { return groups_; }
-  /// The same for a heap that may hold the collector's records.
-  void allow_collector();
   Collector& collector() { return collector_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.
   void finish();
@@ -56,22 +54,21 @@ class Catalog {
   void adopt_pointers(std::uint64_t pointer_id);
   /// What an export copies: every container but temporaries, garbage and the list of those.
   std::vector<protocol::ContainerId> lasting_containers();
-  std::vector<protocol::ContainerId> root_containers();
+  struct RootIds {
+    std::vector<protocol::ContainerId> containers;
+    std::vector<std::uint64_t> objects;
+  };
+  RootIds root_ids();
 
   Space& objects() const { return objects_; }
   std::uint64_t new_id() { return new_ids(1); }
   /// Any ID below this one is an earlier owner's.
   std::uint64_t first_own_id() const { return first_own_id_; }
-  /// The runs that an object with this ID would come from.
-  const IdRuns& runs_of(std::uint64_t id) const {
-    return (id & kOwnedIdBit) != 0 ? owned_ids_ : object_ids_;
-  }
+  const IdRuns& object_ids() const { return object_ids_; }
   /// Whether the next ID needs no round trip.
-  bool has_ids() const { return next_id_ % kOwnedIdBit != 0; }
+  bool has_ids() const { return static_cast<std::uint32_t>(next_id_) != 0; }
   ObjectId new_object_id();
-  ObjectId make_object(std::string_view bytes) { return make_object(new_object_id(), bytes); }
-  /// The collector may free this one.
-  ObjectId make_owned_object(std::string_view bytes);
+  ObjectId make_object(std::string_view bytes);
 
   ObjectSpace root_space(std::string_view name, std::string_view tag);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
@@ -115,7 +112,6 @@ class Catalog {
   /// Needs `ids_mutex_`, once the heap has started.
   void raise_format(int format);
   void read_pointer_id();
-  ObjectId make_object(ObjectId id, std::string_view bytes);
   std::optional<Root> find_root(std::string_view name);
   std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
   std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
@@ -150,7 +146,6 @@ class Catalog {
   std::atomic<std::uint64_t> next_id_{0};
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   IdRuns object_ids_;
-  IdRuns owned_ids_;
 
   std::mutex mutex_;
   std::vector<Space*> empty_temporaries_;

@@ -1,16 +1,12 @@
 // What a heap keeps about its objects besides their bytes. docs/heap-format.md gives the layout.
 #pragma once
 
-#include <cstdint>
 #include <string>
 
 #include "farheap/object_id.hpp"
 #include "protocol/object.hpp"
 
 namespace farheap::runtime {
-
-/// Set in the ID of an object that was made as owned.
-inline constexpr std::uint64_t kOwnedIdBit = std::uint64_t{1} << 31;
 
 /// In both, a key starts with an object's ID.
 inline constexpr protocol::ContainerId kMarksContainer = 4;

@@ -64,7 +64,7 @@ void ObjectWatch::follow(Space& objects, std::string_view key, std::size_t value
   prefetcher.saw_chunk_bytes(value_bytes);
   PrefetchPlan plan = plan_after(objects, number, prefetcher);
   if (plan.count == 0) return;
-  const std::uint64_t unmade = objects.heap().catalog().runs_of(number).first_unused_near(number);
+  const std::uint64_t unmade = objects.heap().catalog().object_ids().first_unused_near(number);
   while (plan.count != 0 && plan.stride > 0 && plan.chunk(plan.count - 1) >= unmade) --plan.count;
   const std::size_t most_bytes = kMostTimesUsualSize * prefetcher.chunk_bytes();
   plan.for_each_batch([&](std::span<const std::string_view> keys) {
