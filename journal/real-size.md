@@ -39,6 +39,7 @@ It had a tenth of the objects, on 24 servers of 3 GiB and one vCPU, at 7ad00e3.
 **A heap that outgrows its servers loads slowly.** It began on the default eight and ended on all 24. While full servers
 gave shards away, the load fell from 1.8 M puts a second to as little as 0.04 M for ten seconds, three times. No put
 failed. The customer's servers hold 500 such shards each, so the full run started the heap on all 24 instead.
+[Widening ahead of need](width.md#widening-ahead-of-a-load) came later.
 
 **Reopening waited for the repair.** With the process and a server of 2.6 GiB gone, it took 17 s. The full run had 5bec358,
 and took 0.84 s with a server of 25.7 GiB gone.
@@ -76,8 +77,30 @@ wait was about 20 ms. Such tiny partitions now grow at a load of 0.45.
 | And 128 buckets | 21, 22, 22 ms | 3 of 3, each in the first table |
 | And earlier growth of tiny partitions (16a9740) | 25, 28, 18 ms | 0 of 3 |
 
-What is left is the first touch of huge pages, the index's and the segments'. In one run, callers took 6,989 steps that add memory to the
-index, and 825 lasted over 1 ms. Leaving those to the background thread would let the load rise further, which was the fault.
+What was left was the first touch of huge pages, the index's and the segments'. In one run, callers took 6,989 steps that add memory to the
+index, and 825 lasted over 1 ms.
+
+## First touches
+
+A huge page that the host has yet to back takes up to 27 ms, so one thread gets about 75 MB/s. The index needs more than that while it doubles.
+
+| Design | What happened, in `growth` |
+|---|---|
+| One thread touches the segments and the next growth ahead | The longest of 70 million puts took 0.44 ms. That was luck: the run before had left the host's pages warm. With 140 million and eight threads, callers outran it and waited 22 ms. |
+| A thread for each | Worse: 765 ms. Callers no longer slowed themselves by touching the index's memory, so they filled the table to 0.85 and then waited for a whole resize. |
+| And a crowded insert pauses while growth is late (1c52745) | The load stayed under 0.7. But on idle machines puts still took 19 to 23 ms, four threads at a time. |
+| And pages are touched by writes, not by `MADV_POPULATE_WRITE` (b5e214c) | 2 to 12 ms, in ten runs |
+| And the pause yields instead of sleeping (in use) | Waits for the index of over 1 ms: 0, 0, 1, 0 and 2 in five runs, against 9, 5, 2, 42 and 27 in turns with them |
+
+The third row's stalls were not in the index, and spare segments had not run out. They came only while the index's memory was being populated, and only one of the
+four threads had a page fault. Populating holds the address space's lock for a whole huge page, so the likely chain was a `malloc` under the log's lock that had to
+grow its arena. Ordinary faults do not take that lock, and the pattern went away with them.
+
+The pause is what makes the bound independent of the machine. The fuller the table, the more inserts are crowded, so callers slow to whatever rate growth can keep.
+It raised the p99.9 of a put from 5 µs to about 40. The rate was 5.2 and 5.7 M/s, with 5.8 before, on one machine.
+
+The memory taken ahead is given back before eviction would begin, so it costs no object its place. Up to nine puts in a run still take a page fault of up to
+11 ms. In the runs that were traced, callers ran out of spare segments only in the first 10 MiB, where keeping more would double a small heap.
 
 ## The other suspects
 
@@ -93,7 +116,4 @@ benchmark had looked within it.
 
 ## What remains
 
-- `clear` walks the whole index and frees each resident entry, which took 0.8 to 1 s under a 512 MiB cap. That would be over ten seconds at 140 million
-  residents. `remove_root` leaves them to the background, because its container never comes back.
-- With 40% writes and Zipf keys, twelve threads make only 1.5 times what three do. The table in RAM does no better, so the hottest keys' own locks are the likely cause.
 - Nothing is written back until the budget is full, so the flush that ended the load had all 143 million residents to save.

@@ -47,3 +47,35 @@ the mean width reached 5.2 during a rolling restart. The rule stays, since width
 A whole fleet's upgrade copies 10% more than the pool holds. Pulling every shard from the member that stays would
 lift the limit of the leaver's link, from 22 hours to 16 on paper. It would put all the pulls on servers that answer
 reads for those heaps, and was not built.
+
+## On real pools
+
+[Sizing](../docs/sizing.md#width-in-a-full-pool) has the same steps on 32 real servers. Widths came out as in the model, and nothing had to change.
+A drain's busiest target took 8 to 12%, and the leaver's one worker was 73 to 95% busy. So cores bind before the link that the estimate above assumed,
+and the fleet's upgrade is nearer 36 hours than 22.
+
+## Widening ahead of a load
+
+With default widths, the [rehearsal's load](real-size.md#what-the-rehearsal-showed) stalled three times for ten seconds. `farheap-bench outgrow` shows the same with 24 servers
+of 384 MiB on one machine. With a budget of 512 MiB, it stalled for 15 s of 38. Reading the code gave two causes.
+
+- Servers refuse credit by what they store plus what they have granted, and unsaved writes hold credit. The balancer looked only at what they store.
+- A server takes a shard's writes until its move ends. Moves began at 70%, after 1.5 s, took the server only to 65%, and were followed by a pause.
+
+| Option | Verdict |
+|---|---|
+| Start every heap wide | Width is paid for on every miss, and most heaps never need it. |
+| A lower fixed level | Not built. The right level depends on the rate, and a heap that ends at 60% would stay wide. |
+| Forecast each server's fullness from the heap's growth (6f43700) | Chosen. The gatherer undoes a false alarm after 30 s. |
+
+| On an idle machine with 8 vCPUs | Load | Stalled | Longest 64 puts |
+|---|---|---|---|
+| Before | 29.0, 29.3 s | 9.3, 13.8 s | 638, 996 ms |
+| With the forecast | 11.3, 10.3, 11.0 s | None | 20, 22, 21 ms |
+| Started on all 24 | 11.8 s | None | 24 ms |
+
+The two causes were not measured apart. The first version had two faults. In a pool of 30 heaps that was filled evenly to 90%, forecasts differed by chance, and the mean width
+reached 5.1. Now a target must be under 0.7 times as full as the source, which gave 4.6 and 4.0 in two runs. And it put preferred copies on servers of second copies, so the heap ended on 15 to 18 read
+servers, where it now ends on 12.
+
+It has not been run on separate machines. The forecast assumes that a server can give away 50 MB/s, and the tunnels there gave 31 for each shard.
