@@ -47,6 +47,7 @@ struct OustedCopy {
     /// the cutoff, and until then is neither a source nor admitted again.
     kSetAside,
     kRolledBack,  // It has done so, and holds no write that is not saved.
+    kLast = kRolledBack,
   };
 
   ServerId server = 0;
@@ -56,6 +57,7 @@ struct OustedCopy {
   Version cutoff;
 
   bool operator==(const OustedCopy&) const = default;
+  FARHEAP_FIELDS(server, since, until, state, cutoff)
 };
 
 /// Releases before 0.3 know only a copy's server and span. So any other state follows its copy as a
