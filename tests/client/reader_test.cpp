@@ -319,6 +319,26 @@ TEST_F(ReaderTest, ABusyThreadSendsAtOnceForAHeapThatSeldomMisses) {
   EXPECT_FALSE(is_sent_after(20us));
 }
 
+TEST_F(ReaderTest, AnIdleCoreServesOneLinkAtATimeAndEachInTurn) {
+  std::deque<Read> reads;
+  Reader wide(sink());
+  wide.set_routes({.servers = {first.route(), second.route()}, .shards = {{1, {0}}, {1, {1}}}});
+  for (std::uint64_t polls = 1; polls <= 4; ++polls) {
+    for (const std::uint64_t hash : {std::uint64_t{0}, ~std::uint64_t{0}}) {
+      Read& read = reads.emplace_back();
+      read.hash = hash;
+      read.started = now;
+      read.retain();
+      wide.enqueue(read);
+    }
+    wide.poll(now += 50us, {.gather_time = 40us});
+    EXPECT_EQ(wide.stats().requests, polls);
+  }
+  first.serve();
+  second.serve();
+  EXPECT_GE(std::min(first.reads, second.reads), 3U);
+}
+
 TEST_F(ReaderTest, TheBackgroundThreadHelpsOnlyWhileCoresAreBusyAndKeepsToTheirGathering) {
   queue_read();
   reader.help(now);

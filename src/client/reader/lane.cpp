@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 
 namespace farheap::client {
@@ -14,8 +15,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t kLinksWorthStandingIn = 3;
 // It leaves the background thread time for write-back.
 constexpr Duration kStandInGatherTime = 48us;
-
-constexpr auto kAnyLink = [](const Link&, Instant) { return true; };
 
 }  // namespace
 
@@ -62,10 +61,12 @@ bool Lane::poll_if(Filter wanted, Instant now, Duration gather_time) {
 }
 
 Polled Lane::poll(Instant now, Pace pace) {
-  if (pace.gather_time == Duration::zero()) return {poll_if(kAnyLink, now, {})};
+  if (pace.gather_time == Duration::zero()) {
+    return {poll_if([](const Link&, Instant) { return true; }, now, {})};
+  }
   const int core = sched_getcpu();
   busy_cores_.note(core, pace.gather_time, now);
-  if (!pace.is_busy) return {poll_if(kAnyLink, now, pace.gather_time)};
+  if (!pace.is_busy) return {serve_one(now, pace.gather_time)};
 
   for (Link* link = links_; link != nullptr; link = link->next) link->prefetch_attendance();
   if (!busy_cores_.the_only_one(now)) relieve_busiest(core, now, pace.gather_time);
@@ -73,6 +74,21 @@ Polled Lane::poll(Instant now, Pace pace) {
   const auto attended = std::ranges::count(attendants(), core);
   return poll_attended(core, now,
                        pace.gather_time * std::clamp<std::ptrdiff_t>(attended, 2, 4) / 2);
+}
+
+// An idle core does not stay idle for long, so it goes back after each packet to look for work.
+bool Lane::serve_one(Instant now, Duration gather_time) {
+  Link* const start = next_to_serve_.load(std::memory_order_acquire);
+  for (const auto& [from, to] : {std::array<Link*, 2>{start, nullptr}, {links_, start}}) {
+    for (Link* link = from; link != nullptr && link != to; link = link->next) {
+      const Instant sent_before = link->last_sent();
+      const bool replied = link->poll(now, gather_time);
+      if (!replied && link->last_sent() == sent_before) continue;
+      next_to_serve_.store(link->next, std::memory_order_release);
+      return replied;
+    }
+  }
+  return false;
 }
 
 // An empty look costs a microsecond, so a busy core waits until a reply is likely.
@@ -105,7 +121,7 @@ bool Lane::stand_in(Instant now) {
 
 bool Lane::help(Instant now) {
   const std::optional<Duration> gather_time = busy_cores_.gather_time(now);
-  return gather_time && poll_if(kAnyLink, now, *gather_time);
+  return gather_time && serve_one(now, *gather_time);
 }
 
 Lane::Attendants Lane::attendants() const {

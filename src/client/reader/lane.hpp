@@ -42,12 +42,14 @@ class Lane {
 
   Attendants attendants() const;
   void relieve_busiest(int core, Instant now, Duration gather_time);
+  bool serve_one(Instant now, Duration gather_time);
   Polled poll_attended(int core, Instant now, Duration gather_time);
   template <class Filter>
   bool poll_if(Filter wanted, Instant now, Duration gather_time);
 
   std::atomic<Link*> links_{nullptr};
   BusyCores busy_cores_;
+  std::atomic<Link*> next_to_serve_{nullptr};
 };
 
 }  // namespace farheap::client
