@@ -17,6 +17,7 @@
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/log.hpp"
 #include "runtime/memory/lookahead.hpp"
+#include "runtime/tasks/watch_board.hpp"
 
 namespace farheap::runtime {
 
@@ -80,6 +81,8 @@ class FetchPool {
   std::uint32_t number_of(const Fetch& fetch) const {
     return static_cast<std::uint32_t>(&fetch - &at(0));
   }
+  /// For waits on these fetches.
+  WatchBoard& board() { return board_; }
   /// No other pool in this process has had it.
   std::uint64_t id() const { return id_; }
   std::size_t bytes() const { return count_ * sizeof(Fetch); }
@@ -109,6 +112,7 @@ class FetchPool {
   std::atomic<std::uint32_t> count_{0};
   std::mutex mutex_;
   std::vector<std::span<Fetch>> unused_reserves_;
+  WatchBoard board_;
 };
 
 }  // namespace farheap::runtime

@@ -115,7 +115,8 @@ void Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant
     if (!fetches.empty()) watch = {&fetches.front().end->word(), fetches.front().generation};
     return fetches.empty();
   };
-  wait({all_ended, &lane_pollers_[fetches.front().lane], deadline, &heap_, &watch});
+  wait({all_ended, &lane_pollers_[fetches.front().lane], deadline, &heap_, &watch,
+        &engine_.fetches().board()});
 }
 
 // Another core has probably installed it.

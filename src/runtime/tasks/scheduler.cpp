@@ -28,6 +28,8 @@ constexpr Duration kBurstTimePerSource = 4us;
 // Threads that take turns on a core keep it as busy as tasks would, and gain as much by fewer
 // packets.
 constexpr client::Pace kPaceOnASharedCore{.gather_time = 36us};
+// A thread whose answer has come may be kept off its core by something else.
+constexpr Duration kLongestGivingWay = 300us;
 
 // Spins at first, then lets other threads have the core, and at last sleeps, for a time that is
 // small beside how long the wait has already been.
@@ -185,9 +187,15 @@ client::Pace Scheduler::pace(Instant now) const {
 bool Scheduler::wait_on_thread(const Wait& wait) {
   const ProcessMark process;
   std::optional<CoreWaiter> waiter;
+  std::optional<WatchBoard::Notice> notice;
   Instant now = Clock::now();
   for (Instant idle_since = now;; now = Clock::now()) {
-    const Round round = run_round(now, &wait);
+    if (wait.board != nullptr && waiting_.empty() && CoreWaiter::is_core_shared(now)) {
+      notice.emplace(*wait.board, *wait.watch);
+    }
+    const bool gives_way =
+        notice && now < idle_since + kLongestGivingWay && notice->another_can_go_on();
+    const Round round = gives_way ? Round{.replies_due = true} : run_round(now, &wait);
     // One of the tasks has forked, and the child has come back to its parent's wait for the pool.
     if (process.is_inherited() && (wait.replies != nullptr || wait.backlog != nullptr)) {
       throw Forked(kWaitedAcrossFork);

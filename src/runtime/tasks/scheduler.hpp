@@ -14,6 +14,7 @@
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/tasks/fiber.hpp"
 #include "runtime/tasks/load_meter.hpp"
+#include "runtime/tasks/watch_board.hpp"
 
 namespace farheap::runtime {
 
@@ -33,16 +34,6 @@ class Backlog {
   virtual bool use_spare_time(Instant now) = 0;
 };
 
-/// A counter, and the value that it had.
-struct Watch {
-  bool is_unchanged() const {
-    return word != nullptr && word->load(std::memory_order_relaxed) == seen;
-  }
-
-  const std::atomic<std::uint32_t>* word = nullptr;
-  std::uint32_t seen = 0;
-};
-
 struct Wait {
   FunctionRef<bool()> ready;
   ReplySource* replies = nullptr;
@@ -50,6 +41,8 @@ struct Wait {
   Backlog* backlog = nullptr;
   /// If given, `ready` leaves here what must change before it is worth asking again.
   const Watch* watch = nullptr;
+  /// If given, a thread that shares its core shows its watch here.
+  WatchBoard* board = nullptr;
 };
 
 /// The pins of the running task, or of the thread outside any task.
