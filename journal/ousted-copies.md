@@ -25,6 +25,10 @@ a copy that was dropped and begun again looks empty. Without the owner's check, 
 In `SlowServer.StillSuppliesEveryKindOfRead*`, a repair takes minutes of simulated time. Each read is answered within its limit of 1 s, and the first
 was not before. A count still pulls its container's whole share of the shard.
 
+A chaos run with 2 GiB then met the case by itself: a slow verdict, and a kill 50 ms later. Its longest miss took 155 ms. But it threw `PoolFull` 2,597 times with 40% of the
+limit unused, because the ousted copies counted as used beside their replacements. They now count as leaving. Doing that for every shard let a full-pool seed pass the limit by
+81 KB: with no complete member, new writes look like progress of the repair. So such shards still count twice.
+
 ## A reattach beside a paused server
 
 Server A is paused with a crashed owner's last write, which B never got. The new owner reads the older value from B. If A later

@@ -73,6 +73,7 @@ void Allowances::follow_drops() {
   for (const auto& [id, bytes] : std::exchange(pool_.dropping, {})) {
     Server& leaver = pool_.roster.at(id);
     leaver.assigned.outgoing_bytes = excess(leaver.assigned.outgoing_bytes, bytes);
+    leaver.assigned.ousted_bytes = excess(leaver.assigned.ousted_bytes, bytes);
     pool_ration_.lower(id, bytes);
     if (leaver.audible) send_allowance(leaver);
     undropped_bytes_ += bytes;

@@ -51,6 +51,7 @@ struct Heap {
   bool draft = false;   // The record's epoch is open to more edits.
 
   // The rest is lost with the leader, and learnt again.
+  std::vector<std::uint64_t> deposed_tokens;  // Of the last few owners.
   LinkId owner_link = 0;
   Epoch leaver_changed_in = 0;  // The last in which a move was told to drop another member.
   Streak contest;               // Someone keeps asking for the heap.

@@ -16,6 +16,7 @@ using protocol::HeapReply;
 using protocol::Verdict;
 
 constexpr Duration kDeposedOwnerPatience = std::chrono::seconds(1);
+constexpr std::size_t kDeposedOwnersKept = 64;
 
 HeapReply refusal(Verdict verdict, std::string message) {
   return {.verdict = verdict, .message = std::move(message)};
@@ -61,6 +62,12 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
 
 HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (heap.record.owner_token == request.token) return {};
+  // Were its repeats to take the heap back, two takeovers would depose each other for ever.
+  if (request.take_over && std::ranges::count(heap.deposed_tokens, request.token) > 0) {
+    return refusal(Verdict::kFenced,
+                   fmt::format("heap '{}' was taken over by {} while it was opening", request.name,
+                               heap.record.owner_label));
+  }
   if (!pool.confirmed(heap)) {
     return refusal(Verdict::kRetry, "the heap's record is being checked against its servers");
   }
@@ -98,6 +105,9 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
 void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   HeapRecord& record = pool.catalog.edit(heap);
   ++record.owner_epoch;
+  std::vector<std::uint64_t>& deposed = heap.deposed_tokens;
+  if (deposed.size() == kDeposedOwnersKept) deposed.erase(deposed.begin());
+  deposed.push_back(record.owner_token);
   record.owner_token = request.token;
   record.owner_label = valid_name(request.label) ? request.label : "an unnamed process";
   heap.contest = heap.refusals = {};

@@ -29,6 +29,14 @@ void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
     ++target.assigned.transfers;
     if (shard.members.size() == 2 && member.source != 0) target.assigned.repairing = true;
   }
+  // With no complete member, nobody reports how the shard has grown, and these allow for that.
+  const bool size_is_known = std::ranges::any_of(shard.members, &Member::complete);
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    const bool is_first_span = shard.find_ousted(copy.server) == &copy;
+    if (!size_is_known || !is_first_span || shard.find_member(copy.server) != nullptr) continue;
+    Server& holder = pool.roster.at(copy.server);
+    holder.assigned.ousted_bytes += holder.bytes_in(heap.id(), index);
+  }
   if (shard.members.size() > 2) {
     Assignment& leaver = pool.roster.at(shard.members[1].server).assigned;
     leaver.outgoing_bytes += bytes;
@@ -176,7 +184,8 @@ void Repairer::run() {
 void Repairer::recount_transfers() {
   for (auto& [id, server] : pool_.roster.servers()) {
     if (server.assigned.transfers > 0) server.assigned.transferring_at = pool_.now;
-    server.assigned.incoming_bytes = server.assigned.outgoing_bytes = 0;
+    server.assigned.incoming_bytes = server.assigned.outgoing_bytes = server.assigned.ousted_bytes =
+        0;
     server.assigned.transfers = 0;
     server.assigned.repairing = false;
   }

@@ -37,6 +37,7 @@ struct Assignment {
   std::uint64_t preferred = 0;       // Those of them that reads go to first.
   std::uint64_t incoming_bytes = 0;  // Still to arrive by repairs and moves.
   std::uint64_t outgoing_bytes = 0;  // To be dropped when moves end.
+  std::uint64_t ousted_bytes = 0;    // The same, when repairs do.
   std::uint32_t transfers = 0;       // Fills that it is the target or the source of.
   Instant transferring_at;           // When it last had any.
   bool repairing = false;            // One of those fills is a repair, and has a source.

@@ -126,7 +126,7 @@ PendingBytes measure_pending(Pool& pool) {
   for (const auto& [id, server] : pool.roster.servers()) {
     if (std::ranges::binary_search(counted, id, {}, &Server::id)) {
       pending.incoming += server.assigned.incoming_bytes;
-      pending.outgoing += server.assigned.outgoing_bytes;
+      pending.outgoing += server.assigned.outgoing_bytes + server.assigned.ousted_bytes;
       continue;
     }
     std::uint64_t bytes = 0;

@@ -162,6 +162,16 @@ TEST_F(Credit, ServersThatWereOnceOutOfReachAreRoomLikeAnyOther) {
   EXPECT_EQ(fill(((allowed * 9 / 10) - sim.heap_bytes()) / 2), Outcome::kOk);
 }
 
+TEST_F(Credit, AnOustedCopyAndItsReplacementCountOnce) {
+  start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(sim.limit_bytes() * 80 / 200), Outcome::kOk);
+  hold_repairs();
+  sim.network.block(owner->address(), server_address(0));
+  ASSERT_EQ(fill(kMiB / 8), Outcome::kOk);
+  ASSERT_FALSE(sim.healthy());
+  EXPECT_EQ(fill(sim.limit_bytes() * 5 / 200), Outcome::kOk);
+}
+
 TEST_F(Credit, CopiesThatWaitForASlowEtcdToDropThemDoNotMakeThePoolFull) {
   start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   ASSERT_EQ(fill(sim.limit_bytes() * 80 / 200), Outcome::kOk);

@@ -307,6 +307,20 @@ TEST_F(Hazard, AnOwnerThatAnswersKeepsTheHeapUnlessItIsTakenOver) {
   EXPECT_EQ(await(first.write({{0, 100}})), Outcome::kFenced);
 }
 
+TEST_F(Hazard, OfSeveralTakeoversAtOnceOneWinsAndTheOthersAreFenced) {
+  start({});
+  sim.network.set_weather({.latency = 10ms});
+  std::vector<Owner*> rivals;
+  while (rivals.size() < 4) rivals.push_back(&sim.start_owner({.take_over = true}));
+  world.run_for(3s);
+  EXPECT_LE(sim.record().owner_epoch, 1 + rivals.size());
+  const auto works = [](const Owner* rival) {
+    return rival->opened() == Outcome::kOk && !rival->ended();
+  };
+  EXPECT_EQ(std::ranges::count_if(rivals, works), 1);
+  EXPECT_EQ(std::ranges::count_if(rivals, &Owner::ended), 3);
+}
+
 TEST_F(Hazard, AHeapOpensAtOnceWhenItsOwnersConnectionsHaveClosed) {
   start({});
   crash_owner();
