@@ -65,6 +65,21 @@ TEST_F(PacerTest, AJobRunsOnOnlyWhileReadsAndWritesHaveStopped) {
   EXPECT_FALSE(pacer.has_spare_time(now));
 }
 
+TEST_F(PacerTest, ARepairGetsWhatClientsLeave) {
+  const auto after_spending = [&](Duration on_reads, Duration on_repair) {
+    for (int turn = 0; turn < 500; ++turn) {
+      read_for(on_reads);
+      pacer.start_repair(now);
+      pacer.end_repair(now += on_repair);
+      pacer.looked_for_reads(now += 100us - on_reads - on_repair, false);
+    }
+    return pacer.repair_time();
+  };
+  EXPECT_EQ(after_spending(10us, 90us), RepairTime::kPlenty);
+  EXPECT_EQ(after_spending(60us, 10us), RepairTime::kSome);
+  EXPECT_EQ(after_spending(60us, 30us), RepairTime::kNone);
+}
+
 TEST_F(PacerTest, OnlySteadyReadsCountAsReaders) {
   for (int i = 0; i < 200; ++i) read_for(5ms);
   EXPECT_FALSE(pacer.has_readers(now));

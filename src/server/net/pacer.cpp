@@ -20,6 +20,9 @@ constexpr Duration kYieldAfter = 30us;
 constexpr Duration kStall = 50us;
 constexpr Duration kBusyPeriod = 2ms;
 constexpr Duration kBusyMemory = 8ms;
+// Receiving a repair's pages counts as clients' work, and takes up to a quarter of the core.
+constexpr double kLightShare = 0.4;
+constexpr double kHeavyShare = 0.8;
 constexpr Duration kCheckEvery = 20ms;
 // The server's own other threads and the kernel's take the core a few times in each check.
 constexpr std::int64_t kUsualPreemptions = 10;
@@ -59,9 +62,25 @@ void Pacer::count_read(Instant now) {
 
 void Pacer::worked(Instant now) {
   add_read_credit((now - now_) * kReadsPerWork);
+  if (is_repairing_) repairing_since_then_ += now - now_;
   // A server that holds only second copies gets few reads, but they are repeats of late ones. So
   // after any recent read, it polls as long as after a read.
   advance(now, now - last_read_ < kReadsExpectedFor ? kPollAfterRead : kPollAfterWork);
+}
+
+void Pacer::start_repair(Instant now) {
+  worked(now);
+  is_repairing_ = true;
+}
+
+void Pacer::end_repair(Instant now) {
+  worked(now);
+  is_repairing_ = false;
+}
+
+RepairTime Pacer::repair_time() const {
+  if (busy_share_ - repair_share_ < kLightShare) return RepairTime::kPlenty;
+  return busy_share_ < kHeavyShare ? RepairTime::kSome : RepairTime::kNone;
 }
 
 void Pacer::advance(Instant now, Duration poll_for) {
@@ -79,8 +98,12 @@ void Pacer::advance(Instant now, Duration poll_for) {
 
 void Pacer::revise_busy_share() {
   const std::chrono::duration<double> elapsed = now_ - std::exchange(busy_revised_at_, now_);
-  const double share = std::min(std::exchange(busy_since_then_, {}) / elapsed, 1.0);
-  busy_share_ += (share - busy_share_) * std::min(elapsed / kBusyMemory, 1.0);
+  const auto follow = [&](double& share, Duration& spent) {
+    share += (std::min(std::exchange(spent, {}) / elapsed, 1.0) - share) *
+             std::min(elapsed / kBusyMemory, 1.0);
+  };
+  follow(busy_share_, busy_since_then_);
+  follow(repair_share_, repairing_since_then_);
 }
 
 void Pacer::check_for_contention() {

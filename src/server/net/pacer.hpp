@@ -10,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "server/replica/holdings.hpp"
+#include "server/replica/outputs.hpp"
 
 namespace farheap::server {
 
@@ -24,6 +25,11 @@ class Pacer {
 
   /// Over about the last 10 ms.
   std::uint8_t busy_percent() const { return static_cast<std::uint8_t>(busy_share_ * 100); }
+  /// The work between these two calls is a repair's.
+  void start_repair(Instant now);
+  void end_repair(Instant now);
+  /// A worker whose clients keep it busy leaves a repair only what they will not miss.
+  RepairTime repair_time() const;
   bool should_sleep() const { return now_ >= poll_until_; }
   /// Reads go before all other work, until they have left it under a quarter of the core for a
   /// while.
@@ -91,6 +97,9 @@ class Pacer {
   Instant busy_revised_at_;
   Duration busy_since_then_{};
   double busy_share_ = 0;
+  bool is_repairing_ = false;
+  Duration repairing_since_then_{};
+  double repair_share_ = 0;
   Duration awake_{};
   Duration cpu_time_{};
   std::int64_t preemptions_ = 0;

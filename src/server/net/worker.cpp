@@ -264,10 +264,17 @@ void Worker::note_copied(std::string_view part) { link_memory_.note_copied(readi
 
 ConnectionId Worker::dial(protocol::ServerId /*server*/, const std::string& address) {
   const ConnectionId id = ++last_connection_;
+  transport::Connection::Handlers handlers = handlers_for(id);
+  handlers.on_frame = [this, take = std::move(handlers.on_frame)](std::string_view frame) {
+    wake_up();
+    pacer_.start_repair(Clock::now());
+    take(frame);
+    pacer_.end_repair(Clock::now());
+  };
   try {
     auto connection =
         transport::Connection::connect(loop_, transport::Endpoint::parse(address), group_.secret,
-                                       handlers_for(id), kStreamOptions);
+                                       std::move(handlers), kStreamOptions);
     add_link(id, std::move(connection));
   } catch (const Error& error) {
     // The filler treats it as a source that does not answer.

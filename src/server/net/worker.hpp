@@ -93,6 +93,7 @@ class Worker final : private Outputs {
   void serve_reads() override;
   void note_copied(std::string_view part) override;
   bool has_spare_time() override;
+  RepairTime repair_time() override { return pacer_.repair_time(); }
   void wake_workers() override;
 
   WorkerGroup& group_;

@@ -15,6 +15,8 @@ constexpr std::ptrdiff_t kMaxPagesFromOneSource = 2;
 constexpr std::uint64_t kPullId = 1;
 
 constexpr Duration kTickInterval = 4ms;
+// A page takes a worker 1 to 3 ms, so even the busiest gives a repair about a tenth of its time.
+constexpr Duration kLongestRest = 20ms;
 constexpr Duration kClaimPause = 200us;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kStalledAfter = 2s;
@@ -53,7 +55,11 @@ bool Filler::pull_next() {
       return puller.fill && puller.source == source.value_or(puller.source);
     });
   };
-  if (pages_from(std::nullopt) == kMaxPages) return false;
+  const RepairTime time = outputs_.repair_time();
+  if (pages_from(std::nullopt) >= (time == RepairTime::kPlenty ? kMaxPages : 1) ||
+      (time == RepairTime::kNone && now_ < last_asked_ + kLongestRest)) {
+    return false;
+  }
   std::shared_ptr<Fill> fill = board_.claim([&](const Fill& waiting) {
     return waiting.not_before <= now_ && pages_from(waiting.member.source) < kMaxPagesFromOneSource;
   });
@@ -70,7 +76,7 @@ bool Filler::pull_next() {
                             .from_hash = fill->next_hash};
   Puller& puller = free_puller_for(*fill);
   puller.fill = std::move(fill);
-  puller.asked_at = now_;
+  puller.asked_at = last_asked_ = now_;
   outputs_.send(puller.connection, protocol::encode(protocol::DataRequest{kPullId, pull}));
   return true;
 }

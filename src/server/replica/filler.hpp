@@ -1,7 +1,8 @@
 // One worker's part in completing shards: it claims a fill, pulls one page of it, and merges that.
 //
 // It asks for a page when the worker has nothing else to do, and otherwise only every few
-// milliseconds. That is the throttle: a repair takes the idle time, and owners' writes go first.
+// milliseconds, or more seldom still if clients keep the worker busy. That is the throttle: a repair
+// takes the idle time, and owners' writes go first.
 // Each page in flight has a connection of its own, which spreads them over the source's workers.
 #pragma once
 
@@ -52,6 +53,7 @@ class Filler {
   Pullers pullers_;
   Instant now_;
   Instant next_tick_;
+  Instant last_asked_;
   Instant next_claim_;  // After finding nothing to claim.
 };
 

@@ -25,6 +25,9 @@ struct Owner {
   protocol::Epoch epoch = 0;
 };
 
+/// How much of a worker's time its clients leave for a repair.
+enum class RepairTime : std::uint8_t { kPlenty, kSome, kNone };
+
 class Outputs {
  public:
   Outputs() = default;
@@ -59,6 +62,7 @@ class Outputs {
   virtual void note_copied(std::string_view /*part*/) {}
   /// Whether nobody has wanted anything for so long that a job may take another slice at once.
   virtual bool has_spare_time() { return false; }
+  virtual RepairTime repair_time() { return RepairTime::kPlenty; }
   /// There are new fills, which any worker may take.
   virtual void wake_workers() {}
 };
