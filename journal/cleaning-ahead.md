@@ -76,3 +76,14 @@ the reads, the floor alone was most of the time that they left. Its four connect
 
 A worker now measures its time with and without the repair. If clients take under 40%, nothing changes. Otherwise it keeps one page in flight, asks
 only while it is under 80% busy, and asks at least every 20 ms.
+
+On an idle Zen 3 machine, in turn, for 20 s with the event at 5 s. The runs with the change also carried a tracer, which costs a few percent.
+
+| | Time that tasks were paced, before and after | p99 | Bad seconds |
+|---|---|---|---|
+| A pause at 7.2 M/s | 468 s, 0.09 s | 379 ms, 256 µs | 12, 9 |
+| A kill at 7.2 M/s | 24 s, 0.005 s | 1.6 ms, 214 µs | 8, 10 |
+| A kill at 6.4 M/s | 0, 0 | 143, 171 µs | 0, 1 |
+
+The collapse is gone, and the bad seconds are not. Seven servers do the work of eight and the repair, reads go to more of them in smaller packets, and the
+slowest read of a late query mostly waits for its server to look.
