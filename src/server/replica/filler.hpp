@@ -1,9 +1,9 @@
 // One worker's part in completing shards: it claims a fill, pulls one page of it, and merges that.
 //
 // It asks for a page when the worker has nothing else to do, and otherwise only every few
-// milliseconds, or more seldom still if clients keep the worker busy. That is the throttle: a repair
-// takes the idle time, and owners' writes go first.
-// Each page in flight has a connection of its own, which spreads them over the source's workers.
+// milliseconds, or more seldom still if clients keep the worker busy. That is the throttle: a
+// repair takes the idle time, and owners' writes go first. Each page in flight has a connection of
+// its own, which spreads them over the source's workers.
 #pragma once
 
 #include <list>
