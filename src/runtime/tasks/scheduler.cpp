@@ -191,13 +191,7 @@ bool Scheduler::wait_on_thread(const Wait& wait) {
   Instant now = Clock::now();
   for (Instant idle_since = now;; now = Clock::now()) {
     if (wait.board != nullptr && waiting_.empty() && CoreWaiter::is_core_shared(now)) {
-      if (!notice) notice.emplace(*wait.board, *wait.watch);
-      if (!waiter) waiter.emplace();
-    }
-    if (notice) notice->update(*wait.watch);
-    if (notice && notice->sleep_unless_poller()) {
-      if (wait.ready()) return true;
-      continue;
+      notice.emplace(*wait.board, *wait.watch);
     }
     const bool gives_way =
         notice && now < idle_since + kLongestGivingWay && notice->another_can_go_on();

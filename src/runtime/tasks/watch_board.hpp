@@ -4,10 +4,7 @@
 // to a core with nothing better to do. It is only a hint, since threads move.
 #pragma once
 
-#include <linux/futex.h>
 #include <sched.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -26,12 +23,9 @@ class WatchBoard {
   struct Place {
     std::atomic<const std::atomic<std::uint32_t>*> word{nullptr};
     std::atomic<std::uint32_t> seen{0};
-    std::atomic<std::uint32_t> asleep{0};
   };
   struct alignas(kCacheLineBytes) Core {
     std::array<Place, 8> places;
-    /// The one waiter that stays awake.
-    std::atomic<const Place*> poller{nullptr};
   };
 
  public:
@@ -51,37 +45,7 @@ class WatchBoard {
     Notice(const Notice&) = delete;
     Notice& operator=(const Notice&) = delete;
     ~Notice() {
-      if (place_ == nullptr) return;
-      place_->word.store(nullptr, kHint);
-      if (core_.poller != place_) return;
-      core_.poller = nullptr;
-      std::ranges::any_of(core_.places, wake);
-    }
-
-    void update(Watch watch) {
-      if (place_ == nullptr) return;
-      place_->seen.store(watch.seen, kHint);
-      place_->word.store(watch.word, std::memory_order_release);
-    }
-
-    /// The core's poller wakes those whose answers have come. Any other waiter sleeps until it is
-    /// woken, and returns true.
-    bool sleep_unless_poller() {
-      if (place_ == nullptr) return false;
-      place_->asleep = 1;
-      const Place* poller = nullptr;
-      if (!core_.poller.compare_exchange_strong(poller, place_) && poller != place_) {
-        const timespec longest{0, 4'000'000};
-        syscall(SYS_futex, &place_->asleep, FUTEX_WAIT_PRIVATE, 1, &longest);
-        place_->asleep = 0;
-        return true;
-      }
-      place_->asleep = 0;
-      for (Place& place : core_.places) {
-        const Watch watch{place.word.load(std::memory_order_acquire), place.seen.load(kHint)};
-        if (watch.word != nullptr && !watch.is_unchanged()) wake(place);
-      }
-      return false;
+      if (place_ != nullptr) place_->word.store(nullptr, kHint);
     }
 
     bool another_can_go_on() const {
@@ -92,12 +56,6 @@ class WatchBoard {
     }
 
    private:
-    static bool wake(Place& place) {
-      if (place.asleep == 0 || place.asleep.exchange(0) == 0) return false;
-      syscall(SYS_futex, &place.asleep, FUTEX_WAKE_PRIVATE, 1);
-      return true;
-    }
-
     Core& core_;
     Place* place_ = nullptr;
   };
