@@ -75,7 +75,6 @@ bool Link::enqueue(Read& read) {
     if (!inbox.closed && count < inbox.reads.size()) {
       inbox.reads[count] = &read;
       inbox.count.store(count + 1, std::memory_order_relaxed);
-      if (read.hurries) hurries_.store(true, std::memory_order_relaxed);
       return true;
     }
   }
@@ -116,7 +115,6 @@ void Link::drain(Inbox& inbox) {
 }
 
 bool Link::is_due_to_send(Instant now, Duration least_gap) const {
-  if (hurries_.load(std::memory_order_relaxed)) least_gap = std::min<Duration>(least_gap, 8us);
   return now >= send_at_.load(std::memory_order_relaxed) ||
          (now >= open_at_.load(std::memory_order_relaxed) && now >= last_sent() + least_gap &&
           has_mail());
@@ -215,7 +213,6 @@ Link::Queue* Link::queue_to_send(Instant now) {
 
 std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   const std::lock_guard lock(lock_);
-  store_if_changed(hurries_, false);
   drain_inboxes();
   Queue* queue = closed_ ? nullptr : queue_to_send(now);
   if (queue == nullptr) {

@@ -205,7 +205,6 @@ class Link {
   std::atomic<Instant> receive_at_{Instant::max()};
   std::atomic<Instant> reply_likely_at_{Instant::max()};
   alignas(kCacheLineBytes) std::atomic<Instant> attended_at_{};
-  alignas(kCacheLineBytes) std::atomic<bool> hurries_{false};
 
   std::array<Inbox, kInboxes> inboxes_;
   alignas(kCacheLineBytes) SpinLock send_lock_;

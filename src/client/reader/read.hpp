@@ -30,8 +30,6 @@ struct Read {
   std::atomic<std::uint8_t> retries{0};
   /// Part of a scan: it gives way to other reads.
   bool bulk = false;
-  /// Its task has waited twice already, so it should hardly gather.
-  bool hurries = false;
   /// Threads that differ here mostly queue their reads without meeting.
   std::uint8_t inbox = 0;
   /// Whoever waits for the read polls this lane.

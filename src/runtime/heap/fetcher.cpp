@@ -28,7 +28,6 @@ bool Fetcher::start_and_send(Space& space, std::span<const Wanted> objects, Acce
                              Instant now) {
   PinTable& pins = Scheduler::pins();
   pins.lookahead().clear();
-  ++pins.lookahead().trips;
   const client::Pace pace = Scheduler::of_this_thread().pace(now);
   const client::LaneIndex lane =
       access == Access::kOnce ? client::kCommonLane
@@ -146,7 +145,6 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
   fetch->retries.store(0, std::memory_order_relaxed);
   fetch->lane.store(lane, std::memory_order_relaxed);
   fetch->inbox = static_cast<std::uint8_t>(pins.thread().thread_number());
-  fetch->hurries = pins.lookahead().trips >= 3;
   fetch->bulk = access == Access::kOnce;
   fetch->container = space.id();
   fetch->hash = object.hash;

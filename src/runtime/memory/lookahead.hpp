@@ -52,9 +52,6 @@ class Lookahead {
     std::uint8_t lane;
   };
 
-  /// How often the task has missed.
-  int trips = 0;
-
   void clear() { fetching_.clear(); }
   /// `pool` tells whose fetches these are, because a thread may outlive a runtime.
   void add(std::uint64_t pool, const Fetching& fetching) {

@@ -129,7 +129,6 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
     task = std::make_unique<Task>(*this, group.stack_bytes_);
   }
   task->group = &group;
-  task->pins.lookahead().trips = 0;
   task->body = std::move(body);
   ++group.running_;
   run(*task);
