@@ -305,6 +305,18 @@ Seed 18042's stall needed a slow repair, so its clean run here says little about
 when a server was killed 60 ms after another had been judged slow. By the logs' timing, their shared shards then had no
 readable member until the repair ended, so a larger heap would pass 5 s. [A filling member now answers](ousted-copies.md).
 
+With that in place, these ran on 8 cores of the busy shared machine. A seed does not replay its faults exactly. The flush of 10 s that one of
+the earlier bulk runs saw did not recur, and its cause is unknown.
+
+| Commit | Seed | Seconds | Options | Faults | Calls | Longest miss | Longest flush | Violations |
+|---|---|---|---|---|---|---|---|---|
+| ca5f19b | 19053 | 240 | Bulk | 20 | 73 M | 0.11 s | 1.8 s | None |
+| 948906f | 19060 | 150 | Bulk, `--scenario survivor-dies` | 36 | 149 M | 0.08 s | 1.4 s | None |
+| | 19052 | 240 | Bulk | 44 | 66 M | 0.15 s | 3.1 s | [An early `PoolFull`](ousted-copies.md), 2,597 times |
+| | 19053 | 240 | Bulk | 24 | 106 M | 0.13 s | 1.9 s | None |
+| 301e664 | 19052 | 240 | Bulk | 68 | 212 M | 0.31 s | 1.8 s | None |
+| | 15161 | 300 | Tiny | 50 | 1.5 M | 1.1 s | 4.9 s | None. One open took 6.7 s. |
+
 ## What it cannot see
 
 Clean runs are evidence, not proof. Reading the runtime later found gaps in its ordering that an hour
