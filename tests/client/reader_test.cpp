@@ -339,6 +339,24 @@ TEST_F(ReaderTest, AnIdleCoreServesOneLinkAtATimeAndEachInTurn) {
   EXPECT_GE(std::min(first.reads, second.reads), 3U);
 }
 
+TEST_F(ReaderTest, ReadsThatGatherDoSoForLongerAtABusyServer) {
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
+  const auto leaves_after = [&](Duration wait, Duration gather_time) {
+    share_of_second(1);
+    const std::uint64_t requests = reader.stats().requests;
+    queue_read();
+    reader.poll(now + wait, {.gather_time = gather_time});
+    const bool left = reader.stats().requests > requests;
+    pass(1ms);
+    return left;
+  };
+  EXPECT_TRUE(leaves_after(20us, 10us));
+  first.busy_percent = 70;
+  EXPECT_FALSE(leaves_after(20us, 10us));
+  EXPECT_TRUE(leaves_after(40us, 10us));
+  EXPECT_TRUE(leaves_after(1us, 0us));
+}
+
 TEST_F(ReaderTest, TheBackgroundThreadHelpsOnlyWhileCoresAreBusyAndKeepsToTheirGathering) {
   queue_read();
   reader.help(now);

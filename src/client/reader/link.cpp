@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/per_thread.hpp"
+#include "client/reader/pace.hpp"
 #include "protocol/checksum.hpp"
 
 namespace farheap::client {
@@ -16,6 +17,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kIdleTime = 1ms;
 constexpr Duration kSecondLook = 3us;
+constexpr int kBusyPercentToGather = 30;
+constexpr Duration kGatherPerPercent = 1us;
 constexpr Duration kLongestGap = 200us;
 constexpr std::size_t kFullRequestReads = 32;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
@@ -114,9 +117,18 @@ void Link::drain(Inbox& inbox) {
   inbox.closed = closed_;
 }
 
+// A packet costs the server as much as the client, so reads that gather at all gather for longer at
+// a busy server.
+Instant Link::gathered_at(Duration gather_time) const {
+  if (gather_time == Duration::zero()) return last_sent();
+  const int excess = busy_percent_.load(std::memory_order_relaxed) - kBusyPercentToGather;
+  return last_sent() +
+         std::max(gather_time, std::min(excess * kGatherPerPercent, Pace::kLongestGather));
+}
+
 bool Link::is_due_to_send(Instant now, Duration least_gap) const {
   return now >= send_at_.load(std::memory_order_relaxed) ||
-         (now >= open_at_.load(std::memory_order_relaxed) && now >= last_sent() + least_gap &&
+         (now >= open_at_.load(std::memory_order_relaxed) && now >= gathered_at(least_gap) &&
           has_mail());
 }
 
@@ -129,7 +141,7 @@ bool Link::is_worth_a_poll(Instant now, Duration gather_time) const {
 Instant Link::next_worth_a_poll(Instant now, Duration gather_time) const {
   Instant reply_at = reply_likely_at_.load(std::memory_order_relaxed);
   if (reply_at <= now) reply_at = now + kSecondLook + (now - reply_at) / 2;
-  const Instant send_at = last_sent() + gather_time;
+  const Instant send_at = gathered_at(gather_time);
   return send_at > now ? std::min(send_at, reply_at) : reply_at;
 }
 
@@ -457,7 +469,7 @@ void Link::list_state(PrefetchList& list) {
   const std::scoped_lock lock(send_lock_, lock_);
   list.add(*this);
   list.add(requests_.data(), 2 * kCacheLineBytes);
-  list.add(urgent_.reads.data(), 1);
+  list.add(static_cast<const void*>(urgent_.reads.data()), 1);
   if (socket_) socket_->list_state(list);
 }
 

@@ -156,6 +156,7 @@ class Link {
   Instant urgent_may_go_at() const;
   Instant bulk_may_go_at() const;
   Queue* queue_to_send(Instant now);
+  Instant gathered_at(Duration gather_time) const;
   bool is_due_to_send(Instant now, Duration least_gap) const;
   bool has_mail() const;
   void drain_inboxes();

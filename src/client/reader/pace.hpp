@@ -1,11 +1,15 @@
 // How eagerly a thread that polls should serve the links, and what came of it.
 #pragma once
 
+#include <chrono>
+
 #include "base/clock.hpp"
 
 namespace farheap::client {
 
 struct Pace {
+  static constexpr Duration kLongestGather = std::chrono::microseconds(48);
+
   /// The least time between two packets to one server. It is zero unless the caller's core is short
   /// of time.
   Duration gather_time{};

@@ -27,11 +27,12 @@ class LoadMeter {
     last_round_ = now;
     if (spent_ == Spent::kBusy) busy_ += step;
     if ((total_ += step) < kWindow) return;
-    const double pressure =
-        (static_cast<double>(busy_.count()) / static_cast<double>(total_.count()) - kEasy) /
-        (kFull - kEasy);
+    const double busy_share =
+        static_cast<double>(busy_.count()) / static_cast<double>(total_.count());
+    const double pressure = std::clamp((busy_share - kEasy) / (kFull - kEasy), 0.0, 1.0);
+    // Like the queue that it prevents, gathering grows slowly at first.
     gather_time_ =
-        std::chrono::duration_cast<Duration>(kMostGather * std::clamp(pressure, 0.0, 1.0));
+        std::chrono::duration_cast<Duration>(client::Pace::kLongestGather * pressure * pressure);
     busy_ = busy_ * 3 / 4;
     total_ = total_ * 3 / 4;
   }
@@ -43,7 +44,6 @@ class LoadMeter {
  private:
   static constexpr Duration kLongestStep = std::chrono::microseconds(100);
   static constexpr Duration kWindow = std::chrono::milliseconds(2);
-  static constexpr Duration kMostGather = std::chrono::microseconds(48);
   static constexpr double kEasy = 0.3;
   static constexpr double kFull = 0.85;
 
