@@ -32,7 +32,7 @@ above. The last two columns are from 1 to 1.5 s after a stall of 100 ms.
 
 | | After a step up in load | During the stall | Later, dropping | Later, keeping |
 |---|---|---|---|---|
-| Before (cb3bec4) | 7.4 | 6.5 | 5.2 | 1.8, a third of the reads on streams |
+| Before (cb3bec4) | 7.4 | 6.5 | 5.2 | 1.8, with two reads in five on streams |
 | No probes; slower trials; hedges wait for twice the longest recent trip, and while both copies are silent | 3.9 | 4.8 | 3.2 | 1.4 |
 | A trial's pause carries over to the next; a needless hedge costs extra | 3.0 | 4.7 | 1.09 | 1.4 |
 | The budget leaks with time; a repeat is never hedged from it | 2.4 | 4.6 | 1.04 | 1.7 |
