@@ -18,10 +18,6 @@ bool is_slower(const Condition& one, const Condition& other) {
 float pull_of_second(const Condition& first, const Condition& second) {
   if (is_slower(first, second)) return 1;
   if (is_slower(second, first)) return -1;
-  if (first.pressure > 0) {
-    const std::chrono::duration<float> sum = first.round_trip + second.round_trip;
-    return (2 * (first.round_trip - second.round_trip) / sum) - kPreference;
-  }
   return first.pressure - second.pressure - kPreference;
 }
 
