@@ -30,7 +30,7 @@ constexpr Duration kSharedTime = 2ms;
 constexpr Duration kFirstRoundTrip = 1ms;
 constexpr Duration kLongestRoundTrip = 200ms;
 constexpr Duration kLongestWait = 500ms;
-constexpr Duration kPatienceSlack = 15us;
+constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 constexpr Duration kPatiencePerLoad = 4us;
 
 // Below this, a server's queue is too short to be worth steering around.

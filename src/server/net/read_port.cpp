@@ -16,7 +16,7 @@ constexpr int kMaxReceivesPerTurn = 4;
 constexpr std::size_t kMaxWaiting = 512;
 /// About a full turn. A stand-in finds nothing of the port in its cache, so helping sooner costs a
 /// busy server more than it saves.
-constexpr Duration kLongestAbsence = std::chrono::microseconds(16);
+constexpr Duration kLongestAbsence = std::chrono::microseconds(35);
 
 }  // namespace
 
