@@ -39,7 +39,23 @@ A read that goes to a stream now keeps the background thread stepping the heap.
 | All datagrams lost | 29.0 against 14.3: 2.03 times | 30.3 against 16.6: 1.83 times |
 | Those over 300 B lost | 29.8 against 14.0: 2.13 times | 31.2 against 16.4: 1.90 times |
 
-The target is 2, so it is narrowly missed. A stream read passes to the background thread and back, and through TLS.
+The target is 2, so that narrowly missed it. The guess was the two hops to and from the background thread. Timestamps along one miss showed
+another cost as large: the session looked over all of its state, 64 shards of credit included, before it sent the read and again after the reply.
+
+| Median µs, alternating in one run on a busy machine | Before | The read goes at once, and that look waits up to 0.5 ms (423e2f5) |
+|---|---|---|
+| To the background thread | 2.5 | 2.2 |
+| Until it is asked for | 1.8 | 0.4 |
+| TLS and framing, both ways | 2.3 | 2.5 |
+| The kernel and the server | 12.8 | 12.8 |
+| Install, and back to the waiting thread | 1.0 | 1.1 |
+| The whole miss | 20.6 | 19.4 |
+
+Two more such runs gained 1.5 and 2.9 µs. On an idle Zen 3 machine the ratios are now 1.71, 1.84 and 2.01 with all datagrams lost, and 1.99, 1.81 and 1.88 with the large ones.
+A stream that the waiting thread drives itself was not built. It needs a second connection to each server, and could save about 3 µs more.
+The bare round trip takes 8.5 or 14 µs on the Zen 5 machine from one run to the next, probably with its two cores' place on the host, so one ratio there says little.
+
+The tries are now fewer and further apart than described above, because they fed [overloads](overload.md).
 
 ## Loss after a stall
 

@@ -227,7 +227,7 @@ new reads fell back on the slow one and waited 5 ms. They now stay, until they a
 
 The load goes where it should in every phase. The small run meets the target, at 1.09 times the even p99, and the full one misses it in
 two moves of three. Its workers were 75% to 91% busy, and its senders had lost their cores for 1.8% of the time, where 0.5% spoils a p99.
-Whether the spikes are the senders' or the pool's is not known. A server's capacity was not measured apart: the rates assume 125,000
+The spikes were [explained later](many-light-clients.md). A server's capacity was not measured apart: the rates assume 125,000
 requests a second for each worker.
 
 Steering does not help `hot-server --rate 7e5`, whose second server has two workers and takes a sixth of the reads. The p99 was 252 µs with 1,000
@@ -307,7 +307,7 @@ the row for B is the real test, and in its worst second B still had 76%.
 
 The tails are bad, and worst with the load spread evenly, which came first, straight after a step up from 12,000 a second. For up to 6 s on end both
 servers were over half busy and shed requests, answering and shedding together up to 3.5 times as many as were offered, and a read took up to 2 s. That looks like hedges and repeats
-feeding an overload, but the cause was not found. With such a baseline, the ratio of the p99s says nothing.
+feeding an overload, as [it was](overload.md). With such a baseline, the ratio of the p99s says nothing.
 In the earlier ramp to flat out, at 72,000 a second, the coordinator also called A slow, though it had no fault. With no third server, it kept its shards.
 
 **A slow server.** Four machines each read one heap of 500,000 keys flat out, in 64 concurrent queries of 16 keys, from four servers with default settings.

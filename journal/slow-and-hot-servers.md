@@ -1,6 +1,6 @@
 # Slow servers and hot servers: the leader's part
 
-Nothing here was timed on an idle machine. The figures are simulated time, from `tests/sim/hazards/slow_server_test.cpp`
+Nothing here was timed on an idle machine. Unless a pool is named, the figures are simulated time, from `tests/sim/hazards/slow_server_test.cpp`
 and `tests/coordinator/load_test.cpp`.
 
 ## A server that is slow but alive
@@ -66,3 +66,19 @@ too little.
 
 In the model, 100 heaps that want 1.3 times one server of four leave no server over 0.9 after 1 s, and none over 0.75 after 3.
 That is slower than the readers' own steering, and is meant for the heaps whose packets steering would split.
+
+### On a running pool
+
+`hot-server --clients 8 --objects 8 --workers 1 --second-workers 1 --cores 8 --background-cores 3 --data 64MiB --writes 0.02 --seconds 2` has heaps whose misses share packets,
+so steering leaves them until a queue forms. One run each, on half of a busy machine:
+
+| Further options | Each server's busy share | p99, µs |
+|---|---|---|
+| `--rate 1.2e5` | 83%, 43% | 543 |
+| With `--rebalance` | 71%, 54% | 305 |
+| `--rate 1.6e5 --spare-servers 2` | 84%, 73%, 0, 0 | 485 |
+| With `--rebalance --warm-up 14`: 2 rounds of swaps, then 4 moves | 41%, 44%, 47%, 58% | 165 |
+
+Two servers cannot both be half busy on the two cores that a test may have. A fault rule that burns time for each request was rejected on paper: the leader believes at most four times its
+own estimate of a read, so it would have moved everything. The threshold became a setting instead, and the test runs at 2%. That same bound showed that the
+estimate ignored a reply's bytes, which it now counts.
