@@ -34,12 +34,12 @@ server's own p99 was 131. That server's p99 alone is 138 to 201 µs against 75 w
 | A heartbeat over 1,000 heaps took a worker's core for over 1 ms | A profile by thread | Slices of 20 µs (8be04c1). Its gain was lost in the noise. |
 | Any such stall started a storm of repeats | Thousands of requests shed a second, at 85% busy | [overload.md](overload.md) |
 
-At quarter size, on three machines with 8 vCPUs, the last two took the worst settled second from 9.4, 4.2 and 16.4 ms to 3.1, 1.3 and 10.3.
+At quarter size, on three machines with 8 vCPUs, the worst settled second went from 9.4, 4.2 and 16.4 ms to 3.1, 1.3 and 10.3 between cb3bec4 and 5e559e5, which span the last two.
 The first is an artifact of many clients in one process only in its size: any program stalled once for each doubling of its table.
 
 ## Three designs
 
-**Fetch the cold state at once** (e09774a, eaf840a; kept). A heap that has not missed for 200 µs keeps a flat list of the 15 places that a miss touches, and
+**Fetch the cold state at once** (e09774a, eaf840a; kept). A heap that has not missed for 200 µs keeps a flat list of the 18 places that a miss touches, and
 prefetches them together. Its read also leaves at once, however busy the thread, since it has nothing to gather. A worker prefetches the heap while it decrypts.
 
 **Go round queues sooner** (3c4b793; lost). The client hedges at twice the round trip plus 15 µs, not 80. An idle worker stands in after 16 µs, not 35.
@@ -68,6 +68,6 @@ It is no better, and it leaves the load less even, probably because much of a ro
 
 ## What is left
 
-In the moving hot set the load is even within the first second of every move, and the workers are then 83% to 94% busy. Even load that never moves has no second under 198 µs
+In the moving hot set the load is nearly even in every phase, and the workers are 83% to 94% busy. Even load that never moves has no second under 198 µs
 there. So no steering can meet 200 µs on that machine. It takes a cheaper request, or a third server. A request costs such a worker 11 µs, where the
 bare echo's whole round trip is 19.
