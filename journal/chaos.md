@@ -317,6 +317,25 @@ the earlier bulk runs saw did not recur, and its cause is unknown.
 | 301e664 | 19052 | 240 | Bulk | 68 | 212 M | 0.31 s | 1.8 s | None |
 | | 15161 | 300 | Tiny | 50 | 1.5 M | 1.1 s | 4.9 s | None. One open took 6.7 s. |
 
+## Pulled reads, rollbacks, fast clears and noted frees
+
+The promises were set against the runs once more after these had changed. To show that a run reaches each path, that path was broken in a scratch build.
+
+| Change | The gap | Added | Broken by | Reported |
+|---|---|---|---|---|
+| A paused copy is rolled back | `survivor-dies` crashed the owner only after the survivor's death. | `sleep-through-attach` | Restoring nothing | 26 `lost_save` in one episode |
+| A filling member answers | Servers were cut off from each other, so no pull could succeed until the repair could too. | `read-through-repair` | Pulling no objects | 225 `stale_read` in one episode, with `--bulk 64MiB` |
+| `clear` takes constant time | One clear in 20,000 steps of one container | `clears` | Accepting a fetch from before the clear | 21 `stale_read` in 20 s |
+| A group's free waits for plain writes | Pointers were removed only in the group that freed their objects. | Groups in `pointers` | Freeing at once | 686 `dangling_pointer` in 20 s |
+| `Heap::collect` | Never called | `collect` | Not tried | |
+| Widening | No fault came during a load. | `fail-during-load` | Not tried | |
+
+**A slow repair also slows the evidence.** The repair is held back by delay between servers, so each pulled read takes a round trip of that. With
+only the small containers, the broken build gave 19 wrong answers in three episodes, and none in one episode on three servers. The bulk map keeps hundreds of reads
+in flight. Blocking the repair until the kill was tried too, and caught no more.
+
+One break went unreported in two runs of 20 s: sending the next batch before a drop has been acknowledged. Whether that can give a wrong answer was not worked out.
+
 ## What it cannot see
 
 Clean runs are evidence, not proof. Reading the runtime later found gaps in its ordering that an hour

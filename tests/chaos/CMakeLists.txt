@@ -12,6 +12,9 @@ farheap_chaos_test(Takeovers ${brief} --scenario takeovers)
 farheap_chaos_test(Exit ${brief} --scenario exit)
 farheap_chaos_test(Backup ${brief} --scenario backup)
 farheap_chaos_test(NarrowPath ${brief} --scenario narrow-path)
+farheap_chaos_test(SleepThroughAttach ${brief} --scenario sleep-through-attach --servers 3)
+farheap_chaos_test(ReadThroughRepair ${brief} --scenario read-through-repair --servers 3
+                   --bulk 64MiB --bulk-rate 20000 --bulk-threads 1)
 farheap_chaos_test(StopServers ${brief} --scenario stop-servers)
 farheap_chaos_test(RestartWhenFull ${brief} --scenario restart-when-full --capacity 32MiB)
 farheap_chaos_test(LargeObjects ${brief} --scenario large-objects --capacity 128MiB)
@@ -45,6 +48,9 @@ endfunction()
 farheap_catches(one-ack lose-leading-copy)
 farheap_catches(incomplete-read stalled-repair)
 farheap_catches(no-levelling fail-over-after-attach)
+
+farheap_chaos_test(Clears --seed 3 --seconds 1 --rate 2000 --only clears --scenario crash-loop)
+farheap_chaos_test(Collect --seed 3 --seconds 1 --rate 2000 --only pointers --scenario collect)
 
 foreach(container groups tree)
   farheap_chaos_test(Crashes.${container} --seed 3 --seconds 1 --servers 3 --only ${container}

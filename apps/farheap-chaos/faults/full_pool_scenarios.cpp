@@ -54,6 +54,22 @@ void fill_pool(const Scene& scene) {
   std::this_thread::sleep_for(kRoomReturnLimit);
 }
 
+// A heap that grows this fast is being moved to more servers when the fault comes.
+void fail_during_load(const Scene& scene) {
+  scene.chronicle.begin_filling();
+  const std::size_t value_bytes = scene.dice.between(200, 8 * kKiB);
+  Ballast ballast(scene.stage.pool(), "ballast", value_bytes, value_bytes);
+  std::future<void> load =
+      std::async(std::launch::async, [&] { repeat_while_unavailable([&] { ballast.fill(); }); });
+  linger(scene.dice, 0, 4000);
+  fault_server(scene);
+  hold(scene);
+  scene.stage.heal();
+  load.get();
+  give_back(scene, ballast);
+  std::this_thread::sleep_for(kRoomReturnLimit);
+}
+
 // For a moment the pool has both of a server's lives, and must not sell the room of either twice.
 // If it did, the last kill would stop all saving.
 void restart_when_full(const Scene& scene) {

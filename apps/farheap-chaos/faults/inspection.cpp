@@ -61,13 +61,22 @@ void expect_equal_copies(cluster::LocalCluster& pool, const std::string& heap, R
   });
 }
 
-}  // namespace
-
-Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions options) {
+HeapOptions options_for(cluster::LocalCluster& pool, HeapOptions options) {
   options.pool = pool.pool();
   options.key_file = pool.key_file();
   if (!options.runtime) options.runtime = Runtime({.budget_bytes = 32 * kMiB});
-  return Heap::open(name, options);
+  return options;
+}
+
+}  // namespace
+
+Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions options) {
+  return Heap::open(name, options_for(pool, std::move(options)));
+}
+
+void collect_here(cluster::LocalCluster& pool, const std::string& name) {
+  const HeapOptions options = options_for(pool, {.create = false, .take_over = true});
+  fmt::print(stderr, "  ({} objects collected)\n", Heap::collect(name, options));
 }
 
 CommandResult run_farheap(cluster::LocalCluster& pool, std::vector<std::string> arguments) {

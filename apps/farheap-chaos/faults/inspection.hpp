@@ -14,6 +14,9 @@ namespace farheap::chaos {
 /// Opens a heap in this process, with a small runtime of its own unless `options` has one.
 Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions options);
 
+/// `Heap::collect`, in this process.
+void collect_here(cluster::LocalCluster& pool, const std::string& name);
+
 struct CommandResult {
   int status = 0;
   /// The last line of it.

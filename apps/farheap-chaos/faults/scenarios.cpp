@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "farheap/errors.hpp"
 #include "faults/inspection.hpp"
 
 namespace farheap::chaos {
@@ -86,6 +87,39 @@ void survivor_dies(const Scene& scene) {
   linger(scene.dice, 0, 2000);
   if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);
   linger(scene.dice, 0, 500);
+}
+
+// A server is paused with writes that another lacks. The next owner reads without it, and then that
+// other one dies. So the paused copy must supply what was read, and not what it was sent last.
+void sleep_through_attach(const Scene& scene) {
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  block(scene, "server-*", "server-*");
+  crash_with_lagging_copy(scene, servers[0]);
+  pause(scene, servers[1]);
+  audit_heaps(scene);
+  if (scene.dice.one_in(2)) start_owners(scene);
+  if (scene.dice.one_in(2)) {
+    scene.stage.resume(servers[1]);
+    linger(scene.dice, 0, 1000);
+  }
+  kill(scene, servers[0]);
+  linger(scene.dice, 0, 2000);
+  scene.stage.heal();
+  audit_heaps(scene);
+}
+
+// Some shards have no complete member for as long as a slow repair takes. Their reads are answered
+// by a new member, from what it pulls out of a replaced server.
+void read_through_repair(const Scene& scene) {
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  scene.stage.network().delay("server-*", "server-*", scene.dice.between(150, 400) * 1ms);
+  pause(scene, servers[0]);
+  linger(scene.dice, 1500, 3000);
+  scene.stage.resume(servers[0]);
+  kill(scene, servers[1]);
+  linger(scene.dice, 1000, 4000);
+  if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);
+  hold(scene);
 }
 
 // The network delivers a dead owner's last packets after its successor has started work.
@@ -257,6 +291,21 @@ void rival(const Scene& scene) {
   expect_in_use(scene.stage.pool(), scene.any_client().heap(), scene.report);
 }
 
+// Nothing that the history can still read may go with what the crash left behind.
+void collect(const Scene& scene) {
+  Supervisor& client = scene.any_client();
+  scene.chronicle.note(fmt::format("kill {}, and collect its heap", client.name()));
+  client.kill();
+  if (scene.dice.one_in(2)) fault_server(scene);
+  try {
+    collect_here(scene.stage.pool(), client.heap());
+  } catch (const Unavailable&) {
+    scene.stage.heal();
+    repeat_while_unavailable([&] { collect_here(scene.stage.pool(), client.heap()); });
+  }
+  client.audit(10s);
+}
+
 // Looks for harm from earlier episodes that no read has met yet.
 void inspect(const Scene& scene) {
   for (const auto& client : scene.clients) {
@@ -280,6 +329,8 @@ constexpr std::array kScenarios{
     Scenario{"fail-over-after-attach", fail_over_after_attach, 1},
     Scenario{"stalled-repair", stalled_repair, 1},
     Scenario{"survivor-dies", survivor_dies, 1},
+    Scenario{"sleep-through-attach", sleep_through_attach, 1},
+    Scenario{"read-through-repair", read_through_repair, 1},
     Scenario{"late-packets", late_packets, 1},
     Scenario{"crash-loop", crash_loop, 1},
     Scenario{"etcd-forgets", etcd_forgets, 1},
@@ -287,6 +338,7 @@ constexpr std::array kScenarios{
     Scenario{"drain", drain, 1},
     Scenario{"nothing-saves", nothing_saves, 1},
     Scenario{"fill-pool", fill_pool, 2},
+    Scenario{"fail-during-load", fail_during_load, 1},
     Scenario{"restart-when-full", restart_when_full, 1},
     Scenario{"large-objects", large_objects, 1},
     Scenario{"stop-servers", stop_servers, 2},
@@ -296,6 +348,7 @@ constexpr std::array kScenarios{
     Scenario{"backup", back_up, 1},
     Scenario{"narrow-path", narrow_path, 1},
     Scenario{"rival", rival, 1},
+    Scenario{"collect", collect, 1},
     Scenario{"inspect", inspect, 2},
 };
 

@@ -48,6 +48,7 @@ void take_over(Supervisor& client, Chronicle& chronicle);
 
 /// The scenarios in which the pool is full.
 void fill_pool(const Scene& scene);
+void fail_during_load(const Scene& scene);
 void restart_when_full(const Scene& scene);
 void large_objects(const Scene& scene);
 

@@ -24,9 +24,9 @@ WallTime wall_time() {
 
 std::string_view name_of(Container container) {
   static constexpr std::array kNames{
-      "map",    "pointers", "owners", "vector", "cache",   "queues", "lists",
-      "frames", "fields",   "piles",  "orders", "sizes",   "swings", "locals",
-      "guards", "expiries", "young",  "bulk",   "appends", "groups", "tree"};
+      "map",    "pointers", "owners",  "vector", "cache",  "queues", "lists",  "frames",
+      "fields", "piles",    "orders",  "sizes",  "swings", "locals", "guards", "expiries",
+      "young",  "bulk",     "appends", "groups", "tree",   "clears"};
   return kNames.at(static_cast<std::size_t>(container));
 }
 

@@ -53,6 +53,7 @@ enum class Container : std::uint8_t {
   kAppends,
   kGroups,
   kTree,
+  kClears,
 };
 
 struct Key {

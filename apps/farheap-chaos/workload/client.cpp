@@ -56,7 +56,8 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kYoung, open_young, 6},
                                    SubjectKind{Container::kAppends, open_appends, 4},
                                    SubjectKind{Container::kGroups, open_groups, 6, true},
-                                   SubjectKind{Container::kTree, open_tree, 6, true}};
+                                   SubjectKind{Container::kTree, open_tree, 6, true},
+                                   SubjectKind{Container::kClears, open_clears, 4, true}};
 
 class Client {
  public:

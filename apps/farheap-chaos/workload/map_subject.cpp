@@ -16,15 +16,23 @@ namespace {
 
 using Map = HashMap<std::uint32_t, std::string>;
 
-constexpr std::uint32_t kMapKeys = 40'000;
-constexpr std::uint32_t kYoungKeys = 4000;
+struct MapShape {
+  Container container;
+  std::uint32_t keys;
+  /// Zero for a map that is never cleared.
+  std::uint32_t steps_per_clear = 0;
+};
+constexpr MapShape kLargeMap{Container::kMap, 40'000};
+constexpr MapShape kYoungMap{Container::kYoung, 4000, 20'000};
+/// Cleared so often that most crashes and flushes find a clear that is not saved yet.
+constexpr MapShape kClearedMap{Container::kClears, 64, 100};
 
 // To the history, `body` erases every key.
-void erase_young(Recorder& recorder, FunctionRef<void()> body) {
+void erase_all(Recorder& recorder, const MapShape& shape, FunctionRef<void()> body) {
   std::vector<Event> erasures;
-  erasures.reserve(kYoungKeys);
-  for (std::uint32_t index = 0; index < kYoungKeys; ++index)
-    erasures.push_back(recorder.begin(Call::kErase, {Container::kYoung, index & Key::kMaxIndex}));
+  erasures.reserve(shape.keys);
+  for (std::uint32_t index = 0; index < shape.keys; ++index)
+    erasures.push_back(recorder.begin(Call::kErase, {shape.container, index & Key::kMaxIndex}));
   const Outcome outcome = recorder.act(Call::kOther, erasures.front().key, [&](Token) { body(); });
   for (const Event& erasure : erasures)
     recorder.end(erasure, outcome == Outcome::kOk ? outcome : Outcome::kUnknown);
@@ -32,16 +40,18 @@ void erase_young(Recorder& recorder, FunctionRef<void()> body) {
 
 class MapSubject final : public Subject {
  public:
-  MapSubject(Heap& heap, Recorder& recorder, Container container, std::uint32_t keys)
-      : Subject(recorder, container, keys), map_(heap.root<Map>(name_of(container))) {}
+  MapSubject(Heap& heap, Recorder& recorder, const MapShape& shape)
+      : Subject(recorder, shape.container, shape.keys),
+        shape_(shape),
+        map_(heap.root<Map>(name_of(shape.container))) {}
 
  private:
   void step(Key key, Dice& dice) override {
     const std::uint32_t roll = dice.below(100);
     if (dice.one_in(40'000)) {
       iterate();
-    } else if (key.container == Container::kYoung && dice.one_in(20'000)) {
-      erase_young(recorder(), [&] { map_.clear(); });
+    } else if (shape_.steps_per_clear != 0 && dice.one_in(shape_.steps_per_clear)) {
+      erase_all(recorder(), shape_, [&] { map_.clear(); });
     } else if (dice.one_in(100)) {
       use_batch(dice);
     } else if (roll < 35) {
@@ -179,13 +189,18 @@ class MapSubject final : public Subject {
     });
   }
 
+  MapShape shape_;
   Map map_;
 };
 
 }  // namespace
 
 std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder) {
-  return std::make_unique<MapSubject>(heap, recorder, Container::kMap, kMapKeys);
+  return std::make_unique<MapSubject>(heap, recorder, kLargeMap);
+}
+
+std::unique_ptr<Subject> open_clears(Heap& heap, Recorder& recorder) {
+  return std::make_unique<MapSubject>(heap, recorder, kClearedMap);
 }
 
 // An owner knows more about a container that it made than about one that it found. So every second
@@ -194,7 +209,7 @@ std::unique_ptr<Subject> open_map(Heap& heap, Recorder& recorder) {
 std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder) {
   const std::vector<std::string> roots = heap.root_names();
   if (recorder.owner() % 2 == 0 && std::ranges::count(roots, name_of(Container::kYoung)) != 0) {
-    erase_young(recorder, [&] {
+    erase_all(recorder, kYoungMap, [&] {
       heap.remove_root(name_of(Container::kYoung));
       heap.flush();
     });
@@ -204,7 +219,7 @@ std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder) {
       for (const auto& [index, value] : old) fresh.put(index, value);
     });
   }
-  return std::make_unique<MapSubject>(heap, recorder, Container::kYoung, kYoungKeys);
+  return std::make_unique<MapSubject>(heap, recorder, kYoungMap);
 }
 
 }  // namespace farheap::chaos

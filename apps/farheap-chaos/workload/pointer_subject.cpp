@@ -63,7 +63,13 @@ class PointerSubject final : public Subject {
     const Pointer old =
         slots_.update(key.index, [&](Pointer& slot) { return std::exchange(slot, made); });
     // The write has taken effect, so a failure to free must not become its outcome.
-    recorder().act(Call::kOther, key, [&](Token) { old.free(); });
+    recorder().act(Call::kOther, key, [&](Token) { free(old); });
+  }
+
+  // A group is sent at once, while the plain write that removed the pointer may never be.
+  void free(Pointer pointer) {
+    if (recorder().owner() % 3 != 0) return pointer.free();
+    heap_.atomically([&](Group& group) { group.free(pointer); });
   }
 
   Seen update(Key key, Token token) {

@@ -82,6 +82,7 @@ std::unique_ptr<Subject> open_locals(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_guards(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_expiries(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_young(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_clears(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_appends(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_groups(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_tree(Heap& heap, Recorder& recorder);
