@@ -14,9 +14,9 @@ namespace {
 constexpr Duration kTimeBetweenGrowthLooks = std::chrono::milliseconds(400);
 constexpr std::size_t kShardsInSample = 8;
 /// A server is taken to need this long to give half of a heap away: a fixed time for reports and
-/// records, and the copying at a rate that a slow network still reaches.
+/// records, and the copying at a rate that a busy server on a slow network still reaches.
 constexpr double kLeastWideningSeconds = 4;
-constexpr double kSlowCopyBytesPerSecond = 50e6;
+constexpr double kSlowCopyBytesPerSecond = 10e6;
 /// A burst into a pool with plenty of room is not taken to go on for ever.
 constexpr double kMostExpectedGrowth = 2;
 /// Less growth than this share of a server is left to the balancer.
@@ -25,7 +25,7 @@ constexpr double kLeastSurge = 0.05;
 constexpr double kRoomyOutlook = 0.5;
 /// As a share of the source's. In a pool that is filling evenly, forecasts differ by chance, and
 /// widening is no help.
-constexpr double kMostFullnessOfTarget = 0.7;
+constexpr double kMostFullnessOfTarget = 0.78;
 
 double sampled_shard_bytes(const Pool& pool, const Heap& heap) {
   const auto count = static_cast<ShardIndex>(std::min(heap.record.shards.size(), kShardsInSample));
