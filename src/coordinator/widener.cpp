@@ -27,14 +27,6 @@ constexpr double kRoomyOutlook = 0.5;
 /// widening is no help.
 constexpr double kMostFullnessOfTarget = 0.78;
 
-/// Room comes free only as a move ends, and moves that share a source all end late together.
-bool has_enough_moves(const Server& source, double shard_bytes) {
-  constexpr double kShardsAtOnce = 2.5;
-  constexpr double kQuickBytes = 100e6;
-  return busy_moving(source) || static_cast<double>(source.assigned.outgoing_bytes) >=
-                                    std::max(kShardsAtOnce * shard_bytes, kQuickBytes);
-}
-
 double sampled_shard_bytes(const Pool& pool, const Heap& heap) {
   const auto count = static_cast<ShardIndex>(std::min(heap.record.shards.size(), kShardsInSample));
   double bytes = 0;
@@ -137,7 +129,7 @@ void Widener::widen(const Surge& surge) {
     Server& second = pool_.roster.at(shard.members[1].server);
     if (!first.takes_shards() || !second.takes_shards()) continue;
     Server& source = outlook(first) >= outlook(second) ? first : second;
-    if (outlook(source) <= levels.crowded() || has_enough_moves(source, surge.shard.now)) continue;
+    if (outlook(source) <= levels.crowded() || busy_moving(source)) continue;
 
     const auto rank = [&](const Server& server) {
       const bool roomy = outlook(server, surge.shard.expected) <= kRoomyOutlook;
