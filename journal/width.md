@@ -78,4 +78,22 @@ The two causes were not measured apart. The first version had two faults. In a p
 reached 5.1. Now a target must be under 0.7 times as full as the source, which gave 4.6 and 4.0 in two runs. And it put preferred copies on servers of second copies, so the heap ended on 15 to 18 read
 servers, where it now ends on 12.
 
-It has not been run on separate machines. The forecast assumes that a server can give away 50 MB/s, and the tunnels there gave 31 for each shard.
+### On separate machines
+
+This is the rehearsal's load again, with default widths: 230 million objects on 24 servers of one vCPU. Each figure is one run.
+
+| | Load | Slowest ten seconds, M puts a second |
+|---|---|---|
+| No forecast | 243 s | 0.00, and three more of 0.05 or less |
+| Copying assumed at 50 MB/s, as in the table above | 159 s | 0.37 |
+| And targets up to 0.78 as full, so that seven copies give to five | 145 s | 0.00 |
+| And copying assumed at 10 MB/s (in use) | 132, 166 s | 0.51, 0.20 |
+| And only about three moves from a server at once (19bc326) | 165 s | 0.26 |
+
+So the stalls are shorter there, but not gone. In the run of 132 s, about 60 moves were under way from when the fullest server was half full, and hardly any ended for 25 s. A server that the load
+saturates gave shards away at perhaps a third of the rate at which it filled. Fewer moves at once should each have ended sooner, but no gain showed.
+
+In the runs of 165 and 166 s, three and four saturated servers were also judged slow. After the first such verdict the fullest server had over 20 copies, where it had 17, presumably because a
+replacement goes to the heap's other homes. That hid whatever the limit was worth. What remains to try is to pace the writer while its moves lag, and to let a repair use the forecast.
+
+With the constants in use, one run of `outgrow --capacity 320MiB` on a busy machine loaded 1.8 M objects a second, with one wait of 0.3 s. The crowded pool's mean width was 4.3 to 4.5.
