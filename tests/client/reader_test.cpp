@@ -210,7 +210,7 @@ TEST_F(ReaderTest, ReadsLeaveASlowPathAndComeBackWhenItIsFast) {
 TEST_F(ReaderTest, ASlowPathIsNoRefugeFromAPassingStall) {
   gap = 6ms;
   first_trip = 5ms;
-  share_of_second(100);
+  share_of_second(35);  // Much later, the news would expire and a read would try the path again.
   ASSERT_EQ(share_of_second(10), 1);
   start_read();
   ASSERT_TRUE(is_hedged_after(300us));
