@@ -102,7 +102,8 @@ class Failover : public Scenario {
   void shape(cluster::ClusterOptions& pool) const {
     const Cpus& cpus = pool.server.cpus;
     const std::size_t workers = std::max<std::size_t>(cpus.size() / (kSurvivors + 1), 1);
-    const std::uint64_t survivor_bytes = (rig_.data_bytes * 3 / 2) + (64 * kMiB);
+    // Two survivors must hold both copies, and the victim's capacity must fit the machine.
+    const std::uint64_t survivor_bytes = (rig_.data_bytes * 27 / 20) + (64 * kMiB);
     for (std::size_t i = 0; i <= kSurvivors; ++i) {
       cluster::ServerOptions& server = pool.uneven_servers.emplace_back();
       server.capacity_bytes = i == kVictim ? kSurvivors * survivor_bytes : survivor_bytes;
