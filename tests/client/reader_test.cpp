@@ -358,6 +358,8 @@ TEST_F(ReaderTest, ReadsThatGatherDoSoForLongerAtABusyServer) {
 }
 
 TEST_F(ReaderTest, TheBackgroundThreadHelpsOnlyWhileCoresAreBusyAndKeepsToTheirGathering) {
+  // With two copies, steering may try the second while the first has yet to answer.
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
   queue_read();
   reader.help(now);
   EXPECT_EQ(reader.stats().requests, 0U);
