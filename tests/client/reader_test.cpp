@@ -220,6 +220,10 @@ TEST_F(ReaderTest, ASlowPathIsNoRefugeFromAPassingStall) {
   start_read();
   first.serve();
   EXPECT_EQ(first.reads, 0U);
+  gap = 600us;  // By now no link is still gathering, so a read that went there would be seen.
+  start_read();
+  first.serve();
+  EXPECT_EQ(first.reads, 0U);
 }
 
 // Each server's report trails its load, as a real one's does.
