@@ -1,6 +1,7 @@
 // A `HashMap` of strings, several times the local budget, through every way to read and write it.
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -164,6 +165,8 @@ class MapSubject final : public Subject {
   // A batch that throws does not say how far it got.
   void write_many(std::span<const std::uint32_t> indexes, bool erases) {
     std::vector<Event> writes;
+    // It begins before its key is locked, since a clear that comes after that is later than it.
+    std::optional<Event> next_update;
     const auto end_writes = [&](Outcome outcome) {
       for (const Event& write : std::exchange(writes, {})) recorder().end(write, outcome);
     };
@@ -174,12 +177,16 @@ class MapSubject final : public Subject {
         map_.erase_many(indexes);
         return;
       }
+      next_update = recorder().begin(Call::kUpdate, key_at(indexes.front()));
       map_.update_many(indexes, [&](std::size_t i, std::string& value) {
         end_writes(Outcome::kOk);
-        Event& write = writes.emplace_back(recorder().begin(Call::kUpdate, key_at(indexes[i])));
+        Event& write = writes.emplace_back(std::exchange(next_update, std::nullopt).value());
         write.seen = replace_value(write.key, value, write.began);
+        if (i + 1 < indexes.size())
+          next_update = recorder().begin(Call::kUpdate, key_at(indexes[i + 1]));
       });
     });
+    if (next_update) recorder().end(*next_update, Outcome::kDeclined);
     end_writes(outcome == Outcome::kOk ? Outcome::kOk : Outcome::kUnknown);
   }
 
