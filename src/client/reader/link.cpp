@@ -189,31 +189,6 @@ bool Link::poll(Instant now, Duration gather_time) {
   return replies != 0;
 }
 
-bool Link::exchange(const Read& read, absl::FunctionRef<void(std::string_view)> on_found) {
-  const std::scoped_lock lock(receive_lock_, send_lock_);
-  if (!socket_ || has_work()) return false;
-  RequestBuffer buffer;
-  protocol::ReadRequestBuilder builder(buffer);
-  if (!builder.add(read.container, read.key)) return false;
-  const std::uint64_t id = builder.digest(next_serial_++) * kSlots;
-  socket_->send(builder.finish(id));
-  bool answered = false;
-  bool found = false;
-  const auto take = [&](std::string_view reply) {
-    protocol::ReadReplyParser parser(reply);
-    protocol::ReadItem item;
-    if (!parser.valid() || parser.id() != id || !parser.next(item)) return;
-    answered = true;
-    found = item.status == protocol::ReadStatus::kFound &&
-            protocol::object_checksum(read.hash, item.value) == item.checksum;
-    if (found) on_found(item.value);
-  };
-  for (int looks = 0; !answered && looks < 10'000; ++looks) {
-    socket_->receive(receive_buffer(), take, false);
-  }
-  return found;
-}
-
 void Link::send_due(Instant now, Duration least_gap) {
   if (!is_due_to_send(now, least_gap) || !send_lock_.try_lock()) return;
   const std::lock_guard lock(send_lock_, std::adopt_lock);

@@ -74,8 +74,6 @@ class Link {
   bool is_worth_a_poll(Instant now, Duration gather_time) const;
   /// When that will next be so, for one that has just polled.
   Instant next_worth_a_poll(Instant now, Duration gather_time) const;
-  /// A prototype: one read, sent and awaited with no queue, request record or timer.
-  bool exchange(const Read& read, absl::FunctionRef<void(std::string_view)> on_found);
   void send_due(Instant now, Duration least_gap);
   /// Takes in replies, hedges late requests and sends. True if any reply came.
   bool poll(Instant now, Duration gather_time);

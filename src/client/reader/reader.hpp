@@ -30,10 +30,6 @@ class Reader final : private LinkOwner {
   }
   /// Takes over one reference to the read. It leaves with its lane's next `send_ready` or `poll`.
   void enqueue(Read& read) { reroute(read, nullptr); }
-  bool exchange(const Read& read, absl::FunctionRef<void(std::string_view)> on_found) {
-    Link* link = pair_of(read.hash).copies[0]->first_link(kCommonLane);
-    return link != nullptr && link->exchange(read, on_found);
-  }
   /// A hint that this thread is about to queue a read with this hash.
   void expect(std::uint64_t hash, std::uint32_t thread_number) const;
   /// Reads that gather are left to the next poll.

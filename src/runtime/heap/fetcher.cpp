@@ -57,23 +57,6 @@ void Fetcher::note_miss(Space& space, std::uint64_t hash, Instant now) {
 
 void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
                     Patience& patience) {
-  // A prototype, for timing only: nothing stops its reply from replacing a newer write.
-  if (!Scheduler::of_this_thread().has_other_tasks()) {
-    client::Read read{.container = space.id(), .hash = hash, .key = std::string(key)};
-    const auto install = [&](std::string_view value) {
-      Entry* entry = engine_.try_allocate(
-          {queue_for(hash, access), Urgency::kReadMiss, space.index(), key, value.size()});
-      if (entry == nullptr) return;
-      value.copy(entry->value_data(), value.size());
-      if (!insert_over_fetch(space, *entry, hash)) return Store::discard(*entry);
-      Counters& counters = space.counters(Scheduler::pins());
-      space.count_references(1);
-      space.count_resident(counters, *entry);
-      ++counters.misses;
-      entry->change_locked(State::kFresh, State::kWriter);
-    };
-    if (reader_.exchange(read, install)) return;
-  }
   const Instant now = Clock::now();
   if (patience.deadline == Instant::max()) note_miss(space, hash, now);
   if (now >= patience.deadline) heap_.throw_unavailable();
