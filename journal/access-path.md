@@ -173,6 +173,45 @@ Write-heavy traffic is the weakest case. `all-writes` failed at 2 M/s, two third
 59 ms. Yet on another machine it held 3 M/s for 2 s with the [test for stalled shards](write-back.md#a-stalled-shard) switched off, and had a p99 of 551 µs with it
 on. That is one pair of runs, and the first thing to repeat. The flat-out p99 is 20.2 to 20.4 ms in every run, which is the pacer's longest wait.
 
+## In turn for a minute
+
+202fcf5 and 008a7a5 at 8 M/s, alternating on one idle Zen 3 machine:
+
+| | p99, µs | Bad seconds | Longest flush, ms | Held |
+|---|---|---|---|---|
+| 202fcf5 | 176, 150, 173 | 3, 1, 4 | 868, 606, 813 | 2 of 3 |
+| 008a7a5 | 163, 156, 226 | 5, 2, 26 | 733, 705, 2,559 | 1 of 3 |
+
+The usual second was as good, and the worst were worse. The third run's bad seconds came while the host was slow, and its flush starved, which led to
+[cleaning ahead](cleaning-ahead.md). A tracer then charged each query to the stages of its slowest read, at 9 M/s:
+
+| Queries | Share | Not yet started | Gathering | To the server | In it, with the 10 injected | Back | Install | Resuming |
+|---|---|---|---|---|---|---|---|---|
+| Under 100 µs | 79% | 1 | 22 | 10 | 17 | 13 | 4 | 4 |
+| 100 to 150 | 17% | 6 | 33 | 16 | 22 | 21 | 7 | 9 |
+| 150 to 200 | 3.5% | 27 | 38 | 21 | 29 | 28 | 9 | 14 |
+| 200 to 400 | 0.8% | 47 | 44 | 31 | 34 | 34 | 11 | 20 |
+
+No stage makes the tail. Each doubles, and the wait to start takes over as soon as a slow spell leaves the threads short. The controller was not settling in a bad state. A rate holds when it is under about
+four fifths of what the machine makes flat out **in its slowest spell**, and one machine's spells ran from 10.4 to 14.7 M/s.
+
+Then 67dcf6f against 008a7a5, alternating, in runs of 6 s:
+
+| | 008a7a5 | 67dcf6f |
+|---|---|---|
+| Flat out, M/s | 12.3, 12.3, 13.5 | 13.0, 12.4, 12.6 |
+| p50 and p99 at 9 M/s, µs | 81, 79, 75; 181, 176, 184 | 69, 71, 73; 168, 164, 166 |
+| p99 at 10 M/s | 192, 183, 188 µs | 174 µs, 61 ms, 375 µs |
+| `all-writes` flat out, M/s; its longest flush, s | 3.3, 3.6, 4.2; 2.0 to 2.5 | 3.9, 4.3, 4.4; 1.0 to 1.2 |
+| `plain-threads` at 2.5 M/s, p50 and p99 | 74 to 524 µs; 7 to 36 ms | 46 µs; 432 to 497 µs |
+| `dependent-batches` at 4 M/s, p99, µs | 256, 249, 257 | 264, 249, 264 |
+| Two cores, flat out, M/s | 3.3, 2.9, 2.9 | 3.0, 3.6, 3.4 |
+| `hot-server --rate 7e5`, p99 of 1,000 clients and of 10, µs | 185, 170, 253; 105 to 111 | 1,123, 161, 236; 112 to 117 |
+| A `Ptr` read in the CPU's cache; resident, ns | 28, 31, 39; 217, 219, 307 | 22, 22, 24; 421, 293, 370 |
+
+**The flat-out rate did not rise**, though profiles had eviction and write-back down by a quarter against the benchmark's own time. Something else that came in between took it back, and we have not
+found what. The handling of [contended keys](hot-keys.md) is a suspect: switching its part in batches off gained 0 to 4% with seven threads, on an overloaded machine. A resident read looks slower too, and that is also unexplained.
+
 ## What is left
 
 1. The kernel's sockets, at about a ninth of an access, and most of a lone miss.

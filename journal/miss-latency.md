@@ -159,6 +159,15 @@ the server's lookup, and the client's index and install add about 2.3 µs. So th
 The ratio is still about 1.4. The bare trip itself ran from 7.1 to 10.4 µs between runs, probably with the host's placing of the cores, so the ratio says little in any one. A connected socket for each busy
 channel would save 0.4 µs more, and was measured only with bare sockets.
 
+### The second design: no queue at all
+
+63e0186 has a thread with no tasks seal its request, send it, and spin on that one socket. There is no fetch, inbox, request record, timer or round of the scheduler.
+Switched every 256 misses inside one run, its median was 10.3 to 12.2 µs against 11.5 to 14.7, in the nine calm rounds of two runs. It won each of them, by 0.9 to 2.5 µs, and the bare trip was 9.5.
+
+So **the floor of 1.3 was wrong**: this is about 1.15. It is not in the product, because it is not safe as it stands. It needs a fetch in the index, or a late reply could
+replace a newer write. It must also hand a late read to the link's timers, and feed the round trip and the load signal that hedges and steering use. We did not find out how much of
+the gain survives that, or whether it comes from the queues or from the tighter polling. It is the next thing to try, and `dependent` would gain on each of its trips.
+
 ## Wrong guesses
 
 - **That private sockets had been shown useless.** They are, alone. The servers were the limit, and hid the gain.
