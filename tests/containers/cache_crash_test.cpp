@@ -117,13 +117,16 @@ class CacheRecountTest : public CrashTest {
 };
 
 TEST_F(CacheRecountTest, StoresDoNotWaitForItAndStayWithinTheCapacity) {
+  // The open reads both copies of the last writes, up to 1 MiB, depending on when the kill came.
+  const std::uint64_t bytes_to_open = heap().stats().bytes_received;
+  EXPECT_LT(bytes_to_open, kFullBytes / 4);
   auto cache = heap().root<Blobs>("full", kFullBytes);
   for (std::uint64_t key = kManyKeys; key < kManyKeys + 100; ++key) {
     EXPECT_EQ(cache.get_or_compute(key, [&] { return pattern(key, kValueBytes); }),
               pattern(key, kValueBytes));
   }
   EXPECT_FALSE(cache.empty());
-  EXPECT_LT(heap().stats().bytes_received, kFullBytes / 10);
+  EXPECT_LT(heap().stats().bytes_received - bytes_to_open, kFullBytes / 20);
   expect_exact_totals(cache, kManyKeys + 100);
   EXPECT_GE(cache.size(), kManyKeys - 1);
 }
