@@ -336,6 +336,55 @@ in flight. Blocking the repair until the kill was tried too, and caught no more.
 
 One break went unreported in two runs of 20 s: sending the next batch before a drop has been acknowledged. Whether that can give a wrong answer was not worked out.
 
+**The recorder made a false accusation.** Seed 22111 reported 12 `stale_read` in `clears`: an update saw a value that a finished clear had erased, or
+was itself lost. A write of `update_many` was recorded as beginning inside its callback, with its key already locked. That was exact while `clear` waited for
+guards. Now a clear can pass between the lock and the record, and rightly erases that write. A delay of 300 µs at that spot gave 51 violations in 1.3 million
+calls, and none once the write was dated from the previous key's callback. The history could not be judged again, so the seed was run again.
+
+## The last runs for 0.3
+
+The library and the servers are those of 67dcf6f. Seeds 15161 and 19053 used the scenarios from before the additions above, so that they drew the same
+episodes as before. "Alone" is 8 vCPUs.
+
+| Machine | Seed | Seconds | Options | Faults | Calls | Longest miss | Longest flush | Violations |
+|---|---|---|---|---|---|---|---|---|
+| Shared | 22001 | 1500 | | 474 | 49.4 M | 1.43 s | 5.1 s | |
+| | 22002 | 1260 | | 427 | 41.2 M | 1.05 s | 4.7 s | |
+| | 15161 | 900 | Tiny | 187 | 8.7 M | 0.99 s | 2.6 s | |
+| | 22003 | 900 | `--capacity 28MiB` | 235 | 13.0 M | 0.04 s | 5.6 s | **1** |
+| | 22004 | 840 | `--servers 3 --lose-two` | 303 | 29.0 M | 0.76 s | 2.1 s | **15,110** |
+| | 22005 | 420 | `--only pointers --scenario overlap` | 232 | 9.2 M | 0.03 s | 0.0 s | |
+| | 22111 | 240 | `--rate 40000 --only clears` | 75 | 30.0 M | 0.35 s | 0.7 s | |
+| | 22204 | 240 | `--rate 100000 --only clears --scenario rival --clients 1` | 57 | 43.5 M | 0.04 s | 0.0 s | |
+| | 22205 | 240 | Bulk, `single` | 43 | 399 M | 0.36 s | 2.2 s | |
+| | 22106 | 240 | Bulk, `single` | 42 | 315 M | 1.38 s | 4.2 s | |
+| Alone | 19053 | 240 | Bulk | 33 | 144 M | 0.22 s | 0.8 s | |
+| | 22101 | 180 | Bulk | 26 | 87 M | 0.07 s | 1.0 s | |
+| | 22103 | 180 | Bulk | 28 | 115 M | 0.09 s | 3.2 s | |
+| | 22102 | 240 | Bulk, `read-through-repair` | 34 | 230 M | 0.06 s | 1.3 s | |
+| | 22104 | 240 | Bulk, `sleep-through-attach` | 40 | 118 M | 0.04 s | 0.6 s | |
+| | 22105 | 180 | Bulk, `overlap` | 68 | 173 M | 0.05 s | 1.1 s | |
+| | 22106 | 240 | Bulk, `single` | 42 | 281 M | 1.34 s | 9.0 s | |
+| | 22107 | 180 | Bulk, `crash-loop` | 185 | 118 M | 0.04 s | 0.7 s | |
+| | 22108 | 270 | `--servers 12 --clients 1 --capacity 512MiB`, `fail-during-load` | 16 | 4.3 M | 0.10 s | 0.0 s | |
+| | 22109 | 240 | `--rate 100000 --only map` | 82 | 32.9 M | 0.32 s | 2.2 s | |
+| | 22110 | 270 | `--rate 60000` | 87 | 26.6 M | 1.01 s | 4.7 s | |
+| | 22111 | 240 | `--rate 40000 --only clears` | 75 | 30.2 M | 0.23 s | 0.6 s | 12, the recorder's |
+| Nine | 22121 | 490 | `work --rate 3000` | 16 of the pool, 27 of clients | 5.3 M | 0.28 s | 1.1 s | |
+| | 22122 | 490 | The same, at the same time | Those 16, and 26 | 5.2 M | 0.26 s | 2.6 s | |
+
+These are not fixed. The causes come from reading the code, and were not forced in a test.
+
+| Seed | Finding | Cause |
+|---|---|---|
+| 22004 | 137 `stale_read`, all of them a cache's misses after the double loss | A waiting put whose store throws `DataLost` erases its key, so that no older value shows. The key is then known to be absent. |
+| 22004 | 14,973 `UsageError` from stored pointers, after the double loss | Both heaps had been imported by `backup`. The ID in an imported heap's pointers is one object, and an open that has lost it goes on with the heap's own. It would have to be kept in the heap's record. |
+| 22003 | The pool held 100.03% of its limit, or about 25 KB too much. | Probably [credit that was spent on one copy](stopping.md). The episode was not identified. |
+| 22106 | A flush took 9.0 s with one fault. | Its history was not kept. In a second run, every flush over 3 s met a partition between the client and one server. |
+
+The pool was upgraded under load from c35d229, 202fcf5 and 008a7a5. An earlier try from c35d229 stopped because the script wanted a healthy status at once from the first new
+leader, which says `WAITING` until it has heard every server. That came back once in 28 restarts of a lone coordinator.
+
 ## What it cannot see
 
 Clean runs are evidence, not proof. Reading the runtime later found gaps in its ordering that an hour
