@@ -46,3 +46,8 @@ Running each `update` on the holder's core would beat the floor, but the job use
 ## What remains
 
 The key now changes hands every 780 ns, which is twice the floor. A thread with other tasks, or in an atomic group, backs off only briefly, since it has better things to do.
+
+## From 7 threads to 28
+
+On an idle Zen 3 machine, in one run, Zipf keys with 40% writes went from 29 to 28 M/s, where they had gone from 26 to 20. With 5% writes they got 44% of linear, against 19% for the
+table in RAM. Uniform keys got 64%, as that table did, and work that shares nothing got 79%. So the gain at 15 threads did not carry to the target.
