@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 constexpr double kStarvedShare = 0.35;
 constexpr double kUnstarvedShare = 0.06;
 constexpr std::uint32_t kLeastStarvedMillicores = 200;
-constexpr double kSaturatedShare = 0.8;
+/// A worker with no idle time reports well under 100%, since its empty looks for reads do not
+/// count.
+constexpr double kSaturatedShare = 0.55;
 constexpr Duration kStarvationRememberedFor = 2s;
 constexpr Duration kStarvedFor = 950ms;
 constexpr Duration kReportStandsFor = 1s;
