@@ -82,3 +82,12 @@ so steering leaves them until a queue forms. One run each, on half of a busy mac
 Two servers cannot both be half busy on the two cores that a test may have. A fault rule that burns time for each request was rejected on paper: the leader believes at most four times its
 own estimate of a read, so it would have moved everything. The threshold became a setting instead, and the test runs at 2%. That same bound showed that the
 estimate ignored a reply's bytes, which it now counts.
+
+## The main job's own server was judged slow
+
+In 60 s runs at 9 M/s on a slow machine, the program fell three seconds behind, where 202fcf5 fell 0.1 s behind. The pool's memory was up by a seventh, which gave it away. With the coordinator's log kept,
+five of six runs that offered 11 M/s had a slow verdict, with no fault at all. The repair then took the rate down to 8.9 M/s, and hot swaps followed for as long as the run lasted.
+
+When writes are the limit, the whole outbox queues at the busiest server, so its answers are always far later than the others'. The rule above should have spared it. Our reading is that it never reported 80%:
+a worker that is behind on writes looks for reads every 4 µs, and a look that finds none is not counted as busy. The mark is now 55%. The price is that a server behind a slow link
+is not replaced while other clients keep it that busy.

@@ -169,7 +169,7 @@ TEST_F(Load, AServerThatLosesHalfOfItsCoreIsReplacedUnlessAllDo) {
 TEST_F(Load, AServerThatIsLateFromOverloadIsNotReplacedUnlessItAlsoLosesItsCore) {
   start(4);
   const HeapId heap = open("a", kMiB);
-  server(1).busy_percent = 100;
+  server(1).busy_percent = 70;  // What a worker with no idle time can report.
   const auto report_for = [&](Duration duration, std::uint32_t starved, bool late) {
     for (const Instant end = now + duration; now < end; run_for(250ms)) {
       leader().machine->receive(1, LoadReport{1000, starved}, now);
