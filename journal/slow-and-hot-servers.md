@@ -89,5 +89,5 @@ In 60 s runs at 9 M/s on a slow machine, the program fell three seconds behind, 
 five of six runs that offered 11 M/s had a slow verdict, with no fault at all. The repair then took the rate down to 8.9 M/s, and hot swaps followed for as long as the run lasted.
 
 When writes are the limit, the whole outbox queues at the busiest server, so its answers are always far later than the others'. The rule above should have spared it. Our reading is that it never reported 80%:
-a worker that is behind on writes looks for reads every 4 µs, and a look that finds none is not counted as busy. The mark is now 55%, which is tested in the model and not yet confirmed on an idle machine. The price is that a server behind a slow link
+a worker that is behind on writes looks for reads every 4 µs, and a look that finds none is not counted as busy. The mark is now 55%. On another idle machine, three processes that offered 12 M/s for 8 s and then ran flat out had no verdict, and nor had three minutes at 7 M/s. That machine was faster and the overloads shorter, so it is not proof. The price is that a server behind a slow link
 is not replaced while other clients keep it that busy.
