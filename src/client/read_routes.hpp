@@ -30,6 +30,7 @@ struct ReadServer {
 struct ShardRoute {
   std::uint32_t count = 0;
   std::array<std::uint32_t, 2> servers{};  // Indices into `ReadRoutes::servers`, preferred first.
+  bool lost = false;
 
   bool operator==(const ShardRoute&) const = default;
 };

@@ -145,6 +145,9 @@ void SessionDriver::hang_up(LinkId link) { links_.erase(link); }
 void SessionDriver::publish(const RouteTable& table) {
   if (!on_routes_) return;
   ReadRoutes routes{.heap = table.heap, .shards = table.shards};
+  for (std::size_t shard = 0; shard < routes.shards.size(); ++shard) {
+    routes.shards[shard].lost = core_->record().shards[shard].lost;
+  }
   for (const RouteTable::Server& server : table.servers) {
     Link& link = links_.at(server.link);
     if (link.channels.empty()) {

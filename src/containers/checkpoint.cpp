@@ -2,10 +2,12 @@
 
 #include <array>
 #include <mutex>
+#include <optional>
 #include <utility>
 
 #include "containers/deadlines.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/space.hpp"
 
 namespace farheap::containers {
@@ -13,6 +15,18 @@ namespace {
 
 constexpr std::string_view kSummaryKey = "s";
 constexpr std::string_view kMarkKey = "m";
+
+struct CheckpointRecord {
+  std::optional<std::string> bytes;
+  bool is_lost = false;
+};
+
+CheckpointRecord read_checkpoint_record(const ObjectSpace& space, std::string_view key) try {
+  const ReadPin pin = space.read(key);
+  return {.bytes = pin ? std::optional<std::string>(pin.bytes()) : std::nullopt};
+} catch (const DataLost&) {
+  return {.is_lost = true};
+}
 
 }  // namespace
 
@@ -38,10 +52,18 @@ WritePin Checkpoint::put_without_credit(std::string_view key, std::size_t zero_b
   return pin;
 }
 
+bool Checkpoint::is_lost(std::string_view key) const {
+  return runtime::is_in_lost_shard(unwrap(space_), key);
+}
+
+// A summary of zeros says the same as a mark.
 void Checkpoint::mark() {
   const auto lock = lock_with_deadline(space_, mutex_);
   if (marked_) return;
-  WritePin mark = put_without_credit(kMarkKey, 0);
+  const bool blanks_summary = is_lost(kMarkKey) && !is_lost(kSummaryKey);
+  if (blanks_summary) give_up();
+  WritePin mark = blanks_summary ? put_without_credit(kSummaryKey, summary_bytes_)
+                                 : put_without_credit(kMarkKey, 0);
   unwrap(space_).save_first(mark);
   marked_ = true;
 }
@@ -51,11 +73,12 @@ void Checkpoint::recover_once(Restore restore) {
   const std::lock_guard lock(recovery_mutex_);
   if (recovered_) return;
   space_.prefetch(std::array{kSummaryKey, kMarkKey});
-  std::string summary;
-  if (const ReadPin pin = space_.read(kSummaryKey)) summary = pin.bytes();
-  const bool marked = static_cast<bool>(space_.read(kMarkKey));
-  const bool is_new = summary.empty() && !marked;
-  if (summary.empty()) {
+  const CheckpointRecord stored = read_checkpoint_record(space_, kSummaryKey);
+  const CheckpointRecord stored_mark = read_checkpoint_record(space_, kMarkKey);
+  std::string summary = stored.bytes.value_or("");
+  const bool marked = stored_mark.bytes || stored_mark.is_lost;
+  const bool is_new = summary.empty() && !stored.is_lost && !marked;
+  if (summary.empty() && !stored.is_lost) {
     mark();
     put_without_credit(kSummaryKey, summary_bytes_);
   }
@@ -70,8 +93,9 @@ void Checkpoint::recover_once(Restore restore) {
 void Checkpoint::save(FunctionRef<std::string()> summarise) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !recovered_ || !marked_) return;
+  if (has_given_up_ || is_lost(kSummaryKey) || is_lost(kMarkKey)) return;
   marked_ = false;
-  if (changes_ != 0) {
+  if (changes_ != 0 || has_given_up_) {
     marked_ = true;
     return;
   }

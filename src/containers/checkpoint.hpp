@@ -3,7 +3,8 @@
 // A mark is saved before the first change that follows a checkpoint, and erased only after the next
 // checkpoint and every change before it are saved. If a restart finds the mark, the container
 // rebuilds its summary from its objects. A flush never waits for a change here: it skips the
-// checkpoint, which costs a rebuild at worst. Thread-safe.
+// checkpoint, which costs a rebuild at worst. So does the loss of either record's shard.
+// Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -52,10 +53,13 @@ class Checkpoint {
   }
   /// For `before_flush`. No change runs during `summarise`, which may write objects of its own.
   void save(FunctionRef<std::string()> summarise);
+  /// The summary will not be exact again while this owner has the container.
+  void give_up() { has_given_up_ = true; }
 
  private:
   void recover_once(Restore restore);
   void mark();
+  bool is_lost(std::string_view key) const;
   WritePin put_without_credit(std::string_view key, std::size_t zero_bytes) const;
 
   ObjectSpace space_;
@@ -66,6 +70,7 @@ class Checkpoint {
   Mutex mutex_;
   std::atomic<std::uint32_t> changes_{0};
   std::atomic<bool> marked_{false};
+  std::atomic<bool> has_given_up_{false};
 };
 
 }  // namespace farheap::containers

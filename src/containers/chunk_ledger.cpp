@@ -46,7 +46,7 @@ void ChunkLedger::finish_opening() const {
 // Pushes and pops that no flush covered leave their chunks just outside the ends, with gaps. So the
 // work follows their number, not the sequence's size. False once a scan of the keys would be as
 // quick.
-bool ChunkLedger::free_strays_near_the_ends(std::uint64_t expected_objects) const {
+bool ChunkLedger::free_strays_near_the_ends(std::uint64_t expected_objects) const try {
   constexpr std::uint64_t kKeysScannedPerErase = 8;
   for (std::uint64_t reach = 0;;) {
     const std::uint64_t objects = space_.count();
@@ -58,6 +58,8 @@ bool ChunkLedger::free_strays_near_the_ends(std::uint64_t expected_objects) cons
       if (reach < held_.begin) space_.erase(bytes_of(held_.begin - reach - 1));
     }
   }
+} catch (const DataLost&) {
+  return true;  // A lost shard cannot be counted, and strays only take up room.
 }
 
 // An empty sequence that stands in the middle of a chunk keeps that chunk.

@@ -6,6 +6,9 @@
 //
 // IDs count up at the back, down at the front, and up in a range of their own for the middle, so
 // that a walk is mostly a strided stream. The lock is taken before any pin.
+//
+// If a rebuild meets a lost node, what lies beyond is unknown. The elements before it can still be
+// read and overwritten.
 #include "farheap/detail/linked_nodes.hpp"
 
 #include <absl/container/flat_hash_map.h>
@@ -26,6 +29,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/guards.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
 
 namespace farheap::detail {
@@ -85,8 +89,8 @@ class Ring final : public LinkedNodes, public SharedState {
       if (state == Checkpoint::State::kExact) summary_ = Stored<ListSummary>::load(summary);
       if (state == Checkpoint::State::kNew) {
         space().put(bytes_of(kEnd), bytes_of(Links{}));
-      } else if (state == Checkpoint::State::kStale || space().count() != summary_.size + 2) {
-        rebuild();  // The two were the end and the summary.
+      } else if (state == Checkpoint::State::kStale || has_strays()) {
+        rebuild();
       }
       size_ = summary_.size;
     });
@@ -97,9 +101,11 @@ class Ring final : public LinkedNodes, public SharedState {
 
   std::uint64_t size() const override {
     require_open();
+    require_whole();
     return size_.load(std::memory_order_acquire);
   }
   Id neighbour(Id id, Side side, Access access) const override {
+    if (id == kEnd && side == Side::kPrevious) require_whole();
     ReadPin node = pin(id, access);
     const Id found = links_of(node.bytes()).on(side);
     const std::size_t bytes = node.bytes().size();
@@ -132,6 +138,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
   Id insert(Id id, Side side, std::string_view value) override {
+    require_whole();
     const Checkpoint::Change change(checkpoint_);
     for (containers::Deposit deposit(space());; deposit.wait()) {
       unwrap(space()).wait_for_outbox();
@@ -139,9 +146,7 @@ class Ring final : public LinkedNodes, public SharedState {
       Links links;
       links.on(opposite(side)) = id;
       links.on(side) = links_of(pin(id, Access::kNormal).bytes()).on(side);
-      const Id added = links.next == kEnd       ? summary_.end_ids.end
-                       : links.previous == kEnd ? summary_.end_ids.begin - 1
-                                                : summary_.next_middle_id;
+      const Id added = unused_id(links);
       if (!deposit.try_cover({added, added + 1}, sizeof links + value.size())) continue;
       fetch(links.on(side));
       deposit.release(added);
@@ -175,6 +180,24 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
  private:
+  void require_whole() const {
+    if (!has_gap_) return;
+    throw DataLost("a list has lost an element, and with it the links to all that follow");
+  }
+  // The two are the end and the summary.
+  bool has_strays() const try {
+    return space().count() != summary_.size + 2;
+  } catch (const DataLost&) {
+    return false;  // A lost shard cannot be counted, and strays only take up room.
+  }
+  Id unused_id(Links links) const {
+    const bool is_front = links.next != kEnd && links.previous == kEnd;
+    Id next = links.next == kEnd ? summary_.end_ids.end
+              : is_front         ? summary_.end_ids.begin - 1
+                                 : summary_.next_middle_id;
+    return runtime::first_sound_id(unwrap(space()), [&] { return is_front ? next-- : next++; });
+  }
+
   ReadPin pin(Id id, Access access) const {
     ReadPin node = space().read(bytes_of(id), access);
     if (!node) throw_erased();
@@ -218,6 +241,7 @@ class Ring final : public LinkedNodes, public SharedState {
 
   std::optional<Id> erase(Id id, std::optional<std::string_view> expected, Take take) {
     require_element(id);
+    require_whole();
     const Checkpoint::Change change(checkpoint_);
     std::size_t value_bytes = 0;
     std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
@@ -245,6 +269,14 @@ class Ring final : public LinkedNodes, public SharedState {
 
   void rebuild() {
     const Checkpoint::Change change(checkpoint_);
+    try {
+      follow_links();
+    } catch (const DataLost&) {
+      has_gap_ = true;
+      checkpoint_.give_up();
+    }
+  }
+  void follow_links() {
     if (!space().read(bytes_of(kEnd))) space().put(bytes_of(kEnd), bytes_of(Links{}));
     summary_ = {};
     absl::flat_hash_map<Id, std::uint64_t> reached;  // A bit for each ID.
@@ -268,6 +300,7 @@ class Ring final : public LinkedNodes, public SharedState {
   Checkpoint checkpoint_;
   Mutex mutex_;
   ListSummary summary_;
+  bool has_gap_ = false;
   std::atomic<std::uint64_t> size_{0};
 };
 

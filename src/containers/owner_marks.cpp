@@ -10,6 +10,7 @@
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/saved_pages.hpp"
@@ -36,6 +37,8 @@ constexpr std::size_t kMostUnpaidMarks = 512;
 constexpr Duration kUnpaidTime = 2s;
 // The barrier may be waiting for something that the caller holds.
 constexpr Duration kLongestPause = 1ms;
+// A mark keeps out of a lost shard by taking the number of a period that will never come.
+constexpr std::uint64_t kPeriodsApart = std::uint64_t{1} << 48;
 constexpr std::size_t kErasuresPerTurn = 256;
 constexpr std::size_t kErasuresToWarm = 8;
 
@@ -151,7 +154,8 @@ void OwnerMarks::open_change(std::uint64_t object) {
   const std::lock_guard lock(shard.mutex);
   auto found = shard.marks.find(object);
   if (found == shard.marks.end()) {
-    const Key key{object, period_};
+    Key key{object, period_};
+    while (runtime::should_avoid(unwrap(marks_), bytes_of(key))) key.period += kPeriodsApart;
     save_mark(key);
     found = shard.marks.emplace(object, Mark{key.period}).first;
     ++marked_;

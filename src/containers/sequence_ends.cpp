@@ -2,8 +2,10 @@
 //
 // A chunk is made at its full size before anything is staged for it, so `PoolFull` goes to the
 // caller that adds an element and never to a flush.
+#include <algorithm>
 #include <optional>
 #include <stdexcept>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
@@ -70,7 +72,11 @@ void ChunkedSequence::refuse_calls() noexcept {
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
   if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
-    space().write(containers::bytes_of(packing_.chunk_of(first_staged)));  // Only to fetch it.
+    try {
+      space().write(containers::bytes_of(packing_.chunk_of(first_staged)));  // Only to fetch it.
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // The snapshot reports it.
+    }
   }
   std::unique_lock lock = lock_for_flush();
   const ItemRange snapshot = take_snapshot();
@@ -90,9 +96,12 @@ std::unique_lock<Mutex> ChunkedSequence::lock_for_flush() {
 }
 
 ItemRange ChunkedSequence::take_snapshot() {
-  drain();
+  if (!try_drain()) {
+    const ItemRange staged{stored_end(), end()};
+    if (std::exchange(reported_lost_, staged) != staged) unwrap(space()).heap().note_lost_write();
+  }
   has_noted_removal_ = false;
-  return intact_since_snapshot_ = {begin(), end()};
+  return intact_since_snapshot_ = {begin(), std::max(begin(), stored_end())};
 }
 
 void ChunkedSequence::note_removal() {
@@ -137,6 +146,20 @@ void ChunkedSequence::drain() {
   if (stored_end() == end()) return;
   WritePin chunk = write_chunk(stored_end(), Access::kNormal);
   drain_into(chunk);
+}
+
+bool ChunkedSequence::try_drain() {
+  try {
+    drain();
+    return true;
+  } catch (const DataLost&) {
+    if (begin() != end()) return false;
+  }
+  // All that was staged has been popped, so the chunk may be freed.
+  const auto stage = lock_stage();
+  stored_end_.store(end(), std::memory_order_release);
+  stage_limit_ = 0;
+  return true;
 }
 
 // Elements are read faster from a chunk, since threads can keep copies of its lines.
@@ -282,7 +305,7 @@ void ChunkedSequence::trim_if_much_is_dead() {
 }
 
 void ChunkedSequence::prepare_to_free() {
-  drain();
+  try_drain();
   stage_limit_ = 0;  // The chunk that the stage was for may be among the dead.
   popped_bytes_ = 0;
 }

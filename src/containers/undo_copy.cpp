@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <exception>
 #include <utility>
 
 #include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::detail {
@@ -30,6 +32,27 @@ struct BlockKey {
 
   std::array<char, 1 + sizeof(std::uint64_t)> bytes{};
 };
+
+void require_sound_shard(const ObjectSpace& space, std::string_view key) {
+  if (!runtime::is_in_lost_shard(unwrap(space), key)) return;
+  throw DataLost(
+      "a sequence cannot be rearranged, because the copy that guards its elements would lie in a "
+      "shard that has lost every copy");
+}
+
+// A copy that is armed has a first block, so a record that is lost matters only if one exists.
+ReadPin read_undo_record(const ObjectSpace& space) {
+  std::exception_ptr loss;
+  try {
+    return space.read(UndoCopy::kRecordKey, Access::kOnce);
+  } catch (const DataLost&) {
+    loss = std::current_exception();
+  }
+  for (const UndoCopy::Area area : {0, 1}) {
+    if (space.read(BlockKey(area, 0), Access::kOnce)) std::rethrow_exception(loss);
+  }
+  return {};
+}
 
 // After a crash the copy may have the only pointer to an object, and the collector must see it.
 std::size_t cut_between_pointers(std::string_view bytes, std::size_t most, std::uint64_t heap) {
@@ -112,7 +135,7 @@ UndoCopy::UndoCopy(ChunkedSequence& sequence, ItemRange positions)
 
 // Format 2 gave each element that is not packed a block of its own.
 std::unique_ptr<UndoCopy> UndoCopy::left_in(ChunkedSequence& sequence) {
-  const ReadPin stored = sequence.space().read(kRecordKey, Access::kOnce);
+  const ReadPin stored = read_undo_record(sequence.space());
   if (!stored) return nullptr;
   auto copy = std::make_unique<UndoCopy>(sequence, ItemRange{});
   stored.bytes().copy(reinterpret_cast<char*>(&copy->record_), sizeof(Record));
@@ -146,6 +169,7 @@ void UndoCopy::write_elements(std::uint64_t part, std::string_view bytes) {
 }
 
 void UndoCopy::put(Area area, std::string_view block) {
+  require_sound_shard(space_, BlockKey(area, blocks_in_[area]));
   const std::uint64_t number = blocks_in_[area]++;
   blocks_made_[area] = std::max(blocks_made_[area], number + 1);
   space_.put_first(BlockKey(area, number), block, Access::kOnce);
@@ -175,6 +199,7 @@ void UndoCopy::arm_as_they_stand() {
 }
 
 void UndoCopy::arm(Area area) {
+  if (!armed_ && unwrap(space_).is_flushed()) require_sound_shard(space_, kRecordKey);
   record_.area = area;
   record_.stream_blocks = streamed_ ? blocks_in_[area] : 0;
   // No restart ever sees a temporary.

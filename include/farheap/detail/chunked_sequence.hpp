@@ -292,6 +292,8 @@ class ChunkedSequence final : public SharedState {
   /// Tells the heap that the sequence has a removal which only a barrier will save.
   void note_removal();
   void drain();
+  /// False if the stage's chunk is lost. The elements then stay staged.
+  bool try_drain();
   void drain_if_local();
   void drain_into(WritePin& chunk);
   bool try_cover(containers::Deposit& deposit, std::uint64_t position,
@@ -341,6 +343,8 @@ class ChunkedSequence final : public SharedState {
   /// Of elements that are chunks by themselves, since dead chunks were last freed.
   std::uint64_t popped_bytes_ = 0;
   std::unique_ptr<containers::ChunkLedger> ledger_;
+  /// What was staged when a flush last said that its chunk is lost.
+  ItemRange reported_lost_;
   /// Taken before the main lock. It guards `undo_`.
   Mutex rearranging_mutex_;
   std::atomic<const void*> rearranger_{nullptr};

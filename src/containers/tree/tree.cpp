@@ -18,7 +18,7 @@
 #include "farheap/detail/shared_state.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -50,7 +50,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   void recover() {
     checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
       if (state == Checkpoint::State::kExact) size_ = Stored<TreeSummary>::load(summary).size;
-      if (state == Checkpoint::State::kStale) size_ = count_entries();
+      if (state == Checkpoint::State::kStale) recount();
     });
   }
   void before_flush() override {
@@ -59,6 +59,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   std::uint64_t size() const override {
     require_open();
+    if (size_is_lost_) throw DataLost("an ordered map cannot be counted, since a part is lost");
     return static_cast<std::uint64_t>(std::max<std::int64_t>(size_, 0));
   }
 
@@ -274,7 +275,23 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     return detail::atomically(unwrap(space()).heap(), body);
   }
 
-  std::int64_t count_entries() const {
+  // A scan is quicker, but it needs every shard, and a walk only those that the map is in.
+  void recount() try {
+    const bool can_scan = !unwrap(space()).heap().lost_shards().any();
+    size_ = can_scan ? count_by_scan() : count_by_walk();
+  } catch (const DataLost&) {
+    size_is_lost_ = true;
+    checkpoint_.give_up();
+  }
+
+  std::int64_t count_by_walk() const {
+    std::int64_t count = 0;
+    LeafWalk walk(space(), shape_, versions_, {});
+    for (std::string_view key, value; walk.next(key, value);) ++count;
+    return count;
+  }
+
+  std::int64_t count_by_scan() const {
     std::int64_t count = 0;
     for (ObjectScan scan = space().scan(); scan.next();) {
       if (Checkpoint::owns(scan.key())) continue;
@@ -287,6 +304,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   const TreeShape shape_;
   alignas(kCacheLineBytes) Checkpoint checkpoint_;
   std::atomic<std::int64_t> size_{0};
+  bool size_is_lost_ = false;
   mutable LeafVersions versions_;
 };
 

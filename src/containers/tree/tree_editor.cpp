@@ -3,6 +3,7 @@
 #include "base/check.hpp"
 #include "containers/tree/descent.hpp"
 #include "runtime/groups/open_group.hpp"
+#include "runtime/heap/lost_keys.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -86,7 +87,8 @@ bool TreeEditor::erase(std::string_view key) {
 }
 
 NodeEntry TreeEditor::add_node(const NodeDraft& draft) {
-  const NodeId id = unwrap(group_).new_id();
+  const NodeId id =
+      runtime::first_sound_id(unwrap(space_), [&] { return unwrap(group_).new_id(); });
   group_.create_bytes(space_, bytes_of(id), draft.encode(shape_));
   return {draft.low.value_or(draft.entries.front().key), keep(bytes_of(id))};
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/fork.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
 
@@ -101,7 +102,10 @@ ObjectScan ObjectSpace::scan(bool keys_only) const {
 
 void ObjectSpace::clear() const { unwrap(*this).clear(); }
 
-std::uint64_t ObjectSpace::new_id() const { return open_heap_of(*this).catalog().new_id(); }
+std::uint64_t ObjectSpace::new_id() const {
+  runtime::Catalog& catalog = open_heap_of(*this).catalog();
+  return runtime::first_sound_id(unwrap(*this), [&] { return catalog.new_id(); });
+}
 
 ObjectSpace ObjectSpace::make_temporary() const {
   return open_heap_of(*this).catalog().make_temporary();

@@ -59,16 +59,19 @@ std::shared_ptr<client::HeapSession> OpenHeap::attach(const HeapOptions& options
         "which `farheap cluster up` prints");
   }
   const Pending<std::shared_ptr<client::HeapSession>> opened;
-  client::HeapSession::open(
-      engine_->background().loop(),
-      {.pool = options.pool.empty() ? from_environment : options.pool,
-       .key_file = options.key_file,
-       .heap_name = name_,
-       .create = options.create,
-       .take_over = options.take_over,
-       .timeout = timeout_,
-       .on_routes = [this](const client::ReadRoutes& routes) { fetcher_.set_routes(routes); }},
-      opened.callback());
+  client::HeapSession::open(engine_->background().loop(),
+                            {.pool = options.pool.empty() ? from_environment : options.pool,
+                             .key_file = options.key_file,
+                             .heap_name = name_,
+                             .create = options.create,
+                             .take_over = options.take_over,
+                             .timeout = timeout_,
+                             .on_routes =
+                                 [this](const client::ReadRoutes& routes) {
+                                   lost_shards_.follow(routes);
+                                   fetcher_.set_routes(routes);
+                                 }},
+                            opened.callback());
   return opened.take();
 }
 
@@ -246,7 +249,11 @@ void OpenHeap::wait_for_barrier(FunctionRef<bool()> is_done) {
 void OpenHeap::flush_attachments() {
   for (const auto& space : spaces_.all()) {
     const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
-    if (attachment) attachment->before_flush();
+    try {
+      if (attachment) attachment->before_flush();
+    } catch (const DataLost&) {
+      note_lost_write();
+    }
   }
 }
 
@@ -282,11 +289,11 @@ void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
 }
 
 void OpenHeap::flush() {
-  const std::uint64_t told = told_runs_to_lost_shards_;
+  const std::uint64_t told = told_losses_;
   barrier_.flush();
-  const std::uint64_t runs = session_->stats().runs_to_lost_shards;
-  if (runs == told) return;
-  if (!ErrorsUnheard::on_this_thread()) told_runs_to_lost_shards_ = runs;
+  const std::uint64_t losses = session_->stats().runs_to_lost_shards + lost_writes_;
+  if (losses == told) return;
+  if (!ErrorsUnheard::on_this_thread()) told_losses_ = losses;
   throw DataLost(
       fmt::format("some writes to heap \"{}\" went to a shard that has lost every copy, and cannot "
                   "be read; all "

@@ -17,6 +17,7 @@
 #include "runtime/engine.hpp"
 #include "runtime/heap/catalog.hpp"
 #include "runtime/heap/fetcher.hpp"
+#include "runtime/heap/lost_shards.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/write_back/barrier.hpp"
@@ -85,6 +86,8 @@ class OpenHeap final : public Job,
   void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog = nullptr);
   /// The program's own flush. It throws `DataLost` if a write since the last went to a lost shard.
   void flush();
+  /// A write that has returned cannot be saved, since what it changes is lost. A flush will say so.
+  void note_lost_write() { ++lost_writes_; }
   /// Waits until everything in the outbox is saved.
   void save_queued();
   [[noreturn]] void throw_unavailable() const;
@@ -98,6 +101,7 @@ class OpenHeap final : public Job,
     return protocol::shard_of(hash, shard_count_);
   }
   std::uint32_t shard_count() const { return shard_count_; }
+  const LostShards& lost_shards() const { return lost_shards_; }
   Duration timeout() const { return timeout_; }
   Engine& engine() const { return *engine_; }
   client::HeapSession& session() const { return *session_; }
@@ -127,13 +131,15 @@ class OpenHeap final : public Job,
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
   std::atomic<bool> told_fenced_{false};
-  std::atomic<std::uint64_t> told_runs_to_lost_shards_{0};
+  std::atomic<std::uint64_t> lost_writes_{0};
+  std::atomic<std::uint64_t> told_losses_{0};
   std::optional<std::uint64_t> accesses_at_failed_close_;
 
   const std::shared_ptr<Engine> engine_;
   const std::string name_;
   const Duration timeout_;
   Fetcher fetcher_;
+  LostShards lost_shards_;
   std::shared_ptr<client::HeapSession> session_;
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;

@@ -62,6 +62,7 @@ bool Scan::next() {
     ++position_;
     if (exists) return true;
   }
+  if (loss_) std::rethrow_exception(loss_);
   return false;
 }
 
@@ -80,6 +81,9 @@ bool Scan::turn_page() {
   asked_.pop_front();
   try {
     page_ = asked.page.take();
+  } catch (const DataLost&) {
+    loss_ = std::current_exception();
+    page_ = {};
   } catch (...) {
     ask(asked.request);  // So that the caller can go on once the pool is back.
     throw;

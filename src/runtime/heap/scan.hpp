@@ -4,10 +4,12 @@
 // caller keeps fetching the objects that it is given, as it must to change them, they are fetched
 // ahead.
 //
-// While a container is wholly resident, its keys come from the index instead.
+// While a container is wholly resident, its keys come from the index instead. If a shard is lost,
+// it goes through all the others before it throws.
 #pragma once
 
 #include <deque>
+#include <exception>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -53,6 +55,7 @@ class Scan {
   bool uses_pool_ = false;
   protocol::ShardIndex next_shard_ = 0;
   std::deque<Asked> asked_;
+  std::exception_ptr loss_;
   /// Rises with each resident object, and falls faster with each remote one.
   int residency_ = 0;
   /// Rises with each object that the caller fetches, and falls slowly with each that it does not.

@@ -1,0 +1,29 @@
+// Tells the keys of lost shards, without asking the pool. What is written there cannot be read
+// back.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+
+inline bool is_in_lost_shard(const Space& space, std::string_view key) {
+  const OpenHeap& heap = space.heap();
+  return heap.lost_shards().any() && heap.lost_shards().contains(heap.shard_of(space.hash(key)));
+}
+
+/// For a new object that may as well have another key.
+inline bool should_avoid(const Space& space, std::string_view key) {
+  return space.heap().lost_shards().leave_a_choice() && is_in_lost_shard(space, key);
+}
+
+/// The first number from `next()` that is fit to be a new object's key.
+inline std::uint64_t first_sound_id(const Space& space, auto next) {
+  std::uint64_t id = next();
+  while (should_avoid(space, {reinterpret_cast<const char*>(&id), sizeof id})) id = next();
+  return id;
+}
+
+}  // namespace farheap::runtime

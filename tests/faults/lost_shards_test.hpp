@@ -1,0 +1,78 @@
+// A pool of three servers, two of which a test kills at once. That loses a third of the shards.
+#pragma once
+
+#include <string>
+
+#include "faults/fault_test.hpp"
+#include "runtime/heap/lost_keys.hpp"
+#include "runtime/tasks/pending.hpp"
+
+namespace farheap::faults {
+
+/// Whether the call threw `DataLost`.
+inline bool meets_loss(FunctionRef<void()> call) try {
+  call();
+  return false;
+} catch (const DataLost&) {
+  return true;
+}
+
+inline bool is_lost(const ObjectSpace& space, std::string_view key) {
+  return runtime::is_in_lost_shard(unwrap(space), key);
+}
+
+inline std::string number_key(std::uint64_t number) {
+  return {reinterpret_cast<const char*>(&number), sizeof number};
+}
+
+class LostShardsTest : public FaultTest {
+ protected:
+  /// With this many containers, each way for their records to fall is all but sure to occur.
+  static constexpr int kContainers = 120;
+
+  void SetUp() override {
+    start(3);
+    reopen();
+  }
+  void TearDown() override {
+    if (own_heap_) meets_loss([&] { own_heap_->flush(); });
+    own_heap_.reset();
+    FaultTest::TearDown();
+  }
+
+  Heap& own_heap() { return *own_heap_; }
+  /// As after a crash: nothing more is saved.
+  void reopen() {
+    std::optional<Heap> next;
+    insist([&] { next = open_heap({.take_over = true}); });
+    own_heap_ = std::move(next);
+  }
+
+  /// Returns once the open heap knows of all of the loss, and the pool saves again.
+  void lose_shards() {
+    hold_repairs();
+    stage().kill(server(0));
+    stage().kill(server(1));
+    wait_for_servers(1);
+    stage().heal();
+    wait_for_servers(3);
+    pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
+    runtime::OpenHeap& heap = unwrap(own_heap().objects()).heap();
+    for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
+      const runtime::Pending<client::ScanPage> page;
+      heap.session().scan({.shard = shard, .keys_only = true}, page.callback());
+      meets_loss([&] { page.take(); });
+    }
+  }
+
+  /// The objects of a root. It is looked up by name, so this throws if its record is lost.
+  template <class Container>
+  ObjectSpace space_of(const std::string& name) {
+    return own_heap().root_space(name, Container::type_tag());
+  }
+
+ private:
+  std::optional<Heap> own_heap_;
+};
+
+}  // namespace farheap::faults
