@@ -21,6 +21,7 @@
 #include "farheap/detail/cache_core.hpp"
 #include "farheap/detail/cache_replacement.hpp"
 #include "farheap/detail/handle.hpp"
+#include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap {
@@ -54,12 +55,12 @@ class Cache {
   std::optional<V> get(Key key) const {
     std::string scratch;
     return detail::try_load<V>(
-        [&](Take take) { core_->get(Stored<K>::bytes(key, scratch), take); });
+        [&](Take take) { core_->get(detail::bytes_of_key<K>(key, scratch), take); });
   }
   /// Does not count as a use.
   bool contains(Key key) const {
     std::string scratch;
-    return core_->contains(Stored<K>::bytes(key, scratch));
+    return core_->contains(detail::bytes_of_key<K>(key, scratch));
   }
   /// On a miss, stores and returns `compute()`. It runs once for concurrent callers, who all get
   /// its result or its exception. It holds no guard and may use the cache, but not for its own key.
@@ -69,7 +70,8 @@ class Cache {
     const auto get_or = [&](auto encoded, detail::CacheCore::Replacement* replacement) {
       std::string scratch;
       return detail::load<V>([&](Take take) {
-        core_->get_or_compute(Stored<K>::bytes(key, scratch), encoded, lifetime, take, replacement);
+        core_->get_or_compute(detail::bytes_of_key<K>(key, scratch), encoded, lifetime, take,
+                              replacement);
       });
     };
     if constexpr (detail::HoldsClaims<V>) {
@@ -96,14 +98,14 @@ class Cache {
     auto at = keys.begin();
     core_->prefetch([&]() -> std::optional<std::string_view> {
       if (at == keys.end()) return std::nullopt;
-      return Stored<K>::bytes(*at++, scratch);
+      return detail::bytes_of_key<K>(*at++, scratch);
     });
   }
 
   /// Throws `InvalidArgument` if the entry alone is over the capacity.
   void put(Key key, Value value, TimeToLive lifetime) {
     std::string key_scratch;
-    const std::string_view key_bytes = Stored<K>::bytes(key, key_scratch);
+    const std::string_view key_bytes = detail::bytes_of_key<K>(key, key_scratch);
     if constexpr (detail::HoldsClaims<V>) {
       detail::OwningReplacement<V> replacement;
       core_->put(key_bytes, replacement.prepare(value), lifetime, &replacement);
@@ -127,7 +129,7 @@ class Cache {
   /// Returns whether the key had an entry that had not expired.
   bool erase(Key key) {
     std::string scratch;
-    return core_->erase(Stored<K>::bytes(key, scratch));
+    return core_->erase(detail::bytes_of_key<K>(key, scratch));
   }
   /// These two visit every entry. `clear` drops those that were stored before it began.
   void erase_expired() { core_->erase_expired(); }

@@ -84,20 +84,25 @@ template <Encoded T>
 struct Stored<T> {
   using In = const T&;
   using View = T;
-  using Coder = std::conditional_t<HasCodec<T>, Codec<T>, FieldCodec<T>>;
 
   static std::string_view bytes(In value, std::string& scratch) {
     scratch.clear();
     if constexpr (HasCodec<T>) {
       detail::encode_with_codec(value, scratch);
     } else {
-      Coder::encode(value, scratch);
+      FieldCodec<T>::encode(value, scratch);
     }
     return scratch;
   }
   static void check(std::string_view /*bytes*/) {}
   static View view(std::string_view bytes) { return load(bytes); }
-  static T load(std::string_view bytes) { return Coder::decode(bytes); }
+  static T load(std::string_view bytes) {
+    if constexpr (HasCodec<T>) {
+      return detail::decode_with_codec<T>(bytes);
+    } else {
+      return FieldCodec<T>::decode(bytes);
+    }
+  }
 };
 
 /// What a root remembers of a type: its name, and the layout of every type that it reaches. A

@@ -11,12 +11,14 @@
 #include <cstddef>
 #include <cstring>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <type_traits>
 #include <typeinfo>
 #include <utility>
 
+#include "farheap/detail/unnamed_bits.hpp"
 #include "farheap/storable.hpp"
 
 namespace farheap {
@@ -41,7 +43,7 @@ class PartWriter {
       put_count(bytes.size());
       out_.append(bytes);
     } else if constexpr (CopiedWhole<T>) {
-      put_bytes(std::addressof(value), sizeof(T));
+      put_whole(std::addressof(value), 1);
     } else {
       put_parts(value);
     }
@@ -65,7 +67,7 @@ class PartWriter {
     } else {
       put_count(value.size());
       if constexpr (CopiedInOneRun<T>) {
-        put_bytes(value.data(), value.size() * sizeof(typename T::value_type));
+        put_whole(value.data(), value.size());
       } else {
         for (const typename T::value_type& element : value) put(element);
       }
@@ -73,8 +75,11 @@ class PartWriter {
   }
 
  private:
-  void put_bytes(const void* bytes, std::size_t size) {
-    out_.append(static_cast<const char*>(bytes), size);
+  template <class T>
+  void put_whole(const T* values, std::size_t count) {
+    const std::size_t start = out_.size();
+    out_.append(reinterpret_cast<const char*>(values), count * sizeof(T));
+    clear_unused_bits<T>(std::span(out_).subspan(start));
   }
   void put_count(std::size_t count) {
     for (; count >= 0x80; count >>= 7) out_.push_back(static_cast<char>(count | 0x80));
@@ -83,6 +88,21 @@ class PartWriter {
 
   std::string& out_;
 };
+
+template <class T>
+consteval bool takes_no_bytes() {
+  constexpr Form kForm = kFormOf<T>;
+  if constexpr (HasCodec<T> || CopiedWhole<T> ||
+                (kForm != Form::kTuple && kForm != Form::kStruct && kForm != Form::kArray)) {
+    return false;
+  } else if constexpr (requires { requires Parts<T>::kLength == 0; }) {
+    return true;
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      return (takes_no_bytes<std::remove_const_t<Types>>() && ...);
+    }(PartsOf<T>{});
+  }
+}
 
 [[noreturn]] void throw_undecodable(const std::type_info& type);
 
@@ -94,7 +114,7 @@ class PartReader {
   template <class T>
   T take() {
     if constexpr (HasCodec<T>) {
-      return Codec<T>::decode(take_bytes(take_count()));
+      return decode_with_codec<T>(take_bytes(take_count()));
     } else if constexpr (CopiedWhole<T>) {
       ByteArray<sizeof(T)> bytes;
       take_into(bytes);
@@ -155,7 +175,7 @@ class PartReader {
   T take_collection() {
     using Element = typename T::value_type;
     const std::size_t count = take_count();
-    check(std::is_empty_v<Element> || count <= rest_.size());
+    check(takes_no_bytes<Element>() || count <= rest_.size());
     T values;
     if constexpr (CopiedInOneRun<T>) {
       const std::string_view bytes = take_bytes(count * sizeof(Element));
@@ -204,6 +224,8 @@ class PartReader {
 /// A `Codec` of your own may call these for the parts of its type.
 template <class T>
 struct FieldCodec : detail::PartByPart {
+  /// Only `detail::HasOwnCodec` names this.
+  static void encode(detail::PartByPart);
   static void encode(const T& value, std::string& out) {
     static_assert(detail::can_store_parts<T>(), "a part of this type needs a farheap::Codec");
     detail::PartWriter(out).put_parts(value);

@@ -16,6 +16,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/map_parts.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
 
@@ -98,18 +99,18 @@ class Group {
   template <class K, Groupable V>
   std::optional<V> get(const HashMap<K, V>& map, typename Stored<K>::In key) {
     std::string scratch;
-    const auto bytes = read_bytes(map.space(), Stored<K>::bytes(key, scratch));
+    const auto bytes = read_bytes(map.space(), detail::bytes_of_key<K>(key, scratch));
     return bytes ? std::optional(Stored<V>::load(*bytes)) : std::nullopt;
   }
   template <class K, Groupable V>
   void put(HashMap<K, V>& map, typename Stored<K>::In key, typename Stored<V>::In value) {
     std::string scratch;
-    put_value<V>(map.space(), Stored<K>::bytes(key, scratch), value);
+    put_value<V>(map.space(), detail::bytes_of_key<K>(key, scratch), value);
   }
   template <class K, Groupable V, class Change>
   auto update(HashMap<K, V>& map, typename Stored<K>::In key, Change&& change) {
     std::string scratch;
-    const std::string_view key_bytes = Stored<K>::bytes(key, scratch);
+    const std::string_view key_bytes = detail::bytes_of_key<K>(key, scratch);
     const auto bytes = read_bytes(map.space(), key_bytes);
     return change_value(bytes ? Stored<V>::load(*bytes) : V{}, std::forward<Change>(change),
                         [&](const V& value) { put_value<V>(map.space(), key_bytes, value); });
@@ -117,7 +118,7 @@ class Group {
   template <class K, Groupable V>
   bool erase(HashMap<K, V>& map, typename Stored<K>::In key) {
     std::string scratch;
-    return erase_bytes(map.space(), Stored<K>::bytes(key, scratch));
+    return erase_bytes(map.space(), detail::bytes_of_key<K>(key, scratch));
   }
   template <class K, class V>
   std::optional<V> get(const OrderedMap<K, V>& map, typename Stored<K>::In key) {

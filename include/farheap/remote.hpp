@@ -55,7 +55,7 @@ template <class K, class V>
 std::optional<std::string> read_part(const HashMap<K, V>& map, typename HashMap<K, V>::Key key,
                                      std::uint64_t offset, std::uint64_t length) {
   std::string scratch;
-  return read_part(map.space(), Stored<K>::bytes(key, scratch), offset, length);
+  return read_part(map.space(), detail::bytes_of_key<K>(key, scratch), offset, length);
 }
 
 /// An agent of a plug-in that every server has loaded.

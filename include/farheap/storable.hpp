@@ -20,6 +20,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <typeinfo>
 #include <vector>
 
 #include "farheap/detail/addresses.hpp"
@@ -60,8 +61,10 @@ namespace detail {
 /// The base of `FieldCodec`.
 struct PartByPart {};
 
+/// A codec that derives from `FieldCodec` and declares an `encode` hides the overload named here.
 template <class T>
-concept HasOwnCodec = HasCodec<T> && !std::is_base_of_v<PartByPart, Codec<T>>;
+concept HasOwnCodec = HasCodec<T> && !(std::is_base_of_v<PartByPart, Codec<T>> &&
+                                       requires { Codec<T>::encode(PartByPart{}); });
 
 /// A part that is stored as its own bytes. Optionals and their like never are, for that would put
 /// their unused bytes into keys.
@@ -162,17 +165,36 @@ consteval bool may_hold_far_pointers() {
   }
 }
 
-bool note_codec_that_hides_pointers();
-/// Its initialiser runs when the program starts, and so before any such value is stored.
+template <HasOwnCodec T>
+consteval bool codec_hides_pointers() {
+  if constexpr (requires { requires Codec<T>::kShowsPointers; }) {
+    return false;
+  } else {
+    return may_hold_far_pointers<T>();
+  }
+}
+
+bool note_codec(const std::type_info& type, bool hides_pointers);
+/// Its initialiser runs when the program starts, and so before any such value is stored or read.
 template <class T>
-inline const bool kNotedCodec = note_codec_that_hides_pointers();
+inline const bool kNotedCodec = note_codec(typeid(T), codec_hides_pointers<T>());
+
+/// Every use of a codec comes through here, so that `Heap::collect` knows of it.
+template <HasCodec T>
+void note_use_of_codec() {
+  if constexpr (HasOwnCodec<T>) (void)&kNotedCodec<T>;
+}
 
 template <class T>
 void encode_with_codec(const T& value, std::string& out) {
-  if constexpr (HasOwnCodec<T> && !requires { requires Codec<T>::kShowsPointers; }) {
-    if constexpr (may_hold_far_pointers<T>()) (void)&kNotedCodec<T>;
-  }
+  note_use_of_codec<T>();
   Codec<T>::encode(value, out);
+}
+
+template <class T>
+T decode_with_codec(std::string_view bytes) {
+  note_use_of_codec<T>();
+  return Codec<T>::decode(bytes);
 }
 
 /// Compilers quote a constraint that fails, and so show the advice.

@@ -325,6 +325,22 @@ TEST(LayoutTest, SeesEnumeratorsThatChangeTheirValues) {
   EXPECT_EQ((difference<Holder<before::Side>, Holder<after::LongerSide>>()), "none");
 }
 
+TEST(LayoutTest, TellsAlternativesAndElementsApartByTheirTypesNames) {
+  using Buy = before::Pair;
+  using Sell = after::Renamed;
+  using std::tuple;
+  using std::variant;
+  for (const Renaming renaming : {Renaming::kRefused, Renaming::kAllowed}) {
+    EXPECT_THAT((difference<Holder<variant<Buy, Sell>>, Holder<variant<Sell, Buy>>>(renaming)),
+                AllOf(HasSubstr(".held.<0> was"), EndsWith("after::Renamed")));
+    EXPECT_NE((difference<tuple<Ptr<Buy>, Ptr<Sell>>, tuple<Ptr<Sell>, Ptr<Buy>>>(renaming)),
+              "none");
+  }
+  EXPECT_NE((difference<variant<Int, Buy>, variant<Int, Sell>>(Renaming::kRefused)), "none");
+  EXPECT_EQ((difference<variant<Int, Buy>, variant<Int, Sell>>(Renaming::kAllowed)), "none");
+  EXPECT_EQ((difference<tuple<Buy, Buy>, tuple<Sell, Sell>>(Renaming::kRefused)), "none");
+}
+
 TEST(LayoutTest, AcceptsOneThatWasStoredWithoutBitFieldsAndEnumerators) {
   RootType stored = type_of<before::Flags>();
   stored.layouts =
@@ -409,7 +425,7 @@ standard map 0 - 26
 uint - 2 -
 standard pair 0 - 27 28
 standard basic_string 0 - 15
-codec N7farheap7runtime7layouts6before5CodedE 0 - 29
+codec N7farheap7runtime7layouts6before5CodedE 0 hides 29
 struct N7farheap7runtime7layouts6before5CodedE 0 - 27:name:0 30:items:0
 standard vector 0 - 31
 pointer Ptr 0 - 32

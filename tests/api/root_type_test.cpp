@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <unistd.h>
+#include <regex>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -201,6 +202,77 @@ TEST_F(RootTypeTest, ARootThatWasMadeWithTheNewTypeIsNotConverted) {
   heap().root<MapOf<Noted>>("orders").put(0, {0, 1, "new"});
   EXPECT_FALSE(add_notes(heap()));
   expect_noted(heap(), 1);
+}
+
+TEST_F(RootTypeTest, ARootThatIsRemadeWithItsTypeKeepsItsVersion) {
+  const auto migrate = [&] {
+    const auto keep = [](OrderV0 old) { return OrderV0{old.id, old.cents}; };
+    const auto to_cents = [](OrderV0 old) { return Order{old.id, old.cents * 100}; };
+    migrate_root<OrderV0, OrderV0>(heap(), "price", 1, keep);
+    migrate_root<OrderV0, Order>(heap(), "price", 2, to_cents);
+  };
+  migrate();
+  for (const bool migrates_first : {true, false}) {
+    if (migrates_first) migrate();
+    heap().remove_root("price");
+    heap().root<Order>("price").store(Order{1, 499});
+    close_heap();
+    migrate();
+    EXPECT_EQ(heap().root<Order>("price")->cents, 499);
+    close_heap();
+  }
+  heap().remove_root("price");
+  heap().root<OrderV0>("price").store(OrderV0{1, 5});
+  migrate();
+  EXPECT_EQ(heap().root<Order>("price")->cents, 500) << "one of an old type is still converted";
+}
+
+bool add_note_to_one(Heap& heap) {
+  return migrate_root<OrderV0, Noted>(heap, "one", 1,
+                                      [](OrderV0 old) { return Noted{old.id, old.cents, "new"}; });
+}
+
+const VictimRole kObjectMigrator("object_migrator", [](Progress& progress, std::uint64_t) {
+  Heap heap = open_small_heap();
+  add_note_to_one(heap);
+  const Ptr<Noted> one = heap.root<Noted>("one");
+  one.store({1, 1000, "saved"});
+  one.evict();
+  progress.flushed = 1;
+  while (true) ::pause();
+});
+
+TEST_F(RootTypeTest, AWriteThatIsSavedAfterAnObjectsMigrationSurvivesACrash) {
+  heap().root<Order>("one").store(Order{1, 2});
+  close_heap();
+  Victim(kObjectMigrator, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
+  EXPECT_FALSE(add_note_to_one(heap()));
+  EXPECT_EQ(heap().root<Noted>("one").load().cents, 1000);
+}
+
+enum class StateV1 : std::uint8_t { kOpen };
+enum class StateV2 : std::uint8_t { kOpen, kPaid };
+enum class StateV3 : std::uint8_t { kOpen, kPaid, kShipped };
+enum class StateV4 : std::uint8_t { kOpen, kPaid, kRefunded, kShipped };
+
+// As in binaries that each call their enumeration `StateV0`.
+template <class State>
+struct States : MapOf<State> {
+  using MapOf<State>::MapOf;
+  static std::string type_tag() {
+    return std::regex_replace(MapOf<State>::type_tag(), std::regex("StateV."), "StateV0");
+  }
+};
+
+TEST_F(RootTypeTest, AnOlderProgramDoesNotMakeItForgetAnEnumerator) {
+  heap().root<States<StateV1>>("states");
+  heap().root<States<StateV2>>("states");
+  heap().root<States<StateV3>>("states");
+  close_heap();
+  heap().root<States<StateV2>>("states");
+  EXPECT_THAT([&] { heap().root<States<StateV4>>("states"); },
+              ThrowsMessage<TypeMismatch>(HasSubstr("the enumerator kShipped")));
+  EXPECT_NO_THROW(heap().root<States<StateV3>>("states"));
 }
 
 TEST_F(RootTypeTest, AMigrationThatThrowsChangesNothing) {

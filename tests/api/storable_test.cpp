@@ -6,6 +6,7 @@
 #include <bitset>
 #include <chrono>
 #include <complex>
+#include <cstring>
 #include <deque>
 #include <functional>
 #include <list>
@@ -20,6 +21,7 @@
 #include <variant>
 #include <vector>
 
+#include "farheap/detail/map_parts.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "support/small_heap.hpp"
 
@@ -249,6 +251,50 @@ TEST(StorableTest, OrdinaryTypesComeBackEqual) {
   expect_round_trip(Constructed("text"));
   expect_round_trip(Wide{6});
   expect_round_trip(PackedKey{'a', 9});
+}
+
+TEST(StorableTest, AnEmptyPartIsAlwaysAZero) {
+  using namespace std::string_literals;
+  using Cell = std::variant<std::monostate, string>;
+  Cell cell;
+  *reinterpret_cast<volatile char*>(&std::get<0>(cell)) = 'x';
+  EXPECT_EQ(bytes_of(cell), "\0\0"s);
+  std::pair nulls{vector<std::monostate>(2), string()};
+  *reinterpret_cast<volatile char*>(nulls.first.data()) = 'x';
+  EXPECT_EQ(bytes_of(nulls), "\2\0\0\0"s);
+  EXPECT_EQ(Stored<Cell>::load("\0x"s), Cell()) << "as 0.3 stored it";
+  expect_round_trip(vector<std::pair<std::tuple<>, std::tuple<>>>(3));
+}
+
+struct WithUnnamedBits {
+  std::uint32_t id : 20;
+  std::uint32_t : 12;
+};
+
+// Clang refuses such keys, and GCC cannot tell that they have padding.
+template <class Key, class Make>
+void expect_refused_or_alike(Make make) {
+  if constexpr (StorableKey<Key>) {
+    const auto bytes_over = [&](unsigned char filler) {
+      WithUnnamedBits part{};
+      std::memset(&part, filler, sizeof part);
+      part.id = 7;
+      const Key key = make(part);
+      string scratch;
+      return string(detail::bytes_of_key<Key>(key, scratch));
+    };
+    EXPECT_EQ(bytes_over(0), bytes_over(0xFF));
+  }
+}
+
+TEST(StorableTest, UnnamedBitFieldsAreNoPartOfAKey) {
+  using Bits = WithUnnamedBits;
+  expect_refused_or_alike<Bits>([](const Bits& part) { return part; });
+  expect_refused_or_alike<vector<Bits>>([](const Bits& part) { return vector(2, part); });
+  expect_refused_or_alike<std::pair<string, Bits>>(
+      [](const Bits& part) { return std::pair(string(), part); });
+  expect_refused_or_alike<std::pair<string, vector<Bits>>>(
+      [](const Bits& part) { return std::pair(string(), vector(2, part)); });
 }
 
 // Heaps keep these bytes.

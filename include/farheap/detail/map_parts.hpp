@@ -13,6 +13,7 @@
 #include <string_view>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "farheap/codec.hpp"
 #include "farheap/key_batch.hpp"
@@ -21,13 +22,36 @@ namespace farheap::detail {
 
 inline constexpr std::size_t kBatchKeys = KeyBatch::kMostKeys;
 
+/// The type that a key which is stored in place has one or more of.
+template <class K>
+struct KeyUnit : std::type_identity<K> {};
+template <Sequence K>
+struct KeyUnit<K> : std::type_identity<typename K::value_type> {};
+
+template <class K>
+bool key_needs_scratch() {
+  if constexpr (Encoded<K>) {
+    return true;
+  } else {
+    return has_unnamed_bits<typename KeyUnit<K>::type>();
+  }
+}
+
+/// Every key's bytes come from here.
 template <class K>
 std::string_view bytes_of_key(typename Stored<K>::In key, std::string& scratch) {
   if constexpr (std::is_floating_point_v<K> && !HasCodec<K>) {
     if (std::isnan(key))
       throw InvalidArgument("NaN has no place in an order, so it cannot be a key");
   }
-  return Stored<K>::bytes(key, scratch);
+  const std::string_view bytes = Stored<K>::bytes(key, scratch);
+  if constexpr (!Encoded<K>) {
+    if (key_needs_scratch<K>()) {
+      clear_unused_bits<typename KeyUnit<K>::type>(scratch.assign(bytes));
+      return scratch;
+    }
+  }
+  return bytes;
 }
 
 /// It may refer to the key, which must outlast it.
@@ -50,10 +74,11 @@ void with_key_bytes(std::span<const K> keys, Use use) {
     Views() {}  // NOLINT(modernize-use-equals-default)
     std::array<std::string_view, kBatchKeys> all;
   } views;
-  std::array<std::string, Encoded<K> ? kBatchKeys : 1> scratch;
   const std::size_t count = std::min(keys.size(), kBatchKeys);
+  std::vector<std::string> scratch(key_needs_scratch<K>() ? count : 0);
+  std::string unused;
   for (std::size_t i = 0; i < count; ++i) {
-    views.all[i] = bytes_of_key<K>(keys[i], scratch[i % scratch.size()]);
+    views.all[i] = bytes_of_key<K>(keys[i], scratch.empty() ? unused : scratch[i]);
   }
   use(std::span<const std::string_view>(views.all.data(), count));
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <type_traits>
 #include <typeinfo>
 #include <utility>
@@ -59,12 +60,16 @@ struct Shape {
   std::span<const Maker> parts = {};
   /// One for each part of a struct.
   std::vector<std::optional<FieldLocation>> locations = {};
-  /// Of an opaque class, if it can be seen: `x` for each byte of a field, and `.` for padding.
-  std::string used_bytes = {};
+  /// Of an opaque class, if it can be seen: `x` for each byte of a field, and `.` for padding. Of a
+  /// codec that the program wrote: whether it `hides` or `shows` far pointers.
+  std::string details = {};
   /// One for each part of a struct that has bit-fields, if they can be seen.
   std::vector<BitRange> bit_fields = {};
   PrintedValues enumerators = {};
 };
+
+inline constexpr std::string_view kHides = "hides";
+inline constexpr std::string_view kShows = "shows";
 
 /// The description, marked so that it can be cut out of a type tag.
 std::string describe(Shape::Maker root);
@@ -223,7 +228,11 @@ Shape shape_of() {
   if constexpr (!requires { sizeof(T); }) {
     return {kIncomplete, &typeid(T*)};
   } else if constexpr (HasCodec<T> && !kInFlat) {
-    return {HasOwnCodec<T> ? kCodec : kFieldCodec, &typeid(T*), 0, kStructureMaker<T>};
+    note_use_of_codec<T>();
+    Shape shape{std::is_base_of_v<PartByPart, Codec<T>> ? kFieldCodec : kCodec, &typeid(T*), 0,
+                kStructureMaker<T>};
+    if constexpr (HasOwnCodec<T>) shape.details = codec_hides_pointers<T>() ? kHides : kShows;
+    return shape;
   } else {
     return structure_of<T, kInFlat || Flat<T>>();
   }

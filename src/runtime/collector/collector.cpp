@@ -1,17 +1,24 @@
 #include "runtime/collector/collector.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <string>
+#include <vector>
+
 #include "farheap/errors.hpp"
-#include "farheap/storable.hpp"
 #include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/unpaid_records.hpp"
+#include "runtime/types/program_codecs.hpp"
 
 namespace farheap::runtime {
 namespace {
 
 // In a row. Their erasures follow within one barrier.
 constexpr std::uint32_t kMostUnpaidNotes = 512;
-
-constinit std::atomic<bool> program_hides_pointers{false};
 
 }  // namespace
 
@@ -20,7 +27,7 @@ Collector::Collector(OpenHeap& heap) : heap_(heap), notes_(heap.space(kNotesCont
 }
 
 void Collector::start_pass() {
-  if (program_hides_pointers) return;
+  if (program_hides_pointers()) return;
   pass_ = std::make_unique<CollectorPass>(heap_, CollectorPass::Setting::kBesideProgram);
   running_pass_ = pass_.get();
   heap_.catalog().spawn_chore([this] {
@@ -42,19 +49,43 @@ void Collector::await_pass() {
   }
 }
 
-std::uint64_t Collector::collect(CollectorPass::Keep keep) {
-  if (program_hides_pointers) {
-    throw UsageError(
-        "this program has a Codec that may hide a far pointer, so it cannot tell what is "
-        "unreachable; if its codecs copy each pointer's 16 bytes, give them kShowsPointers");
+void Collector::record_program_codecs() {
+  for (const std::string& type : codecs_that_hide_pointers()) {
+    Space& codecs = heap_.space(kCodecsContainer, "");
+    try {
+      if (!codecs.unowned_handle().read(type)) put_first_unpaid(codecs, type);
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // A heap with a lost shard cannot be collected.
+    }
   }
+}
+
+void Collector::check_sees_all_pointers() {
+  std::vector<std::string> suspects = heap_.catalog().root_codecs_that_hide_pointers();
+  const ObjectSpace codecs = heap_.space(kCodecsContainer, "").unowned_handle();
+  for (ObjectScan scan = codecs.scan(true); scan.next();) suspects.emplace_back(scan.key());
+  std::ranges::copy(codecs_that_hide_pointers(), std::back_inserter(suspects));
+  std::set<std::string> hiding;
+  for (const std::string& type : suspects) {
+    if (!program_shows_pointers_of(type)) hiding.insert(demangled(type));
+  }
+  if (hiding.empty()) return;
+  throw UsageError(fmt::format(
+      "nothing in heap \"{}\" was freed, since a Codec may hide a far pointer: that of {}; if each "
+      "copies a pointer's 16 bytes, give it kShowsPointers, and collect from a program that uses "
+      "it",
+      heap_.name(), fmt::join(hiding, ", ")));
+}
+
+std::uint64_t Collector::collect(CollectorPass::Keep keep) {
+  check_sees_all_pointers();
   await_pass();
   heap_.flush();  // A pass reads only what is saved.
   return CollectorPass(heap_, CollectorPass::Setting::kAlone).free_all_unreached(keep);
 }
 
 std::optional<WritePin> Collector::pin_freed_note(std::string_view object_key) {
-  if (program_hides_pointers) return std::nullopt;
+  if (program_hides_pointers()) return std::nullopt;
   return notes_.overwrite(object_key, std::nullopt, Access::kOnce);
 }
 
@@ -70,7 +101,3 @@ bool Collector::try_write_freed_note(WritePin& note, std::string_view object_key
 }
 
 }  // namespace farheap::runtime
-
-bool farheap::detail::note_codec_that_hides_pointers() {
-  return runtime::program_hides_pointers = true;
-}

@@ -33,6 +33,8 @@ class Collector {
       pass->see(container, key, value);
   }
 
+  /// Tells later programs of this one's codecs that may hide a pointer. The records are queued.
+  void record_program_codecs();
   /// As `Heap::collect`, for a heap that the program has not used since it was opened.
   std::uint64_t collect(CollectorPass::Keep keep);
 
@@ -42,6 +44,8 @@ class Collector {
   bool try_write_freed_note(WritePin& note, std::string_view object_key);
 
  private:
+  void check_sees_all_pointers();
+
   OpenHeap& heap_;
   Space& notes_;
 

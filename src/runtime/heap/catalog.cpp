@@ -129,6 +129,16 @@ Catalog::RootIds Catalog::root_ids() {
   return ids;
 }
 
+std::vector<std::string> Catalog::root_codecs_that_hide_pointers() {
+  std::vector<std::string> types;
+  for (ObjectScan scan = roots_.scan(); scan.next();) {
+    const Root root = decode_root(scan.value());
+    std::ranges::copy(layouts_.codecs_that_hide_pointers(root.id, root.type),
+                      std::back_inserter(types));
+  }
+  return types;
+}
+
 std::uint64_t Catalog::new_ids(std::uint64_t count) {
   constexpr std::uint64_t kInBlock = (std::uint64_t{1} << kIdBlockBits) - 1;
   for (std::uint64_t id = next_id_;;) {
@@ -146,6 +156,7 @@ std::uint64_t Catalog::new_ids(std::uint64_t count) {
 void Catalog::reserve_ids() {
   const std::lock_guard lock(ids_mutex_);
   if (has_ids()) return;
+  collector_.record_program_codecs();
   std::uint64_t block = 1;
   {
     WritePin pin = settings_.write(kIdBlockKey);
@@ -198,7 +209,7 @@ std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
                                  std::string_view initial) {
   const std::lock_guard lock(roots_mutex_);
   const std::optional<Root> root = find_root(name);
-  if (!root) return make_root(name, type, initial, 0);
+  if (!root) return make_root(name, type, initial, first_version(name, type));
   if (const auto difference = layouts_.admit(root->id, root->type, type)) {
     throw TypeMismatch(fmt::format(
         "root \"{}\" of heap \"{}\" has another type: {}; open it as it was stored, or convert it "
@@ -255,6 +266,7 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
         "it as that first, or leave them allocated with abandon_root()",
         name, heap_.name(), root->type.spell()));
   }
+  remember_version(name, *root);
   if (!root->type.is_object) {
     return remove_container(name, unwrap(heap_.spaces().open(root->id, name)), [&] {
       roots_.erase(name);

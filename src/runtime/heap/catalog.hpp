@@ -59,6 +59,8 @@ class Catalog {
     std::vector<std::uint64_t> objects;
   };
   RootIds root_ids();
+  /// The mangled names of those types, among all that the roots reach.
+  std::vector<std::string> root_codecs_that_hide_pointers();
 
   Space& objects() const { return objects_; }
   std::uint64_t new_id() { return new_ids(1); }
@@ -116,6 +118,10 @@ class Catalog {
   std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
   std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
                           std::uint64_t version);
+  /// A root that is made again with the type that it had reached starts at that version, or the
+  /// next start would convert it. Both need `roots_mutex_`.
+  void remember_version(std::string_view name, const Root& root);
+  std::uint64_t first_version(std::string_view name, const RootType& type);
   static std::string encode_root(std::uint64_t id, const RootType& type);
   static Root decode_root(std::string_view record);
   /// `count` is a power of two, and the first ID is a multiple of it.
@@ -141,6 +147,12 @@ class Catalog {
   const RootLayouts layouts_;
 
   Mutex roots_mutex_;
+  struct Reached {
+    RootType type;
+    RootLayouts::Record layouts;
+  };
+  /// Of the migrated roots that this owner has removed. `roots_mutex_` guards it.
+  std::map<std::string, Reached, std::less<>> removed_versions_;
   Mutex ids_mutex_;
   int format_ = 0;  // `ids_mutex_` guards it.
   std::atomic<std::uint64_t> next_id_{0};

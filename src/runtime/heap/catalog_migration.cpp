@@ -36,6 +36,21 @@ std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration
   return std::nullopt;
 }
 
+void Catalog::remember_version(std::string_view name, const Root& root) try {
+  RootLayouts::Record record = layouts_.read(root.id);
+  if (record.version == 0) return;
+  removed_versions_.insert_or_assign(std::string(name), Reached{root.type, std::move(record)});
+} catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+  // The root must still be removable.
+}
+
+std::uint64_t Catalog::first_version(std::string_view name, const RootType& type) {
+  const auto found = removed_versions_.find(name);
+  if (found == removed_versions_.end()) return 0;
+  const auto& [old_type, layouts] = found->second;
+  return layouts.find_difference(old_type, type, Renaming::kRefused) ? 0 : layouts.version;
+}
+
 Space& Catalog::make_successor(std::string_view name) {
   const std::uint64_t id = new_id();
   mark_as_garbage(id, name);
@@ -58,11 +73,13 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
     throw UsageError(
         fmt::format("root \"{}\" was removed or replaced while it was migrated", name));
   }
-  const auto rename = [&] { roots_.put(name, encode_root(successor, migration.to)); };
+  // No write to the successor may be saved while a restart would still find the old root.
+  const auto rename = [&] { roots_.put_first(name, encode_root(successor, migration.to)); };
   root->type.is_object ? rename() : remove_container(name, heap_.space(old, name), rename);
   try {
     const ErrorsUnheard by_the_caller;
     if (!root->type.is_object) return unmark(successor);
+    heap_.save_queued();
     free_owned(old, objects_);
     heap_.handle(objects_).erase_last(ObjectId{heap_.id(), old}.key());
     layouts_.erase(old);

@@ -11,6 +11,8 @@ namespace farheap::runtime {
 /// In both, a key starts with an object's ID.
 inline constexpr protocol::ContainerId kMarksContainer = 4;
 inline constexpr protocol::ContainerId kNotesContainer = 6;
+/// Its keys name the codecs that may hide a pointer, of each program that has made anything.
+inline constexpr protocol::ContainerId kCodecsContainer = 7;
 
 /// Of the count of a shared object's owners, which lies among the objects.
 inline std::string count_key(ObjectId id) { return std::string(id.key()) + 'c'; }

@@ -102,7 +102,7 @@ Layout::Layout(Shape::Maker root) {
   std::vector<Shape::Maker> makers{root};
   while (types_.size() < makers.size()) {
     const Shape shape = makers[types_.size()]();
-    Type type{shape.kind, name_of_shape(shape), shape.size, shape.used_bytes};
+    Type type{shape.kind, name_of_shape(shape), shape.size, shape.details};
     if (shape.enumerators.count != 0) type.details = list_enumerators(shape.enumerators);
     for (std::size_t i = 0; i < shape.parts.size(); ++i) {
       const auto index = std::ranges::find(makers, shape.parts[i]) - makers.begin();
@@ -130,21 +130,40 @@ Layout::Layout(std::string_view text) {
   }
 }
 
-bool Layout::has_owning_fields() const {
+bool Layout::holds(std::size_t start, FunctionRef<bool(const Type&)> test) const {
   std::vector<bool> reached(types_.size());
-  for (std::vector<std::size_t> waiting{0}; !waiting.empty();) {
+  for (std::vector<std::size_t> waiting{start}; !waiting.empty();) {
     const Type& type = types_[waiting.back()];
     waiting.pop_back();
-    if (type.kind == Kind::kFarPointer) {
-      if (type.name != "Ptr") return true;
-      continue;
-    }
+    if (test(type)) return true;
+    if (type.kind == Kind::kFarPointer) continue;
     for (const Part& part : type.parts) {
       if (!reached[part.type]) waiting.push_back(part.type);
       reached[part.type] = true;
     }
   }
   return false;
+}
+
+bool Layout::has_owning_fields() const {
+  return holds(
+      0, [](const Type& type) { return type.kind == Kind::kFarPointer && type.name != "Ptr"; });
+}
+
+void Layout::judge_codecs(std::map<std::string, bool>& hides_pointers) const {
+  const auto may_be_pointer = [](const Type& type) {
+    return type.kind == Kind::kFarPointer || type.kind == Kind::kAddress ||
+           type.kind == Kind::kOpaque || type.name == typeid(ObjectId).name();
+  };
+  for (std::size_t row = 0; row < types_.size(); ++row) {
+    const Type& type = types_[row];
+    if (type.kind != Kind::kCodec && type.kind != Kind::kFieldCodec) continue;
+    if (!type.details.empty()) {
+      hides_pointers[type.name] = type.details != detail::kShows;
+    } else if (type.kind == Kind::kCodec) {
+      hides_pointers.emplace(type.name, holds(row, may_be_pointer));
+    }
+  }
 }
 
 std::string Layout::text() const {

@@ -3,12 +3,14 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "farheap/detail/shape.hpp"
+#include "farheap/function_ref.hpp"
 
 namespace farheap::runtime {
 
@@ -34,7 +36,7 @@ class Layout {
     /// Mangled. For a standard type or a far pointer, the plain name of its template.
     std::string name;
     std::size_t size = 0;
-    /// An opaque class's used bytes, or enumerators as in `kRed=0,kGreen=1`. Empty if not seen.
+    /// As `Shape::details`, or enumerators as in `kRed=0,kGreen=1`. Empty if not seen.
     std::string details;
     std::vector<Part> parts;
   };
@@ -46,6 +48,9 @@ class Layout {
   std::string text() const;
   /// Whether the root holds any itself, and not only behind a `Ptr`.
   bool has_owning_fields() const;
+  /// Notes for each type with a codec of its program's own whether that may hide a far pointer.
+  /// Where the layout does not say, it keeps what is noted, or else goes by the type's fields.
+  void judge_codecs(std::map<std::string, bool>& hides_pointers) const;
   /// The root is type 0.
   const Type& operator[](std::size_t type) const { return types_[type]; }
   /// The type, much as a program would write it.
@@ -53,6 +58,8 @@ class Layout {
 
  private:
   std::string spell(std::size_t type, int depth) const;
+  /// Whether the type or a part of it passes the test. It follows no far pointer.
+  bool holds(std::size_t start, FunctionRef<bool(const Type&)> test) const;
 
   std::vector<Type> types_;
 };

@@ -32,6 +32,7 @@ class LayoutComparison {
       if (Difference found = compare_parts(old, now, path)) return found;
     }
     if (old.size != now.size) return differs(path, storage_of(old), storage_of(now));
+    if (old.kind == Kind::kFieldCodec) return std::nullopt;
     if (!old.details.empty() && !now.details.empty() && old.details != now.details) {
       return differs(path, "laid out as " + old.details,
                      "laid out as " + now.details + " (a dot is a byte of padding)");
@@ -98,6 +99,9 @@ class LayoutComparison {
       }
       const std::string inner = path_to(now, i, path);
       if (Difference found = compare(was.type, is.type, inner)) return found;
+      if (!named && is_another_type(old, now, i)) {
+        return differs(inner, stored_.spell(was.type), wanted_.spell(is.type));
+      }
       if (named && old.size != 0 && now.size != 0 && was.offset != is.offset) {
         return differs(inner, fmt::format("at offset {}", was.offset),
                        fmt::format("at offset {}", is.offset));
@@ -106,6 +110,19 @@ class LayoutComparison {
     if (now.parts.size() > shared) return path_to(now, shared, path) + " is new";
     if (old.parts.size() > shared) return path_to(old, shared, path) + " is gone";
     return std::nullopt;
+  }
+
+  // Where parts have no names, those of their types tell them apart. A type may get a new name,
+  // unless that is all that an alternative is known by, but may not change places with another.
+  bool is_another_type(const Type& old, const Type& now, std::size_t index) const {
+    const auto was = [&](std::size_t i) { return stored_.spell(old.parts[i].type); };
+    const auto is = [&](std::size_t i) { return wanted_.spell(now.parts[i].type); };
+    if (was(index) == is(index)) return false;
+    if (old.name == "variant" && renaming_ == Renaming::kRefused) return true;
+    for (std::size_t i = 0; i < std::min(old.parts.size(), now.parts.size()); ++i) {
+      if (is(i) == was(index) && is(i) != was(i)) return true;
+    }
+    return false;
   }
 
   // Enumerators may come, go or be renamed, but one that stays must keep its value.

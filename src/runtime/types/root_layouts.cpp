@@ -1,10 +1,12 @@
 #include "runtime/types/root_layouts.hpp"
 
-#include <absl/strings/str_split.h>
+#include <algorithm>
+#include <map>
 
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/unpaid_records.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -15,15 +17,39 @@ std::string layout_key(std::uint64_t root) {
   return std::string("layout").append(reinterpret_cast<const char*>(&root), sizeof root);
 }
 
+std::string encode_layouts(const RootLayouts::Record& record) {
+  std::string bytes;
+  StoredLayouts::encode(record, bytes);
+  return bytes;
+}
+
 }  // namespace
+
+std::vector<std::string> RootLayouts::Record::views() const {
+  if (first.empty()) return {};
+  std::vector<std::string> views{first};
+  const std::size_t layouts_in_view = split_layouts(first).size();
+  std::size_t count = 0;
+  for (const std::string& layout : split_layouts(later)) {
+    if (count++ % layouts_in_view == 0) views.emplace_back();
+    views.back().append(layout).append("\n\n");
+  }
+  return views;
+}
 
 std::optional<std::string> RootLayouts::Record::find_difference(RootType stored,
                                                                 const RootType& wanted,
                                                                 Renaming renaming) const {
-  stored.layouts = first;
-  if (auto found = runtime::find_difference(stored, wanted, renaming)) return found;
-  stored.layouts = latest;
-  return runtime::find_difference(stored, wanted, renaming);
+  const std::vector<std::string> known = views();
+  // A view that has been admitted stays so.
+  if (known.empty() || std::ranges::count(known, wanted.layouts) != 0) {
+    return runtime::find_difference(stored, wanted, renaming);
+  }
+  for (const std::string& view : known) {
+    stored.layouts = view;
+    if (auto found = runtime::find_difference(stored, wanted, renaming)) return found;
+  }
+  return std::nullopt;
 }
 
 RootLayouts::Record RootLayouts::read(std::uint64_t root) const {
@@ -33,9 +59,7 @@ RootLayouts::Record RootLayouts::read(std::uint64_t root) const {
 
 void RootLayouts::write(std::uint64_t root, const Record& record) const {
   if (record.version == 0 && record.first.empty()) return;
-  std::string bytes;
-  StoredLayouts::encode(record, bytes);
-  settings_.put_first(layout_key(root), bytes);
+  settings_.put_first(layout_key(root), encode_layouts(record));
 }
 
 bool RootLayouts::has_owners(std::uint64_t root) const {
@@ -45,10 +69,24 @@ bool RootLayouts::has_owners(std::uint64_t root) const {
   } catch (const DataLost&) {
     return false;  // The root must still be removable.
   }
-  for (const auto text : absl::StrSplit(record.first, "\n\n", absl::SkipEmpty())) {
-    if (Layout(std::string(text)).has_owning_fields()) return true;
+  return std::ranges::any_of(split_layouts(record.first), [](const std::string& text) {
+    return Layout(text).has_owning_fields();
+  });
+}
+
+std::vector<std::string> RootLayouts::codecs_that_hide_pointers(std::uint64_t root,
+                                                                const RootType& stored) const {
+  const Record record = read(root);
+  if (record.first.empty()) return stored.types_with_codecs();
+  std::map<std::string, bool> hides_pointers;
+  for (const std::string& text : split_layouts(record.first + record.later)) {
+    Layout(text).judge_codecs(hides_pointers);
   }
-  return false;
+  std::vector<std::string> types;
+  for (const auto& [type, hides] : hides_pointers) {
+    if (hides) types.push_back(type);
+  }
+  return types;
 }
 
 void RootLayouts::erase(std::uint64_t root) const {
@@ -71,13 +109,10 @@ std::optional<std::string> RootLayouts::admit(std::uint64_t root, const RootType
     return find_difference(stored, wanted, Renaming::kRefused);
   }
   if (auto found = record.find_difference(stored, wanted, Renaming::kRefused)) return found;
-  if (wanted.layouts == record.first || wanted.layouts == record.latest) return std::nullopt;
-  (record.first.empty() ? record.first : record.latest) = wanted.layouts;
-  try {
-    write(root, record);
-  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
-    // A full pool must still be read. The next opening tries again.
-  }
+  if (std::ranges::count(record.views(), wanted.layouts) != 0) return std::nullopt;
+  (record.first.empty() ? record.first : record.later) += wanted.layouts;
+  // A full pool must still be read, and its values can still be overwritten under this layout.
+  put_first_unpaid(unwrap(settings_), layout_key(root), encode_layouts(record));
   return std::nullopt;
 }
 

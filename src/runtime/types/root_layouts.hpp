@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "farheap/object_space.hpp"
 #include "runtime/types/root_type.hpp"
@@ -17,11 +18,12 @@ class RootLayouts {
  public:
   struct Record {
     std::uint64_t version = 0;
-    /// Programs that agree may still see different parts of a type, so two views are kept. Each is
-    /// empty until there is one.
+    /// Programs that agree may still see different parts of a type, so every view is kept: the
+    /// first, and the others one after another. Each is empty until there is one.
     std::string first;
-    std::string latest;
+    std::string later;
 
+    std::vector<std::string> views() const;
     /// Compares `wanted` with `stored` under each view.
     std::optional<std::string> find_difference(RootType stored, const RootType& wanted,
                                                Renaming renaming) const;
@@ -34,6 +36,9 @@ class RootLayouts {
   void write(std::uint64_t root, const Record& record) const;
   /// Whether its values have owning fields, as far as the record shows.
   bool has_owners(std::uint64_t root) const;
+  /// The mangled names of the types in it whose codecs may hide a far pointer.
+  std::vector<std::string> codecs_that_hide_pointers(std::uint64_t root,
+                                                     const RootType& stored) const;
   /// It throws no `Error`.
   void erase(std::uint64_t root) const;
 

@@ -28,19 +28,20 @@ std::string with_types_replaced(const std::string& name, Replace replace) {
   return result;
 }
 
+bool is_class_name(const std::string& type) {
+  return absl::ascii_isdigit(type[0]) || type[0] == 'N' || type[0] == 'Z' || type.starts_with("St");
+}
+
 std::string without_class_names(const std::string& name) {
-  return with_types_replaced(name, [](const std::string& type) {
-    const bool is_class =
-        absl::ascii_isdigit(type[0]) || type[0] == 'N' || type[0] == 'Z' || type.starts_with("St");
-    return is_class ? std::string() : type;
-  });
+  return with_types_replaced(
+      name, [](const std::string& type) { return is_class_name(type) ? std::string() : type; });
 }
 
 std::optional<std::string> find_layout_difference(const RootType& stored, const RootType& wanted,
                                                   Renaming renaming) {
   if (stored.layouts == wanted.layouts) return std::nullopt;
-  const std::vector<std::string> old = absl::StrSplit(stored.layouts, "\n\n", absl::SkipEmpty());
-  const std::vector<std::string> now = absl::StrSplit(wanted.layouts, "\n\n", absl::SkipEmpty());
+  const std::vector<std::string> old = split_layouts(stored.layouts);
+  const std::vector<std::string> now = split_layouts(wanted.layouts);
   if (old.size() != now.size()) return std::nullopt;  // Then one is unknown, or the names differ.
   for (std::size_t i = 0; i < old.size(); ++i) {
     if (auto found = find_difference(Layout(old[i]), Layout(now[i]), renaming)) return found;
@@ -64,6 +65,19 @@ RootType RootType::from_tag(std::string_view tag, bool is_object) {
 }
 
 std::string RootType::spell() const { return with_types_replaced(name, demangled); }
+
+std::vector<std::string> RootType::types_with_codecs() const {
+  std::vector<std::string> types;
+  with_types_replaced(name, [&](const std::string& type) {
+    if (is_class_name(type) && name.find(type + '[') == std::string::npos) types.push_back(type);
+    return type;
+  });
+  return types;
+}
+
+std::vector<std::string> split_layouts(const std::string& layouts) {
+  return absl::StrSplit(layouts, "\n\n", absl::SkipEmpty());
+}
 
 std::optional<std::string> find_difference(const RootType& stored, const RootType& wanted,
                                            Renaming renaming) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "runtime/types/layout.hpp"
 
@@ -16,6 +17,8 @@ struct RootType {
 
   /// The name, as a program would write it.
   std::string spell() const;
+  /// The mangled names in it of the types that have a `Codec`.
+  std::vector<std::string> types_with_codecs() const;
 
   bool is_object = false;
   std::string name;
@@ -23,6 +26,9 @@ struct RootType {
   /// stored by a library that kept no layouts.
   std::string layouts;
 };
+
+/// The text of each layout, without the blank lines.
+std::vector<std::string> split_layouts(const std::string& layouts);
 
 /// Says why a program cannot read a root of type `stored` as `wanted`, if it cannot.
 std::optional<std::string> find_difference(const RootType& stored, const RootType& wanted,

@@ -1,0 +1,50 @@
+#include "runtime/types/program_codecs.hpp"
+
+#include <atomic>
+#include <mutex>
+#include <set>
+
+#include "farheap/storable.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+struct ProgramCodecs {
+  std::mutex mutex;
+  std::set<std::string, std::less<>> hiding;
+  std::set<std::string, std::less<>> showing;
+};
+
+// Never destroyed, since heaps are used while the program exits.
+ProgramCodecs& program_codecs() {
+  static auto& codecs = *new ProgramCodecs;
+  return codecs;
+}
+
+constinit std::atomic<bool> any_codec_hides_pointers{false};
+
+}  // namespace
+
+bool program_hides_pointers() { return any_codec_hides_pointers; }
+
+std::vector<std::string> codecs_that_hide_pointers() {
+  ProgramCodecs& codecs = program_codecs();
+  const std::lock_guard lock(codecs.mutex);
+  return {codecs.hiding.begin(), codecs.hiding.end()};
+}
+
+bool program_shows_pointers_of(std::string_view type) {
+  ProgramCodecs& codecs = program_codecs();
+  const std::lock_guard lock(codecs.mutex);
+  return codecs.showing.contains(type) && !codecs.hiding.contains(type);
+}
+
+}  // namespace farheap::runtime
+
+bool farheap::detail::note_codec(const std::type_info& type, bool hides_pointers) {
+  runtime::ProgramCodecs& codecs = runtime::program_codecs();
+  const std::lock_guard lock(codecs.mutex);
+  (hides_pointers ? codecs.hiding : codecs.showing).emplace(type.name());
+  if (hides_pointers) runtime::any_codec_hides_pointers = true;
+  return true;
+}
