@@ -16,6 +16,7 @@
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/space.hpp"
 
 namespace farheap::detail {
@@ -39,18 +40,14 @@ class OpenCache final : public CacheCore, public SharedState {
 
   void start(std::uint64_t capacity_bytes) {
     entries_.set_capacity(capacity_bytes);
-    try {
-      recovered();
-    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-      // Reads need no checkpoint, and a store will report it.
-    }
+    recovered();
   }
   void close() override {
     SharedState::close();
     pending_.abandon();
   }
   void before_flush() override {
-    pending_.settle_for_flush();
+    pending_.settle_all();
     entries_.before_flush();
   }
 
@@ -114,10 +111,13 @@ class OpenCache final : public CacheCore, public SharedState {
   }
   void erase_expired() override { settled().erase_expired(); }
   void clear() override {
-    require_open();
     require_outside_group();
+    recovered();
+    // None of these waits, so what is stored while the rest runs is kept.
     flights_.supersede_all();
-    settled().clear();
+    pending_.expire_all();
+    entries_.cut_off();
+    settled().drop_cut_off();
   }
 
   bool empty() override {
@@ -184,8 +184,8 @@ class OpenCache final : public CacheCore, public SharedState {
       supersede();
       return true;
     }
-    // Only a put that waits can be told that the line has no room in the pool.
-    return !entries_.log_needs_room() &&
+    // Only a put that waits can be told that the line has no room in the pool, or its key is lost.
+    return !entries_.line_needs_upkeep() && !runtime::is_in_lost_shard(unwrap(space()), key) &&
            pending_.try_add(key, value.bytes, value.expires_ms, supersede);
   }
   void store(std::string_view key, const Value& value, Replacement* replacement,
@@ -203,12 +203,11 @@ class OpenCache final : public CacheCore, public SharedState {
     try {
       entries_.store(key, headroom,
                      {.proceed = [] { return true; }, .take_value = hand_over, .accepted = true});
-    } catch (const InvalidArgument&) {
-      entries_.erase(key, [] {});  // The capacity has been lowered since.
-    } catch (const DataLost&) {
-      entries_.erase(key, [] {});
-      throw;
+      return;
+    } catch (const InvalidArgument&) {  // NOLINT(bugprone-empty-catch)
+      // The capacity has been lowered since.
     }
+    entries_.erase(key, [] {});
   }
 
   SecondChance entries_;

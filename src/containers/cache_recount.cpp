@@ -7,6 +7,7 @@
 
 #include "containers/cache_entry.hpp"
 #include "containers/deadlines.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -21,9 +22,14 @@ bool is_entry(std::string_view key) { return key.starts_with(EntryKey::kPrefix);
 }  // namespace
 
 CacheRecount::CacheRecount(ObjectSpace space, const std::atomic<std::uint64_t>& last_ticket)
-    : space_(std::move(space)), last_ticket_(last_ticket) {}
+    : space_(std::move(space)),
+      last_ticket_(last_ticket),
+      skipped_shards_(unwrap(space_).heap().shard_count()) {}
 
 void CacheRecount::start(const Progress& progress) {
+  const auto lock = lock_with_deadline(space_, mutex_);
+  rest_of_page_ = {};
+  walk_.reset();
   next_hash_ = progress.next_hash;
   last_ticket_before_ = progress.last_ticket_before;
   uncounted_bytes_ = progress.uncounted_bytes;
@@ -31,8 +37,10 @@ void CacheRecount::start(const Progress& progress) {
 }
 
 bool CacheRecount::is_counted(std::string_view key, std::uint64_t ticket) const {
-  return !running_ || (ticket > last_ticket_before_ && ticket <= last_ticket_) ||
-         unwrap(space_).hash(key) < next_hash_;
+  if (!running_ && !has_met_loss_) return true;
+  if (ticket > last_ticket_before_ && ticket <= last_ticket_) return true;
+  const std::uint64_t hash = unwrap(space_).hash(key);
+  return (!running_ || hash < next_hash_) && !skipped_shards_[unwrap(space_).heap().shard_of(hash)];
 }
 
 void CacheRecount::note_gone(std::uint64_t charge) {
@@ -50,7 +58,7 @@ bool CacheRecount::step(Count count, Other other) {
   const auto lock = lock_with_deadline(space_, mutex_);
   if (!running_) return true;
   if (!walk_) walk_.emplace(unwrap(space_), next_hash_);
-  if (rest_of_page_.empty() && walk_->has_more()) rest_of_page_ = walk_->next_page();
+  if (rest_of_page_.empty() && walk_->has_more()) turn_page();
   const std::size_t keys =
       std::clamp<std::size_t>(kMostBytesPerStep / usual_charge_, 1, kMostKeysPerStep);
   prefetch(rest_of_page_.first(std::min(2 * keys, rest_of_page_.size())));
@@ -67,6 +75,11 @@ bool CacheRecount::step(Count count, Other other) {
   return true;
 }
 
+void CacheRecount::turn_page() try { rest_of_page_ = walk_->next_page(); } catch (const DataLost&) {
+  has_met_loss_ = true;
+  skipped_shards_[walk_->skip_shard()] = true;
+}
+
 void CacheRecount::prefetch(std::span<const Key> keys) const {
   absl::InlinedVector<std::string_view, 2 * kMostKeysPerStep> entries;
   for (const Key& key : keys) {
@@ -81,9 +94,14 @@ void CacheRecount::pass(std::span<const Key> same_hash, Count count, Other other
   for (const Key& key : same_hash) {
     if (!is_entry(key.bytes)) {
       other(key.bytes);
-    } else if (ReadPin entry = space_.read(key.bytes, Access::kOnce)) {
-      if (is_counted(key.bytes, EntryHeader::of(entry.bytes()).ticket)) continue;
+      continue;
+    }
+    try {
+      ReadPin entry = space_.read(key.bytes, Access::kOnce);
+      if (!entry || is_counted(key.bytes, EntryHeader::of(entry.bytes()).ticket)) continue;
       entries.emplace_back(key.bytes, std::move(entry));
+    } catch (const DataLost&) {
+      has_met_loss_ = true;
     }
   }
   for (const auto& [key, entry] : entries) {

@@ -3,7 +3,7 @@
 // An entry is counted, which means that it is in the totals and has a record in the log, if it was
 // added since the crash or if the recount has passed its hash. The recount passes an entry while it
 // has it pinned, so whoever holds an entry's write pin gets a lasting answer from `is_counted`.
-// Thread-safe.
+// It steps over what is lost, which stays uncounted. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -11,6 +11,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
@@ -37,11 +38,12 @@ class CacheRecount {
   /// `last_ticket` is the cache's newest, and must outlive this.
   CacheRecount(ObjectSpace space, const std::atomic<std::uint64_t>& last_ticket);
 
-  /// No other call may be running during these two.
+  /// No other call may be running during these two, except that `start` waits for `step`.
   void start(const Progress& progress);
   Progress progress() const { return {next_hash_, last_ticket_before_, uncounted_bytes_}; }
 
   bool is_running() const { return running_; }
+  bool has_met_loss() const { return has_met_loss_; }
   bool is_counted(std::string_view key, std::uint64_t ticket) const;
   std::uint64_t uncounted_bytes() const { return running_ ? uncounted_bytes_.load() : 0; }
   /// An entry that was not counted has been replaced or dropped.
@@ -57,6 +59,7 @@ class CacheRecount {
  private:
   using Key = runtime::KeyWalk::Key;
 
+  void turn_page();
   void prefetch(std::span<const Key> keys) const;
   void pass(std::span<const Key> same_hash, Count count, Other other);
 
@@ -67,6 +70,8 @@ class CacheRecount {
   std::atomic<std::uint64_t> next_hash_{0};
   std::atomic<std::uint64_t> uncounted_bytes_{0};
   std::atomic<std::int64_t> bytes_due_{0};
+  std::atomic<bool> has_met_loss_{false};
+  std::vector<std::atomic<bool>> skipped_shards_;
 
   Mutex mutex_;
   std::optional<runtime::KeyWalk> walk_;

@@ -5,9 +5,11 @@
 #include <mutex>
 #include <utility>
 
+#include "base/random_id.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/codec.hpp"
+#include "runtime/heap/lost_keys.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -40,8 +42,12 @@ bool EvictionLog::owns(std::string_view key) const {
   return key.starts_with(kKeyPrefix) && key.substr(1).starts_with(bytes_of(summary_.generation));
 }
 
+bool EvictionLog::should_avoid(std::uint64_t segment) const {
+  return runtime::should_avoid(unwrap(space_), segment_key(segment));
+}
+
 void EvictionLog::start_empty() {
-  summary_ = {.generation = space_.new_id()};
+  summary_ = {.generation = random_id()};
   records_ = 0;
   front_.clear();
   back_.clear();
@@ -50,11 +56,31 @@ void EvictionLog::start_empty() {
 void EvictionLog::restore(const Summary& summary) {
   summary_ = summary;
   records_ = summary.records;
-  front_ = space_.read(segment_key(kFrontSegment), Access::kOnce).bytes();
-  back_ = space_.read(segment_key(kBackSegment), Access::kOnce).bytes();
+  try {
+    front_ = space_.read(segment_key(kFrontSegment), Access::kOnce).bytes();
+    back_ = space_.read(segment_key(kBackSegment), Access::kOnce).bytes();
+  } catch (const DataLost&) {
+    forget_all_but_back();
+  }
 }
 
-EvictionLog::Summary EvictionLog::save() {
+// The next owner's recount erases the segments that are left.
+void EvictionLog::forget_all_but_back() {
+  front_.clear();
+  skipped_.clear();
+  summary_.first_segment = summary_.end_segment;
+  const std::lock_guard lock(back_lock_);
+  std::uint64_t records = 0;
+  for (std::size_t offset = 0; offset < back_.size(); next_key(back_, offset)) ++records;
+  ++losses_;
+  records_ = records;
+}
+
+std::optional<EvictionLog::Summary> EvictionLog::save() {
+  if (losses_ != 0 || !skipped_.empty() || should_avoid(kFrontSegment) ||
+      should_avoid(kBackSegment)) {
+    return std::nullopt;
+  }
   space_.put(segment_key(kFrontSegment), std::string_view(front_).substr(popped_bytes_),
              Access::kOnce);
   space_.put(segment_key(kBackSegment), back_, Access::kOnce);
@@ -72,6 +98,7 @@ void EvictionLog::make_room() {
   if (!needs_room()) return;
   const auto lock = lock_with_deadline(space_, mutex_);
   if (!needs_room()) return;
+  while (should_avoid(summary_.end_segment)) skipped_.insert(summary_.end_segment++);
   const std::string segment = take_back();
   try {
     space_.put(segment_key(summary_.end_segment), segment, Access::kOnce);
@@ -109,6 +136,7 @@ std::optional<EvictionLog::Record> EvictionLog::pop(std::uint64_t end_serial) {
   const auto lock = lock_with_deadline(space_, mutex_);
   if (size() == 0 || popped_ >= end_serial) return std::nullopt;
   if (popped_bytes_ == front_.size()) refill_front();
+  if (front_.empty()) return std::nullopt;
   if (prefetched_records_ <= kPrefetchBatch) prefetch_entries();
   Record record;
   record.ticket =
@@ -141,20 +169,28 @@ void EvictionLog::wait_for_popped() const {
   });
 }
 
-void EvictionLog::refill_front() {
-  if (summary_.first_segment == summary_.end_segment) {
-    front_ = take_back();
-  } else {
-    if (summary_.first_segment + 1 < summary_.end_segment) {
-      const std::string following = segment_key(summary_.first_segment + 1);
-      space_.prefetch(std::array{std::string_view(following)});
-    }
-    WritePin segment = space_.write(segment_key(summary_.first_segment), Access::kOnce);
-    std::string records(segment.view());
-    segment.erase();
-    front_ = std::move(records);
-    ++summary_.first_segment;
+// Empty if it is lost.
+std::string EvictionLog::take_segment() try {
+  if (summary_.first_segment + 1 < summary_.end_segment) {
+    const std::string following = segment_key(summary_.first_segment + 1);
+    space_.prefetch(std::array{std::string_view(following)});
   }
+  const std::string key = segment_key(summary_.first_segment);
+  WritePin segment = space_.write(key, Access::kOnce);
+  std::string records(segment.view());
+  if (!runtime::is_in_lost_shard(unwrap(space_), key)) segment.erase();
+  ++summary_.first_segment;
+  return records;
+} catch (const DataLost&) {
+  return {};
+}
+
+void EvictionLog::refill_front() {
+  while (skipped_.erase(summary_.first_segment) != 0) ++summary_.first_segment;
+  const bool is_far = summary_.first_segment != summary_.end_segment;
+  front_ = is_far ? take_segment() : "";
+  if (is_far && front_.empty()) forget_all_but_back();
+  if (front_.empty()) front_ = take_back();
   popped_bytes_ = 0;
   prefetched_bytes_ = 0;
 }

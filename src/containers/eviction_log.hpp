@@ -1,6 +1,7 @@
 // A cache's keys in the order that its policy will look at them: a queue in far segments.
 //
 // Only the two ends are local. The log is rebuilt after a crash, so its writes need no order.
+// If a part of it is lost, it forgets all but the back, and its owner must list the entries again.
 // Thread-safe, and `push` never waits.
 #pragma once
 
@@ -8,6 +9,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,11 +44,14 @@ class EvictionLog {
 
   void start_empty();
   void restore(const Summary& summary);
-  /// Writes the local ends. No other call may be running.
-  Summary save();
+  /// Writes the local ends, or gives nothing if a restart could not rely on them. No other call may
+  /// be running.
+  std::optional<Summary> save();
   bool owns(std::string_view key) const;
 
   std::uint64_t size() const { return records_.load(std::memory_order_relaxed); }
+  /// How often it has forgotten records.
+  std::uint64_t losses() const { return losses_; }
   bool needs_room() const { return back_is_long_.load(std::memory_order_relaxed); }
   /// Moves the back to the pool if it has grown long. Unlike `push`, it may throw.
   void make_room();
@@ -66,10 +71,14 @@ class EvictionLog {
   std::string segment_key(std::uint64_t segment) const;
   void append(std::uint64_t ticket, std::string_view key);
   std::string take_back();
+  bool should_avoid(std::uint64_t segment) const;
+  std::string take_segment();
+  void forget_all_but_back();
   void refill_front();
   void prefetch_entries();
 
   ObjectSpace space_;
+  std::atomic<std::uint64_t> losses_{0};
   /// Guards these five, and is never held while waiting.
   mutable SpinLock back_lock_;
   std::atomic<std::uint64_t> records_{0};
@@ -80,6 +89,8 @@ class EvictionLog {
   /// Guards the rest. `popped_` changes only under both locks.
   Mutex mutex_;
   Summary summary_;
+  /// Numbers that no segment has, since it would lie in a lost shard.
+  std::set<std::uint64_t> skipped_;
   std::string front_;
   std::size_t popped_bytes_ = 0;
   std::size_t prefetched_bytes_ = 0;

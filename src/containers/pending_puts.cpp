@@ -3,10 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <exception>
 #include <mutex>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "containers/cache_entry.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -112,27 +112,24 @@ void PendingPuts::apply_before(std::uint64_t number) {
   while (applied_ < number) apply_first();
 }
 
-void PendingPuts::settle_for_flush() {
-  for (const std::uint64_t end = added_; applied_ < end;) {
-    try {
-      apply_before(end);
-    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-      // A lost shard must not keep the rest of the heap from being saved.
-    }
+void PendingPuts::expire_all() {
+  const std::lock_guard lock(add_mutex_);
+  for (std::uint64_t number = applied_; number < added_; ++number) {
+    if (!slot(number).handed_over) slot(number).put.expires_ms = 0;
   }
 }
 
 void PendingPuts::apply_first() {
   if (looked_up_ == applied_ || added_ - looked_up_ >= kLookupBatch) start_lookups();
+  pause_point("cache.applying");
   Slot& first = slot(applied_);
-  std::exception_ptr lost;
   try {
     runtime::Headroom headroom(space_, first.put.key, sizeof(EntryHeader) + first.put.value.size());
     headroom.add_credit(first.credit_bytes);
     const absl::Cleanup keep_the_rest = [&] { first.credit_bytes = headroom.take_credit(); };
     apply_(first.put.key, headroom);
   } catch (const DataLost&) {
-    lost = std::current_exception();
+    space_.heap().note_lost_write();  // Whoever is applying it did not make this put.
   }
   refund(first);
   const std::lock_guard lock(add_mutex_);
@@ -140,7 +137,6 @@ void PendingPuts::apply_first() {
   if (first.put.value.capacity() > kMostKeptBytes) std::string().swap(first.put.value);
   --listed(first.hash);
   ++applied_;
-  if (lost) std::rethrow_exception(lost);
 }
 
 void PendingPuts::refund(Slot& slot) {

@@ -31,8 +31,8 @@ class PendingPuts {
     bool used = false;
   };
   /// Applies the first put, whose value it gets from `hand_over`. The headroom has the entry's size
-  /// and all the credit that it can need. If it throws `DataLost` the put is dropped, and after any
-  /// other error it stays first in line.
+  /// and all the credit that it can need. If it throws `DataLost` the put is dropped, and the next
+  /// flush says so. After any other error it stays first in line.
   using Apply = std::function<void(std::string_view key, runtime::Headroom&)>;
 
   PendingPuts(runtime::Space& space, Apply apply);
@@ -54,7 +54,8 @@ class PendingPuts {
     if (bytes_ != 0) settle_if_listed(key);
   }
   void settle_all() { apply_before(added_); }
-  void settle_for_flush();
+  /// Makes every put that has not been handed over expire.
+  void expire_all();
   /// Gives back the credit of those that will never be applied.
   void abandon();
 

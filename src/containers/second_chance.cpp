@@ -13,8 +13,10 @@
 #include "base/pause_point.hpp"
 #include "base/random_id.hpp"
 #include "containers/bytes_of.hpp"
+#include "containers/deadlines.hpp"
 #include "farheap/detail/owning_writes.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -64,6 +66,7 @@ SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_cla
       list_claims_(list_claims),
       checkpoint_(space, kShortSummaryBytes),
       recount_(space, last_ticket_),
+      relisting_(space, last_ticket_),
       log_(space) {}
 
 void SecondChance::recover() {
@@ -89,8 +92,9 @@ void SecondChance::restore(Checkpoint::State state, std::string_view bytes) {
 void SecondChance::before_flush() {
   record_uses();
   checkpoint_.save([&] {
-    const CacheSummary summary{entries_, used_bytes_, last_ticket_, log_.save(),
-                               recount_.progress()};
+    const std::optional<EvictionLog::Summary> line = has_met_loss() ? std::nullopt : log_.save();
+    if (!line) return std::string(kShortSummaryBytes, '\0');  // The next owner counts again.
+    const CacheSummary summary{entries_, used_bytes_, last_ticket_, *line, recount_.progress()};
     return std::string(
         bytes_of(summary).substr(0, recount_.is_running() ? sizeof summary : kShortSummaryBytes));
   });
@@ -118,19 +122,56 @@ void SecondChance::recount_all() {
   }
 }
 
+void SecondChance::require_full_count() const {
+  if (!recount_.has_met_loss()) return;
+  throw DataLost("some of a cache's entries may be lost, so it cannot account for all of them");
+}
+
+bool SecondChance::has_met_loss() const {
+  return has_lost_victims_ || recount_.has_met_loss() || log_.losses() != 0;
+}
+
+// The walk finds only what is saved.
+void SecondChance::start_relisting() {
+  if (!line_has_gap()) return;
+  const auto lock = lock_with_deadline(space_, relisting_mutex_);
+  const std::uint64_t losses = log_.losses();
+  if (mended_losses_ == losses) return;
+  const std::uint64_t last_ticket = last_ticket_;
+  unwrap(space_).save_all();
+  relisting_.start({.last_ticket_before = last_ticket});
+  written_off_bytes_ = 0;
+  mended_losses_ = losses;
+}
+
+// Returns false if there was nothing left to list.
+bool SecondChance::relist_some() {
+  const auto list = [&](std::string_view key, std::string_view entry) {
+    const std::uint64_t ticket = EntryHeader::of(entry).ticket;
+    if (recount_.is_counted(key, ticket)) log_.push(ticket, key);
+  };
+  if (!relisting_.step(list, [](std::string_view) {})) return false;
+  make_room_in_log_unless_full();
+  return true;
+}
+
 bool SecondChance::empty() {
   while (entries_ == 0 && recount_some()) {
   }
-  return entries_ == 0;
+  if (entries_ != 0) return false;
+  require_full_count();
+  return true;
 }
 
 std::uint64_t SecondChance::size() {
   recount_all();
+  require_full_count();
   return entries_;
 }
 
 std::uint64_t SecondChance::used_bytes() {
   recount_all();
+  require_full_count();
   return used_bytes_;
 }
 
@@ -182,19 +223,22 @@ bool SecondChance::try_overwrite(WritePin& entry, const Value& value) const {
 void SecondChance::store(std::string_view key, runtime::Headroom& headroom, const Store& store) {
   const std::uint64_t charge = entry_charge(key, headroom.value_bytes());
   const Checkpoint::Change change(checkpoint_);
-  for (bool tidied = false;;) {
+  runtime::Space::check_sizes(key, headroom.value_bytes());
+  // That needs a barrier, which may be what is applying an accepted store.
+  if (!store.accepted && runtime::Scheduler::pins().write_pins() == 0) start_relisting();
+  for (bool tidied = false, has_dropped = false;;) {
     require_fit(key, headroom.value_bytes());
     WritePin entry = space_.write(key);
     const std::uint64_t old_charge =
         is_counted(key, entry) ? entry_charge(key, entry.view().size()) : 0;
     const std::uint64_t growth = charge - std::min(charge, old_charge);
     if (growth != 0 && !std::exchange(tidied, true) &&
-        (has_many_dead_records() || recount_.is_behind())) {
+        (has_many_dead_records() || recount_.is_behind() || relisting_.is_behind())) {
       entry.reset();
       tidy();
       continue;
     }
-    if (!entry.exists() && !store.accepted && log_.needs_room()) {
+    if (!entry.exists() && !store.accepted && !has_dropped && log_.needs_room()) {
       entry.reset();
       log_.make_room();
       log_refused_ = false;
@@ -204,6 +248,7 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
     // A put of the same size needs no room, even in a cache that is over its capacity.
     if (charge != old_charge && !claim(growth)) {
       entry.reset();
+      if (!std::exchange(has_dropped, true)) secure_room(headroom);
       drop_until_room_for(growth);
       continue;
     }
@@ -211,6 +256,7 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
     if (try_fill(key, entry, headroom, store)) {
       std::move(unclaim).Cancel();
       if (old_charge > charge) used_bytes_ -= old_charge - charge;
+      relisting_.note_added(growth);
       return recount_.note_added(growth);
     }
     std::move(unclaim).Invoke();
@@ -227,10 +273,12 @@ bool SecondChance::has_many_dead_records() const {
 void SecondChance::tidy() {
   for (int i = 0; i < 2 && has_many_dead_records(); ++i) sweep(Sweep::kNothingElse);
   for (int i = 0; i < kMostRecountStepsPerStore && recount_.is_behind(); ++i) recount_some();
+  for (int i = 0; i < kMostRecountStepsPerStore && relisting_.is_behind(); ++i) relist_some();
 }
 
 bool SecondChance::has_room(std::uint64_t used, std::uint64_t bytes) const {
-  return used + recount_.uncounted_bytes() + bytes <= capacity_bytes_;
+  return used + recount_.uncounted_bytes() + bytes <= capacity_bytes_ ||
+         (written_off_bytes_ != 0 && used + bytes <= capacity_bytes_ + written_off_bytes_);
 }
 
 bool SecondChance::claim(std::uint64_t bytes) {
@@ -241,13 +289,26 @@ bool SecondChance::claim(std::uint64_t bytes) {
   return true;
 }
 
+// A store must not be refused once it has dropped entries, of which its key's may be one. Local
+// room is only tried, since the entries to be dropped need some too.
+void SecondChance::secure_room(runtime::Headroom& headroom) const {
+  const std::size_t bytes = headroom.value_bytes();
+  if (!headroom.try_gather(protocol::footprint(headroom.key().size(), bytes), false))
+    headroom.wait();
+  if (bytes <= kMaxChunkBytes) return;
+  runtime::Headroom trial(unwrap(space_), headroom.key(), bytes);
+  if (!trial.try_gather(0, /*needs_entry=*/true)) trial.wait();
+}
+
 void SecondChance::drop_until_room_for(std::uint64_t bytes) {
   record_uses();
   for (int spared = 0; !has_room(used_bytes_, bytes) && bytes <= capacity_bytes_;) {
     const Swept swept = sweep(spared < kMostSparedInARow ? Sweep::kUnused : Sweep::kAny);
     spared = swept == Swept::kKept ? spared + 1 : 0;
-    // With nothing to count either, other callers hold the bytes or the records.
-    if (swept == Swept::kNoRecord && !recount_some()) yield();
+    if (swept != Swept::kNoRecord || recount_some() || relist_some()) continue;
+    // The bytes are those of lost entries, or else other callers hold them or their records.
+    if (has_met_loss() && log_.size() == 0) written_off_bytes_ = used_bytes_.load();
+    yield();
   }
 }
 
@@ -268,8 +329,9 @@ bool SecondChance::try_fill(std::string_view key, WritePin& entry, runtime::Head
   }
   if (!counted) ++entries_;
   if (!counted && !added) recount_.note_gone(entry_charge(key, old_bytes));
-  fill_entry(entry, store.take_value(), added);
+  // In this order, so that `clear` finds the value waiting, or else behind its cut-off.
   if (joins_line) EntryHeader::in(entry).ticket = log_.push_next(last_ticket_, key);
+  fill_entry(entry, store.take_value(), added);
   if (store.replacement != nullptr) store.replacement->commit();
   return true;
 }
@@ -295,12 +357,18 @@ void SecondChance::drop(std::string_view key, WritePin& entry) {
 }
 
 // Whoever sweeps next drops the older entries, so none can slip past by going to the back.
-void SecondChance::clear() {
+void SecondChance::cut_off() {
   const std::uint64_t newest = last_ticket_;
   for (std::uint64_t first = first_ticket_since_clear_; first <= newest;) {
     if (first_ticket_since_clear_.compare_exchange_weak(first, newest + 1)) break;
   }
+}
+
+void SecondChance::drop_cut_off() {
   sweep_whole_line();
+  require_full_count();
+  if (entries_ == 0 || !(has_lost_victims_ || relisting_.has_met_loss())) return;
+  throw DataLost("a cache has dropped all of its entries but those that are lost");
 }
 
 // Every record that exists at the call has been judged, by someone, when it returns.
@@ -308,13 +376,18 @@ void SecondChance::sweep_whole_line() {
   recount_all();
   const Checkpoint::Change change(checkpoint_);
   std::uint64_t failed = 0;
+  std::uint64_t losses = 0;
   do {
     failed = failed_sweeps_;
+    losses = log_.losses();
+    start_relisting();
+    while (relist_some()) {
+    }
     log_.wait_for_popped();
     const std::uint64_t end = log_.end_serial();
     while (sweep(Sweep::kNothingElse, end) != Swept::kNoRecord) make_room_in_log_unless_full();
     log_.wait_for_popped();
-  } while (failed != failed_sweeps_);
+  } while (failed != failed_sweeps_ || losses != log_.losses());
 }
 
 // Judges the oldest record.
@@ -326,6 +399,9 @@ SecondChance::Swept SecondChance::sweep(Sweep what, std::uint64_t end_serial) {
     pause_point("cache.sweeping");
     try {
       if (!lives_on(*record, what)) return Swept::kGone;
+    } catch (const DataLost&) {
+      has_lost_victims_ = true;
+      return Swept::kGone;
     } catch (...) {
       log_.push(record->ticket, record->key);
       ++failed_sweeps_;

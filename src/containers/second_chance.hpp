@@ -5,6 +5,9 @@
 // stored, so the capacity is never passed. Entries stand alone, so after a crash they need only be
 // counted again, which stores do as they go (cache_recount.hpp).
 //
+// An entry that is lost cannot be dropped, so it leaves the line and stays in the totals. If the
+// log loses records, stores list the entries again in the same way, and some then have two records.
+//
 // Keys are `EntryKey`s. Call `recover` before anything but `note_use`. Thread-safe.
 #pragma once
 
@@ -50,8 +53,8 @@ class SecondChance {
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
   /// Throws `InvalidArgument` if an entry of this size is over the capacity by itself.
   void require_fit(std::string_view key, std::size_t stored_bytes) const;
-  /// If so, the next store of a new key may throw `PoolFull`, unless it is `accepted`.
-  bool log_needs_room() const { return log_.needs_room(); }
+  /// If so, the next store that is not `accepted` has work to do, and may throw `PoolFull`.
+  bool line_needs_upkeep() const { return log_.needs_room() || line_has_gap(); }
 
   /// These two never wait. The second does nothing, and returns false, if the sizes differ.
   void note_use(std::string_view key, std::uint64_t ticket);
@@ -61,9 +64,13 @@ class SecondChance {
   /// Returns whether there was an entry that had not expired. `pinned` runs under its write pin.
   bool erase(std::string_view key, FunctionRef<void()> pinned);
   void erase_expired() { sweep_whole_line(); }
-  void clear();
+  /// These two clear the cache. The first picks the entries that exist now, and never waits. The
+  /// second drops all of them that it can, and throws `DataLost` if that may leave some.
+  void cut_off();
+  void drop_cut_off();
 
-  /// These three count what they need to of the entries that a crash left.
+  /// These three count what they need to of the entries that a crash left. They throw `DataLost`
+  /// if some of those may be lost.
   bool empty();
   std::uint64_t size();
   std::uint64_t used_bytes();
@@ -76,6 +83,11 @@ class SecondChance {
   void restore(Checkpoint::State state, std::string_view bytes);
   bool recount_some();
   void recount_all();
+  void require_full_count() const;
+  bool line_has_gap() const { return mended_losses_ != log_.losses(); }
+  void start_relisting();
+  bool relist_some();
+  bool has_met_loss() const;
   void record_uses();
 
   bool is_cleared(std::uint64_t ticket) const;
@@ -84,6 +96,7 @@ class SecondChance {
   void tidy();
   bool has_room(std::uint64_t used, std::uint64_t bytes) const;
   bool claim(std::uint64_t bytes);
+  void secure_room(runtime::Headroom& headroom) const;
   void drop_until_room_for(std::uint64_t bytes);
   bool try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
                 const Store& store);
@@ -104,6 +117,13 @@ class SecondChance {
   UnrecordedUses unrecorded_uses_;
   Checkpoint checkpoint_;
   CacheRecount recount_;
+  /// The same walk, but it only gives each entry a record.
+  CacheRecount relisting_;
+  Mutex relisting_mutex_;
+  std::atomic<std::uint64_t> mended_losses_{0};
+  std::atomic<bool> has_lost_victims_{false};
+  /// What the totals held when a loss had left nothing to drop. It no longer takes up capacity.
+  std::atomic<std::uint64_t> written_off_bytes_{0};
   EvictionLog log_;
   std::atomic<std::uint64_t> last_ticket_{0};
   std::atomic<std::uint64_t> entries_{0};

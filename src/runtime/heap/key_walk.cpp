@@ -19,6 +19,18 @@ KeyWalk::KeyWalk(Space& space, std::uint64_t from_hash)
 
 void KeyWalk::ask() { space_.heap().session().scan(request_, asked_.emplace().callback()); }
 
+void KeyWalk::go_on_from(std::optional<std::uint64_t> next_hash) {
+  request_.from_hash = next_hash.value_or(0);
+  if (!next_hash) ++request_.shard;
+  request_.shard < space_.heap().shard_count() ? ask() : asked_.reset();
+}
+
+protocol::ShardIndex KeyWalk::skip_shard() {
+  const protocol::ShardIndex skipped = request_.shard;
+  go_on_from(std::nullopt);
+  return skipped;
+}
+
 std::span<const KeyWalk::Key> KeyWalk::next_page() {
   FARHEAP_CHECK(asked_.has_value());
   space_.check_open();
@@ -28,9 +40,7 @@ std::span<const KeyWalk::Key> KeyWalk::next_page() {
     ask();
     throw;
   }
-  request_.from_hash = page_.next_hash.value_or(0);
-  if (!page_.next_hash) ++request_.shard;
-  request_.shard < space_.heap().shard_count() ? ask() : asked_.reset();
+  go_on_from(page_.next_hash);
   keys_.clear();
   for (const client::ScannedObject& object : page_.objects) {
     keys_.push_back({space_.hash(object.key), object.key});

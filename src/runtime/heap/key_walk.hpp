@@ -31,9 +31,12 @@ class KeyWalk {
   /// The next keys, which may be none, and last until the next call. Keys with one hash share a
   /// page. If it throws, it may be called again.
   std::span<const Key> next_page();
+  /// Leaves out the rest of the shard that the next page is in, and returns which that is.
+  protocol::ShardIndex skip_shard();
 
  private:
   void ask();
+  void go_on_from(std::optional<std::uint64_t> next_hash);
 
   Space& space_;
   client::ScanRequest request_;

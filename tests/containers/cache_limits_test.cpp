@@ -1,0 +1,68 @@
+// What a cache keeps when a store is refused or a clear is under way, and the keys that it takes.
+#include <thread>
+
+#include "base/pause_point.hpp"
+#include "farheap/cache.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing {
+namespace {
+
+class CacheLimitsTest : public SmallHeapTest {
+ protected:
+  using Texts = Cache<int, std::string>;
+  static constexpr int kEntries = 1000;
+
+  Texts filled(std::uint64_t capacity_bytes) {
+    auto cache = heap().root<Texts>("cache", capacity_bytes);
+    for (int key = 0; key < kEntries; ++key) cache.put(key, pattern(key, 1000));
+    heap().flush();
+    return cache;
+  }
+  static void expect_unchanged(const Texts& cache) {
+    EXPECT_EQ(cache.size(), kEntries);
+    EXPECT_EQ(cache.get(0), pattern(0, 1000));
+  }
+
+ private:
+  cluster::ClusterOptions pool_options() const override {
+    return {.servers = 2, .server = {.capacity_bytes = 32U << 20}};
+  }
+};
+
+TEST_F(CacheLimitsTest, AStoreThatAFullPoolRefusesDropsNothing) {
+  Texts cache = filled(2U << 20);
+  EXPECT_THROW(while (true) heap().make<std::string>(std::string(10'000, 'y')), PoolFull);
+  heap().flush();
+  EXPECT_THROW(cache.put(0, std::string(2'000'000, 'z')), PoolFull);
+  expect_unchanged(cache);
+}
+
+TEST_F(CacheLimitsTest, AStoreThatIsOverTheBudgetDropsNothing) {
+  Texts cache = filled(kSmallBudgetBytes + 1000);
+  EXPECT_THROW(cache.put(0, std::string(kSmallBudgetBytes, 'z')), BudgetExceeded);
+  expect_unchanged(cache);
+}
+
+TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {
+  filled(2U << 20);
+  close_heap();
+  auto cache = heap().root<Texts>("cache", 2U << 20);
+  // Puts wait for their lookups only once their shards have credit at hand.
+  for (int key = 1; key < kEntries / 2; ++key) cache.put(key, "earlier");
+  heap().flush();
+  ASSERT_TRUE(cache.get(0));
+  for (int key = kEntries; key < kEntries + 10; ++key) cache.put(key, "waiting");
+
+  PauseGate applying("cache.applying");
+  std::jthread clearer([&] { cache.clear(); });
+  applying.wait_until_reached();
+  cache.put(0, pattern(7, 1000));
+  applying.release();
+  clearer.join();
+  EXPECT_EQ(cache.get(0), pattern(7, 1000));
+  EXPECT_EQ(cache.size(), 1);
+}
+
+}  // namespace
+}  // namespace farheap::testing

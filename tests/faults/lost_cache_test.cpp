@@ -1,0 +1,119 @@
+// A cache goes on working in the sound shards of a heap that has lost others.
+#include <vector>
+
+#include "containers/cache_entry.hpp"
+#include "faults/lost_shards_test.hpp"
+
+namespace farheap::faults {
+namespace {
+
+class LostCache : public LostShardsTest {
+ protected:
+  using TextCache = Cache<std::string, int>;
+  /// Long keys give the line many segments.
+  static constexpr std::size_t kKeyBytes = 500;
+  static constexpr std::uint64_t kEntryBytes = kKeyBytes + sizeof(int) + kCacheEntryOverheadBytes;
+  static constexpr int kCapacityEntries = 1200;
+
+  static std::string key(int number) {
+    std::string text = std::to_string(number);
+    text.resize(kKeyBytes, ' ');
+    return text;
+  }
+
+  /// A full cache with nothing resident, whose root is then found by its ID.
+  void fill_and_lose_shards() {
+    space_ = space_of<TextCache>("cache");
+    id_ = unwrap(space_).id();
+    for (int number = 0; number < kCapacityEntries; ++number) cache().put(key(number), number);
+    own_heap().flush();
+    restart();
+    ASSERT_EQ(cache().size(), kCapacityEntries);
+    lose_shards();
+  }
+  void restart() {
+    reopen();
+    space_ = unwrap(own_heap().objects()).heap().spaces().open(id_, "cache");
+  }
+  TextCache cache() { return {space_, kCapacityEntries * kEntryBytes}; }
+  bool is_lost_entry(int number) { return is_lost(space_, containers::EntryKey(key(number))); }
+
+  /// Each put to a sound shard is read back, and each other throws.
+  void put_and_check(int begin, int end) {
+    for (int number = begin; number < end; ++number) {
+      ASSERT_EQ(meets_loss([&] { cache().put(key(number), number); }), is_lost_entry(number));
+      if (number % 50 != 0 || is_lost_entry(number)) continue;
+      meets_loss([&] { own_heap().flush(); });
+      ASSERT_EQ(cache().get(key(number)), number);
+    }
+    meets_loss([&] { own_heap().flush(); });
+  }
+  int count_sound_entries(int begin, int end) {
+    int found = 0;
+    for (int number = begin; number < end; ++number) {
+      if (!is_lost_entry(number) && cache().contains(key(number))) ++found;
+    }
+    return found;
+  }
+
+  void TearDown() override {
+    space_ = {};
+    LostShardsTest::TearDown();
+  }
+
+ private:
+  ObjectSpace space_;
+  std::uint64_t id_ = 0;
+};
+
+TEST_F(LostCache, StepsOverLostEntriesAndLostPartsOfItsLine) {
+  constexpr int kEnd = 8 * kCapacityEntries;
+  fill_and_lose_shards();
+  put_and_check(kCapacityEntries, kEnd);
+  EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
+  EXPECT_THAT(
+      count_sound_entries(kCapacityEntries, kEnd),
+      ::testing::AllOf(::testing::Gt(kCapacityEntries / 4), ::testing::Le(kCapacityEntries)));
+}
+
+TEST_F(LostCache, ClearDropsAllThatIsSoundAndReportsTheRest) {
+  fill_and_lose_shards();
+  EXPECT_THROW(cache().clear(), DataLost);
+  EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
+  EXPECT_FALSE(cache().empty());
+}
+
+TEST_F(LostCache, WorksAfterARestartAndGivesNoShortCount) {
+  fill_and_lose_shards();
+  put_and_check(kCapacityEntries, 2 * kCapacityEntries);
+  restart();
+  EXPECT_THROW(static_cast<void>(cache().size()), DataLost);
+  put_and_check(2 * kCapacityEntries, 8 * kCapacityEntries);
+  EXPECT_EQ(count_sound_entries(0, 2 * kCapacityEntries), 0);
+  EXPECT_EQ(count_sound_entries(2 * kCapacityEntries, 8 * kCapacityEntries), kCapacityEntries);
+}
+
+TEST_F(LostCache, AWaitingPutWhoseKeyIsLostFailsTheFlushAndNoOtherCall) {
+  constexpr int kWaiting = 40;
+  ObjectSpace space = space_of<TextCache>("other");
+  own_heap().flush();
+  reopen();
+  TextCache waiting(space = space_of<TextCache>("other"), kMiB);
+  int number = 0;
+  // A put waits for its lookup only once its shard has credit at hand.
+  for (; number < 20 * kWaiting; ++number) waiting.put(std::to_string(number), number);
+  own_heap().flush();
+  for (; number < 21 * kWaiting; ++number) waiting.put(std::to_string(number), number);
+  lose_shards();
+  static_cast<void>(waiting.size());
+  EXPECT_THROW(own_heap().flush(), DataLost);
+  for (number = 20 * kWaiting; number < 21 * kWaiting; ++number) {
+    std::optional<int> found = number;
+    const bool threw = meets_loss([&] { found = waiting.get(std::to_string(number)); });
+    EXPECT_EQ(found, number);
+    EXPECT_TRUE(!threw || is_lost(space, containers::EntryKey(std::to_string(number))));
+  }
+}
+
+}  // namespace
+}  // namespace farheap::faults
