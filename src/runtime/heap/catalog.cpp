@@ -30,7 +30,7 @@ constexpr int kUsualFormat = 2;
 constexpr int kImportedFormat = 3;
 /// It may hold a journal of groups, which an open must finish.
 constexpr int kGroupFormat = 3;
-constexpr int kLatestFormat = 3;
+constexpr int kLatestFormat = 4;
 constexpr std::string_view kPointerIdKey = "pointer-id";
 constexpr std::string_view kIdBlockKey = "id-block";
 // An owner takes IDs in blocks, and each block is saved before any of its IDs is used.
@@ -85,6 +85,12 @@ void Catalog::raise_format(int format) {
 void Catalog::allow_groups() {
   const std::lock_guard lock(ids_mutex_);
   raise_format(kGroupFormat);
+}
+
+void Catalog::allow_latest_records() {
+  if (format_ >= kLatestFormat) return;
+  const std::lock_guard lock(ids_mutex_);
+  raise_format(kLatestFormat);
 }
 
 int Catalog::read_format() const {

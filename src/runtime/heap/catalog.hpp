@@ -34,6 +34,8 @@ class Catalog {
   void start();
   /// Marks the heap as one that may hold a journal, before any ordinary write that ends later.
   void allow_groups();
+  /// The same for records that release 0.3 would misread, which then refuses the heap.
+  void allow_latest_records();
   HeapGroups& groups() { return groups_; }
   Collector& collector() { return collector_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.
@@ -154,7 +156,7 @@ class Catalog {
   /// Of the migrated roots that this owner has removed. `roots_mutex_` guards it.
   std::map<std::string, Reached, std::less<>> removed_versions_;
   Mutex ids_mutex_;
-  int format_ = 0;  // `ids_mutex_` guards it.
+  std::atomic<int> format_{0};  // It changes under `ids_mutex_`.
   std::atomic<std::uint64_t> next_id_{0};
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   IdRuns object_ids_;
