@@ -17,6 +17,11 @@ constexpr Duration kLongestPause = 400ms;
 constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceWithTheOnlyOne = 8s;
 constexpr Duration kWatchInterval = 20ms;
+constexpr Duration kBeatAfter = 1s;
+constexpr Duration kOutOfTouchAfter = 1500ms;
+/// Every idle heap of the pool may be redialling at once.
+constexpr Duration kPatienceWithAHeartbeat = 2s;
+constexpr Duration kLongestPauseWithAHeartbeat = 2s;
 
 }  // namespace
 
@@ -37,12 +42,14 @@ std::exception_ptr CoordinatorLink::unavailable(const std::string& what) const {
 }
 
 void CoordinatorLink::on_frame(std::string_view frame) {
-  heard_at_ = context_.now;
   const auto message = protocol::decode_control(frame);
+  const auto* reply = message ? std::get_if<protocol::HeapReply>(&*message) : nullptr;
+  if (reply == nullptr || reply->request != heartbeat_) heard_at_ = context_.now;
+  if (reply != nullptr && reply->verdict != Verdict::kNotLeader) leader_heard_at_ = context_.now;
   if (!message) {
     on_end({LinkEnd::Kind::kIncompatible,
             addresses_[address_] + " is not a coordinator of this version; check FARHEAP_POOL"});
-  } else if (const auto* reply = std::get_if<protocol::HeapReply>(&*message)) {
+  } else if (reply != nullptr) {
     on_reply(*reply);
   } else if (const auto* update = std::get_if<protocol::RecordUpdate>(&*message)) {
     on_record_(update->record);
@@ -61,7 +68,7 @@ void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
   }
   failures_ = 0;
   timeouts_ = 0;
-  if (reply.verdict == Verdict::kRetry) trouble_ = reply.message;
+  if (reply.verdict == Verdict::kRetry && reply.request != heartbeat_) trouble_ = reply.message;
   if (reply.verdict == Verdict::kRetry && found->second.insistent) {
     found->second.sent = false;
     found->second.when = context_.now + kRetryPause;
@@ -83,11 +90,9 @@ void CoordinatorLink::move_on(std::string trouble) {
   trouble_ = std::move(trouble);
   hang_up();
   address_ = (address_ + 1) % addresses_.size();
-  // Pauses grow, so that thousands of heaps with no coordinator to talk to stay quiet.
-  const bool round_ended = ++failures_ % addresses_.size() == 0;
-  const auto rounds = static_cast<int>(failures_ / addresses_.size());
-  dial_at_ = context_.now + (round_ended ? std::min(kRetryPause * rounds, kLongestPause) : 0ms);
-  context_.record_is_stale = true;
+  ++failures_;
+  moved_on_at_ = context_.now;
+  if (!only_beating()) context_.record_is_stale = true;
   std::vector<OnReply> given_up;
   for (auto entry = pending_.begin(); entry != pending_.end();) {
     Pending& pending = entry->second;
@@ -114,27 +119,54 @@ void CoordinatorLink::watch_if_needed() {
   });
 }
 
-void CoordinatorLink::advance() {
-  watch_if_needed();
-  // Patience grows, so that a crowd of clients does not keep redialling a leader that is only busy.
+void CoordinatorLink::beat_if_idle() {
+  if (context_.record.heap == 0 || context_.failure || !pending_.empty() ||
+      !context_.due(leader_heard_at_ + kBeatAfter)) {
+    return;
+  }
+  ask(protocol::ReportFull::heartbeat(ownership()), [this, first = link_](const auto& /*reply*/) {
+    if (link_ != first) context_.record_is_stale = true;
+  });
+  heartbeat_ = last_request_;
+}
+
+bool CoordinatorLink::out_of_touch() { return context_.due(leader_heard_at_ + kOutOfTouchAfter); }
+
+// Patience grows, so that a crowd of clients does not keep redialling a leader that is only busy.
+Duration CoordinatorLink::patience() const {
   // With nobody else to ask, only a broken link is worth another handshake.
   // A firewall may have forgotten one that was idle.
-  const bool was_idle = std::ranges::any_of(pending_, [&](const auto& entry) {
+  const bool was_idle = !only_beating() && std::ranges::any_of(pending_, [&](const auto& entry) {
     return (entry.second.sent ? entry.second.when : context_.now) >= heard_at_ + kPatience;
   });
-  const Duration patience =
-      addresses_.size() == 1 && !(was_idle && link_ != 0 && timeouts_ == 0)
-          ? kPatienceWithTheOnlyOne * (1 + std::min<std::size_t>(timeouts_, 1))
-          : kPatience * (1 + std::min<std::size_t>(timeouts_ / addresses_.size(), 3));
+  if (addresses_.size() == 1 && !(was_idle && link_ != 0 && timeouts_ == 0)) {
+    return kPatienceWithTheOnlyOne * (1 + std::min<std::size_t>(timeouts_, 1));
+  }
+  const Duration grown = kPatience * (1 + std::min<std::size_t>(timeouts_ / addresses_.size(), 3));
+  return only_beating() ? std::max(grown, kPatienceWithAHeartbeat) : grown;
+}
+
+// Pauses grow, so that thousands of heaps with no coordinator to talk to stay quiet.
+Instant CoordinatorLink::dial_at() const {
+  if (failures_ % addresses_.size() != 0) return moved_on_at_;
+  const auto rounds = static_cast<int>(failures_ / addresses_.size());
+  return moved_on_at_ + std::min(kRetryPause * rounds,
+                                 only_beating() ? kLongestPauseWithAHeartbeat : kLongestPause);
+}
+
+void CoordinatorLink::advance() {
+  watch_if_needed();
+  beat_if_idle();
+  const Duration limit = patience();
   const bool overdue = std::ranges::any_of(pending_, [&](const auto& entry) {
-    return entry.second.sent && context_.due(entry.second.when + patience);
+    return entry.second.sent && context_.due(entry.second.when + limit);
   });
   if (overdue) {
     ++timeouts_;
     move_on("the coordinator at " + addresses_[address_] + " does not answer");
   }
   if (link_ == 0) {
-    if (pending_.empty() || !context_.due(dial_at_)) return;
+    if (pending_.empty() || !context_.due(dial_at())) return;
     link_ = context_.dial(addresses_[address_]);
     heard_at_ = context_.now;
   }
@@ -143,7 +175,7 @@ void CoordinatorLink::advance() {
     context_.send(link_, pending.frame);
     pending.sent = true;
     pending.when = context_.now;
-    context_.due(context_.now + patience);
+    context_.due(context_.now + limit);
   }
 }
 

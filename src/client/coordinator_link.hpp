@@ -2,6 +2,7 @@
 //
 // Requests outlive links: each is repeated, here or at the next address, until it has an answer.
 // Once the heap is ours, every new link starts with a `Watch`, so records and pings keep coming.
+// A link with nothing to ask sends heartbeats, or it would stay for ever with a leader that hangs.
 #pragma once
 
 #include <functional>
@@ -48,6 +49,9 @@ class CoordinatorLink {
   /// The error for a request that timed out. It says why the last attempt got nowhere.
   std::exception_ptr unavailable(const std::string& what) const;
 
+  /// Whether no leader has been heard lately. Asking wakes the session when that could change.
+  bool out_of_touch();
+
   bool owns(LinkId link) const { return link == link_; }
   void on_frame(std::string_view frame);
   void on_end(const LinkEnd& end);
@@ -68,6 +72,11 @@ class CoordinatorLink {
 
   void on_reply(const protocol::HeapReply& reply);
   void watch_if_needed();
+  void beat_if_idle();
+  /// Nothing waits but a heartbeat, so there is no hurry.
+  bool only_beating() const { return pending_.size() == 1 && pending_.contains(heartbeat_); }
+  Duration patience() const;
+  Instant dial_at() const;
   void move_on(std::string trouble);
 
   SessionContext& context_;
@@ -76,14 +85,16 @@ class CoordinatorLink {
 
   std::size_t address_ = 0;
   LinkId link_ = 0;
-  Instant dial_at_;
-  Instant heard_at_;       // Or the link was dialled.
+  Instant moved_on_at_;
+  Instant leader_heard_at_;
+  Instant heard_at_;       // Or the link was dialled. Answers to heartbeats do not count.
   unsigned failures_ = 0;  // Since a leader last answered, as is the next.
   unsigned timeouts_ = 0;
   std::string trouble_;
 
   std::map<std::uint64_t, Pending> pending_;
   std::uint64_t last_request_ = 0;
+  std::uint64_t heartbeat_ = 0;  // The last one's request.
   bool watch_pending_ = false;
   Instant watch_at_;
 };

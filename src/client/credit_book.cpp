@@ -256,11 +256,12 @@ void CreditBook::ask_if_needed(ServerId server, Account& account) {
       account.issued - std::min(account.issued, account.in_purse) + account.first_awaited;
   const std::uint64_t wanted = account.issued + account.awaited + account.reserve;
   const bool awaited = account.awaited > 0 && context_.due(account.plead_at);
-  // Only a heap that is spending is woken to ask again.
-  const bool low =
-      account.balance + account.reserve / 2 < wanted &&
-      (account.reserve > account.shards * kLeastTargetBytes ? context_.due(account.ask_at)
-                                                            : account.ask_at <= context_.now);
+  // Only a heap that is spending is woken to ask again. An idle one, which its heartbeat wakes
+  // anyway, soon gives up.
+  const bool low = account.balance + account.reserve / 2 < wanted &&
+                   (account.reserve > account.shards * kLeastTargetBytes
+                        ? context_.due(account.ask_at)
+                        : account.ask_at <= context_.now && account.pause < kLongestAskPause);
   const bool surplus = account.wanted > wanted + account.reserve;
   if (!account.lapsed && !awaited && !low && !surplus) return;
 

@@ -15,6 +15,8 @@ using protocol::Verdict;
 
 /// A close is only a courtesy: closed connections tell the pool the same.
 constexpr Duration kClosePatience = 1s;
+/// A server calls an owner active for a second after each request.
+constexpr Duration kShowLifeInterval = 400ms;
 
 std::exception_ptr error_in(const protocol::HeapReply& reply) {
   switch (reply.verdict) {
@@ -145,11 +147,20 @@ void SessionCore::work() {
     save_notifier_.advance();
     credit_.advance(replicator_.idle());
     requests_.advance();
+    if (coordinator_.out_of_touch()) show_life_to_servers();
     links_.watch();
     if (context_.routes_changed) publish_routes();
   }
   coordinator_.advance();
   if (stage_ == Stage::kOpening) check_open();
+}
+
+// A leader that cannot ask the owner takes the servers' word for whether it lives.
+void SessionCore::show_life_to_servers() {
+  if (!context_.due(show_life_at_)) return;
+  show_life_at_ = context_.now + kShowLifeInterval;
+  context_.due(show_life_at_);
+  for (const protocol::ServerAddress& named : context_.record.servers) links_.probe(named.server);
 }
 
 void SessionCore::check_open() {

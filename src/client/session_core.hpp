@@ -70,6 +70,7 @@ class SessionCore {
   void publish_routes();
 
   void work();
+  void show_life_to_servers();
   void check_open();
   void check_close();
   void fail_requests();
@@ -97,6 +98,7 @@ class SessionCore {
   Done stage_done_;  // Of the open, and later of the close.
   Done fenced_;
   Instant stage_deadline_;
+  Instant show_life_at_;
   bool destroying_ = false;
 };
 

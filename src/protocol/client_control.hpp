@@ -120,6 +120,10 @@ struct ReportFull {
   ServerId server = 0;
   ShardIndex shard = 0;
   std::uint64_t bytes = 0;
+
+  /// Asks whether the coordinator still leads. It names no server, so a leader of any release
+  /// changes nothing, and answers `kRetry` without the record.
+  static ReportFull heartbeat(const Ownership& owner) { return {.owner = owner}; }
   FARHEAP_FIELDS(request, owner, server, shard, bytes)
 };
 

@@ -29,8 +29,8 @@ Outcome outcome_of(const std::exception_ptr& error) {
 
 SessionNode::SessionNode(Network& network, std::string address,
                          std::vector<std::string> coordinators, const OpenOptions& options)
-    : Process(network, std::move(address)) {
-  client::CoreOptions settings{.coordinators = std::move(coordinators),
+    : Process(network, std::move(address)), coordinators_(std::move(coordinators)) {
+  client::CoreOptions settings{.coordinators = coordinators_,
                                .open = {.name = options.heap,
                                         .take_over = options.take_over,
                                         .token = world().id(),
@@ -70,8 +70,20 @@ void SessionNode::advance() {
   });
 }
 
+template <class Message>
+std::optional<Message> SessionNode::control_message(Socket socket, std::string_view frame) const {
+  const auto message = socket == control_socket_ ? protocol::decode_control(frame) : std::nullopt;
+  if (!message || !std::holds_alternative<Message>(*message)) return std::nullopt;
+  return std::get<Message>(*message);
+}
+
 void SessionNode::on_frame(Socket socket, std::string_view frame) {
-  ++frames_received_;
+  const auto reply = control_message<protocol::HeapReply>(socket, frame);
+  if (reply && reply->request != 0 && reply->request == heartbeat_) {
+    heartbeat_answered_at_ = world().now();
+  } else {
+    ++frames_received_;
+  }
   core().on_frame(links_.at(socket), frame);
 }
 
@@ -82,11 +94,14 @@ void SessionNode::on_close(Socket socket) {
 void SessionNode::dial(client::LinkId link, const std::string& address) {
   sockets_[link] = network().dial(*this, address);
   links_[sockets_[link]] = link;
+  if (std::ranges::count(coordinators_, address) > 0) control_socket_ = sockets_[link];
 }
 
 void SessionNode::send(client::LinkId link, std::span<const transport::SharedBytes> parts) {
   std::string frame;
   for (const transport::SharedBytes& part : parts) frame += part.bytes;
+  const auto report = control_message<protocol::ReportFull>(sockets_.at(link), frame);
+  if (report && report->server == 0) heartbeat_ = report->request;
   network().send(sockets_.at(link), std::move(frame));
 }
 

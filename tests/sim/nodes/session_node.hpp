@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,8 +42,9 @@ class SessionNode : public Process, private client::SessionIo {
   Outcome opened() const { return opened_; }
   bool ended() const { return core_->ended(); }
   const protocol::HeapRecord& record() const { return core_->record(); }
-  /// Whether the session waits for no timer.
-  bool asleep() const { return wake_at_ == Instant::max(); }
+  /// Whether the session waits for no timer but that of its heartbeat, a second after the last one.
+  bool asleep() const { return wake_at_ == heartbeat_answered_at_ + 1s; }
+  /// Answers to heartbeats are left out.
   std::uint64_t frames_received() const { return frames_received_; }
 
   void on_frame(Socket socket, std::string_view frame) override;
@@ -63,13 +65,19 @@ class SessionNode : public Process, private client::SessionIo {
 
   void advance_soon();
   void advance();
+  template <class Message>
+  std::optional<Message> control_message(Socket socket, std::string_view frame) const;
 
+  std::vector<std::string> coordinators_;
   std::unique_ptr<client::SessionCore> core_;
   Outcome opened_ = Outcome::kPending;
   client::RouteTable routes_;
   std::map<client::LinkId, Socket> sockets_;
   std::map<Socket, client::LinkId> links_;
   std::uint64_t frames_received_ = 0;
+  Socket control_socket_ = 0;
+  std::uint64_t heartbeat_ = 0;  // The last one's request.
+  Instant heartbeat_answered_at_;
   bool advance_due_ = false;
   Instant wake_at_ = Instant::max();
 };
