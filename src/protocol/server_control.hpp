@@ -1,9 +1,9 @@
 // What servers and coordinators say to each other, one message to a frame.
 //
 // A server keeps a link to every coordinator that it was told of, proving the pool secret, and
-// redials a broken one every 200 ms. It opens each link with `Join`, heartbeats on all of them, and
-// obeys whichever speaks, except for records and allowances from a leader that its `RollKeeper` has
-// left behind.
+// redials a broken or silent one every 200 ms. It opens each link with `Join`, heartbeats on all of
+// them, and obeys whichever speaks, except for records and allowances from a leader that its
+// `RollKeeper` has left behind.
 // It never stops serving for want of a coordinator.
 #pragma once
 

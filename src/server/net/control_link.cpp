@@ -19,6 +19,9 @@ constexpr Duration kEarlyHeartbeatDelay = 5ms;
 // A coordinator whose host has vanished may be back under its name, elsewhere.
 constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s,
                                                          .acknowledgement_timeout = 5s};
+// So may one that hangs, while its kernel still acknowledges.
+constexpr unsigned kPingAfterBeats = 1000 / protocol::kHeartbeatIntervalMs;
+constexpr unsigned kHungAfterBeats = 6000 / protocol::kHeartbeatIntervalMs;
 
 }  // namespace
 
@@ -78,11 +81,13 @@ void ControlLink::follow_stop_request() {
 }
 
 void ControlLink::receive(Link& link, protocol::ControlMessage message) {
+  link.silent_beats = 0;
   if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
     link.term = rolls_.offer(*roll);
     broadcast(protocol::encode_control(rolls_.held().value_or(*roll)));
   } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
-    if (!stop_ || !rolls_.obeys(link.term)) return;
+    // A ping is answered at once, and none follows a request to stop.
+    if (std::exchange(link.pinged, false) || !stop_ || !rolls_.obeys(link.term)) return;
     stop_->answered(*reply);
     follow_stop_request();
   } else if (rolls_.obeys(link.term) || !protocol::is_leaders_order(message)) {
@@ -116,7 +121,8 @@ void ControlLink::join(Link& link) {
   link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
   link.term = 0;
   link.joined = ever_joined_ = true;
-  link.complained = false;
+  link.complained = link.pinged = false;
+  link.silent_beats = 0;
   ++linked_count_;
 }
 
@@ -130,6 +136,16 @@ void ControlLink::lose(Link& link, const std::string& why) {
   link.connection.reset();
 }
 
+void ControlLink::check_life(Link& link) {
+  if (!link.joined) return;
+  if (++link.silent_beats >= kHungAfterBeats) {
+    lose(link, "it does not answer");
+  } else if (link.silent_beats >= kPingAfterBeats && !stop_ && !std::exchange(link.pinged, true)) {
+    // Any answer will do, even that of a release that has no such call.
+    link.connection->send(protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
+  }
+}
+
 void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
 
 void ControlLink::beat_on_time() {
@@ -138,6 +154,7 @@ void ControlLink::beat_on_time() {
   if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
     broadcast(protocol::encode_control(*load));
   }
+  for (Link& link : links_) check_life(link);
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));
   follow_stop_request();

@@ -44,6 +44,9 @@ class ControlLink {
     transport::Timer redial;
     std::unique_ptr<transport::Connection> connection;
     std::uint64_t term = 0;  // Of the last roll that came on it.
+    /// Counted in heartbeats, so that this process's own pauses blame nobody.
+    unsigned silent_beats = 0;
+    bool pinged = false;
     bool joined = false;
     bool complained = false;
   };
@@ -52,6 +55,7 @@ class ControlLink {
   void join(Link& link);
   void lose(Link& link, const std::string& why);
   void receive(Link& link, protocol::ControlMessage message);
+  void check_life(Link& link);
   void beat();
   void beat_on_time();
   void follow_stop_request();
