@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/file_descriptor.hpp"
@@ -16,6 +17,24 @@ File standard(std::FILE* stream) {
     throw InvalidArgument("an export is not text, so \"-\" must be a pipe or a file");
   }
   return {stream, [](std::FILE*) { return 0; }};
+}
+
+/// Only the holder of a partial file's lock may rename or remove it.
+void lock(int fd, const std::string& path) {
+  if (flock(fd, LOCK_EX | LOCK_NB) != 0) throw_errno("cannot lock " + path);
+  struct stat held{};
+  struct stat named{};
+  if (fstat(fd, &held) != 0 || lstat(path.c_str(), &named) != 0 || held.st_ino != named.st_ino) {
+    throw Error("another export is writing " + path);
+  }
+}
+
+/// An export that was killed leaves its file. To reuse it would be to inherit its mode and links.
+void remove_if_abandoned(const std::string& partial) {
+  const FileDescriptor file(open(partial.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return;
+  lock(file.get(), partial);
+  if (unlink(partial.c_str()) != 0) throw_errno("cannot remove " + partial);
 }
 
 }  // namespace
@@ -33,14 +52,12 @@ NewFile::NewFile(const std::string& path) : path_(path), file_(nullptr, std::fcl
     return;
   }
   check_absent();
-  // An export that was killed has left this, and one that is running has it locked.
   const std::string partial = path + ".partial";
-  const int fd = open(partial.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
+  remove_if_abandoned(partial);
+  const int fd = open(partial.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
   if (fd >= 0) file_.reset(fdopen(fd, "w"));
   if (!file_) throw_errno<InvalidArgument>("cannot create " + partial);
-  if (flock(fd, LOCK_EX | LOCK_NB) != 0) throw_errno("cannot lock " + partial);
-  check_absent();
-  if (ftruncate(fd, 0) != 0) throw_errno("cannot empty " + partial);
+  lock(fd, partial);
   partial_ = partial;
 }
 

@@ -1,11 +1,14 @@
 // The `farheap` program: its commands and their options. docs/cli.md describes them.
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 #include <functional>
 #include <iostream>
 
+#include "base/system_error.hpp"
 #include "base/units.hpp"
 #include "commands.hpp"
 #include "farheap/errors.hpp"
@@ -304,6 +307,17 @@ class Program {
   bool force_ = false;
 };
 
+/// Otherwise the next file or socket would get a closed stream's number, and all that is printed to
+/// it. Input and output are opened the wrong way round, so that using them still fails.
+void occupy_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) >= 0) continue;
+    if (open("/dev/null", stream == STDOUT_FILENO ? O_RDONLY : O_WRONLY) < 0) {
+      throw_errno("cannot open /dev/null");
+    }
+  }
+}
+
 /// A node has a socket for each client, and the usual soft limit is 1,024.
 void raise_file_limit() {
   rlimit limit{};
@@ -317,6 +331,7 @@ void raise_file_limit() {
 
 int main(int argc, char** argv) {
   try {
+    farheap::cli::occupy_closed_streams();
     farheap::cli::raise_file_limit();
     return farheap::cli::Program().run(argc, argv);
   } catch (const std::exception& error) {

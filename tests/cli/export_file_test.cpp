@@ -1,0 +1,70 @@
+// The file that `farheap heap export` writes is its own, and nothing else gets into it.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "cli/shell.hpp"
+
+namespace farheap::testing {
+namespace {
+
+class ExportFile : public ShellTest {
+ protected:
+  void SetUp() override {
+    ShellTest::SetUp();
+    fill(100);
+    close_heap();
+    file = pool().folder() / "export";
+    partial = file + ".partial";
+  }
+
+  std::string file;
+  std::string partial;
+};
+
+TEST_F(ExportFile, NeverTakesThePlaceOfAClosedStandardStream) {
+  // The export waits for the servers, with its file open.
+  for (const std::size_t index : {0, 1, 2}) pool().pause(NodeKind::kServer, index);
+  cluster::ChildProcess process(
+      {{"/bin/sh", "-c", R"(exec "$@" 2>&-)", "sh", cluster::sibling_program("farheap"), "heap",
+        "export", "test", file, "--pool", pool().pool(), "--secret-file", pool().secret_file()}});
+  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(partial); }));
+  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/{}/fd/2", process.pid())),
+            "/dev/null");
+  for (const std::size_t index : {0, 1, 2}) pool().resume(NodeKind::kServer, index);
+  EXPECT_EQ(process.wait(), 0);
+  EXPECT_EQ(farheap({"heap", "import", file, "copy"}).status, 0);
+}
+
+TEST_F(ExportFile, ThatGoesToAClosedStandardOutputFails) {
+  const Outcome outcome =
+      run({"/bin/sh", "-c", R"(exec "$@" >&-)", "sh", cluster::sibling_program("farheap"), "heap",
+           "export", "test", "-", "--pool", pool().pool(), "--secret-file", pool().secret_file()});
+  EXPECT_EQ(outcome.status, 3);
+  EXPECT_THAT(outcome.output, HasSubstr("cannot write"));
+}
+
+TEST_F(ExportFile, IsNewEvenIfAnotherExportLeftOne) {
+  using std::filesystem::perms;
+  const std::string other = pool().folder() / "other";
+  std::ofstream(other) << "precious";
+  std::filesystem::permissions(other, perms::all);
+  std::filesystem::create_hard_link(other, partial);
+  ASSERT_EQ(farheap({"heap", "export", "test", file}).status, 0);
+  EXPECT_EQ(std::filesystem::status(file).permissions(), perms::owner_read | perms::owner_write);
+  EXPECT_TRUE(contents_of(other) == "precious");
+}
+
+TEST_F(ExportFile, IsLeftAloneWhileAnotherExportWritesIt) {
+  std::ofstream(partial) << "under way";
+  const FileDescriptor held(open(partial.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(held.get(), LOCK_EX), 0);
+  EXPECT_EQ(farheap({"heap", "export", "test", file}).status, 3);
+  EXPECT_EQ(contents_of(partial), "under way");
+}
+
+}  // namespace
+}  // namespace farheap::testing
