@@ -15,25 +15,31 @@ int conclude(const Access& access, const Json& answer, const std::string& senten
   return kExitOk;
 }
 
+/// An address passes to the next server that starts there, and a call may be repeated.
+Json id_of_server(const Access& access, const std::string& name) {
+  return call(access, "server.show", {{"server", name}})["id"];
+}
+
 }  // namespace
 
 int drain_server(const Access& access, const DrainOptions& options) {
-  Json server =
-      call(access, "server.drain", {{"server", options.server}, {"cancel", options.cancel}});
+  const Json id = id_of_server(access, options.server);
+  Json server = call(access, "server.drain", {{"server", id}, {"cancel", options.cancel}});
   if (options.cancel) return conclude(access, server, "The server takes shards again.");
   if (!options.wait) return conclude(access, server, "The server is draining.");
-  for (Json shown; server["shards"] > 0;
-       std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+  for (Json shown; server["shards"] > 0;) {
+    if (server["draining"] == false) throw Error("the drain was cancelled");
     if (shown != server["shards"])
       fmt::print(stderr, "{} shards left\n", text_of(server["shards"]));
     shown = server["shards"];
-    server = call(access, "server.drain", {{"server", server["id"]}});
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    server = call(access, "server.show", {{"server", id}, {"confirmed", true}});
   }
   return conclude(access, server, "The server holds nothing, and can be stopped.");
 }
 
 int forget_server(const Access& access, const std::string& server) {
-  return conclude(access, call(access, "server.forget", {{"server", server}}),
+  return conclude(access, call(access, "server.forget", {{"server", id_of_server(access, server)}}),
                   "The server counts as gone.");
 }
 

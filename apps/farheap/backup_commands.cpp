@@ -56,6 +56,7 @@ class TenantAccess {
 };
 
 runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
+Json id_of(const Heap& heap) { return fmt::format("{:016x}", inside(heap).id()); }
 
 /// Visits every page of these containers, straight from the servers.
 void scan_pages(runtime::OpenHeap& heap, const std::vector<protocol::ContainerId>& containers,
@@ -136,11 +137,12 @@ void print_totals(const Access& access, std::FILE* stream, std::string_view verb
 }  // namespace
 
 int export_heap(const Access& access, const HeapName& name, const std::string& path) {
-  const Json about = call(access, "heap.show", {{"heap", name.heap}, {"tenant", name.tenant}});
+  const Json about = look_up_heap(access, name);
   NewFile file(path);
   CopyProgress progress(about["used_bytes"].get<std::uint64_t>() / 2);
   TenantAccess tenant(access, about["tenant"]);
   Heap heap = tenant.open(about["name"], /*create=*/false);
+  if (id_of(heap) != about["id"]) throw Error("the heap was removed as the export began");
   runtime::Catalog& catalog = inside(heap).catalog();
   catalog.finish();
   heap.flush();
@@ -172,8 +174,9 @@ int import_heap(const Access& access, const HeapName& wanted, const std::string&
     put_pages(reader, inside(heap), progress);
     inside(heap).catalog().adopt_pointers(reader.header().pointer_id);
     heap.flush();
-    call(access, "heap.finish_import",
-         {{"heap", fmt::format("{:016x}", inside(heap).id())}, {"name", name}});
+    Json arguments = heap_by_id(id_of(heap));
+    arguments["name"] = name;
+    call(access, "heap.finish_import", arguments);
   } catch (...) {
     try {
       heap.destroy();

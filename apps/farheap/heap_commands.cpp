@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "copy_comparison.hpp"
+#include "farheap/errors.hpp"
 #include "operator_session.hpp"
 
 namespace farheap::cli {
@@ -63,9 +64,16 @@ int show_heap(const Access& access, const HeapName& name) {
 }
 
 int remove_heap(const Access& access, const HeapName& name, bool force) {
-  Json arguments = arguments_for(name);
+  Json heap = look_up_heap(access, name);
+  heap.erase("shards");
+  Json arguments = heap_by_id(heap["id"]);
   arguments["force"] = force;
-  const Json heap = call(access, "heap.remove", arguments);
+  try {
+    heap.update(call(access, "heap.remove", arguments));
+  } catch (const Unavailable& error) {
+    throw Unavailable(
+        fmt::format("{}\nThe heap may yet be removed; see `farheap heap list`.", error.what()));
+  }
   if (!printed_as_json(access, heap)) {
     fmt::print("Removed heap {}, freeing {}.\n", text_of(heap["name"]),
                size_of(heap["used_bytes"]));

@@ -36,6 +36,14 @@ Json call(const Access& access, const std::string& command, const Json& argument
   return Json::parse(client.call(command, arguments.dump(), access.timeout));
 }
 
+Json look_up_heap(const Access& access, const HeapName& name) {
+  return call(access, "heap.show",
+              {{"heap", name.heap}, {"tenant", name.tenant}, {"confirmed", true}});
+}
+
+// A coordinator of release 0.3 reads only "heap".
+Json heap_by_id(const Json& id) { return {{"id", id}, {"heap", id}}; }
+
 bool printed_as_json(const Access& access, const Json& answer) {
   if (access.json) fmt::print("{}\n", answer.dump());
   return access.json;

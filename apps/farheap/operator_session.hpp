@@ -17,6 +17,13 @@ transport::Credentials load_secret(const Access& access);
 std::string find_pool(const Access& access);
 Json call(const Access& access, const std::string& command, const Json& arguments = Json::object());
 
+// A call is repeated until it has an answer, and a name may change hands meanwhile. So a command
+// that changes something looks the name up once, and then goes by the ID.
+/// What `heap.show` says, once the servers have vouched for it.
+Json look_up_heap(const Access& access, const HeapName& name);
+/// The arguments that mean this heap and no other.
+Json heap_by_id(const Json& id);
+
 /// Prints the answer and returns true if JSON was asked for.
 bool printed_as_json(const Access& access, const Json& answer);
 

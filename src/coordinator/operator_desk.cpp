@@ -37,7 +37,9 @@ class OperatorDesk::Call {
       : desk_(desk), pool_(desk.pool_), link_(link), arguments_(Json::parse(arguments)) {}
 
   void run(const std::string& command, const std::string& leader) {
-    if (command == "status") {
+    if (command == "ping") {
+      answer(Json::object());
+    } else if (command == "status") {
       answer(status_json(survey_pool(pool_), leader));
     } else if (command == "heap.list") {
       list_heaps();
@@ -51,6 +53,8 @@ class OperatorDesk::Call {
       finish_import();
     } else if (command == "heap.digest") {
       request_digests();
+    } else if (command == "server.show") {
+      show_server();
     } else if (command == "server.drain") {
       drain_server();
     } else if (command == "server.stop") {
@@ -75,8 +79,34 @@ class OperatorDesk::Call {
     });
   }
 
-  /// "heap" is a name within "tenant", or an ID.
+  /// Has the caller ask again, if there is a reason.
+  static void wait_for(const std::string& reason) {
+    if (!reason.empty()) throw Refusal(Verdict::kRetry, reason);
+  }
+
+  /// Until then, a heap that the catalog lacks may exist, and a name may be another heap's.
+  void wait_for_every_name() {
+    wait_for(pool_.standstill);
+    if (!knows_every_name(pool_)) {
+      throw Refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
+    }
+  }
+
+  /// Finds removed heaps too.
+  Heap* heap_with_id(const std::string& text) {
+    HeapId id = 0;
+    return absl::SimpleHexAtoi(text, &id) ? pool_.catalog.find(id) : nullptr;
+  }
+
+  /// The heap with that "id". Without one, "heap" is a name within "tenant", or an ID.
   Heap& find_heap() {
+    if (arguments_.contains("id")) {
+      const std::string id = arguments_["id"];
+      Heap* heap = heap_with_id(id);
+      if (heap != nullptr && !heap->record.removed) return *heap;
+      wait_for_every_name();
+      throw Refusal(Verdict::kNotFound, fmt::format("heap {} has been removed", id));
+    }
     const std::string name = arguments_.at("heap");
     const std::string tenant = arguments_.value("tenant", "default");
     const std::vector<Heap*> heaps = pool_.catalog.named(tenant, name);
@@ -85,8 +115,7 @@ class OperatorDesk::Call {
       throw Refusal(Verdict::kInvalid,
                     fmt::format("several heaps are named '{}'; give an ID", name));
     }
-    HeapId id = 0;
-    Heap* heap = absl::SimpleHexAtoi(name, &id) ? pool_.catalog.find(id) : nullptr;
+    Heap* heap = heap_with_id(name);
     if (heap != nullptr && !heap->record.removed) return *heap;
     throw Refusal(Verdict::kNotFound, fmt::format("tenant '{}' has no heap '{}'", tenant, name));
   }
@@ -112,14 +141,24 @@ class OperatorDesk::Call {
   }
 
   void show_heap() {
+    const bool confirmed = arguments_.value("confirmed", false);
+    if (confirmed) wait_for_every_name();
     const Heap& heap = find_heap();
+    if (confirmed) wait_for(reason_to_doubt(pool_, heap));
     Json body = heap_json(pool_, heap);
     body["shards"] = shards_json(pool_, heap);
     answer(body);
   }
 
   void remove_heap() {
+    wait_for_every_name();
+    const Heap* known = heap_with_id(arguments_.value("id", ""));
+    if (known != nullptr && known->record.removed) {  // The call is being repeated.
+      answer_when_stored(Json::object());
+      return;
+    }
     Heap& heap = find_heap();
+    wait_for(reason_to_doubt(pool_, heap));
     const OwnerState owner =
         arguments_.value("force", false) ? OwnerState::kAbsent : contest_owner(pool_, heap);
     if (owner == OwnerState::kNotYetKnown) {
@@ -128,6 +167,12 @@ class OperatorDesk::Call {
     if (owner == OwnerState::kAnswering) {
       throw Refusal(Verdict::kInUse, fmt::format("heap '{}' is open in {}; stop that process first",
                                                  heap.record.name, heap.record.owner_label));
+    }
+    if (owner == OwnerState::kOutOfReach) {
+      throw Refusal(Verdict::kInUse,
+                    fmt::format("heap '{}' is open in {}, which is silent but still connected to "
+                                "its servers; stop that process first, or use --force",
+                                heap.record.name, heap.record.owner_label));
     }
     const Json body = heap_json(pool_, heap);
     pool_.catalog.remove(heap);
@@ -161,9 +206,8 @@ class OperatorDesk::Call {
       if (!is_unfinished_name(heap.record.name)) {
         throw Refusal(Verdict::kInvalid, "the heap is not being imported");
       }
-      if (!pool_.confirmed(heap) || !knows_every_name(pool_)) {
-        throw Refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
-      }
+      wait_for_every_name();
+      wait_for(reason_to_doubt(pool_, heap));
       check_name_is_free(heap.record.tenant, name);
       rename_import(pool_, heap, name);
     }
@@ -189,9 +233,23 @@ class OperatorDesk::Call {
     }
   }
 
+  static Json describe(const Server& server) {
+    return {{"id", hex_id(server.id())},
+            {"shards", server.assigned.copies},
+            {"draining", server.assigned.draining}};
+  }
+
+  void show_server() {
+    const Server& server = find_server();
+    if (!arguments_.value("confirmed", false)) return answer(describe(server));
+    wait_for_every_name();
+    answer_when_stored(describe(server));
+  }
+
   void drain_server() {
     Server& server = find_server();
     const bool draining = !arguments_.value("cancel", false);
+    if (draining) wait_for_every_name();
     if (draining && !server.assigned.draining && !pool_can_spare(pool_, server)) {
       throw Refusal(Verdict::kPoolFull,
                     "the other servers cannot hold two copies of everything; add a server first");
@@ -201,12 +259,11 @@ class OperatorDesk::Call {
     }
     pool_.catalog.set_draining(server, draining);
     desk_.repairer_.review_heaps_on(server);
-    answer_when_stored({{"id", hex_id(server.id())}, {"shards", server.assigned.copies}});
+    answer_when_stored(describe(server));
   }
 
   void stop_server() {
-    const std::string wait = advance_departure(pool_, desk_.repairer_, find_server());
-    if (!wait.empty()) throw Refusal(Verdict::kRetry, wait);
+    wait_for(advance_departure(pool_, desk_.repairer_, find_server()));
     answer_when_stored(Json::object());
   }
 

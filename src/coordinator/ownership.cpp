@@ -68,11 +68,12 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
                    fmt::format("heap '{}' was taken over by {} while it was opening", request.name,
                                heap.record.owner_label));
   }
-  if (!pool.confirmed(heap)) {
-    return refusal(Verdict::kRetry, "the heap's record is being checked against its servers");
+  if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty()) {
+    return refusal(Verdict::kRetry, std::move(doubt));
   }
   switch (request.take_over ? OwnerState::kAbsent : contest_owner(pool, heap)) {
     case OwnerState::kAbsent:
+    case OwnerState::kOutOfReach:
       return {};
     case OwnerState::kAnswering:
       return refusal(Verdict::kInUse,
@@ -123,6 +124,11 @@ bool awaits_deposed_owner(Pool& pool, Heap& heap, LinkId taker) {
 
 }  // namespace
 
+std::string reason_to_doubt(Pool& pool, const Heap& heap) {
+  if (!pool.standstill.empty()) return pool.standstill;
+  return pool.confirmed(heap) ? "" : "the heap's record is being checked against its servers";
+}
+
 bool knows_every_name(Pool& pool) {
   std::erase_if(pool.unrecovered, [&](const auto& entry) {
     const Server* holder = pool.roster.find(entry.second);
@@ -153,7 +159,9 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   const Sightings seen = sightings_of_owner(pool, heap);
   if (heap.owner_link == 0 && seen.any_witness && !seen.connected) return OwnerState::kAbsent;
   if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
-  if (!seen.active) return OwnerState::kAbsent;
+  if (!seen.active) {
+    return heap.owner_link == 0 && seen.connected ? OwnerState::kOutOfReach : OwnerState::kAbsent;
+  }
   // The next to ask gets a fresh look, since the owner may die meanwhile.
   heap.contest = {};
   return OwnerState::kAnswering;
@@ -210,8 +218,9 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request) {
   // Closing edits the record, and an edit to an old one could outvote the newer.
-  if (!request.destroy && !pool.standstill.empty()) {
-    pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, pool.standstill});
+  std::string doubt = request.destroy ? reason_to_doubt(pool, heap) : pool.standstill;
+  if (!doubt.empty()) {
+    pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, std::move(doubt)});
     return;
   }
   if (request.destroy) {

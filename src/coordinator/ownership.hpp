@@ -10,7 +10,14 @@
 
 namespace farheap::coordinator {
 
-enum class OwnerState : std::uint8_t { kAbsent, kAnswering, kNotYetKnown };
+enum class OwnerState : std::uint8_t {
+  kAbsent,
+  /// Silent, but connected to servers and with no link to be asked on. That is enough to take its
+  /// heap over, but not to destroy it.
+  kOutOfReach,
+  kAnswering,
+  kNotYetKnown,
+};
 
 /// Finds out whether the heap's owner is alive. Call it again, within a second, while it is
 /// `kNotYetKnown`.
@@ -25,6 +32,9 @@ protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,
                                 const protocol::Ownership& owner);
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request);
+
+/// Why nothing may be decided from the heap's record yet, or empty. The store might be an old one.
+std::string reason_to_doubt(Pool& pool, const Heap& heap);
 
 /// False while a server may hold a heap that the catalog lacks.
 bool knows_every_name(Pool& pool);
