@@ -1,6 +1,7 @@
 // An owner for tests to kill, pause and cut off. It opens the heap "test", and obeys the lines that
 // are added to the file named by its first argument. After each it prints "done", "fenced" or
-// "unavailable". The second argument is the heap's timeout in milliseconds.
+// "unavailable". The second argument is the heap's timeout in milliseconds. The third is "open" or
+// "take-over".
 //
 //   write BEGIN END VERSION     flush     evict BEGIN END     make BEGIN END
 //   churn BEGIN END             writes and flushes versions 2, 3, ..., printing "saved N" for each
@@ -43,8 +44,8 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "static") static_heap = std::move(heap);
 }
 
-void serve(const char* commands, std::chrono::milliseconds timeout) {
-  Heap heap = open_heap({.timeout = timeout});
+void serve(const char* commands, std::chrono::milliseconds timeout, bool take_over) {
+  Heap heap = open_heap({.take_over = take_over, .timeout = timeout});
   Table table(heap);
   std::ifstream file(commands);
   for (std::string line;;) {
@@ -69,8 +70,9 @@ void serve(const char* commands, std::chrono::milliseconds timeout) {
 }  // namespace farheap::faults
 
 int main(int argc, char** argv) try {
-  if (argc != 3) return 1;
-  farheap::faults::serve(argv[1], std::chrono::milliseconds(std::stoi(argv[2])));
+  if (argc != 4) return 1;
+  farheap::faults::serve(argv[1], std::chrono::milliseconds(std::stoi(argv[2])),
+                         std::string(argv[3]) == "take-over");
   return 0;
 } catch (const std::exception& error) {
   std::cout << error.what() << '\n';

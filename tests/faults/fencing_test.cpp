@@ -97,8 +97,10 @@ TEST_F(Fencing, ReachesAnOldOwnerThatHearsOnlyTheServers) {
   table().write(kKeys, 1);
   heap().flush();
   network().partition(kMe, kCoordinator.name());
+  // A leader that never had a link to the old owner does not wait for it, so only servers do.
+  pool().restart(NodeKind::kCoordinator, 0);
   const PauseAction slow("heap.fenced", [] { std::this_thread::sleep_for(50ms); });
-  OtherOwner other(pool());  // Its silence is enough.
+  OtherOwner other(pool(), "client-other", 30s, /*take_over=*/true);
   other.run({"flush"});
   EXPECT_THROW(table().map().get(0), Fenced);
 }

@@ -11,12 +11,13 @@ namespace {
 
 cluster::ChildOptions plan(const cluster::LocalCluster& pool, const std::string& name,
                            const std::filesystem::path& commands,
-                           const std::filesystem::path& output, std::chrono::milliseconds timeout) {
+                           const std::filesystem::path& output, std::chrono::milliseconds timeout,
+                           bool take_over) {
   const std::ofstream empty(commands);
   std::vector<std::string> environment = pool.client_environment();
   environment.push_back("FARHEAP_NAME=" + name);
   return {.command = {cluster::sibling_program("fault_test_owner"), commands,
-                      std::to_string(timeout.count())},
+                      std::to_string(timeout.count()), take_over ? "take-over" : "open"},
           .environment = environment,
           .log_file = output};
 }
@@ -24,10 +25,10 @@ cluster::ChildOptions plan(const cluster::LocalCluster& pool, const std::string&
 }  // namespace
 
 OtherOwner::OtherOwner(const cluster::LocalCluster& pool, const std::string& name,
-                       std::chrono::milliseconds timeout)
+                       std::chrono::milliseconds timeout, bool take_over)
     : commands_(pool.folder() / (name + ".commands")),
       output_(pool.folder() / (name + ".output")),
-      process_(plan(pool, name, commands_, output_, timeout)) {}
+      process_(plan(pool, name, commands_, output_, timeout, take_over)) {}
 
 void OtherOwner::start(const std::string& command) {
   std::ofstream(commands_, std::ios::app) << command + "\n";

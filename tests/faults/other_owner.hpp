@@ -15,7 +15,8 @@ class OtherOwner {
  public:
   /// The network knows it by `name`.
   explicit OtherOwner(const cluster::LocalCluster& pool, const std::string& name = "client-other",
-                      std::chrono::milliseconds timeout = std::chrono::seconds(30));
+                      std::chrono::milliseconds timeout = std::chrono::seconds(30),
+                      bool take_over = false);
 
   /// Starts a command, and does not wait.
   void start(const std::string& command);
