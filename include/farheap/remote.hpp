@@ -67,12 +67,14 @@ struct AgentCall {
 /// Runs on the calling thread, once for each partial result.
 using OnPartial = FunctionRef<void(std::string_view partial_result)>;
 
-/// Runs an agent over the objects with these keys, skipping any that do not exist. `local` is the
-/// same agent linked into this program, which takes the resident ones.
+/// Runs an agent over the objects with these keys, each once, skipping any that do not exist.
+/// `local` is the same agent linked into this program. It takes the resident ones, and those that a
+/// server was working on when it died.
 void call_agent(const ObjectSpace& space, const AgentCall& call, std::span<const std::string> keys,
                 AgentFactory local, OnPartial on_partial);
 /// Runs an agent on the servers over every object of a container, such as a map's `space()`. It
-/// first flushes the heap if the container has unsaved writes.
+/// first flushes the heap if the container has unsaved writes. If a server dies during the call, it
+/// waits for the repair, and throws `Unavailable` if that outlasts the heap's timeout.
 void call_agent(const ObjectSpace& space, const AgentCall& call, OnPartial on_partial);
 
 }  // namespace farheap

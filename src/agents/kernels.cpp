@@ -31,9 +31,12 @@ void map(std::vector<Out>& out, F f, const std::vector<In>&... in) {
 
 template <class F>
 void map_texts(Column& out, F f, const Column& a, const Column& b) {
-  out.ints.resize(a.size());
-  for (std::size_t i = 0; i < a.size(); ++i)
-    out.ints[i] = static_cast<Int>(f(a.text(i), b.text(i)));
+  out.ints.resize(std::max(a.size(), b.size()));
+  const std::size_t a_step = a.size() == 1 ? 0 : 1;
+  const std::size_t b_step = b.size() == 1 ? 0 : 1;
+  for (std::size_t i = 0; i < out.ints.size(); ++i) {
+    out.ints[i] = static_cast<Int>(f(a.text(i * a_step), b.text(i * b_step)));
+  }
 }
 
 void inherit_nulls(Column& out, const Column& a, const Column& b) {
@@ -169,13 +172,6 @@ void logic(Column& out, const Column& a, const Column& b, F f, Int decisive) {
 void choose(Column& out, const Column& first, const Column& second, const Flags& take_first) {
   if (take_first.empty()) {
     out = first;
-    return;
-  }
-  if (out.type == ColumnType::kString) {
-    out.clear();
-    for (std::size_t i = 0; i < first.size(); ++i) {
-      append_cell(out, take_first[i] != 0 ? first : second, i);
-    }
     return;
   }
   const auto either = [](std::uint8_t take, auto x, auto y) { return take != 0 ? x : y; };

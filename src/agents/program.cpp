@@ -87,6 +87,15 @@ bool is_well_typed(const Program& program) {
   return true;
 }
 
+bool takes_as_scalar(const Program& program, const Instruction& instruction, std::size_t operand) {
+  const auto is_constant_text = [&](std::size_t i) {
+    const Instruction& input = program[instruction.operands[i]];
+    return input.op == Op::kConstant && input.type == ColumnType::kString;
+  };
+  return instruction.inputs().size() == 2 && is_constant_text(operand) &&
+         !is_constant_text(1 - operand);
+}
+
 std::vector<Register> dependencies(const Program& program, std::span<const Register> wanted) {
   std::vector<bool> needed(program.size());
   for (const Register reg : wanted) needed[reg] = true;

@@ -90,6 +90,9 @@ std::string_view op_name(Op op);
 std::optional<ColumnType> result_type(Op op, std::span<const ColumnType> operands);
 /// Whether each instruction reads only earlier registers, and has the types that it claims.
 bool is_well_typed(const Program& program);
+/// Whether this operand is a text constant that the instruction needs just once, and not for each
+/// row.
+bool takes_as_scalar(const Program& program, const Instruction& instruction, std::size_t operand);
 /// The registers that computing `wanted` takes, in order.
 std::vector<Register> dependencies(const Program& program, std::span<const Register> wanted);
 

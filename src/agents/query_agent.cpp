@@ -11,11 +11,15 @@ namespace farheap::agents {
 namespace {
 
 constexpr std::size_t kMaxResultBytes = std::size_t{4} << 20;
-constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20;
 /// Enough to make the cost of starting a piece small, and little enough for one slice to encode.
 constexpr std::size_t kGatheredBytes = std::size_t{24} << 10;
 /// About a millisecond of work.
 constexpr std::size_t kMaxCellsAnObject = std::size_t{1} << 20;
+constexpr std::size_t kMaxBytesAnObject = std::size_t{24} << 20;
+/// A result has spare capacity, and is copied to be cut into groups and again to be encoded.
+constexpr std::size_t kResultCopies = 4;
+/// What a group-by's table or a top-k's order keeps for a row, beside its cells.
+constexpr std::size_t kReducerBytesARow = 64;
 
 /// The input columns that are the plan's outputs, if that is all that the plan does.
 std::vector<std::uint32_t> plain_projection(const Plan& plan) {
@@ -46,10 +50,14 @@ class QueryAgent final : public SelectiveAgent {
   }
 
   void feed(std::string_view key, std::string_view value) override {
-    take_in(key, value, [&] { return evaluator_.reader().feed(key, value); });
+    take_in(
+        key, value, [&] { return evaluator_.reader().feed(key, value); },
+        [](std::size_t /*bytes*/) { return true; });
   }
-  void feed_stored(std::string_view key, StoredValue& value) override {
-    take_in(key, value, [&] { return evaluator_.reader().feed_stored(key, value); });
+  bool feed_stored(std::string_view key, StoredValue& value, MayUse may_use) override {
+    if (!may_use(held_bytes())) return false;
+    take_in(key, value, [&] { return evaluator_.reader().feed_stored(key, value); }, may_use);
+    return true;
   }
   void prefetch(StoredValue& value) override {
     if (projection_.empty()) return evaluator_.prefetch(value);
@@ -71,27 +79,56 @@ class QueryAgent final : public SelectiveAgent {
 
  private:
   template <class Value, class FeedReader>
-  void take_in(std::string_view key, Value& value, FeedReader feed_reader) {
+  void take_in(std::string_view key, Value& value, FeedReader feed_reader, MayUse may_use) {
     const std::uint64_t limit = std::min<std::uint64_t>(plan_.max_result_bytes, kMaxResultBytes);
-    if (may_decline_ && (value.size() > kMaxValueBytes || result_bytes() >= limit)) {
+    if (may_decline_ && (value.size() > kMostJoinedBytes || result_bytes() >= limit)) {
       return decline(key);
     }
     if (!projection_.empty()) {
+      if (!may_use(held_bytes() + kResultCopies * value.size())) return decline(key);
       add_piece(key, RowGroup(value).project(projection_));
+    } else if (plan_.layout.shape == Shape::kEntries) {
+      // The entry is copied as it is fed, into a block that may end with it.
+      const BlockSize block{kEntryBlockRows, kEntryBlockBytes + key.size() + value.size()};
+      if (!affords(block, may_use)) return decline(key);
+      if (feed_reader()) process_block("");
     } else if (feed_reader()) {
-      const bool one_object = plan_.layout.shape != Shape::kEntries;
-      if (may_decline_ && one_object &&
-          evaluator_.reader().rows() * evaluator_.cells_a_row() > kMaxCellsAnObject) {
-        return decline(key);
-      }
-      process_block(one_object ? key : "");
+      const BlockSize block = evaluator_.block_size();
+      const bool slow = block.rows * evaluator_.cells_a_row() > kMaxCellsAnObject;
+      if ((may_decline_ && slow) || !affords(block, may_use)) return decline(key);
+      process_block(key);
     }
     ++partial_.objects_read;
     partial_.bytes_read += value.size();
   }
 
+  std::size_t held_bytes() const {
+    return evaluator_bytes_ + overhead_bytes_ + kResultCopies * result_bytes();
+  }
+
+  bool affords(BlockSize block, MayUse may_use) {
+    if (!may_decline_) return true;
+    const PlanCost& cost = evaluator_.cost();
+    std::size_t working = 2 * cost.evaluator_bytes(block);             // Buffers grow by doubling.
+    if (cost.loaded_text_bytes(block) > 0) working += kRegisterBytes;  // Kept from earlier blocks.
+    if (plan_.layout.shape == Shape::kEntries) {
+      working +=
+          2 * (block.rows * plan_.program.size() * kCellBytes + cost.loaded_text_bytes(block));
+    }
+    const std::size_t growth =
+        kResultCopies * (cost.output_bytes(block) + block.rows * kReducerBytesARow);
+    if (working + growth > kMaxBytesAnObject) return false;
+    const std::size_t more = working - std::min(working, evaluator_bytes_);
+    if (!may_use(held_bytes() + more + growth)) return false;
+    evaluator_bytes_ += more;
+    return true;
+  }
+
   void process_block(std::string_view key) {
-    if (!evaluator_.filter()) return;
+    evaluator_.for_each_slice([&] { process_slice(key); });
+  }
+
+  void process_slice(std::string_view key) {
     if (reducer_) return reducer_->add(evaluator_);
     if (gathered_.empty()) return add_rows(key, evaluator_.outputs());
     append_all(gathered_, evaluator_.outputs());
@@ -106,11 +143,13 @@ class QueryAgent final : public SelectiveAgent {
 
   void add_piece(std::string_view key, std::string group) {
     bytes_ += key.size() + group.size();
+    overhead_bytes_ += 2 * sizeof(Piece) + group.capacity() - group.size();
     partial_.pieces.push_back({std::string(key), std::move(group)});
   }
 
   void decline(std::string_view key) {
     bytes_ += key.size();
+    overhead_bytes_ += 2 * sizeof(std::string);
     partial_.declined.emplace_back(key);
   }
 
@@ -125,9 +164,16 @@ class QueryAgent final : public SelectiveAgent {
   GroupEncoder encoder_;
   Partial partial_;
   std::size_t bytes_ = 0;
+  std::size_t overhead_bytes_ = 0;   // What `partial_` takes beyond those.
+  std::size_t evaluator_bytes_ = 0;  // The most that it has needed.
 };
 
 }  // namespace
+
+// Any list decodes to several times its size. Instructions and outputs cost more, but are few.
+std::size_t query_start_bytes(std::size_t argument_bytes) {
+  return 16 * argument_bytes + std::min(128 * argument_bytes, kMaxInstructions * 1024);
+}
 
 std::unique_ptr<Agent> start_query_agent(std::string_view arguments) {
   std::optional<Plan> plan = protocol::decode<Plan>(arguments);

@@ -14,6 +14,15 @@ constexpr const char* kEntryPoint = "farheap_register_agents_v1";
 
 }  // namespace
 
+void check_arguments(std::string_view arguments) {
+  if (arguments.size() > kMaxArgumentBytes) {
+    throw InvalidArgument(fmt::format("an agent's arguments take {} bytes, and the limit is {}",
+                                      arguments.size(), kMaxArgumentBytes));
+  }
+}
+
+bool is_built_in(std::string_view name) { return name == kQueryAgent || name == kSliceAgent; }
+
 Registry::Registry()
     : factories_{{std::string(kQueryAgent), start_query_agent},
                  {std::string(kSliceAgent), start_slice_agent}} {}
@@ -42,7 +51,13 @@ void Registry::load_plugin(const std::string& path) {
         "the plug-in {:?} does not define {}; build it against this version's farheap/agent.hpp",
         path, kEntryPoint));
   }
-  reinterpret_cast<decltype(&farheap_register_agents_v1)>(entry)(*this);
+  try {
+    reinterpret_cast<decltype(&farheap_register_agents_v1)>(entry)(*this);
+  } catch (const std::exception& error) {
+    throw InvalidArgument(fmt::format("cannot load the plug-in {:?}: {}", path, error.what()));
+  } catch (...) {
+    throw InvalidArgument(fmt::format("cannot load the plug-in {:?}: it threw an exception", path));
+  }
 }
 
 std::unique_ptr<Agent> Registry::start(std::string_view name, std::string_view arguments) const {
@@ -52,10 +67,7 @@ std::unique_ptr<Agent> Registry::start(std::string_view name, std::string_view a
         fmt::format("this server has no agent {:?}, only {}; load its plug-in on every server",
                     name.substr(0, 100), fmt::join(names(), ", ")));
   }
-  if (arguments.size() > kMaxArgumentBytes) {
-    throw InvalidArgument(fmt::format("an agent's arguments take {} bytes, and the limit is {}",
-                                      arguments.size(), kMaxArgumentBytes));
-  }
+  check_arguments(arguments);
   std::unique_ptr<Agent> agent = found->second(arguments);
   if (!agent) throw InvalidArgument(fmt::format("the agent {:?} refused its arguments", name));
   return agent;

@@ -18,6 +18,13 @@ namespace farheap::agents {
 inline constexpr std::size_t kMaxArgumentBytes = std::size_t{1} << 20;
 /// A call over a whole shard ends its page once `Agent::result_bytes()` reaches this.
 inline constexpr std::size_t kPageResultBytes = std::size_t{256} << 10;
+/// A result with this much spare capacity becomes a reply where it lies.
+inline constexpr std::size_t kResultFramingBytes = 64;
+
+/// Throws `InvalidArgument` if no server would take them.
+void check_arguments(std::string_view arguments);
+/// Whether its instances are `SelectiveAgent`s. A plug-in may have no type information to ask.
+bool is_built_in(std::string_view name);
 
 class Registry final : public AgentRegistrar {
  public:
@@ -28,8 +35,8 @@ class Registry final : public AgentRegistrar {
   /// Throws `InvalidArgument`, naming the file and the cause.
   void load_plugin(const std::string& path);
 
-  /// Throws `InvalidArgument` for an unknown name or bad arguments. The instance's methods may
-  /// throw any `std::exception`, which fails that one call.
+  /// Throws `InvalidArgument` for an unknown name or bad arguments. A plug-in's factory
+  /// and its instances may throw anything, which fails that one call.
   std::unique_ptr<Agent> start(std::string_view name, std::string_view arguments) const;
   std::vector<std::string> names() const;
 

@@ -78,15 +78,16 @@ void append_field(const FieldLayout& field, Records records, Column& out) {
 class GroupReader final : public RowReader {
  public:
   bool feed(std::string_view /*key*/, std::string_view value) override {
-    return start(RowGroup(value), false);
+    return start(RowGroup(value), value.size(), false);
   }
   bool feed_stored(std::string_view /*key*/, StoredValue& value) override {
-    return start(RowGroup(value), true);
+    return start(RowGroup(value), value.size(), true);
   }
   void prefetch(StoredValue& value, PrefetchQueue& queue) const override {
     prefetch_columns(value, read_, queue);
   }
   std::size_t rows() const override { return group_.rows(); }
+  std::size_t text_bytes() const override { return std::max(stored_bytes_, kMaxDecodedBytes); }
   std::uint64_t first_row() const override { return group_.first_row(); }
   void load(std::size_t column, Selection selection, Column& out) const override {
     // A column is verified whole, but otherwise a few rows touch little of it.
@@ -99,7 +100,8 @@ class GroupReader final : public RowReader {
  private:
   static constexpr std::size_t kSparseRows = 128;
 
-  bool start(const RowGroup& group, bool verifies) {
+  bool start(const RowGroup& group, std::size_t stored_bytes, bool verifies) {
+    stored_bytes_ = stored_bytes;
     verifies_ = verifies;
     group_ = group;
     read_.clear();
@@ -107,6 +109,7 @@ class GroupReader final : public RowReader {
   }
 
   RowGroup group_;
+  std::size_t stored_bytes_ = 0;
   bool verifies_ = false;
   /// The columns that the last group gave are the best guess for the next.
   mutable std::vector<std::uint32_t> read_;
@@ -128,6 +131,7 @@ class ChunkReader final : public RowReader {
   std::size_t rows() const override {
     return std::min<std::uint64_t>(layout_.chunk_records, layout_.records - first_row_);
   }
+  std::size_t text_bytes() const override { return chunk_.size(); }
   std::uint64_t first_row() const override { return first_row_; }
   void load(std::size_t column, Selection selection, Column& out) const override {
     out.clear();
@@ -158,11 +162,12 @@ class EntryReader final : public RowReader {
       append_field(field, {record.data(), record.size(), {1}}, saved_[column]);
     }
     bytes_ += key.size() + value.size();
-    given_ = ++rows_ == kBlockRows || bytes_ >= kBlockBytes;
+    given_ = ++rows_ == kEntryBlockRows || bytes_ >= kEntryBlockBytes;
     return given_;
   }
   bool drain() override { return !std::exchange(given_, true) && rows_ > 0; }
   std::size_t rows() const override { return rows_; }
+  std::size_t text_bytes() const override { return bytes_; }
   std::uint64_t first_row() const override { return 0; }
   void load(std::size_t column, Selection selection, Column& out) const override {
     out.clear();
@@ -175,9 +180,6 @@ class EntryReader final : public RowReader {
   }
 
  private:
-  static constexpr std::size_t kBlockRows = 256;
-  static constexpr std::size_t kBlockBytes = std::size_t{64} << 10;
-
   void start_block() {
     clear_rows(saved_);
     rows_ = bytes_ = 0;

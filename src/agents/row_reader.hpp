@@ -16,6 +16,10 @@
 
 namespace farheap::agents {
 
+/// A block of a map's entries ends when it has reached either.
+inline constexpr std::size_t kEntryBlockRows = 256;
+inline constexpr std::size_t kEntryBlockBytes = std::size_t{64} << 10;
+
 class RowReader {
  public:
   RowReader() = default;
@@ -37,6 +41,8 @@ class RowReader {
   virtual bool drain() { return false; }
 
   virtual std::size_t rows() const = 0;
+  /// The most text that one of the block's columns holds. In a row group, all do together.
+  virtual std::size_t text_bytes() const = 0;
   virtual std::uint64_t first_row() const = 0;
   /// Replaces `out`, which has the column's type.
   virtual void load(std::size_t column, Selection selection, Column& out) const = 0;

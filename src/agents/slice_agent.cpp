@@ -3,26 +3,56 @@
 #include <algorithm>
 #include <optional>
 
+#include "agents/registry.hpp"
+#include "agents/stored_value.hpp"
+
 namespace farheap::agents {
 namespace {
 
-class SliceAgent final : public Agent {
+/// It builds the encoded `SliceResult` as it goes, so one part is copied only once.
+class SliceAgent final : public SelectiveAgent {
  public:
   explicit SliceAgent(SliceArguments range) : range_(range) {}
 
   void feed(std::string_view key, std::string_view value) override {
-    const std::string_view part =
-        value.substr(std::min<std::uint64_t>(range_.offset, value.size()), range_.length);
-    slices_.push_back({std::string(key), std::string(part)});
-    bytes_ += sizeof(Slice) + key.size() + part.size();
+    const ByteRange part = part_of(value.size());
+    start_slice(key, part);
+    result_ += value.substr(part.offset, part.bytes);
   }
-  std::size_t result_bytes() const override { return bytes_; }
-  std::string finish() override { return protocol::encode(slices_); }
+  bool feed_stored(std::string_view key, StoredValue& value, MayUse may_use) override {
+    const ByteRange part = part_of(value.size());
+    if (!may_use(result_.size() + room_with(key, part))) return false;
+    start_slice(key, part);
+    value.append_to(result_, part);
+    return true;
+  }
+  void prefetch(StoredValue& /*value*/) override {}
+  std::size_t result_bytes() const override { return result_.size(); }
+  std::string finish() override {
+    protocol::store(result_.data(), slices_);
+    return std::move(result_);
+  }
 
  private:
+  ByteRange part_of(std::size_t value_bytes) const {
+    const std::size_t offset = std::min<std::uint64_t>(range_.offset, value_bytes);
+    return {offset, std::min<std::uint64_t>(range_.length, value_bytes - offset)};
+  }
+  std::size_t room_with(std::string_view key, ByteRange part) const {
+    return result_.size() + key.size() + part.bytes + kResultFramingBytes;
+  }
+  /// All but the part's bytes.
+  void start_slice(std::string_view key, ByteRange part) {
+    result_.reserve(std::max(result_.capacity(), room_with(key, part)));
+    protocol::WireWriter out(result_);
+    out.put(key);
+    out.put(static_cast<std::uint32_t>(part.bytes));
+    ++slices_;
+  }
+
   SliceArguments range_;
-  SliceResult slices_;
-  std::size_t bytes_ = 0;
+  std::uint32_t slices_ = 0;
+  std::string result_ = protocol::encode(SliceResult());
 };
 
 }  // namespace

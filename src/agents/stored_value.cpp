@@ -46,7 +46,10 @@ std::string_view StoredValue::unverified(ByteRange range) {
       result = stretch.substr(part.offset, part.bytes);
       return;
     }
-    if (image_.size() < size_) image_.resize(size_);
+    if (image_.size() < size_) {
+      std::string().swap(image_);  // Growing it would hold both at once.
+      image_.resize(size_);
+    }
     at += stretch.copy(&image_[at], part.bytes, part.offset);
     result = {&image_[range.offset], range.bytes};
   });
@@ -57,6 +60,15 @@ std::string_view StoredValue::whole() {
   const std::string_view value = unverified({0, size_});
   if (protocol::object_checksum(hash_, value) != checksum_) throw CorruptValue();
   return value;
+}
+
+void StoredValue::append_to(std::string& out, ByteRange range) const {
+  std::uint32_t checksum = protocol::object_checksum(hash_, {});
+  for (const std::string_view stretch : stretches_) checksum = crc32c(stretch, checksum);
+  if (checksum != checksum_) throw CorruptValue();
+  for_each_overlap(stretches_, range, [&](std::string_view stretch, ByteRange part) {
+    out += stretch.substr(part.offset, part.bytes);
+  });
 }
 
 bool StoredValue::matches(std::string_view head, std::uint32_t middle_checksum,

@@ -13,6 +13,7 @@
 
 #include "agents/prefetch_queue.hpp"
 #include "farheap/agent.hpp"
+#include "farheap/function_ref.hpp"
 
 namespace farheap::agents {
 
@@ -36,6 +37,8 @@ class StoredValue {
   std::string_view unverified(ByteRange range);
   /// Throws `CorruptValue`.
   std::string_view whole();
+  /// Verifies all of the value where it lies, and appends the range. Throws `CorruptValue`.
+  void append_to(std::string& out, ByteRange range) const;
   /// Whether the object's checksum is right, given the value's first and last bytes and the
   /// checksum of all that lies between them.
   bool matches(std::string_view head, std::uint32_t middle_checksum, std::string_view tail) const;
@@ -51,11 +54,19 @@ class StoredValue {
   std::string image_;
 };
 
-/// An agent that verifies what it reads, so that a server need not read whole objects for it.
+/// Whether an agent may hold this much memory in all. Once it may, it always may.
+using MayUse = FunctionRef<bool(std::size_t bytes)>;
+
+/// A built-in agent. It verifies what it reads, so that a server need not read whole objects for
+/// it, and asks before it takes memory, for `finish` too.
 class SelectiveAgent : public Agent {
  public:
-  /// In place of `feed`. Throws `CorruptValue`.
-  virtual void feed_stored(std::string_view key, StoredValue& value) = 0;
+  /// No larger value is ever copied into one piece for it.
+  static constexpr std::size_t kMostJoinedBytes = std::size_t{1} << 20;
+
+  /// In place of `feed`. False if it needs more memory than it may use. Throws `CorruptValue`.
+  [[nodiscard]] virtual bool feed_stored(std::string_view key, StoredValue& value,
+                                         MayUse may_use) = 0;
   /// Starts loading what it will probably read of an object that it is soon to be fed.
   virtual void prefetch(StoredValue& value) = 0;
 };

@@ -72,12 +72,18 @@ struct AgentRequest {
   std::string agent;
   std::string arguments;
   std::vector<std::string> keys;
+  /// With keys, it is instead the size of result that ends a page, or zero for one page.
   std::uint64_t from_hash = 0;
+  /// The caller can do the work itself, should the server die. Otherwise the call waits for repair.
+  bool may_hand_back = false;
+  /// It was handed back, and the caller could not do it after all.
+  bool was_handed_back = false;
 };
 
 struct AgentPage {
   std::string result;
-  std::optional<std::uint64_t> next_hash;  // Set when a whole-shard call has more to do.
+  std::optional<std::uint64_t> next_hash;  // Set if there is more. With keys, how many are done.
+  bool handed_back = false;                // None of the request was done.
 };
 
 struct SessionStats {

@@ -21,6 +21,8 @@ constexpr Duration kRequestRetryPause = 5ms;
 constexpr Duration kQuietPerAnswerByte = 10ns;
 /// A few milliseconds of a server's work. More would tie work to a server that may turn out slow.
 constexpr std::size_t kMostAgentObjects = 1024;
+/// An agent call is not handed back for a shorter silence, since that moves all of its objects.
+constexpr Duration kAgentPatience = 1s;
 
 bool contains(const ServerSet& servers, ServerId server) {
   return std::ranges::find(servers, server) != servers.end();
@@ -60,6 +62,7 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     return;
   }
   if (std::ranges::any_of(progress->asked, responsive)) return;
+  const bool is_call = std::holds_alternative<protocol::CallAgent>(request.body);
   if (!progress->asked.empty() &&
       !context_.due(progress->asked_at + kQuietPerAnswerByte * request.expected_bytes)) {
     return;
@@ -78,11 +81,13 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
              shard.lost ? "gone" : "corrupt")));
     return;
   }
+  if (is_call && !may_send_call(*progress)) return;
   if (!replicator_.stream(request.shard).levelled()) return;
 
   if (!progress->refused.empty() && context_.due(progress->retry_at)) progress->refused.clear();
   if (std::ranges::all_of(copies, [this](ServerId copy) { return links_.unreachable(copy); })) {
     ask_filling_members(progress);
+    if (is_call) return;
   }
   std::erase_if(copies, [&](ServerId copy) {
     return !links_.ready(copy) || contains(progress->asked, copy) ||
@@ -97,8 +102,54 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   if (const auto best = std::ranges::find_if(copies, responsive); best != copies.end()) {
     if (agent_objects(request.body) > 0 && agent_objects_[*best] >= kMostAgentObjects) return;
     copies = {*best};
+  } else if (is_call) {
+    return;
   }
   for (const ServerId copy : copies) ask(progress, copy);
+}
+
+bool ShardRequests::may_send_call(Progress& progress) {
+  const ShardRequest& request = progress.request;
+  const auto& members = context_.record.shards[request.shard].members;
+  const auto is_replaced = [&](ServerId server) {
+    return std::ranges::count(members, server, &protocol::Member::server) == 0;
+  };
+  const auto is_silent = [this](ServerId server) { return links_.unreachable(server); };
+  // A server that starts again has a new ID, so one that is back has not died.
+  ServerSet& cut_off = progress.cut_off;
+  const auto back =
+      std::ranges::remove_if(cut_off, [this](ServerId server) { return links_.ready(server); });
+  cut_off.erase(back.begin(), back.end());
+
+  const auto replaced = std::ranges::count_if(cut_off, is_replaced);
+  const bool in_doubt = !cut_off.empty() || std::ranges::any_of(progress.asked, is_silent) ||
+                        std::ranges::any_of(progress.relaying, is_silent);
+  if (request.hand_back && in_doubt &&
+      (replaced > 0 || context_.due(progress.asked_at + kAgentPatience))) {
+    progress.ended = true;
+    std::exchange(progress.request, {}).hand_back();
+    return false;
+  }
+  const std::ptrdiff_t earlier = request.awaits_repair ? 1 : 0;
+  if (earlier + replaced > 1) {
+    fail(progress, make_error<Unavailable>(
+                       "two servers were lost while they ran this agent call, so it is not sent to "
+                       "a third; see their logs before you try again"));
+    return false;
+  }
+  if (!progress.asked.empty() || !progress.relaying.empty()) return false;
+  const std::ptrdiff_t deaths = earlier + std::ssize(cut_off);
+  return deaths == 0 || (deaths == 1 && !request.hand_back && every_shard_has_two_copies());
+}
+
+// The server that takes a call may hold the last copy of another shard.
+bool ShardRequests::every_shard_has_two_copies() const {
+  const auto is_sound = [this](const protocol::Member& member) {
+    return member.complete() && links_.responsive(member.server);
+  };
+  return std::ranges::all_of(context_.record.shards, [&](const protocol::Shard& shard) {
+    return shard.lost || std::ranges::count_if(shard.members, is_sound) > 1;
+  });
 }
 
 void ShardRequests::ask(const std::shared_ptr<Progress>& progress, ServerId server) {
@@ -127,6 +178,7 @@ void ShardRequests::ask_filling_members(const std::shared_ptr<Progress>& progres
   const ServerId server = member->server;
   if (contains(progress->relaying, server) || !holds_epoch(server, request.shard)) return;
   progress->relaying.push_back(server);
+  if (progress->asked.empty()) progress->asked_at = context_.now;
   links_.request_relayed(server, request.body,
                          [this, progress, server](const protocol::DataReply::Body* reply) {
                            progress->relaying.erase(std::ranges::find(progress->relaying, server));
@@ -165,6 +217,7 @@ void ShardRequests::on_reply(Progress& progress, ServerId server,
     progress.ended = true;
     progress.request = {};
   } else {
+    if (reply == nullptr && !contains(progress.cut_off, server)) progress.cut_off.push_back(server);
     progress.refused.push_back(server);
     progress.retry_at = context_.now + kRequestRetryPause;
   }

@@ -5,6 +5,9 @@
 // involved. An agent call waits here while both copies have plenty of others, so a slow server
 // gets fewer.
 //
+// An agent call may be what ends a server, so it runs on one at a time. If that one dies, the call
+// is handed back to the program, or else is sent once more when no shard is down to its last copy.
+//
 // While no complete copy can be reached, a filling member is asked, which pulls what it lacks.
 #pragma once
 
@@ -35,6 +38,10 @@ struct ShardRequest {
   Done on_error;
   /// How long the answer will be, if that is known.
   std::size_t expected_bytes = 0;
+  /// If set, it ends an agent call whose server has died or stays silent, in place of the others.
+  std::function<void()> hand_back;
+  /// The agent call has already outlived a server.
+  bool awaits_repair = false;
 };
 
 class ShardRequests {
@@ -55,6 +62,7 @@ class ShardRequests {
     ServerSet asked;     // These owe an answer.
     ServerSet relaying;  // So do these filling members.
     ServerSet refused;   // These are not asked again before `retry_at`.
+    ServerSet cut_off;   // Their links ended while they owed an answer.
     Instant retry_at;
     Instant asked_at;
   };
@@ -66,6 +74,9 @@ class ShardRequests {
   };
 
   void pursue(const std::shared_ptr<Progress>& progress);
+  /// Whether an agent call may go to a server now. If not, it may have ended.
+  bool may_send_call(Progress& progress);
+  bool every_shard_has_two_copies() const;
   void ask(const std::shared_ptr<Progress>& progress, protocol::ServerId server);
   void ask_filling_members(const std::shared_ptr<Progress>& progress);
   /// A filling member that has not reached the shard's epoch may have missed writes unawares. If

@@ -168,11 +168,15 @@ void StreamReader::call_agent(const std::shared_ptr<const AgentRequest>& request
                            .arguments = request->arguments,
                            .keys = {request->keys.begin(), request->keys.end()},
                            .from_hash = request->from_hash};
+  std::function<void()> hand_back;
+  if (request->may_hand_back) hand_back = [reply] { reply(nullptr, {.handed_back = true}); };
   requests_.submit({.shard = request->shard,
                     .body = std::move(call),
                     .deadline = deadline,
                     .on_answer = expecting<protocol::AgentResult>(std::move(on_result)),
-                    .on_error = failing(reply)});
+                    .on_error = failing(reply),
+                    .hand_back = std::move(hand_back),
+                    .awaits_repair = request->was_handed_back});
 }
 
 }  // namespace farheap::client

@@ -229,7 +229,8 @@ struct CountResult {
   FARHEAP_FIELDS(objects)
 };
 
-/// Runs an agent over `keys`, or with none over one page of a scan from `from_hash`.
+/// Runs an agent over `keys`, or with none over one page of a scan from `from_hash`. With keys, a
+/// nonzero `from_hash` lets it stop at a result that large, and `next_hash` counts the keys done.
 struct CallAgent {
   ShardIndex shard = 0;
   ContainerId container = 0;

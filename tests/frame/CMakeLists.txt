@@ -3,11 +3,12 @@ find_program(FARHEAP_PYTHON python3 PATHS /usr/bin NO_DEFAULT_PATH DOC "A Python
 
 farheap_test(frame_test farheap_test_support farheap_bench nlohmann_json::nlohmann_json)
 target_include_directories(frame_test PRIVATE ${PROJECT_SOURCE_DIR}/examples)
-add_dependencies(frame_test grep-agent example-agent-plugin)
+add_dependencies(frame_test unruly-agents grep-agent example-agent-plugin)
 target_compile_definitions(
   frame_test
   PRIVATE FARHEAP_PYTHON="${FARHEAP_PYTHON}"
           FARHEAP_PANDAS_SCRIPT="${CMAKE_CURRENT_SOURCE_DIR}/pandas_answers.py"
           FARHEAP_RELEASED_FRAME="${CMAKE_CURRENT_SOURCE_DIR}/frame-0.1.0.bin"
           FARHEAP_GREP_PLUGIN="$<TARGET_FILE:grep-agent>"
+          FARHEAP_UNRULY_PLUGIN="$<TARGET_FILE:unruly-agents>"
           FARHEAP_GREP_EXAMPLE="$<TARGET_FILE:example-agent-plugin>")

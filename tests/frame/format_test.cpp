@@ -73,7 +73,8 @@ class StoredGroupTest : public ::testing::Test {
     value.reset(hash, checksum);
     for (std::size_t at = 0; at < group.size(); at += 333) value.extend(group.substr(at, 333));
     try {
-      dynamic_cast<agents::SelectiveAgent&>(*agent).feed_stored("key", value);
+      EXPECT_TRUE(dynamic_cast<agents::SelectiveAgent&>(*agent).feed_stored(
+          "key", value, [](std::size_t) { return true; }));
     } catch (const agents::CorruptValue&) {
       return std::nullopt;
     }

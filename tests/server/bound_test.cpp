@@ -132,7 +132,10 @@ TEST_F(Bound, LongRequestsAreRefusedWhileThereIsNoMemoryForThem) {
   const protocol::CallAgent call{0, kContainer, agents::kSliceAgent, arguments, {"k"}};
   {
     const MemoryBudget::Charge rest = leave_room(0);
-    EXPECT_EQ(owner.status_of(call), DataStatus::kNoSpace);
+    {
+      const MemoryBudget::Charge buffers = budget().charge(6 * kMiB);
+      EXPECT_EQ(owner.status_of(call), DataStatus::kNoSpace);
+    }
     EXPECT_EQ(owner.status_of(protocol::Scan{0, kContainer}), DataStatus::kOk);
     const MemoryBudget::Charge buffers =
         budget().charge(budget().plan().counted_bytes - budget().held_bytes());

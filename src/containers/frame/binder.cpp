@@ -20,6 +20,18 @@ namespace {
 /// Comparing with each is quicker than hashing, for this many values.
 constexpr std::size_t kMostComparedValues = 3;
 
+/// Whether computing the register can fail for some row.
+bool may_throw(const agents::Plan& plan, Register reg) {
+  return std::ranges::any_of(agents::dependencies(plan.program, {&reg, 1}), [&](Register step) {
+    const Instruction& instruction = plan.program[step];
+    if (instruction.op != Op::kLoad) {
+      return instruction.op != Op::kConstant && instruction.number == agents::kRefuseOverflow;
+    }
+    // A record's unsigned field may not fit.
+    return plan.layout.shape != agents::Shape::kRowGroups && instruction.type == ColumnType::kInt64;
+  });
+}
+
 Timestamp timestamp_in(std::string_view text) {
   const std::optional<Timestamp> time = parse_timestamp(text);
   if (!time) {
@@ -60,7 +72,9 @@ void Binder::add_filter(const Expr& condition, bool wraps) {
     throw InvalidArgument(fmt::format("a filter needs a condition, but this expression has type {}",
                                       type_name(type_of(reg))));
   }
-  if (filters.size() == agents::kMaxFilters) {
+  if (std::ranges::count(filters, reg) > 0) return;
+  // Servers take only so many. A joined one is also computed for the rows that the other drops.
+  if (filters.size() >= agents::kMaxFilters && !may_throw(plan_, reg)) {
     filters.back() = emit_operation(Op::kAnd, {filters.back(), reg});
   } else if (unwrap(condition).op == Op::kAnd) {
     for (const Expr& side : unwrap(condition).operands) add_filter(side, wraps);

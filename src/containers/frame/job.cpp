@@ -71,6 +71,22 @@ void limit_threads(Resources& resources, std::size_t row_bytes, std::size_t stor
   resources.long_row_bytes = row_bytes;
 }
 
+/// Each thread has an evaluator, and a few batches of what that gives.
+void make_room_for_evaluators(Job& job) {
+  if (job.is_plain()) return;
+  const agents::PlanCost cost(job.plan);
+  const std::size_t evaluator_bytes = cost.evaluator_bytes(job.part_size());
+  const std::size_t thread_bytes =
+      2 * evaluator_bytes + kPassingCopies * cost.computed_text_bytes(job.part_size());
+  Resources& resources = job.resources;
+  if (thread_bytes > kLeastThreadBytes) {
+    resources.threads = static_cast<unsigned>(
+        std::clamp<std::size_t>(resources.memory_bytes / thread_bytes, 1, resources.threads));
+  }
+  resources.memory->expect(evaluator_bytes *
+                           std::min<std::uint64_t>(resources.threads, job.parts()));
+}
+
 void make_room(Job& job, std::size_t row_bytes, std::size_t stored_bytes) {
   const std::size_t budget_bytes = job.source.space.local_budget_bytes();
   Resources& resources = job.resources;
@@ -110,6 +126,12 @@ std::vector<std::uint64_t> Job::list_parts(std::uint64_t begin, std::uint64_t en
   list.reserve(end - begin);
   for (std::uint64_t i = begin; i < end; ++i) list.push_back(only ? (*only)[i] : i);
   return list;
+}
+
+agents::BlockSize Job::part_size() const {
+  const std::uint64_t count = std::max<std::uint64_t>(source.parts(), 1);
+  return {source.extent.rows / count + 1,
+          std::min<std::uint64_t>(source.extent.decoded_bytes / count, agents::kMaxDecodedBytes)};
 }
 
 void Job::keep_outputs(const std::vector<std::size_t>& columns) {
@@ -169,6 +191,7 @@ void allot_resources(Job& job, const QueryOptions& options) {
     job.resources.memory->allow_long_rows(std::min(kPassingCopies * row_bytes, budget_bytes / 2));
   }
   limit_threads(job.resources, row_bytes, job.source.row_bytes(), budget_bytes);
+  make_room_for_evaluators(job);
 }
 
 Job View::start() const {

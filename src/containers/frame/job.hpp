@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agents/plan.hpp"
+#include "agents/plan_cost.hpp"
 #include "containers/frame/source.hpp"
 #include "containers/frame/working_memory.hpp"
 #include "farheap/dataframe.hpp"
@@ -43,6 +44,8 @@ struct Job {
   std::uint64_t parts() const { return only ? only->size() : source.parts(); }
   /// The source's numbers for parts [begin, end) of the job.
   std::vector<std::uint64_t> list_parts(std::uint64_t begin, std::uint64_t end) const;
+  /// What an average part holds.
+  agents::BlockSize part_size() const;
   /// Keeps only these outputs, in this order.
   void keep_outputs(const std::vector<std::size_t>& columns);
   /// Whether it gives the stored rows just as they are.

@@ -97,7 +97,8 @@ Pushdown::Pushdown(const Job& job, Replies replies, std::size_t reply_bytes)
 Pushdown::Mode Pushdown::first_mode() const {
   const agents::Plan& plan = job_.plan;
   const Placement placement = job_.resources.placement;
-  if (placement == Placement::kLocal || protocol::encode(plan).size() > agents::kMaxArgumentBytes) {
+  if (placement == Placement::kLocal || plan.filters.size() > agents::kMaxFilters ||
+      protocol::encode(plan).size() > agents::kMaxArgumentBytes) {
     return Mode::kFetch;
   }
   if (placement == Placement::kServers || job_.source.is_map()) return Mode::kRunPlan;
@@ -258,22 +259,25 @@ void Pushdown::run_on_map(VisitPiece on_piece) const {
     };
     return run_locally(feed_all, on_piece);
   }
-  runtime::run_agent(space, agents::kQueryAgent, protocol::encode(job_.plan),
-                     [&](std::string_view bytes) {
-                       agents::Partial partial = decode_partial(bytes);
-                       for (agents::Piece& piece : partial.pieces) on_piece(piece);
-                       if (partial.declined.empty()) return;
-                       const auto feed_declined = [&](VisitObject feed) {
-                         for (const std::string& key : partial.declined) {
-                           ReadPin pin = space.read(key, Access::kOnce);
-                           if (!pin) continue;
-                           const std::string value(pin.bytes());
-                           pin.reset();  // The caller's code may run inside `feed`.
-                           feed(key, value);
-                         }
-                       };
-                       run_locally(feed_declined, on_piece);
-                     });
+  const auto replied = [&](std::string_view bytes) {
+    agents::Partial partial = decode_partial(bytes);
+    for (agents::Piece& piece : partial.pieces) on_piece(piece);
+    if (partial.declined.empty()) return;
+    const auto feed_declined = [&](VisitObject feed) {
+      for (const std::string& key : partial.declined) {
+        ReadPin pin = space.read(key, Access::kOnce);
+        if (!pin) continue;
+        const std::string value(pin.bytes());
+        pin.reset();  // The caller's code may run inside `feed`.
+        feed(key, value);
+      }
+    };
+    run_locally(feed_declined, on_piece);
+  };
+  const Resources& resources = job_.resources;
+  runtime::run_agent(
+      space, agents::kQueryAgent, protocol::encode(job_.plan), agents::start_query_agent, replied,
+      {resources.memory_bytes, [&](std::size_t bytes) { resources.memory->expect(bytes); }});
 }
 
 void Pushdown::run_locally(FunctionRef<void(VisitObject)> feed_all, VisitPiece on_piece) const {

@@ -30,9 +30,11 @@ class ThreadReducer {
         spill_(spill) {}
 
   void add_object(std::string_view key, std::string_view value) {
-    if (!evaluator_.reader().feed(key, value) || !evaluator_.filter()) return;
-    reducer_->add(evaluator_);
-    spill_if_full();
+    if (!evaluator_.reader().feed(key, value)) return;
+    evaluator_.for_each_slice([this] {
+      reducer_->add(evaluator_);
+      spill_if_full();
+    });
   }
   void add_piece(const agents::Piece& piece) {
     agents::clear_rows(received_);

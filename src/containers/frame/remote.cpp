@@ -49,33 +49,32 @@ FrameView detail::view_of_entries(const ObjectSpace& space, const std::vector<Fi
 
 std::optional<std::string> read_part(const ObjectSpace& space, std::string_view key,
                                      std::uint64_t offset, std::uint64_t length) {
-  const AgentCall call{std::string(agents::kSliceAgent),
-                       protocol::encode(agents::SliceArguments{offset, length})};
   std::optional<std::string> part;
-  call_agent(space, call, std::array{std::string(key)}, agents::start_slice_agent,
-             [&](std::string_view bytes) {
-               auto slices = protocol::decode<agents::SliceResult>(bytes);
-               if (!slices) throw InvalidArgument("a server's slice agent gave a malformed result");
-               if (!slices->empty()) part = std::move(slices->front().bytes);
-             });
+  const auto take = [&](std::string_view bytes) {
+    auto slices = protocol::decode<agents::SliceResult>(bytes);
+    if (!slices) throw InvalidArgument("a server's slice agent gave a malformed result");
+    if (!slices->empty()) part = std::move(slices->front().bytes);
+  };
+  // The one reply is the caller's result.
+  runtime::run_agent(space, agents::kSliceAgent,
+                     protocol::encode(agents::SliceArguments{offset, length}),
+                     std::array{std::string(key)}, agents::start_slice_agent, take,
+                     {0, [](std::size_t /*bytes*/) {}});
   return part;
 }
 
 void call_agent(const ObjectSpace& space, const AgentCall& call, std::span<const std::string> keys,
                 AgentFactory local, OnPartial on_partial) {
   if (local == nullptr) throw InvalidArgument("call_agent needs an agent for resident objects");
-  std::unique_ptr<Agent> agent;
-  const auto on_resident = [&](std::string_view key, std::string_view value) {
-    if (!agent) agent = local(call.arguments);
-    if (!agent) throw InvalidArgument("the agent refused its arguments");
-    agent->feed(key, value);
-  };
-  runtime::run_agent(space, call.name, call.arguments, keys, on_resident, on_partial);
-  if (agent) on_partial(agent->finish());
+  frame::WorkingMemory memory(space, 0);
+  runtime::run_agent(space, call.name, call.arguments, keys, local, on_partial,
+                     {memory.limit_bytes(), [&](std::size_t bytes) { memory.expect(bytes); }});
 }
 
 void call_agent(const ObjectSpace& space, const AgentCall& call, OnPartial on_partial) {
-  runtime::run_agent(space, call.name, call.arguments, on_partial);
+  frame::WorkingMemory memory(space, 0);
+  runtime::run_agent(space, call.name, call.arguments, nullptr, on_partial,
+                     {memory.limit_bytes(), [&](std::size_t bytes) { memory.expect(bytes); }});
 }
 
 }  // namespace farheap

@@ -24,12 +24,23 @@ constexpr std::uint64_t kMaxBatchParts = 64;
 constexpr std::uint64_t kFetchWindowParts = 1 << 16;
 constexpr std::uint64_t kLeastPartBytes = std::uint64_t{128} << 10;
 
+std::uint64_t computed_part_bytes(const Job& job) {
+  return job.is_plain() ? 0 : agents::PlanCost(job.plan).computed_text_bytes(job.part_size());
+}
+
+/// Whether the text that the job computes for one part is too much for a batch.
+bool must_split_parts(const Job& job) {
+  return !job.source.is_map() && computed_part_bytes(job) > std::max(job.resources.memory_bytes / 8,
+                                                                     agents::kRegisterBytes);
+}
+
 /// About what one part's rows take as the job's columns.
 std::uint64_t part_bytes(const Job& job) {
   const std::uint64_t widening = (job.schema.size() - 1) / job.source.schema.size() + 1;
   return std::max(widening * std::max(job.source.extent.decoded_bytes / (job.source.parts() + 1),
                                       kLeastPartBytes),
-                  job.resources.long_row_bytes);
+                  job.resources.long_row_bytes) +
+         computed_part_bytes(job);
 }
 
 std::uint64_t part_rows(const Job& job) {
@@ -55,9 +66,8 @@ class BatchMaker {
   void add_group(std::string_view group) { agents::RowGroup(group).append_to(rows_); }
   void add_object(std::string_view key, std::string_view value) {
     if (plain_) return add_group(value);
-    if (evaluator_.reader().feed(key, value) && evaluator_.filter()) {
-      agents::append_all(rows_, evaluator_.outputs());
-    }
+    if (!evaluator_.reader().feed(key, value)) return;
+    evaluator_.for_each_slice([this] { agents::append_all(rows_, evaluator_.outputs()); });
   }
   void add_parts(std::span<const std::uint64_t> parts) {
     job_.source.read(parts, std::bind_front(&BatchMaker::add_object, this),
@@ -126,12 +136,14 @@ class RowScan {
   RowScan(const Job& job, ProcessRows process)
       : job_(job),
         process_(process),
+        gives_text_(std::ranges::count(job.schema, ColumnType::kString, &Field::type) > 0),
         pushdown_(job, Pushdown::Replies::kHeld, job.resources.memory_bytes / 4),
         threads_(job.resources.threads) {}
 
   void run() {
     if (job_.source.is_map()) return run_on_map();
     expect_batches(job_);
+    if (must_split_parts(job_)) return run_by_slices();
     for (Window window = make_window(0);;) {
       if (window.end == job_.parts()) return process(window);
       // Another thread waits for the servers to reduce the next window, while this one is used.
@@ -148,7 +160,8 @@ class RowScan {
  private:
   struct Reduced {
     absl::InlinedVector<std::string, 1> groups;
-    std::uint64_t rows = 0;
+    /// How many average rows it counts for.
+    std::uint64_t weight = 0;
   };
   struct Window {
     /// Where the next begins, among the job's parts.
@@ -162,8 +175,29 @@ class RowScan {
     pushdown_.run_on_map([&](const agents::Piece& piece) {
       Columns rows = agents::empty_columns(job_.plan.output_types());
       agents::RowGroup(piece.group).append_to(rows);
-      if (const Delivery delivery = process_(0, rows)) delivery();
+      deliver_now(rows);
     });
+  }
+
+  /// On this thread alone, so that no slice waits for its turn.
+  void run_by_slices() {
+    agents::Evaluator evaluator(job_.plan);
+    for (std::uint64_t part = 0; part < job_.parts(); ++part) {
+      // The caller's code runs meanwhile, so nothing stays pinned.
+      std::optional<std::pair<std::string, std::string>> object;
+      job_.source.read(job_.list_parts(part, part + 1),
+                       [&](auto key, auto value) { object.emplace(key, value); });
+      if (!object || !evaluator.reader().feed(object->first, object->second)) continue;
+      evaluator.for_each_slice([&] {
+        Columns rows = agents::empty_columns(job_.plan.output_types());
+        agents::append_all(rows, evaluator.outputs());
+        deliver_now(rows);
+      });
+    }
+  }
+
+  void deliver_now(Columns& rows) {
+    if (const Delivery delivery = process_(0, rows)) delivery();
   }
 
   Window make_window(std::uint64_t begin) {
@@ -182,7 +216,7 @@ class RowScan {
     const auto reduced = [&](agents::Piece& piece) {
       Reduced& part = window.reduced[extent.object_of(piece.key)];
       if (part.groups.empty()) window.parts.push_back(extent.object_of(piece.key));
-      part.rows += agents::RowGroup(piece.group).rows();
+      part.weight += weight_of(piece.group);
       part.groups.push_back(std::move(piece.group));
     };
     const std::vector<std::uint64_t> rest =
@@ -190,6 +224,14 @@ class RowScan {
     window.parts.insert(window.parts.end(), rest.begin(), rest.end());
     std::ranges::sort(window.parts);
     return window;
+  }
+
+  /// Its rows may be far longer than the average, and each may repeat the group's longest text.
+  std::uint64_t weight_of(std::string_view group) const {
+    const std::uint64_t rows = agents::RowGroup(group).rows();
+    if (!gives_text_) return rows;
+    const std::uint64_t most_bytes = std::min(rows * group.size(), kLeastPartBytes);
+    return std::max(rows, part_rows(job_) * most_bytes / kLeastPartBytes);
   }
 
   /// Cuts the window into batches of about equal size. A reduced part counts for its rows' share.
@@ -205,7 +247,7 @@ class RowScan {
       }
       batches.back() = {batches.back().data(), &part + 1};
       const auto found = window.reduced.find(part);
-      room -= std::min(room, found != window.reduced.end() ? found->second.rows : whole);
+      room -= std::min(room, found != window.reduced.end() ? found->second.weight : whole);
     }
     run_ordered(batches.size(), job_.resources.threads, [&](unsigned thread, std::uint64_t batch) {
       return make_batch(thread, window, batches[batch]);
@@ -233,6 +275,7 @@ class RowScan {
 
   const Job& job_;
   const ProcessRows process_;
+  const bool gives_text_;
   Pushdown pushdown_;
   std::vector<std::unique_ptr<BatchMaker>> threads_;
 };
@@ -249,7 +292,7 @@ bool scan_rows(const Job& job, ProcessRows process) {
 }
 
 void scan_unordered(const Job& job, FunctionRef<void(unsigned, Columns&)> process) {
-  if (job.source.is_map() || job.schema.empty()) {
+  if (job.source.is_map() || job.schema.empty() || must_split_parts(job)) {
     scan_rows(job,
               [process](unsigned thread, Columns& rows) { return process(thread, rows), nullptr; });
     return;

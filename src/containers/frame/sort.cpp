@@ -154,16 +154,18 @@ class Sorter {
     const auto add_part = [&](std::string_view key, std::string_view value) {
       if (row_count(rows) >= 2 && agents::decoded_bytes(rows) > limit_bytes) throw StopScan();
       evaluator.reader().feed(key, value);
-      evaluator.filter();
-      const std::size_t size = evaluator.reader().rows();
-      std::vector<std::uint32_t> picked;
-      for (std::uint32_t row = 0; row < size; row += size / kSampleRowsAPart + 1) {
-        picked.push_back(row);
-      }
-      evaluator.narrow(picked);
-      for (std::size_t i = 0; const Column* column : evaluator.outputs()) {
-        append_cut(rows[i++], *column, text_bytes);
-      }
+      const std::size_t step = evaluator.reader().rows() / kSampleRowsAPart + 1;
+      evaluator.for_each_slice([&] {
+        const agents::Selection slice = evaluator.selection();
+        std::vector<std::uint32_t> picked;
+        for (std::uint32_t row = 0; row < slice.count; ++row) {
+          if (slice[row] % step == 0) picked.push_back(row);
+        }
+        if (!evaluator.narrow(picked)) return;
+        for (std::size_t i = 0; const Column* column : evaluator.outputs()) {
+          append_cut(rows[i++], *column, text_bytes);
+        }
+      });
     };
     try {
       range.source.read(parts, add_part);

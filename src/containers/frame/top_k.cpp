@@ -80,13 +80,18 @@ class KeySample {
 
     Column values{.type = narrow.schema[0].type};
     agents::Evaluator evaluator(narrow.plan);
-    job.source.read(parts, [&](std::string_view part, std::string_view value) {
-      if (!evaluator.reader().feed(part, value) || !evaluator.filter()) return;
+    std::uint32_t row = 0;  // The next to take, from the start of the slice.
+    const auto add_slice = [&] {
       const Column& all = evaluator.output(0);
       std::vector<std::uint32_t> picked;
-      for (std::uint32_t row = 0; row < all.size(); row += step) picked.push_back(row);
+      for (; row < all.size(); row += step) picked.push_back(row);
+      row -= static_cast<std::uint32_t>(all.size());
       if (values.chars.size() < job.resources.memory_bytes / 8)
         agents::append_picked(values, all, picked);
+    };
+    job.source.read(parts, [&](std::string_view part, std::string_view value) {
+      row = 0;
+      if (evaluator.reader().feed(part, value)) evaluator.for_each_slice(add_slice);
     });
     const std::array rows = {&std::as_const(values)};
     sorted_ = std::move(agents::RowOrder({{0, key.descending}}).sorted(rows)[0]);

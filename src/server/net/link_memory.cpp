@@ -95,6 +95,7 @@ void LinkMemory::send(ConnectionId id, ReplyFrame frame) {
   for (const std::string_view part : unsent->frame.parts()) parts.push_back({part});
   unsent->charge = budget_.charge(unsent->frame.own_bytes() + sizeof(Unsent) +
                                   (parts.size() * kQueuedPartBytes));
+  unsent->frame.charges().clear();
   parts.back().owner = unsent;
   found->second.connection->send(parts);
   plan_check();

@@ -1,5 +1,5 @@
 // Feeds an agent the objects that a call names, or one page of a scan, verifying all that it
-// reads of them.
+// reads of them. Memory is charged before the agent takes it.
 #include <algorithm>
 #include <array>
 #include <exception>
@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "agents/query_agent.hpp"
 #include "agents/stored_value.hpp"
 #include "farheap/object_space.hpp"
 #include "server/replica/jobs.hpp"
@@ -26,10 +27,12 @@ constexpr std::uint64_t kPageInputBytes = std::uint64_t{32} << 20;
 constexpr std::size_t kLookAhead = 32;
 /// What an agent is taken to need before it is fed.
 constexpr std::size_t kAgentBytes = std::size_t{128} << 10;
-/// A selective agent decodes what it reads, to about this many times its size, and reads no more
-/// than this of one value.
+/// A plug-in is taken to decode its arguments to this many times their size.
 constexpr std::size_t kDecoding = 4;
-constexpr std::size_t kMostSelectedBytes = std::size_t{1} << 20;
+/// The largest object fits, with its key.
+constexpr std::size_t kMaxResultBytes =
+    protocol::kMaxValueBytes + protocol::kMaxKeyBytes + agents::kResultFramingBytes;
+constexpr std::size_t kMaxReasonBytes = std::size_t{16} << 10;
 
 void describe(std::uint64_t hash, const Object& object, agents::StoredValue& value) {
   value.reset(hash, object.checksum());
@@ -79,6 +82,7 @@ class AgentJob final : public Job {
         name_(request.agent),
         arguments_(request.arguments),
         keys_(request.keys.begin(), request.keys.end()),
+        key_page_bytes_(request.from_hash),
         pulled_(pulled),
         walk_(request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
 
@@ -86,31 +90,55 @@ class AgentJob final : public Job {
     const auto [status, table] = find_readable(owner_, shard_, container_, pulled_);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     try {
-      if (short_of_memory_ || !may_feed(0)) return encode_refusal(id_, DataStatus::kNoSpace);
-      if (!agent_) {
-        agent_ = agents_.start(name_, arguments_);
-        selective_ = dynamic_cast<agents::SelectiveAgent*>(agent_.get());
-      }
+      if (!agent_) start();
+      if (short_of_memory_) return encode_refusal(id_, DataStatus::kNoSpace);
       if (corrupt_key_)
         return encode_reply(id_, protocol::AgentResult{.corrupt_key = corrupt_key_});
-      if (agent_->result_bytes() > protocol::kMaxValueBytes) return too_large();
+      if (agent_->result_bytes() > kMaxResultBytes) return too_large();
       if (finished()) return finish();
       keys_.empty() ? feed_scanned(table) : feed_named(table);
       return std::nullopt;
     } catch (const std::exception& error) {
-      return encode_refusal(id_, DataStatus::kBadRequest, error.what());
+      return encode_refusal(id_, DataStatus::kBadRequest,
+                            std::string_view(error.what()).substr(0, kMaxReasonBytes));
+    } catch (...) {
+      return encode_refusal(id_, DataStatus::kBadRequest,
+                            "the agent threw something that is not a std::exception");
     }
   }
 
  private:
-  /// The agent may keep all of a value that it is fed, and `finish()` copies its result.
-  bool may_feed(std::size_t value_bytes) {
-    if (selective_ != nullptr) value_bytes = std::min(value_bytes, kMostSelectedBytes) * kDecoding;
-    largest_value_bytes_ = std::max(largest_value_bytes_, value_bytes);
-    const std::size_t bytes = kAgentBytes + (arguments_.size() * kDecoding) + largest_value_bytes_ +
-                              value_bytes + (agent_ ? 2 * agent_->result_bytes() : 0);
-    short_of_memory_ = !may_use(bytes + (-bytes % kAgentBytes));
-    return !short_of_memory_;
+  void start() {
+    agents::check_arguments(arguments_);
+    const bool built_in = agents::is_built_in(name_);
+    start_bytes_ = kAgentBytes + (built_in ? agents::query_start_bytes(arguments_.size())
+                                           : arguments_.size() * kDecoding);
+    short_of_memory_ = !may_hold(0);
+    if (short_of_memory_) return;
+    agent_ = agents_.start(name_, arguments_);
+    // NOLINTNEXTLINE(*-static-cast-downcast): a plug-in may have no type information.
+    if (built_in) selective_ = static_cast<agents::SelectiveAgent*>(agent_.get());
+  }
+
+  /// Whether the agent may hold so much in all. What has been charged stays so, even if not.
+  bool may_hold(std::size_t agent_bytes) {
+    const std::size_t bytes = start_bytes_ + joined_bytes_ + agent_bytes;
+    if (bytes <= charged_bytes_) return true;
+    std::size_t more = bytes - charged_bytes_;
+    more += -more % kAgentBytes;
+    MemoryBudget& budget = owner_.heap->store().budget();
+    // Many small steps must leave as much for others as one large one does.
+    if (bytes > kLargeBufferBytes && !budget.has_room(more + kSmallBuffersBytes)) return false;
+    std::optional<MemoryBudget::Charge> charge = budget.try_charge(more);
+    if (!charge) return false;
+    charges_.push_back(std::move(*charge));
+    charged_bytes_ += more;
+    return true;
+  }
+
+  /// A plug-in may keep all of a value that it is fed, and copies its result to grow or finish it.
+  bool plug_in_may_take(std::size_t value_bytes) {
+    return may_hold(value_bytes + 2 * std::min(agent_->result_bytes(), kMaxResultBytes));
   }
 
   bool page_full() const {
@@ -118,15 +146,46 @@ class AgentJob final : public Job {
   }
 
   bool finished() const {
-    if (!keys_.empty()) return next_key_ == keys_.size();
+    if (!keys_.empty()) {
+      return next_key_ == keys_.size() ||
+             (key_page_bytes_ != 0 && next_key_ > 0 && agent_->result_bytes() >= key_page_bytes_);
+    }
     return walk_.ended() || (fed_bytes_ > 0 && page_full() && walk_.can_stop());
   }
 
-  std::string finish() {
-    const std::string result = std::exchange(agent_, nullptr)->finish();
-    if (result.size() > protocol::kMaxValueBytes) return too_large();
-    return encode_reply(
-        id_, protocol::AgentResult{result, keys_.empty() ? walk_.cursor() : std::nullopt});
+  std::optional<std::uint64_t> cursor() const {
+    if (keys_.empty()) return walk_.cursor();
+    return next_key_ < keys_.size() ? std::optional(next_key_) : std::nullopt;
+  }
+
+  ReplyFrame finish() {
+    std::exchange(value_, {});  // Frees its copy.
+    joined_bytes_ = 0;
+    if (selective_ == nullptr && !plug_in_may_take(0)) {
+      return encode_refusal(id_, DataStatus::kNoSpace);
+    }
+    std::string result = std::exchange(agent_, nullptr)->finish();
+    if (result.size() > kMaxResultBytes) return too_large();
+
+    const protocol::AgentResult empty{.next_hash = cursor()};
+    std::string head = encode_reply(id_, empty);
+    const std::size_t length_at = head.size() - protocol::encode(empty).size();
+    protocol::store(&head[length_at], static_cast<std::uint32_t>(result.size()));
+    const std::string tail = head.substr(length_at + sizeof(std::uint32_t));
+    head.resize(head.size() - tail.size());
+
+    const std::size_t bytes = head.size() + result.size() + tail.size();
+    ReplyFrame frame;
+    if (bytes <= result.capacity() && result.capacity() <= charged_bytes_) {
+      frame.bytes() = std::move(result.insert(0, head).append(tail));
+    } else if (may_hold(2 * bytes)) {
+      frame.bytes().reserve(bytes);
+      frame.bytes().append(head).append(result).append(tail);
+    } else {
+      return encode_refusal(id_, DataStatus::kNoSpace);
+    }
+    frame.charges() = std::move(charges_);
+    return frame;
   }
 
   std::string too_large() const {
@@ -176,16 +235,28 @@ class AgentJob final : public Job {
 
   bool feed(std::uint64_t hash, const Object& object) {
     if (object.erased()) return true;
-    if (!may_feed(object.value_bytes())) return false;
     describe(hash, object, value_);
     try {
-      selective_ != nullptr ? selective_->feed_stored(object.key(), value_)
-                            : agent_->feed(object.key(), value_.whole());
+      short_of_memory_ = !feed_value(object.key());
     } catch (const agents::CorruptValue&) {
       corrupt_key_ = object.key();
       return false;
     }
     fed_bytes_ += value_.size() + kBytesPerObject;
+    return !short_of_memory_;
+  }
+
+  /// False if there is no memory for it.
+  bool feed_value(std::string_view key) {
+    if (selective_ != nullptr) {
+      joined_bytes_ = std::max(joined_bytes_,
+                               std::min(value_.size(), agents::SelectiveAgent::kMostJoinedBytes));
+      return selective_->feed_stored(key, value_,
+                                     [this](std::size_t bytes) { return may_hold(bytes); });
+    }
+    joined_bytes_ = std::max(joined_bytes_, value_.size());
+    if (!plug_in_may_take(value_.size())) return false;
+    agent_->feed(key, value_.whole());
     return true;
   }
 
@@ -197,16 +268,20 @@ class AgentJob final : public Job {
   std::string name_;
   std::string arguments_;
   std::vector<std::string> keys_;
+  std::uint64_t key_page_bytes_;  // If not zero, a call with keys ends at a result this large.
   std::optional<Pulled> pulled_;
   Walk walk_;
 
+  std::vector<MemoryBudget::Charge> charges_;
+  std::size_t charged_bytes_ = 0;
+  std::size_t start_bytes_ = 0;
   std::unique_ptr<Agent> agent_;
   agents::SelectiveAgent* selective_ = nullptr;  // The same agent, if it is of that kind.
   std::size_t next_key_ = 0;
   std::vector<std::uint64_t> hashes_;  // Of the keys that have been looked ahead at.
   std::uint64_t fed_bytes_ = 0;
   agents::StoredValue value_;
-  std::size_t largest_value_bytes_ = 0;  // `value_` may keep a copy of that size.
+  std::size_t joined_bytes_ = 0;  // `value_` may keep a copy of that size.
   bool short_of_memory_ = false;
   std::optional<std::string> corrupt_key_;
 };

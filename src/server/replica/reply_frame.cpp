@@ -9,6 +9,7 @@ namespace farheap::server {
 ReplyFrame& ReplyFrame::operator=(ReplyFrame&& other) noexcept {
   release_pages();
   bytes_ = std::move(other.bytes_);
+  charges_ = std::move(other.charges_);
   pool_ = other.pool_;
   pages_ = std::exchange(other.pages_, {});
   borrowed_bytes_ = std::exchange(other.borrowed_bytes_, 0);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "server/store/memory_budget.hpp"
 #include "server/store/object.hpp"
 
 namespace farheap::server {
@@ -23,6 +24,8 @@ class ReplyFrame {
   std::string& bytes() { return bytes_; }
   /// The caller is inside its lane.
   void append_value(PagePool& pool, const Object& object);
+  /// What was charged for making it, which must last until its sender has charged for it.
+  std::vector<MemoryBudget::Charge>& charges() { return charges_; }
 
   std::size_t size() const { return bytes_.size() + borrowed_bytes_; }
   /// The memory that it takes outside the store.
@@ -39,6 +42,7 @@ class ReplyFrame {
 
   void release_pages();
 
+  std::vector<MemoryBudget::Charge> charges_;
   std::string bytes_;
   PagePool* pool_ = nullptr;
   std::vector<Shared> pages_;

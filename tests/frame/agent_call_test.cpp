@@ -1,0 +1,142 @@
+// Agent calls on a real pool that end a server, give large results, or have odd inputs.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "farheap/remote.hpp"
+#include "frame/model.hpp"
+#include "support/small_heap.hpp"
+#include "unruly_plugin/echo_agent.hpp"
+
+namespace farheap::testing {
+namespace {
+
+class AgentCallTest : public SmallHeapTest {
+ protected:
+  static constexpr std::size_t kServers = 4;
+
+  cluster::ClusterOptions pool_options() const override {
+    return {.servers = kServers, .server = {.flags = {"--plugin=" FARHEAP_UNRULY_PLUGIN}}};
+  }
+
+  /// Stores 200 objects and the fatal one, and leaves none resident.
+  std::vector<std::string> store(std::size_t value_bytes) {
+    std::vector<std::string> keys = {"fatal"};
+    for (int i = 0; i < 200; ++i) keys.push_back(std::to_string(i));
+    for (const std::string& key : keys) map().put(key, std::string(value_bytes, 'v'));
+    close_heap();
+    return keys;
+  }
+  HashMap<std::string, std::string> map() {
+    return heap().root<HashMap<std::string, std::string>>("map");
+  }
+  /// The size of each partial result.
+  std::vector<std::size_t> call(const std::string& agent, const std::vector<std::string>& keys) {
+    std::vector<std::size_t> sizes;
+    call_agent(map().space(), {agent, ""}, keys, EchoAgent::start,
+               [&](std::string_view result) { sizes.push_back(result.size()); });
+    return sizes;
+  }
+  static std::size_t total(const std::vector<std::size_t>& sizes) {
+    return std::accumulate(sizes.begin(), sizes.end(), std::size_t{0});
+  }
+  /// Once the pool has repaired what they held.
+  void expect_dead_servers(std::size_t dead) {
+    const auto status = pool().wait_until([&](const cluster::ClusterStatus& now) {
+      return now.healthy && now.servers_up <= kServers - dead;
+    });
+    EXPECT_EQ(status.servers_up, kServers - dead);
+  }
+  void expect_all_stored(const std::vector<std::string>& keys) {
+    close_heap();
+    for (const std::string& key : keys) ASSERT_EQ(map().get(key), "v");
+  }
+};
+
+TEST_F(AgentCallTest, ACallThatEndsAServerIsFinishedInTheProgram) {
+  const std::vector<std::string> keys = store(1);
+  EXPECT_EQ(total(call("fatal", keys)), keys.size());
+  expect_dead_servers(1);
+  expect_all_stored(keys);
+}
+
+TEST_F(AgentCallTest, ACallThatOnlyServersCanRunWaitsForTheRepairAndIsRepeatedOnce) {
+  const std::vector<std::string> keys = store(1);
+  EXPECT_THROW(call_agent(map().space(), {"fatal", ""}, [](std::string_view) {}), Unavailable);
+  expect_dead_servers(2);
+  expect_all_stored(keys);
+}
+
+TEST_F(AgentCallTest, ResultsComeInPagesFromServersAndFromResidentObjects) {
+  constexpr std::size_t kValueBytes = 150'000;
+  const std::vector<std::string> keys = store(kValueBytes);
+  for (const std::string& key : std::span(keys).first(10)) map().get(key);
+  const std::vector<std::size_t> sizes = call("echo", keys);
+  EXPECT_EQ(total(sizes), keys.size() * kValueBytes);
+  EXPECT_THAT(sizes, ::testing::Each(::testing::Le(2 * kValueBytes)));
+}
+
+TEST_F(AgentCallTest, AKeyThatIsNamedTwiceCountsOnce) {
+  store(1);
+  map().get("2");
+  EXPECT_EQ(total(call("echo", {"1", "2", "1", "2", std::string(66 << 20, 'k')})), 2);
+}
+
+TEST_F(AgentCallTest, ArgumentsThatNoFrameHoldsAreRefusedAtOnce) {
+  const AgentCall large{"echo", std::string(66 << 20, 'a')};
+  EXPECT_THAT(refusal([&] { call_agent(map().space(), large, [](std::string_view) {}); }),
+              ::testing::HasSubstr("arguments take"));
+}
+
+TEST_F(AgentCallTest, ReadsAllOfTheLargestObjectAsAPart) {
+  const std::string value = pattern(1, kMaxObjectBytes);
+  Heap large = Heap::open("large", {.runtime = Runtime({.budget_bytes = std::size_t{400} << 20})});
+  const ObjectSpace space = large.temporary_space();
+  space.put("k", value);
+  space.evict("k");
+  EXPECT_TRUE(read_part(space, "k", 0, UINT64_MAX) == value);
+}
+
+TEST_F(AgentCallTest, NoFilterSeesTheRowsThatAnEarlierOneDropped) {
+  auto frame = heap().root<DataFrame>("frame");
+  frame.append(batch_of({{"n", ColumnType::kInt64}}, {{1}, {INT64_MAX}}));
+  close_heap();
+  FrameView view = heap().root<DataFrame>("frame").with_options({Placement::kServers});
+  for (int i = 0; i < 70; ++i) view = view.filter(col("n") != -i);
+  EXPECT_EQ(view.filter(col("n") < 5).filter(col("n") * 2 > 0).size(), 1);
+}
+
+TEST_F(AgentCallTest, LongComputedTextComesInSmallBatchesAndInOrder) {
+  Batch rows({{"n", ColumnType::kInt64}});
+  for (int i = 0; i < 10'000; ++i) rows.columns[0].push_int(i);
+  auto frame = heap().root<DataFrame>("frame");
+  frame.append(rows);
+  const std::string text(4000, 't');
+  std::int64_t next = 0;
+  frame.with_column("text", if_else(col("n") % 2 == 0, text, "odd"))
+      .for_each_batch([&](const Batch& batch) {
+        EXPECT_LE(batch["text"].chars.size(), 1 << 20);
+        for (std::size_t row = 0; row < batch.size(); ++row, ++next) {
+          ASSERT_EQ(batch.row(row), (Row{next, next % 2 == 0 ? text : "odd"}));
+        }
+      });
+  EXPECT_EQ(next, 10'000);
+}
+
+TEST_F(AgentCallTest, FilteredRowsThatAreFarLongerThanTheAverageComeInSmallBatches) {
+  Batch rows({{"text", ColumnType::kString}});
+  for (int i = 0; i < 400'000; ++i) rows.columns[0].push_text("");
+  for (int i = 0; i < 3000; ++i) rows.columns[0].push_text(std::string(4000, 't'));
+  heap().root<DataFrame>("frame").append(rows);
+  close_heap();
+  std::size_t count = 0;
+  const FrameView view = heap().root<DataFrame>("frame").with_options({Placement::kServers, 1});
+  view.filter(col("text") != "").for_each_batch([&](const Batch& batch) {
+    EXPECT_LE(batch["text"].chars.size(), 2 << 20);
+    count += batch.size();
+  });
+  EXPECT_EQ(count, 3000);
+}
+
+}  // namespace
+}  // namespace farheap::testing
