@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/check.hpp"
+#include "coordinator/spans.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::coordinator {
@@ -121,6 +122,7 @@ Heap& Catalog::create(std::string tenant, std::string name, std::uint32_t shard_
 HeapRecord& Catalog::edit(Heap& heap) {
   HeapRecord& record = heap.record;
   if (!std::exchange(heap.draft, true)) {
+    heap.closed_before_draft = record.owner_token == 0;
     if (record.epoch > 0) record.ancestors.insert(record.ancestors.begin(), record.id);
     record.ancestors.resize(std::min(record.ancestors.size(), protocol::kMaxAncestors));
     ++record.epoch;
@@ -167,6 +169,8 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   Heap& heap = heaps_[record.heap];
   const bool was_removed = heap.record.removed;
   heap.record = std::move(record);
+  heap.seen_through = heap.record.epoch;
+  heap.unseen_since.clear();
   for (const auto& named : heap.record.servers) roster_.mention(named, now);
   for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
   if (!heap.record.removed) {
@@ -265,9 +269,19 @@ StoreEntry Catalog::seal(Heap& heap) {
   HeapRecord& record = heap.record;
   if (heap.draft) {
     std::set<ServerId> named;
-    for (const Shard& shard : record.shards) {
+    const auto serves = [&](const Member& member) {
+      return member.complete() && !roster_.at(member.server).dead();
+    };
+    for (Shard& shard : record.shards) {
+      if (heap.was_closed()) bridge_idle_epochs(shard, record.epoch - 1, record.epoch);
+      if (record.owner_token != 0 && !shard.ousted.empty() &&
+          std::ranges::any_of(shard.members, serves)) {
+        detach_released_copies(shard);
+      }
       for_each_holder(shard, [&](ServerId id) { named.insert(id); });
     }
+    std::erase_if(heap.unseen_since,
+                  [&](const auto& entry) { return !named.contains(entry.first); });
     record.servers.clear();
     for (const ServerId id : named) record.servers.push_back({id, roster_.at(id).about.address});
   }
@@ -312,6 +326,7 @@ void Catalog::publish(HeapRecord record) {
       actions_.send(server->link, protocol::RecordUpdate{record});
   }
   actions_.send(heap->owner_link, protocol::RecordUpdate{record});
+  heap->seen_through = std::max(heap->seen_through, record.epoch);
   heap->published = std::move(record);
 }
 

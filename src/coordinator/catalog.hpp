@@ -49,6 +49,8 @@ struct Heap {
   protocol::RecordId in_digest = 0;
   bool queued = false;  // For the next batch.
   bool draft = false;   // The record's epoch is open to more edits.
+  bool closed_before_draft = false;
+  Epoch seen_through = 0;  // No server can have been sent a later epoch.
 
   // The rest is lost with the leader, and learnt again.
   std::vector<std::uint64_t> deposed_tokens;  // Of the last few owners.
@@ -64,10 +66,15 @@ struct Heap {
   std::map<ServerId, Streak> slow_reports;  // Servers that keep the owner waiting.
   Streak surges;                            // It is growing fast for the size of its servers.
   Instant moved_for_load_at;
+  Instant released_at;  // When a copy last was.
+  /// For servers that are gone: the first epoch that they were not sent, and their last word.
+  std::map<ServerId, std::pair<Epoch, Instant>> unseen_since;
 
   HeapId id() const { return record.heap; }
   /// Whether the owner has failed to reach the server, or a fill there has stalled, so lately.
   bool had_trouble_with(ServerId server, Duration within, Instant now) const;
+  /// Whether the epoch before `next_epoch()` has no owner, so that nothing is saved in it.
+  bool was_closed() const { return draft ? closed_before_draft : record.owner_token == 0; }
   Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
 };
 

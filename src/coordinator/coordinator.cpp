@@ -144,6 +144,11 @@ void Coordinator::probe_refused(ServerId server, Instant now) {
   if (Server* known = roster_.find(server)) roster_.declare_gone(*known, "its port is closed");
 }
 
+void Coordinator::server_ended(ServerId server, Instant now) {
+  now_ = now;
+  if (Server* known = roster_.find(server)) roster_.note_ended(*known, now);
+}
+
 void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
   now_ = now;
   switch (election_.answered(std::move(reply), now)) {

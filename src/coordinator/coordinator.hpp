@@ -39,6 +39,8 @@ class Coordinator {
   void receive(LinkId link, protocol::ControlMessage message, Instant now);
   /// A probe's connection was refused. Any other result needs no report.
   void probe_refused(ServerId server, Instant now);
+  /// There is proof that the server's process has ended.
+  void server_ended(ServerId server, Instant now);
   /// Empty if the request failed or timed out. Throws `Error` if the store holds what this version
   /// cannot read.
   void store_answered(std::optional<StoreReply> reply, Instant now);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/space.hpp"
+#include "coordinator/spans.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -45,19 +46,33 @@ bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
          server.steadily_heard_since(std::max(*leaver.stop_asked_at, server.shown_roll.term_since));
 }
 
-/// The shards that keep the leaver from going. A lost one cannot move, and has nothing to lose.
+Epoch earliest_held(const protocol::Shard& shard, ServerId id) {
+  const protocol::Member* member = shard.find_member(id);
+  Epoch since = member != nullptr ? member->since : std::numeric_limits<Epoch>::max();
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    if (copy.server == id) since = std::min(since, copy.since);
+  }
+  return since;
+}
+
+/// The shards that keep the leaver from going. A lost one does too, unless its gap is beyond doubt.
 std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suffices) {
-  const auto is_twin = [&](const protocol::Member& member) {
-    const Server& other = pool.roster.at(member.server);
-    return member.complete() && &other != &leaver && will_stay(pool, other, leaver);
+  const auto has_twin = [&](const protocol::Shard& shard) {
+    return std::ranges::any_of(shard.members, [&](const protocol::Member& member) {
+      const Server& other = pool.roster.at(member.server);
+      return &other != &leaver && will_stay(pool, other, leaver) &&
+             (member.complete() ||
+              (shard.lost && held_since(shard, member) <= earliest_held(shard, leaver.id())));
+    });
   };
+  const auto may_return = [&](ServerId id) { return !pool.roster.at(id).dead(); };
   std::size_t needed = 0;
   for (const auto& [id, copies] : leaver.assigned.copies_by_heap) {
     const Heap& heap = *pool.catalog.find(id);
     const bool confirmed = pool.confirmed(heap);
     needed += std::ranges::count_if(heap.record.shards, [&](const protocol::Shard& shard) {
       const bool spare =
-          shard.lost || (twin_suffices && std::ranges::any_of(shard.members, is_twin));
+          (shard.lost && !covered(shard, may_return)) || (twin_suffices && has_twin(shard));
       return shard.holds(leaver.id()) && !(confirmed && spare);
     });
   }

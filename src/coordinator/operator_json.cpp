@@ -3,6 +3,8 @@
 #include <cmath>
 #include <set>
 
+#include "protocol/released_copy.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
@@ -101,7 +103,10 @@ Json shards_json(Pool& pool, const Heap& heap) {
     for (const auto& member : shard.members) {
       add(member.server, member.complete() ? "complete" : "filling");
     }
-    for (const auto& copy : shard.ousted) add(copy.server, "ousted");
+    for (const auto& copy : shard.ousted) {
+      // The pool no longer counts on a released copy, which may have been erased already.
+      if (!is_released(copy)) add(copy.server, "ousted");
+    }
     shards.push_back({{"epoch", shard.epoch}, {"lost", shard.lost}, {"copies", std::move(copies)}});
   }
   return shards;

@@ -12,7 +12,7 @@ namespace farheap::coordinator {
 
 class PortProbe {
  public:
-  /// Calls `on_refused` only on a refusal, the one answer that proves that the listener has gone.
+  /// Calls `on_refused` only on a refusal: the listener has gone, or a firewall rejects.
   PortProbe(transport::EventLoop& loop, const transport::Endpoint& address,
             std::function<void()> on_refused);
 

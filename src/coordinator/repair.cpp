@@ -20,7 +20,11 @@ constexpr Duration kOneSlowServerIn = 30s;
 
 void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
   const Shard& shard = heap.record.shards[index];
-  if (shard.lost || std::ranges::all_of(shard.members, &Member::complete)) return;
+  const auto pulls = [](const Member& member) { return member.source != 0; };
+  if (std::ranges::all_of(shard.members, &Member::complete) ||
+      (shard.lost && std::ranges::none_of(shard.members, pulls))) {
+    return;
+  }
   const std::uint64_t bytes = pool.shard_bytes(heap, index);
   for (const Member& member : shard.members) {
     if (member.complete()) continue;

@@ -111,6 +111,7 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;
   server.forgotten = false;
+  if (server.ended_at && now - *server.ended_at >= kSteadyFor) server.ended_at.reset();
   server.heard_at = now;
   server.silence = {};
   set_liveness(server, Liveness::kUp, "is back");
@@ -165,6 +166,13 @@ void Roster::avoid(Server& server, const std::string& reason) {
 
 void Roster::declare_gone(Server& server, const std::string& reason) {
   if (!server.audible) set_liveness(server, Liveness::kGone, "is gone: " + reason);
+}
+
+void Roster::note_ended(Server& server, Instant now) {
+  server.ended_at = now;
+  server.audible = false;
+  changes_.push_back(server.id());
+  declare_gone(server, "its port is closed");
 }
 
 void Roster::tick(Instant now) {
@@ -222,8 +230,9 @@ bool Roster::is_steadily_displaced(const Server& server) const {
 }
 
 void Roster::judge(Server& server, Instant now) {
-  if (server.audible || server.liveness == Liveness::kGone) return;
+  if (server.audible || server.dead()) return;
   if (!server.up() && !server.superseded) server.superseded = is_steadily_displaced(server);
+  if (server.liveness == Liveness::kGone) return;
   if (server.superseded) {
     // A dead predecessor's join can arrive late, so being gone takes a later sign of life.
     const auto outlives = [&](const auto& entry) {

@@ -27,7 +27,7 @@ inline constexpr Duration kExpectedBackFor = std::chrono::minutes(10);
 enum class Liveness : std::uint8_t {
   kUp,
   kDown,  // Silent. It may come back with its data.
-  kGone,  // Its port refuses connections, or another server has it.
+  kGone,  // Its port refuses connections, or another server has it. It may yet be alive.
 };
 
 /// What the leader has put on a server.
@@ -69,10 +69,11 @@ struct Server {
   protocol::Join about;  // Only the ID and address, for a server known from records alone.
   LinkId link = 0;
   Liveness liveness = Liveness::kUp;
-  bool reported = false;    // `heaps` is complete.
-  bool audible = false;     // Its heartbeats are on time.
-  bool superseded = false;  // A later server has its address.
-  bool forgotten = false;   // An operator has given up what it holds.
+  bool reported = false;            // `heaps` is complete.
+  bool audible = false;             // Its heartbeats are on time.
+  bool superseded = false;          // A later server has its address.
+  bool forgotten = false;           // An operator has given up what it holds.
+  std::optional<Instant> ended_at;  // Its host has shown that the process is no more.
   Instant joined_at;
   Instant heard_at;
   Instant audible_since;
@@ -93,6 +94,9 @@ struct Server {
 
   ServerId id() const { return about.server; }
   bool up() const { return liveness == Liveness::kUp; }
+  /// Whether its memory is certainly gone, and whether that or an operator's word says so.
+  bool dead() const { return liveness == Liveness::kGone && (ended_at || superseded); }
+  bool given_up() const { return dead() || forgotten; }
   bool takes_shards() const { return audible && !assigned.draining; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }
   /// What it will store once the transfers under way have ended.
@@ -126,6 +130,7 @@ class Roster {
   /// would only add to it.
   bool overloaded() const { return ticked_at_ < overloaded_until_; }
   void declare_gone(Server& server, const std::string& reason);
+  void note_ended(Server& server, Instant now);
   void tick(Instant now);
 
   Server* find(ServerId id);

@@ -11,6 +11,7 @@
 
 #include "base/random_id.hpp"
 #include "coordinator/coordinator.hpp"
+#include "coordinator/lifeline.hpp"
 #include "coordinator/metrics.hpp"
 #include "coordinator/port_probe.hpp"
 #include "farheap/errors.hpp"
@@ -53,8 +54,8 @@ class Service::Driver {
  public:
   explicit Driver(const ServiceOptions& options)
       : etcd_(options.etcd),
-        listener_(loop_, Endpoint::parse(options.listen),
-                  transport::Credentials::load(options.secret_file),
+        secret_(transport::Credentials::load(options.secret_file)),
+        listener_(loop_, Endpoint::parse(options.listen), secret_,
                   [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
                   {.stream = {.max_frame_bytes = kMaxMessageBytes},
                    .max_handshakes = 8192,
@@ -82,6 +83,12 @@ class Service::Driver {
   }
 
  private:
+  struct Watched {
+    ServerId server = 0;
+    LinkId link = 0;
+    std::optional<Lifeline> lifeline;
+  };
+
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
     machine_.link_opened(link, connection->identity().tenant);
@@ -97,6 +104,8 @@ class Service::Driver {
       drop(link);
       return;
     }
+    const auto* join = std::get_if<protocol::Join>(&*message);
+    if (join != nullptr && links_.at(link)->identity().is_pool()) watch(link, *join);
     machine_.receive(link, std::move(*message), Clock::now());
     act_soon();
   }
@@ -141,6 +150,25 @@ class Service::Driver {
     }
   }
 
+  void watch(LinkId link, const protocol::Join& join) {
+    std::erase_if(lifelines_, [](const auto& entry) { return entry.second.lifeline->finished(); });
+    Watched& watched = lifelines_[join.address];
+    watched.link = link;
+    if (std::exchange(watched.server, join.server) == join.server && watched.lifeline) return;
+    try {
+      watched.lifeline.emplace(
+          loop_, Endpoint::parse(join.address), secret_,
+          [this, &watched] { return links_.contains(watched.link); },
+          [this, id = join.server] {
+            machine_.server_ended(id, Clock::now());
+            act_soon();
+          });
+    } catch (const InvalidArgument& error) {
+      lifelines_.erase(join.address);
+      peer_log_.warn(error.what());
+    }
+  }
+
   /// Runs on the store's thread.
   void ask_store(const StoreRequest& request) {
     std::optional<StoreReply> reply;
@@ -169,10 +197,12 @@ class Service::Driver {
   EtcdClient etcd_;
   Throttle peer_log_;
   Throttle store_log_;
+  const transport::Credentials secret_;
   transport::Listener listener_;
   Coordinator machine_;
   std::map<LinkId, std::unique_ptr<Connection>> links_;
   std::map<ServerId, PortProbe> probes_;
+  std::map<std::string, Watched> lifelines_;  // By address.
   LinkId last_link_ = 0;
   bool act_posted_ = false;
   std::optional<MetricsEndpoint> metrics_;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "coordinator/kept_copies.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/repair.hpp"
 #include "coordinator/spans.hpp"
@@ -15,7 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using protocol::Member;
-using protocol::OustedCopy;
 using protocol::Shard;
 
 /// How long complaints about a server that the coordinator hears must last to be believed.
@@ -91,21 +91,47 @@ class Review {
 
   void mend(ShardIndex index) {
     Shard shard = heap_.record.shards[index];
+    const Epoch idle = idle_since(shard);
+    never_written_ = idle <= 1;
+    bridge_idle_epochs(shard, idle, heap_.next_epoch());
+    const Shard before = shard;
+    KeptCopies kept(pool_, heap_, index, shard);
     accept_last_fills(shard, index);
-    accept_rollbacks(shard, index);
-    // The loop changes the members, so it runs over the record's own list.
-    for (const Member& member : heap_.record.shards[index].members) {
-      if (failed(*shard.find_member(member.server))) replace(shard, index, member.server);
+    kept.hear_holders();
+    for (const Member& member : before.members) {
+      if (failed(*shard.find_member(member.server))) {
+        replace(shard, index, member.server);
+      } else if (shard.lost && server(member.server).assigned.draining) {
+        hand_over(shard, index, member.server);
+      }
     }
-    drop_needless_copies(shard, index);
+    kept.drop_needless();
+    if (end_move(shard)) kept.drop_needless();
     choose_sources(shard);
-    const bool lost = !covered(shard, [&](ServerId id) { return !gone(id); });
+    const bool lost = !never_written_ && kept.is_lost();
     if (lost && !shard.lost) {
       pool_.actions.events.push_back(fmt::format("shard {} of heap {} has lost every complete copy",
                                                  index, hex_id(heap_.id())));
     }
     shard.lost = lost;
-    pool_.catalog.set_shard(heap_, index, std::move(shard));
+    if (shard != before) pool_.catalog.set_shard(heap_, index, std::move(shard));
+  }
+
+  /// The first epoch from which nothing can have been saved: the heap has had no owner, or a member
+  /// has died without seeing it.
+  Epoch idle_since(const Shard& shard) {
+    Epoch since = heap_.next_epoch() - (heap_.was_closed() ? 1 : 0);
+    for (const Member& member : shard.members) {
+      if (!gone(member.server)) continue;
+      const Server& holder = server(member.server);
+      auto& [unseen, heard_at] = heap_.unseen_since[member.server];
+      if (unseen == 0 || heard_at != holder.heard_at) {
+        unseen = heap_.seen_through + 1;
+        heard_at = holder.heard_at;
+      }
+      if (holder.dead()) since = std::min(since, std::max(unseen, member.since));
+    }
+    return since;
   }
 
   /// A fill that ended while no record could change still counts, though its source has died since.
@@ -116,30 +142,6 @@ class Review {
         if (fill.heap != heap_.id() || fill.shard != index) continue;
         if (fill.state != protocol::FillState::kDone) continue;
         finish_fill(shard, member.server, fill.since, fill.source, heap_.next_epoch());
-      }
-    }
-  }
-
-  void accept_rollbacks(Shard& shard, ShardIndex index) {
-    for (const OustedCopy& copy : heap_.record.shards[index].ousted) {
-      const Server& holder = server(copy.server);
-      const protocol::HeapReport* report = holder.report_on(heap_.id());
-      if (!shard.is_set_aside(copy.server) || report == nullptr || report->epoch < shard.epoch)
-        continue;
-      const auto its = [&](const OustedCopy& other) { return other.server == copy.server; };
-      const auto says_so = [&](const protocol::FillReport& fill) {
-        return fill.heap == heap_.id() && fill.shard == index && fill.source == copy.server;
-      };
-      if (std::ranges::any_of(holder.latest.fills, says_so)) {
-        for (OustedCopy& span : shard.ousted) {
-          if (its(span)) span.state = OustedCopy::State::kRolledBack;
-        }
-      } else {
-        pool_.actions.events.push_back(fmt::format(
-            "server {} cannot take back unsaved writes to shard {} of heap {}, so its copy goes",
-            holder.about.address, index, hex_id(heap_.id())));
-        pool_.note_drop(copy.server, heap_, index);
-        std::erase_if(shard.ousted, its);
       }
     }
   }
@@ -168,8 +170,20 @@ class Review {
     if (target == nullptr) {
       if (!slow(leaver)) pool_.stranded.extend(pool_.now);
       if (!server(leaver).up()) pool_.repair_stranded.extend(pool_.now);
+      KeptCopies(pool_, heap_, index, shard).make_way();
       return;
     }
+    placer().book(leaver, *target, role_of(shard, leaver), bytes);
+    oust(shard, leaver, target->id(), heap_.next_epoch());
+    if (never_written_) std::ranges::find(shard.members, target->id(), &Member::server)->since = 0;
+  }
+
+  /// A lost shard has no whole copy to move, but what its members hold may yet complete one that
+  /// returns. So the leaver is ousted, and kept until the others have pulled from it.
+  void hand_over(Shard& shard, ShardIndex index, ServerId leaver) {
+    const std::uint64_t bytes = server(leaver).bytes_in(heap_.id(), index);
+    Server* target = placer().choose(shard, leaver, bytes, Need::kPlanned);
+    if (target == nullptr) return;
     placer().book(leaver, *target, role_of(shard, leaver), bytes);
     oust(shard, leaver, target->id(), heap_.next_epoch());
   }
@@ -193,31 +207,32 @@ class Review {
     return false;
   }
 
-  void drop_needless_copies(Shard& shard, ShardIndex index) {
-    if (!std::ranges::all_of(shard.members, &Member::complete)) {
-      // Otherwise a lost shard would collect one with each later failure.
-      std::erase_if(shard.ousted,
-                    [&](const OustedCopy& copy) { return copy.since > 0 && gone(copy.server); });
-      return;
+  /// Returns whether it has ousted the leaver.
+  bool end_move(Shard& shard) {
+    if (shard.members.size() == 2 || !std::ranges::all_of(shard.members, &Member::complete) ||
+        !server(shard.members.front().server).audible ||
+        !server(shard.members.back().server).audible ||
+        !ready_to_drop(shard, shard.members[1].server)) {
+      return false;
     }
-    if (!server(shard.members.front().server).audible ||
-        !server(shard.members.back().server).audible) {
-      return;
-    }
-    for (const OustedCopy& copy : std::exchange(shard.ousted, {})) {
-      if (shard.find_member(copy.server) == nullptr) pool_.note_drop(copy.server, heap_, index);
-    }
-    if (shard.members.size() > 2 && ready_to_drop(shard, shard.members[1].server)) {
-      pool_.note_drop(shard.members[1].server, heap_, index);
-      shard.members.erase(shard.members.begin() + 1);
-    }
+    oust(shard, shard.members[1].server, 0, heap_.next_epoch());
+    return true;
   }
 
   void choose_sources(Shard& shard) const {
+    const auto usable = [&](ServerId id) { return server(id).up() && !shard.is_set_aside(id); };
     for (Member& member : shard.members) {
       if (member.complete()) continue;
-      member.source = best_source(
-          shard, member, [&](ServerId id) { return server(id).up() && !shard.is_set_aside(id); });
+      member.source = best_source(shard, member, usable);
+      // With no whole copy at hand, the members still share what has been saved since.
+      for (const Member& other : shard.members) {
+        if (member.source != 0 || other.source != 0 || other.complete() || !usable(other.server) ||
+            other.since >= held_since(shard, member)) {
+          continue;
+        }
+        lend_span(shard, other, heap_.next_epoch());
+        member.source = other.server;
+      }
     }
   }
 
@@ -246,6 +261,7 @@ class Review {
   Pool& pool_;
   Heap& heap_;
   std::optional<Placer> placer_;
+  bool never_written_ = false;  // Of the shard being mended, whose newcomers then lack nothing.
 };
 
 }  // namespace

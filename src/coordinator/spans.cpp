@@ -1,10 +1,10 @@
 #include "coordinator/spans.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <tuple>
 
 #include "base/check.hpp"
+#include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
 
@@ -33,19 +33,42 @@ void keep_span(Shard& shard, const OustedCopy& span) {
 
 }  // namespace
 
-bool covered(const Shard& shard, const ServerTest& usable) {
-  Epoch since = std::numeric_limits<Epoch>::max();
+bool covered(const Shard& shard, const ServerTest& usable, Epoch unused) {
+  Epoch since = unused;
   for (const Member& member : shard.members) {
     if (usable(member.server)) since = std::min(since, member.since);
   }
   return shard.reach(since, usable) == 0;
 }
 
+Epoch held_since(const Shard& shard, const Member& member) {
+  return shard.reach(member.since, [&](ServerId id) { return id == member.server; });
+}
+
+void bridge_idle_epochs(Shard& shard, Epoch since, Epoch until) {
+  for (OustedCopy& copy : shard.ousted) {
+    if (copy.until >= since) copy.until = std::max(copy.until, until);
+  }
+}
+
+void detach_released_copies(Shard& shard) {
+  for (OustedCopy& copy : shard.ousted) {
+    for (const Member& member : shard.members) {
+      if (may_be_erased(copy) && !member.complete()) {
+        copy.until = std::min(copy.until, member.since - 1);
+      }
+    }
+  }
+}
+
+void lend_span(Shard& shard, const Member& lender, Epoch epoch) {
+  keep_span(shard, {lender.server, lender.since, epoch});
+}
+
 ServerId best_source(const Shard& shard, const Member& member, const ServerTest& usable) {
-  const Epoch held_since =
-      shard.reach(member.since, [&](ServerId id) { return id == member.server; });
+  const Epoch held = held_since(shard, member);
   ServerId best = 0;
-  std::tuple best_rank(std::max<Epoch>(held_since, 1), false, false);
+  std::tuple best_rank(std::max<Epoch>(held, 1), false, false);
   const auto consider = [&](ServerId server, Epoch since, bool ousted) {
     const std::tuple rank(since, ousted, server != member.source);
     if (rank < best_rank && usable(server)) {
@@ -58,8 +81,7 @@ ServerId best_source(const Shard& shard, const Member& member, const ServerTest&
     if (other.complete()) consider(other.server, 0, false);
   }
   for (const OustedCopy& copy : shard.ousted) {
-    if (copy.until >= held_since && copy.server != member.server)
-      consider(copy.server, copy.since, true);
+    if (copy.until >= held && copy.server != member.server) consider(copy.server, copy.since, true);
   }
   return best;
 }

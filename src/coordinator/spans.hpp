@@ -2,6 +2,8 @@
 // next. protocol/heap_record.hpp says what a copy's span is.
 #pragma once
 
+#include <limits>
+
 #include "protocol/heap_record.hpp"
 
 namespace farheap::coordinator {
@@ -9,7 +11,22 @@ namespace farheap::coordinator {
 using protocol::ServerTest;
 
 /// Whether the copies on servers that pass `usable` hold, between them, every saved write.
-bool covered(const protocol::Shard& shard, const ServerTest& usable);
+/// Nothing has been saved in the epoch `unused`, or later.
+bool covered(const protocol::Shard& shard, const ServerTest& usable,
+             protocol::Epoch unused = std::numeric_limits<protocol::Epoch>::max());
+
+/// The first epoch from which the member's own server holds every saved write.
+protocol::Epoch held_since(const protocol::Shard& shard, const protocol::Member& member);
+
+/// Nothing was saved in the epochs [since, until), so a span that reaches them covers them too.
+void bridge_idle_epochs(protocol::Shard& shard, protocol::Epoch since, protocol::Epoch until);
+
+/// Ends the spans of released copies short of every filling member's. An owner does not level such
+/// a copy, so it must not complete a shard that the owner may have read.
+void detach_released_copies(protocol::Shard& shard);
+
+/// Puts on record what `lender`, which is filling, holds so far, so that it can be a source.
+void lend_span(protocol::Shard& shard, const protocol::Member& lender, protocol::Epoch epoch);
 
 /// The usable copy that would extend the member's span furthest, or zero. A complete member beats
 /// an ousted copy, and the member's present source beats its equals.

@@ -52,7 +52,8 @@ struct CloseReason {
     kMalformed,  ///< The peer is not farheap, or broke the framing.
   };
   Kind kind;
-  std::string message;  ///< Names the peer, and says what to check.
+  std::string message;   ///< Names the peer, and says what to check.
+  bool orderly = false;  ///< The peer's host closed it, and nothing reset it.
 };
 
 class Stream;

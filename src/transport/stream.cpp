@@ -247,9 +247,11 @@ std::optional<CloseReason> Stream::find_failure() const {
   if (*error != 0 && wire_->bytes_sent() == 0 && tls_.is_client()) {
     return CloseReason{Kind::kUnreachable, "cannot be reached: " + errno_text(*error)};
   }
-  return CloseReason{Kind::kClosed, fmt::format("closed the connection{}{}",
-                                                opened_ ? "" : " during the handshake",
-                                                *error == 0 ? "" : ": " + errno_text(*error))};
+  return CloseReason{
+      Kind::kClosed,
+      fmt::format("closed the connection{}{}", opened_ ? "" : " during the handshake",
+                  *error == 0 ? "" : ": " + errno_text(*error)),
+      *error == 0};
 }
 
 int Stream::StallMeter::check(bool waiting, std::uint64_t bytes_moved) {

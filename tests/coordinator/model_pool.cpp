@@ -79,7 +79,8 @@ void ModelPool::settle(Node& node) {
         return model.about.address == probed.address && model.state != State::kDead;
       };
       if (std::ranges::any_of(servers, listens)) continue;
-      node.machine->probe_refused(probed.server, now);
+      node.told.contains(probed.server) ? node.machine->server_ended(probed.server, now)
+                                        : node.machine->probe_refused(probed.server, now);
       busy = true;
     }
     busy = deliver(node) || busy;

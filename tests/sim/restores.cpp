@@ -77,8 +77,7 @@ bool Simulation::forget_the_dead() {
   };
   if (world.run_until([&] { return !stuck(); }, 5s)) return false;
   for (const protocol::ServerId id : servers_started_) {
-    if (find_server(id) == nullptr)
-      call("server.forget", fmt::format(R"({{"server": "{:016x}"}})", id));
+    if (find_server(id) == nullptr) forget(id);
   }
   return true;
 }

@@ -121,6 +121,10 @@ void Simulation::drain(std::size_t server, bool draining) {
        fmt::format(R"({{"server": "{}", "cancel": {}}})", server_address(server), !draining));
 }
 
+void Simulation::forget(protocol::ServerId server) {
+  call("server.forget", fmt::format(R"({{"server": "{:016x}"}})", server));
+}
+
 void Simulation::call(const std::string& command, const std::string& arguments) {
   for (const auto& coordinator : coordinators) {
     if (coordinator) coordinator->call(command, arguments);

@@ -37,6 +37,7 @@ class Simulation {
   Owner& start_owner(const OpenOptions& options = {});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
+  void forget(protocol::ServerId server);
   void restore_etcd(const testing::MemoryStore& backup);
   /// Whether enough servers are left to show that etcd had gone back to this.
   bool can_restore(const testing::MemoryStore& backup) const;

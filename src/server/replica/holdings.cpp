@@ -50,6 +50,14 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
   return heap;
 }
 
+void Holdings::erase_released(Lane& lane, HeapCopy& heap, protocol::ShardIndex shard) {
+  heap.book_change(heap.shard(shard).erase(lane));
+  if (heap.holds_any()) return;
+  const std::lock_guard hold(mutex_);
+  dropped_.push_back(heap.id());
+  forget_old_heaps();
+}
+
 void Holdings::forget_old_heaps() {
   if (dropped_.size() <= kRememberedHeaps) return;
   const auto oldest = heaps_.find(dropped_.front());

@@ -66,6 +66,8 @@ class Holdings {
   /// or null if the record is malformed or there is no memory for a new heap. Only one worker calls
   /// it.
   std::shared_ptr<HeapCopy> offer(Lane& lane, const protocol::HeapRecord& record);
+  /// For the same worker, while the heap's record has the copy released.
+  void erase_released(Lane& lane, HeapCopy& heap, protocol::ShardIndex shard);
   std::shared_ptr<HeapCopy> find(protocol::HeapId heap) const;
   /// Changes when a record may have deposed an owner that is still connected.
   std::uint64_t depositions() const { return depositions_.load(std::memory_order_acquire); }

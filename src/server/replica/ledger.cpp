@@ -109,8 +109,11 @@ Ledger::Strain Ledger::strain() {
   const std::lock_guard hold(lock_);
   const std::int64_t left =
       capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) - totals_.used_bytes;
-  // Other workers are given the same room at the same time.
-  const std::int64_t undo_bytes = (slack() - (totals_.credit_bytes / kUnusedShareDivisor)) / 2;
+  // Other workers are given the same room at the same time. Past the slack, what is kept counts as
+  // used, and may take what the server could still sell.
+  const std::int64_t spare = slack() - (totals_.credit_bytes / kUnusedShareDivisor);
+  const std::int64_t unsold = limit_bytes_ - committed_bytes() + overhead();
+  const std::int64_t undo_bytes = std::min(spare, spare / 2) + std::max<std::int64_t>(unsold, 0);
   return {.growth_bytes = left < 0 ? 0 : std::max(left, capped(kLargeBufferBytes)),
           .crowded = overhead() > 0 && committed_bytes() >= limit_bytes_,
           .undo_bytes = undo_bytes};

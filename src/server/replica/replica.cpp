@@ -35,7 +35,7 @@ void Replica::on_accept(ConnectionId connection, transport::Identity identity) {
 }
 
 void Replica::on_close(ConnectionId connection) {
-  if (filler_.on_close(connection)) return;
+  if (filler_.on_close(connection) || releaser_.on_close(connection)) return;
   if (read_through_.on_close(connection)) return resume_reads();
   const auto peer = peers_.extract(connection);
   if (peer.empty()) return;
@@ -65,6 +65,7 @@ void Replica::on_control(const protocol::ControlMessage& message) {
 void Replica::tick(Instant now) {
   now_ = now;
   filler_.tick(now);
+  releaser_.tick(now);
   read_through_.tick(now);
   resume_reads();
 }
@@ -98,6 +99,7 @@ void Replica::adopt(const protocol::HeapRecord& record) {
   for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard) {
     upkeep_.offer(heap, shard);
   }
+  releaser_.follow(heap, *held);
   const bool began_fills = holdings_.fills().follow(heap, *held, holdings_.self());
   if (began_fills || holdings_.depositions() != depositions_seen_) outputs_.wake_workers();
 }

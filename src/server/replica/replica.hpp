@@ -14,6 +14,7 @@
 #include "server/replica/filler.hpp"
 #include "server/replica/job_queue.hpp"
 #include "server/replica/read_through.hpp"
+#include "server/replica/releaser.hpp"
 #include "server/replica/stream_writer.hpp"
 #include "transport/credentials.hpp"
 
@@ -34,8 +35,8 @@ class Replica {
   /// Gives the time. Call it before other input, and every 20 ms or so while `wants_ticks()`.
   void tick(Instant now);
   bool wants_ticks() const {
-    return filler_.wants_ticks() || read_through_.wants_ticks() || lane_.awaits_others() ||
-           !held_greetings_.empty();
+    return filler_.wants_ticks() || read_through_.wants_ticks() || releaser_.wants_ticks() ||
+           lane_.awaits_others() || !held_greetings_.empty();
   }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
   /// Repairs give way unless the streams have nothing waiting.
@@ -117,6 +118,7 @@ class Replica {
   PageMerger merger_;
   Filler filler_;
   ReadThrough read_through_;
+  Releaser releaser_{holdings_, lane_, outputs_};
   JobQueue jobs_{budget_};
   JobQueue pulls_{budget_};
   std::uint32_t turns_without_pulls_ = 0;

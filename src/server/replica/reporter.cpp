@@ -31,9 +31,13 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
     if (report.shards.empty()) {
       reported_.erase(heap->id());
     } else {
-      last.rolled_back.clear();
+      last.rollbacks.clear();
       for (const protocol::ShardUsage& usage : report.shards) {
-        if (heap->shard(usage.shard).rolled_back()) last.rolled_back.push_back(usage.shard);
+        const Rollback rollback = heap->shard(usage.shard).rollback();
+        if (rollback == Rollback::kNone) continue;
+        last.rollbacks.push_back({heap->id(), usage.shard, 0, holdings_.self(),
+                                  rollback == Rollback::kWhole ? protocol::FillState::kDone
+                                                               : protocol::FillState::kStalled});
       }
       last.report = std::move(report);
     }
@@ -51,9 +55,7 @@ protocol::Heartbeat Reporter::full_heartbeat() const {
 
 void Reporter::add_rollbacks(protocol::Heartbeat& beat) const {
   for (const auto& [heap, last] : reported_) {
-    for (const protocol::ShardIndex shard : last.rolled_back) {
-      beat.fills.push_back({heap, shard, 0, holdings_.self(), protocol::FillState::kDone});
-    }
+    beat.fills.insert(beat.fills.end(), last.rollbacks.begin(), last.rollbacks.end());
   }
 }
 

@@ -28,7 +28,7 @@ class Reporter {
   struct Reported {
     protocol::HeapReport report;
     std::optional<Instant> last_active;
-    std::vector<protocol::ShardIndex> rolled_back;  // As of the report, or later.
+    std::vector<protocol::FillReport> rollbacks;  // As of the report, or later.
   };
 
   protocol::Heartbeat totals() const;

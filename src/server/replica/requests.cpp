@@ -90,9 +90,8 @@ void Replica::take_frame(ConnectionId connection, std::string_view frame,
                          const std::optional<Pulled>& pulled) {
   const auto peer = peers_.find(connection);
   if (peer == peers_.end()) {
-    if (!filler_.on_frame(connection, frame) && read_through_.on_frame(connection, frame)) {
-      resume_reads();
-    }
+    if (filler_.on_frame(connection, frame) || releaser_.on_frame(connection, frame)) return;
+    if (read_through_.on_frame(connection, frame)) resume_reads();
     return;
   }
   const auto request =

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "protocol/checksum.hpp"
+#include "protocol/released_copy.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::server {
@@ -56,7 +57,10 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   Applied applied;
   if (!start || *start > previous)
     applied.growth_bytes = -static_cast<std::int64_t>(discard_all(lane));
-  if (start && !tables_) tables_ = std::make_unique<TableMap>(store_.metadata());
+  // A released copy that has been erased must not come back as an empty one.
+  const protocol::OustedCopy* own = shard.find_ousted(self);
+  const bool stays_erased = own != nullptr && may_be_erased(*own);
+  if (start && !tables_ && !stays_erased) tables_ = std::make_unique<TableMap>(store_.metadata());
   follow_set_aside(lane, shard, self, applied);
 
   const protocol::Member* found = shard.find_member(self);
@@ -73,6 +77,11 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   readable_.store(serves ? tables_.get() : nullptr, std::memory_order_release);
   offer_upkeep();
   return applied.growth_bytes;
+}
+
+std::int64_t ShardCopy::erase(Lane& lane) {
+  const std::lock_guard hold(lock_);
+  return -static_cast<std::int64_t>(discard_all(lane));
 }
 
 std::uint64_t ShardCopy::discard_all(Lane& lane) {
@@ -302,8 +311,8 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging
   KeyLog::Entry entry{write.version, change.container, write.erased, write.key};
   entry.same_size = made.footprint_bytes == 0;
   if (made.old != nullptr) {
-    if (write.version > saved_ && may_keep(made.old->footprint(), write.version, merging)) {
-      entry.replaced = made.old;
+    if (write.version > saved_) {
+      entry.replaced = keep_replaced(lane, write.hash, *made.old, merging);
     } else {
       made.old->retire(lane, entry.same_size);
     }

@@ -45,6 +45,13 @@ struct Room {
   std::int64_t undo_bytes = 0;
 };
 
+/// How far a copy that is set aside has taken back the writes above the cutoff.
+enum class Rollback : std::uint8_t {
+  kNone,
+  kWhole,
+  kWithStandIns,  // Some keys' earlier values were not kept, and read as corrupt.
+};
+
 class ShardCopy {
  public:
   /// What a writer believes. It must match exactly.
@@ -69,6 +76,9 @@ class ShardCopy {
   std::int64_t adopt(Lane& lane, const protocol::HeapRecord& record, protocol::Epoch previous,
                      protocol::ServerId self);
 
+  /// For a copy that is released. Returns the growth.
+  std::int64_t erase(Lane& lane);
+
   /// Null unless this is a complete member.
   const TableMap* readable() const { return readable_.load(std::memory_order_acquire); }
   /// Null unless this is a member or ousted.
@@ -76,8 +86,8 @@ class ShardCopy {
   std::optional<protocol::ContainerId> first_container_from(protocol::ContainerId container);
   std::uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   Progress progress();
-  /// Whether the record has this copy set aside, and it has taken back all above the cutoff.
-  bool rolled_back() const { return rolled_back_; }
+  /// `kNone` unless the record has this copy set aside or recalled.
+  Rollback rollback() const { return rollback_; }
 
   void prefetch_for_writing() const { prefetch_bytes(this, sizeof *this); }
   /// Applies part of the owner's stream. It stops at a write that there is no room for.
@@ -97,9 +107,10 @@ class ShardCopy {
   protocol::DataStatus read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
                                  TakeObject take);
 
-  /// Offers the older versions that are kept of these objects, if none is missing and they are
+  /// Offers what is kept of these objects' older versions, if none is missing and their keys are
   /// within `most_bytes`. Returns whether it did.
-  using Names = std::map<protocol::ContainerId, std::set<std::string, std::less<>>>;
+  using Names =
+      std::map<protocol::ContainerId, std::map<std::string, protocol::Version, std::less<>>>;
   bool read_replaced(const Names& names, std::size_t most_bytes, TakeObject take);
   /// A fill has brought unsaved writes up to this one, without what they replaced.
   void note_pulled_without_undo(protocol::Version through);
@@ -166,16 +177,17 @@ class ShardCopy {
   void sweep_some(Lane& lane, Applied& applied);
 
   // In shard_undo.cpp.
-  /// Whether there is room to keep so much until that version is saved.
-  bool may_keep(std::uint64_t bytes, protocol::Version until, Merging& merging);
+  /// Whether there is room to keep such an object until the write that replaced it is saved.
+  static bool may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging);
+  /// Returns the object, or retires it and returns its stand-in.
+  static Object* keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging);
   /// For a write that has arrived after a newer one that is not saved.
   void keep_late_write(Lane& lane, const ContainerWrite& change, protocol::Version winner,
                        Merging& merging);
   /// The same for one that has arrived after its container's drop.
   void note_dropped_write(const ContainerWrite& change, const Merging& merging);
-  /// Takes the table out of use. Returns null if there is no room to keep it.
-  std::unique_ptr<Table> keep_table(Lane& lane, protocol::ContainerId container,
-                                    protocol::Version until, Merging& merging);
+  /// Takes the table out of use.
+  std::unique_ptr<Table> keep_table(Lane& lane, protocol::ContainerId container, Applied& applied);
   std::unique_ptr<Table> reclaim_table(DroppedTable& dropped);
   void free_dropped_tables(Lane& lane, protocol::Version through);
   void free_all_kept(Lane& lane);
@@ -216,8 +228,14 @@ class ShardCopy {
   protocol::Version no_undo_through_;
   /// The newest that a fill has brought unsaved, without what it replaced.
   protocol::Version pulled_unsaved_through_;
-  std::atomic<bool> rolled_back_{false};
+  bool restored_stand_ins_ = false;
+  std::atomic<Rollback> rollback_{Rollback::kNone};
 };
+
+/// The checksum of a stand-in: an object with no value that takes the place, and the version, of
+/// one that there was no room to keep. It never matches, so the key reads as lost until it is
+/// written.
+std::uint32_t stand_in_checksum(std::uint64_t hash);
 
 /// Whether the stored bytes still match the client's checksum.
 bool is_sound(std::uint64_t hash, const Object& object);

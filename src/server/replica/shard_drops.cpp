@@ -25,7 +25,7 @@ void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop,
     no_undo_through_ = std::max(no_undo_through_, version);
     offer_upkeep();
   } else if (version > saved_) {
-    if (table != nullptr) dropped.table = keep_table(lane, drop.container, version, merging);
+    if (table != nullptr) dropped.table = keep_table(lane, drop.container, merging.applied);
     dropped_tables_.push_back(std::move(dropped));
   } else if (table != nullptr) {
     lane.discard(take_table(lane, drop.container, merging.applied));

@@ -3,38 +3,55 @@
 // A copy that is ousted while its owner crashes may hold writes that no member has. The next owner
 // reads past them, so they must go before the copy can be a source again. Until a write is saved,
 // the copy therefore keeps what it replaced: an object in the write's tail entry, and a dropped
-// table in `dropped_tables_`. Where it cannot, it notes that it has no way back past that write.
+// table in `dropped_tables_`. An object that there is no room for leaves a stand-in, so that only
+// its own key is in doubt. Where a drop comes out of order, it has no way back past that write.
 #include <algorithm>
 #include <mutex>
 #include <string>
 #include <utility>
 
-#include "base/units.hpp"
+#include "protocol/checksum.hpp"
+#include "protocol/released_copy.hpp"
 #include "server/replica/shard_copy.hpp"
 
 namespace farheap::server {
 namespace {
 
-/// Keeping a table delays only the reuse of its credit, of which an owner holds a bounded amount.
-constexpr std::uint64_t kMostCountedForATable = 8 * kMiB;
+/// A stand-in would be hardly smaller.
+constexpr std::size_t kAlwaysKeptValueBytes = 16;
+
+Object* make_stand_in(Lane& lane, std::uint64_t hash, std::string_view key,
+                      protocol::Version version) {
+  return Object::make(
+      lane, 0, {.hash = hash, .key = key, .version = version, .checksum = stand_in_checksum(hash)});
+}
 
 }  // namespace
 
-bool ShardCopy::may_keep(std::uint64_t bytes, protocol::Version until, Merging& merging) {
-  if (std::cmp_greater(bytes, merging.undo_bytes)) {
-    no_undo_through_ = std::max(no_undo_through_, until);
-    return false;
-  }
-  merging.undo_bytes -= static_cast<std::int64_t>(bytes);
-  merging.applied.kept_bytes += static_cast<std::int64_t>(bytes);
+std::uint32_t stand_in_checksum(std::uint64_t hash) { return ~protocol::object_checksum(hash, {}); }
+
+bool ShardCopy::may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging) {
+  const auto bytes = static_cast<std::int64_t>(protocol::footprint(key_bytes, value_bytes));
+  if (bytes > merging.undo_bytes) return value_bytes <= kAlwaysKeptValueBytes;
+  merging.undo_bytes -= bytes;
+  merging.applied.kept_bytes += bytes;
   return true;
+}
+
+Object* ShardCopy::keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging) {
+  if (may_keep(old.key().size(), old.value_bytes(), merging)) return &old;
+  Object* stand_in = make_stand_in(lane, hash, old.key(), old.version());
+  old.retire(lane);
+  return stand_in;
 }
 
 void ShardCopy::keep_late_write(Lane& lane, const ContainerWrite& change, protocol::Version winner,
                                 Merging& merging) {
   const Write& write = change.write;
-  if (!may_keep(protocol::footprint(write.key.size(), write.value.size()), winner, merging)) return;
-  tail_.push({winner, change.container, false, write.key, Object::make(lane, 0, write)});
+  Object* kept = may_keep(write.key.size(), write.value.size(), merging)
+                     ? Object::make(lane, 0, write)
+                     : make_stand_in(lane, write.hash, write.key, write.version);
+  tail_.push({winner, change.container, false, write.key, kept});
 }
 
 void ShardCopy::note_dropped_write(const ContainerWrite& change, const Merging& merging) {
@@ -48,13 +65,10 @@ void ShardCopy::note_dropped_write(const ContainerWrite& change, const Merging& 
   }
 }
 
+// Keeping a table takes no more memory. It delays only the reuse of its credit.
 std::unique_ptr<Table> ShardCopy::keep_table(Lane& lane, protocol::ContainerId container,
-                                             protocol::Version until, Merging& merging) {
-  std::unique_ptr<Table> table = take_table(lane, container, merging.applied);
-  if (!may_keep(std::min(table->footprint(), kMostCountedForATable), until, merging)) {
-    lane.discard(std::move(table));
-    return nullptr;
-  }
+                                             Applied& applied) {
+  std::unique_ptr<Table> table = take_table(lane, container, applied);
   store_.count_as_discarded(static_cast<std::int64_t>(table->footprint()));
   return table;
 }
@@ -80,6 +94,7 @@ void ShardCopy::free_all_kept(Lane& lane) {
   });
   free_dropped_tables(lane, {UINT64_MAX, UINT64_MAX});
   no_undo_through_ = pulled_unsaved_through_ = {};
+  restored_stand_ins_ = false;
 }
 
 bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeObject take) {
@@ -93,9 +108,11 @@ bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeOb
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
     if (entry.replaced == nullptr) return true;
     const auto keys = names.find(entry.container);
-    if (keys == names.end() || !keys->second.contains(entry.key)) return true;
+    if (keys == names.end()) return true;
+    const auto newest = keys->second.find(entry.key);
+    if (newest == keys->second.end() || entry.replaced->version() >= newest->second) return true;
     found.emplace_back(entry.container, entry.replaced);
-    bytes += protocol::footprint(entry.key.size(), entry.replaced->value_bytes());
+    bytes += protocol::footprint(entry.key.size(), 0);
     return bytes <= most_bytes;
   });
   if (bytes > most_bytes) return false;
@@ -120,17 +137,19 @@ void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, proto
   for (const protocol::OustedCopy& copy : shard.ousted) {
     if (copy.server != self) continue;
     credited = credited || extends_span(copy.since, copy.until);
-    if (copy.state == protocol::OustedCopy::State::kSetAside)
+    if (copy.state == protocol::OustedCopy::State::kSetAside && !is_released(copy))
       cutoff = std::max(copy.cutoff, saved_);
   }
   if (credited) no_undo_through_ = std::max(no_undo_through_, pulled_unsaved_through_);
 
-  const bool can_roll_back = cutoff && no_undo_through_ <= *cutoff;
-  if (can_roll_back) {
-    restore_tables(lane, *cutoff, applied);
-    restore_objects(lane, *cutoff, applied);
+  if (!cutoff || !tables_ || no_undo_through_ > *cutoff) {
+    restored_stand_ins_ = false;
+    rollback_ = Rollback::kNone;
+    return;
   }
-  rolled_back_ = can_roll_back;
+  restore_tables(lane, *cutoff, applied);
+  restore_objects(lane, *cutoff, applied);
+  rollback_ = restored_stand_ins_ ? Rollback::kWithStandIns : Rollback::kWhole;
 }
 
 void ShardCopy::restore_tables(Lane& lane, protocol::Version cutoff, Applied& applied) {
@@ -181,6 +200,16 @@ void ShardCopy::restore_objects(Lane& lane, protocol::Version cutoff, Applied& a
     merge(lane, {container, write}, merging);
   }
   applied.growth_bytes += merging.applied.growth_bytes;
+  merging.writer.reset();
+  for (const auto& [container, object] : earlier) {
+    const Table* table = tables_->find(container);
+    if (table == nullptr || object->value_bytes() > 0) continue;
+    const std::uint64_t hash = table->hash_of(object->key());
+    const Object* restored = table->find(hash, object->key());
+    if (restored != nullptr && restored->value_bytes() == 0 && !is_sound(hash, *restored)) {
+      restored_stand_ins_ = true;
+    }
+  }
 }
 
 }  // namespace farheap::server

@@ -102,7 +102,9 @@ class PullJob final : public Job {
       return encode_refusal(id_, DataStatus::kNoSpace);
     const bool more = walk_.step(*tables, [this](std::uint64_t /*hash*/, const Object& object) {
       page_.add_stored(walk_.container(), object);
-      if (object.version() > start_.saved) unsaved_[walk_.container()].emplace(object.key());
+      if (object.version() > start_.saved) {
+        unsaved_[walk_.container()].emplace(object.key(), object.version());
+      }
       return !page_.holds(page_bytes_);
     });
     if (more && (!page_.holds(page_bytes_) || !walk_.within().can_stop())) {
@@ -118,13 +120,24 @@ class PullJob final : public Job {
 
  private:
   void add_replaced() {
-    const auto add = [this](protocol::ContainerId container, const Object& object) {
-      page_.add_stored(container, object);
+    std::size_t room_bytes = protocol::kPageBytes;
+    const auto add = [&](protocol::ContainerId container, const Object& object) {
+      if (object.value_bytes() <= room_bytes) {
+        room_bytes -= object.value_bytes();
+        page_.add_stored(container, object);
+        return true;
+      }
+      const std::uint64_t hash =
+          protocol::key_hash(protocol::container_seed(heap_->id(), container), object.key());
+      protocol::StoredObject stand_in{.container = container, .key = object.key()};
+      stand_in.version = object.version();
+      stand_in.checksum = stand_in_checksum(hash);
+      page_.add_stored(stand_in);
       return true;
     };
     if (!shard_.read_replaced(unsaved_, protocol::kPageBytes, add)) return;
     const auto& [container, keys] = *unsaved_.begin();
-    page_.add_stored({.container = container, .erased = true, .key = *keys.begin()});
+    page_.add_stored({.container = container, .erased = true, .key = keys.begin()->first});
   }
 
   std::uint64_t id_;

@@ -43,6 +43,7 @@ void CoordinatorNode::on_frame(Socket socket, std::string_view frame) {
     network().close(socket);
     return on_close(socket);
   }
+  if (const auto* join = std::get_if<protocol::Join>(&message)) joined_.insert(join->server);
   machine_.receive(socket, std::move(message), world().now());
   act();
 }
@@ -64,10 +65,13 @@ void CoordinatorNode::act() {
 }
 
 void CoordinatorNode::probe(const protocol::ServerAddress& server) {
-  const auto refused = guarded([this, id = server.server] {
-    machine_.probe_refused(id, world().now());
+  // A coordinator holds a lifeline to each server that has joined it.
+  const bool ended = joined_.contains(server.server) && !network().rejects(server.address);
+  const auto refused = guarded([this, id = server.server, ended] {
+    ended ? machine_.server_ended(id, world().now()) : machine_.probe_refused(id, world().now());
     act();
   });
+  if (network().rejects(server.address)) return world().after(100us, refused);
   network().carry(address(), server.address, [=, &net = network(), home = address()] {
     if (!net.listens(server.address)) net.carry(server.address, home, refused);
   });

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "coordinator/coordinator.hpp"
@@ -39,6 +40,7 @@ class CoordinatorNode final : public Process {
 
   coordinator::Coordinator machine_;
   Store store_;
+  std::set<protocol::ServerId> joined_;
 };
 
 }  // namespace farheap::sim

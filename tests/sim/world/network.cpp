@@ -17,7 +17,14 @@ void Network::unblock(const std::string& from, const std::string& to) {
   retry_deliveries();
 }
 
+void Network::reject(const std::string& address) {
+  rejected_.insert(address);
+  block(address, "*");
+  block("*", address);
+}
+
 void Network::unblock_all() {
+  rejected_.clear();
   blocks_.clear();
   retry_deliveries();
 }

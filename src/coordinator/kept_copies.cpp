@@ -1,0 +1,172 @@
+#include "coordinator/kept_copies.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/spans.hpp"
+#include "protocol/released_copy.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::Member;
+using protocol::OustedCopy;
+
+/// By then a server that still has its released copy cannot reach the members, though they run.
+constexpr Duration kReleaseEndsAfter = std::chrono::seconds(3);
+/// A lost shard would otherwise collect a span with each later death.
+constexpr std::size_t kMostSpansWithTheDead = 16;
+
+}  // namespace
+
+// Only the record remembers why an earlier leader found the shard lost, so that stands until the
+// servers that could undo it are heard.
+bool KeptCopies::may_exist(ServerId id) const {
+  const Server& holder = server(id);
+  return !holder.given_up() &&
+         (!shard_.lost || (holder.reported && holder.heard_at >= pool_.elected_at));
+}
+
+bool KeptCopies::is_lost() const {
+  return !covered(shard_, [&](ServerId id) { return may_exist(id); }, heap_.next_epoch());
+}
+
+bool KeptCopies::is_current(ServerId id) const {
+  const protocol::HeapReport* report = server(id).report_on(heap_.id());
+  return report != nullptr && report->epoch >= shard_.epoch;
+}
+
+const protocol::FillReport* KeptCopies::rollback_of(ServerId id) const {
+  const auto& fills = server(id).latest.fills;
+  const auto found = std::ranges::find_if(fills, [&](const protocol::FillReport& fill) {
+    return fill.heap == heap_.id() && fill.shard == index_ && fill.source == id;
+  });
+  return found == fills.end() ? nullptr : &*found;
+}
+
+void KeptCopies::hear_holders() {
+  std::set<ServerId> heard;
+  for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
+    if (copy.state != OustedCopy::State::kSetAside || !heard.insert(copy.server).second) continue;
+    may_be_erased(copy) ? hear_released(copy) : hear_set_aside(copy);
+  }
+}
+
+void KeptCopies::hear_set_aside(const OustedCopy& copy) {
+  if (!is_current(copy.server)) return;
+  const protocol::FillReport* rollback = rollback_of(copy.server);
+  if (rollback == nullptr) {
+    pool_.actions.events.push_back(fmt::format(
+        "server {} cannot take back unsaved writes to shard {} of heap {}, so its copy goes",
+        server(copy.server).about.address, index_, hex_id(heap_.id())));
+    pool_.note_drop(copy.server, heap_, index_);
+    erase(copy.server);
+    return;
+  }
+  // A copy that lacks some values is the last resort, or it could displace one that has them.
+  const auto is_another = [&](ServerId id) { return id != copy.server && may_exist(id); };
+  if (rollback->state == protocol::FillState::kDone || !covered(shard_, is_another)) {
+    mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
+  }
+}
+
+void KeptCopies::hear_released(const OustedCopy& copy) {
+  const Server& holder = server(copy.server);
+  const bool current = is_current(copy.server);
+  const protocol::HeapReport* report = holder.report_on(heap_.id());
+  const bool listed = report != nullptr &&
+                      std::ranges::count(report->shards, index_, &protocol::ShardUsage::shard) > 0;
+  const auto serves = [&](const Member& one) { return one.complete() && server(one.server).up(); };
+  const auto heard = [&](const Member& one) { return server(one.server).audible; };
+  // A server of release 0.3 reports a rollback, and never erases a copy that the record names.
+  const bool kept = current && rollback_of(copy.server) != nullptr;
+  if (holder.reported && !listed) {
+    erase(copy.server);
+  } else if (!is_released(copy)) {
+    if (kept) mark(copy.server, OustedCopy::State::kAsOusted, {});
+  } else if (!std::ranges::all_of(shard_.members, serves)) {
+    mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
+    shard_.epoch = heap_.next_epoch();
+  } else if (std::ranges::all_of(shard_.members, heard)) {
+    const bool overdue = current && pool_.now - heap_.released_at >= kReleaseEndsAfter;
+    if (kept || overdue || !holder.up()) erase(copy.server);
+  }
+}
+
+void KeptCopies::drop_needless() {
+  if (!server(shard_.members.front().server).audible ||
+      !server(shard_.members.back().server).audible) {
+    return;
+  }
+  if (!std::ranges::all_of(shard_.members, &Member::complete)) return drop_covered_spans();
+  for (const OustedCopy& copy : std::exchange(shard_.ousted, {})) {
+    if (is_released(copy)) {
+      shard_.ousted.push_back(copy);
+    } else if (shard_.find_member(copy.server) == nullptr) {
+      pool_.note_drop(copy.server, heap_, index_);
+      if (copy.since == 0 && copy.until == heap_.next_epoch() &&
+          copy.state == OustedCopy::State::kAsOusted && server(copy.server).audible) {
+        release(copy.server);
+      }
+    }
+  }
+}
+
+void KeptCopies::drop_covered_spans() {
+  Epoch held_by_all = 0;
+  for (const Member& member : shard_.members) {
+    held_by_all = std::max(held_by_all, held_since(shard_, member));
+  }
+  const protocol::Shard before = shard_;
+  std::erase_if(shard_.ousted, [&](const OustedCopy& copy) {
+    if (const Member* own = before.find_member(copy.server)) {
+      return copy.since >= std::max(held_by_all, own->since);
+    }
+    if (server(copy.server).dead() && copy.since > 0 &&
+        before.ousted.size() > kMostSpansWithTheDead) {
+      return true;
+    }
+    // A server's spans share one memory, so they go together.
+    return std::ranges::all_of(before.ousted, [&](const OustedCopy& other) {
+      return other.server != copy.server || other.since >= held_by_all;
+    });
+  });
+}
+
+void KeptCopies::make_way() {
+  for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
+    const protocol::FillReport* rollback = rollback_of(copy.server);
+    if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible ||
+        rollback == nullptr || rollback->state == protocol::FillState::kDone) {
+      continue;
+    }
+    const auto suffices = [&](const Member& member) {
+      return member.complete() && server(member.server).audible;
+    };
+    if (std::ranges::any_of(shard_.members, suffices)) erase(copy.server);
+  }
+}
+
+void KeptCopies::release(ServerId id) {
+  if (shard_.find_ousted(id) != nullptr) return;
+  shard_.epoch = heap_.next_epoch();
+  shard_.ousted.push_back(
+      {id, 0, shard_.epoch, OustedCopy::State::kSetAside, protocol::kReleasedCutoff});
+  heap_.released_at = pool_.now;
+}
+
+void KeptCopies::mark(ServerId id, OustedCopy::State state, protocol::Version cutoff) {
+  for (OustedCopy& span : shard_.ousted) {
+    if (span.server != id) continue;
+    span.state = state;
+    span.cutoff = cutoff;
+  }
+}
+
+void KeptCopies::erase(ServerId id) {
+  std::erase_if(shard_.ousted, [&](const OustedCopy& copy) { return copy.server == id; });
+}
+
+}  // namespace farheap::coordinator

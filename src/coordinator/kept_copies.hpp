@@ -1,0 +1,44 @@
+// What becomes of one shard's ousted copies.
+//
+// No guess about a server ever costs a copy, or the record of one. A copy goes only when members
+// that are being heard hold all that it does, or when its own server says that it is of no use.
+#pragma once
+
+#include "coordinator/pool.hpp"
+
+namespace farheap::coordinator {
+
+class KeptCopies {
+ public:
+  /// Changes `shard`, which the caller then stores as the heap's shard of that index.
+  KeptCopies(Pool& pool, Heap& heap, ShardIndex index, protocol::Shard& shard)
+      : pool_(pool), heap_(heap), index_(index), shard_(shard) {}
+
+  /// Whether the copies that may still exist leave a gap.
+  bool is_lost() const;
+  /// Acts on what the servers of copies that are set aside, released or recalled have said.
+  void hear_holders();
+  void drop_needless();
+  /// Frees the server of a copy that could not take back every write, so that it can join anew.
+  void make_way();
+
+ private:
+  const Server& server(ServerId id) const { return pool_.roster.at(id); }
+  bool may_exist(ServerId id) const;
+  /// Whether the server has reported since it adopted the shard's present epoch.
+  bool is_current(ServerId id) const;
+  const protocol::FillReport* rollback_of(ServerId id) const;
+  void hear_set_aside(const protocol::OustedCopy& copy);
+  void hear_released(const protocol::OustedCopy& copy);
+  void drop_covered_spans();
+  void release(ServerId id);
+  void mark(ServerId id, protocol::OustedCopy::State state, protocol::Version cutoff);
+  void erase(ServerId id);
+
+  Pool& pool_;
+  Heap& heap_;
+  const ShardIndex index_;
+  protocol::Shard& shard_;
+};
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,48 @@
+#include "coordinator/lifeline.hpp"
+
+#include <utility>
+
+namespace farheap::coordinator {
+namespace {
+
+/// A dying process may close its connections a moment before its port, which then resets them.
+constexpr int kTriesAfterAClose = 8;
+constexpr Duration kLifelineRedialPause = std::chrono::seconds(1);
+
+}  // namespace
+
+Lifeline::Lifeline(transport::EventLoop& loop, const transport::Endpoint& address,
+                   const transport::Credentials& secret, std::function<bool()> is_wanted,
+                   std::function<void()> on_ended)
+    : loop_(loop),
+      address_(address),
+      secret_(secret),
+      is_wanted_(std::move(is_wanted)),
+      on_ended_(std::move(on_ended)),
+      redial_(loop, [this] { dial(); }) {
+  dial();
+}
+
+void Lifeline::dial() {
+  connection_ = transport::Connection::connect(
+      loop_, address_, secret_,
+      {.on_open = [this] { open_ = true; },
+       .on_close = [this](const transport::CloseReason& reason) { closed(reason); }});
+}
+
+void Lifeline::closed(const transport::CloseReason& reason) {
+  if (std::exchange(open_, false)) tries_left_ = reason.orderly ? kTriesAfterAClose : 0;
+  if (tries_left_ > 0 && reason.kind == transport::CloseReason::Kind::kUnreachable) {
+    finished_ = true;
+    on_ended_();
+  } else if (tries_left_ > 1) {
+    --tries_left_;
+    redial_.start_after(Duration::zero());
+  } else {
+    tries_left_ = 0;
+    finished_ = !is_wanted_();
+    if (!finished_) redial_.start_after(kLifelineRedialPause);
+  }
+}
+
+}  // namespace farheap::coordinator

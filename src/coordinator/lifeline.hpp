@@ -1,0 +1,41 @@
+// Proves that a server's process has ended, which a refused connection alone does not: a firewall
+// refuses them too.
+//
+// It holds a connection to the server on which nothing is ever sent. The kernel closes such a
+// connection in good order when the process ends, while a firewall can only reset it. The proof is
+// an orderly close, after which no new connection can be made.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "transport/connection.hpp"
+
+namespace farheap::coordinator {
+
+class Lifeline {
+ public:
+  /// `secret` must outlive it. A broken connection is made again while `is_wanted()`.
+  Lifeline(transport::EventLoop& loop, const transport::Endpoint& address,
+           const transport::Credentials& secret, std::function<bool()> is_wanted,
+           std::function<void()> on_ended);
+
+  bool finished() const { return finished_; }
+
+ private:
+  void dial();
+  void closed(const transport::CloseReason& reason);
+
+  transport::EventLoop& loop_;
+  const transport::Endpoint address_;
+  const transport::Credentials& secret_;
+  const std::function<bool()> is_wanted_;
+  const std::function<void()> on_ended_;
+  transport::Timer redial_;
+  std::unique_ptr<transport::Connection> connection_;
+  bool open_ = false;
+  int tries_left_ = 0;  // After an orderly close.
+  bool finished_ = false;
+};
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,28 @@
+// The marks of a whole copy that a shard no longer needs.
+//
+// An order can be long on its way, and the shard's members may die meanwhile. So the leader only
+// *releases* such a copy. Its server erases it once every member has answered a ping that was sent
+// after the order arrived, and the record names it until then. If a member fails first, the leader
+// *recalls* the copy, and its server reports a rollback if it still has it.
+//
+// To release 0.3, both look like a copy that is set aside with nothing to take back.
+#pragma once
+
+#include "protocol/heap_record.hpp"
+
+namespace farheap::protocol {
+
+inline constexpr Epoch kBeyondEveryOwner = Epoch{1} << 61;
+inline constexpr Version kReleasedCutoff{kBeyondEveryOwner, 1};
+inline constexpr Version kRecalledCutoff{kBeyondEveryOwner, 0};
+
+/// Whether the copy is released or recalled, so that only its server knows if it still exists.
+inline bool may_be_erased(const OustedCopy& copy) {
+  return copy.state == OustedCopy::State::kSetAside && copy.cutoff >= kRecalledCutoff;
+}
+
+inline bool is_released(const OustedCopy& copy) {
+  return may_be_erased(copy) && copy.cutoff == kReleasedCutoff;
+}
+
+}  // namespace farheap::protocol

@@ -1,0 +1,296 @@
+// The pool keeps every copy that could turn out to be the last, and uses it when it does.
+#include "base/units.hpp"
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class LastCopy : public Hazard {
+ protected:
+  const protocol::Shard& only_shard() const { return sim.record().shards[0]; }
+  std::size_t member(std::size_t place) const {
+    return sim.index_of(only_shard().members[place].server);
+  }
+  std::array<std::size_t, 2> members() const { return {member(0), member(1)}; }
+
+  void close_heap() {
+    ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+    world.run_for(100ms);
+    crash_owner();
+  }
+
+  void reject_members() {
+    for (const std::size_t server : members()) sim.network.reject(server_address(server));
+    world.run_for(8s);
+  }
+
+  /// Pauses both members, and has an operator give them up.
+  std::array<std::size_t, 2> forget_members() {
+    const std::array forgotten = members();
+    for (const std::size_t server : forgotten) sim.servers[server]->pause();
+    world.run_for(5s);
+    for (const std::size_t server : forgotten) sim.forget(sim.servers[server]->id());
+    EXPECT_TRUE(eventually([&] { return only_shard().lost; }));
+    return forgotten;
+  }
+
+  /// Returns the server, which is paused. The repair gets nowhere.
+  std::size_t oust_first_member() {
+    const std::size_t sleeper = member(0);
+    hold_repairs();
+    sim.servers[sleeper]->pause();
+    EXPECT_TRUE(eventually([&] { return member(0) != sleeper; }));
+    world.run_for(1s);
+    return sleeper;
+  }
+
+  /// Ends a move while the leaver hears no order.
+  void move_behind_the_leavers_back() {
+    const std::size_t leaver = member(1);
+    hold_repairs();
+    sim.drain(leaver, true);
+    ASSERT_TRUE(eventually([&] { return only_shard().members.size() == 3; }));
+    world.run_for(100ms);
+    heal();
+    sim.network.block(coordinator_address(0), server_address(leaver));
+    ASSERT_TRUE(eventually([&] { return only_shard().members.size() == 2; }));
+    world.run_for(500ms);
+    sim.drain(leaver, false);
+  }
+
+  void kill_members() {
+    killed = members();
+    for (const std::size_t server : killed) sim.servers[server] = nullptr;
+  }
+
+  void expect_everything_back() {
+    heal();
+    for (const auto& server : sim.servers) {
+      if (server && server->paused()) server->resume();
+    }
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    if (owner == nullptr) reopen();
+    read_all();
+    audit(sim);
+  }
+
+  std::array<std::size_t, 2> killed{};
+};
+
+TEST_F(LastCopy, BehindARejectingFirewallIsUnavailableAndNotLost) {
+  start({.servers = 5, .shards = 1}, {.timeout = 2s});
+  reject_members();
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kUnavailable);
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, OutlastsTheRejectionOfItsReplacementsToo) {
+  start({.servers = 10, .shards = 1});
+  reject_members();
+  put(0);
+  reject_members();
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, ThatWasForgottenJoinsUpAfterARollingRestart) {
+  start({.servers = 6, .shards = 1});
+  const std::array forgotten = forget_members();
+  put(0);
+  for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+    if (std::ranges::count(forgotten, server) > 0) continue;
+    sim.stop_server(server);
+    ASSERT_TRUE(eventually([&] { return !sim.servers[server]; }));
+    sim.start_server(server);
+    world.run_for(2s);
+  }
+  EXPECT_LE(only_shard().ousted.size(), 2U);
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, ThatWasForgottenJoinsUpAfterItsSuccessorsDieOneByOne) {
+  start({.servers = 6, .shards = 1});
+  forget_members();
+  put(0);
+  for (const std::size_t server : members()) {
+    sim.start_server(server);
+    world.run_for(3s);
+  }
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, ThatWasForgottenStaysSoUnderTheNextLeader) {
+  start({.servers = 6, .shards = 1});
+  forget_members();
+  sim.start_coordinator(0);
+  EXPECT_FALSE(world.run_until([&] { return !only_shard().lost; }, 10s));
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, ADrainOfALostShardsMemberEnds) {
+  start({.servers = 6, .shards = 1});
+  forget_members();
+  const protocol::ServerId leaver = only_shard().members[0].server;
+  sim.drain(member(0), true);
+  EXPECT_TRUE(eventually([&] { return !only_shard().holds(leaver); }));
+}
+
+TEST_F(LastCopy, OustedFromAClosedHeapIsWhole) {
+  start({.servers = 5, .shards = 1});
+  close_heap();
+  oust_first_member();
+  sim.start_coordinator(0);
+  world.run_for(2s);
+  kill_members();
+  EXPECT_FALSE(world.run_until([&] { return only_shard().lost; }, 5s));
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, ThatMissedASavedWriteIsNeverServed) {
+  start({.servers = 5, .shards = 1});
+  close_heap();
+  const std::size_t sleeper = oust_first_member();
+  reopen();
+  put(0);
+  close_heap();
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
+TEST_F(LastCopy, OustedForAServerThatHadDiedIsWhole) {
+  start({.servers = 5, .shards = 1});
+  const auto [sleeper, survivor] = members();
+  // The order is held up on its way to etcd, while every server that it could name dies.
+  sim.servers[sleeper]->pause();
+  owner->write({{0, 100}});
+  world.run_for(500ms);
+  sim.network.block(coordinator_address(0), kEtcdAddress);
+  world.run_for(600ms);
+  for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+    if (server != sleeper) sim.servers[server] = nullptr;
+  }
+  crash_owner();
+  world.run_for(100ms);
+  heal();
+  ASSERT_TRUE(eventually([&] { return member(0) != sleeper; }));
+  sim.start_server(survivor);
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, OfAHeapThatItsServersNeverSawIsEmpty) {
+  sim.start({.servers = 2, .shards = 1});
+  world.run_for(2s);
+  sim.network.block(coordinator_address(0), kEtcdAddress);
+  owner = &sim.start_owner();
+  world.run_for(200ms);
+  for (const std::size_t server : {0, 1}) sim.servers[server] = nullptr;
+  world.run_for(100ms);
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.record().heap != 0; }));
+  for (const std::size_t server : {0, 1}) sim.start_server(server);
+  ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, OnALeaverIsKeptIfTheOthersDieBeforeItsOrderArrives) {
+  start({.servers = 5, .shards = 1});
+  close_heap();
+  move_behind_the_leavers_back();
+  kill_members();
+  world.run_for(500ms);
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, ThatALeaverHasErasedIsNotTakenForAnEmptyShard) {
+  start({.servers = 5, .shards = 1});
+  close_heap();
+  const std::size_t leaver = member(1);
+  move_behind_the_leavers_back();
+  // It obeys, and the leader does not hear of that.
+  heal();
+  sim.network.block(server_address(leaver), coordinator_address(0));
+  ASSERT_TRUE(eventually([&] { return sim.servers[leaver]->balance().used_bytes == 0; }));
+  kill_members();
+  world.run_for(200ms);
+  heal();
+  reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
+/// A large value is overwritten on one server alone, which then sleeps through a reattach.
+class LargeUnsavedWrite : public LastCopy {
+ protected:
+  void overwrite_and_reattach(std::size_t large_values) {
+    start({.shards = 1, .capacity_bytes = 64 * kMiB, .page_bytes = 65536});
+    std::vector<Change> shrinks;
+    for (Key key = kKeys; key < kKeys + large_values; ++key) {
+      ASSERT_EQ(await(owner->write({{key, 13 * kMiB}})), Outcome::kOk);
+      shrinks.push_back({key, 10, false});
+    }
+    world.run_for(1s);
+    sleeper = member(0);
+    survivor = member(1);
+    sim.network.block(owner->address(), server_address(survivor));
+    ASSERT_EQ(await(owner->write(shrinks), 10ms), Outcome::kPending);
+    hold_repairs();
+    sim.servers[sleeper]->pause();
+    crash_owner();
+    reopen();
+    sim.servers[sleeper]->resume();
+    world.run_for(1s);
+  }
+
+  std::size_t sleeper = 0;
+  std::size_t survivor = 0;
+};
+
+TEST_F(LargeUnsavedWrite, IsTakenBackByAServerThatHasRoom) {
+  overwrite_and_reattach(1);
+  const Value saved = get(kKeys);
+  sim.start_server(survivor);
+  heal();
+  EXPECT_TRUE(get(kKeys) == saved);
+  expect_everything_back();
+}
+
+TEST_F(LargeUnsavedWrite, OnAFullServerCostsNoOtherKey) {
+  overwrite_and_reattach(4);
+  sim.start_server(survivor);
+  heal();
+  read_all();
+  sim.model.excuse_loss(kKeys + 3);
+  EXPECT_EQ(await(owner->read_by_stream(kKeys + 3)), Outcome::kDataLost);
+}
+
+TEST_F(LargeUnsavedWrite, OnAFullServerCostsNothingWhileTheSurvivorIsOnlySilent) {
+  overwrite_and_reattach(4);
+  sim.servers[survivor]->pause();
+  heal();
+  owner->read_by_stream(0);
+  world.run_for(10s);
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, TakesBackAnUnsavedDropOfAnySize) {
+  start({.shards = 1, .capacity_bytes = 64 * kMiB, .page_bytes = 65536});
+  for (Key key = 0; key < 4 * kContainers; key += kContainers) {
+    ASSERT_EQ(await(owner->write({{key, 13 * kMiB}})), Outcome::kOk);
+  }
+  const auto [sleeper, survivor] = members();
+  sim.network.block(owner->address(), server_address(survivor));
+  owner->drop(container_of(0));
+  ASSERT_TRUE(world.run_until([&] { return !stored(sleeper, 0); }, 100ms));
+  hold_repairs();
+  sim.servers[sleeper]->pause();
+  crash_owner();
+  reopen();
+  sim.start_server(survivor);
+  expect_everything_back();
+}
+
+}  // namespace
+}  // namespace farheap::sim
