@@ -47,7 +47,10 @@ class List {
       detail::rewrite<T>(change, [&](auto rewrite) { nodes->update(id, rewrite); });
     }
     bool is_rearranging() const { return false; }
-    bool is_same(const Place& other) const { return nodes == other.nodes && id == other.id; }
+    bool is_rearranged_with(const Place& /*other*/) const { return false; }
+    void swap_with(const Place& other, Nodes::Take moving) const {
+      nodes->swap_values(id, *other.nodes, other.id, moving);
+    }
     bool is_local() const { return nodes->is_local(id); }
     void evict() const { nodes->evict(id); }
     void prefetch() const { nodes->prefetch(id, access); }
@@ -81,9 +84,9 @@ class List {
 
   /// These throw `std::out_of_range` if the list is empty.
   reference front() { return *begin(); }
-  T front() const { return *begin(); }
+  T front() const { return outermost(Side::kNext); }
   reference back() { return *--end(); }
-  T back() const { return *--end(); }
+  T back() const { return outermost(Side::kPrevious); }
 
   iterator begin() { return ++end(); }
   iterator end() { return iterator({nodes_.get()}); }
@@ -141,20 +144,12 @@ class List {
   template <class Predicate>
   size_type remove_if(Predicate doomed) {
     size_type erased = 0;
-    std::string seen;
-    for (const_iterator at = cbegin(); at != cend();) {
-      const Nodes::Id id = id_of(at);
-      nodes_->read(id, Access::kNormal, [&](std::string_view bytes) { seen = bytes; });
-      if (!doomed(Stored<T>::load(seen))) {
-        ++at;
-        continue;
-      }
+    nodes_->walk([&](Nodes::Id id, std::string_view seen) {
+      if (!doomed(Stored<T>::load(seen))) return true;
       const auto unlink = [&](Nodes::Take take) { return nodes_->erase_if_equal(id, seen, take); };
-      if (const std::optional<Nodes::Id> next = detail::drop<T>(unlink)) {
-        at = const_iterator({nodes_.get(), *next});
-        ++erased;
-      }
-    }
+      if (detail::drop<T>(unlink)) ++erased;
+      return false;
+    });
     return erased;
   }
   void clear() {
@@ -174,6 +169,9 @@ class List {
     detail::add_value<T>(
         value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
     return iterator(added);
+  }
+  T outermost(Side side) const {
+    return detail::load<T>([&](Nodes::Take take) { nodes_->read_outermost(side, take); });
   }
   Taken<T> pop(Side side) {
     return detail::try_take<T>([&](Nodes::Take take) { nodes_->pop(side, take); });

@@ -25,6 +25,11 @@ class Queue : public detail::Indexed<T> {
   }
   static std::string type_tag() { return "Queue<" + farheap::type_tag<T>() + ">"; }
 
+  // These hide a vector's, which rely on a front that never moves.
+  using detail::Indexed<T>::operator[];
+  T operator[](std::uint64_t index) const { return at(index); }
+  T at(std::uint64_t index) const { return this->nth(detail::End::kFront, index); }
+
   void push_front(typename Stored<T>::In value) {
     detail::add_value<T>(value,
                          [&](std::string_view bytes) { this->sequence().push_front(bytes); });

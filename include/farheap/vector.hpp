@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <utility>
 
@@ -48,7 +49,8 @@ class Vector : public detail::Indexed<T> {
     }
   }
 
-  /// These copy a run of existing elements out or in.
+  /// These copy a run of existing elements out or in, a chunk at a time. A run that does not fit
+  /// writes nothing, and other threads' pops of it wait for a write.
   void read(std::uint64_t first, std::span<T> values, Access access = Access::kNormal) const
     requires detail::Packed<T>
   {
@@ -60,12 +62,12 @@ class Vector : public detail::Indexed<T> {
   {
     if constexpr (detail::HoldsClaims<T>) {
       if (!values.empty() && !this->sequence().is_rearranged_by_caller()) {
-        this->at(first + values.size() - 1);  // So that a run that does not fit writes nothing.
         const auto overwrite = [&](std::span<T> run) {
           std::ranges::copy(values.first(run.size()), run.begin());
           values = values.subspan(run.size());
         };
-        return update_chunks({first, first + values.size()}, overwrite, access);
+        const ItemRange range{first, first + values.size()};
+        return this->sequence().keep_during(range, [&] { update_each(range, overwrite, access); });
       }
     }
     this->sequence().write_run(first, detail::as_chars(values), access);
@@ -73,6 +75,7 @@ class Vector : public detail::Indexed<T> {
 
   /// For tight loops: calls `visit(std::span<const T>)` on each chunk's part of a range, in order.
   /// The span is a copy made just before the call, so `visit` may use the vector, or flush.
+  /// Without a range, it stops early if the vector shrinks.
   template <class Visit>
     requires detail::Packed<T>
   void for_each_chunk(ItemRange range, Visit visit, Access access = Access::kNormal) const {
@@ -88,15 +91,31 @@ class Vector : public detail::Indexed<T> {
   template <class Visit>
     requires detail::Packed<T>
   void for_each_chunk(Visit visit, Access access = Access::kNormal) const {
-    for_each_chunk({0, this->size()}, visit, access);
+    while_elements_last(visit, [&](auto each) { for_each_chunk({0, this->size()}, each, access); });
   }
   /// The same with a `std::span<T>`. The elements that `change` has changed are written back when
-  /// it returns. Other threads that write the span's elements wait for that, for up to 250 ms. If
-  /// an element is changed both in the span and by another call, it throws `UsageError`, and drops
-  /// that span's changes.
+  /// it returns. Other threads that write or remove the span's elements wait for that, for up to
+  /// 250 ms. If an element is changed in the span, and also written or removed by another call, it
+  /// throws `UsageError`, and drops that span's changes.
   template <class Change>
     requires detail::Packed<T>
   void update_chunks(ItemRange range, Change change, Access access = Access::kNormal) {
+    if (!range.empty()) this->sequence().require_elements(range);
+    update_each(range, change, access);
+  }
+  template <class Change>
+    requires detail::Packed<T>
+  void update_chunks(Change change, Access access = Access::kNormal) {
+    while_elements_last(change, [&](auto each) { update_each({0, this->size()}, each, access); });
+  }
+
+  /// The size, once every element that it counts is in a chunk of `space()`. A chunk's key is its
+  /// number as eight native bytes, and its slots past the end of the vector mean nothing.
+  std::uint64_t settled_size() const { return this->sequence().settle(); }
+
+ private:
+  template <class Change>
+  void update_each(ItemRange range, Change& change, Access access) {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
     detail::ElementBuffer<T> originals = detail::chunk_buffer<T>(range);
     while (!range.empty()) {
@@ -112,15 +131,20 @@ class Vector : public detail::Indexed<T> {
       claims.commit();
     }
   }
-  template <class Change>
-    requires detail::Packed<T>
-  void update_chunks(Change change, Access access = Access::kNormal) {
-    update_chunks({0, this->size()}, change, access);
+  // Runs `walk(visit)`, and takes it as ended if it finds that the next element has been removed.
+  template <class Visit, class Walk>
+  static void while_elements_last(Visit& visit, Walk walk) {
+    bool visiting = false;
+    try {
+      walk([&](auto run) {
+        visiting = true;
+        visit(run);
+        visiting = false;
+      });
+    } catch (const std::out_of_range&) {
+      if (visiting) throw;
+    }
   }
-
-  /// The size, once every element that it counts is in a chunk of `space()`. A chunk's key is its
-  /// number as eight native bytes, and its slots past the end of the vector mean nothing.
-  std::uint64_t settled_size() const { return this->sequence().settle(); }
 };
 
 }  // namespace farheap

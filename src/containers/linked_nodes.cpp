@@ -11,6 +11,7 @@
 // read and overwritten.
 #include "farheap/detail/linked_nodes.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -19,11 +20,14 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "base/spin_lock.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/checkpoint.hpp"
 #include "containers/deadlines.hpp"
 #include "containers/deposit.hpp"
+#include "containers/pinned_together.hpp"
 #include "containers/strays.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/codec.hpp"
@@ -42,8 +46,6 @@ using Side = LinkedNodes::Side;
 
 constexpr Id kFirstEndId = Id{1} << 61;
 constexpr Id kFirstMiddleId = Id{1} << 62;
-// Nodes that are large for the budget may keep pushing each other out.
-constexpr std::size_t kTriesToPinTogether = 8;
 
 struct Links {
   Id next = LinkedNodes::kEnd;
@@ -117,6 +119,46 @@ class Ring final : public LinkedNodes, public SharedState {
     require_element(id);
     take(pin(id, access).bytes().substr(sizeof(Links)));
   }
+  void read_outermost(Side side, Take take) const override {
+    for (Id missing = kEnd;;) {
+      const Id id = neighbour(kEnd, side, Access::kNormal);
+      require_element(id);
+      if (id == missing) throw_erased();
+      const ReadPin node = space().read(bytes_of(id));
+      if (!node) {
+        missing = id;
+      } else if (links_of(node.bytes()).on(opposite(side)) == kEnd) {
+        return take(node.bytes().substr(sizeof(Links)));
+      }
+    }
+  }
+  void walk(FunctionRef<bool(Id, std::string_view)> visit) override {
+    Cursor cursor{kEnd};
+    with_cursors([&] { cursors_.push_back(&cursor); });
+    const absl::Cleanup leave = [&] { with_cursors([&] { std::erase(cursors_, &cursor); }); };
+    step(cursor, kEnd);
+    std::string value;
+    for (Id id = cursor; id != kEnd; id = cursor) {
+      ReadPin node = pin_under(cursor, id);
+      if (!node) continue;
+      value = node.bytes().substr(sizeof(Links));
+      node.reset();
+      if (visit(id, value)) step(cursor, id);
+    }
+  }
+  void swap_values(Id id, LinkedNodes& other_list, Id other, Take moving) override {
+    require_element(id);
+    require_element(other);
+    const auto& other_ring = dynamic_cast<const Ring&>(other_list);
+    if (&other_ring == this && id == other) return fetch(id);
+    const auto both_exist = [](const WritePin& a, const WritePin& b) {
+      return a.exists() && b.exists();
+    };
+    if (!containers::try_swap_values({{{&space(), id}, {&other_ring.space(), other}}},
+                                     sizeof(Links), both_exist, moving)) {
+      throw_erased();
+    }
+  }
   void write(Id id, std::string_view value) override {
     require_element(id);
     runtime::Space& objects = unwrap(space());
@@ -161,8 +203,8 @@ class Ring final : public LinkedNodes, public SharedState {
     }
   }
   Id erase(Id id, Take take) override { return erase(id, std::nullopt, take).value_or(kEnd); }
-  std::optional<Id> erase_if_equal(Id id, std::string_view expected, Take take) override {
-    return erase(id, expected, take);
+  bool erase_if_equal(Id id, std::string_view expected, Take take) override {
+    return erase(id, expected, take).has_value();
   }
   bool pop(Side side, Take take) override {
     if (size() == 0) return false;
@@ -180,6 +222,29 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
  private:
+  /// Where a walk stands. Erasing that node moves it on, under the node's write pin.
+  using Cursor = std::atomic<Id>;
+
+  void with_cursors(FunctionRef<void()> use) {
+    const std::lock_guard lock(cursors_lock_);
+    use();
+  }
+  // Empty if the node has been erased, and so the cursor has left it.
+  ReadPin pin_under(const Cursor& cursor, Id id) const {
+    ReadPin node = space().read(bytes_of(id));
+    if (!node && cursor == id) throw_erased();
+    return node;
+  }
+  // The pin keeps the next node in the list until the cursor is on it.
+  void step(Cursor& cursor, Id from) const {
+    ReadPin node = pin_under(cursor, from);
+    if (!node) return;
+    const Id next = cursor = links_of(node.bytes()).next;
+    const std::size_t bytes = node.bytes().size();
+    node.reset();
+    look_ahead(next, bytes, Access::kNormal);
+  }
+
   void require_whole() const {
     if (!has_gap_) return;
     throw DataLost("a list has lost an element, and with it the links to all that follow");
@@ -209,27 +274,17 @@ class Ring final : public LinkedNodes, public SharedState {
     if (!node.exists()) throw_erased();
     return node;
   }
-  // It holds none of them while it waits for another, or their readers would wait for the pool.
   // The last one's pin is empty if it is the same node as the one before.
   template <std::size_t kCount>
   std::array<WritePin, kCount> pin_together(const std::array<Id, kCount>& ids) const {
-    const std::size_t count = ids[kCount - 1] == ids[kCount - 2] ? kCount - 1 : kCount;
-    for (std::size_t remote = 0, tries = 0;; ++tries) {
-      std::array<WritePin, kCount> pins;
-      pins[remote] = pin_for_write(ids[remote]);
-      std::size_t next = 0;
-      for (; next < count; ++next) {
-        if (next == remote) continue;
-        std::optional<WritePin> node = tries < kTriesToPinTogether
-                                           ? space().write_if_local(bytes_of(ids[next]))
-                                           : pin_for_write(ids[next]);
-        if (!node) break;
-        if (!node->exists()) throw_erased();
-        pins[next] = std::move(*node);
-      }
-      if (next == count) return pins;
-      remote = next;
+    std::array<containers::NumberedObject, kCount> nodes;
+    for (std::size_t i = 0; i < kCount; ++i) nodes[i] = {&space(), ids[i]};
+    std::array<WritePin, kCount> pins;
+    containers::pin_together(nodes, pins);
+    for (const WritePin& node : pins) {
+      if (node.is_held() && !node.exists()) throw_erased();
     }
+    return pins;
   }
 
   void look_ahead(Id id, std::size_t node_bytes, Access access) const {
@@ -255,6 +310,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
   // All that can fail comes before the first change.
   std::optional<Id> unlink(Id id, std::optional<std::string_view> expected, Take take) {
+    if (expected && !space().read(bytes_of(id))) return std::nullopt;
     const Links links = links_of(pin(id, Access::kNormal).bytes());
     auto [node, before, after] = pin_together(std::array{id, links.previous, links.next});
     const std::string_view value = node.view().substr(sizeof(Links));
@@ -263,6 +319,11 @@ class Ring final : public LinkedNodes, public SharedState {
     node.erase_last();
     change_links(before).next = links.next;
     change_links(after.exists() ? after : before).previous = links.previous;
+    with_cursors([&] {
+      for (Cursor* cursor : cursors_) {
+        if (*cursor == id) *cursor = links.next;
+      }
+    });
     size_.store(--summary_.size, std::memory_order_release);
     return links.next;
   }
@@ -302,6 +363,8 @@ class Ring final : public LinkedNodes, public SharedState {
   ListSummary summary_;
   bool has_gap_ = false;
   std::atomic<std::uint64_t> size_{0};
+  SpinLock cursors_lock_;
+  std::vector<Cursor*> cursors_;
 };
 
 }  // namespace

@@ -16,6 +16,13 @@ constexpr Duration kWaitBeforeRevoking = std::chrono::milliseconds(250);
 
 const void* this_caller() { return &runtime::Scheduler::pins(); }
 
+bool excludes(RangeLeases::Kind kind, RangeLeases::Intent intent) {
+  using enum RangeLeases::Kind;
+  using enum RangeLeases::Intent;
+  if (intent == kLease) return kind == kTurn;
+  return kind == kSpan || kind == kRearrangement || (kind == kRun && intent == kRemove);
+}
+
 }  // namespace
 
 RangeLeases::Lease::Lease(RangeLeases& leases, ItemRange positions, Kind kind) : leases_(leases) {
@@ -29,10 +36,18 @@ RangeLeases::Lease::~Lease() {
   leases_.remove_if([this](const Held& held) { return held.lease == this; });
 }
 
-void RangeLeases::wait(ItemRange positions, const ObjectSpace& space) {
-  const Held other = find(positions);
+void RangeLeases::Removal::wait(const ObjectSpace& space) {
+  turn_.emplace(leases_, wanted_, Kind::kTurn);
+  leases_.wait(wanted_, Intent::kRemove, space);
+}
+
+void RangeLeases::wait(ItemRange positions, Intent intent, const ObjectSpace& space) {
+  if (count_ == 0) return;
+  const Held other = find(positions, intent);
+  if (other.lease == nullptr) return;
   const auto ended = [&] { return !is_held(other.serial); };
-  if (other.kind == Kind::kRevocable) {
+  if (other.kind == Kind::kRun) return wait_with_deadline(space, ended);
+  if (other.kind != Kind::kRearrangement) {
     if (runtime::wait({.ready = ended, .deadline = Clock::now() + kWaitBeforeRevoking})) return;
     return remove_if([&](const Held& held) { return held.serial == other.serial; });
   }
@@ -45,12 +60,20 @@ void RangeLeases::wait(ItemRange positions, const ObjectSpace& space) {
   }
 }
 
-RangeLeases::Held RangeLeases::find(ItemRange positions) const {
+RangeLeases::Held RangeLeases::find(ItemRange positions, Intent intent) const {
   const void* const caller = this_caller();
   const std::lock_guard lock(lock_);
+  const auto own = std::ranges::find_if(
+      held_, [&](const Held& held) { return held.holder == caller && held.kind != Kind::kTurn; });
+  const auto gives_way = [&](const Held& other) {
+    if (own == held_.end()) return false;
+    if (other.kind == Kind::kTurn) return true;  // It may be waiting for the caller.
+    return own->serial < other.serial &&
+           (own->kind == Kind::kRearrangement || other.kind == Kind::kRearrangement);
+  };
   const auto found = std::ranges::find_if(held_, [&](const Held& held) {
     return held.holder != caller && held.positions.begin < positions.end &&
-           positions.begin < held.positions.end;
+           positions.begin < held.positions.end && excludes(held.kind, intent) && !gives_way(held);
   });
   return found != held_.end() ? *found : Held{};
 }

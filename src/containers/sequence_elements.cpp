@@ -23,9 +23,15 @@ namespace farheap::detail {
 namespace {
 
 using containers::bytes_of;
+using containers::RangeLeases;
 
 [[noreturn]] void throw_removed() {
   throw std::out_of_range("the element has been removed from its sequence");
+}
+
+[[noreturn]] void throw_outside(std::uint64_t index, ItemRange all) {
+  throw std::out_of_range(fmt::format("index {} is outside a sequence of {} elements",
+                                      static_cast<std::int64_t>(index), all.size()));
 }
 
 [[noreturn]] void throw_wrong_chunk(std::size_t bytes, Packing packing) {
@@ -36,15 +42,9 @@ using containers::bytes_of;
 
 [[noreturn]] void throw_conflict(std::uint64_t index) {
   throw UsageError(fmt::format(
-      "update_chunks() changed element {} in its span while another call wrote that element, so "
+      "update_chunks() changed element {} in its span while another call wrote or removed it, so "
       "the span was not written back; change each element one way at a time",
       index));
-}
-
-void check_chunk(std::string_view bytes, const Packing& packing) {
-  if (packing.packed() && bytes.size() != packing.chunk_bytes()) {
-    throw_wrong_chunk(bytes.size(), packing);
-  }
 }
 
 // The hardware sees one short copy at a time, and would leave each to wait for memory.
@@ -67,6 +67,7 @@ class ChunkedSequence::WritableRun {
       : sequence_(sequence),
         wanted_{first, first + std::min(most, sequence.packing_.rest_of_chunk(first))},
         chunk_(first < sequence.stored_end() ? sequence.write_chunk(first, access) : WritePin()) {
+    sequence.note_writer();
     if (!try_use_chunk()) [[unlikely]] {
       pin_slowly(access);
     }
@@ -87,6 +88,7 @@ class ChunkedSequence::WritableRun {
   }
   /// Marks the elements as changed.
   char* data() { return (stage_ ? sequence_.stage_.data() : chunk_.bytes().data()) + offset_; }
+  bool is_staged() const { return stage_.owns_lock(); }
   /// For an element that is a chunk by itself.
   WritePin& chunk() { return chunk_; }
 
@@ -98,12 +100,14 @@ class ChunkedSequence::WritableRun {
     const std::uint64_t stored_end = sequence_.stored_end();
     offset_ = sequence_.packing_.chunk_offset(wanted_.begin);
     bytes_ = bytes_before(stored_end);
-    return chunk_.exists() && wanted_.begin < stored_end && !sequence_.must_wait_to_write(wanted_);
+    return chunk_.exists() && wanted_.begin >= sequence_.begin() && wanted_.begin < stored_end &&
+           !sequence_.must_wait_to_write(wanted_);
   }
   void pin_slowly(Access access) {
     do {
       chunk_.reset();
       if (sequence_.must_wait_to_write(wanted_)) sequence_.wait_to_write(wanted_);
+      if (wanted_.begin < sequence_.begin()) throw_removed();
       stage_ = sequence_.lock_if_staged(wanted_.begin);
       if (!stage_) {
         chunk_ = sequence_.write_chunk(wanted_.begin, access);
@@ -133,15 +137,21 @@ class ChunkedSequence::WritableRun {
 void ChunkedSequence::require_elements_slowly(ItemRange positions) {
   require_open();
   if (elements_scrambled_) resume_undo();
-  if (positions.begin >= begin() && !positions.empty() && positions.end <= end()) {
+  const ItemRange all = this->positions();
+  if (positions.begin >= all.begin && !positions.empty() && positions.end <= all.end) {
     // A loop that pushes and then uses the last element does best to leave it in the stage.
-    if (positions.begin + 1 != end()) drain_if_local();
+    if (positions.begin + 1 != all.end) drain_if_local();
     return;
   }
   const std::uint64_t first =
-      positions.size() > 1 && positions.begin < end() ? end() : positions.begin;
-  throw std::out_of_range(fmt::format("index {} is outside a sequence of {} elements",
-                                      static_cast<std::int64_t>(first - begin()), size()));
+      positions.size() > 1 && positions.begin < all.end ? all.end : positions.begin;
+  throw_outside(first - all.begin, all);
+}
+
+// A pop that is under way without a pin ends first.
+void ChunkedSequence::note_first_writer() {
+  const auto stage = lock_stage();
+  has_had_writer_.store(true, std::memory_order_release);
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_stage() {
@@ -163,11 +173,11 @@ std::unique_lock<Mutex> ChunkedSequence::lock_if_staged(std::uint64_t position) 
 
 // In this order, because an undo is marked as pending before its lease ends.
 bool ChunkedSequence::must_wait_to_write(ItemRange positions) const {
-  return leases_->blocks(positions) || undo_pending_;
+  return leases_->blocks(positions, RangeLeases::Intent::kWrite) || undo_pending_;
 }
 
 void ChunkedSequence::wait_to_write(ItemRange positions) {
-  leases_->wait(positions, space());
+  leases_->wait(positions, RangeLeases::Intent::kWrite, space());
   if (undo_pending_) resume_undo();
 }
 
@@ -207,32 +217,79 @@ ChunkedSequence::Visit ChunkedSequence::visit(std::uint64_t position, Access acc
   return {last.access, stepped_in};
 }
 
+void ChunkedSequence::check_chunk(bool exists, std::string_view bytes) const {
+  if (!exists) throw_removed();
+  if (packing_.packed() && bytes.size() != packing_.chunk_bytes()) {
+    throw_wrong_chunk(bytes.size(), packing_);
+  }
+}
+
 ReadPin ChunkedSequence::read_chunk(std::uint64_t position, Access access) const {
   ReadPin chunk = space().read(bytes_of(packing_.chunk_of(position)), access);
-  if (!chunk) throw_removed();
-  check_chunk(chunk.bytes(), packing_);
+  if (!is_stored(position)) return {};
+  check_chunk(static_cast<bool>(chunk), chunk.bytes());
   return chunk;
 }
 
 WritePin ChunkedSequence::write_chunk(std::uint64_t position, Access access) const {
   WritePin chunk = space().write(bytes_of(packing_.chunk_of(position)), access);
-  if (!chunk.exists()) throw_removed();
-  check_chunk(chunk.view(), packing_);
+  check_chunk(chunk.exists(), chunk.view());
   return chunk;
 }
 
 void ChunkedSequence::read(std::uint64_t position, Access access, Take take) {
-  require_elements({position, position + 1});
-  if (const std::unique_lock stage = lock_if_staged(position)) [[unlikely]] {
-    return take({staged(position, packing_), packing_.element_bytes});
-  }
-  read_stored(position, visit(position, access), take);
+  do {
+    require_elements({position, position + 1});
+    if (const std::unique_lock stage = lock_if_staged(position)) [[unlikely]] {
+      return take({staged(position, packing_), packing_.element_bytes});
+    }
+  } while (!try_read_stored(position, visit(position, access), take));
 }
 
-void ChunkedSequence::read_stored(std::uint64_t position, Visit visit, Take take) {
-  const std::uint64_t line = position >> packing_.line_shift;
-  const std::uint64_t seen = version(line).load(std::memory_order_acquire);
+std::uint64_t ChunkedSequence::position_of(End side, std::uint64_t index) const {
+  const ItemRange all = positions();
+  if (index >= all.size()) throw_outside(side == End::kFront ? index : ~index, all);
+  return side == End::kFront ? all.begin + index : all.end - 1 - index;
+}
+
+// The element is found again once its chunk or the stage is held, since the ends may have moved.
+void ChunkedSequence::read_nth(End side, std::uint64_t index, Take take) {
+  while (true) {
+    require_open();
+    if (elements_scrambled_) resume_undo();
+    const std::uint64_t removals = removals_.load(std::memory_order_acquire);
+    const std::uint64_t likely = position_of(side, index);
+    if (likely + 1 < end() && likely >= stored_end()) drain_if_local();
+    if (likely >= stored_end()) {
+      const auto stage = lock_stage();
+      const std::uint64_t position = position_of(side, index);
+      if (position < stored_end()) continue;
+      return take({staged(position, packing_), packing_.element_bytes});
+    }
+    Visit how = visit(likely, Access::kNormal);
+    const std::uint64_t seen =
+        version(likely >> packing_.line_shift).load(std::memory_order_acquire);
+    const ReadPin chunk = space().read(bytes_of(packing_.chunk_of(likely)), how.access);
+    const std::uint64_t position = position_of(side, index);
+    if (packing_.chunk_of(position) != packing_.chunk_of(likely) || !is_stored(position)) continue;
+    if (!chunk && removals_.load(std::memory_order_acquire) != removals) continue;
+    check_chunk(static_cast<bool>(chunk), chunk.bytes());
+    how.in_run = how.in_run && position == likely;
+    return lend(chunk, position, how, seen, take);
+  }
+}
+
+bool ChunkedSequence::try_read_stored(std::uint64_t position, Visit visit, Take take) {
+  const std::uint64_t seen =
+      version(position >> packing_.line_shift).load(std::memory_order_acquire);
   const ReadPin chunk = read_chunk(position, visit.access);
+  if (chunk) lend(chunk, position, visit, seen, take);
+  return static_cast<bool>(chunk);
+}
+
+void ChunkedSequence::lend(const ReadPin& chunk, std::uint64_t position, Visit visit,
+                           std::uint64_t seen, Take take) {
+  const std::uint64_t line = position >> packing_.line_shift;
   if (!packing_.packed()) {
     own_prefetcher().saw_chunk_bytes(chunk.bytes().size());
     return take(chunk.bytes());
@@ -283,21 +340,23 @@ void ChunkedSequence::update(std::uint64_t position,
 
 std::uint64_t ChunkedSequence::read_some(std::uint64_t first, std::span<char> elements,
                                          Access access) {
-  require_elements({first, first + 1});
   const auto copy = [&](const char* from, std::uint64_t end) {
     const std::uint64_t count =
         std::min({packing_.count(elements.size()), packing_.rest_of_chunk(first), end - first});
     std::memcpy(elements.data(), from, count * packing_.element_bytes);
     return count;
   };
-  if (first + packing_.count(elements.size()) > stored_end()) drain_if_local();
-  if (const std::unique_lock stage = lock_if_staged(first)) {
-    return copy(staged(first, packing_), end());
+  while (true) {
+    require_elements({first, first + 1});
+    if (first + packing_.count(elements.size()) > stored_end()) drain_if_local();
+    if (const std::unique_lock stage = lock_if_staged(first)) {
+      return copy(staged(first, packing_), end());
+    }
+    const ReadPin chunk = read_chunk(first, look_ahead(own_prefetcher(), first, access));
+    if (const std::uint64_t stored = stored_end(); chunk && first < stored) {
+      return copy(chunk.bytes().data() + packing_.chunk_offset(first), stored);
+    }
   }
-  const std::uint64_t stored = stored_end();
-  if (first >= stored) throw_removed();
-  const ReadPin chunk = read_chunk(first, look_ahead(own_prefetcher(), first, access));
-  return copy(chunk.bytes().data() + packing_.chunk_offset(first), stored);
 }
 
 void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Access access) {
@@ -310,35 +369,48 @@ void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Ac
   }
 }
 
+void ChunkedSequence::keep_during(ItemRange positions, FunctionRef<void()> write) {
+  require_elements(positions);
+  leases_->wait(positions, RangeLeases::Intent::kLease, space());
+  const RangeLeases::Lease lease(*leases_, positions, RangeLeases::Kind::kRun);
+  lock_stage().unlock();  // A removal that has not seen the lease ends first.
+  require_elements(positions);
+  write();
+}
+
 void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, Access access) {
   require_outside_group();
   if (elements.empty()) return;
-  require_elements({first, first + packing_.count(elements.size())});
-  while (!elements.empty()) {
-    WritableRun run(*this, first, packing_.count(elements.size()),
-                    look_ahead(own_prefetcher(), first, access));
-    const std::uint64_t count = packing_.count(run.view().size());
-    elements.remove_prefix(elements.copy(run.data(), run.view().size()));
-    invalidate({first, first + count});
-    first += count;
-  }
+  keep_during({first, first + packing_.count(elements.size())}, [&] {
+    while (!elements.empty()) {
+      WritableRun run(*this, first, packing_.count(elements.size()),
+                      look_ahead(own_prefetcher(), first, access));
+      const std::uint64_t count = packing_.count(run.view().size());
+      elements.remove_prefix(elements.copy(run.data(), run.view().size()));
+      invalidate({first, first + count});
+      first += count;
+    }
+  });
 }
 
 std::uint64_t ChunkedSequence::update_some(std::uint64_t first, std::span<char> elements,
                                            std::span<char> originals,
                                            FunctionRef<void(std::uint64_t)> change, Access access) {
   require_outside_group();
-  using containers::RangeLeases;
-  require_elements({first, first + 1});
   const std::uint64_t most = packing_.count(elements.size());
-  if (first + most > stored_end()) drain_if_local();
+  leases_->wait({first, first + most}, RangeLeases::Intent::kLease, space());
   std::optional<RangeLeases::Lease> lease;
   std::size_t bytes = 0;
-  {
+  while (!lease) {
+    require_elements({first, first + 1});
+    if (first + most > stored_end()) drain_if_local();
     const WritableRun run(*this, first, most, look_ahead(own_prefetcher(), first, access));
     bytes = run.view().copy(elements.data(), elements.size());
-    lease.emplace(*leases_, ItemRange{first, first + packing_.count(bytes)},
-                  RangeLeases::Kind::kRevocable);
+    const ItemRange span{first, first + packing_.count(bytes)};
+    lease.emplace(*leases_, span, RangeLeases::Kind::kSpan);
+    // A truncation or a rearrangement takes no pin, so one may have just missed the lease.
+    const auto stage = run.is_staged() ? std::unique_lock<Mutex>() : lock_stage();
+    if (span.end > end() || must_wait_to_write(span)) lease.reset();
   }
   std::memcpy(originals.data(), elements.data(), bytes);
   change(packing_.count(bytes));
@@ -346,31 +418,32 @@ std::uint64_t ChunkedSequence::update_some(std::uint64_t first, std::span<char> 
   return packing_.count(bytes);
 }
 
-// The holder of a lease may write its own elements, and others may once they have revoked it.
+// The holder of a lease may change its own elements, and others may once they have revoked it. The
+// span's elements still lie together, so any that the run lacks have been removed.
 void ChunkedSequence::write_changes(std::uint64_t first, std::string_view elements,
                                     std::string_view originals, Access access) {
-  const std::size_t size = packing_.element_bytes;
-  while (elements != originals) {
-    WritableRun run(*this, first, packing_.count(elements.size()), access);
-    const std::string_view present = run.view();
-    const auto differs = [&](std::string_view bytes, std::size_t at) {
-      return bytes.substr(at, size) != originals.substr(at, size);
-    };
-    if (originals.starts_with(present)) {
-      elements.copy(run.data(), present.size());
-    } else {
-      for (std::size_t at = 0; at < present.size(); at += size) {
-        if (differs(elements, at) && differs(present, at)) throw_conflict(first + at / size);
-      }
-      for (std::size_t at = 0; at < present.size(); at += size) {
-        if (differs(elements, at)) elements.copy(run.data() + at, size, at);
-      }
-    }
-    invalidate({first, first + packing_.count(present.size())});
-    first += packing_.count(present.size());
-    elements.remove_prefix(present.size());
-    originals.remove_prefix(present.size());
+  if (elements == originals) return;
+  std::optional<WritableRun> run;
+  try {
+    run.emplace(*this, first, packing_.count(elements.size()), access);
+  } catch (const std::out_of_range&) {  // NOLINT(bugprone-empty-catch): that is a conflict.
   }
+  const std::string_view present = run ? run->view() : std::string_view();
+  const std::size_t size = packing_.element_bytes;
+  const auto differs = [&](std::string_view bytes, std::size_t at) {
+    return at >= bytes.size() || bytes.substr(at, size) != originals.substr(at, size);
+  };
+  if (present == originals) {
+    elements.copy(run->data(), present.size());
+  } else {
+    for (std::size_t at = 0; at < elements.size(); at += size) {
+      if (differs(elements, at) && differs(present, at)) throw_conflict(first + at / size);
+    }
+    for (std::size_t at = 0; at < present.size(); at += size) {
+      if (differs(elements, at)) elements.copy(run->data() + at, size, at);
+    }
+  }
+  invalidate({first, first + packing_.count(present.size())});
 }
 
 void ChunkedSequence::store_run(WritePin& chunk, std::uint64_t first, std::string_view elements) {
@@ -378,10 +451,14 @@ void ChunkedSequence::store_run(WritePin& chunk, std::uint64_t first, std::strin
   invalidate({first, first + packing_.count(elements.size())});
 }
 
-// The writer's own copy of the line stays current, which is what makes std::sort bearable.
 void ChunkedSequence::store_one(WritableRun& run, std::uint64_t position,
                                 std::string_view element) {
   std::memcpy(run.data(), element.data(), element.size());
+  note_written(position, element);
+}
+
+// The writer's own copy of the line stays current, which is what makes std::sort bearable.
+void ChunkedSequence::note_written(std::uint64_t position, std::string_view element) {
   const std::uint64_t line = position >> packing_.line_shift;
   const std::uint64_t before = version(line).fetch_add(1, std::memory_order_acq_rel);
   if (packing_.line_shift == 0) return;

@@ -16,6 +16,8 @@
 #include "containers/thread_state.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::detail {
@@ -56,7 +58,9 @@ void ChunkedSequence::open() {
   intact_ = positions;
   begin_ = positions.begin;
   end_ = stored_end_ = positions.end;
-  undo_ = UndoCopy::left_in(*this);
+  // An opening that failed may have left the undo half done, with its record already erased.
+  if (!undo_) undo_ = UndoCopy::left_in(*this);
+  undo_pending_ = undo_ != nullptr;
   resume_undo();
   ledger_->finish_opening();
   opened_.store(true, std::memory_order_release);
@@ -71,6 +75,7 @@ void ChunkedSequence::refuse_calls() noexcept {
 // need not show in this flush's header.
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
+  if (undo_pending_) resume_undo();  // Or a restart would undo what this flush confirms.
   if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
     try {
       space().write(containers::bytes_of(packing_.chunk_of(first_staged)));  // Only to fetch it.
@@ -134,6 +139,13 @@ std::unique_lock<Mutex> ChunkedSequence::lock_after_rearranging() {
     std::unique_lock lock = lock_for_undo();
     if (!must_wait_to_write(kPastEveryElement)) return lock;
   }
+}
+
+std::unique_lock<Mutex> ChunkedSequence::lock_to_move_ends() {
+  if (is_rearranged_by_caller()) {
+    throw UsageError("elements cannot be added or removed inside sort() or rearrange()");
+  }
+  return lock_after_rearranging();
 }
 
 std::uint64_t ChunkedSequence::settle() {
@@ -220,7 +232,7 @@ bool ChunkedSequence::try_stage(std::string_view elements) {
 void ChunkedSequence::append(std::string_view elements) {
   require_outside_group();
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = lock_after_flush();
+    const auto lock = lock_to_move_ends();
     if (packing_.packed() && (elements.empty() || try_stage(elements))) return;
     if (try_cover(deposit, end(), elements)) return append_covered(deposit, elements);
   }
@@ -235,8 +247,9 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
     position += placed;
     elements.remove_prefix(packing_.packed() ? placed * packing_.element_bytes : elements.size());
   } while (!elements.empty());
-  stored_end_.store(position, std::memory_order_release);
+  const auto stage = lock_stage();  // For those who see only the first of these two.
   end_.store(position, std::memory_order_release);
+  stored_end_.store(position, std::memory_order_release);
   if (!packing_.packed()) return;
   stage_limit_ = std::min(position + packing_.count(stage_.size()),
                           position - 1 + packing_.rest_of_chunk(position - 1));
@@ -245,7 +258,7 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
 void ChunkedSequence::push_front(std::string_view element) {
   require_outside_group();
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = lock_after_flush();
+    const auto lock = lock_to_move_ends();
     const std::uint64_t position = begin() - 1;
     for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
       intact->begin = std::max(intact->begin, begin());
@@ -257,43 +270,61 @@ void ChunkedSequence::push_front(std::string_view element) {
       deposit.release(packing_.chunk_of(position));
       place(position, element);
     }
-    return begin_.store(position, std::memory_order_release);
+    return move_front(position);
   }
 }
 
-bool ChunkedSequence::pop(End side, Take take) {
+bool ChunkedSequence::pop(End side, Take take, std::uint64_t keep) {
   require_outside_group();
-  const auto lock = lock_after_rearranging();
-  if (begin() == end()) return false;
-  trim_if_much_is_dead();
-  const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
-  const std::unique_lock stage = lock_if_staged(position);
-  if (stage) {
-    take({staged(position, packing_), packing_.element_bytes});
-  } else {
-    read_stored(position, visit(position, Access::kNormal, &pop_prefetcher_),
-                [&](std::string_view element) {
-                  take(element);
-                  if (packing_.packed()) return;
-                  pop_prefetcher_.saw_chunk_bytes(element.size());
-                  popped_bytes_ += element.size();
-                });
+  for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
+    const auto lock = lock_to_move_ends();
+    if (end() - begin() <= keep) return false;
+    trim_if_much_is_dead();
+    const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
+    const bool is_staged = position >= stored_end();
+    bool removed = false;
+    const auto take_and_remove = [&](std::string_view element) {
+      const auto stage = is_staged || side == End::kBack ? lock_stage() : std::unique_lock<Mutex>();
+      if (!removal.may_take({position, position + 1})) return;
+      take(element);
+      pause_point("sequence.popping");
+      remove(side, position);
+      removed = true;
+      if (packing_.packed()) return;
+      pop_prefetcher_.saw_chunk_bytes(element.size());
+      popped_bytes_ += element.size();
+    };
+    if (is_staged) {
+      take_and_remove({staged(position, packing_), packing_.element_bytes});
+    } else {
+      try_read_stored(position, visit(position, Access::kNormal, &pop_prefetcher_),
+                      take_and_remove);
+    }
+    if (removed) return true;
   }
-  remove(side, position);
-  return true;
 }
 
+// A write that holds one of the elements meanwhile counts as having come first.
 void ChunkedSequence::truncate(std::uint64_t size) {
   require_outside_group();
-  const auto lock = lock_after_rearranging();
-  if (size >= end() - begin()) return;
-  {
-    const auto stage = lock_stage();
-    cut_back(begin() + size);
+  for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
+    const auto lock = lock_to_move_ends();
+    if (size >= end() - begin()) return;
+    {
+      const auto stage = lock_stage();
+      if (!removal.may_take({begin() + size, end()})) continue;
+      cut_back(begin() + size);
+    }
+    // The sizes of these elements are unknown, so they might be worth freeing at once.
+    if (!packing_.packed()) popped_bytes_ = kMaxDeadBytes;
+    try {
+      const runtime::ErrorsUnheard by_the_caller;
+      trim_if_much_is_dead();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+      // The elements are gone, and the next flush frees their chunks.
+    }
+    return;
   }
-  // The sizes of these elements are unknown, so they might be worth freeing at once.
-  if (!packing_.packed()) popped_bytes_ = kMaxDeadBytes;
-  trim_if_much_is_dead();
 }
 
 void ChunkedSequence::trim_if_much_is_dead() {

@@ -1,12 +1,15 @@
 // Rearranging a sequence so that neither a crash nor an exception loses an element.
 #include <absl/cleanup/cleanup.h>
 
+#include <exception>
+
 #include "containers/chunk_ledger.hpp"
 #include "containers/deadlines.hpp"
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -23,48 +26,76 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
   }
   using containers::RangeLeases;
   const auto alone = containers::lock_with_deadline(space(), rearranging_mutex_);
-  const RangeLeases::Lease everything(*leases_, {0, UINT64_MAX}, RangeLeases::Kind::kFirm);
+  constexpr ItemRange kEverything{0, UINT64_MAX};
+  const RangeLeases::Lease lease(*leases_, kEverything, RangeLeases::Kind::kRearrangement);
   rearranger_ = &runtime::Scheduler::pins();
   const absl::Cleanup leave = [this] { rearranger_ = nullptr; };
   finish_undo();
+  while (leases_->blocks(kEverything, RangeLeases::Intent::kRemove)) {
+    leases_->wait(kEverything, RangeLeases::Intent::kRemove, space());
+  }
   ItemRange positions;
   {
     const auto lock = lock_after_flush();
+    // These send pushes and pops the slow way, where they find the lease.
+    stage_limit_ = 0;
+    note_writer();
     positions = {begin(), end()};
     if (positions.empty()) return;
     drain();
     // Under an older header, an element could move to a position that a restart does not see.
     if (unwrap(space()).is_flushed()) {
-      ledger_->save_new(take_snapshot(), intact_);
+      ledger_->save_new(positions, intact_);
+      take_snapshot();
       publish_snapshot();
       ledger_->wait_for_header();
     }
   }
   undo_ = std::make_unique<UndoCopy>(*this, positions);
+  std::exception_ptr error;  // A task must not yield while an exception is in flight.
   try {
     change(*undo_);
-    undo_->disarm();
   } catch (...) {
+    error = std::current_exception();
+  }
+  if (error) {
     finish_undo();
+    std::rethrow_exception(error);
+  }
+  try {
+    undo_->commit();
+  } catch (...) {
+    leave_undo_pending();  // To undo it now would be to wait for the pool a second time.
     throw;
   }
-  finish_undo();
+  try {
+    const runtime::ErrorsUnheard by_the_caller;
+    finish_undo();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The new order is saved, and the next write or flush frees the copy.
+  }
 }
 
+// Whoever holds the lock finishes the undo first, and may then keep it for long.
 void ChunkedSequence::resume_undo() {
-  const auto alone = containers::lock_with_deadline(space(), rearranging_mutex_);
-  finish_undo();
+  std::unique_lock alone(rearranging_mutex_, std::defer_lock);
+  containers::wait_with_deadline(space(),
+                                 [&] { return alone || !undo_pending_ || alone.try_lock(); });
+  if (alone) finish_undo();
+}
+
+void ChunkedSequence::leave_undo_pending() {
+  undo_pending_ = true;
+  if (!undo_->is_armed()) return;
+  elements_scrambled_ = true;
+  for (std::atomic<std::uint64_t>& version : versions_) ++version;
 }
 
 void ChunkedSequence::finish_undo() {
   if (!undo_) return;
-  undo_pending_ = true;
-  if (undo_->is_armed()) {
-    elements_scrambled_ = true;
-    for (std::atomic<std::uint64_t>& version : versions_) ++version;
-    undo_->write_back();
-    elements_scrambled_ = false;
-  }
+  leave_undo_pending();
+  if (undo_->is_armed()) undo_->write_back();
+  elements_scrambled_ = false;
   undo_->finish();
   undo_.reset();
   undo_pending_ = false;

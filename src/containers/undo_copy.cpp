@@ -36,8 +36,8 @@ struct BlockKey {
 void require_sound_shard(const ObjectSpace& space, std::string_view key) {
   if (!runtime::is_in_lost_shard(unwrap(space), key)) return;
   throw DataLost(
-      "a sequence cannot be rearranged, because the copy that guards its elements would lie in a "
-      "shard that has lost every copy");
+      "a sequence cannot be rearranged, because its elements or the copy that guards them would "
+      "lie in a shard that has lost every copy");
 }
 
 // A copy that is armed has a first block, so a record that is lost matters only if one exists.
@@ -198,18 +198,60 @@ void UndoCopy::arm_as_they_stand() {
   arm(0);
 }
 
+// A shard may have been lost since its blocks were made, or under a chunk that is still resident.
+void UndoCopy::require_sound_shards(Area area) const {
+  if (unwrap(space_).is_flushed()) require_sound_shard(space_, kRecordKey);
+  for (std::uint64_t block = 0; block < blocks_in_[area]; ++block) {
+    require_sound_shard(space_, BlockKey(area, block));
+  }
+  const Packing& packing = sequence_.packing_;
+  const std::uint64_t last = packing.chunk_of(record_.positions.end - 1);
+  for (std::uint64_t chunk = packing.chunk_of(record_.positions.begin); chunk <= last; ++chunk) {
+    require_sound_shard(space_, bytes_of(chunk));
+  }
+}
+
 void UndoCopy::arm(Area area) {
-  if (!armed_ && unwrap(space_).is_flushed()) require_sound_shard(space_, kRecordKey);
+  require_sound_shards(area);
   record_.area = area;
   record_.stream_blocks = streamed_ ? blocks_in_[area] : 0;
-  // No restart ever sees a temporary.
-  if (unwrap(space_).is_flushed()) {
-    const std::size_t bytes = streamed_ ? sizeof(Record) : offsetof(Record, stream_blocks);
-    space_.put(kRecordKey, bytes_of(record_).substr(0, bytes));
-    recorded_ = true;
-    space_.evict(kRecordKey);
-  }
+  if (unwrap(space_).is_flushed()) save_record();  // No restart ever sees a temporary.
   armed_ = true;
+}
+
+std::string_view UndoCopy::record_bytes() const {
+  return bytes_of(record_).substr(0, streamed_ ? sizeof(Record) : offsetof(Record, stream_blocks));
+}
+
+// It returns once the record is saved, and so also all that was to be saved first.
+void UndoCopy::save_record() {
+  if (record_in_doubt_) {
+    WritePin record = space_.write(kRecordKey, Access::kOnce);
+    unwrap(space_).resize(record, record_bytes().size(), record_bytes(), /*unpaid=*/true);
+  } else {
+    space_.put(kRecordKey, record_bytes());
+  }
+  recorded_ = true;
+  space_.evict(kRecordKey);
+  record_in_doubt_ = false;
+}
+
+void UndoCopy::erase_record() {
+  space_.erase(kRecordKey);
+  record_in_doubt_ = true;
+  pause_point("undo.erasing");
+  space_.evict(kRecordKey);
+  recorded_ = record_in_doubt_ = false;
+}
+
+// An erasure that waited behind the elements could take effect long after the call had failed.
+void UndoCopy::commit() {
+  if (recorded_) {
+    sequence_.save_first(record_.positions);
+    save_record();
+    erase_record();
+  }
+  armed_ = false;
 }
 
 void UndoCopy::for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit) {
@@ -235,6 +277,7 @@ void UndoCopy::write_back_to_full_pool() {
 }
 
 void UndoCopy::write_back() {
+  if (record_in_doubt_) save_record();
   try {
     for_each_part([this](auto part, auto bytes) { write_elements(part, bytes); });
   } catch (const PoolFull&) {
@@ -247,9 +290,7 @@ void UndoCopy::write_back() {
 void UndoCopy::finish() {
   if (recorded_) {
     sequence_.save_first(record_.positions);
-    space_.erase(kRecordKey);
-    space_.evict(kRecordKey);
-    recorded_ = false;
+    erase_record();
   }
   for (const Area area : {0, 1}) {
     for (std::uint64_t& made = blocks_made_[area]; made != 0; --made) erase(area, {made - 1, made});

@@ -7,6 +7,13 @@
 // Thread-safe. The main lock guards the ends and the ledger, and may be held while waiting for the
 // pool, so no call on an element waits for it. The stage's lock guards the staged elements, and is
 // never held while the library waits. The order is the main lock, a pin, the stage's lock.
+//
+// Who excludes whom:
+// - An element is *held* by a pin on its chunk or, while it is staged, by the stage's lock. A call
+//   holds its element first, and only then asks whether it is in the sequence, and is leased.
+// - A pop is a write of its element: it holds it until the end has moved, and honours leases.
+// - A call that changes elements in several steps has a lease (src/containers/range_leases.hpp).
+//   That of a rearrangement covers every position, so pushes wait for it too.
 #pragma once
 
 #include <algorithm>
@@ -93,10 +100,19 @@ class ChunkedSequence final : public SharedState {
 
   std::uint64_t begin() const { return begin_.load(std::memory_order_acquire); }
   std::uint64_t end() const { return end_.load(std::memory_order_acquire); }
+  /// Both ends at one instant.
+  ItemRange positions() const {
+    while (true) {
+      const Front seen = front();
+      const std::uint64_t last = end();
+      if (is_still(seen)) [[likely]] {
+        return {seen.position, last};
+      }
+    }
+  }
   std::uint64_t size() const {
     require_open();
-    const std::uint64_t first = begin();
-    return std::max(end(), first) - first;
+    return positions().size();
   }
 
   /// Whether `newest_line` is a current copy of the element's line.
@@ -123,7 +139,17 @@ class ChunkedSequence final : public SharedState {
     }
     return lines->bytes[slot].data() + offset;
   }
-  /// These two do the usual case of a push or a pop, or nothing and return false.
+  /// These three do the usual case of their calls, or nothing and return false.
+  template <Packing kPacking>
+  bool try_read_nth(End side, std::uint64_t index, void* element) const {
+    if (side == End::kBack) return false;  // It is usually staged.
+    const Front seen = front();
+    const char* const bytes =
+        cached<kPacking>(seen.position + std::min<std::uint64_t>(index, INT64_MAX));
+    if (bytes == nullptr) return false;
+    std::memcpy(element, bytes, kPacking.element_bytes);
+    return is_still(seen);
+  }
   template <Packing kPacking>
   bool try_push_back(const void* element) {
     require_outside_group();
@@ -141,15 +167,15 @@ class ChunkedSequence final : public SharedState {
     require_outside_group();
     require_open();
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock || begin() == end() || rearranger_.load(std::memory_order_relaxed) != nullptr)
-      return false;
+    if (!lock || begin() == end()) return false;
     const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
     if (position % kPacking.chunk_elements() == 0) return false;
-    std::unique_lock stage(stage_mutex_, std::defer_lock);
-    const char* const bytes = position < stored_end() ? cached<kPacking>(position)
-                              : stage.try_lock()      ? staged(position, kPacking)
-                                                      : nullptr;
-    if (bytes == nullptr || undo_pending_.load(std::memory_order_relaxed)) return false;
+    // It takes no pin, so it is only for a sequence whose elements nobody writes.
+    const std::unique_lock stage(stage_mutex_, std::try_to_lock);
+    if (!stage || has_had_writer_.load(std::memory_order_relaxed)) return false;
+    const char* const bytes =
+        position < stored_end() ? cached<kPacking>(position) : staged(position, kPacking);
+    if (bytes == nullptr) return false;
     std::memcpy(element, bytes, kPacking.element_bytes);
     remove(side, position);
     return true;
@@ -173,17 +199,36 @@ class ChunkedSequence final : public SharedState {
   };
 
   /// Calls that name a position throw `std::out_of_range` unless it holds an element.
+  void require_elements(ItemRange positions) {
+    if (positions.begin < begin() || positions.empty() || positions.end > stored_end() ||
+        elements_scrambled_.load(std::memory_order_relaxed)) [[unlikely]] {
+      require_elements_slowly(positions);
+    }
+  }
   void read(std::uint64_t position, Access access, Take take);
+  /// Reads the element that is `index` from that end at one instant.
+  void read_nth(End side, std::uint64_t index, Take take);
   void write(std::uint64_t position, std::string_view element);
   /// `change` runs under the chunk's write pin, and returns the new bytes.
   void update(std::uint64_t position, FunctionRef<std::string_view(std::string_view)> change);
+  struct Element {
+    ChunkedSequence* sequence;
+    std::uint64_t position;
+
+    bool operator==(const Element&) const = default;
+  };
+  /// Exchanges two elements of one type, or changes nothing. `moving` gets each just before.
+  static void swap_elements(Element a, Element b, Take moving);
+  /// No other caller removes these elements while `write` runs.
+  void keep_during(ItemRange positions, FunctionRef<void()> write);
   /// For packed elements only. Each is atomic for a chunk at a time.
   void read_run(std::uint64_t first, std::span<char> elements, Access access);
   void write_run(std::uint64_t first, std::string_view elements, Access access);
   /// Reads at least one element and at most the rest of its chunk, and returns how many.
   std::uint64_t read_some(std::uint64_t first, std::span<char> elements, Access access);
   /// The same, and then writes back those that `change(count)` has changed. `originals` is scratch
-  /// space of the same size. Throws `UsageError` if one of them has also been written meanwhile.
+  /// space of the same size. Throws `UsageError` if one of them has been written or removed
+  /// meanwhile.
   std::uint64_t update_some(std::uint64_t first, std::span<char> elements,
                             std::span<char> originals, FunctionRef<void(std::uint64_t)> change,
                             Access access);
@@ -191,7 +236,8 @@ class ChunkedSequence final : public SharedState {
   /// If one of these throws, the sequence is as it was. `append` takes any number of packed ones.
   void append(std::string_view elements);
   void push_front(std::string_view element);
-  bool pop(End side, Take take);
+  /// Returns false if there are no more than `keep` elements.
+  bool pop(End side, Take take, std::uint64_t keep = 0);
   /// Keeps the first `size` elements.
   void truncate(std::uint64_t size);
 
@@ -220,6 +266,24 @@ class ChunkedSequence final : public SharedState {
     bool in_run = false;
   };
 
+  struct Front {
+    std::uint64_t moves;
+    std::uint64_t position;
+  };
+
+  Front front() const { return {front_moves_.load(std::memory_order_acquire), begin()}; }
+  // A move is counted before it is made, so the front cannot have gone and come back unseen.
+  bool is_still(Front seen) const {
+    return begin() == seen.position && front_moves_.load(std::memory_order_relaxed) == seen.moves;
+  }
+  void move_front(std::uint64_t position) {
+    front_moves_.store(front_moves_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+    begin_.store(position, std::memory_order_release);
+  }
+  /// Whether the position has an element, and that is what its chunk holds.
+  bool is_stored(std::uint64_t position) const {
+    return position >= begin() && position < stored_end() && !elements_scrambled_;
+  }
   std::uint64_t stored_end() const { return stored_end_.load(std::memory_order_acquire); }
   std::atomic<std::uint64_t>& version(std::uint64_t line) const {
     return versions_[line % kVersions];
@@ -230,14 +294,13 @@ class ChunkedSequence final : public SharedState {
   char* staged(std::uint64_t position, Packing packing) {
     return stage_.data() + (position - stored_end()) * packing.element_bytes;
   }
-  // These two need the stage's lock if they remove anything that is staged.
+  // These two need the stage's lock, except to remove a stored element from the front.
   void remove(End side, std::uint64_t position) {
     if (side == End::kBack) return cut_back(position);
-    begin_.store(position + 1, std::memory_order_release);
+    move_front(position + 1);
     count_removal();
   }
   void cut_back(std::uint64_t new_end) {
-    end_.store(new_end, std::memory_order_release);
     if (new_end < stored_end()) {
       stored_end_.store(new_end, std::memory_order_release);
       stage_limit_ = 0;
@@ -245,6 +308,7 @@ class ChunkedSequence final : public SharedState {
         intact->end = std::min(intact->end, new_end);
       }
     }
+    end_.store(new_end, std::memory_order_release);
     count_removal();
   }
   void count_removal() {
@@ -252,13 +316,13 @@ class ChunkedSequence final : public SharedState {
       note_removal();
     removals_.store(removals_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
-
-  void require_elements(ItemRange positions) {
-    if (positions.begin < begin() || positions.empty() || positions.end > stored_end() ||
-        elements_scrambled_.load(std::memory_order_relaxed)) [[unlikely]] {
-      require_elements_slowly(positions);
-    }
+  void note_writer() {
+    if (!has_had_writer_.load(std::memory_order_acquire)) [[unlikely]]
+      note_first_writer();
   }
+  void note_first_writer();
+
+  std::uint64_t position_of(End side, std::uint64_t index) const;
   void require_elements_slowly(ItemRange positions);
   std::unique_lock<Mutex> lock_stage();
   /// Holds nothing if the element is in its chunk.
@@ -273,18 +337,29 @@ class ChunkedSequence final : public SharedState {
   Access look_ahead(Prefetcher& prefetcher, std::uint64_t position, Access access) const;
   Prefetcher& own_prefetcher() const;
   Visit visit(std::uint64_t position, Access access, Prefetcher* prefetcher = nullptr) const;
-  void read_stored(std::uint64_t position, Visit visit, Take take);
+  /// These two give nothing if the element has left its chunk.
+  bool try_read_stored(std::uint64_t position, Visit visit, Take take);
   ReadPin read_chunk(std::uint64_t position, Access access) const;
+  /// `seen` is the version that the element's line had before the pin.
+  void lend(const ReadPin& chunk, std::uint64_t position, Visit visit, std::uint64_t seen,
+            Take take);
+  void check_chunk(bool exists, std::string_view bytes) const;
   WritePin write_chunk(std::uint64_t position, Access access) const;
   void store_run(WritePin& chunk, std::uint64_t first, std::string_view elements);
   void store_one(WritableRun& run, std::uint64_t position, std::string_view element);
+  void note_written(std::uint64_t position, std::string_view element);
   void invalidate(ItemRange positions);
+  void prepare_to_swap(std::uint64_t position);
+  static bool try_swap_packed(const std::array<Element, 2>& pair, Take moving);
+  static bool try_swap_unpacked(const std::array<Element, 2>& pair, Take moving);
 
   std::unique_lock<Mutex> lock_after_flush();
   /// The same, but it does not first finish an undo.
   std::unique_lock<Mutex> lock_for_undo();
   /// The same as the first, once no other caller is rearranging the sequence.
   std::unique_lock<Mutex> lock_after_rearranging();
+  /// The same, but it refuses a caller who is rearranging it.
+  std::unique_lock<Mutex> lock_to_move_ends();
   std::unique_lock<Mutex> lock_for_flush();
   /// These two need the lock. In between, the ledger's `save_new` does not.
   ItemRange take_snapshot();
@@ -305,6 +380,7 @@ class ChunkedSequence final : public SharedState {
   void trim_if_much_is_dead();
 
   void resume_undo();
+  void leave_undo_pending();
   void finish_undo();
   void overwrite(ItemRange positions, std::string_view elements);
   void save_first(ItemRange positions) const;
@@ -315,9 +391,12 @@ class ChunkedSequence final : public SharedState {
   /// Not the main lock, because opening may flush.
   Mutex open_mutex_;
   std::atomic<bool> opened_{false};
-  /// An undo is unfinished, so writers finish it first. Readers do too while the second is set.
+  /// An undo is unfinished, so writers and flushes finish it first. Readers do too while the
+  /// second is set.
   std::atomic<bool> undo_pending_{false};
   std::atomic<bool> elements_scrambled_{false};
+  /// Whether an element has ever been written in place. It is set under the stage's lock.
+  std::atomic<bool> has_had_writer_{false};
   std::unique_ptr<containers::RangeLeases> leases_;
   /// Positions from here to the end are in the stage.
   std::atomic<std::uint64_t> stored_end_{0};
@@ -329,6 +408,7 @@ class ChunkedSequence final : public SharedState {
   Mutex stage_mutex_;
   /// Whose callback is running under the stage's lock, if anyone's.
   std::atomic<const void*> stage_writer_{nullptr};
+  std::atomic<std::uint64_t> front_moves_{0};
   std::atomic<std::uint64_t> begin_{0};
   std::atomic<std::uint64_t> end_{0};
   std::atomic<bool> flush_waits_{false};

@@ -5,10 +5,12 @@
 #include <concepts>
 #include <memory>
 #include <optional>
+#include <string_view>
 #include <type_traits>
 #include <utility>
 
 #include "farheap/detail/owning_writes.hpp"
+#include "farheap/errors.hpp"
 
 namespace farheap::detail {
 
@@ -104,25 +106,24 @@ class ElementRef : public ElementRefBase {
     return update([](T& value) { return value--; });
   }
 
+  // Each swap is atomic, and changes nothing if it throws.
   // NOLINTBEGIN(*-noexcept-swap,bugprone-exception-escape): a swap may fetch.
   friend void swap(const ElementRef& a, const ElementRef& b) {
     if constexpr (HoldsClaims<T>) {
-      if (!a.place_.is_rearranging()) return a.swap_owners(b);
+      if (!a.place_.is_rearranged_with(b.place_)) return a.swap_owners(b);
     }
-    T value = a.load();
-    swap(value, b);
-    a.store(value);
+    a.place_.swap_with(b.place_, [](std::string_view /*value*/) {});
   }
   friend void swap(T& a, const ElementRef& b) {
     if constexpr (HoldsClaims<T>) {
-      if (!b.place_.is_rearranging()) {
-        a = b.exchange(a);
+      if (b.place_.is_rearranging()) {
+        T value = b.load();
+        b.store(a);
+        a = std::move(value);
         return;
       }
     }
-    T value = b.load();
-    b.store(a);
-    a = std::move(value);
+    a = b.exchange(a);
   }
   friend void swap(const ElementRef& a, T& b) { swap(b, a); }
   // NOLINTEND(*-noexcept-swap,bugprone-exception-escape)
@@ -152,7 +153,7 @@ class ElementRef : public ElementRefBase {
  private:
   // Returns the old value, with its claims.
   T exchange(const T& value) const {
-    const ValueChange keeps_moves_open;
+    [[maybe_unused]] const OwningChange<T> keeps_moves_open;
     std::optional<T> old;
     try {
       place_.update([&](T& stored) {
@@ -165,20 +166,15 @@ class ElementRef : public ElementRefBase {
     }
     return std::move(*old);
   }
-  // The two may share a far object, so they are written in turn, and one stands empty meanwhile.
   void swap_owners(const ElementRef& other) const {
-    if (place_.is_same(other.place_)) return;
-    T empty = load();
-    for_each_owning_field(empty, [](const AnyOwningField& field) { *field.content = {}; });
-    const T mine = exchange(empty);
-    std::optional<T> theirs;
-    try {
-      theirs.emplace(other.exchange(mine));
-    } catch (...) {
-      store(mine);
-      throw;
+    if (place_.is_rearranging() || other.place_.is_rearranging()) {
+      throw UsageError("rearrange() may only move elements within their own container");
     }
-    store(*theirs);
+    const ValueChange keeps_moves_open;
+    place_.swap_with(other.place_, [](std::string_view value) {
+      for_each_owning_field(Stored<T>::load(value),
+                            [](const AnyOwningField& field) { start_move(field.claim.id); });
+    });
   }
 
   Place place_;

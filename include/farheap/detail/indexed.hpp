@@ -41,12 +41,15 @@ class Indexed {
   bool empty() const { return size() == 0; }
 
   reference operator[](size_type index) { return reference(place(index)); }
-  T operator[](size_type index) const { return place(index).load(); }
+  T operator[](size_type index) const { return at(index); }
   T at(size_type index) const { return place(index).load(); }
   reference front() { return *begin(); }
-  T front() const { return *begin(); }
-  reference back() { return (*this)[size() - 1]; }
-  T back() const { return (*this)[size() - 1]; }
+  T front() const { return nth(End::kFront, 0); }
+  reference back() {
+    const ItemRange all = sequence_->positions();
+    return reference({sequence_.get(), all.empty() ? all.end : all.end - 1});
+  }
+  T back() const { return nth(End::kBack, 0); }
 
   iterator begin() { return iterator({sequence_.get(), sequence_->begin()}); }
   iterator end() { return iterator({sequence_.get(), sequence_->end()}); }
@@ -61,7 +64,7 @@ class Indexed {
   /// The fastest way through the elements: one pass, which leaves what is resident alone. It sees
   /// every write that ends before it reaches the element.
   auto scan() const {
-    const ItemRange all{sequence_->begin(), sequence_->end()};
+    const ItemRange all = sequence_->positions();
     if constexpr (Packed<T>) {
       return ChunkScan<T>(*sequence_, all, Access::kOnce);
     } else {
@@ -110,15 +113,15 @@ class Indexed {
   /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
   /// though either may leave them in any order. It borrows an eighth of the local budget. It needs
   /// room in the pool for a copy, and without that throws `PoolFull` and changes nothing.
-  /// Other threads' writes and pops wait for it. The result is saved when it returns.
+  /// Other threads' writes, pushes and pops wait for it. The result is saved when it returns.
   template <class Compare = std::less<>>
   void sort(Compare less = {}) {
     sequence_->rearrange(
         [&](UndoCopy& copy) { MergeSort<T, Compare>(copy, space_, std::move(less)).sort(); });
   }
   /// Calls `change()`, which may move the elements about with any algorithm, as one write: after a
-  /// crash or an exception in it, they are all as they were. `change` must not add, remove or free
-  /// any. The other rules of `sort` apply.
+  /// crash or an exception in it, they are all as they were. `change` must not free any, and
+  /// gets `UsageError` if it adds or removes one. The other rules of `sort` apply.
   void rearrange(FunctionRef<void()> change) {
     sequence_->rearrange([&](UndoCopy& copy) {
       copy.arm_as_they_stand();
@@ -143,14 +146,26 @@ class Indexed {
   ChunkedSequence& sequence() const { return *sequence_; }
   void truncate(size_type new_size) {
     if constexpr (HoldsClaims<T>) {
-      const auto remove_last = [&](auto take) { return sequence_->pop(End::kBack, take); };
+      const auto remove_last = [&](auto take) {
+        return sequence_->pop(End::kBack, take, new_size);
+      };
       while (size() > new_size) {
         const ValueChange frees_come_together;
-        for (size_type i = 0; i < kDropsPerBatch && size() > new_size; ++i) drop<T>(remove_last);
+        for (size_type i = 0; i < kDropsPerBatch && drop<T>(remove_last);) ++i;
       }
     } else {
       sequence_->truncate(new_size);
     }
+  }
+  /// The element that is `index` from that end, however other threads move the ends.
+  T nth(End side, size_type index) const {
+    if constexpr (Packed<T>) {
+      std::array<char, sizeof(T)> bytes;
+      if (sequence_->try_read_nth<kPackingOf<T>>(side, index, bytes.data())) {
+        return std::bit_cast<T>(bytes);
+      }
+    }
+    return load<T>([&](ChunkedSequence::Take take) { sequence_->read_nth(side, index, take); });
   }
   Taken<T> pop(End side) {
     if constexpr (Packed<T> && !HoldsClaims<T>) {

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string_view>
 
 #include "farheap/function_ref.hpp"
@@ -30,17 +29,24 @@ class LinkedNodes {
   virtual std::uint64_t size() const = 0;
   virtual Id neighbour(Id id, Side side, Access access) const = 0;
   virtual void read(Id id, Access access, Take take) const = 0;
+  /// Reads the node on that side of the end. Throws `std::out_of_range` if the list is empty.
+  virtual void read_outermost(Side side, Take take) const = 0;
+  /// Calls `visit` with a copy of each value in turn, and again if that returns false. Any node may
+  /// be erased meanwhile.
+  virtual void walk(FunctionRef<bool(Id, std::string_view)> visit) = 0;
   /// It holds no pin while it waits for the pool.
   virtual void write(Id id, std::string_view value) = 0;
   /// `change` runs under the node's write pin, and returns the new bytes.
   virtual void update(Id id, FunctionRef<std::string_view(std::string_view)> change) = 0;
+  /// Exchanges two values, or changes nothing. `moving` gets each just before.
+  virtual void swap_values(Id id, LinkedNodes& other_list, Id other, Take moving) = 0;
 
   /// Adds a node on that side of `id`, and returns it.
   virtual Id insert(Id id, Side side, std::string_view value) = 0;
   /// Returns the node that followed.
   virtual Id erase(Id id, Take take) = 0;
-  /// The same, but it does nothing unless the node's value is `expected`.
-  virtual std::optional<Id> erase_if_equal(Id id, std::string_view expected, Take take) = 0;
+  /// The same, but it returns false unless the node is there, with the value `expected`.
+  virtual bool erase_if_equal(Id id, std::string_view expected, Take take) = 0;
   /// Erases the node on that side of the end. Returns false if the list is empty.
   virtual bool pop(Side side, Take take) = 0;
 

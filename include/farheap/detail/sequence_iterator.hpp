@@ -61,8 +61,11 @@ struct SequencePlace {
   }
   /// Elements then move as copies, and their claims stay with the sequence.
   bool is_rearranging() const { return sequence->is_rearranged_by_caller(); }
-  bool is_same(const SequencePlace& other) const {
-    return sequence == other.sequence && position == other.position;
+  bool is_rearranged_with(const SequencePlace& other) const {
+    return sequence == other.sequence && is_rearranging();
+  }
+  void swap_with(const SequencePlace& other, ChunkedSequence::Take moving) const {
+    ChunkedSequence::swap_elements({sequence, position}, {other.sequence, other.position}, moving);
   }
   bool is_local() const { return sequence->is_local(position); }
   void evict() const { sequence->evict(position); }

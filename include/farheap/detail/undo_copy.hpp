@@ -81,8 +81,8 @@ class UndoCopy {
   void arm_as_they_stand();
   /// The area has all the elements, in any order. Only after this may the sequence change.
   void arm(Area area);
-  /// The sequence has all its elements again.
-  void disarm() { armed_ = false; }
+  /// Saves the new order, and only then disarms the copy. If it throws, the copy is still armed.
+  void commit();
   bool is_armed() const { return armed_; }
   /// Disarms it by putting the copy in the sequence. If it throws, call it again before any use.
   void write_back();
@@ -99,6 +99,10 @@ class UndoCopy {
   };
 
   ItemRange positions_of(std::uint64_t part) const;
+  void require_sound_shards(Area area) const;
+  std::string_view record_bytes() const;
+  void save_record();
+  void erase_record();
   void put(Area area, std::string_view block);
   void prefetch(Area area, ItemRange blocks) const;
   void for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit);
@@ -109,6 +113,8 @@ class UndoCopy {
   Record record_;
   bool armed_ = false;
   bool recorded_ = false;
+  /// The record's erasure has been sent, and may or may not have been saved.
+  bool record_in_doubt_ = false;
   bool streamed_;
   /// For each area: the blocks that its last writer made, and the most that any has made.
   std::array<std::uint64_t, 2> blocks_in_{};

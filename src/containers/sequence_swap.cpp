@@ -1,0 +1,88 @@
+// Exchanging two elements, of one sequence or of two, while both are held.
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <mutex>
+
+#include "containers/pinned_together.hpp"
+#include "farheap/detail/chunked_sequence.hpp"
+
+namespace farheap::detail {
+
+void ChunkedSequence::swap_elements(Element a, Element b, Take moving) {
+  require_outside_group();
+  if (std::less()(b.sequence, a.sequence)) std::swap(a, b);  // The order of their stages' locks.
+  const std::array pair{a, b};
+  do {
+    for (const auto& [sequence, position] : pair) sequence->prepare_to_swap(position);
+    if (a == b) return;
+  } while (!(a.sequence->packing_.packed() ? try_swap_packed(pair, moving)
+                                           : try_swap_unpacked(pair, moving)));
+}
+
+void ChunkedSequence::prepare_to_swap(std::uint64_t position) {
+  const ItemRange one{position, position + 1};
+  if (must_wait_to_write(one)) wait_to_write(one);
+  require_elements(one);
+  note_writer();
+  visit(position, Access::kNormal);
+}
+
+bool ChunkedSequence::try_swap_unpacked(const std::array<Element, 2>& pair, Take moving) {
+  const auto object = [](const Element& element) {
+    return containers::NumberedObject{&element.sequence->space(), element.position};
+  };
+  const auto is_writable = [](const Element& element, const WritePin& pin) {
+    const auto& [sequence, position] = element;
+    if (sequence->must_wait_to_write({position, position + 1})) return false;
+    if (!sequence->is_stored(position)) return false;
+    sequence->check_chunk(pin.exists(), pin.view());
+    return true;
+  };
+  const auto are_writable = [&](const WritePin& a, const WritePin& b) {
+    return is_writable(pair[0], a) && is_writable(pair[1], b);
+  };
+  return containers::try_swap_values({object(pair[0]), object(pair[1])}, 0, are_writable, moving);
+}
+
+bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take moving) {
+  const Packing& packing = pair[0].sequence->packing_;
+  std::array<containers::NumberedObject, 2> chunks;
+  for (const std::size_t i : {0, 1}) {
+    const auto& [sequence, position] = pair[i];
+    if (position >= sequence->stored_end()) continue;
+    chunks[i] = {&sequence->space(), packing.chunk_of(position)};
+  }
+  std::array<WritePin, 2> pins;
+  containers::pin_together(chunks, pins);
+  const auto pin_of = [&](std::size_t i) -> WritePin& { return pins[pins[i].is_held() ? i : 0]; };
+
+  std::array<std::unique_lock<Mutex>, 2> stages;
+  std::array<char*, 2> bytes{};
+  for (const std::size_t i : {0, 1}) {
+    const auto& [sequence, position] = pair[i];
+    const bool was_staged = chunks[i].space == nullptr;
+    if (was_staged && stages[0].mutex() != &sequence->stage_mutex_) {
+      stages[i] = sequence->lock_stage();
+    }
+    if (sequence->must_wait_to_write({position, position + 1})) return false;
+    if (was_staged) {
+      if (position < sequence->stored_end() || !sequence->positions().contains(position)) {
+        return false;
+      }
+      bytes[i] = sequence->staged(position, packing);
+    } else {
+      if (!sequence->is_stored(position)) return false;
+      sequence->check_chunk(pin_of(i).exists(), pin_of(i).view());
+      bytes[i] = &pin_of(i).bytes()[packing.chunk_offset(position)];
+    }
+  }
+  for (const char* element : bytes) moving({element, packing.element_bytes});
+  std::swap_ranges(bytes[0], bytes[0] + packing.element_bytes, bytes[1]);
+  for (const std::size_t i : {0, 1}) {
+    pair[i].sequence->note_written(pair[i].position, {bytes[i], packing.element_bytes});
+  }
+  return true;
+}
+
+}  // namespace farheap::detail

@@ -1,0 +1,103 @@
+// A swap of two elements happens whole or not at all.
+#include "farheap/list.hpp"
+#include "farheap/unique_ptr.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::swaps {
+
+struct Document {
+  std::string text;
+  UniqueField<std::uint64_t> extra;
+};
+
+namespace {
+
+constexpr std::uint64_t kPairs = 6;
+
+std::string text_of(std::uint64_t number) {
+  return pattern(number, number % 2 == 0 ? 10 : 600'000);
+}
+std::string_view text_in(std::string_view text) { return text; }
+std::string_view text_in(const Document& document) { return document.text; }
+
+template <class Far>
+class SwapTest : public SmallHeapTest {
+ protected:
+  using T = typename Far::value_type;
+
+  cluster::ClusterOptions pool_options() const override {
+    return {.server = {.capacity_bytes = 32U << 20}};
+  }
+  Far open() { return heap().template root<Far>("far"); }
+  Far filled() {
+    Far far = open();
+    for (std::uint64_t i = 0; i < 2 * kPairs; ++i) {
+      if constexpr (std::is_same_v<T, Document>) {
+        far.push_back(Document{text_of(i), make_unique<std::uint64_t>(heap(), i)});
+      } else {
+        far.push_back(text_of(i));
+      }
+    }
+    return far;
+  }
+  void expect_after_reopening(const std::vector<std::uint64_t>& numbers) {
+    close_heap();
+    const Far far = open();
+    ASSERT_EQ(far.size(), numbers.size());
+    auto number = numbers.begin();
+    for (const T& element : far) {
+      EXPECT_TRUE(text_in(element) == text_of(*number)) << *number;
+      if constexpr (std::is_same_v<T, Document>) {
+        EXPECT_EQ(element.extra.load(), *number);
+      }
+      ++number;
+    }
+  }
+  /// Swaps each pair that it can, and returns the order that results.
+  std::vector<std::uint64_t> swap_pairs(Far& far, int& refused) {
+    std::vector<std::uint64_t> numbers;
+    for (auto at = far.begin(); at != far.end(); std::advance(at, 2)) {
+      const std::uint64_t first = numbers.size();
+      try {
+        swap(*at, *std::next(at));
+        numbers.insert(numbers.end(), {first + 1, first});
+      } catch (const PoolFull&) {
+        numbers.insert(numbers.end(), {first, first + 1});
+        ++refused;
+      }
+    }
+    return numbers;
+  }
+};
+
+using Swapped =
+    ::testing::Types<Vector<std::string>, Vector<Document>, List<std::string>, List<Document>>;
+TYPED_TEST_SUITE(SwapTest, Swapped);
+
+TYPED_TEST(SwapTest, ExchangesRemoteElementsOfAnySize) {
+  this->filled();
+  this->close_heap();
+  TypeParam far = this->open();
+  int refused = 0;
+  const std::vector<std::uint64_t> numbers = this->swap_pairs(far, refused);
+  swap(far.front(), far.front());
+  EXPECT_EQ(refused, 0);
+  this->expect_after_reopening(numbers);
+}
+
+TYPED_TEST(SwapTest, ChangesNothingIfThePoolIsFull) {
+  TypeParam far = this->filled();
+  const auto fill = [&] {
+    while (true) this->heap().template make<std::string>(std::string(10'000, 'y'));
+  };
+  EXPECT_THROW(fill(), PoolFull);
+  this->heap().flush();
+  int refused = 0;
+  const std::vector<std::uint64_t> numbers = this->swap_pairs(far, refused);
+  EXPECT_GT(refused, 0);
+  this->expect_after_reopening(numbers);
+}
+
+}  // namespace
+}  // namespace farheap::testing::swaps
