@@ -37,6 +37,7 @@ protocol::Ownership CoordinatorLink::ownership() const {
 }
 
 std::exception_ptr CoordinatorLink::unavailable(const std::string& what) const {
+  if (!accepted_ && refusal_) return refusal_;
   return make_error<Unavailable>(what + " within " + format_duration(context_.timeout) + ": " +
                                  trouble_);
 }
@@ -44,6 +45,7 @@ std::exception_ptr CoordinatorLink::unavailable(const std::string& what) const {
 void CoordinatorLink::on_frame(std::string_view frame) {
   const auto message = protocol::decode_control(frame);
   const auto* reply = message ? std::get_if<protocol::HeapReply>(&*message) : nullptr;
+  accepted_ = accepted_ || message.has_value();
   if (reply == nullptr || reply->request != heartbeat_) heard_at_ = context_.now;
   if (reply != nullptr && reply->verdict != Verdict::kNotLeader) leader_heard_at_ = context_.now;
   if (!message) {
@@ -83,7 +85,15 @@ void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
 
 void CoordinatorLink::on_end(const LinkEnd& end) {
   context_.heed(end);
+  if (end.refused() && !accepted_) note_refusal(end);
   move_on(end.message);
+}
+
+void CoordinatorLink::note_refusal(const LinkEnd& end) {
+  refusal_ = end.kind == LinkEnd::Kind::kWrongKey ? make_error<AccessDenied>(end.message)
+                                                  : make_error<InvalidArgument>(end.message);
+  refusers_.insert(addresses_[address_]);
+  if (refusers_ == std::set(addresses_.begin(), addresses_.end())) context_.fail(refusal_);
 }
 
 void CoordinatorLink::move_on(std::string trouble) {

@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -71,6 +72,7 @@ class CoordinatorLink {
   };
 
   void on_reply(const protocol::HeapReply& reply);
+  void note_refusal(const LinkEnd& end);
   void watch_if_needed();
   void beat_if_idle();
   /// Nothing waits but a heartbeat, so there is no hurry.
@@ -91,6 +93,11 @@ class CoordinatorLink {
   unsigned failures_ = 0;  // Since a leader last answered, as is the next.
   unsigned timeouts_ = 0;
   std::string trouble_;
+
+  // Until a coordinator has accepted this client, a refusal may be the fault of either.
+  bool accepted_ = false;
+  std::set<std::string> refusers_;
+  std::exception_ptr refusal_;
 
   std::map<std::uint64_t, Pending> pending_;
   std::uint64_t last_request_ = 0;

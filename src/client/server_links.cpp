@@ -181,7 +181,10 @@ std::vector<RouteTable::Server> ServerLinks::ready_servers() const {
 std::exception_ptr ServerLinks::unavailable(const std::string& what) const {
   std::string cause = "the pool is busy or under repair";
   for (const auto& [server, peer] : peers_) {
-    if (unreachable(server)) cause = "the server at " + peer.address + " does not answer";
+    if (!unreachable(server)) continue;
+    cause =
+        "the server at " + peer.address +
+        (peer.refusal.empty() ? " does not answer" : " is set up wrongly (" + peer.refusal + ")");
   }
   for (const auto& [server, peer] : peers_) {
     if (!peer.local_trouble.empty()) cause = peer.local_trouble;
@@ -260,6 +263,7 @@ void ServerLinks::on_end(LinkId link, const LinkEnd& end) {
   if (Peer* peer = find_link(link)) {
     context_.heed(end);
     peer->local_trouble = end.kind == LinkEnd::Kind::kNoDescriptor ? end.message : "";
+    peer->refusal = end.refused() ? end.message : "";
     disconnect(*peer);
   }
 }
@@ -285,6 +289,7 @@ void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
     peer.welcomed = true;
     peer.greeting_time = context_.now - peer.dialled_at;
     peer.local_trouble.clear();
+    peer.refusal.clear();
     peer.channels = welcome->channels;
     context_.heed(welcome->save_notice);
     peer.backoff = {};

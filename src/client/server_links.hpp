@@ -97,6 +97,8 @@ class ServerLinks {
     bool may_be_forgotten = false;
     /// Why this process could not even dial, if the fault was its own.
     std::string local_trouble;
+    /// Why it turned this client away. A coordinator has not, so the server is to blame.
+    std::string refusal;
     Instant behind_since;
     Instant last_behind;
     Instant report_at;

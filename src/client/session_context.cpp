@@ -24,12 +24,9 @@ void SessionContext::fence() {
 }
 
 void SessionContext::heed(const LinkEnd& end) {
-  if (!opening) return;
-  if (end.kind == LinkEnd::Kind::kWrongKey) fail(make_error<AccessDenied>(end.message));
-  if (end.kind == LinkEnd::Kind::kNoDescriptor) {
+  if (opening && end.kind == LinkEnd::Kind::kNoDescriptor) {
     fail(make_error<Unavailable>("cannot open heap '" + record.name + "': " + end.message));
   }
-  if (end.kind == LinkEnd::Kind::kIncompatible) fail(make_error<InvalidArgument>(end.message));
 }
 
 }  // namespace farheap::client

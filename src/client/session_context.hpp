@@ -1,7 +1,7 @@
 // What the parts of one session share: the time, the heap's record, and a few flags.
 //
 // Events only change state. Each part then looks at its state in `advance()`, does what is due, and
-// says through `due()` when to look again. A session with nothing to wait for is never woken.
+// says through `due()` when to look again. An idle session is woken only for its heartbeat.
 #pragma once
 
 #include <algorithm>
@@ -76,8 +76,7 @@ struct SessionContext {
   bool record_is_stale = false;
   bool credit_recalled = false;
   bool routes_changed = false;
-  /// Until the open completes, a wrong key or version, or a lack of descriptors, is fatal. Later it
-  /// is one more outage.
+  /// Until the open completes, a lack of descriptors is fatal. Later it is one more outage.
   bool opening = true;
   std::exception_ptr failure;
 };

@@ -22,6 +22,9 @@ struct LinkEnd {
   enum class Kind : std::uint8_t { kBroken, kWrongKey, kIncompatible, kNoDescriptor };
   Kind kind = Kind::kBroken;
   std::string message;
+
+  /// The peer has another key, or another protocol.
+  bool refused() const { return kind == Kind::kWrongKey || kind == Kind::kIncompatible; }
 };
 
 /// `ReadRoutes` before the channels have their keys.
