@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <fstream>
 #include <functional>
+#include <optional>
 #include <thread>
 
 #include "base/units.hpp"
@@ -22,11 +23,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLockFile = "keeper.lock";
 
-/// Zero if the file is not locked.
-pid_t holder_of(const FileDescriptor& lock_file) {
+/// Empty if the file is not locked, and zero if its holder is in another PID namespace.
+std::optional<pid_t> holder_of(const FileDescriptor& lock_file) {
   struct flock lock{.l_type = F_WRLCK};
   const bool held = fcntl(lock_file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-  return held ? lock.l_pid : 0;
+  return held ? std::optional(lock.l_pid) : std::nullopt;
 }
 
 void print_export(const char* name, const std::string& value) {
@@ -96,9 +97,10 @@ int cluster_up(const cluster::ClusterOptions& options, bool foreground) {
 int cluster_down(const fs::path& folder) {
   const FileDescriptor lock_file(open((folder / kLockFile).c_str(), O_RDWR | O_CLOEXEC));
   if (!lock_file) throw_errno(fmt::format("there is no pool to stop in {}", folder.string()));
-  if (const pid_t keeper = holder_of(lock_file); keeper > 0) {
-    if (kill(keeper, SIGTERM) != 0) throw_errno("cannot stop the pool");
-    while (holder_of(lock_file) != 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  if (const std::optional<pid_t> keeper = holder_of(lock_file)) {
+    if (*keeper <= 0) throw Error("the pool runs in another container; stop it from there");
+    if (kill(*keeper, SIGTERM) != 0) throw_errno("cannot stop the pool");
+    while (holder_of(lock_file)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   } else {
     // Left by a machine that lost power.
     fs::remove_all(folder);

@@ -14,6 +14,19 @@ namespace farheap::cluster {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// The pause lets the other children die first. By then the path may be another folder's, so the
+// janitor works from inside its own.
+constexpr const char* kJanitorScript = R"(
+  cd "$1" || exit
+  read -r line
+  sleep 0.5
+  find . -mindepth 1 -delete
+  [ . -ef "$1" ] && rmdir "$1")";
+
+}  // namespace
+
 ScratchFolder::ScratchFolder(const fs::path& path)
     : path_(fs::absolute(path.empty() ? fs::temp_directory_path() /
                                             ("farheap-" + std::to_string(random_id()))
@@ -23,12 +36,10 @@ ScratchFolder::ScratchFolder(const fs::path& path)
   const FileDescriptor watched(ends[0]);
   lifeline_.reset(ends[1]);
   if (mkdir(path_.c_str(), 0700) != 0) throw_errno("cannot make the folder " + path_.string());
-  // The pause lets the other children die first.
-  janitor_.emplace(ChildOptions{
-      .command = {"/bin/sh", "-c", R"(read -r line; sleep 0.5; rm -rf -- "$1")", "janitor", path_},
-      .log_file = "/dev/null",
-      .input_fd = watched.get(),
-      .dies_with_parent = false});
+  janitor_.emplace(ChildOptions{.command = {"/bin/sh", "-c", kJanitorScript, "janitor", path_},
+                                .log_file = "/dev/null",
+                                .input_fd = watched.get(),
+                                .dies_with_parent = false});
 }
 
 ScratchFolder::~ScratchFolder() {

@@ -52,6 +52,18 @@ TEST_F(ClusterCommand, KillingThePoolsParentLeavesNothingBehind) {
   EXPECT_TRUE(eventually([&] { return !fs::exists(folder) && processes_in(folder) == 0; }));
 }
 
+TEST_F(ClusterCommand, AKilledPoolsJanitorSparesTheNextFolderOfThatName) {
+  cluster::ChildProcess keeper({farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
+                                {},
+                                scratch.path() / "log"});
+  ASSERT_TRUE(eventually([&] { return fs::exists(folder / "pool"); }));
+  fs::rename(folder, scratch.path() / "old");
+  fs::create_directories(folder / "next");
+  keeper.kill();
+  ASSERT_TRUE(eventually([&] { return processes_in(folder) == 0; }));
+  EXPECT_TRUE(fs::exists(folder / "next"));
+}
+
 TEST(LocalCluster, ANodeThatCannotStartIsQuoted) {
   EXPECT_THAT([] { const cluster::LocalCluster pool({.coordinator_flags = {"--no-such-flag"}}); },
               ::testing::ThrowsMessage<Error>(HasSubstr("--no-such-flag")));
