@@ -1,24 +1,16 @@
 // The commands that run one node until it is told to stop.
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include "commands.hpp"
 #include "farheap/errors.hpp"
+#include "node_log.hpp"
 #include "stop_signal.hpp"
 
 namespace farheap::cli {
-namespace {
-
-void log_to_stderr() {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("farheap"));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
-}
-
-}  // namespace
 
 int run_server(const server::ServerOptions& options) {
   const StopSignal stop;
-  log_to_stderr();
+  const NodeLog log;
   server::Server server(options);
   stop.wait();
   spdlog::info("handing over this server's shards; SIGKILL would end it at once");
@@ -32,7 +24,7 @@ int run_coordinator(const coordinator::ServiceOptions& options) {
     throw InvalidArgument("--server-timeout must be at least 1s, which is four heartbeats");
   }
   const StopSignal stop;
-  log_to_stderr();
+  const NodeLog log;
   coordinator::Service(options).run(stop.fd());
   spdlog::info("stopping");
   return kExitOk;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "farheap/errors.hpp"
-#include "transport/endpoint.hpp"
+#include "transport/metrics_port.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -118,9 +118,9 @@ class Collector : public prometheus::Collectable {
 MetricsEndpoint::MetricsEndpoint(const std::string& address,
                                  std::function<std::optional<PoolStatus>()> survey)
     : collector_(std::make_shared<Collector>(std::move(survey))) {
-  const std::string numeric = transport::Endpoint::parse(address).to_string();
+  const transport::Endpoint endpoint = transport::Endpoint::parse(address);
   try {
-    exposer_ = std::make_unique<prometheus::Exposer>(numeric, 1);
+    exposer_ = std::make_unique<prometheus::Exposer>(transport::metrics_port_options(endpoint));
   } catch (const std::exception&) {
     throw InvalidArgument(fmt::format("cannot serve metrics at {}; is the port in use?", address));
   }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "farheap/errors.hpp"
+#include "transport/metrics_port.hpp"
 
 namespace farheap::server {
 namespace {
@@ -131,7 +132,7 @@ Metrics::Metrics(const std::string& listen, Holdings& holdings, const ControlLin
     : collector_(std::make_shared<Collector>(holdings, control)) {
   const transport::Endpoint endpoint = transport::Endpoint::parse(listen);
   try {
-    exposer_ = std::make_unique<prometheus::Exposer>(endpoint.to_string(), 1);
+    exposer_ = std::make_unique<prometheus::Exposer>(transport::metrics_port_options(endpoint));
   } catch (const std::exception& error) {
     throw InvalidArgument(fmt::format("cannot serve metrics at {}: {}", listen, error.what()));
   }
