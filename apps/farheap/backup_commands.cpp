@@ -125,10 +125,10 @@ void put_pages(ExportReader& reader, runtime::OpenHeap& heap, CopyProgress& prog
 
 void print_totals(const Access& access, std::FILE* stream, std::string_view verb,
                   const std::string& heap, const CopyProgress& totals) {
-  const Json json{{"heap", heap},
-                  {"objects", totals.objects()},
-                  {"bytes", totals.bytes()},
-                  {"seconds", totals.seconds()}};
+  Json json;
+  set_name(json, "heap", heap);
+  json.update(
+      {{"objects", totals.objects()}, {"bytes", totals.bytes()}, {"seconds", totals.seconds()}});
   if (access.json) return fmt::print(stream, "{}\n", json.dump());
   fmt::print(stream, "{} heap {}: {} objects, {}, in {:.2f} s.\n", verb, text_of(json["heap"]),
              totals.objects(), format_bytes(totals.bytes()), totals.seconds());
@@ -141,7 +141,7 @@ int export_heap(const Access& access, const HeapName& name, const std::string& p
   NewFile file(path);
   CopyProgress progress(about["used_bytes"].get<std::uint64_t>() / 2);
   TenantAccess tenant(access, about["tenant"]);
-  Heap heap = tenant.open(about["name"], /*create=*/false);
+  Heap heap = tenant.open(get_name(about, "name"), /*create=*/false);
   if (id_of(heap) != about["id"]) throw Error("the heap was removed as the export began");
   runtime::Catalog& catalog = inside(heap).catalog();
   catalog.finish();
@@ -156,8 +156,8 @@ int export_heap(const Access& access, const HeapName& name, const std::string& p
   writer.finish();
   file.commit();
   progress.erase();
-  print_totals(access, path == kStandardStream ? stderr : stdout, "Exported", about["name"],
-               progress);
+  print_totals(access, path == kStandardStream ? stderr : stdout, "Exported",
+               get_name(about, "name"), progress);
   return kExitOk;
 }
 
@@ -166,17 +166,17 @@ int import_heap(const Access& access, const HeapName& wanted, const std::string&
   ExportReader reader(file.get(), path);
   const std::string name = wanted.heap.empty() ? reader.header().heap_name : wanted.heap;
   CopyProgress progress(reader.header().footprint_bytes);
-  const Json started =
-      call(access, "heap.start_import", {{"name", name}, {"tenant", wanted.tenant}});
+  Json naming{{"tenant", wanted.tenant}};
+  set_name(naming, "name", name);
+  const Json started = call(access, "heap.start_import", naming);
   TenantAccess tenant(access, wanted.tenant);
   Heap heap = tenant.open(started["heap"], /*create=*/true);
   try {
     put_pages(reader, inside(heap), progress);
     inside(heap).catalog().adopt_pointers(reader.header().pointer_id);
     heap.flush();
-    Json arguments = heap_by_id(id_of(heap));
-    arguments["name"] = name;
-    call(access, "heap.finish_import", arguments);
+    naming.update(heap_by_id(id_of(heap)));
+    call(access, "heap.finish_import", naming);
   } catch (...) {
     try {
       heap.destroy();

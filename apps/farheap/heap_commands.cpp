@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 constexpr Duration kWalkTimeout = 10min;
 constexpr int kComparisonTries = 3;
 
-Json arguments_for(const HeapName& name) { return {{"heap", name.heap}, {"tenant", name.tenant}}; }
-
 std::string state_of(const Json& heap) {
   if (heap["lost_shards"] > 0) return "DATA LOST";
   if (heap["degraded_shards"] > 0) return "degraded";
@@ -46,7 +44,7 @@ int list_heaps(const Access& access, const std::string& tenant) {
 }
 
 int show_heap(const Access& access, const HeapName& name) {
-  const Json heap = call(access, "heap.show", arguments_for(name));
+  const Json heap = call(access, "heap.show", heap_by_name(name));
   if (printed_as_json(access, heap)) return kExitOk;
   Table shards{{"SHARD", "SIZE", "COPIES"}};
   for (const Json& shard : heap["shards"]) {
@@ -82,18 +80,18 @@ int remove_heap(const Access& access, const HeapName& name, bool force) {
 }
 
 int verify_heap(const Access& access, const HeapName& name) {
-  const Json heap = call(access, "heap.show", arguments_for(name));
-  Access patient = access;
-  patient.timeout = std::max(access.timeout, kWalkTimeout);
+  const Json heap = call(access, "heap.show", heap_by_name(name));
+  Json arguments = heap_by_id(heap["id"]);
   std::array<std::size_t, 3> counts{};
   std::uint64_t objects = 0;
   Json problems = Json::array();
   for (std::size_t shard = 0; shard < heap["shards"].size(); ++shard) {
+    arguments["shard"] = shard;
     Json copies;
     Finding finding{Finding::kUnchecked};
     for (int tries = 0; tries < kComparisonTries && finding.kind == Finding::kUnchecked; ++tries) {
       std::this_thread::sleep_for(tries * 20ms);
-      copies = call(patient, "heap.digest", {{"heap", heap["id"]}, {"shard", shard}});
+      copies = call(access, "heap.digest", arguments, kWalkTimeout);
       finding = compare_copies(copies);
     }
     ++counts.at(finding.kind);

@@ -31,14 +31,23 @@ std::string find_pool(const Access& access) {
   return pool;
 }
 
-Json call(const Access& access, const std::string& command, const Json& arguments) {
+Json call(const Access& access, const std::string& command, const Json& arguments,
+          Duration longest_work) {
   const cluster::OperatorClient client(find_pool(access), load_secret(access));
-  return Json::parse(client.call(command, arguments.dump(), access.timeout));
+  return Json::parse(
+      client.call(command, coordinator::to_text(arguments), access.timeout, longest_work));
+}
+
+Json heap_by_name(const HeapName& name) {
+  Json arguments{{"tenant", name.tenant}};
+  set_name(arguments, "heap", name.heap);
+  return arguments;
 }
 
 Json look_up_heap(const Access& access, const HeapName& name) {
-  return call(access, "heap.show",
-              {{"heap", name.heap}, {"tenant", name.tenant}, {"confirmed", true}});
+  Json arguments = heap_by_name(name);
+  arguments["confirmed"] = true;
+  return call(access, "heap.show", arguments);
 }
 
 // A coordinator of release 0.3 reads only "heap".

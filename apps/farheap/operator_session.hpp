@@ -1,21 +1,26 @@
 // What the operator's commands share: reaching the pool, and printing what it says.
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
 #include "commands.hpp"
+#include "coordinator/json_names.hpp"
 #include "transport/credentials.hpp"
 
 namespace farheap::cli {
 
-using Json = nlohmann::ordered_json;
+using coordinator::get_name;
+using coordinator::Json;
+using coordinator::set_name;
 
 /// With no secret or pool given, both are those of a `cluster up` in the current folder.
 transport::Credentials load_secret(const Access& access);
 std::string find_pool(const Access& access);
-Json call(const Access& access, const std::string& command, const Json& arguments = Json::object());
+/// For `longest_work`, see `OperatorClient::call`.
+Json call(const Access& access, const std::string& command, const Json& arguments = Json::object(),
+          Duration longest_work = {});
+Json heap_by_name(const HeapName& name);
 
 // A call is repeated until it has an answer, and a name may change hands meanwhile. So a command
 // that changes something looks the name up once, and then goes by the ID.

@@ -35,6 +35,11 @@ class Asker {
   bool final() const {
     return last_.verdict != Verdict::kRetry && last_.verdict != Verdict::kNotLeader;
   }
+  /// It has another secret or protocol, which may be its own fault.
+  bool shut_out() const { return final() && !accepted_; }
+  bool accepted() const { return accepted_; }
+  /// When it last said "not yet".
+  Instant at_work_at() const { return at_work_at_; }
 
  private:
   void ask() {
@@ -50,6 +55,8 @@ class Asker {
   void answered(std::string_view frame) {
     const auto message = protocol::decode_control(frame);
     const auto* reply = message ? std::get_if<OperatorReply>(&*message) : nullptr;
+    accepted_ = reply != nullptr;
+    if (accepted_ && reply->verdict == Verdict::kRetry) at_work_at_ = Clock::now();
     note(reply != nullptr
              ? *reply
              : OperatorReply{Verdict::kInvalid, address_.text() + " is not a coordinator"});
@@ -59,6 +66,7 @@ class Asker {
     Verdict verdict = Verdict::kRetry;
     if (reason.kind == CloseReason::Kind::kWrongKey) verdict = Verdict::kDenied;
     if (reason.kind == CloseReason::Kind::kWrongVersion) verdict = Verdict::kInvalid;
+    if (verdict != Verdict::kRetry && !final()) accepted_ = false;
     note({verdict, reason.message});
     connection_.reset();
   }
@@ -75,6 +83,8 @@ class Asker {
   std::string request_;
   transport::Timer again_;
   OperatorReply last_;
+  bool accepted_ = false;
+  Instant at_work_at_;
   std::unique_ptr<transport::Connection> connection_;
 };
 
@@ -101,8 +111,9 @@ OperatorClient::OperatorClient(const std::string& pool, transport::Credentials s
     : coordinators_(transport::Address::parse_list(pool)), secret_(std::move(secret)) {}
 
 std::string OperatorClient::call(const std::string& command, const std::string& arguments,
-                                 Duration timeout) const {
-  const Instant deadline = Clock::now() + timeout;
+                                 Duration timeout, Duration longest_work) const {
+  const Instant start = Clock::now();
+  Instant deadline = start + timeout;
   const std::string request = protocol::encode_control(protocol::OperatorCall{command, arguments});
   // All are asked at once: only the leader acts, and a paused one delays nothing.
   transport::EventLoop loop;
@@ -110,8 +121,15 @@ std::string OperatorClient::call(const std::string& command, const std::string& 
   for (const auto& address : coordinators_) askers.emplace_back(loop, address, secret_, request);
   for (Instant now = Clock::now(); now < deadline; now = Clock::now()) {
     loop.run_once(deadline - now);
-    const auto done = std::ranges::find_if(askers, &Asker::final);
-    if (done != askers.end()) return body_or_throw(done->last());
+    for (const Asker& asker : askers) {
+      if (asker.final() && asker.accepted()) return body_or_throw(asker.last());
+      deadline = std::max(deadline, std::min(asker.at_work_at() + timeout, start + longest_work));
+    }
+    if (std::ranges::all_of(askers, &Asker::shut_out)) break;
+  }
+  const auto refuser = std::ranges::find_if(askers, &Asker::shut_out);
+  if (refuser != askers.end() && std::ranges::none_of(askers, &Asker::accepted)) {
+    return body_or_throw(refuser->last());
   }
   std::string message = "no coordinator gave an answer";
   for (const Asker& asker : askers) message += "\n  " + asker.last().body;

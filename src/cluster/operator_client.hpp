@@ -17,9 +17,10 @@ class OperatorClient {
   OperatorClient(const std::string& pool, transport::Credentials secret);
 
   /// Takes and returns JSON. Throws `Unavailable` at the timeout, saying what each coordinator last
-  /// said, and for a refusal the error that fits it.
-  std::string call(const std::string& command, const std::string& arguments,
-                   Duration timeout) const;
+  /// said, and for a refusal the error that fits it. For up to `longest_work`, the timeout starts
+  /// afresh whenever the leader says that it is still at work.
+  std::string call(const std::string& command, const std::string& arguments, Duration timeout,
+                   Duration longest_work = {}) const;
 
  private:
   std::vector<transport::Address> coordinators_;

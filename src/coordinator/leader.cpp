@@ -115,6 +115,7 @@ void Leader::tick() {
   repairer_.run();  // Repairs have the first claim on any room.
   balancer_.tick();
   load_spreader_.tick();
+  desk_.tick();
   if (remove_abandoned_imports(pool_)) allowances_.note_removal();
   allowances_.tick();
 }

@@ -8,6 +8,7 @@
 
 #include "coordinator/departure.hpp"
 #include "coordinator/imports.hpp"
+#include "coordinator/json_names.hpp"
 #include "coordinator/operator_json.hpp"
 #include "coordinator/ownership.hpp"
 #include "farheap/errors.hpp"
@@ -17,6 +18,9 @@ namespace {
 
 using protocol::OperatorReply;
 using protocol::Verdict;
+
+/// How often the caller of a long comparison hears that it goes on.
+constexpr Duration kStillWalkingInterval = std::chrono::milliseconds(250);
 
 /// Ends a call with a verdict other than success.
 class Refusal : public Error {
@@ -107,7 +111,7 @@ class OperatorDesk::Call {
       wait_for_every_name();
       throw Refusal(Verdict::kNotFound, fmt::format("heap {} has been removed", id));
     }
-    const std::string name = arguments_.at("heap");
+    const std::string name = get_name(arguments_, "heap");
     const std::string tenant = arguments_.value("tenant", "default");
     const std::vector<Heap*> heaps = pool_.catalog.named(tenant, name);
     if (heaps.size() == 1) return *heaps.front();
@@ -195,13 +199,13 @@ class OperatorDesk::Call {
   }
 
   void start_import() {
-    check_name_is_free(arguments_.at("tenant"), arguments_.at("name"));
+    check_name_is_free(arguments_.at("tenant"), get_name(arguments_, "name"));
     answer({{"heap", new_unfinished_name(pool_)}});
   }
 
   void finish_import() {
     Heap& heap = find_heap();
-    const std::string name = arguments_.at("name");
+    const std::string name = get_name(arguments_, "name");
     if (heap.record.name != name) {  // Otherwise the call is being repeated.
       if (!is_unfinished_name(heap.record.name)) {
         throw Refusal(Verdict::kInvalid, "the heap is not being imported");
@@ -216,21 +220,23 @@ class OperatorDesk::Call {
 
   void request_digests() {
     const Heap& heap = find_heap();
-    Comparison comparison{heap.id(), arguments_.at("shard").get<ShardIndex>()};
+    Comparison comparison{heap.id(), arguments_.at("shard").get<ShardIndex>(), pool_.now};
+    const auto running = desk_.comparisons_.find(link_);
+    if (running != desk_.comparisons_.end() && running->second.heap == comparison.heap &&
+        running->second.shard == comparison.shard) {
+      return;  // The call is being repeated.
+    }
     if (comparison.shard >= heap.record.shards.size()) {
       throw Refusal(Verdict::kInvalid, "the heap has no such shard");
     }
     for (const protocol::Member& member : heap.record.shards[comparison.shard].members) {
       const Server& server = pool_.roster.at(member.server);
       if (!member.complete() || !server.up() || server.link == 0) continue;
-      comparison.digests[member.server] = std::nullopt;
+      comparison.awaited[member.server] = server.link;
       pool_.actions.send(server.link, protocol::WantDigest{heap.id(), comparison.shard});
     }
-    if (comparison.digests.empty()) {
-      answer(Json::array());
-    } else {
-      desk_.comparisons_[link_] = std::move(comparison);
-    }
+    desk_.comparisons_[link_] = std::move(comparison);
+    desk_.finish_comparisons();
   }
 
   static Json describe(const Server& server) {
@@ -308,25 +314,41 @@ void OperatorDesk::serve(LinkId link, const protocol::OperatorCall& call,
 }
 
 void OperatorDesk::digest_arrived(const Server& server, const protocol::Digest& digest) {
-  std::vector<LinkId> answered;
   for (auto& [link, comparison] : comparisons_) {
-    const auto slot = comparison.digests.find(server.id());
-    if (comparison.heap != digest.heap || comparison.shard != digest.shard ||
-        slot == comparison.digests.end()) {
-      continue;
+    if (comparison.heap == digest.heap && comparison.shard == digest.shard &&
+        comparison.awaited.erase(server.id()) > 0) {
+      comparison.digests[server.about.address] = digest;
     }
-    slot->second = digest;
-    Json copies = Json::array();
-    for (const auto& [id, arrived] : comparison.digests) {
-      const Server* holder = pool_.roster.find(id);
-      if (arrived && holder != nullptr)
-        copies.push_back(digest_json(holder->about.address, *arrived));
-    }
-    if (copies.size() < comparison.digests.size()) continue;
-    pool_.actions.send(link, OperatorReply{.body = to_text(copies)});
-    answered.push_back(link);
   }
-  for (const LinkId link : answered) comparisons_.erase(link);
+  finish_comparisons();
+}
+
+void OperatorDesk::tick() {
+  for (auto& [link, comparison] : comparisons_) {
+    std::erase_if(comparison.awaited, [&](const auto& asked) {
+      const Server* holder = pool_.roster.find(asked.first);
+      return holder == nullptr || !holder->up() || holder->link != asked.second;
+    });
+  }
+  finish_comparisons();
+  for (auto& [link, comparison] : comparisons_) {
+    if (pool_.now - comparison.caller_told_at < kStillWalkingInterval) continue;
+    comparison.caller_told_at = pool_.now;
+    pool_.actions.send(link, OperatorReply{Verdict::kRetry, "servers are still reading a shard"});
+  }
+}
+
+void OperatorDesk::finish_comparisons() {
+  std::erase_if(comparisons_, [&](const auto& entry) {
+    const auto& [link, comparison] = entry;
+    if (!comparison.awaited.empty()) return false;
+    Json copies = Json::array();
+    for (const auto& [address, digest] : comparison.digests) {
+      copies.push_back(digest_json(address, digest));
+    }
+    pool_.actions.send(link, OperatorReply{.body = to_text(copies)});
+    return true;
+  });
 }
 
 std::vector<TenantStatus> OperatorDesk::tenants() const {

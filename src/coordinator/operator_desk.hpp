@@ -20,6 +20,7 @@ class OperatorDesk {
   /// `leader` is this coordinator's address.
   void serve(LinkId link, const protocol::OperatorCall& call, const std::string& leader);
   void digest_arrived(const Server& server, const protocol::Digest& digest);
+  void tick();
   void link_closed(LinkId link) { comparisons_.erase(link); }
 
   std::vector<TenantStatus> tenants() const;
@@ -31,8 +32,13 @@ class OperatorDesk {
   struct Comparison {
     HeapId heap = 0;
     ShardIndex shard = 0;
-    std::map<ServerId, std::optional<protocol::Digest>> digests;
+    Instant caller_told_at;
+    std::map<ServerId, LinkId> awaited;               // With the link that each was asked on.
+    std::map<std::string, protocol::Digest> digests;  // By address.
   };
+
+  /// Answers those that wait for no more digests.
+  void finish_comparisons();
 
   Pool& pool_;
   Repairer& repairer_;

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <set>
 
+#include "coordinator/json_names.hpp"
+
 #include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
@@ -72,20 +74,22 @@ Json heap_json(Pool& pool, const Heap& heap) {
   const ShardCounts counts = count_shards(pool, heap);
   std::set<ServerId> read_from;
   for (const protocol::Shard& shard : record.shards) read_from.insert(shard.members.front().server);
-  return {{"id", hex_id(record.heap)},
-          {"tenant", record.tenant},
-          {"name", record.name},
-          {"owner", record.owner_token != 0 ? Json(record.owner_label) : Json()},
-          {"owner_connected", heap.owner_link != 0},
-          {"owner_epoch", record.owner_epoch},
-          {"epoch", record.epoch},
-          {"used_bytes", pool.heap_bytes(heap)},
-          {"server_count", record.servers.size()},
-          {"read_width", read_from.size()},
-          {"shard_count", record.shards.size()},
-          {"degraded_shards", counts.degraded},
-          {"moving_shards", counts.moving},
-          {"lost_shards", counts.lost}};
+  Json json{{"id", hex_id(record.heap)},
+            {"tenant", record.tenant},
+            {"name", record.name},
+            {"owner", record.owner_token != 0 ? Json(record.owner_label) : Json()},
+            {"owner_connected", heap.owner_link != 0},
+            {"owner_epoch", record.owner_epoch},
+            {"epoch", record.epoch},
+            {"used_bytes", pool.heap_bytes(heap)},
+            {"server_count", record.servers.size()},
+            {"read_width", read_from.size()},
+            {"shard_count", record.shards.size()},
+            {"degraded_shards", counts.degraded},
+            {"moving_shards", counts.moving},
+            {"lost_shards", counts.lost}};
+  set_name(json, "name", record.name);
+  return json;
 }
 
 Json shards_json(Pool& pool, const Heap& heap) {
