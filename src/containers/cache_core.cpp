@@ -17,7 +17,7 @@
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/lost_keys.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -69,7 +69,7 @@ class OpenCache final : public CacheCore, public SharedState {
       // Another flight may have landed since the miss.
       if (look_up(key, [&](std::string_view bytes) { value = bytes; })) return value;
       value = compute();
-      recovered().require_fit(key, sizeof(EntryHeader) + value.size());
+      admit(user_key, key, value);
       store(key, {value, EntryHeader::expiry_after(lifetime)}, replacement,
             [&] { return !superseded; });
       return value;
@@ -94,7 +94,7 @@ class OpenCache final : public CacheCore, public SharedState {
     require_outside_group();
     const EntryKey key(user_key);
     const Value value{bytes, EntryHeader::expiry_after(lifetime)};
-    recovered().require_fit(key, sizeof(EntryHeader) + bytes.size());
+    admit(user_key, key, bytes);
     // What a value owns depends on the one that it replaces, so such a put is never left pending.
     if (replacement == nullptr && try_put_at_once(key, value)) return;
     store(key, value, replacement, [&] {
@@ -141,6 +141,14 @@ class OpenCache final : public CacheCore, public SharedState {
     recovered();
     pending_.settle_all();
     return entries_;
+  }
+
+  // Readies the cache for a store of this entry, or throws.
+  void admit(std::string_view user_key, std::string_view key, std::string_view value) {
+    recovered().require_fit(key, sizeof(EntryHeader) + value.size());
+    if (!EntryKey::is_long(key)) return;
+    runtime::Space::check_sizes(user_key, 0);
+    unwrap(space()).heap().catalog().allow_latest_records();
   }
 
   bool look_up(std::string_view key, Take take) {

@@ -1,4 +1,5 @@
-// How a cache entry is stored: its key behind a prefix, and its value behind a header.
+// How a cache entry is stored: its key or a digest of that behind a prefix, and its value behind a
+// header.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -18,13 +19,33 @@ class EntryKey {
  public:
   static constexpr std::string_view kPrefix = "e:";
 
+  /// For a key that leaves no room for that one. Its length and its digest follow.
+  static constexpr std::string_view kLongPrefix = "d:";
+
   EntryKey() = default;
   explicit EntryKey(std::string_view key) : bytes_(kPrefix.begin(), kPrefix.end()) {
-    bytes_.insert(bytes_.end(), key.begin(), key.end());
+    if (key.size() > kMaxKeyBytes - kPrefix.size()) [[unlikely]] {
+      digest(key);
+    } else {
+      bytes_.insert(bytes_.end(), key.begin(), key.end());
+    }
   }
   operator std::string_view() const { return {bytes_.data(), bytes_.size()}; }
 
+  static bool is_long(std::string_view stored) { return stored.starts_with(kLongPrefix); }
+  static bool is_entry(std::string_view stored) {
+    return stored.starts_with(kPrefix) || is_long(stored);
+  }
+  /// The length of the key that the program gave.
+  static std::uint64_t user_bytes(std::string_view stored) {
+    return is_long(stored) ? Stored<std::uint64_t>::load(
+                                 stored.substr(kLongPrefix.size(), sizeof(std::uint64_t)))
+                           : stored.size() - kPrefix.size();
+  }
+
  private:
+  void digest(std::string_view key);
+
   absl::InlinedVector<char, 56> bytes_;
 };
 
@@ -59,7 +80,7 @@ struct EntryHeader {
 
 /// What an entry counts against the capacity.
 inline std::uint64_t entry_charge(std::string_view stored_key, std::size_t stored_bytes) {
-  return stored_key.size() - EntryKey::kPrefix.size() + stored_bytes - sizeof(EntryHeader) +
+  return EntryKey::user_bytes(stored_key) + stored_bytes - sizeof(EntryHeader) +
          kCacheEntryOverheadBytes;
 }
 

@@ -17,8 +17,6 @@ constexpr std::int64_t kBytesCountedPerByteAdded = 8;
 constexpr std::size_t kMostKeysPerStep = 64;
 constexpr std::uint64_t kMostBytesPerStep = std::uint64_t{512} << 10;
 
-bool is_entry(std::string_view key) { return key.starts_with(EntryKey::kPrefix); }
-
 }  // namespace
 
 CacheRecount::CacheRecount(ObjectSpace space, const std::atomic<std::uint64_t>& last_ticket)
@@ -83,7 +81,7 @@ void CacheRecount::turn_page() try { rest_of_page_ = walk_->next_page(); } catch
 void CacheRecount::prefetch(std::span<const Key> keys) const {
   absl::InlinedVector<std::string_view, 2 * kMostKeysPerStep> entries;
   for (const Key& key : keys) {
-    if (is_entry(key.bytes)) entries.push_back(key.bytes);
+    if (EntryKey::is_entry(key.bytes)) entries.push_back(key.bytes);
   }
   space_.prefetch(entries, Access::kOnce);
 }
@@ -92,7 +90,7 @@ void CacheRecount::prefetch(std::span<const Key> keys) const {
 void CacheRecount::pass(std::span<const Key> same_hash, Count count, Other other) {
   absl::InlinedVector<std::pair<std::string_view, ReadPin>, 1> entries;
   for (const Key& key : same_hash) {
-    if (!is_entry(key.bytes)) {
+    if (!EntryKey::is_entry(key.bytes)) {
       other(key.bytes);
       continue;
     }

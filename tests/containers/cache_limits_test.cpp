@@ -1,8 +1,10 @@
 // What a cache keeps when a store is refused or a clear is under way, and the keys that it takes.
 #include <thread>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "farheap/cache.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -62,6 +64,27 @@ TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {
   clearer.join();
   EXPECT_EQ(cache.get(0), pattern(7, 1000));
   EXPECT_EQ(cache.size(), 1);
+}
+
+TEST_F(CacheLimitsTest, KeysMayBeAsLongAsAnyOthers) {
+  const auto open = [&] { return heap().root<Cache<std::string, int>>("cache", 1U << 20); };
+  std::vector<std::string> keys;
+  std::uint64_t used_bytes = 0;
+  for (std::size_t bytes = kMaxKeyBytes - 3; bytes <= kMaxKeyBytes; ++bytes) {
+    for (const char last : {'a', 'b'}) {
+      keys.push_back(std::string(bytes - 1, 'a') + last);
+      open().put(keys.back(), static_cast<int>(keys.size()));
+      used_bytes += bytes + sizeof(int) + kCacheEntryOverheadBytes;
+    }
+  }
+  EXPECT_THROW(open().put(std::string(kMaxKeyBytes + 1, 'a'), 0), InvalidArgument);
+  close_heap();
+  for (std::size_t i = 0; i < keys.size(); ++i) EXPECT_EQ(open().get(keys[i]), i + 1);
+  EXPECT_EQ(open().used_bytes(), used_bytes);
+  EXPECT_EQ(unwrap(heap().objects()).heap().spaces().open(0, "").read("format").bytes(), "4");
+  open().clear();
+  EXPECT_EQ(open().used_bytes(), 0);
+  EXPECT_FALSE(open().contains(keys.back()));
 }
 
 }  // namespace

@@ -57,7 +57,10 @@ class LostShardsTest : public FaultTest {
     stage().heal();
     wait_for_servers(3);
     pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
-    runtime::OpenHeap& heap = unwrap(own_heap().objects()).heap();
+    learn_of_loss(own_heap());
+  }
+  static void learn_of_loss(const Heap& open) {
+    runtime::OpenHeap& heap = unwrap(open.objects()).heap();
     for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
       const runtime::Pending<client::ScanPage> page;
       heap.session().scan({.shard = shard, .keys_only = true}, page.callback());

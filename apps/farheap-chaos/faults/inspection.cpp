@@ -12,6 +12,8 @@
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
 #include "faults/scenarios.hpp"
+#include "runtime/heap/id_blocks.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "workload/value.hpp"
 
 namespace farheap::chaos {
@@ -27,6 +29,17 @@ constexpr auto kStatusAge = 500ms;
 constexpr std::uint64_t kSettingsBytes = 1 * kKiB;
 /// Both copies of the mark that a crash can leave on an object. No call removes it.
 constexpr std::uint64_t kMarkBytes = 144;
+
+/// Exactly what the spare copies of a heap's settings take on both servers.
+std::uint64_t bytes_of_spare_settings(const Heap& opened) {
+  const auto each = [](std::string_view name) {
+    return 2 * protocol::footprint(name.size() + sizeof(std::uint64_t), sizeof(std::uint64_t));
+  };
+  runtime::OpenHeap& heap = unwrap(opened.objects()).heap();
+  const bool is_imported = heap.catalog().pointer_id() != heap.id();
+  return (runtime::IdBlocks::kSpareCopies * each("id-block")) +
+         (is_imported ? heap.shard_count() * each("pointer-id") : 0);
+}
 
 json ask(cluster::LocalCluster& pool, const std::string& call,
          const json& arguments = json::object()) {
@@ -156,7 +169,7 @@ void inspect_closed_heaps(cluster::LocalCluster& pool, Report& report) {
 void empty_and_destroy(cluster::LocalCluster& pool, const std::string& heap, Report& report) {
   Heap opened = open_here(pool, heap, {.create = false});
   for (const std::string& root : opened.root_names()) opened.remove_root(root);
-  std::uint64_t allowed = kSettingsBytes;
+  std::uint64_t allowed = kSettingsBytes + bytes_of_spare_settings(opened);
   opened.for_each_object([&](ObjectId id, std::string_view bytes) {
     if (!is_value_in(Container::kPointers, bytes)) allowed += kMarkBytes;
     Ptr<char>(id).free();

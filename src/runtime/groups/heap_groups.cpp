@@ -1,6 +1,8 @@
 #include "runtime/groups/heap_groups.hpp"
 
 #include <mutex>
+#include <string>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "base/random_id.hpp"
@@ -9,6 +11,15 @@
 #include "runtime/write_back/group_journal.hpp"
 
 namespace farheap::runtime {
+namespace {
+
+bool is_surely_empty(const ObjectSpace& pieces) try {
+  return pieces.count() == 0;
+} catch (const DataLost&) {
+  return false;
+}
+
+}  // namespace
 
 // A task holds none of the caller's write guards, which may be on another heap, and so can flush.
 void HeapGroups::recover() {
@@ -21,27 +32,30 @@ void HeapGroups::recover() {
 // A crash at any step leaves the journal whole, or else no longer needed.
 void HeapGroups::redo_journal() {
   const ObjectSpace pieces = heap_.spaces().open(GroupJournal::kContainer, "");
+  if (is_surely_empty(pieces)) return;
+  std::vector<std::string> found;
   const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
     try {
-      if (const ReadPin pin = pieces.read(key, Access::kOnce)) return std::string(pin.bytes());
+      if (const ReadPin pin = pieces.read(key, Access::kOnce)) {
+        found.emplace_back(key);
+        return std::string(pin.bytes());
+      }
     } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-      // What is in the other shards can still be read.
+      // The piece may have taken a detour.
     }
     return std::nullopt;
   };
   client::WriteBatch writes = GroupJournal(heap_.id(), heap_.shard_count(), 0).redo(read_piece);
-  const bool is_whole = !writes.empty();
-  if (is_whole) {
+  if (!writes.empty()) {
     const Pending<> saved;
     heap_.session().write(std::move(writes), saved.callback());
     heap_.wait_for_pool([&] { return saved.ready(); });
     saved.take();
     pause_point("groups.redone");
-    pieces.erase(GroupJournal::first_key());
   }
+  for (const std::string& key : found) pieces.erase(key);
   try {
-    if (!is_whole && pieces.count() == 0) return;
-    pieces.clear();
+    if (!heap_.lost_shards().any()) pieces.clear();
   } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
     // The pieces that are left can never again make a whole journal.
   }
@@ -52,8 +66,12 @@ void HeapGroups::start() {
   const std::lock_guard lock(start_mutex_);
   if (is_started()) return;
   heap_.catalog().allow_groups();
+  const GroupJournal::Detours detours{
+      .avoids = [&lost = heap_.lost_shards()](
+                    auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
+      .announce = [&catalog = heap_.catalog()](auto& batch) { catalog.add_latest_format(batch); }};
   heap_.outbox().allow_groups(heap_.engine().store().arena,
-                              GroupJournal(heap_.id(), heap_.shard_count(), random_id()));
+                              GroupJournal(heap_.id(), heap_.shard_count(), random_id(), detours));
   started_.store(true, std::memory_order_release);
 }
 

@@ -11,7 +11,10 @@
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/id_blocks.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/spare_copies.hpp"
 #include "runtime/heap/unpaid_records.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -32,9 +35,8 @@ constexpr int kImportedFormat = 3;
 constexpr int kGroupFormat = 3;
 constexpr int kLatestFormat = 4;
 constexpr std::string_view kPointerIdKey = "pointer-id";
-constexpr std::string_view kIdBlockKey = "id-block";
-// An owner takes IDs in blocks, and each block is saved before any of its IDs is used.
-constexpr int kIdBlockBits = 32;
+constexpr std::uint32_t kEveryShard = UINT32_MAX;
+constexpr int kIdBlockBits = IdBlocks::kBlockBits;
 
 using Number = Stored<std::uint64_t>;
 
@@ -93,6 +95,13 @@ void Catalog::allow_latest_records() {
   raise_format(kLatestFormat);
 }
 
+void Catalog::add_latest_format(client::WriteBatch& batch) const {
+  const Space& settings = unwrap(settings_);
+  if (format_ >= kLatestFormat || is_in_lost_shard(settings, kFormatKey)) return;
+  batch.put(heap_.shard_of(settings.hash(kFormatKey)), kSettings, kFormatKey,
+            std::to_string(kLatestFormat), 0);
+}
+
 int Catalog::read_format() const {
   const ReadPin stored = settings_.read(kFormatKey);
   if (!stored) return 0;
@@ -104,16 +113,31 @@ int Catalog::read_format() const {
       heap_.name(), stored.bytes(), kLatestFormat));
 }
 
-void Catalog::read_pointer_id() try {
-  if (const ReadPin pin = settings_.read(kPointerIdKey)) pointer_id_ = Number::load(pin.bytes());
-} catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-  // If the heap was imported, its stored pointers then throw.
+// Release 0.3 made no spare copies when it imported a heap.
+void Catalog::read_pointer_id() {
+  std::optional<std::uint64_t> stored;
+  bool is_lost = false;
+  try {
+    if (const ReadPin pin = settings_.read(kPointerIdKey)) stored = Number::load(pin.bytes());
+  } catch (const DataLost&) {
+    is_lost = true;
+  }
+  if (is_lost) stored = SpareCopies(heap_, kPointerIdKey, kEveryShard).read_largest();
+  if (!stored) return;
+  pointer_id_ = *stored;
+  spawn_chore([this] {
+    const SpareCopies copies(heap_, kPointerIdKey, kEveryShard);
+    if (!copies.are_complete()) copies.write(pointer_id_);
+  });
 }
 
 void Catalog::adopt_pointers(std::uint64_t pointer_id) {
   const int format = read_format();
   if (format == 0) return;  // It has no pointers.
   settings_.put(kPointerIdKey, bytes_of(pointer_id));
+  heap_.space(SpareCopies::kContainer, "").clear();
+  SpareCopies(heap_, kPointerIdKey, kEveryShard).write(pointer_id);
+  IdBlocks(settings_).leap();
   settings_.put(kFormatKey, std::to_string(std::max(format, kImportedFormat)));
 }
 
@@ -163,26 +187,19 @@ void Catalog::reserve_ids() {
   const std::lock_guard lock(ids_mutex_);
   if (has_ids()) return;
   collector_.record_program_codecs();
-  std::uint64_t block = 1;
-  {
-    WritePin pin = settings_.write(kIdBlockKey);
-    if (pin.exists()) {
-      block += Number::load(pin.view());
-    } else {
-      raise_format(kUsualFormat);
-    }
-    pin.assign(bytes_of(block));
-    pin.save_first();
-  }
+  const std::uint64_t block = IdBlocks(settings_).take();
+  if (block == 1) raise_format(kUsualFormat);
   heap_.save_queued();
   first_own_id_ = std::min(first_own_id_.load(), block << kIdBlockBits);
-  next_id_ = (block << kIdBlockBits) + 1;
+  next_id_ = (block << kIdBlockBits) + (pointer_id_ == heap_.id() ? 1 : IdBlocks::random_start());
 }
 
 ObjectId Catalog::new_object_id() {
   objects_.check_open();
-  return {pointer_id_, object_ids_.next(Scheduler::pins().thread().thread_number(),
-                                        [this] { return new_ids(IdRuns::kRunIds); })};
+  const std::uint32_t thread = Scheduler::pins().thread().thread_number();
+  const auto take_run = [this] { return new_ids(IdRuns::kRunIds); };
+  return {pointer_id_,
+          first_sound_id(objects_, [&] { return object_ids_.next(thread, take_run); })};
 }
 
 ObjectId Catalog::make_object(std::string_view bytes) {
@@ -360,7 +377,7 @@ ObjectSpace Catalog::make_temporary() {
     }
   }
   if (space == nullptr) {
-    const std::uint64_t id = new_id();
+    const std::uint64_t id = garbage_.new_id();
     mark_as_garbage(id, "");
     space = &heap_.space(id, "(temporary)", true);
   }

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/write_batch.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/task.hpp"
@@ -36,6 +37,8 @@ class Catalog {
   void allow_groups();
   /// The same for records that release 0.3 would misread, which then refuses the heap.
   void allow_latest_records();
+  /// The same for writes that bypass the outbox. It never waits.
+  void add_latest_format(client::WriteBatch& batch) const;
   HeapGroups& groups() { return groups_; }
   Collector& collector() { return collector_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.

@@ -1,8 +1,11 @@
 #include "runtime/write_back/group_journal.hpp"
 
+#include <algorithm>
+
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/wire.hpp"
+#include "runtime/write_back/key_in_shard.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -19,26 +22,40 @@ std::string piece_key(std::uint64_t index) {
 
 }  // namespace
 
-std::string GroupJournal::first_key() { return piece_key(0); }
-
 protocol::ShardIndex GroupJournal::shard_of(protocol::ContainerId container,
                                             std::string_view key) const {
   return protocol::shard_of(protocol::key_hash(protocol::container_seed(heap_, container), key),
                             shard_count_);
 }
 
+bool GroupJournal::avoids(protocol::ShardIndex shard) const {
+  return detours_.avoids && detours_.avoids(shard);
+}
+
+std::string GroupJournal::key_of(std::uint64_t piece, std::uint32_t step) const {
+  std::string own = piece_key(piece);
+  if (step == 0) return own;
+  return key_in_shard(protocol::container_seed(heap_, kContainer), own,
+                      (shard_of(kContainer, own) + step) % shard_count_, shard_count_);
+}
+
 // It spends no credit, so that a full pool still takes overwrites and frees.
 client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) {
   std::size_t record_bytes = 0;
   for (const client::RecordRun& run : runs) record_bytes += run.bytes;
-  pieces_ = (record_bytes + kPieceRecordBytes - 1) / kPieceRecordBytes;
+  last_pieces_ = (record_bytes + kPieceRecordBytes - 1) / kPieceRecordBytes;
 
   client::WriteBatch batch(heap_, shard_count_);
   std::string piece(kPieceHeaderBytes, '\0');
-  protocol::store(protocol::store(piece.data(), next_serial_++), pieces_);
+  protocol::store(protocol::store(piece.data(), next_serial_++), std::uint64_t{last_pieces_});
   std::uint64_t index = 0;
+  bool takes_detour = false;
   const auto end_piece = [&] {
-    const std::string key = piece_key(index++);
+    const protocol::ShardIndex own_shard = shard_of(kContainer, piece_key(index));
+    std::uint32_t step = 0;
+    while (step + 1 < shard_count_ && avoids((own_shard + step) % shard_count_)) ++step;
+    takes_detour = takes_detour || step != 0;
+    const std::string& key = written_keys_.emplace_back(key_of(index++, step));
     batch.put(shard_of(kContainer, key), kContainer, key, piece, 0);
     piece.resize(kPieceHeaderBytes);
   };
@@ -53,30 +70,53 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
       }
     }
   }
-  if (index < pieces_) end_piece();
+  if (index < last_pieces_) end_piece();
+  if (takes_detour) detours_.announce(batch);
   return batch;
 }
 
-client::WriteBatch GroupJournal::erase() const {
+bool GroupJournal::must_write_again() const {
+  return std::ranges::any_of(std::span(written_keys_).last(last_pieces_),
+                             [this](const auto& key) { return avoids(shard_of(kContainer, key)); });
+}
+
+client::WriteBatch GroupJournal::erase() {
   client::WriteBatch batch(heap_, shard_count_);
-  for (std::uint64_t index = 0; index < pieces_; ++index) {
-    const std::string key = piece_key(index);
+  for (const std::string& key : std::exchange(written_keys_, {})) {
     batch.erase(shard_of(kContainer, key), kContainer, key);
   }
+  last_pieces_ = 0;
   return batch;
+}
+
+std::optional<std::string> GroupJournal::find_piece(ReadPiece read_piece, std::uint64_t piece,
+                                                    std::string_view header) const {
+  for (std::uint32_t step = 0; step < shard_count_; ++step) {
+    std::optional<std::string> found = read_piece(key_of(piece, step));
+    if (found && found->starts_with(header)) return found;
+  }
+  return std::nullopt;
+}
+
+// A journal that had to be written again may have left a first piece in another place.
+std::optional<std::string> GroupJournal::read_records(ReadPiece read_piece) const {
+  for (std::uint32_t step = 0; step < shard_count_; ++step) {
+    std::optional<std::string> piece = read_piece(key_of(0, step));
+    if (!piece || piece->size() < kPieceHeaderBytes) continue;
+    const std::string header = piece->substr(0, kPieceHeaderBytes);
+    const auto pieces = protocol::load<std::uint64_t>(header.data() + sizeof(std::uint64_t));
+    std::string records;
+    for (std::uint64_t index = 1; piece; piece = find_piece(read_piece, index++, header)) {
+      records.append(*piece, kPieceHeaderBytes);
+      if (index >= pieces) return records;
+    }
+  }
+  return std::nullopt;
 }
 
 client::WriteBatch GroupJournal::redo(ReadPiece read_piece) const {
   client::WriteBatch batch(heap_, shard_count_);
-  std::string header;
-  std::string records;
-  for (std::uint64_t index = 0, pieces = 1; index < pieces; ++index) {
-    const std::optional<std::string> piece = read_piece(piece_key(index));
-    if (!piece || piece->size() < kPieceHeaderBytes || !piece->starts_with(header)) return batch;
-    header = piece->substr(0, kPieceHeaderBytes);
-    pieces = protocol::load<std::uint64_t>(header.data() + sizeof(std::uint64_t));
-    records.append(*piece, kPieceHeaderBytes);
-  }
+  const std::string records = read_records(read_piece).value_or("");
   for (std::string_view rest = records; !rest.empty();) {
     protocol::WriteRecord record;
     if (!record.decode_from(rest))

@@ -3,13 +3,18 @@
 // It is written before any of the copies is sent, and erased before any later batch is. So if a
 // restart finds all of it, nothing in the pool is newer, and writing the copies again is right. If
 // it finds only a part, either none of the copies was sent or all were saved.
+//
+// A piece whose own key lies in a lost shard takes a detour to a sound one.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "client/write_batch.hpp"
 #include "farheap/function_ref.hpp"
@@ -21,17 +26,28 @@ class GroupJournal {
  public:
   static constexpr protocol::ContainerId kContainer = 5;
 
+  struct Detours {
+    /// It must be false for some shard.
+    std::function<bool(protocol::ShardIndex)> avoids;
+    /// Adds what must go with a journal that takes a detour.
+    std::function<void(client::WriteBatch&)> announce;
+  };
+
   /// No earlier owner may have used serial numbers near `first_serial`.
-  GroupJournal(protocol::HeapId heap, std::uint32_t shard_count, std::uint64_t first_serial)
-      : heap_(heap), shard_count_(shard_count), next_serial_(first_serial) {}
+  GroupJournal(protocol::HeapId heap, std::uint32_t shard_count, std::uint64_t first_serial,
+               Detours detours = {})
+      : heap_(heap),
+        shard_count_(shard_count),
+        next_serial_(first_serial),
+        detours_(std::move(detours)) {}
 
   /// The writes that store a journal of these runs.
   client::WriteBatch write(std::span<const client::RecordRun> runs);
-  /// Those that erase the last one.
-  client::WriteBatch erase() const;
+  /// Whether a piece of the last one has turned out to be in a lost shard.
+  bool must_write_again() const;
+  /// The writes that erase all that have been written.
+  client::WriteBatch erase();
 
-  /// Without this piece, the others mean nothing.
-  static std::string first_key();
   /// Gives a piece's bytes, or nothing if it does not exist.
   using ReadPiece = FunctionRef<std::optional<std::string>(std::string_view key)>;
   /// The writes that the stored journal holds. Empty unless all of it is there.
@@ -39,11 +55,19 @@ class GroupJournal {
 
  private:
   protocol::ShardIndex shard_of(protocol::ContainerId container, std::string_view key) const;
+  bool avoids(protocol::ShardIndex shard) const;
+  /// Step 0 is the piece's own key, and each further one lies in the next shard.
+  std::string key_of(std::uint64_t piece, std::uint32_t step) const;
+  std::optional<std::string> find_piece(ReadPiece read_piece, std::uint64_t piece,
+                                        std::string_view header) const;
+  std::optional<std::string> read_records(ReadPiece read_piece) const;
 
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
   std::uint64_t next_serial_;
-  std::uint64_t pieces_ = 0;
+  Detours detours_;
+  std::vector<std::string> written_keys_;
+  std::size_t last_pieces_ = 0;
 };
 
 }  // namespace farheap::runtime

@@ -76,6 +76,10 @@ bool Outbox::send_behind_journal(Batch& batch) {
       groups.stage = Groups::Stage::kJournaled;
       return false;
     case Groups::Stage::kJournaled:
+      if (groups.journal.must_write_again()) {
+        write_journal(groups.journal.write(batch.grouped));
+        return false;
+      }
       pause_point("groups.journaled");
       std::ranges::move(std::exchange(batch.grouped, {}), std::back_inserter(batch.ordinary));
       write(batch.ordinary);

@@ -1,0 +1,17 @@
+# Groups were torn once the journal's shard was lost
+
+**Found by** an independent, model-run test of recorded histories.
+
+**How it showed.** In a heap with a lost shard, a crash left part of a group that had written only to sound shards.
+
+**Cause.** The journal's pieces had fixed keys. One in a lost shard was written, and could never be read back.
+
+**Fix.** Such a piece goes to the next sound shard, and recovery looks there. If a shard turns out to be lost while the journal is
+on its way, it is written again before any copy is sent. Format 4 goes with it, so that 0.3.0 cannot overlook it.
+
+**Test.** `LostSettings.TheJournalOfGroupsKeepsOutOfLostShards`.
+
+**Cost.** Opening a heap that has used groups and lost a shard takes a read for each shard.
+
+**Tried and failed.** Nothing. The journal has two copies like any object, so a group can still be torn if its owner crashes while
+saving it, and both of a piece's servers die before the next opening.

@@ -1,0 +1,19 @@
+# An imported heap lost all its pointers with one shard
+
+**Found by** a chaos run, and an independent, model-run test of backups.
+
+**How it showed.** After two servers died, every pointer of some imported heaps threw `UsageError`.
+
+**Cause.** The ID that their pointers hold was one record. If its shard was lost, the heap went on with its own ID.
+
+**Fix.** An import puts a spare copy in every shard, and an opening adds those that an older import lacks. The record of
+ID blocks had the same weakness, and without it no object could be made and no ordered map could split. It has eight spare copies.
+New objects also take IDs in sound shards.
+
+**Test.** `LostSettings.AnImportedHeapKeepsItsPointersAndIssuesNewIds`.
+
+**Cost.** A heap holds 1.3 KB more in the pool, and an imported one 12 KB, besides the servers' tables for those. An owner's first ID
+reads and writes nine records, in the same two round trips. A heap that 0.3.0 imported, and that loses the record before a later
+release has opened it, cannot be helped.
+
+**Tried and failed.** Nothing.

@@ -1,0 +1,40 @@
+// Copies of one of a heap's settings, each in another shard, so that the setting outlasts its own.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/object.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap;
+class Space;
+
+class SpareCopies {
+ public:
+  /// Their keys suit one heap's shards, so an import makes them afresh.
+  static constexpr protocol::ContainerId kContainer = 8;
+
+  SpareCopies(OpenHeap& heap, std::string_view name, std::uint32_t most_copies);
+
+  /// The largest of those that exist and are not lost.
+  std::optional<std::uint64_t> read_largest() const;
+  /// Whether each sound shard has its copy.
+  bool are_complete() const;
+  /// Saves them before any later write. It spends no credit.
+  void write(std::uint64_t value) const;
+
+ private:
+  void prefetch() const;
+  std::optional<std::uint64_t> read(std::string_view key) const;
+
+  Space& space_;
+  /// They leave out the shards that were lost when this was made.
+  std::vector<std::string> keys_;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,106 @@
+// A heap's own records outlast the shards that their keys lie in.
+#include <vector>
+
+#include "base/pause_point.hpp"
+#include "faults/lost_shards_test.hpp"
+
+namespace farheap::faults {
+namespace {
+
+class LostSettings : public LostShardsTest {
+ protected:
+  /// Enough that some heap is all but sure to lose any one record.
+  static constexpr std::size_t kHeaps = 36;
+
+  static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
+  static ObjectSpace settings_of(const Heap& heap) { return inside(heap).spaces().open(0, ""); }
+
+  Heap open_numbered(std::size_t number) {
+    return Heap::open(std::to_string(number), {.take_over = true, .runtime = runtime_});
+  }
+
+ private:
+  Runtime runtime_{{.budget_bytes = 64 * kMiB}};
+};
+
+TEST_F(LostSettings, AnImportedHeapKeepsItsPointersAndIssuesNewIds) {
+  constexpr int kObjects = 20;
+  std::vector<std::vector<ObjectId>> ids(kHeaps);
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    const std::uint64_t pointer_id = number + 1;
+    for (int i = 0; i < kObjects; ++i)
+      ids[number].push_back({pointer_id, heap.make<int>(i).id().number});
+    if (number % 2 == 0) {
+      inside(heap).catalog().adopt_pointers(pointer_id);
+      continue;
+    }
+    // As release 0.3 left it, and then opened once.
+    settings_of(heap).put("pointer-id", number_key(pointer_id));
+    settings_of(heap).put("format", "3");
+    heap.close();
+    open_numbered(number).close();
+  }
+  lose_shards();
+
+  int lost_pointer_ids = 0;
+  int lost_id_blocks = 0;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    std::uint64_t highest = ids[number].back().number;
+    for (int opening = 0; opening < 2; ++opening) {
+      Heap heap = open_numbered(number);
+      for (int i = 0; i < kObjects; ++i) {
+        const ObjectId id = ids[number][i];
+        EXPECT_EQ(meets_loss([&] { EXPECT_EQ(Ptr<int>(id).load(), i); }),
+                  is_lost(heap.objects(), id.key()));
+      }
+      Ptr<int> made;
+      // That is left only to a heap that has lost all nine records of its IDs.
+      if (meets_loss([&] { made = heap.make<int>(7); })) continue;
+      EXPECT_GT(made.id().number, std::exchange(highest, made.id().number));
+      made.evict();
+      EXPECT_EQ(made.load(), 7);
+      lost_pointer_ids += is_lost(settings_of(heap), "pointer-id") ? 1 : 0;
+      lost_id_blocks += is_lost(settings_of(heap), "id-block") ? 1 : 0;
+      heap.close();
+    }
+  }
+  EXPECT_GT(lost_pointer_ids, 0);
+  EXPECT_GT(lost_id_blocks, 0);
+}
+
+// The crash is a takeover, which comes when the journal is saved and none of its copies is.
+TEST_F(LostSettings, TheJournalOfGroupsKeepsOutOfLostShards) {
+  using Texts = HashMap<std::uint64_t, std::string>;
+  constexpr std::uint64_t kEntries = 100;
+  const std::string value(30'000, 'v');  // About one piece for each.
+  Heap heap = open_numbered(0);
+  const ObjectSpace space = heap.root_space("texts", Texts::type_tag());
+  Texts texts(space);
+  heap.atomically([&](Group& group) { group.put(texts, 0, "first"); });
+  heap.flush();
+  lose_shards();
+  learn_of_loss(heap);
+  std::vector<std::uint64_t> sound;
+  for (std::uint64_t key = 0; key < kEntries; ++key) {
+    if (!is_lost(space, number_key(key))) sound.push_back(key);
+  }
+
+  const protocol::ContainerId id = unwrap(space).id();
+  std::optional<Heap> next;
+  {
+    PauseGate journaled("groups.journaled");
+    heap.atomically([&](Group& group) {
+      for (const std::uint64_t key : sound) group.put(texts, key, value);
+    });
+    unwrap(space).start_flush();
+    journaled.wait_until_reached();
+    next = open_heap({.take_over = true}, "0");
+  }
+  const Texts recovered(inside(*next).spaces().open(id, "texts"));
+  for (const std::uint64_t key : sound) ASSERT_EQ(recovered.get(key), value);
+  meets_loss([&] { EXPECT_EQ(settings_of(*next).read("format").bytes(), "4"); });
+}
+
+}  // namespace
+}  // namespace farheap::faults
