@@ -89,6 +89,8 @@ TEST_F(AgentCallTest, ArgumentsThatNoFrameHoldsAreRefusedAtOnce) {
 }
 
 TEST_F(AgentCallTest, ReadsAllOfTheLargestObjectAsAPart) {
+  // With no spare server, one that is slow over so large a value is not replaced.
+  start_pool({.servers = 2, .server = {.capacity_bytes = std::uint64_t{1} << 30}});
   const std::string value = pattern(1, kMaxObjectBytes);
   Heap large = Heap::open("large", {.runtime = Runtime({.budget_bytes = std::size_t{400} << 20})});
   const ObjectSpace space = large.temporary_space();
