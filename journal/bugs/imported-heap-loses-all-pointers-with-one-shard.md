@@ -16,4 +16,4 @@ New objects also take IDs in sound shards.
 reads and writes nine records, in the same two round trips. A heap that 0.3.0 imported, and that loses the record before a later
 release has opened it, cannot be helped.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Spreading the eight copies over every ninth shard. Three servers take shards in turn, so all eight lay on one pair.

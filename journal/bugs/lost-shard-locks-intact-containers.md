@@ -14,6 +14,7 @@ rearrangement matters only if the copy has a first block.
 The same review found sound data being moved into lost shards, or hidden behind them:
 
 - An ordered map's split and a list's insertion now take IDs in sound shards, as do owners' marks.
+- A merge of two nodes keeps the sound one, if the other is lost but still resident.
 - `sort()` and `rearrange()` throw, with nothing changed, if their copy would lie in a lost shard.
 - A scan gives the objects of all sound shards before it throws.
 

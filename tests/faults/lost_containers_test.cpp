@@ -153,6 +153,38 @@ TEST_F(LostContainers, AnOrderedMapOpensAfterACrashAndSplitsIntoSoundShards) {
   });
 }
 
+TEST_F(LostContainers, AMergeMovesNoEntryIntoALostLeafThatIsStillResident) {
+  using TextTree = OrderedMap<int, std::string>;
+  constexpr int kEntries = 4000;
+  constexpr int kErasedPerKept = 10;
+  const auto value = [](int key) {
+    return "<" + std::to_string(key) + ">" + std::string(100, '.');
+  };
+  const ObjectSpace space = space_of<TextTree>("tree");
+  TextTree tree(space);
+  for (int key = 0; key < kEntries; ++key) tree.put(key, value(key));
+  own_heap().flush();
+  lose_shards();
+  const auto sound_nodes = [&] {
+    std::string bytes;
+    for (ObjectScan scan = space.scan(); scan.next();) {
+      if (!is_lost(space, scan.key())) bytes += scan.value();
+    }
+    return bytes;
+  };
+
+  const std::string before = sound_nodes();
+  for (int key = 0; key < kEntries; ++key) {
+    if (key % kErasedPerKept != 0) tree.erase(key);
+  }
+  const std::string after = sound_nodes();
+  for (int key = 0; key < kEntries; key += kErasedPerKept) {
+    ASSERT_EQ(tree.get(key), value(key));
+    if (before.find(value(key)) == std::string::npos) continue;
+    ASSERT_NE(after.find(value(key)), std::string::npos) << key;
+  }
+}
+
 TEST_F(LostContainers, AScanGivesAllThatIsSoundBeforeItThrows) {
   constexpr std::uint64_t kObjects = 1000;
   own_heap().root_space("objects", "custom");

@@ -54,9 +54,7 @@ TEST_F(LostSettings, AnImportedHeapKeepsItsPointersAndIssuesNewIds) {
         EXPECT_EQ(meets_loss([&] { EXPECT_EQ(Ptr<int>(id).load(), i); }),
                   is_lost(heap.objects(), id.key()));
       }
-      Ptr<int> made;
-      // That is left only to a heap that has lost all nine records of its IDs.
-      if (meets_loss([&] { made = heap.make<int>(7); })) continue;
+      const Ptr<int> made = heap.make<int>(7);
       EXPECT_GT(made.id().number, std::exchange(highest, made.id().number));
       made.evict();
       EXPECT_EQ(made.load(), 7);

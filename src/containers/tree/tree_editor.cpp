@@ -146,10 +146,15 @@ void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   joined.entries.insert(joined.entries.end(), right.entries.begin(), right.entries.end());
   joined.high = right.high;
   NodeDraft above = NodeDraft::of(parent->node);
+  NodeId kept = parent->node.child(right_index - 1);
+  NodeId erased = parent->node.child(right_index);
+  // A node may still be resident after its shard is lost, and must not take the other's entries.
+  if (runtime::is_in_lost_shard(unwrap(space_), bytes_of(kept))) std::swap(kept, erased);
   above.entries.erase(entry_at(above, right_index));
-  group_.erase_bytes(space_, bytes_of(parent->node.child(right_index)));
+  entry_at(above, right_index - 1)->value = keep(bytes_of(kept));
+  group_.erase_bytes(space_, bytes_of(erased));
   store(parent->id, above, Growth::kAnywhere);
-  store(parent->node.child(right_index - 1), joined, Growth::kAnywhere);
+  store(kept, joined, Growth::kAnywhere);
   parent->id == kRootNode ? shorten() : merge_if_small(place, level + 1);
 }
 

@@ -9,14 +9,11 @@
 
 namespace farheap::runtime {
 
-// An odd stride keeps clear of any pattern in which shards are dealt out to servers.
+// Shards are dealt out to servers in turn, so neighbours are the least likely to be lost together.
 SpareCopies::SpareCopies(OpenHeap& heap, std::string_view name, std::uint32_t most_copies)
     : space_(heap.space(kContainer, "")) {
   const std::uint32_t shards = heap.shard_count();
-  const std::uint32_t copies = std::min(most_copies, shards);
-  const std::uint32_t stride = (shards / copies) | 1;
-  for (std::uint32_t copy = 0; copy < copies; ++copy) {
-    const protocol::ShardIndex shard = copy * stride % shards;
+  for (protocol::ShardIndex shard = 0; shard < std::min(most_copies, shards); ++shard) {
     if (heap.lost_shards().contains(shard)) continue;
     keys_.push_back(key_in_shard(space_.seed(), name, shard, shards));
   }
