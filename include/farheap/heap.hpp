@@ -137,7 +137,8 @@ class Heap {
   }
 
   /// Returns when every write that ended before the call is on two servers. Other threads keep
-  /// running. Throws `UsageError` if the caller holds a write guard.
+  /// running. Throws `UsageError` if the caller holds a write guard. If an owned object could not
+  /// be freed in the background, it saves everything and then throws `Error`, once.
   void flush();
   /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
   void close();

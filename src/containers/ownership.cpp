@@ -133,13 +133,23 @@ void end_claims(std::vector<Claim>& waiting) {
   }
 }
 
+// The next flush reports it.
+void note_failed_free(const Claim& claim, const std::exception& error) noexcept try {
+  runtime::OpenHeap& heap = heap_of(claim);
+  if (dynamic_cast<const DataLost*>(&error) != nullptr) return heap.note_lost_write();
+  heap.catalog().pending_frees().note_failure(claim.id, error.what());
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  // The heap has closed.
+}
+
 void end_claims_patiently(std::vector<Claim>& waiting, const runtime::Catalog& catalog) {
   while (!waiting.empty() && !catalog.is_stopped()) {
     try {
       end_claims(waiting);
     } catch (const Unavailable&) {
       yield();
-    } catch (const std::exception&) {
+    } catch (const std::exception& error) {
+      note_failed_free(waiting.back(), error);
       waiting.pop_back();  // A leak is the safe way to fail.
     }
   }

@@ -24,6 +24,12 @@ struct DefaultRuntime {
   std::weak_ptr<runtime::Engine> engine;
 };
 
+void save_writes_and_frees(OpenHeap& heap) {
+  heap.catalog().await_pending_frees();
+  heap.check_owned();
+  heap.flush();
+}
+
 void end(std::shared_ptr<OpenHeap>& handle, OpenHeap::Ending ending) {
   const std::shared_ptr<OpenHeap> heap = std::move(handle);
   runtime::unregister_objects(heap->catalog().pointer_id(), heap->catalog().objects());
@@ -122,7 +128,7 @@ void Heap::close() {
   runtime::Barrier::check_may_flush();
   try {
     owned().catalog().finish();
-    flush();
+    save_writes_and_frees(owned());
   } catch (const Fenced&) {
     end(heap_, OpenHeap::Ending::kKeep);
     throw;
@@ -130,7 +136,9 @@ void Heap::close() {
     heap_->note_failed_close();
     throw;
   }
+  const std::shared_ptr<OpenHeap> closed = heap_;
   end(heap_, OpenHeap::Ending::kKeep);
+  closed->catalog().pending_frees().report_failures(closed->name());
 }
 
 void Heap::destroy() {
@@ -150,8 +158,8 @@ OpenHeap& Heap::owned() const {
 }
 
 void Heap::flush() {
-  owned().catalog().await_pending_frees();
-  owned().flush();
+  save_writes_and_frees(owned());
+  heap_->catalog().pending_frees().report_failures(heap_->name());
 }
 
 ObjectSpace Heap::root_space(std::string_view name, std::string_view tag) {

@@ -52,9 +52,11 @@ void disown_parents_heaps() {
 }
 
 void save_pending_frees(OpenHeap& heap) noexcept try {
-  if (heap.catalog().pending_frees().added() == 0) return;
+  const ErrorsUnheard by_the_program;
+  PendingFrees& frees = heap.catalog().pending_frees();
   heap.catalog().await_pending_frees();
-  heap.flush();
+  frees.report_failures(heap.name());
+  if (frees.added() != 0) heap.flush();
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   // The program's writes are saved, and this only leaks.
 }

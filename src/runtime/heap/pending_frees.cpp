@@ -1,9 +1,14 @@
 #include "runtime/heap/pending_frees.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <cstdio>
 #include <iterator>
 #include <utility>
 
+#include "farheap/errors.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::runtime {
@@ -34,6 +39,24 @@ bool PendingFrees::has(ObjectId id) const {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(
       claims_, [&](const detail::Claim& claim) { return detail::without_ticket(claim.id) == id; });
+}
+
+void PendingFrees::note_failure(ObjectId id, std::string_view cause) {
+  const std::lock_guard lock(mutex_);
+  if (failures_++ != 0) return;
+  first_failure_ = fmt::format("object {}: {}", detail::without_ticket(id).number, cause);
+}
+
+void PendingFrees::report_failures(std::string_view heap_name) {
+  std::unique_lock lock(mutex_);
+  if (failures_ == 0) return;
+  const std::string message = fmt::format(
+      "heap \"{}\" has saved every write, but could not free {} of the objects whose owners have "
+      "gone; they and what they own stay until Heap::collect frees them. The first was {}",
+      heap_name, std::exchange(failures_, 0), first_failure_);
+  lock.unlock();
+  if (!ErrorsUnheard::on_this_thread()) throw Error(message);
+  std::fprintf(stderr, "farheap: %s\n", message.c_str());
 }
 
 std::vector<detail::Claim> PendingFrees::next_batch(std::ptrdiff_t ended) {

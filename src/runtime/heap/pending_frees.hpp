@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <deque>
 #include <mutex>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "farheap/detail/claims.hpp"
@@ -29,6 +31,12 @@ class PendingFrees {
   std::uint64_t added() const { return added_; }
   std::uint64_t ended() const { return ended_; }
 
+  /// A free has been given up, so the object and what it owns stay in the pool.
+  void note_failure(ObjectId id, std::string_view cause);
+  /// Tells of the failures since the last call: by an `Error`, or on standard error if that would
+  /// not reach the program.
+  void report_failures(std::string_view heap_name);
+
  private:
   /// Forgets the last batch, of this many.
   std::vector<detail::Claim> next_batch(std::ptrdiff_t ended);
@@ -38,6 +46,8 @@ class PendingFrees {
   mutable std::mutex mutex_;
   std::deque<detail::Claim> claims_;
   bool running_ = false;
+  std::uint64_t failures_ = 0;
+  std::string first_failure_;
   std::atomic<std::uint64_t> added_{0};
   std::atomic<std::uint64_t> ended_{0};
 };
