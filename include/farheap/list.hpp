@@ -28,12 +28,24 @@ class List {
   using Side = Nodes::Side;
 
   struct Place {
+    using FromEnd = Side;
+
     Nodes* nodes = nullptr;
     Nodes::Id id = Nodes::kEnd;
     Access access = Access::kNormal;
 
     T load() const {
       return detail::load<T>([&](Nodes::Take take) { nodes->read(id, access, take); });
+    }
+    static T find(const Nodes& in, Side side) {
+      return detail::load<T>([&](Nodes::Take take) { in.read_outermost(side, take); });
+    }
+    T load_or_find(Side side) const {
+      try {
+        return load();
+      } catch (const NotFound&) {  // NOLINT(bugprone-empty-catch): it has been erased.
+      }
+      return find(*nodes, side);
     }
     void store(const T& value) const {
       if constexpr (detail::HoldsClaims<T>) {
@@ -83,10 +95,10 @@ class List {
   bool empty() const { return size() == 0; }
 
   /// These throw `std::out_of_range` if the list is empty.
-  reference front() { return *begin(); }
-  T front() const { return outermost(Side::kNext); }
-  reference back() { return *--end(); }
-  T back() const { return outermost(Side::kPrevious); }
+  reference front() { return reference(begin().place_, Side::kNext); }
+  T front() const { return Place::find(*nodes_, Side::kNext); }
+  reference back() { return reference((--end()).place_, Side::kPrevious); }
+  T back() const { return Place::find(*nodes_, Side::kPrevious); }
 
   iterator begin() { return ++end(); }
   iterator end() { return iterator({nodes_.get()}); }
@@ -169,9 +181,6 @@ class List {
     detail::add_value<T>(
         value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
     return iterator(added);
-  }
-  T outermost(Side side) const {
-    return detail::load<T>([&](Nodes::Take take) { nodes_->read_outermost(side, take); });
   }
   Taken<T> pop(Side side) {
     return detail::try_take<T>([&](Nodes::Take take) { nodes_->pop(side, take); });

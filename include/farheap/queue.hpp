@@ -26,7 +26,9 @@ class Queue : public detail::Indexed<T> {
   static std::string type_tag() { return "Queue<" + farheap::type_tag<T>() + ">"; }
 
   // These hide a vector's, which rely on a front that never moves.
-  using detail::Indexed<T>::operator[];
+  typename detail::Indexed<T>::reference operator[](std::uint64_t index) {
+    return this->reference_from_front(index);
+  }
   T operator[](std::uint64_t index) const { return at(index); }
   T at(std::uint64_t index) const { return this->nth(detail::End::kFront, index); }
 

@@ -9,7 +9,10 @@
 **Fix.** Moves of the front are counted, and a reader of both ends checks that there was none. For `front()`, see
 [queue-back-gives-wrong-element](queue-back-gives-wrong-element.md).
 
-**Test.** `SequenceRaceTest.AQueueThatIsNeverEmptyNeverSeemsSo`.
+A container that is not constant gives a stand-in, which is read a moment later. If its element has gone by then, a
+stand-in that is still a temporary looks again. One that was kept never gives another element.
+
+**Test.** `SequenceRaceTest.AQueueThatIsNeverEmptyNeverSeemsSo` and `CallPairsTest.*`.
 
 **Cost.** Three more loads in `size()`, from the same cache line.
 

@@ -247,6 +247,9 @@ TEST_F(SequenceRaceTest, AQueueThatIsNeverEmptyNeverSeemsSo) {
       EXPECT_EQ(std::as_const(queue).front(), value);
       EXPECT_EQ(std::as_const(queue).back(), value);
       EXPECT_EQ(queue.at(1), value);
+      using T = decltype(value);
+      const std::array<T, 3> read{queue.front(), queue.back().load(), *queue[1]};
+      EXPECT_EQ(read, (std::array{value, value, value}));
     };
     look_beside([&] { queue.push_back(value), queue.pop_front(); }, look);
     look_beside([&] { queue.push_front(value), queue.pop_back(); }, look);
@@ -259,9 +262,17 @@ TEST_F(SequenceRaceTest, AListThatIsNeverEmptyAlwaysHasEnds) {
   auto list = heap().temporary<List<int>>();
   list.push_back(7);
   look_beside([&] { list.push_back(7), list.pop_front(); },
-              [&] { EXPECT_EQ(std::as_const(list).front(), 7); });
+              [&] { EXPECT_EQ(std::as_const(list).front() + list.front(), 14); });
   look_beside([&] { list.push_front(7), list.pop_back(); },
-              [&] { EXPECT_EQ(std::as_const(list).back(), 7); });
+              [&] { EXPECT_EQ(std::as_const(list).back() + list.back(), 14); });
+}
+
+TEST_F(SequenceRaceTest, AStandInThatIsKeptNeverGivesAnotherElement) {
+  auto queue = heap().temporary<Queue<std::string>>();
+  queue.append({"first", "second"});
+  const auto first = queue.front();
+  queue.pop_front();
+  EXPECT_THROW(first.load(), std::out_of_range);
 }
 
 TEST_F(SequenceRaceTest, RemoveIfGoesOnWhenItsElementIsPopped) {

@@ -38,10 +38,14 @@ template <class T, class Place>
 class ElementRef : public ElementRefBase {
  public:
   explicit ElementRef(Place place) : place_(place) {}
+  /// For an element that was asked for by its distance from an end. Another thread may remove it
+  /// before the caller's expression has read it, and the temporary then reads its successor there.
+  ElementRef(Place place, typename Place::FromEnd asked) : place_(place), asked_(asked) {}
   ElementRef(const ElementRef& other) : place_(other.place_) {}
   ~ElementRef() = default;
 
-  T load() const { return place_.load(); }
+  T load() const& { return place_.load(); }
+  T load() const&& { return asked_ ? place_.load_or_find(*asked_) : place_.load(); }
   void store(const T& value) const { place_.store(value); }
   /// Calls `change(T&)` atomically, and returns its result. `change` must not use the container.
   template <class Change>
@@ -59,10 +63,13 @@ class ElementRef : public ElementRefBase {
   void evict() const { place_.evict(); }
   void prefetch() const { place_.prefetch(); }
 
-  operator T() const { return load(); }
+  operator T() const& { return load(); }
+  operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
-  const T& operator*() const { return copy_.emplace(load()); }
-  const T* operator->() const { return std::addressof(**this); }
+  const T& operator*() const& { return copy_.emplace(load()); }
+  const T& operator*() const&& { return copy_.emplace(std::move(*this).load()); }
+  const T* operator->() const& { return std::addressof(**this); }
+  const T* operator->() const&& { return std::addressof(*std::move(*this)); }
 
   // Ranges need a stand-in to be assignable when it is const.
   // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
@@ -178,6 +185,7 @@ class ElementRef : public ElementRefBase {
   }
 
   Place place_;
+  std::optional<typename Place::FromEnd> asked_;
   mutable std::optional<T> copy_;
 };
 

@@ -43,11 +43,11 @@ class Indexed {
   reference operator[](size_type index) { return reference(place(index)); }
   T operator[](size_type index) const { return at(index); }
   T at(size_type index) const { return place(index).load(); }
-  reference front() { return *begin(); }
+  reference front() { return reference_from_front(0); }
   T front() const { return nth(End::kFront, 0); }
   reference back() {
     const ItemRange all = sequence_->positions();
-    return reference({sequence_.get(), all.empty() ? all.end : all.end - 1});
+    return reference({sequence_.get(), all.empty() ? all.end : all.end - 1}, {End::kBack, 0});
   }
   T back() const { return nth(End::kBack, 0); }
 
@@ -157,15 +157,11 @@ class Indexed {
       sequence_->truncate(new_size);
     }
   }
-  /// The element that is `index` from that end, however other threads move the ends.
   T nth(End side, size_type index) const {
-    if constexpr (Packed<T>) {
-      std::array<char, sizeof(T)> bytes;
-      if (sequence_->try_read_nth<kPackingOf<T>>(side, index, bytes.data())) {
-        return std::bit_cast<T>(bytes);
-      }
-    }
-    return load<T>([&](ChunkedSequence::Take take) { sequence_->read_nth(side, index, take); });
+    return SequencePlace<T>::find(*sequence_, {side, index});
+  }
+  reference reference_from_front(size_type index) {
+    return reference(place(index), {End::kFront, index});
   }
   Taken<T> pop(End side) {
     if constexpr (Packed<T> && !HoldsClaims<T>) {

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <cstring>
 #include <iterator>
+#include <stdexcept>
 #include <string>
 #include <type_traits>
 
@@ -27,6 +28,11 @@ inline constexpr Packing kPackingOf = Packed<T> ? Packing::of(sizeof(T)) : Packi
 
 template <class T>
 struct SequencePlace {
+  struct FromEnd {
+    End side;
+    std::uint64_t index;
+  };
+
   ChunkedSequence* sequence = nullptr;
   std::uint64_t position = 0;
   Access access = Access::kNormal;
@@ -48,6 +54,24 @@ struct SequencePlace {
     } else {
       return load_slowly(sequence, position, access);
     }
+  }
+  /// The element that is there at one instant, however other threads move the ends.
+  static T find(ChunkedSequence& in, FromEnd asked) {
+    if constexpr (Packed<T>) {
+      std::array<char, sizeof(T)> bytes;
+      if (in.try_read_nth<kPackingOf<T>>(asked.side, asked.index, bytes.data())) {
+        return std::bit_cast<T>(bytes);
+      }
+    }
+    return detail::load<T>(
+        [&](ChunkedSequence::Take take) { in.read_nth(asked.side, asked.index, take); });
+  }
+  T load_or_find(FromEnd asked) const {
+    try {
+      return load();
+    } catch (const std::out_of_range&) {  // NOLINT(bugprone-empty-catch): it has been removed.
+    }
+    return find(*sequence, asked);
   }
   void store(const T& value) const {
     if constexpr (HoldsClaims<T>) {

@@ -1,0 +1,422 @@
+// Two threads make a pair of calls on one container at once. Their answers, and the elements that
+// are left, must be what some order of the calls' steps gives in a model.
+#include <fmt/ranges.h>
+
+#include <deque>
+#include <functional>
+
+#include "base/spin_lock.hpp"
+#include "farheap/list.hpp"
+#include "farheap/queue.hpp"
+#include "farheap/unique_ptr.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::call_pairs {
+
+struct Plain {
+  std::int64_t number = 0;
+};
+struct Text {
+  std::int64_t number = 0;
+  std::string text;
+};
+struct Owner {
+  std::int64_t number = 0;
+  UniqueField<std::int64_t> payload;
+};
+struct TextOwner {
+  std::int64_t number = 0;
+  std::string text;
+  UniqueField<std::int64_t> payload;
+};
+
+namespace {
+
+using namespace std::chrono_literals;
+using Answer = std::int64_t;
+using Numbers = std::vector<std::int64_t>;
+
+constexpr Answer kDone = 0;
+constexpr Answer kNoElement = -1;
+constexpr Answer kConflict = -2;
+
+/// Places rise from the front to the back, and stay put when their numbers are moved about.
+struct Model {
+  struct Element {
+    std::int64_t place;
+    std::int64_t number;
+  };
+  std::deque<Element> elements;
+  /// What the calls' references name. They are taken before either call starts.
+  std::int64_t first = 0;
+  std::int64_t last = 0;
+
+  Numbers numbers() const {
+    Numbers all;
+    for (const Element& element : elements) all.push_back(element.number);
+    return all;
+  }
+  Answer set_numbers(const Numbers& all) {
+    for (std::size_t i = 0; i < all.size(); ++i) elements[i].number = all[i];
+    return kDone;
+  }
+  std::int64_t* find(std::int64_t place) {
+    const auto found = std::ranges::find(elements, place, &Element::place);
+    return found == elements.end() ? nullptr : &found->number;
+  }
+  Answer exchange(std::int64_t place, std::int64_t number) {
+    return find(place) != nullptr ? std::exchange(*find(place), number) : kNoElement;
+  }
+  Answer at(std::size_t index) const {
+    return index < elements.size() ? elements[index].number : kNoElement;
+  }
+  Answer remove(std::size_t index) {
+    const Answer number = at(index);
+    if (number != kNoElement) elements.erase(elements.begin() + static_cast<std::int64_t>(index));
+    return number;
+  }
+  Answer push_back(std::int64_t number) {
+    elements.push_back({elements.empty() ? last + 1 : elements.back().place + 1, number});
+    return kDone;
+  }
+};
+
+/// One atomic step of a call, which gives the answer if it is the last. A call that takes several
+/// keeps its place in `cursor`.
+using Step = std::function<std::optional<Answer>(Model&, std::int64_t& cursor)>;
+
+struct Outcome {
+  std::array<std::optional<Answer>, 2> answers;
+  Numbers numbers;
+
+  bool operator==(const Outcome&) const = default;
+};
+
+struct Progress {
+  Model model;
+  std::array<std::optional<Answer>, 2> answers;
+  std::array<std::int64_t, 2> cursors{INT64_MIN, INT64_MIN};
+};
+
+bool can_reach(const Outcome& outcome, const std::array<const Step*, 2>& steps, Progress start) {
+  for (std::vector<Progress> open{std::move(start)}; !open.empty();) {
+    const Progress now = std::move(open.back());
+    open.pop_back();
+    if (Outcome{now.answers, now.model.numbers()} == outcome) return true;
+    for (const std::size_t i : {0, 1}) {
+      if (now.answers[i]) continue;
+      Progress& next = open.emplace_back(now);
+      next.answers[i] = (*steps[i])(next.model, next.cursors[i]);
+    }
+  }
+  return false;
+}
+
+template <class Far>
+class CallPairsTest : public SmallHeapTest {
+ protected:
+  using T = typename Far::value_type;
+  static constexpr bool kOwns = detail::HoldsClaims<T>;
+  static constexpr bool kList = std::is_same_v<Far, List<T>>;
+  static constexpr bool kVector = std::is_same_v<Far, Vector<T>>;
+
+  /// Readers do not wait for a rearrangement, and so may see it half done.
+  enum class Kind : std::uint8_t { kRead, kWrite, kRearrange };
+  struct Call {
+    const char* name;
+    Kind kind;
+    std::function<Answer()> real;
+    Step step;
+  };
+
+  void SetUp() override {
+    SmallHeapTest::SetUp();
+    far_ = heap().template temporary<Far>();
+    add_reads();
+    add_pushes_and_pops();
+    add_element_writes();
+    if constexpr (kList) {
+      add_list_calls();
+    } else {
+      add_rearrangements();
+    }
+    if constexpr (kVector && detail::Packed<T>) add_spans();
+  }
+
+  void check_all_pairs() {
+    const std::jthread partner([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        if (turn_ != Turn::kOffered) {
+          std::this_thread::yield();
+          continue;
+        }
+        turn_ = Turn::kTaken;
+        make_call(1);
+        turn_ = Turn::kOver;
+      }
+    });
+    const auto deadline = std::chrono::steady_clock::now() + 1s;
+    do {
+      for (std::size_t a = 0; a < calls_.size(); ++a) {
+        for (std::size_t b = 0; b <= a && !HasFailure(); ++b) check_pair(calls_[a], calls_[b]);
+      }
+    } while (!HasFailure() && std::chrono::steady_clock::now() < deadline);
+    far_->clear();
+    heap().for_each_object([](ObjectId, std::string_view) { ADD_FAILURE() << "a payload leaked"; });
+  }
+
+ private:
+  enum class Turn : std::uint8_t { kOffered, kTaken, kOver };
+
+  T make(std::int64_t number) {
+    T element;
+    element.number = number;
+    if constexpr (!detail::Packed<T>) element.text = pattern(number, number % 50);
+    if constexpr (kOwns) element.payload.reset(make_unique<std::int64_t>(heap(), number));
+    return element;
+  }
+  // For an element that no other thread can reach.
+  static Answer checked(const T& element) {
+    if constexpr (!detail::Packed<T>) {
+      EXPECT_EQ(element.text, pattern(element.number, element.number % 50));
+    }
+    if constexpr (kOwns) {
+      EXPECT_TRUE(element.payload.exists() && element.payload.load() == element.number);
+    }
+    return element.number;
+  }
+  static Answer popped(const Taken<T>& element) { return element ? checked(*element) : kNoElement; }
+
+  template <class Real, class Modelled>
+  void add(const char* name, Kind kind, Real real, Modelled modelled) {
+    Call& call = calls_.emplace_back(Call{name, kind});
+    if constexpr (std::is_void_v<std::invoke_result_t<Real>>) {
+      call.real = [real] { return real(), kDone; };
+    } else {
+      call.real = real;
+    }
+    if constexpr (std::is_invocable_v<Modelled, Model&>) {
+      call.step = [modelled](Model& model, std::int64_t&) { return modelled(model); };
+    } else {
+      call.step = modelled;
+    }
+  }
+
+  void add_reads() {
+    const auto front = [](Model& model) { return model.at(0); };
+    const auto back = [](Model& model) { return model.at(model.elements.size() - 1); };
+    add(
+        "size", Kind::kRead, [this] { return static_cast<Answer>(far_->size()); },
+        [](Model& model) { return std::ssize(model.elements); });
+    add("const front", Kind::kRead, [this] { return std::as_const(*far_).front().number; }, front);
+    add("const back", Kind::kRead, [this] { return std::as_const(*far_).back().number; }, back);
+    add("front", Kind::kRead, [this] { return far_->front()->number; }, front);
+    add("back", Kind::kRead, [this] { return far_->back()->number; }, back);
+    if constexpr (!kList) {
+      add(
+          "at", Kind::kRead, [this] { return far_->at(1).number; },
+          [](Model& model) { return model.at(1); });
+    }
+  }
+
+  void add_pushes_and_pops() {
+    add(
+        "push_back", Kind::kWrite, [this] { far_->push_back(make(101)); },
+        [](Model& model) { return model.push_back(101); });
+    add(
+        "pop_back", Kind::kWrite, [this] { return popped(far_->pop_back()); },
+        [](Model& model) { return model.remove(model.elements.size() - 1); });
+    if constexpr (!kVector) {
+      add(
+          "push_front", Kind::kWrite, [this] { far_->push_front(make(102)); },
+          [](Model& model) {
+            model.elements.push_front({model.first - 1, 102});
+            return kDone;
+          });
+      add(
+          "pop_front", Kind::kWrite, [this] { return popped(far_->pop_front()); },
+          [](Model& model) { return model.remove(0); });
+    }
+    if constexpr (!kList && detail::Packed<T>) {
+      add(
+          "append", Kind::kWrite, [this] { far_->append(std::array{make(103), make(104)}); },
+          [](Model& model) { return model.push_back(103), model.push_back(104); });
+    }
+    // Elements that own objects, and those of a list, go one at a time.
+    add(
+        "clear", Kind::kWrite, [this] { far_->clear(); },
+        [](Model& model) -> std::optional<Answer> {
+          if (!kList && !kOwns) model.elements.clear();
+          if (model.elements.empty()) return kDone;
+          model.remove(kList ? 0 : model.elements.size() - 1);
+          return std::nullopt;
+        });
+  }
+
+  void add_element_writes() {
+    add(
+        "assign", Kind::kWrite, [this] { *first_ = make(105); },
+        [](Model& model) { return std::min(model.exchange(model.first, 105), kDone); });
+    add(
+        "update", Kind::kWrite,
+        [this] { last_->update([&](T& element) { element = make(element.number + 1000); }); },
+        [](Model& model) {
+          std::int64_t* const number = model.find(model.last);
+          return number != nullptr ? (*number += 1000, kDone) : kNoElement;
+        });
+    add(
+        "swap with a local", Kind::kWrite,
+        [this] {
+          Owned<T> local(make(106));
+          swap(*local, *last_);
+          return checked(*local);
+        },
+        [](Model& model) { return model.exchange(model.last, 106); });
+    add(
+        "swap", Kind::kWrite, [this] { swap(*first_, *last_); },
+        [](Model& model) {
+          if (model.find(model.first) == nullptr || model.find(model.last) == nullptr)
+            return kNoElement;
+          std::swap(*model.find(model.first), *model.find(model.last));
+          return kDone;
+        });
+  }
+
+  void add_list_calls() {
+    add(
+        "remove_if", Kind::kWrite,
+        [this] { far_->remove_if([](const T& element) { return element.number % 2 != 0; }); },
+        [](Model& model, std::int64_t& cursor) -> std::optional<Answer> {
+          const auto next =
+              std::ranges::upper_bound(model.elements, cursor, {}, &Model::Element::place);
+          if (next == model.elements.end()) return kDone;
+          cursor = next->place;
+          if (next->number % 2 != 0) model.elements.erase(next);
+          return std::nullopt;
+        });
+    add(
+        "erase", Kind::kWrite, [this] { far_->erase(last_position_); },
+        [](Model& model) {
+          const auto is_last = [&](const Model::Element& each) { return each.place == model.last; };
+          return std::erase_if(model.elements, is_last) != 0 ? kDone : kNoElement;
+        });
+  }
+
+  void add_rearrangements() {
+    add(
+        "sort", Kind::kRearrange,
+        [this] { far_->sort([](const T& a, const T& b) { return a.number > b.number; }); },
+        [](Model& model) {
+          Numbers all = model.numbers();
+          std::ranges::sort(all, std::greater());
+          return model.set_numbers(all);
+        });
+    add(
+        "rearrange", Kind::kRearrange,
+        [this] { far_->rearrange([&] { std::reverse(far_->begin(), far_->end()); }); },
+        [](Model& model) {
+          Numbers all = model.numbers();
+          std::ranges::reverse(all);
+          return model.set_numbers(all);
+        });
+  }
+
+  // Each takes as many steps as its elements lie in pieces, so these two stay within one piece.
+  void add_spans() {
+    const auto renew = [this](std::span<T> span) { span[0] = make(span[0].number + 2000); };
+    add(
+        "update_chunks", Kind::kWrite, [this, renew] { far_->update_chunks({0, 1}, renew); },
+        [](Model& model) {
+          return model.elements.empty() ? kNoElement : (model.elements[0].number += 2000, kDone);
+        });
+    add(
+        "write", Kind::kWrite,
+        [this] {
+          const Owned<T> element(make(107));
+          far_->write(1, {&*element, 1});
+        },
+        [](Model& model) {
+          return model.elements.size() < 2 ? kNoElement : (model.elements[1].number = 107, kDone);
+        });
+  }
+
+  // The elements may be staged, resident or remote.
+  Model refill() {
+    far_->clear();
+    Model model;
+    for (std::uint64_t size = 1 + dice_.below(4); model.elements.size() < size;) {
+      const auto number = static_cast<std::int64_t>(1 + dice_.below(99));
+      model.push_back(number);
+      far_->push_back(make(number));
+    }
+    model.first = model.elements.front().place;
+    model.last = model.elements.back().place;
+    first_.emplace(far_->front());
+    last_.emplace(far_->back());
+    last_position_ = std::prev(far_->end());
+    if (dice_.one_in(2)) first_->load();
+    if (dice_.one_in(50)) last_->evict();
+    return model;
+  }
+
+  void make_call(std::size_t i) {
+    for (std::uint64_t pauses = delays_[i]; pauses != 0; --pauses) cpu_relax();
+    try {
+      answers_[i] = pair_[i]->real();
+    } catch (const std::out_of_range&) {
+      answers_[i] = kNoElement;
+    } catch (const NotFound&) {
+      answers_[i] = kNoElement;
+    } catch (const UsageError&) {
+      answers_[i] = kConflict;
+    }
+  }
+
+  void check_pair(const Call& a, const Call& b) {
+    if (std::minmax(a.kind, b.kind).first == Kind::kRead &&
+        std::max(a.kind, b.kind) == Kind::kRearrange) {
+      return;
+    }
+    Progress start{refill()};
+    pair_ = {&a, &b};
+    delays_ = {dice_.scaled(6), dice_.scaled(6)};
+    const auto began = std::chrono::steady_clock::now();
+    for (turn_ = Turn::kOffered; turn_ == Turn::kOffered;) std::this_thread::yield();
+    make_call(0);
+    while (turn_ != Turn::kOver) std::this_thread::yield();
+
+    Outcome outcome{answers_};
+    for (const T& element : far_->scan()) outcome.numbers.push_back(checked(element));
+    for (const std::size_t i : {0, 1}) {
+      // A span whose thread has lost its core for this long is overtaken, and changes nothing.
+      if (answers_[i] == kConflict && std::chrono::steady_clock::now() - began >= 250ms) {
+        start.answers[i] = kConflict;
+      }
+    }
+    EXPECT_TRUE(can_reach(outcome, {&a.step, &b.step}, start))
+        << fmt::format("on {}, {} gave {} and {} gave {}, which left {}", start.model.numbers(),
+                       a.name, *answers_[0], b.name, *answers_[1], outcome.numbers);
+  }
+
+  Dice dice_{1};
+  std::optional<Far> far_;
+  std::optional<typename Far::reference> first_;
+  std::optional<typename Far::reference> last_;
+  typename Far::iterator last_position_;
+  std::vector<Call> calls_;
+
+  std::atomic<Turn> turn_{Turn::kOver};
+  std::array<const Call*, 2> pair_{};
+  std::array<std::uint64_t, 2> delays_{};
+  std::array<std::optional<Answer>, 2> answers_;
+};
+
+using Paired = ::testing::Types<Vector<Plain>, Vector<Owner>, Vector<TextOwner>, Queue<Plain>,
+                                Queue<Owner>, Queue<Text>, List<Text>, List<Owner>>;
+TYPED_TEST_SUITE(CallPairsTest, Paired);
+
+TYPED_TEST(CallPairsTest, ActAsIfOneStepCameAtATime) { this->check_all_pairs(); }
+
+}  // namespace
+}  // namespace farheap::testing::call_pairs
