@@ -26,15 +26,19 @@ class ExportFile : public ShellTest {
 };
 
 TEST_F(ExportFile, NeverTakesThePlaceOfAClosedStandardStream) {
-  // The export waits for the servers, with its file open.
-  for (const std::size_t index : {0, 1, 2}) pool().pause(NodeKind::kServer, index);
+  pool().pause(NodeKind::kCoordinator, 0);  // So that the export waits.
   cluster::ChildProcess process(
       {{"/bin/sh", "-c", R"(exec "$@" 2>&-)", "sh", cluster::sibling_program("farheap"), "heap",
-        "export", "test", file, "--pool", pool().pool(), "--secret-file", pool().secret_file()}});
-  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(partial); }));
-  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/{}/fd/2", process.pid())),
-            "/dev/null");
-  for (const std::size_t index : {0, 1, 2}) pool().resume(NodeKind::kServer, index);
+        "export", "test", file, "--timeout=60s", "--pool", pool().pool(), "--secret-file",
+        pool().secret_file()},
+       {},
+       pool().folder() / "output"});
+  const std::string standard_error = fmt::format("/proc/{}/fd/2", process.pid());
+  ASSERT_TRUE(eventually([&] {
+    std::error_code closed;
+    return std::filesystem::read_symlink(standard_error, closed) == "/dev/null";
+  }));
+  pool().resume(NodeKind::kCoordinator, 0);
   EXPECT_EQ(process.wait(), 0);
   EXPECT_EQ(farheap({"heap", "import", file, "copy"}).status, 0);
 }
