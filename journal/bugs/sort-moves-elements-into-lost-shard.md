@@ -6,10 +6,11 @@
 
 **Cause.** Only the undo copy was checked against lost shards, and each block only as it was made.
 
-**Fix.** Just before the first element is overwritten, the record, every block and every chunk are checked. A shard that
-is lost later than that can still take elements with it, and the sequence then throws `DataLost`.
+**Fix.** The record, every block and every chunk are checked before the record is saved, and again after, just before the
+first element is overwritten. A shard that is lost later than that can still take elements with it. If the copy is
+then needed and cannot be read, calls on the sequence's elements throw `DataLost`.
 
-**Test.** `SortBesideLoss.ItMovesNoElementIntoALostChunk`.
+**Test.** `SortBesideLoss.*`.
 
 **Cost.** None.
 

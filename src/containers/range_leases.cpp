@@ -65,11 +65,14 @@ RangeLeases::Held RangeLeases::find(ItemRange positions, Intent intent) const {
   const std::lock_guard lock(lock_);
   const auto own = std::ranges::find_if(
       held_, [&](const Held& held) { return held.holder == caller && held.kind != Kind::kTurn; });
+  const auto own_rearrangement = std::find_if(own, held_.end(), [&](const Held& held) {
+    return held.holder == caller && held.kind == Kind::kRearrangement;
+  });
   const auto gives_way = [&](const Held& other) {
     if (own == held_.end()) return false;
     if (other.kind == Kind::kTurn) return true;  // It may be waiting for the caller.
-    return own->serial < other.serial &&
-           (own->kind == Kind::kRearrangement || other.kind == Kind::kRearrangement);
+    if (other.kind == Kind::kRearrangement) return own->serial < other.serial;
+    return own_rearrangement != held_.end() && own_rearrangement->serial < other.serial;
   };
   const auto found = std::ranges::find_if(held_, [&](const Held& held) {
     return held.holder != caller && held.positions.begin < positions.end &&

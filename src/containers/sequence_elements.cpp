@@ -1,22 +1,16 @@
-// Reads and writes of a sequence's existing elements. Those that are local never wait for the pool:
-// the stage is moved into its chunk if that can be done at once, and else is used where it is.
-//
-// A writer raises a line's version after it changes the bytes, and a reader notes the version
-// before it pins them, so a copy that looks current is current.
+// Writes of a sequence's existing elements. One of a local element is made where that lies, in its
+// chunk or in the stage, and then raises the version of its line.
 #include <fmt/core.h>
 
 #include <optional>
 #include <stdexcept>
 #include <utility>
 
-#include "base/spin_lock.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
-#include "farheap/guards.hpp"
 #include "runtime/heap/space.hpp"
-#include "runtime/prefetch/thread_prefetcher.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::detail {
@@ -25,36 +19,11 @@ namespace {
 using containers::bytes_of;
 using containers::RangeLeases;
 
-[[noreturn]] void throw_removed() {
-  throw std::out_of_range("the element has been removed from its sequence");
-}
-
-[[noreturn]] void throw_outside(std::uint64_t index, ItemRange all) {
-  throw std::out_of_range(fmt::format("index {} is outside a sequence of {} elements",
-                                      static_cast<std::int64_t>(index), all.size()));
-}
-
-[[noreturn]] void throw_wrong_chunk(std::size_t bytes, Packing packing) {
-  throw TypeMismatch(fmt::format(
-      "a chunk of this sequence has {} bytes, not {}; open it with the type that wrote it", bytes,
-      packing.chunk_bytes()));
-}
-
 [[noreturn]] void throw_conflict(std::uint64_t index) {
   throw UsageError(fmt::format(
       "update_chunks() changed element {} in its span while another call wrote or removed it, so "
       "the span was not written back; change each element one way at a time",
       index));
-}
-
-// The hardware sees one short copy at a time, and would leave each to wait for memory.
-void warm_next_line(std::string_view chunk, std::uint64_t position, const Packing& packing) {
-  const std::size_t offset = packing.line_offset(position);
-  const std::size_t start = packing.chunk_offset(position) - offset;
-  const std::size_t next =
-      offset == 0 ? start + packing.line_bytes() : start - packing.line_bytes();
-  if (!packing.is_edge_of_line(offset) || next >= chunk.size()) return;
-  prefetch_bytes(&chunk[next], packing.line_bytes(), /*for_write=*/false);
 }
 
 }  // namespace
@@ -134,41 +103,10 @@ class ChunkedSequence::WritableRun {
   std::size_t bytes_ = 0;
 };
 
-void ChunkedSequence::require_elements_slowly(ItemRange positions) {
-  require_open();
-  if (elements_scrambled_) resume_undo();
-  const ItemRange all = this->positions();
-  if (positions.begin >= all.begin && !positions.empty() && positions.end <= all.end) {
-    // A loop that pushes and then uses the last element does best to leave it in the stage.
-    if (positions.begin + 1 != all.end) drain_if_local();
-    return;
-  }
-  const std::uint64_t first =
-      positions.size() > 1 && positions.begin < all.end ? all.end : positions.begin;
-  throw_outside(first - all.begin, all);
-}
-
 // A pop that is under way without a pin ends first.
 void ChunkedSequence::note_first_writer() {
   const auto stage = lock_stage();
   has_had_writer_.store(true, std::memory_order_release);
-}
-
-std::unique_lock<Mutex> ChunkedSequence::lock_stage() {
-  if (stage_writer_.load(std::memory_order_relaxed) == &runtime::Scheduler::pins()) {
-    throw UsageError("the callback of an element's update() must not use its own container");
-  }
-  return std::unique_lock(stage_mutex_);
-}
-
-std::unique_lock<Mutex> ChunkedSequence::lock_if_staged(std::uint64_t position) {
-  if (position < stored_end()) [[likely]] {
-    return {};
-  }
-  std::unique_lock lock = lock_stage();
-  if (position < begin() || position >= end()) throw_removed();
-  if (position < stored_end()) lock.unlock();
-  return lock;
 }
 
 // In this order, because an undo is marked as pending before its lease ends.
@@ -181,130 +119,10 @@ void ChunkedSequence::wait_to_write(ItemRange positions) {
   if (undo_pending_) resume_undo();
 }
 
-Prefetcher& ChunkedSequence::own_prefetcher() const {
-  return runtime::thread_prefetcher(id_, packing_.chunk_elements(), packing_.chunk_bytes());
-}
-
-// A stream through a sequence that cannot stay resident anyway is made non-temporal.
-Access ChunkedSequence::look_ahead(Prefetcher& prefetcher, std::uint64_t position,
-                                   Access access) const {
-  const ItemRange stored{begin(), stored_end()};
-  const PrefetchPlan plan = prefetcher.visit(position, stored, space());
-  if (!plan.streaming) return access;
-  if (packing_.chunk_of(stored.size()) * prefetcher.chunk_bytes() > space().local_budget_bytes()) {
-    access = Access::kOnce;
-  }
-  prefetch_chunks(space(), plan, access);
-  return access;
-}
-
-// A run shows as a second access to a line, or as a step into it from a line just visited.
-ChunkedSequence::Visit ChunkedSequence::visit(std::uint64_t position, Access access,
-                                              Prefetcher* prefetcher) const {
-  const auto ahead = [&] {
-    return look_ahead(prefetcher != nullptr ? *prefetcher : own_prefetcher(), position, access);
-  };
-  if (packing_.line_shift == 0) return {ahead()};
-  const std::uint64_t name = (position >> packing_.line_shift) + id_;
-  LineCache& lines = own_lines();
-  LineCache::Visit& last = lines.visit_of(name);
-  if (last.name == name) return {std::max(access, last.access), true};
-  const std::size_t offset = packing_.line_offset(position);
-  const std::uint64_t neighbour = offset == 0 ? name - 1 : name + 1;
-  const bool stepped_in =
-      packing_.is_edge_of_line(offset) && lines.visit_of(neighbour).name == neighbour;
-  last = {name, ahead()};
-  return {last.access, stepped_in};
-}
-
-void ChunkedSequence::check_chunk(bool exists, std::string_view bytes) const {
-  if (!exists) throw_removed();
-  if (packing_.packed() && bytes.size() != packing_.chunk_bytes()) {
-    throw_wrong_chunk(bytes.size(), packing_);
-  }
-}
-
-ReadPin ChunkedSequence::read_chunk(std::uint64_t position, Access access) const {
-  ReadPin chunk = space().read(bytes_of(packing_.chunk_of(position)), access);
-  if (!is_stored(position)) return {};
-  check_chunk(static_cast<bool>(chunk), chunk.bytes());
-  return chunk;
-}
-
 WritePin ChunkedSequence::write_chunk(std::uint64_t position, Access access) const {
   WritePin chunk = space().write(bytes_of(packing_.chunk_of(position)), access);
   check_chunk(chunk.exists(), chunk.view());
   return chunk;
-}
-
-void ChunkedSequence::read(std::uint64_t position, Access access, Take take) {
-  do {
-    require_elements({position, position + 1});
-    if (const std::unique_lock stage = lock_if_staged(position)) [[unlikely]] {
-      return take({staged(position, packing_), packing_.element_bytes});
-    }
-  } while (!try_read_stored(position, visit(position, access), take));
-}
-
-std::uint64_t ChunkedSequence::position_of(End side, std::uint64_t index) const {
-  const ItemRange all = positions();
-  if (index >= all.size()) throw_outside(side == End::kFront ? index : ~index, all);
-  return side == End::kFront ? all.begin + index : all.end - 1 - index;
-}
-
-// The element is found again once its chunk or the stage is held, since the ends may have moved.
-void ChunkedSequence::read_nth(End side, std::uint64_t index, Take take) {
-  while (true) {
-    require_open();
-    if (elements_scrambled_) resume_undo();
-    const std::uint64_t removals = removals_.load(std::memory_order_acquire);
-    const std::uint64_t likely = position_of(side, index);
-    if (likely + 1 < end() && likely >= stored_end()) drain_if_local();
-    if (likely >= stored_end()) {
-      const auto stage = lock_stage();
-      const std::uint64_t position = position_of(side, index);
-      if (position < stored_end()) continue;
-      return take({staged(position, packing_), packing_.element_bytes});
-    }
-    Visit how = visit(likely, Access::kNormal);
-    const std::uint64_t seen =
-        version(likely >> packing_.line_shift).load(std::memory_order_acquire);
-    const ReadPin chunk = space().read(bytes_of(packing_.chunk_of(likely)), how.access);
-    const std::uint64_t position = position_of(side, index);
-    if (packing_.chunk_of(position) != packing_.chunk_of(likely) || !is_stored(position)) continue;
-    if (!chunk && removals_.load(std::memory_order_acquire) != removals) continue;
-    check_chunk(static_cast<bool>(chunk), chunk.bytes());
-    how.in_run = how.in_run && position == likely;
-    return lend(chunk, position, how, seen, take);
-  }
-}
-
-bool ChunkedSequence::try_read_stored(std::uint64_t position, Visit visit, Take take) {
-  const std::uint64_t seen =
-      version(position >> packing_.line_shift).load(std::memory_order_acquire);
-  const ReadPin chunk = read_chunk(position, visit.access);
-  if (chunk) lend(chunk, position, visit, seen, take);
-  return static_cast<bool>(chunk);
-}
-
-void ChunkedSequence::lend(const ReadPin& chunk, std::uint64_t position, Visit visit,
-                           std::uint64_t seen, Take take) {
-  const std::uint64_t line = position >> packing_.line_shift;
-  if (!packing_.packed()) {
-    own_prefetcher().saw_chunk_bytes(chunk.bytes().size());
-    return take(chunk.bytes());
-  }
-  const char* const element = chunk.bytes().data() + packing_.chunk_offset(position);
-  if (visit.in_run) {
-    LineCache& lines = own_lines();
-    const std::size_t slot = lines.take_slot(line + id_);
-    std::memcpy(lines.bytes[slot].data(), element - packing_.line_offset(position),
-                packing_.line_bytes());
-    lines.tags[slot] = {line + id_, seen};
-    newest_line = {line, seen, lines.bytes[slot].data()};
-    warm_next_line(chunk.bytes(), position, packing_);
-  }
-  take({element, packing_.element_bytes});
 }
 
 void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
@@ -336,37 +154,6 @@ void ChunkedSequence::update(std::uint64_t position,
   WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
   const std::string_view element = change(run.view());
   packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
-}
-
-std::uint64_t ChunkedSequence::read_some(std::uint64_t first, std::span<char> elements,
-                                         Access access) {
-  const auto copy = [&](const char* from, std::uint64_t end) {
-    const std::uint64_t count =
-        std::min({packing_.count(elements.size()), packing_.rest_of_chunk(first), end - first});
-    std::memcpy(elements.data(), from, count * packing_.element_bytes);
-    return count;
-  };
-  while (true) {
-    require_elements({first, first + 1});
-    if (first + packing_.count(elements.size()) > stored_end()) drain_if_local();
-    if (const std::unique_lock stage = lock_if_staged(first)) {
-      return copy(staged(first, packing_), end());
-    }
-    const ReadPin chunk = read_chunk(first, look_ahead(own_prefetcher(), first, access));
-    if (const std::uint64_t stored = stored_end(); chunk && first < stored) {
-      return copy(chunk.bytes().data() + packing_.chunk_offset(first), stored);
-    }
-  }
-}
-
-void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Access access) {
-  if (elements.empty()) return;
-  require_elements({first, first + packing_.count(elements.size())});
-  while (!elements.empty()) {
-    const std::uint64_t count = read_some(first, elements, access);
-    first += count;
-    elements = elements.subspan(count * packing_.element_bytes);
-  }
 }
 
 void ChunkedSequence::keep_during(ItemRange positions, FunctionRef<void()> write) {
@@ -476,24 +263,6 @@ void ChunkedSequence::invalidate(ItemRange positions) {
   for (std::uint64_t line = positions.begin >> packing_.line_shift; line <= last; ++line) {
     version(line).fetch_add(1, std::memory_order_acq_rel);
   }
-}
-
-bool ChunkedSequence::is_local(std::uint64_t position) {
-  require_elements({position, position + 1});
-  return position >= stored_end() || space().is_local(bytes_of(packing_.chunk_of(position)));
-}
-
-void ChunkedSequence::evict(std::uint64_t position) {
-  require_elements({position, position + 1});
-  if (packing_.chunk_of(position) == packing_.chunk_of(end() - 1)) settle();
-  space().evict(bytes_of(packing_.chunk_of(position)));
-  const std::uint64_t end = position + packing_.rest_of_chunk(position);
-  invalidate({end - packing_.chunk_elements(), end});
-}
-
-void ChunkedSequence::prefetch(std::uint64_t position, Access access) {
-  require_elements({position, position + 1});
-  prefetch_chunks(space(), {.first_item = packing_.chunk_of(position), .count = 1}, access);
 }
 
 }  // namespace farheap::detail

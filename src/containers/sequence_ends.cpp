@@ -75,7 +75,7 @@ void ChunkedSequence::refuse_calls() noexcept {
 // need not show in this flush's header.
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
-  if (undo_pending_) resume_undo();  // Or a restart would undo what this flush confirms.
+  if (undo_pending_) secure_undo();
   if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
     try {
       space().write(containers::bytes_of(packing_.chunk_of(first_staged)));  // Only to fetch it.

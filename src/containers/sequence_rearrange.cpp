@@ -77,11 +77,22 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
 }
 
 // Whoever holds the lock finishes the undo first, and may then keep it for long.
-void ChunkedSequence::resume_undo() {
+std::unique_lock<Mutex> ChunkedSequence::lock_if_undo_pending() {
   std::unique_lock alone(rearranging_mutex_, std::defer_lock);
   containers::wait_with_deadline(space(),
                                  [&] { return alone || !undo_pending_ || alone.try_lock(); });
-  if (alone) finish_undo();
+  return alone;
+}
+
+void ChunkedSequence::resume_undo() {
+  if (const std::unique_lock alone = lock_if_undo_pending()) finish_undo();
+}
+
+// Makes a restart see what readers will. A copy that cannot be written back thus fails no flush.
+void ChunkedSequence::secure_undo() {
+  const std::unique_lock alone = lock_if_undo_pending();
+  if (!alone || !undo_) return;
+  undo_->is_armed() ? undo_->secure_record() : finish_undo();
 }
 
 void ChunkedSequence::leave_undo_pending() {

@@ -216,6 +216,8 @@ void UndoCopy::arm(Area area) {
   record_.area = area;
   record_.stream_blocks = streamed_ ? blocks_in_[area] : 0;
   if (unwrap(space_).is_flushed()) save_record();  // No restart ever sees a temporary.
+  pause_point("undo.recorded");
+  require_sound_shards(area);  // The wait may have ended because a shard was lost.
   armed_ = true;
 }
 
@@ -276,8 +278,12 @@ void UndoCopy::write_back_to_full_pool() {
   });
 }
 
-void UndoCopy::write_back() {
+void UndoCopy::secure_record() {
   if (record_in_doubt_) save_record();
+}
+
+void UndoCopy::write_back() {
+  secure_record();
   try {
     for_each_part([this](auto part, auto bytes) { write_elements(part, bytes); });
   } catch (const PoolFull&) {

@@ -39,10 +39,22 @@ TEST_F(FailedRearrangeTest, ItIsUndoneIfItsLastStepFails) {
   EXPECT_TRUE(is_as_it_was(open()));
 }
 
-TEST_F(FailedRearrangeTest, AFlushFinishesTheUndo) {
+TEST_F(FailedRearrangeTest, AFlushMakesSureOfTheUndo) {
   reverse_and_fail_at("undo.erasing");
   heap().flush();
   EXPECT_TRUE(a_successor_sees_it_as_it_was());
+}
+
+TEST_F(FailedRearrangeTest, ACopyThatCannotBeWrittenBackFailsNoFlush) {
+  reverse_and_fail_at("undo.erasing");
+  heap().root<Ints>("other").push_back(7);
+  {
+    const PauseAction fail("undo.written", [] { throw BudgetExceeded("planted"); });
+    heap().flush();
+  }
+  Heap successor = Heap::open("test", {.take_over = true});
+  EXPECT_EQ(successor.root<Ints>("other").size(), 1U);
+  EXPECT_TRUE(is_as_it_was(successor.root<Ints>("ints")));
 }
 
 TEST_F(FailedRearrangeTest, ACrashInTheUndoOfItsLastStepLosesNothing) {

@@ -1,6 +1,7 @@
 // A rearrangement whose pool fails it.
 #include <numeric>
 
+#include "base/pause_point.hpp"
 #include "faults/lost_shards_test.hpp"
 
 namespace farheap::faults::cut_off_rearrange {
@@ -61,6 +62,19 @@ TEST_F(SortBesideLoss, ItMovesNoElementIntoALostChunk) {
     ++refused;
   }
   EXPECT_GT(refused, 0);
+}
+
+TEST_F(SortBesideLoss, ItOverwritesNothingIfShardsAreLostAsItsCopyIsSaved) {
+  std::vector<int> model(60 * Ints::kChunkElements);
+  std::iota(model.rbegin(), model.rend(), 0);
+  auto ints = own_heap().root<Ints>("ints");
+  ints.append(model);
+  const PauseAction lose("undo.recorded", [&] { lose_shards(); });
+  EXPECT_TRUE(meets_loss([&] { ints.sort(); }));
+  for (std::uint64_t at = 0; at < model.size(); at += Ints::kChunkElements) {
+    if (is_lost(ints.space(), number_key(at / Ints::kChunkElements))) continue;
+    EXPECT_EQ(ints.at(at), model[at]);
+  }
 }
 
 }  // namespace

@@ -324,6 +324,7 @@ class ChunkedSequence final : public SharedState {
 
   std::uint64_t position_of(End side, std::uint64_t index) const;
   void require_elements_slowly(ItemRange positions);
+  [[noreturn]] static void throw_removed();
   std::unique_lock<Mutex> lock_stage();
   /// Holds nothing if the element is in its chunk.
   std::unique_lock<Mutex> lock_if_staged(std::uint64_t position);
@@ -379,7 +380,9 @@ class ChunkedSequence final : public SharedState {
   void prepare_to_free();
   void trim_if_much_is_dead();
 
+  std::unique_lock<Mutex> lock_if_undo_pending();
   void resume_undo();
+  void secure_undo();
   void leave_undo_pending();
   void finish_undo();
   void overwrite(ItemRange positions, std::string_view elements);
@@ -391,8 +394,7 @@ class ChunkedSequence final : public SharedState {
   /// Not the main lock, because opening may flush.
   Mutex open_mutex_;
   std::atomic<bool> opened_{false};
-  /// An undo is unfinished, so writers and flushes finish it first. Readers do too while the
-  /// second is set.
+  /// An undo is unfinished, so writers finish it first. Readers do too while the second is set.
   std::atomic<bool> undo_pending_{false};
   std::atomic<bool> elements_scrambled_{false};
   /// Whether an element has ever been written in place. It is set under the stage's lock.

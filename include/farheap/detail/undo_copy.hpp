@@ -84,6 +84,8 @@ class UndoCopy {
   /// Saves the new order, and only then disarms the copy. If it throws, the copy is still armed.
   void commit();
   bool is_armed() const { return armed_; }
+  /// Of an armed copy. Once this returns, a restart is sure to write it back.
+  void secure_record();
   /// Disarms it by putting the copy in the sequence. If it throws, call it again before any use.
   void write_back();
   /// Once disarmed, saves the sequence and frees the copy. If it throws, call it again before any
