@@ -3,6 +3,7 @@
 
 #include "containers/cache_entry.hpp"
 #include "faults/lost_shards_test.hpp"
+#include "support/small_heap.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -74,6 +75,22 @@ TEST_F(LostCache, StepsOverLostEntriesAndLostPartsOfItsLine) {
   EXPECT_THAT(
       count_sound_entries(kCapacityEntries, kEnd),
       ::testing::AllOf(::testing::Gt(kCapacityEntries / 4), ::testing::Le(kCapacityEntries)));
+}
+
+TEST_F(LostCache, ThreadsStoreFlushAndSweepWhileTheLineIsMended) {
+  constexpr int kThreads = 4;
+  constexpr int kEnd = (kThreads + 1) * kCapacityEntries;
+  fill_and_lose_shards();
+  testing::on_threads(kThreads, [&](unsigned thread) {
+    const int first = static_cast<int>(thread + 1) * kCapacityEntries;
+    for (int number = first; number < first + kCapacityEntries; ++number) {
+      ASSERT_EQ(meets_loss([&] { cache().put(key(number), number); }), is_lost_entry(number));
+      if (number % 100 == 0) meets_loss([&] { own_heap().flush(); });
+      if (number % 500 == 0) cache().erase_expired();
+    }
+  });
+  EXPECT_THROW(cache().clear(), DataLost);
+  EXPECT_EQ(count_sound_entries(0, kEnd), 0);
 }
 
 TEST_F(LostCache, ClearDropsAllThatIsSoundAndReportsTheRest) {
