@@ -183,6 +183,9 @@ class Program {
     coordinator::Policy& policy = coordinator_.policy;
     node.add_option("--listen", coordinator_.listen, "The address to serve on");
     node.add_option("--secret-file", coordinator_.secret_file, "The pool's secret");
+    node.add_option("--state-dir", coordinator_.state_dir,
+                    "Where it notes the pool's servers; by default, beside the secret")
+        ->check(CLI::ExistingDirectory);
     node.add_option("--etcd", etcd.endpoints, "Its members' URLs")->delimiter(',')->default_str("");
     node.add_option("--etcd-ca-file", etcd.ca_file,
                     "The authority that signed etcd's certificates");

@@ -7,15 +7,17 @@ the shard was lost though the paused server woke with all of it.
 
 **Cause.** Every epoch needed a copy, even one in which nothing could have been saved.
 
-**Fix.** An ousted copy's span now grows over each epoch in which the heap has no owner, or has a member that
-died without being sent that epoch. By the same rule, a heap whose servers died before they heard of it is
-empty, and not lost.
+**Fix.** An ousted copy's span now grows over each epoch in which the heap has no owner, has a member that
+died without being sent that epoch, or has an owner that says that it saved nothing. By the same rule, a heap
+whose servers died before its first save is empty, and not lost.
 
-**Test.** `LastCopy.OustedFromAClosedHeapIsWhole`, `LastCopy.OustedForAServerThatHadDiedIsWhole`,
-`LastCopy.OfAHeapThatItsServersNeverSawIsEmpty`. `LastCopy.ThatMissedASavedWriteIsNeverServed` guards the
-other side.
+**Test.** `LastCopy.Ousted*`, `LastCopy.OfAHeapThatItsServersNeverSawIsEmpty`, and the simulator's check of
+every record. `LastCopy.ThatMissed*` guard the other side.
 
-**Cost.** None.
+**Cost.** `DataLost` comes one change to the record later, or 2 s if the owner does not answer. If the owner has died too,
+nobody knows whether it saved anything, so the shard is still lost.
 
 **Tried and failed.** An open-ended span would be simpler, but a coordinator of 0.3 would not end it at the
 next open, and would serve stale data from it.
+Replacing the dead members while the owner's word was awaited let a flush succeed on a shard that then proved
+lost, so a dead member now stays until the verdict.

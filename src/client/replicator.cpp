@@ -49,6 +49,7 @@ void Replicator::write(WriteBatch batch, Done saved) {
 }
 
 void Replicator::level(ShardIndex shard, WriteBatch levelling) {
+  idle_since_[shard] = context_.record.epoch + 1;
   if (levelling.empty()) return;
   ++unsaved_batches_;
   streams_[shard].level(runs_of(
@@ -67,6 +68,7 @@ protocol::Version Replicator::watermark(ShardIndex shard) const {
 
 void Replicator::follow_record() {
   streams_.resize(context_.shard_count());
+  idle_since_.resize(context_.shard_count(), context_.record.epoch);
   targets_.clear();
   for (ShardIndex shard = 0; shard < streams_.size(); ++shard) {
     streams_[shard].follow(context_.record.shards[shard]);
@@ -188,6 +190,7 @@ void Replicator::on_refused(ShardIndex shard, ShardStream::Copy& copy, DataStatu
 
 void Replicator::report_saved(ShardIndex shard) {
   streams_[shard].take_saved(just_saved_);
+  if (!just_saved_.empty()) idle_since_[shard] = context_.record.epoch + 1;
   for (const Run& run : just_saved_) {
     if (context_.record.shards[shard].lost) ++context_.runs_to_lost_shards;
     credit_.settle(shard, run.charged_bytes);

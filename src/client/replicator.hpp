@@ -27,6 +27,8 @@ class Replicator {
 
   const ShardStream& stream(protocol::ShardIndex shard) const { return streams_[shard]; }
   bool idle() const { return unsaved_batches_ == 0; }
+  /// The first of the record's epochs since the shard was last levelled or saved to.
+  protocol::Epoch idle_since(protocol::ShardIndex shard) const { return idle_since_[shard]; }
   /// All up to this version are saved. It stays out of this owner's epoch until the shard is level:
   /// the tails that it would trim are the only evidence of what a crashed owner left uneven.
   protocol::Version watermark(protocol::ShardIndex shard) const;
@@ -61,6 +63,7 @@ class Replicator {
   ServerLinks& links_;
   CreditBook& credit_;
   std::vector<ShardStream> streams_;
+  std::vector<protocol::Epoch> idle_since_;
   std::map<protocol::ServerId, Target> targets_;
   std::size_t unsaved_batches_ = 0;
   Duration round_trip_{};  // Of the last frame answered.

@@ -105,6 +105,7 @@ void SessionCore::adopt(const protocol::HeapRecord& record) {
   credit_.follow_record();
   replicator_.follow_record();
   save_notifier_.follow_record();
+  idle_witness_.follow_record();
   leveller_.follow_record();
   // At once: the next acknowledgement may save a write that a former member lacks.
   publish_routes();
@@ -145,6 +146,7 @@ void SessionCore::work() {
     dropper_.advance();
     replicator_.advance();
     save_notifier_.advance();
+    idle_witness_.advance();
     credit_.advance(replicator_.idle());
     requests_.advance();
     if (coordinator_.out_of_touch()) show_life_to_servers();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/dropper.hpp"
+#include "client/idle_witness.hpp"
 #include "client/leveller.hpp"
 #include "client/save_notifier.hpp"
 #include "client/stream_reader.hpp"
@@ -91,6 +92,7 @@ class SessionCore {
   Leveller leveller_;
   Dropper dropper_{context_, replicator_};
   SaveNotifier save_notifier_;
+  IdleWitness idle_witness_{context_, coordinator_, replicator_};
   ShardRequests requests_;
   StreamReader reader_;
 

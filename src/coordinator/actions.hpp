@@ -53,6 +53,9 @@ struct Actions {
   std::vector<protocol::ServerAddress> probes;
   /// At most one is outstanding, and each must be answered, if only by a failure.
   std::optional<StoreRequest> store;
+  /// The servers that may hold heaps, when they have changed. For the next start's
+  /// `recall_servers`.
+  std::optional<std::vector<protocol::ServerAddress>> servers_to_note;
   /// Lines for the operator's log.
   std::vector<std::string> events;
 

@@ -114,6 +114,13 @@ void Allowances::divide_pool() {
 void Allowances::divide_quotas() {
   const auto& quotas = pool_.catalog.quotas();
   std::erase_if(tenant_rations_, [&](const auto& entry) { return !quotas.contains(entry.first); });
+  std::map<std::string_view, std::uint64_t> surplus;
+  for (const HeapId id : pool_.unsettled) {
+    const Heap* heap = pool_.catalog.find(id);
+    if (heap != nullptr && quotas.contains(heap->record.tenant)) {
+      surplus[heap->record.tenant] += surplus_bytes(pool_, *heap);
+    }
+  }
   for (const auto& [tenant, quota] : quotas) {
     std::vector<Ration::Demand> demands;
     for (const auto& [id, account] : accounts_) {
@@ -121,7 +128,8 @@ void Allowances::divide_quotas() {
       if (found == account.tenants.end()) continue;
       demands.push_back({id, found->second.committed_bytes, quota});
     }
-    tenant_rations_[tenant].divide(quota, demands, pool_.now);
+    tenant_rations_[tenant].divide(quota + std::min(surplus[tenant], UINT64_MAX - quota), demands,
+                                   pool_.now);
   }
 }
 

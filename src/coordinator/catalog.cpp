@@ -227,6 +227,16 @@ void Catalog::set_draining(Server& server, bool draining) {
   enqueue(kDrainKey + hex_id(server.id()), draining ? server.about.address : "");
 }
 
+void Catalog::restore(const Settings& settings) {
+  for (const auto& [tenant, bytes] : std::map(quotas_)) {
+    if (!settings.quotas.contains(tenant)) set_quota(tenant, std::nullopt);
+  }
+  for (const auto& [tenant, bytes] : settings.quotas) set_quota(tenant, bytes);
+  for (auto& [id, server] : roster_.servers()) {
+    set_draining(server, std::ranges::count(settings.drains, id) > 0);
+  }
+}
+
 void Catalog::restore_draining(Server& server) const {
   server.assigned.draining = std::ranges::count(drains_, server.id()) > 0;
 }

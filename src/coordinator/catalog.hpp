@@ -43,6 +43,14 @@ class Streak {
   std::optional<Instant> last_;
 };
 
+/// To an owner, before a shard is called lost: in which epochs did it save nothing there?
+struct Question {
+  Instant arose_at;
+  Epoch epoch = 0;  // In which it was put.
+  bool answered = false;
+  bool never_written = false;
+};
+
 struct Heap {
   HeapRecord record;
   std::optional<HeapRecord> published;
@@ -66,6 +74,7 @@ struct Heap {
   std::map<ServerId, Streak> slow_reports;  // Servers that keep the owner waiting.
   Streak surges;                            // It is growing fast for the size of its servers.
   Instant moved_for_load_at;
+  std::map<ShardIndex, Question> questions;
   Instant released_at;  // When a copy last was.
   /// For servers that are gone: the first epoch that they were not sent, and their last word.
   std::map<ServerId, std::pair<Epoch, Instant>> unseen_since;
@@ -76,6 +85,12 @@ struct Heap {
   /// Whether the epoch before `next_epoch()` has no owner, so that nothing is saved in it.
   bool was_closed() const { return draft ? closed_before_draft : record.owner_token == 0; }
   Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
+};
+
+/// What operators have set, which no server keeps.
+struct Settings {
+  std::map<std::string, std::uint64_t> quotas;
+  std::vector<ServerId> drains;
 };
 
 class Catalog {
@@ -103,6 +118,9 @@ class Catalog {
   const std::map<std::string, std::uint64_t>& quotas() const { return quotas_; }
   void set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes);
   void set_draining(Server& server, bool draining);
+  Settings settings() const { return {quotas_, drains_}; }
+  /// Stores these in place of its own.
+  void restore(const Settings& settings);
   /// Applies a stored drain to a server that has just appeared.
   void restore_draining(Server& server) const;
 

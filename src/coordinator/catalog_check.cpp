@@ -52,6 +52,17 @@ ServerList unheard_holders(const CatalogCheck& check) {
   return whole && std::ranges::all_of(unheard, gone, server) ? ServerList{} : unheard;
 }
 
+/// The servers that could show that a pool which looks new is not.
+ServerList unheard_since_noted(const CatalogCheck& check) {
+  ServerList unheard = check.noted;
+  keep_watching(check.pool, unheard);
+  std::erase_if(unheard, [&](const auto& named) {
+    const Server& server = check.pool.roster.at(named.server);
+    return server.reported || server.given_up();
+  });
+  return unheard;
+}
+
 }  // namespace
 
 bool CatalogCheck::catalog_matches() const {
@@ -68,6 +79,12 @@ std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
   const Witnesses witnesses = Witnesses::of(newest());
   // With no witnesses on record this is a new pool, unless a server soon says otherwise.
   if (witnesses.present.empty() && !pool.has_heard_every_server()) return kChecking;
+  if (witnesses.present.empty()) {
+    if (const ServerList unheard = unheard_since_noted(*this); !unheard.empty()) {
+      return describe_wait("etcd has gone back, and servers that held heaps have not reported",
+                           unheard);
+    }
+  }
   bool vouched = !etcd_went_back() || (!witnesses.present.empty() && catalog_matches());
   for (const ServerList* group : {&witnesses.present, &witnesses.former}) {
     keep_watching(pool, *group);

@@ -19,6 +19,7 @@ struct CatalogCheck {
   std::uint64_t term;            // Only servers that follow it count.
   const protocol::Roll& stored;  // In etcd, with the witnesses alone.
   const protocol::Roll& heard;   // The newest that a server has shown.
+  const ServerList& noted;       // On the newest roll that this coordinator ever saw.
 
   bool etcd_went_back() const { return heard.number > stored.number; }
   const protocol::Roll& newest() const { return etcd_went_back() ? heard : stored; }

@@ -160,12 +160,14 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
                                          election_.take_entries());
       actions_.events.push_back(
           fmt::format("leading, with {} heaps", leader_->pool().catalog.names().size()));
+      restore_settings();
       roll_call_.begin_term(leader_->pool(), election_.stamp());
       break;
     case Election::Outcome::kCommitted:
       roll_call_.stored(leader_->pool());
       break;
     case Election::Outcome::kDeposed:
+      last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll()};
       leader_.reset();
       actions_.events.emplace_back("no longer leading: the claim in etcd has changed");
       // Closing their links sends clients and operators to look for the new leader.
@@ -174,6 +176,19 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
       }
       break;
   }
+}
+
+void Coordinator::restore_settings() {
+  const std::optional<LastTerm> last = std::exchange(last_term_, std::nullopt);
+  const protocol::Roll now = election_.stamp().roll();
+  // Whoever has led since may have changed them.
+  if (!last || roll_call_.highest_generation() > last->roll.generation()) return;
+  if (std::pair(now.generation(), now.number) >=
+      std::pair(last->roll.generation(), last->roll.number)) {
+    return;
+  }
+  leader_->pool().catalog.restore(last->settings);
+  leader_->review_servers();
 }
 
 void Coordinator::tick(Instant now) {
@@ -199,6 +214,7 @@ Actions Coordinator::take_actions() {
   } else {
     roster_.take_changes();
   }
+  actions_.servers_to_note = roll_call_.take_servers_to_note();
   actions_.store = election_.next_request(std::move(writes), audible_, now_);
   return std::exchange(actions_, {});
 }

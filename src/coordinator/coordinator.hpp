@@ -33,6 +33,9 @@ class Coordinator {
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
 
+  /// Before any other call: the last `Actions::servers_to_note` of an earlier run.
+  void recall_servers(ServerList servers) { roll_call_.recall(std::move(servers)); }
+
   /// `tenant` is the one whose key the peer proved, or empty for the pool secret.
   void link_opened(LinkId link, std::string tenant);
   void link_closed(LinkId link, Instant now);
@@ -59,6 +62,13 @@ class Coordinator {
     ServerId server = 0;  // Once it has joined.
   };
 
+  /// What this coordinator knew when it last led, and the roll that etcd then had.
+  struct LastTerm {
+    Settings settings;
+    protocol::Roll roll;
+  };
+
+  void restore_settings();
   void from_node(LinkId id, Link& link, protocol::ControlMessage message);
   void join(LinkId id, Link& link, const protocol::Join& join);
   void heartbeat(Server& server, protocol::Heartbeat heartbeat);
@@ -76,6 +86,7 @@ class Coordinator {
   Election election_;
   RollCall roll_call_;
   std::unique_ptr<Leader> leader_;
+  std::optional<LastTerm> last_term_;
   std::map<LinkId, Link> links_;
   std::size_t audible_ = 0;  // As of the last tick.
 };

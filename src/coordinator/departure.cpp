@@ -83,7 +83,7 @@ std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suff
 
 bool pool_can_spare(Pool& pool, const Server& leaver) {
   const Space space = measure_space(pool.roster, &leaver);
-  return space.staying_servers >= 2 && pool.two_copies_bytes() <= space.capacity_bytes;
+  return space.staying_servers >= 2 && pool.two_copies_bytes() <= space.paired_bytes;
 }
 
 std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {

@@ -16,6 +16,7 @@ using protocol::OustedCopy;
 
 /// By then a server that still has its released copy cannot reach the members, though they run.
 constexpr Duration kReleaseEndsAfter = std::chrono::seconds(3);
+constexpr Duration kOwnersWordAwaitedFor = std::chrono::seconds(2);
 /// A lost shard would otherwise collect a span with each later death.
 constexpr std::size_t kMostSpansWithTheDead = 16;
 
@@ -31,6 +32,27 @@ bool KeptCopies::may_exist(ServerId id) const {
 
 bool KeptCopies::is_lost() const {
   return !covered(shard_, [&](ServerId id) { return may_exist(id); }, heap_.next_epoch());
+}
+
+bool KeptCopies::awaits_owner() {
+  const auto is_dead = [&](const Member& member) { return server(member.server).dead(); };
+  const auto may_be_whole = [&](const OustedCopy& copy) {
+    return copy.since == 0 && may_exist(copy.server);
+  };
+  // A heap's first owner may have saved nothing at all.
+  const bool worth_asking =
+      heap_.record.owner_epoch == 1 || std::ranges::any_of(shard_.ousted, may_be_whole);
+  if (shard_.lost || heap_.owner_link == 0 || !worth_asking ||
+      std::ranges::none_of(shard_.members, is_dead) || !is_lost()) {
+    heap_.questions.erase(index_);
+    return false;
+  }
+  Question& question = heap_.questions.try_emplace(index_, Question{pool_.now}).first->second;
+  // The owner knows a question by an epoch that has changed while the members have not.
+  if (question.epoch == 0 && shard_.epoch < heap_.next_epoch()) {
+    question.epoch = shard_.epoch = heap_.next_epoch();
+  }
+  return !question.answered && pool_.now - question.arose_at < kOwnersWordAwaitedFor;
 }
 
 bool KeptCopies::is_current(ServerId id) const {

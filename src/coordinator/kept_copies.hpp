@@ -16,6 +16,9 @@ class KeptCopies {
 
   /// Whether the copies that may still exist leave a gap.
   bool is_lost() const;
+  /// Whether the owner's word on idle epochs could close the gap, and is still to come. It asks by
+  /// changing the shard's epoch. A dead member must stay meanwhile, so that nothing is saved.
+  bool awaits_owner();
   /// Acts on what the servers of copies that are set aside, released or recalled have said.
   void hear_holders();
   void drop_needless();

@@ -238,6 +238,19 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::SetAs
   pool_.actions.send(link, HeapReply{.request = request.request});
 }
 
+void Leader::serve(LinkId link, const std::string& tenant, const protocol::SavedNothing& request) {
+  Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  HeapReply reply{.request = request.request};
+  if (pool_.confirmed(*heap)) {
+    for (const protocol::IdleEpochs& idle : request.shards) repairer_.note_idle(*heap, idle);
+  } else {
+    reply.verdict = Verdict::kRetry;
+    reply.message = "the heap's record is being checked against its servers";
+  }
+  pool_.actions.send(link, std::move(reply));
+}
+
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request) {
   // A repeated destroy succeeds.
   const Heap* known = pool_.catalog.find(request.owner.heap);

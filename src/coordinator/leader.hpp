@@ -57,6 +57,7 @@ class Leader {
   void serve(LinkId link, const std::string& tenant, const protocol::ReportBadPath& request);
   void serve(LinkId link, const std::string& tenant, const protocol::DropOusted& request);
   void serve(LinkId link, const std::string& tenant, const protocol::SetAside& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::SavedNothing& request);
   void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);
   void serve(LinkId link, const std::string& tenant, const protocol::OwnerPing& request);
 

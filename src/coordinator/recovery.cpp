@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/witnesses.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
@@ -18,6 +20,11 @@ std::ptrdiff_t holders_of(Roster& roster, const HeapRecord& record) {
     const protocol::HeapReport* report = entry.second.report_on(record.heap);
     return entry.second.up() && report != nullptr && report->record == record.id;
   });
+}
+
+bool is_held(Roster& roster, HeapId heap) {
+  return std::ranges::any_of(
+      roster.servers(), [&](const auto& entry) { return entry.second.report_on(heap) != nullptr; });
 }
 
 /// Gives the record no ancestors, so that every node with a lower epoch accepts it.
@@ -83,16 +90,38 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   return &pool.catalog.adopt(std::move(offered), pool.now);
 }
 
+bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {
+  std::vector<Heap*> unheld;
+  std::uint64_t digest = pool.catalog.digest();
+  for (const auto& [name, id] : pool.catalog.names()) {
+    if (is_held(pool.roster, id)) continue;
+    unheld.push_back(pool.catalog.find(id));
+    digest ^= unheld.back()->in_digest;
+  }
+  const bool matches =
+      pool.catalog.all_taken() && digest == newest.note(protocol::Roll::Note::kDigest);
+  // The roll lists every holder, so a heap that had still existed would be on a listed server.
+  const bool all_heard = std::ranges::all_of(newest.servers, [&](const auto& named) {
+    const Server* server = pool.roster.find(named.server);
+    return server != nullptr && server->reported && !server->forgotten;
+  });
+  const auto is_listed = [&](const auto& named) { return lists(newest.servers, named.server); };
+  for (Heap* heap : unheld) {
+    if (!matches && (!all_heard || std::ranges::any_of(heap->record.servers, is_listed))) continue;
+    pool.actions.events.push_back(
+        fmt::format("heap {} had been removed before etcd went back, and is removed again",
+                    hex_id(heap->id())));
+    pool.catalog.remove(*heap);
+  }
+  return matches;
+}
+
 void skip_lost_epochs(Pool& pool) {
   // Adopting a record changes the list.
   for (const auto& [name, id] : std::multimap(pool.catalog.names())) {
     Heap& heap = *pool.catalog.find(id);
     // A deposed leader can make a heap that nobody ever sees, under a name that is taken.
-    const auto holds = [&](const auto& entry) {
-      return entry.second.report_on(heap.id()) != nullptr;
-    };
-    if (pool.catalog.named(name.first, name.second).size() > 1 &&
-        std::ranges::none_of(pool.roster.servers(), holds)) {
+    if (pool.catalog.named(name.first, name.second).size() > 1 && !is_held(pool.roster, id)) {
       pool.catalog.remove(heap);
       continue;
     }

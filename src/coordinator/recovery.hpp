@@ -12,6 +12,10 @@ void reconcile(Pool& pool, const Server& server, HeapId heap);
 /// Weighs a record that a server holds. Returns the heap if the catalog has changed.
 Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered);
 
+/// For when every server on the newest roll has been heard, or given up. Removes the heaps that an
+/// old etcd has brought back, and returns whether the catalog then matches the roll.
+bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest);
+
 /// Records have been lost that no server holds, but an owner may. Moves every heap past their
 /// epochs, so that none is used twice and the owners accept what comes next.
 void skip_lost_epochs(Pool& pool);

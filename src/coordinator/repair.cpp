@@ -159,6 +159,24 @@ void Repairer::set_aside(Heap& heap, const protocol::LevelledShard& levelled) {
   review(heap.id());
 }
 
+void Repairer::note_idle(Heap& heap, const protocol::IdleEpochs& idle) {
+  if (idle.shard >= heap.record.shards.size() || idle.until > heap.record.epoch) return;
+  Shard shard = heap.record.shards[idle.shard];
+  bridge_idle_epochs(shard, idle.since, idle.until);
+  for (Member& member : shard.members) {
+    // Nothing had ever been saved when it joined.
+    if (idle.since <= 1 && member.since <= idle.until) member = {member.server};
+  }
+  if (const auto asked = heap.questions.find(idle.shard); asked != heap.questions.end() &&
+                                                          asked->second.epoch != 0 &&
+                                                          idle.until >= asked->second.epoch) {
+    asked->second.answered = true;
+    asked->second.never_written = idle.since <= 1;
+  }
+  pool_.catalog.set_shard(heap, idle.shard, std::move(shard));
+  review(heap.id());
+}
+
 void Repairer::tick() {
   if (pool_.now < sweep_at_) return;
   sweep_at_ = pool_.now + kSweepInterval;

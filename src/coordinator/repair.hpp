@@ -36,6 +36,7 @@ class Repairer {
   void note_slow(Heap& heap, Server& server);
   /// Has the copies on former members take back what the new owner did not level.
   void set_aside(Heap& heap, const protocol::LevelledShard& levelled);
+  void note_idle(Heap& heap, const protocol::IdleEpochs& idle);
   void tick();
   /// Carries out the reviews that are due.
   void run();

@@ -31,6 +31,14 @@ void list_holders(Roster& roster, Roll& roll) {
 
 }  // namespace
 
+std::optional<ServerList> RollCall::take_servers_to_note() {
+  if (!std::exchange(note_due_, false)) return std::nullopt;
+  ServerList servers = heard_.servers;
+  std::ranges::sort(servers, {}, &protocol::ServerAddress::server);
+  if (servers == noted_) return std::nullopt;
+  return noted_ = std::move(servers);
+}
+
 void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
   stored_ = stamp.roll();
   start_ballot(pool);
@@ -55,6 +63,7 @@ void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   const bool outranked = roll.term != term_ && latest_generation_in(roll) >= stored_.generation();
   const bool news = roll.number > heard_.number;
   if (news) heard_ = std::move(roll);
+  note_due_ = note_due_ || news;
   if (pool == nullptr) return;
   const bool overlooked = news && step_ > Step::kCheckingCatalog && heard_.number > stored_.number;
   if (outranked || overlooked) start_ballot(*pool);
@@ -94,7 +103,8 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   }
   step_ = Step::kFirstRollDue;
   if (!catalog_check(pool).etcd_went_back()) return;
-  const bool whole = catalog_check(pool).catalog_matches();
+  const bool whole = catalog_check(pool).catalog_matches() ||
+                     remove_disowned_heaps(pool, catalog_check(pool).newest());
   pool.actions.events.emplace_back(whole
                                        ? "etcd had gone back, and has caught up with the servers"
                                        : "etcd had gone back, and no server has all that it lost");

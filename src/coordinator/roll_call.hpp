@@ -19,6 +19,10 @@ namespace farheap::coordinator {
 
 class RollCall {
  public:
+  void recall(ServerList servers) { noted_ = std::move(servers); }
+  /// The servers on the newest roll, if they have changed since the last call.
+  std::optional<ServerList> take_servers_to_note();
+
   void begin_term(Pool& pool, const Stamp& stamp);
   /// A server has shown the roll that it holds. `pool` is null on a standby.
   void remember(Server& server, protocol::Roll roll, Instant now, Pool* pool);
@@ -28,6 +32,10 @@ class RollCall {
   /// Returns true when the term's first records have just been published.
   bool advance(Pool& pool);
 
+  /// As in the claim, or as the transaction under way will leave it.
+  const protocol::Roll& stored_roll() const { return stored_; }
+  /// The highest that this coordinator has used, or heard of.
+  std::uint64_t highest_generation() const { return highest_generation_; }
   /// Whether the next transaction may carry records.
   bool accepts_writes() const;
   /// The new stamp, if any, for a transaction that is about to start, and that `stored` will end.
@@ -48,13 +56,15 @@ class RollCall {
 
   void start_ballot(Pool& pool);
   void check_catalog(Pool& pool, bool thorough);
-  CatalogCheck catalog_check(Pool& pool) const { return {pool, term_, stored_, heard_}; }
+  CatalogCheck catalog_check(Pool& pool) const { return {pool, term_, stored_, heard_, noted_}; }
   void choose(Pool& pool);
   void draw_up(Pool& pool);
   /// The witnesses to wait for, or none once the roll has enough.
   ServerList awaited(Pool& pool) const;
 
-  // These two outlive terms.
+  // These outlive terms.
+  ServerList noted_;
+  bool note_due_ = false;
   protocol::Roll heard_;
   std::uint64_t highest_generation_ = 0;
 

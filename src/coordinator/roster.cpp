@@ -110,7 +110,7 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   server.latest = std::move(heartbeat);
   if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;
-  server.forgotten = false;
+  server.forgotten = server.outlived = false;
   if (server.ended_at && now - *server.ended_at >= kSteadyFor) server.ended_at.reset();
   server.heard_at = now;
   server.silence = {};
@@ -232,7 +232,6 @@ bool Roster::is_steadily_displaced(const Server& server) const {
 void Roster::judge(Server& server, Instant now) {
   if (server.audible || server.dead()) return;
   if (!server.up() && !server.superseded) server.superseded = is_steadily_displaced(server);
-  if (server.liveness == Liveness::kGone) return;
   if (server.superseded) {
     // A dead predecessor's join can arrive late, so being gone takes a later sign of life.
     const auto outlives = [&](const auto& entry) {
@@ -241,11 +240,14 @@ void Roster::judge(Server& server, Instant now) {
              other.heard_at > std::max(other.joined_at, server.heard_at) + kHeartbeatInterval / 2;
     };
     if (std::ranges::any_of(servers_, outlives)) {
+      server.outlived = true;
+      changes_.push_back(server.id());
       declare_gone(server, "another server has its address");
-      return;
+    } else if (server.up()) {
+      set_liveness(server, Liveness::kDown, "seems to have restarted");
     }
-    set_liveness(server, Liveness::kDown, "seems to have restarted");
   }
+  if (server.liveness == Liveness::kGone) return;
   if (server.up() && server.silence >= policy_.server_timeout) {
     set_liveness(server, Liveness::kDown, "is silent");
   }

@@ -69,10 +69,11 @@ struct Server {
   protocol::Join about;  // Only the ID and address, for a server known from records alone.
   LinkId link = 0;
   Liveness liveness = Liveness::kUp;
-  bool reported = false;            // `heaps` is complete.
-  bool audible = false;             // Its heartbeats are on time.
-  bool superseded = false;          // A later server has its address.
-  bool forgotten = false;           // An operator has given up what it holds.
+  bool reported = false;    // `heaps` is complete.
+  bool audible = false;     // Its heartbeats are on time.
+  bool superseded = false;  // A later server has its address.
+  bool outlived = false;    // And that one has been heard since, so its join was no late one.
+  bool forgotten = false;   // An operator has given up what it holds.
   std::optional<Instant> ended_at;  // Its host has shown that the process is no more.
   Instant joined_at;
   Instant heard_at;
@@ -95,7 +96,7 @@ struct Server {
   ServerId id() const { return about.server; }
   bool up() const { return liveness == Liveness::kUp; }
   /// Whether its memory is certainly gone, and whether that or an operator's word says so.
-  bool dead() const { return liveness == Liveness::kGone && (ended_at || superseded); }
+  bool dead() const { return liveness == Liveness::kGone && (ended_at || outlived); }
   bool given_up() const { return dead() || forgotten; }
   bool takes_shards() const { return audible && !assigned.draining; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }

@@ -14,6 +14,7 @@
 #include "coordinator/lifeline.hpp"
 #include "coordinator/metrics.hpp"
 #include "coordinator/port_probe.hpp"
+#include "coordinator/server_memo.hpp"
 #include "farheap/errors.hpp"
 #include "transport/listener.hpp"
 
@@ -32,6 +33,11 @@ std::string name_of(const Endpoint& address) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
   return fmt::format("{}@{}", address.to_string(), host.data());
+}
+
+void run_until_stopped(const std::stop_token& stop, transport::EventLoop& loop) {
+  const std::stop_callback stopping(stop, [&] { loop.stop(); });
+  loop.run();
 }
 
 /// Lets through one line a second, for what a peer can cause at will.
@@ -55,12 +61,16 @@ class Service::Driver {
   explicit Driver(const ServiceOptions& options)
       : etcd_(options.etcd),
         secret_(transport::Credentials::load(options.secret_file)),
+        memo_(options.state_dir.empty() ? std::filesystem::path(options.secret_file).parent_path()
+                                        : std::filesystem::path(options.state_dir),
+              secret_, options.etcd.prefix),
         listener_(loop_, Endpoint::parse(options.listen), secret_,
                   [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
                   {.stream = {.max_frame_bytes = kMaxMessageBytes},
                    .max_handshakes = 8192,
                    .on_refused = [this](const auto& reason) { peer_log_.warn(reason.message); }}),
         machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now()) {
+    machine_.recall_servers(memo_.load());
     if (!options.metrics_listen.empty()) {
       metrics_.emplace(options.metrics_listen, [this] { return survey(); });
     }
@@ -75,10 +85,8 @@ class Service::Driver {
     });
     ticker.start_every(kTickInterval);
     act_soon();
-    const std::jthread store_thread([this](const std::stop_token& stop) {
-      const std::stop_callback stopping(stop, [this] { store_loop_.stop(); });
-      store_loop_.run();
-    });
+    const std::jthread store_thread(run_until_stopped, std::ref(store_loop_));
+    const std::jthread disk_thread(run_until_stopped, std::ref(disk_loop_));
     loop_.run();
   }
 
@@ -131,6 +139,9 @@ class Service::Driver {
     }
     for (const LinkId link : actions.closes) links_.erase(link);
     for (const protocol::ServerAddress& server : actions.probes) probe(server);
+    if (actions.servers_to_note) {
+      disk_loop_.post([this, servers = std::move(*actions.servers_to_note)] { note(servers); });
+    }
     if (actions.store) {
       store_loop_.post([this, request = std::move(*actions.store)] { ask_store(request); });
     }
@@ -169,6 +180,15 @@ class Service::Driver {
     }
   }
 
+  /// Runs on the disk's thread.
+  void note(const ServerList& servers) const {
+    try {
+      memo_.save(servers);
+    } catch (const Error& error) {
+      spdlog::error("{}", error.what());
+    }
+  }
+
   /// Runs on the store's thread.
   void ask_store(const StoreRequest& request) {
     std::optional<StoreReply> reply;
@@ -194,10 +214,12 @@ class Service::Driver {
 
   transport::EventLoop loop_;
   transport::EventLoop store_loop_;
+  transport::EventLoop disk_loop_;
   EtcdClient etcd_;
   Throttle peer_log_;
   Throttle store_log_;
   const transport::Credentials secret_;
+  const ServerMemo memo_;
   transport::Listener listener_;
   Coordinator machine_;
   std::map<LinkId, std::unique_ptr<Connection>> links_;

@@ -12,6 +12,7 @@ namespace farheap::coordinator {
 struct ServiceOptions {
   std::string listen = "127.0.0.1:7400";
   std::string secret_file;
+  std::string state_dir;       // Empty: the folder of the secret.
   std::string metrics_listen;  // Empty: no metrics.
   EtcdOptions etcd;
   Policy policy;

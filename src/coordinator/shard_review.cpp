@@ -92,12 +92,16 @@ class Review {
   void mend(ShardIndex index) {
     Shard shard = heap_.record.shards[index];
     const Epoch idle = idle_since(shard);
-    never_written_ = idle <= 1;
+    never_written_ = idle <= 1 || owner_never_wrote(shard, index);
     bridge_idle_epochs(shard, idle, heap_.next_epoch());
     const Shard before = shard;
     KeptCopies kept(pool_, heap_, index, shard);
     accept_last_fills(shard, index);
     kept.hear_holders();
+    if (!never_written_ && kept.awaits_owner()) {
+      if (shard != before) pool_.catalog.set_shard(heap_, index, std::move(shard));
+      return;
+    }
     for (const Member& member : before.members) {
       if (failed(*shard.find_member(member.server))) {
         replace(shard, index, member.server);
@@ -134,6 +138,16 @@ class Review {
     return since;
   }
 
+  /// The owner's word holds for as long as a member that died before the question keeps it true.
+  bool owner_never_wrote(const Shard& shard, ShardIndex index) const {
+    const auto asked = heap_.questions.find(index);
+    if (asked == heap_.questions.end() || !asked->second.never_written) return false;
+    return std::ranges::any_of(shard.members, [&](const Member& member) {
+      return server(member.server).dead() && member.since <= asked->second.epoch &&
+             heap_.unseen_since.at(member.server).first <= asked->second.epoch;
+    });
+  }
+
   /// A fill that ended while no record could change still counts, though its source has died since.
   void accept_last_fills(Shard& shard, ShardIndex index) const {
     for (const Member& member : heap_.record.shards[index].members) {
@@ -154,7 +168,8 @@ class Review {
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
     const bool others_suffice =
         covered(shard, [&](ServerId id) { return id != leaver && can_supply(shard, id); });
-    if (!others_suffice && !gone(leaver)) {
+    // Without proof of its end it stays, or writes would be saved to a shard that may prove lost.
+    if (!others_suffice && !(gone(leaver) && (shard.lost || server(leaver).given_up()))) {
       // Its fill may have stalled for want of room.
       if (lasting(heap_.stalls, leaver)) pool_.stranded.extend(pool_.now);
       return;

@@ -101,6 +101,7 @@ std::vector<const Server*> counted_servers(Roster& roster) {
 Space measure_space(Roster& roster, const Server* leaver) {
   Space space;
   std::uint64_t largest = 0;
+  std::map<std::string_view, std::uint64_t> by_domain;
   for (const Server* server : counted_servers(roster)) {
     space.used_bytes += server->latest.used_bytes;
     space.credit_bytes += server->latest.credit_bytes;
@@ -108,12 +109,39 @@ Space measure_space(Roster& roster, const Server* leaver) {
     ++space.staying_servers;
     space.capacity_bytes += server->about.capacity_bytes;
     largest = std::max(largest, server->about.capacity_bytes);
+    by_domain[server->about.failure_domain] += server->about.capacity_bytes;
   }
+  // No shard has both copies in the largest domain, or on the largest server if that is the only.
+  std::uint64_t largest_domain = largest;
+  for (const auto& [domain, bytes] : by_domain) {
+    if (by_domain.size() > 1) largest_domain = std::max(largest_domain, bytes);
+  }
+  space.paired_bytes = std::min(space.capacity_bytes, 2 * (space.capacity_bytes - largest_domain));
   // The others can absorb any one server when all the data fits without the largest. Shards move
   // whole, and never next to their other copy, so an exact fit would leave the last ones stranded.
   // Two servers have nowhere to repair to, but must not fill past what three would be allowed.
   space.headroom_bytes = (space.staying_servers >= 3 ? largest : 0) + (largest / 8);
   return space;
+}
+
+std::uint64_t surplus_bytes(Pool& pool, const Heap& heap) {
+  std::uint64_t surplus = 0;
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    const protocol::Shard& shard = heap.record.shards[index];
+    if (shard.members.size() == 2 && shard.ousted.empty()) continue;
+    std::uint64_t total = 0;
+    std::uint64_t largest = 0;
+    for (const auto& named : heap.record.servers) {
+      const Server* server = pool.roster.find(named.server);
+      if (server == nullptr || !server->up() || !shard.holds(named.server)) continue;
+      const std::uint64_t bytes =
+          server->bytes_in(heap.id(), index) + server->credit_per_shard(heap.id());
+      total += bytes;
+      largest = std::max(largest, bytes);
+    }
+    surplus += excess(total, 2 * largest);
+  }
+  return surplus;
 }
 
 PendingBytes measure_pending(Pool& pool) {

@@ -14,6 +14,8 @@ struct Space {
   std::uint64_t headroom_bytes = 0;  // The part of it that is kept for repair.
   std::uint64_t used_bytes = 0;
   std::uint64_t credit_bytes = 0;
+  /// The part of the capacity that can hold pairs of copies in different failure domains.
+  std::uint64_t paired_bytes = 0;
   std::size_t staying_servers = 0;
 
   std::uint64_t limit_bytes() const { return excess(capacity_bytes, headroom_bytes); }
@@ -33,5 +35,8 @@ struct PendingBytes {
 };
 
 PendingBytes measure_pending(Pool& pool);
+
+/// What the heap takes beyond two copies of each shard, while moves and repairs run.
+std::uint64_t surplus_bytes(Pool& pool, const Heap& heap);
 
 }  // namespace farheap::coordinator

@@ -111,6 +111,22 @@ struct SetAside {
   FARHEAP_FIELDS(request, owner, shards)
 };
 
+/// The owner has neither saved a write to the shard nor levelled it in the epochs [since, until).
+struct IdleEpochs {
+  ShardIndex shard = 0;
+  Epoch since = 0;
+  Epoch until = 0;
+  FARHEAP_FIELDS(shard, since, until)
+};
+
+/// The leader extends the spans of ousted copies over these epochs. Repeat it until it is `kOk`.
+struct SavedNothing {
+  std::uint64_t request = 0;
+  Ownership owner;
+  std::vector<IdleEpochs> shards;
+  FARHEAP_FIELDS(request, owner, shards)
+};
+
 /// A member has refused `bytes` of credit that an allocation in `shard` is waiting for. `kRetry`:
 /// room is being made, by a larger allowance or a move, so ask the shard's members again and report
 /// again if refused. `kPoolFull`: throw, with the reply's message. Also a `Watch`.

@@ -35,8 +35,9 @@ ServerId ModelPool::restart(ServerId id) {
 }
 
 void ModelPool::restart_coordinator(std::size_t index) {
-  Node& node = nodes.at(index) = {};
+  Node& node = nodes.at(index) = {.index = index};
   node.machine = std::make_unique<Coordinator>(policy, "c" + std::to_string(index), ++seed_, now);
+  node.machine->recall_servers(noted_servers[index]);
 }
 
 void ModelPool::run_for(Duration duration, const std::function<void()>& each_tick) {
@@ -73,6 +74,7 @@ void ModelPool::settle(Node& node) {
     Actions actions = node.machine->take_actions();
     std::ranges::move(actions.sends, std::back_inserter(node.undelivered));
     if (actions.store) node.request = std::move(actions.store);
+    if (actions.servers_to_note) noted_servers[node.index] = std::move(*actions.servers_to_note);
     busy = false;
     for (const ServerAddress& probed : actions.probes) {
       const auto listens = [&](const ModelServer& model) {

@@ -25,6 +25,7 @@ using protocol::Verdict;
 class ModelPool : public ::testing::Test {
  protected:
   struct Node {
+    std::size_t index = 0;
     std::unique_ptr<Coordinator> machine;
     bool paused = false;
     bool reaches_store = true;
@@ -78,6 +79,7 @@ class ModelPool : public ::testing::Test {
   bool lose_store_replies = false;
   std::deque<ModelServer> servers;
   std::deque<Node> nodes;
+  std::map<std::size_t, ServerList> noted_servers;  // On each coordinator's disk.
   ShardSizes sizes;
   std::map<LinkId, std::vector<protocol::ControlMessage>> inboxes;
 

@@ -47,7 +47,8 @@ void ModelServer::adopt(const HeapRecord& record) {
 std::uint64_t ModelServer::used_bytes(const ShardSizes& sizes) const {
   std::uint64_t bytes = 0;
   for (const auto& [heap, holding] : holdings_) {
-    const std::size_t empty = fills == FillState::kDone ? 0 : holding.fills.size();
+    const std::size_t empty =
+        fills == FillState::kDone || fills_take_space ? 0 : holding.fills.size();
     if (sizes.contains(heap)) bytes += sizes.at(heap) * (holding.shards.size() - empty);
   }
   return bytes;
@@ -70,7 +71,7 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
     const std::uint64_t bytes = sizes.contains(heap) ? sizes.at(heap) : 0;
     for (const ShardIndex shard : holding.shards) report.shards.push_back({shard, bytes});
     for (FillReport fill : holding.fills) {
-      if (fills != FillState::kDone) {
+      if (fills != FillState::kDone && !fills_take_space) {
         std::ranges::find(report.shards, fill.shard, &ShardUsage::shard)->bytes = 0;
       }
       fill.state = fills;

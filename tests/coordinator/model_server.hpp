@@ -25,6 +25,7 @@ struct ModelServer {
   protocol::Join about;
   State state = State::kRunning;
   protocol::FillState fills = protocol::FillState::kDone;
+  bool fills_take_space = false;  // Before they are done.
   bool sees_owners = false;
   bool hears_owners = false;
   std::uint64_t credit_bytes = 0;

@@ -27,6 +27,8 @@ class SharedAddress : public ::testing::Test {
     }
   }
   Liveness liveness(ServerId id) { return roster_.at(id).liveness; }
+  void refuse(ServerId id) { roster_.declare_gone(roster_.at(id), "its port is closed"); }
+  bool dead(ServerId id) { return roster_.at(id).dead(); }
 
  private:
   Policy policy_;
@@ -60,6 +62,17 @@ TEST_F(SharedAddress, ADeadServersLateHeartbeatsDoNotCondemnASilentSuccessor) {
   run_for(100ms, {kDead});
   run_for(5s, {});
   EXPECT_EQ(liveness(kSuccessor), Liveness::kDown);
+}
+
+TEST_F(SharedAddress, ALateJoinAndARefusalTogetherProveNoDeath) {
+  join(kSuccessor);
+  join(kDead);
+  run_for(1s, {});
+  refuse(kSuccessor);
+  run_for(5s, {});
+  EXPECT_FALSE(dead(kSuccessor));
+  run_for(2s, {kSuccessor});
+  EXPECT_TRUE(dead(kDead));
 }
 
 }  // namespace

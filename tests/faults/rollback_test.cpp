@@ -102,6 +102,18 @@ TEST_F(Rollback, ToNothingMakesNoSecondHeapEvenUnderTheNextLeader) {
   EXPECT_EQ(pool().status().heaps, 1U);
 }
 
+TEST_F(Rollback, ToNothingMakesNoSecondHeapThoughOnlyNewServersAnswer) {
+  for (const std::size_t index : {0, 1}) stage().pause(server(index));
+  lose_etcd();
+  pool().add_server();
+  pool().add_server();
+  wait_for_servers(2);
+  expect_open_to_wait_for(0);
+  stage().heal();
+  open();
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
+}
+
 TEST_F(Rollback, WaitsForDeadServersUntilEachIsForgotten) {
   add_two_bystanders();
   stage().kill(kCoordinator);

@@ -21,11 +21,17 @@ class Auditor {
     if (!await("every call ends", [&] { return std::ranges::all_of(simulation_.owners, idle); })) {
       return;
     }
+    await("a whole copy is used on its owner's word", [&] {
+      return std::ranges::none_of(simulation_.owners, [&](const auto& owner) {
+        return owner->opened() == Outcome::kOk && !owner->ended() &&
+               simulation_.copies.awaits_word(owner->record().owner_epoch);
+      });
+    });
     simulation_.owners.clear();
     owner_ = &simulation_.start_owner();
     if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; })) return;
     read_everything();
-    if (simulation_.model.all_excused()) return;
+    if (simulation_.copies.awaits_word()) return;
     check_counts();
     await("every shard has two copies", [&] { return simulation_.healthy(); });
     await("the copies are equal, with no tombstone",

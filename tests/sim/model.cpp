@@ -83,9 +83,7 @@ void Model::observed(std::uint64_t owner, Key key, Moment oldest, const Value& v
 }
 
 void Model::reported_lost(const std::vector<Key>& keys) {
-  if (all_excused_ || std::ranges::any_of(keys, [&](Key key) { return excused_.contains(key); })) {
-    return;
-  }
+  if (std::ranges::any_of(keys, [&](Key key) { return excused(key) || is_in_doubt_(key); })) return;
   world_.violate(
       fmt::format("DataLost for keys {}, of which a copy survives", fmt::join(keys, " ")));
 }

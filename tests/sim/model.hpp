@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -39,11 +40,11 @@ class Model {
   Moment oldest_allowed(std::uint64_t owner, Key key);
   void observed(std::uint64_t owner, Key key, Moment oldest, const Value& value);
 
-  /// Says that a fault may really have destroyed the key, or any key.
+  /// Says that a fault may really have destroyed the key.
   void excuse_loss(Key key) { excused_.insert(key); }
   bool excused(Key key) const { return excused_.contains(key); }
-  void excuse_every_loss() { all_excused_ = true; }
-  bool all_excused() const { return all_excused_; }
+  /// Says which keys lie in a shard whose copies the pool cannot tell to be whole.
+  void doubt(std::function<bool(Key)> is_in_doubt) { is_in_doubt_ = std::move(is_in_doubt); }
   void reported_lost(const std::vector<Key>& keys);
 
   std::vector<Key> keys() const;
@@ -65,7 +66,7 @@ class Model {
   std::uint64_t last_call_ = 0;
   std::uint64_t reads_checked_ = 0;
   std::set<Key> excused_;
-  bool all_excused_ = false;
+  std::function<bool(Key)> is_in_doubt_ = [](Key) { return false; };
 };
 
 }  // namespace farheap::sim

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "coordinator/spans.hpp"
+#include "protocol/released_copy.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
@@ -33,6 +34,9 @@ std::string describe(const protocol::HeapRecord& record) {
 
 void Simulation::start(const Shape& shape) {
   shape_ = shape;
+  model.doubt([this](Key key) {
+    return copies.was_in_doubt(protocol::shard_of(hash_of(record_.heap, key), shape_.shards));
+  });
   for (std::size_t index = 0; index < shape.coordinators; ++index) {
     coordinator_addresses_.push_back(coordinator_address(index));
     coordinators.emplace_back();
@@ -121,6 +125,13 @@ void Simulation::drain(std::size_t server, bool draining) {
        fmt::format(R"({{"server": "{}", "cancel": {}}})", server_address(server), !draining));
 }
 
+bool Simulation::reject(std::size_t server) {
+  if (restored_) return false;
+  rejected_ = true;
+  network.reject(server_address(server));
+  return true;
+}
+
 void Simulation::forget(protocol::ServerId server) {
   call("server.forget", fmt::format(R"({{"server": "{:016x}"}})", server));
 }
@@ -138,7 +149,7 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     if (!reply.applied || !stored) continue;
     if (world.tracing()) world.trace("{}", describe(*stored));
     if (stored->epoch < record_.epoch) continue;
-    if (deaths() >= 2 && admits_the_dead(*stored) && !survives(*stored)) model.excuse_every_loss();
+    copies.check(without_erased_copies(record_), *stored);
     record_ = std::move(*stored);
   }
   return reply;
@@ -155,40 +166,21 @@ ServerNode* Simulation::find_server(protocol::ServerId id) const {
   return index < servers.size() ? servers[index].get() : nullptr;
 }
 
-bool Simulation::survives(const protocol::HeapRecord& record) const {
-  return std::ranges::all_of(record.shards, [&](const protocol::Shard& shard) {
-    return coordinator::covered(shard,
-                                [&](protocol::ServerId id) { return find_server(id) != nullptr; });
-  });
-}
-
-bool Simulation::admits_the_dead(const protocol::HeapRecord& record) const {
-  for (std::size_t index = 0; index < record.shards.size(); ++index) {
-    for (const protocol::Member& member : record.shards[index].members) {
-      const bool admitted =
-          record_.shards.empty() || record_.shards[index].find_member(member.server) == nullptr;
-      if (admitted && find_server(member.server) == nullptr) return true;
-    }
+protocol::HeapRecord Simulation::without_erased_copies(protocol::HeapRecord record) const {
+  for (protocol::ShardIndex index = 0; index < record.shards.size(); ++index) {
+    std::erase_if(record.shards[index].ousted, [&](const protocol::OustedCopy& copy) {
+      ServerNode* holder = find_server(copy.server);
+      return may_be_erased(copy) && holder != nullptr && !holder->holds(record.heap, index);
+    });
   }
-  return false;
-}
-
-std::size_t Simulation::deaths() const {
-  const auto running =
-      std::ranges::count_if(servers, [](const auto& server) { return server != nullptr; });
-  return servers_started_.size() - static_cast<std::size_t>(running);
+  return record;
 }
 
 bool Simulation::can_lose(protocol::ServerId victim) const {
-  // Nobody can tell which servers a heap that is being created will land on, so only one may go.
-  if (record_.heap == 0) return deaths() == 0;
-  protocol::HeapRecord record = record_;
-  for (protocol::Shard& shard : record.shards) {
-    // The order to drop the member that a move replaces may be on its way already.
-    if (shard.members.size() == 3) shard.members.erase(shard.members.begin() + 1);
-  }
-  // So may a stopping server's permission to leave.
-  return std::ranges::all_of(record.shards, [&](const protocol::Shard& shard) {
+  // A stopping server's permission to leave may be on its way.
+  return std::ranges::all_of(record_.shards, [&](protocol::Shard shard) {
+    // So may the order to erase a released copy, which needs no more than two answers.
+    std::erase_if(shard.ousted, protocol::may_be_erased);
     return coordinator::covered(shard, [&](protocol::ServerId id) {
       return id != victim && find_server(id) != nullptr && !find_server(id)->stopping();
     });

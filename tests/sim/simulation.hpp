@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/copy_watch.hpp"
 #include "sim/model.hpp"
 #include "sim/nodes/coordinator_node.hpp"
 #include "sim/nodes/owner.hpp"
@@ -37,6 +38,9 @@ class Simulation {
   Owner& start_owner(const OpenOptions& options = {});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
+  /// Puts a server behind a rejecting firewall, unless etcd has ever gone back. A rejected witness
+  /// passes for a dead one, so the two together are beyond the promises.
+  bool reject(std::size_t server);
   void forget(protocol::ServerId server);
   void restore_etcd(const testing::MemoryStore& backup);
   /// Whether enough servers are left to show that etcd had gone back to this.
@@ -66,6 +70,7 @@ class Simulation {
   World world;
   Network network{world};
   Model model{world};
+  CopyWatch copies{world, [this](protocol::ServerId id) { return find_server(id) != nullptr; }};
   testing::MemoryStore etcd;
   std::vector<std::unique_ptr<CoordinatorNode>> coordinators;
   std::vector<std::unique_ptr<ServerNode>> servers;
@@ -76,18 +81,14 @@ class Simulation {
   void watch_limit();
   std::uint64_t newest_roll() const;
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
-  bool survives(const protocol::HeapRecord& record) const;
-  /// An order can be long on its way. If the server that it admits and the shard's other member
-  /// have both died meanwhile, that is two lost memories, though no fault could foresee it.
-  bool admits_the_dead(const protocol::HeapRecord& record) const;
-  /// How many servers have lost their memory so far.
-  std::size_t deaths() const;
+  protocol::HeapRecord without_erased_copies(protocol::HeapRecord record) const;
 
   Shape shape_;
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::uint64_t> capacities_;
   std::vector<protocol::ServerId> servers_started_;
   bool restored_ = false;
+  bool rejected_ = false;
   std::size_t owners_started_ = 0;
   protocol::HeapRecord record_;
 };

@@ -86,9 +86,13 @@ TEST_F(LastCopy, BehindARejectingFirewallIsUnavailableAndNotLost) {
 
 TEST_F(LastCopy, OutlastsTheRejectionOfItsReplacementsToo) {
   start({.servers = 10, .shards = 1});
-  reject_members();
-  put(0);
-  reject_members();
+  hold_repairs();
+  // One by one, so that each is replaced if the others seem to suffice.
+  for (std::size_t turn = 0; turn < 4; ++turn) {
+    sim.network.reject(server_address(member(turn % 2)));
+    owner->write({{0, 100}});
+    world.run_for(8s);
+  }
   expect_everything_back();
 }
 
@@ -142,6 +146,43 @@ TEST_F(LastCopy, OustedFromAClosedHeapIsWhole) {
   world.run_for(2s);
   kill_members();
   EXPECT_FALSE(world.run_until([&] { return only_shard().lost; }, 5s));
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, OustedFromAnOpenHeapIsWholeIfItsOwnerHasSavedNothingSince) {
+  start({.servers = 5, .shards = 1});
+  oust_first_member();
+  read_all();
+  kill_members();
+  EXPECT_FALSE(world.run_until([&] { return only_shard().lost; }, 5s));
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, ThatMissedAWriteOfThePresentOwnerIsNeverServed) {
+  start({.servers = 5, .shards = 1});
+  const std::size_t sleeper = oust_first_member();
+  put(0);
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
+TEST_F(LastCopy, NoWriteIsSavedWhileItsShardMayYetProveLost) {
+  start({.servers = 5, .shards = 1});
+  oust_first_member();
+  put(0);
+  kill_members();
+  ASSERT_EQ(await(owner->write({{0, 100, false}})), Outcome::kOk);
+  EXPECT_TRUE(owner->record().shards[0].lost);
+}
+
+TEST_F(LastCopy, OnALeaverIsKeptInAnOpenHeapToo) {
+  start({.servers = 5, .shards = 1});
+  move_behind_the_leavers_back();
+  kill_members();
+  world.run_for(500ms);
   expect_everything_back();
 }
 

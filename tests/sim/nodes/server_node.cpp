@@ -147,9 +147,13 @@ std::optional<protocol::HeapRecord> ServerNode::record(protocol::HeapId heap) {
   return copy ? std::optional(*copy->record()) : std::nullopt;
 }
 
-std::uint64_t ServerNode::shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard) {
+bool ServerNode::holds(protocol::HeapId heap, protocol::ShardIndex shard) {
   const auto copy = holdings_.find(heap);
-  return copy && copy->shard(shard).held() != nullptr ? copy->shard(shard).bytes() : 0;
+  return copy && copy->shard(shard).held() != nullptr;
+}
+
+std::uint64_t ServerNode::shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard) {
+  return holds(heap, shard) ? holdings_.find(heap)->shard(shard).bytes() : 0;
 }
 
 const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {

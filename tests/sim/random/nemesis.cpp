@@ -21,7 +21,8 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
                             &Nemesis::crash_owner,        &Nemesis::crash_owner_mid_write,
                             &Nemesis::close_owner,        &Nemesis::start_rival,
                             &Nemesis::lose_control_plane, &Nemesis::stop_server,
-                            &Nemesis::slow_server,        &Nemesis::crash_owner_beside_a_pause}) {
+                            &Nemesis::slow_server,        &Nemesis::crash_owner_beside_a_pause,
+                            &Nemesis::reject_servers}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
   world_.after(world_.up_to(2s), [this] { strike(); });
@@ -145,6 +146,15 @@ void Nemesis::isolate_host() {
   const std::uint64_t ways = 1 + world_.below(3);
   if (ways != 1) block(address, "*");
   if (ways != 2) block("*", address);
+}
+
+void Nemesis::reject_servers() {
+  for (std::uint64_t count = 1 + world_.below(2); count > 0; --count) {
+    const std::size_t index = world_.below(simulation_.servers.size());
+    if (!simulation_.reject(index)) return;
+    world_.trace("FAULT: a firewall rejects {}", server_address(index));
+    undo_later([this, index] { simulation_.network.end_rejection(server_address(index)); });
+  }
 }
 
 void Nemesis::reset_streams() {

@@ -42,6 +42,7 @@ class Nemesis {
   void pause_coordinator();
   void cut_link();
   void isolate_host();
+  void reject_servers();
   void reset_streams();
   void stop_etcd();
   void restore_etcd();

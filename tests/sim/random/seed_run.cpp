@@ -51,7 +51,7 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool) {
   return {world.violations(),
           nemesis.faults(),
           simulation.model.reads_checked(),
-          simulation.model.all_excused(),
+          simulation.copies.awaits_word(),
           needed_operator,
           world.fingerprint()};
 }

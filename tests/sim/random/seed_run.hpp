@@ -11,7 +11,8 @@ struct SeedResult {
   std::vector<std::string> violations;
   std::uint64_t faults = 0;
   std::uint64_t reads_checked = 0;
-  /// Two servers lost their memory together, so only the reads were audited.
+  /// Both members of a shard died, and so did the owner that knew an older copy to be whole. Only
+  /// the reads were audited.
   bool lost_two = false;
   /// etcd went back, and the pool waited until its dead servers were forgotten.
   bool needed_operator = false;

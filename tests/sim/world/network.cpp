@@ -23,6 +23,12 @@ void Network::reject(const std::string& address) {
   block("*", address);
 }
 
+void Network::end_rejection(const std::string& address) {
+  rejected_.extract(address);
+  unblock(address, "*");
+  unblock("*", address);
+}
+
 void Network::unblock_all() {
   rejected_.clear();
   blocks_.clear();

@@ -38,8 +38,9 @@ class Network {
   /// Both are one way, between addresses. "*" is any address.
   void block(const std::string& from, const std::string& to);
   void unblock(const std::string& from, const std::string& to);
-  /// Cuts a host off with a firewall that refuses connections to it, until `unblock_all()`.
+  /// Cuts a host off with a firewall that refuses connections to it.
   void reject(const std::string& address);
+  void end_rejection(const std::string& address);
   bool rejects(const std::string& address) const { return rejected_.contains(address); }
   void unblock_all();
   /// Breaks every stream of a host, as a middlebox might. Its peers still get what it had sent.
@@ -91,7 +92,7 @@ class Network {
   std::map<Socket, End> ends_;
   Socket last_socket_ = 1;
   std::multiset<std::pair<std::string, std::string>> blocks_;
-  std::set<std::string> rejected_;
+  std::multiset<std::string> rejected_;
 };
 
 /// One run of a program on a host. Destroying it is `kill -9`.

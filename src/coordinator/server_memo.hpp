@@ -1,0 +1,30 @@
+// A coordinator's own note of the servers that may hold the pool's heaps, on its own disk.
+//
+// An empty etcd with only new servers looks just like a new pool. This note is what tells them
+// apart, so that no heap is made under a name that silent servers still hold.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "coordinator/witnesses.hpp"
+#include "transport/credentials.hpp"
+
+namespace farheap::coordinator {
+
+class ServerMemo {
+ public:
+  /// Pools with another secret or etcd prefix, and other coordinators, may share the folder.
+  ServerMemo(const std::filesystem::path& folder, const transport::Credentials& secret,
+             const std::string& etcd_prefix);
+
+  /// Empty if there is no note. Throws `InvalidArgument` if it cannot be read.
+  ServerList load() const;
+  /// Replaces the note as a whole. Throws `Error` if it cannot.
+  void save(const ServerList& servers) const;
+
+ private:
+  std::filesystem::path file_;
+};
+
+}  // namespace farheap::coordinator

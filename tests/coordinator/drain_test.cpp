@@ -1,0 +1,40 @@
+// Whether a drain is admitted, and what it costs tenants while it runs.
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using Drain = ModelPool;
+
+TEST_F(Drain, IsRefusedIfItsFailureDomainCannotHoldItsCopies) {
+  for (const char* rack : {"a", "a", "b", "b"}) add_server(rack, 128 * kMiB);
+  start(0);
+  const HeapId heap = open("a", 9 * kMiB / 4);
+  run_for(1s);
+  EXPECT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kPoolFull);
+  sizes[heap] = kMiB;
+  run_for(1s);
+  EXPECT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kOk);
+}
+
+TEST_F(Drain, TakesNothingFromAQuotaWithItsThirdCopies) {
+  start(3);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 150 * kMiB}});
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  for (ModelServer& model : servers) {
+    model.fills = protocol::FillState::kRunning;
+    model.fills_take_space = true;
+  }
+  call("server.drain", {{"server", "server-1"}});
+  run_for(1s);
+  ASSERT_GT(status().used_bytes, 150 * kMiB);
+  const protocol::ReportFull refusal{.owner = owner(heap), .server = 2, .bytes = 4096};
+  EXPECT_EQ(insist(refusal).verdict, Verdict::kRetry);
+  sizes[heap] = 5 * kMiB / 4;
+  run_for(1s);
+  EXPECT_EQ(insist(refusal).verdict, Verdict::kPoolFull);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

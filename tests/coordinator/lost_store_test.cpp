@@ -1,0 +1,118 @@
+// What a leader makes of an etcd that has come back old or empty, beyond the records of live heaps.
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/random_id.hpp"
+#include "coordinator/model_pool.hpp"
+#include "coordinator/server_memo.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::CloseHeap;
+using protocol::OpenHeap;
+
+class LostStore : public ModelPool {
+ protected:
+  /// The heap's two servers fall silent, and the control plane starts afresh among new ones.
+  HeapId rebuild_among_strangers() {
+    start(2);
+    const HeapId heap = open("a", kMiB);
+    run_for(1s);
+    for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
+    store = {};
+    restart_coordinator(0);
+    add_server();
+    add_server();
+    run_for(5s);
+    return heap;
+  }
+
+  void restart_each_server() {
+    for (ServerId id = 1, count = servers.size(); id <= count; ++id) {
+      restart(id);
+      run_for(2s);
+    }
+  }
+};
+
+TEST_F(LostStore, AmongNewServersMakesNoSecondHeapOfAName) {
+  const HeapId heap = rebuild_among_strangers();
+  const protocol::HeapReply reply = insist(OpenHeap{.name = "a", .token = 9});
+  ASSERT_EQ(reply.verdict, Verdict::kRetry);
+  EXPECT_THAT(reply.message, ::testing::HasSubstr("server-1"));
+  for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
+  EXPECT_EQ(open("a"), heap);
+}
+
+TEST_F(LostStore, IsANewPoolOnceTheOldServersHaveRestartedOrBeenForgotten) {
+  const HeapId heap = rebuild_among_strangers();
+  restart(1);
+  call("server.forget", {{"server", "server-2"}});
+  EXPECT_NE(open("a"), heap);
+}
+
+TEST_F(LostStore, BringsBackNoHeapWhoseRemovalNoServerRemembers) {
+  start(4);
+  const HeapId doomed = open("a", kMiB);
+  const HeapId kept = open("b", kMiB);
+  const testing::MemoryStore backup = store;
+  ASSERT_EQ(ask(CloseHeap{.owner = owner(doomed), .destroy = true}).verdict, Verdict::kOk);
+  restart_each_server();
+  store = backup;
+  run_for(5s);
+  EXPECT_TRUE(record(doomed).removed);
+  EXPECT_FALSE(record(kept).removed);
+  EXPECT_TRUE(status().healthy());
+}
+
+TEST_F(LostStore, DoesNotTakeAHeapOnForgottenServersForARemovedOne) {
+  start(2);
+  const HeapId heap = open("a", kMiB);
+  const testing::MemoryStore backup = store;
+  for (int i = 0; i < 3; ++i) add_server();
+  ask(CloseHeap{.owner = owner(heap)});
+  for (const ServerId id : members(heap)) server(id).state = ModelServer::State::kPaused;
+  store = backup;
+  restart_coordinator(0);
+  run_for(5s);
+  for (const char* name : {"server-1", "server-2"}) call("server.forget", {{"server", name}});
+  run_for(2s);
+  EXPECT_FALSE(record(heap).removed);
+}
+
+TEST_F(LostStore, GetsItsQuotasAndDrainsBackFromTheLeader) {
+  start(4);
+  open("a", kMiB);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 500 * kMiB}});
+  call("server.drain", {{"server", "server-1"}});
+  store = {};
+  run_for(5s);
+  restart_coordinator(0);
+  run_for(2s);
+  ASSERT_EQ(status().tenants.size(), 1U);
+  EXPECT_EQ(status().tenants.front().quota_bytes, 500 * kMiB);
+  EXPECT_TRUE(status().servers.front().draining);
+}
+
+TEST(ServerMemoTest, KeepsOneListForEachPoolAndRefusesADamagedOne) {
+  const auto folder = std::filesystem::temp_directory_path() / hex_id(random_id());
+  const auto secret = transport::Credentials::generate_pool_secret();
+  const ServerMemo memo(folder, secret, "/farheap/");
+  const ServerList servers{{1, "10.0.0.1:7500"}, {UINT64_MAX, "[::1]:7500"}};
+  EXPECT_THROW(memo.save(servers), Error);
+  std::filesystem::create_directory(folder);
+  EXPECT_EQ(memo.load(), ServerList{});
+  memo.save(servers);
+  EXPECT_EQ(memo.load(), servers);
+  EXPECT_EQ(ServerMemo(folder, secret, "/another/").load(), ServerList{});
+  std::ofstream(std::filesystem::directory_iterator(folder)->path()) << "not a list\n";
+  EXPECT_THROW(memo.load(), InvalidArgument);
+  std::filesystem::remove_all(folder);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

@@ -1,0 +1,45 @@
+#include "sim/copy_watch.hpp"
+
+#include <algorithm>
+
+#include "coordinator/spans.hpp"
+
+namespace farheap::sim {
+
+using protocol::Epoch;
+
+bool CopyWatch::is_kept(protocol::Shard shard, Epoch idle_since) const {
+  coordinator::bridge_idle_epochs(shard, idle_since, UINT64_MAX);
+  return idle_since <= 1 || coordinator::covered(shard, runs_);
+}
+
+void CopyWatch::check(const protocol::HeapRecord& before, const protocol::HeapRecord& after) {
+  for (protocol::ShardIndex index = 0; index < after.shards.size(); ++index) {
+    const auto doubt = doubts_.find(index);
+    const bool in_doubt = doubt != doubts_.end() && doubt->second.since > 0;
+    if (coordinator::covered(after.shards[index], runs_)) {
+      if (in_doubt) doubt->second.since = 0;
+      continue;
+    }
+    const bool is_new = before.heap != after.heap || before.shards.empty();
+    const Epoch idle_since = in_doubt ? doubt->second.since : (is_new ? 1 : before.epoch);
+    // A test has killed every copy.
+    if (!is_new && !is_kept(before.shards[index], in_doubt ? idle_since : before.epoch + 1))
+      continue;
+    if (!is_kept(after.shards[index], idle_since)) {
+      world_.violate(
+          fmt::format("record {} gives up the last whole copy of shard {}", after.epoch, index));
+    } else if (!in_doubt && after.owner_token != 0) {
+      doubts_[index] = {idle_since, after.owner_epoch};
+    }
+  }
+}
+
+bool CopyWatch::awaits_word(std::optional<Epoch> owner_epoch) const {
+  return std::ranges::any_of(doubts_, [&](const auto& entry) {
+    const Doubt& doubt = entry.second;
+    return doubt.since > 0 && doubt.owner_epoch == owner_epoch.value_or(doubt.owner_epoch);
+  });
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,41 @@
+// Checks each record that reaches etcd against the rule that the pool never gives up a copy that
+// could be a shard's last.
+//
+// An order can be long on its way, and the servers that it counts on may die meanwhile. The whole
+// copy that it displaced must then stay on record. The pool must also go back to that copy, unless
+// the owner has gone, who alone could say that nothing was saved without it.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/heap_record.hpp"
+#include "sim/world/world.hpp"
+
+namespace farheap::sim {
+
+class CopyWatch {
+ public:
+  CopyWatch(World& world, protocol::ServerTest runs) : world_(world), runs_(std::move(runs)) {}
+
+  void check(const protocol::HeapRecord& before, const protocol::HeapRecord& after);
+  /// Whether the shard's whole copy has been displaced, at any time, while the heap had an owner.
+  bool was_in_doubt(protocol::ShardIndex shard) const { return doubts_.contains(shard); }
+  /// Whether some shard still waits for the word of this owner, or of any.
+  bool awaits_word(std::optional<protocol::Epoch> owner_epoch = {}) const;
+
+ private:
+  struct Doubt {
+    protocol::Epoch since = 0;  // Zero once it has ended.
+    protocol::Epoch owner_epoch = 0;
+  };
+
+  /// Whether running servers hold the whole shard, if nothing was saved from that epoch on.
+  bool is_kept(protocol::Shard shard, protocol::Epoch idle_since) const;
+
+  World& world_;
+  protocol::ServerTest runs_;
+  std::map<protocol::ShardIndex, Doubt> doubts_;
+};
+
+}  // namespace farheap::sim
