@@ -13,7 +13,7 @@ New objects also take IDs in sound shards.
 **Test.** `LostSettings.AnImportedHeapKeepsItsPointersAndIssuesNewIds`.
 
 **Cost.** A heap holds 1.3 KB more in the pool, and an imported one 12 KB, besides the servers' tables for those. An owner's first ID
-reads and writes nine records, in the same two round trips. A heap that 0.3.0 imported, and that loses the record before a later
+reads and writes nine records, in three round trips instead of two. A heap that 0.3.0 imported, and that loses the record before a later
 release has opened it, cannot be helped.
 
 **Tried and failed.** Spreading the eight copies over every ninth shard. Three servers take shards in turn, so all eight lay on one pair.

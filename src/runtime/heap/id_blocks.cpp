@@ -1,8 +1,7 @@
 #include "runtime/heap/id_blocks.hpp"
 
 #include <algorithm>
-#include <array>
-#include <optional>
+#include <exception>
 
 #include "base/random_id.hpp"
 #include "farheap/codec.hpp"
@@ -42,25 +41,24 @@ std::uint64_t IdBlocks::random_start() {
 // Copies that lead by more than usual were written while the record's shard was lost.
 std::uint64_t IdBlocks::advance(FunctionRef<std::uint64_t(std::uint64_t)> next) const {
   const SpareCopies copies(unwrap(settings_).heap(), kIdBlockKey, kSpareCopies);
-  settings_.prefetch(std::array{kIdBlockKey});
-  const std::optional<std::uint64_t> copied = copies.read_largest();
-  std::optional<WritePin> record;
+  std::uint64_t recorded = 0;
+  std::exception_ptr loss;
   try {
-    record = settings_.write(kIdBlockKey);
+    const ReadPin record = settings_.read(kIdBlockKey);
+    if (record) recorded = Stored<std::uint64_t>::load(record.bytes());
   } catch (const DataLost&) {
-    if (!copied) throw;
+    loss = std::current_exception();
   }
-  const std::uint64_t recorded =
-      record && record->exists() ? Stored<std::uint64_t>::load(record->view()) : 0;
-  const bool is_current = record && copied.value_or(0) <= recorded + kLeadOfCopies;
-  const std::uint64_t block = next(is_current ? recorded : copied.value_or(0));
-  const std::uint64_t lead = record ? kLeadOfCopies : 0;
-  if (record) {
-    record->assign({reinterpret_cast<const char*>(&block), sizeof block});
-    record->save_first();
-    record.reset();
+  const bool is_new = !loss && recorded == 0;
+  const std::uint64_t copied = is_new ? 0 : copies.read_largest().value_or(0);
+  if (loss && copied == 0) std::rethrow_exception(loss);
+  const std::uint64_t block = next(loss || copied > recorded + kLeadOfCopies ? copied : recorded);
+  if (!loss) {
+    WritePin record = settings_.write(kIdBlockKey);
+    record.assign({reinterpret_cast<const char*>(&block), sizeof block});
+    record.save_first();
   }
-  copies.write(block + lead);
+  copies.write(loss ? block : block + kLeadOfCopies);
   return block;
 }
 
