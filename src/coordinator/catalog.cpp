@@ -70,6 +70,12 @@ bool Heap::had_trouble_with(ServerId server, Duration within, Instant now) const
   return lately(complaints) || lately(stalls) || lately(slow_reports);
 }
 
+Epoch Heap::ownerless_since() const {
+  const bool was_closed = draft ? closed_before_draft : record.owner_token == 0;
+  const Epoch since = next_epoch() - (was_closed ? 1 : 0);
+  return owner_link == 0 ? std::min(since, owner_seen_through + 1) : since;
+}
+
 Catalog::Catalog(Roster& roster, Actions& actions, std::mt19937_64& random)
     : roster_(roster), actions_(actions), random_(random) {}
 
@@ -169,7 +175,8 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   Heap& heap = heaps_[record.heap];
   const bool was_removed = heap.record.removed;
   heap.record = std::move(record);
-  heap.seen_through = heap.record.epoch;
+  heap.seen_through = heap.owner_seen_through = heap.record.epoch;
+  heap.owner_resumes_at = 0;
   heap.unseen_since.clear();
   for (const auto& named : heap.record.servers) roster_.mention(named, now);
   for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
@@ -283,7 +290,9 @@ StoreEntry Catalog::seal(Heap& heap) {
       return member.complete() && !roster_.at(member.server).dead();
     };
     for (Shard& shard : record.shards) {
-      if (heap.was_closed()) bridge_idle_epochs(shard, record.epoch - 1, record.epoch);
+      if (bridge_idle_epochs(shard, heap.ownerless_since(), record.epoch)) {
+        heap.owner_resumes_at = record.epoch;
+      }
       if (record.owner_token != 0 && !shard.ousted.empty() &&
           std::ranges::any_of(shard.members, serves)) {
         detach_released_copies(shard);
@@ -335,7 +344,10 @@ void Catalog::publish(HeapRecord record) {
     if (server != nullptr && server->up())
       actions_.send(server->link, protocol::RecordUpdate{record});
   }
-  actions_.send(heap->owner_link, protocol::RecordUpdate{record});
+  if (heap->owner_link != 0 && record.epoch >= heap->owner_resumes_at) {
+    actions_.send(heap->owner_link, protocol::RecordUpdate{record});
+    heap->owner_seen_through = std::max(heap->owner_seen_through, record.epoch);
+  }
   heap->seen_through = std::max(heap->seen_through, record.epoch);
   heap->published = std::move(record);
 }

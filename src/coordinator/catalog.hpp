@@ -58,6 +58,9 @@ struct Heap {
   bool queued = false;  // For the next batch.
   bool draft = false;   // The record's epoch is open to more edits.
   bool closed_before_draft = false;
+  Epoch owner_seen_through = 0;  // No owner can have been sent a later epoch.
+  /// Spans have grown up to this epoch on that account, so no owner may be sent an earlier one.
+  Epoch owner_resumes_at = 0;
   Epoch seen_through = 0;  // No server can have been sent a later epoch.
 
   // The rest is lost with the leader, and learnt again.
@@ -82,8 +85,8 @@ struct Heap {
   HeapId id() const { return record.heap; }
   /// Whether the owner has failed to reach the server, or a fill there has stalled, so lately.
   bool had_trouble_with(ServerId server, Duration within, Instant now) const;
-  /// Whether the epoch before `next_epoch()` has no owner, so that nothing is saved in it.
-  bool was_closed() const { return draft ? closed_before_draft : record.owner_token == 0; }
+  /// The first epoch from which no owner has been there to save anything. At most `next_epoch()`.
+  Epoch ownerless_since() const;
   Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
 };
 

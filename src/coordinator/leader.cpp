@@ -132,6 +132,7 @@ void Leader::settle() {
 
 void Leader::attach_owner(Heap& heap, LinkId link) {
   heap.owner_link = link;
+  heap.owner_seen_through = heap.seen_through;
   heaps_by_link_[link].insert(heap.id());
 }
 
@@ -151,6 +152,11 @@ Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& reque
   }
   Heap& heap = *pool_.catalog.find(request.owner.heap);
   attach_owner(heap, link);
+  if (heap.published->epoch < heap.owner_resumes_at) {
+    pool_.actions.send(
+        link, HeapReply{request.request, Verdict::kRetry, "the heap's record is changing"});
+    return nullptr;
+  }
   return &heap;
 }
 

@@ -93,15 +93,17 @@ class Review {
     Shard shard = heap_.record.shards[index];
     const Epoch idle = idle_since(shard);
     never_written_ = idle <= 1 || owner_never_wrote(shard, index);
-    bridge_idle_epochs(shard, idle, heap_.next_epoch());
+    const bool bridged = bridge_idle_epochs(shard, idle, heap_.next_epoch());
     const Shard before = shard;
+    const auto store = [&] {
+      if (shard == before) return;
+      if (bridged && heap_.owner_link == 0) heap_.owner_resumes_at = heap_.next_epoch();
+      pool_.catalog.set_shard(heap_, index, std::move(shard));
+    };
     KeptCopies kept(pool_, heap_, index, shard);
     accept_last_fills(shard, index);
     kept.hear_holders();
-    if (!never_written_ && kept.awaits_owner()) {
-      if (shard != before) pool_.catalog.set_shard(heap_, index, std::move(shard));
-      return;
-    }
+    if (!never_written_ && kept.awaits_owner()) return store();
     for (const Member& member : before.members) {
       if (failed(*shard.find_member(member.server))) {
         replace(shard, index, member.server);
@@ -118,13 +120,13 @@ class Review {
                                                  index, hex_id(heap_.id())));
     }
     shard.lost = lost;
-    if (shard != before) pool_.catalog.set_shard(heap_, index, std::move(shard));
+    store();
   }
 
-  /// The first epoch from which nothing can have been saved: the heap has had no owner, or a member
+  /// The first epoch from which nothing can have been saved: no owner has seen it, or a member
   /// has died without seeing it.
   Epoch idle_since(const Shard& shard) {
-    Epoch since = heap_.next_epoch() - (heap_.was_closed() ? 1 : 0);
+    Epoch since = heap_.ownerless_since();
     for (const Member& member : shard.members) {
       if (!gone(member.server)) continue;
       const Server& holder = server(member.server);

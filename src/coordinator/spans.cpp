@@ -45,10 +45,14 @@ Epoch held_since(const Shard& shard, const Member& member) {
   return shard.reach(member.since, [&](ServerId id) { return id == member.server; });
 }
 
-void bridge_idle_epochs(Shard& shard, Epoch since, Epoch until) {
+bool bridge_idle_epochs(Shard& shard, Epoch since, Epoch until) {
+  bool grown = false;
   for (OustedCopy& copy : shard.ousted) {
-    if (copy.until >= since) copy.until = std::max(copy.until, until);
+    if (copy.until < since || copy.until >= until) continue;
+    copy.until = until;
+    grown = true;
   }
+  return grown;
 }
 
 void detach_released_copies(Shard& shard) {

@@ -19,7 +19,8 @@ bool covered(const protocol::Shard& shard, const ServerTest& usable,
 protocol::Epoch held_since(const protocol::Shard& shard, const protocol::Member& member);
 
 /// Nothing was saved in the epochs [since, until), so a span that reaches them covers them too.
-void bridge_idle_epochs(protocol::Shard& shard, protocol::Epoch since, protocol::Epoch until);
+/// Returns whether any has grown.
+bool bridge_idle_epochs(protocol::Shard& shard, protocol::Epoch since, protocol::Epoch until);
 
 /// Ends the spans of released copies short of every filling member's. An owner does not level such
 /// a copy, so it must not complete a shard that the owner may have read.

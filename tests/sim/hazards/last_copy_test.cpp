@@ -158,6 +158,43 @@ TEST_F(LastCopy, OustedFromAnOpenHeapIsWholeIfItsOwnerHasSavedNothingSince) {
   expect_everything_back();
 }
 
+TEST_F(LastCopy, OustedAfterItsOwnersCrashIsWhole) {
+  start({.servers = 5, .shards = 1});
+  crash_owner();
+  oust_first_member();
+  kill_members();
+  EXPECT_FALSE(world.run_until([&] { return only_shard().lost; }, 5s));
+  expect_everything_back();
+}
+
+TEST_F(LastCopy, AnOwnerThatWasAwaySavesNothingInAnEpochThatWasTakenForIdle) {
+  start({.servers = 6, .shards = 1});
+  sim.network.block(coordinator_address(0), owner->address());
+  sim.network.reset_streams(coordinator_address(0));
+  const std::size_t sleeper = oust_first_member();
+  const std::array savers = members();
+  // The fill stalls. The record that moves it grows the sleeper's span, and is held up.
+  const protocol::Epoch before = sim.record().epoch;
+  world.run_for(2400ms);
+  sim.network.block(coordinator_address(0), kEtcdAddress);
+  world.run_for(1200ms);
+  ASSERT_EQ(sim.record().epoch, before);
+  sim.network.unblock(coordinator_address(0), owner->address());
+  const Ticket write = owner->write({{0, 100, false}});
+  world.run_for(700ms);
+  sim.network.unblock(coordinator_address(0), kEtcdAddress);
+  ASSERT_TRUE(eventually([&] { return members() != savers; }));
+  ASSERT_EQ(await(write), Outcome::kOk);
+  kill_members();
+  for (const std::size_t server : savers) sim.servers[server] = nullptr;
+  crash_owner();
+  sim.servers[sleeper]->resume();
+  heal();
+  reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
 TEST_F(LastCopy, ThatMissedAWriteOfThePresentOwnerIsNeverServed) {
   start({.servers = 5, .shards = 1});
   const std::size_t sleeper = oust_first_member();
