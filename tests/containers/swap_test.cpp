@@ -27,7 +27,7 @@ class SwapTest : public SmallHeapTest {
   using T = typename Far::value_type;
 
   cluster::ClusterOptions pool_options() const override {
-    return {.server = {.capacity_bytes = 32U << 20}};
+    return {.servers = 2, .server = {.capacity_bytes = 32U << 20}};  // So that no shard has room.
   }
   Far open() { return heap().template root<Far>("far"); }
   Far filled() {
