@@ -11,6 +11,7 @@ for lists too. A swap with a local value is one update.
 
 **Test.** `SwapTest.*` and `SequenceRaceTest.ASwapUndoesNoWrite`.
 
-**Cost.** Both elements must fit the local budget at once.
+**Cost.** Both elements must fit the local budget at once, with a second copy of the larger if their sizes differ. Past
+that, it throws `BudgetExceeded` and changes nothing.
 
 **Tried and failed.** Nothing.
