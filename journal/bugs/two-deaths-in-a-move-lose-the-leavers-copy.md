@@ -19,3 +19,5 @@ reach the members keeps its copy for 3 s.
 
 **Tried and failed.** A delay, or a second order from the leader, only moves the window: the last order can be
 late too. The check has to be made where the order arrives.
+At first a silent leaver's copy was dropped without a release. The simulator then lost a shard while that order
+waited 12 s for etcd (`LastCopy.OnASilentLeaver*`).

@@ -113,7 +113,9 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
     shard_.epoch = heap_.next_epoch();
   } else if (std::ranges::all_of(shard_.members, heard)) {
     const bool overdue = current && pool_.now - heap_.released_at >= kReleaseEndsAfter;
-    if (kept || overdue || !holder.up()) erase(copy.server);
+    // Not in the same record as the release, which may wait for etcd while the members die.
+    const bool silent = !holder.up() && heap_.seen_through >= shard_.epoch;
+    if (kept || overdue || silent) erase(copy.server);
   }
 }
 
@@ -129,7 +131,7 @@ void KeptCopies::drop_needless() {
     } else if (shard_.find_member(copy.server) == nullptr) {
       pool_.note_drop(copy.server, heap_, index_);
       if (copy.since == 0 && copy.until == heap_.next_epoch() &&
-          copy.state == OustedCopy::State::kAsOusted && server(copy.server).audible) {
+          copy.state == OustedCopy::State::kAsOusted && !server(copy.server).given_up()) {
         release(copy.server);
       }
     }

@@ -282,6 +282,24 @@ TEST_F(LastCopy, OnALeaverIsKeptIfTheOthersDieBeforeItsOrderArrives) {
   expect_everything_back();
 }
 
+TEST_F(LastCopy, OnASilentLeaverIsKeptWhileTheEndOfItsMoveWaitsForEtcd) {
+  start({.servers = 5, .shards = 1});
+  close_heap();
+  const std::size_t leaver = member(1);
+  hold_repairs();
+  sim.drain(leaver, true);
+  ASSERT_TRUE(eventually([&] { return only_shard().members.size() == 3; }));
+  const std::array stayers{member(0), member(2)};
+  world.run_for(500ms);
+  heal();
+  sim.network.block(coordinator_address(0), kEtcdAddress);
+  sim.network.block(server_address(leaver), coordinator_address(0));
+  world.run_for(6s);
+  for (const std::size_t server : stayers) sim.servers[server] = nullptr;
+  world.run_for(500ms);
+  expect_everything_back();
+}
+
 TEST_F(LastCopy, ThatALeaverHasErasedIsNotTakenForAnEmptyShard) {
   start({.servers = 5, .shards = 1});
   close_heap();
