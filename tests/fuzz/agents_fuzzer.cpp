@@ -51,7 +51,8 @@ void fuzz(std::string_view input) {
     agents::StoredValue value;
     value.reset(0, protocol::object_checksum(0, group));
     for (std::size_t at = 0; at < group.size(); at += 50) value.extend(group.substr(at, 50));
-    dynamic_cast<agents::SelectiveAgent&>(*agent).feed_stored(key, value);
+    auto& selective = dynamic_cast<agents::SelectiveAgent&>(*agent);
+    FARHEAP_CHECK(selective.feed_stored(key, value, [](std::size_t) { return true; }));
     FARHEAP_CHECK(protocol::decode<agents::Partial>(agent->finish()));
   });
 }
