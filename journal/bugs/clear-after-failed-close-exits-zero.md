@@ -1,0 +1,13 @@
+# Clear after failed close exits zero
+
+**Found by** an independent, model-run test of the runtime.
+
+**How it showed.** close() throws Unavailable, the program then clears a large map, and returns from main. The clear is
+lost, with no message and status 0. With a put in its place, the status is 74.
+
+**Cause**, with lines as in 0.3.0: OpenHeap::has_told_of_loss (src/runtime/heap/open_heap.cpp:134) compares access
+counts to see whether the heap was used since, and Space::drop (like Space::create) counts no access.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/clear-after-failed-close-exits-zero`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Csv stream with exceptions never loads
+
+**Found by** an independent, model-run test of an analyst's everyday use.
+
+**How it showed.** read_csv of a sound stream on which exceptions(failbit | badbit) is set, as is usual to catch a
+failed open, always throws std::ios_base::failure ("basic_ios::clear: iostream error"), and loads nothing.
+
+**Cause**, with lines as in 0.3.0: the last istream::read is short, which sets failbit
+(src/containers/frame/csv/csv_source.cpp:25).
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/csv-stream-with-exceptions-never-loads`, which is expected to fail.

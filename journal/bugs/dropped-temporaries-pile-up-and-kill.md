@@ -1,0 +1,15 @@
+# Dropped temporaries pile up and kill
+
+**Found by** an independent, model-run test of the runtime.
+
+**How it showed.** A loop that makes and drops a small scratch map for each query slows to a few hundred a second, and
+grows until the kernel kills it, in a healthy pool and with only one temporary ever in use.
+
+**Cause**, with lines as in 0.3.0: each dropped temporary gets a background task with its own stack, and a barrier round
+of its own (Catalog::recycle, src/runtime/heap/catalog.cpp; Barrier::flush_container). Rounds go one at a time, nothing
+paces make_temporary, and every waiting task is polled on each turn of the background thread (Scheduler::run_round), so
+a backlog slows its own draining.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/dropped-temporaries-pile-up-and-kill`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Evict after clear returns unsaved
+
+**Found by** an independent, model-run test of the core.
+
+**How it showed.** A program clears a map, sees that a key is gone, evicts that key, and crashes. The next owner reads
+the old value. There is no fault but the crash.
+
+**Cause**, with lines as in 0.3.0: Space::evict (src/runtime/heap/space.cpp:135) waits for an unsaved drop only if the
+key has no entry. The lookup leaves a clean "absent" entry, which line 142 takes for saved.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/evict-after-clear-returns-unsaved`, which is expected to fail.

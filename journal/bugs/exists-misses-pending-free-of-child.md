@@ -1,0 +1,13 @@
+# Exists misses pending free of child
+
+**Found by** an independent, model-run test of the client library.
+
+**How it showed.** An erased entry owns a remote node, which owns a resident one. After the erase, exists() is true for
+the resident node, and a moment later it is false, with no write in between.
+
+**Cause**, with lines as in 0.3.0: object_exists (src/runtime/api/ptr.cpp:113) waits only if the object is remote or is
+itself in the list, and not if its owner is.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/exists-misses-pending-free-of-child`, which is expected to fail.

@@ -1,0 +1,14 @@
+# Exit in update hangs and loses a write
+
+**Found by** an independent, model-run test of an analyst's everyday use.
+
+**How it showed.** A program puts 1,000 keys, and then calls exit(0) from an update callback that has changed nothing.
+With a healthy pool, it hangs for the whole timeout (30 s by default), says that "the pool did not save them in time",
+exits 74, and has lost the earlier, finished put of that key. A write guard has the same effect.
+
+**Cause**, with lines as in 0.3.0: the flush at exit (src/runtime/api/process_heaps.cpp:68,112) waits for the entry that
+its own thread has locked and will never release.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/exit-in-update-hangs-and-loses-a-write`, which is expected to fail.

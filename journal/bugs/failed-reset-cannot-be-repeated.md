@@ -1,0 +1,13 @@
+# Failed reset cannot be repeated
+
+**Found by** an independent, model-run test of the client library.
+
+**How it showed.** UniquePtr::reset() on a remote chain throws Unavailable in an outage. The pointer is null all the
+same, so neither a second reset() nor the destructor frees the chain, which stays until Heap::collect.
+
+**Cause**, with lines as in 0.3.0: UniquePtr::reset (include/farheap/unique_ptr.hpp:46) releases its claim before
+give_up(), and does not take it back.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/failed-reset-cannot-be-repeated`, which is expected to fail.

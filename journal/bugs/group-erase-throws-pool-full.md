@@ -1,0 +1,14 @@
+# Group erase throws pool full
+
+**Found by** an independent, model-run test of groups and the ordered map.
+
+**How it showed.** An OrderedMap is used as a queue, as docs/groups.md suggests. Once the pool is full, group.erase of
+its first entry throws PoolFull however often it is tried, so the consumer can never free any room.
+
+**Cause**, with lines as in 0.3.0: the erasure merges leaves in the caller's group
+(src/containers/tree/tree_editor.cpp:84), and the merge keeps the left node (:148-150), which must grow, and so needs
+credit. A plain erase swallows that error.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/group-erase-throws-pool-full`, which is expected to fail.

@@ -1,0 +1,15 @@
+# Group with empty key mixes up entries
+
+**Found by** an independent, model-run test of the client library.
+
+**How it showed.** A group puts an empty value under the empty key, and then a large value under another, for which it
+waits for credit. Meanwhile another thread puts a longer value under the empty key. The group then gives one key the
+other's room.
+
+**Cause**, with lines as in 0.3.0: gather_headroom (src/runtime/groups/commit.cpp:83) matches a headroom to its member
+by the address of the key, and an empty key with an empty value has the address of the next. The entry is lost, or the
+process dies.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/group-with-empty-key-mixes-up-entries`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Late filter overflows on dropped rows
+
+**Found by** an independent, model-run test of the client library.
+
+**How it showed.** A view's 64th filter drops the one large value, and its 65th multiplies what is left. The query
+throws an overflow for the row that was dropped.
+
+**Cause**, with lines as in 0.3.0: Binder::add_filter (src/containers/frame/binder.cpp:63) joins each further filter to
+the 64th with &&, which evaluates both sides for every row.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/late-filter-overflows-on-dropped-rows`, which is expected to fail.

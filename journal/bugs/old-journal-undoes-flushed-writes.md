@@ -1,0 +1,15 @@
+# Old journal undoes flushed writes
+
+**Found by** an independent, model-run test of the core.
+
+**How it showed.** A program crashes with a group on its way, and the two servers with its journal fall silent. They are
+forgotten, as operations.md advises. The next owner writes to sound shards, and its flushes succeed. The servers return,
+the pool is healthy, and the next open replays the old journal over those flushed writes, with no error.
+
+**Cause**, with lines as in 0.3.0: src/runtime/groups/heap_groups.cpp:27 and :45 take DataLost for "no journal", and
+neither erase it nor note that it is void. A journal (src/runtime/write_back/group_journal.cpp:69) is replayed whatever
+was saved after it.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/old-journal-undoes-flushed-writes`, which is expected to fail.

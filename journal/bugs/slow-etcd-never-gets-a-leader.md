@@ -1,0 +1,16 @@
+# Slow etcd never gets a leader
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** etcd's disk takes 1.2 s for each write, and etcd answers every request. A sitting leader works at
+that speed, but no coordinator can ever become leader: no heap opens, and no server is replaced, for as long as the disk
+is slow. A standby can also depose a slow leader, and then cannot lead either. That was seen once, with all of etcd's
+syncs slow.
+
+**Cause**, with lines as in 0.3.0: the first try of each request has 1 s (src/coordinator/etcd_client.cpp:167-180 resets
+the patience at each answer). It times out, but is applied. The retry finds its own claim, and so reads no entries, and
+Election::step_applied (src/coordinator/election.cpp:119) asks again with a new claim, which again has 1 s.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/slow-etcd-never-gets-a-leader`, which is expected to fail.

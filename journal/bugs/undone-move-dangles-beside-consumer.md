@@ -1,0 +1,14 @@
+# Undone move dangles beside consumer
+
+**Found by** an independent, model-run test of the client library.
+
+**How it showed.** Inside an update, a producer moves a job's payload to a queue, and then throws, as it would with
+PoolFull. A consumer thread has popped and dropped it meanwhile. The job keeps its field, whose flushed object is freed.
+There is no crash.
+
+**Cause**, with lines as in 0.3.0: end_claim (src/containers/ownership.cpp:48-58) puts a free off only for the task that
+made the move. The object is put in doubt when the update ends (open_claims.cpp:94), which is too late.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/undone-move-dangles-beside-consumer`, which is expected to fail.
