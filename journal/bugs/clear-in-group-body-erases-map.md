@@ -8,6 +8,11 @@ entries or more, or any map after a restart, is emptied at once and for good, th
 **Cause**, with lines as in 0.3.0: Space::clear and Space::drop (src/runtime/heap/space_clear.cpp:31, 92) lack
 check_outside_group, which only erase_each reaches.
 
-**Fix.** None yet.
+**Fix.** `clear` throws `UsageError` in a body before it does anything, as other plain writes do. `write_if_local` gives
+nothing there.
 
-**Test.** `tests/known_bugs/clear-in-group-body-erases-map`, which is expected to fail.
+**Test.** `ClearAtAnySizeTest.IsRefusedInAGroupsBody`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,11 @@ had already pinned are discarded, and the rest are kept, so a part of the group 
 (src/runtime/heap/space_clear.cpp:104). The senior group keeps those pins (src/runtime/groups/open_group.cpp:276), and
 commit (commit.cpp:22) never checks them.
 
-**Fix.** None yet.
+**Fix.** A group notes each container's drop stamp at its first use, and starts again if that has changed: at each new
+member, after each wait, and last inside the `ChangeGate`, which a drop closes.
 
-**Test.** `tests/known_bugs/clear-keeps-half-a-group`, which is expected to fail.
+**Test.** `ClearAtAnySizeTest.AGroupThatItOvertakesStartsAgain`.
+
+**Cost.** Two atomic additions for each container in a group's commit, and a check of the stamps for each member.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,11 @@ while the map is small.
 
 **Cause**, with lines as in 0.3.0: src/runtime/heap/space_clear.cpp:36 chooses erase_each, which write-locks every key.
 
-**Fix.** None yet.
+**Fix.** `clear` has one meaning at any size: all entries go at one instant. It is a drop, or, where a small resident
+map can be locked whole with no wait, an erasure of all under the `ChangeGate`. Neither waits for a guard.
 
-**Test.** `tests/known_bugs/clear-of-small-map-waits-for-guard`, which is expected to fail.
+**Test.** `ClearAtAnySizeTest.ALaterWriteIsKeptThoughItsThreadHasAReadGuardFromBefore`, which hung with 100 entries.
+
+**Cost.** As for clear-under-own-read-guard-throws-midway.
+
+**Tried and failed.** Nothing.

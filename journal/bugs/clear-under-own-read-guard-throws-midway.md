@@ -9,6 +9,12 @@ flush saves that. No document forbids the call, or says that a HashMap's clear()
 **Cause**, with lines as in 0.3.0: can_drop() is false under the caller's guard, so erase_each goes key by key until it
 meets that entry (src/runtime/heap/space_clear.cpp:36,56,69-74).
 
-**Fix.** None yet.
+**Fix.** `clear` has one meaning at any size: all entries go at one instant. It is a drop, or, where a small resident
+map can be locked whole with no wait, an erasure of all under the `ChangeGate`. A drop now works under the caller's own
+guards. Drops of one container that are still unsaved share one record, so many of them do not queue a round trip each.
 
-**Test.** `tests/known_bugs/clear-under-own-read-guard-throws-midway`, which is expected to fail.
+**Test.** `ClearAtAnySizeTest.WorksUnderTheCallersOwnGuards` and `ManyUnderAGuardNeedNoPool`.
+
+**Cost.** A small map that has a guard is dropped, which holds the heap's other saves for a round trip.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,10 @@ the old value. There is no fault but the crash.
 **Cause**, with lines as in 0.3.0: Space::evict (src/runtime/heap/space.cpp:135) waits for an unsaved drop only if the
 key has no entry. The lookup leaves a clean "absent" entry, which line 142 takes for saved.
 
-**Fix.** None yet.
+**Fix.** `evict` ends by waiting for an unsaved drop, whether or not the key had an entry.
 
-**Test.** `tests/known_bugs/evict-after-clear-returns-unsaved`, which is expected to fail.
+**Test.** `UnsavedClearTest.EvictingAKeyThatWasSeenGoneWaitsForIt`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -10,6 +10,10 @@ other's room.
 by the address of the key, and an empty key with an empty value has the address of the next. The entry is lost, or the
 process dies.
 
-**Fix.** None yet.
+**Fix.** A headroom is matched to its member by container and key, and not by the key's address.
 
-**Test.** `tests/known_bugs/group-with-empty-key-mixes-up-entries`, which is expected to fail.
+**Test.** `GroupBodyTest.AnEmptyKeyDoesNotTakeTheRoomOfTheNext`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,11 @@ timeout. No guard is held around either group, and docs/groups.md allows plain r
 its own pins, and then waits with no deadline (src/runtime/groups/open_group.cpp:278-282), where wait_for_holder would
 give way.
 
-**Fix.** None yet.
+**Fix.** A group cannot let go of a read guard in its body. So where it would wait while the body holds one, it unwinds
+the body, and starts again as the heap's senior group. A plain read in a body gives way in the same case.
 
-**Test.** `tests/known_bugs/groups-deadlock-on-plain-read`, which is expected to fail.
+**Test.** `GroupBodyTest.TwoThatEachReadTheOthersObjectPlainlyBothEnd`.
+
+**Cost.** Such a body may run once more.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,11 @@ evicted, and the map has an unsaved write, it throws UsageError about a write gu
 Barrier::check_may_flush (src/runtime/write_back/barrier.cpp:60) counts the open group (open_group.cpp:37). size() goes
 the same way.
 
-**Fix.** None yet.
+**Fix.** The save that a loop or a count begins with steps out of the group: it lets go of the group's pins, and runs as
+if no group were open.
 
-**Test.** `tests/known_bugs/hash-map-loop-in-group-throws`, which is expected to fail.
+**Test.** `GroupBodyTest.MayLoopOverAMapThatIsNotResident`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

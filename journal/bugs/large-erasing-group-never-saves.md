@@ -9,6 +9,11 @@ after the process has gone.
 **Cause**, with lines as in 0.3.0: OpenGroup::erase (src/runtime/groups/open_group.cpp:165) adds nothing to
 changed_bytes_, which only set_value checks.
 
-**Fix.** None yet.
+**Fix.** An erasure counts its key toward the group's limit, and every change counts its record's header, which is what
+the journal holds.
 
-**Test.** `tests/known_bugs/large-erasing-group-never-saves`, which is expected to fail.
+**Test.** `GroupBodyTest.ErasuresCountTowardItsLimit`.
+
+**Cost.** A group within 18 B an object of the limit is now refused.
+
+**Tried and failed.** Nothing.

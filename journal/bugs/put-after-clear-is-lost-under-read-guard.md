@@ -10,6 +10,12 @@ cleared too, but this guard changes nothing, and the put is a later call of its 
 (src/runtime/heap/space_pin.cpp:37), and the outbox discards copies of stale entries (src/runtime/write_back/outbox.cpp,
 append).
 
-**Fix.** None yet.
+**Fix.** A write never takes a stale entry. If its own thread's read guard keeps that entry in place, the entry becomes
+the key's current, absent one, with its bytes left for the guard (`Space::try_renew`). Every write goes through that
+step, so `update`, `store` and batch callbacks are covered.
 
-**Test.** `tests/known_bugs/put-after-clear-is-lost-under-read-guard`, which is expected to fail.
+**Test.** `ClearAtAnySizeTest.ALaterWriteIsKeptThoughItsThreadHasAReadGuardFromBefore`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

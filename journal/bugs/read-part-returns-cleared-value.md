@@ -10,6 +10,10 @@ takes the same path.
 (src/runtime/heap/space_pin.cpp:282) is false for such an entry even while a drop is unsaved, so
 src/runtime/heap/agent_calls.cpp:113 asks the pool, where the drop has not arrived.
 
-**Fix.** None yet.
+**Fix.** While a drop is unsaved, every key of the container counts as local, whatever entry it has.
 
-**Test.** `tests/known_bugs/read-part-returns-cleared-value`, which is expected to fail.
+**Test.** `UnsavedClearTest.AnAgentSeesItThoughTheBudgetIsFull`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -99,5 +99,19 @@ TYPED_TEST(SwapTest, ChangesNothingIfThePoolIsFull) {
   this->expect_after_reopening(numbers);
 }
 
+using LargeSwapTest = SmallHeapTest;
+
+// The second is fetched into the reserve for read misses, and has no room to move out of it.
+TEST_F(LargeSwapTest, EndsThoughTheBudgetHasNoRoomForAThirdCopy) {
+  constexpr std::size_t kBytes = kSmallBudgetBytes * 5 / 16;
+  auto texts = heap().root<Vector<std::string>>("texts");
+  texts.append({pattern(0, kBytes), pattern(1, kBytes)});
+  for (const auto& text : texts) text.evict();
+  swap(texts[0], texts[1]);
+  close_heap();
+  texts = heap().root<Vector<std::string>>("texts");
+  EXPECT_TRUE(texts.at(0) == pattern(1, kBytes) && texts.at(1) == pattern(0, kBytes));
+}
+
 }  // namespace
 }  // namespace farheap::testing::swaps

@@ -3,7 +3,7 @@
 // "unavailable". The second argument is the heap's timeout in milliseconds. The third is "open" or
 // "take-over".
 //
-//   write BEGIN END VERSION     flush     evict BEGIN END     make BEGIN END
+//   write BEGIN END VERSION     flush     evict BEGIN END     make BEGIN END     clear
 //   churn BEGIN END             writes and flushes versions 2, 3, ..., printing "saved N" for each
 //   push BEGIN END              onto the vector "numbers"
 //   close     exit     return   the last two with status 0, and only `return` destroys the `Heap`
@@ -29,6 +29,7 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   std::istringstream(line) >> verb >> keys.begin >> keys.end >> version;
   if (verb == "write") table.write(keys, version);
   if (verb == "flush") heap.flush();
+  if (verb == "clear") table.map().clear();
   if (verb == "close") heap.close();
   if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {

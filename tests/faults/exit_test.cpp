@@ -109,6 +109,16 @@ TEST_F(Exit, FailsIfTheProgramWroteMoreAfterCloseHadThrown) {
   expect_failure_from("return");
 }
 
+TEST_F(Exit, FailsIfTheProgramClearedAMapAfterCloseHadThrown) {
+  owner().run({"evict 0 1"});
+  cut_off_owner();
+  owner().run({"write 1 10 2"});
+  owner().start("close");
+  EXPECT_EQ(owner().answer(), "unavailable");
+  owner().run({"clear"});
+  expect_failure_from("return");
+}
+
 TEST_F(Exit, FailsIfTheShardsOfItsWritesAreLost) {
   owner().run({"write 0 2000 2"});
   pool().restart(NodeKind::kServer, 0);

@@ -1,4 +1,5 @@
 // How a group makes its changes. Whatever can fail or wait comes first.
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -34,7 +35,27 @@ void OpenGroup::commit() {
   Headrooms headrooms;
   gather_headroom(headrooms);
   if (holds_frees) list_held_frees();
+  enter_gates();
+  const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
+  if (is_cleared()) restart();
   apply(headrooms);
+}
+
+// It waits in no gate, since whoever closes one waits for those inside.
+void OpenGroup::enter_gates() {
+  for (std::size_t entered = 0; entered < used_spaces_.size();) {
+    Space& space = *used_spaces_[entered].space;
+    if (space.change_gate().try_enter(space.counters(pins_))) {
+      ++entered;
+      continue;
+    }
+    leave_gates(std::exchange(entered, 0));
+    wait_until([&] { return space.change_gate().is_open(); });
+  }
+}
+
+void OpenGroup::leave_gates(std::size_t count) {
+  for (std::size_t i = 0; i < count; ++i) ChangeGate::leave(used_spaces_[i].space->counters(pins_));
 }
 
 bool OpenGroup::is_free(const Member& member) const {
@@ -80,8 +101,8 @@ void OpenGroup::gather_headroom(Headrooms& headrooms) {
         member.pin = member.space->overwrite(member.key, std::nullopt, Access::kNormal);
       }
       const auto next = std::next(previous);
-      const bool has_own = next != headrooms.end() && next->key().data() == member.key.data() &&
-                           &next->space() == member.space;
+      const bool has_own =
+          next != headrooms.end() && &next->space() == member.space && next->key() == member.key;
       if (!changes_size(member)) {
         if (has_own) headrooms.erase_after(previous);
         continue;

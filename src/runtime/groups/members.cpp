@@ -1,5 +1,8 @@
 #include "runtime/groups/members.hpp"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/units.hpp"
@@ -7,6 +10,12 @@
 namespace farheap::runtime {
 
 static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= kObjectAlignment);
+
+Member::Digest Member::digest() const {
+  if (!pin.exists()) return std::nullopt;
+  const XXH128_hash_t hash = XXH3_128bits(pin.view().data(), pin.view().size());
+  return std::array{hash.low64, hash.high64};
+}
 
 Member* Members::find_indexed(const Space& space, std::string_view key) {
   const auto found = index_->find(std::pair(&space, key));

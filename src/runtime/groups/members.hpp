@@ -29,6 +29,9 @@ struct Member {
   std::optional<std::string_view> stored() const {
     return pin.exists() ? std::optional(pin.view()) : std::nullopt;
   }
+  /// A 128-bit hash of that, or nothing if it is absent.
+  using Digest = std::optional<std::array<std::uint64_t, 2>>;
+  Digest digest() const;
   /// The object as the group has it.
   std::optional<std::string_view> current() const {
     if (change == Change::kNone) return stored();
@@ -46,8 +49,12 @@ struct Member {
   bool was_read = false;
   /// `seen` is set: it is what was stored when the group first let go of the pin.
   bool was_released = false;
-  std::optional<std::string_view> seen;
+  Digest seen;
+  /// The start of `room`.
   std::span<char> value;
+  std::span<char> room;
+  /// What its change adds to the group's size.
+  std::size_t counted_bytes = 0;
 };
 
 class Members {
@@ -63,18 +70,18 @@ class Members {
   }
   /// It invalidates references to the others, but not their bytes.
   Member& add(Space& space, std::string_view key) {
-    const std::span<char> own_key = copy(key);
+    const std::span<char> own_key = allocate(key.size());
+    key.copy(own_key.data(), key.size());
     Member& member = list_.emplace_back(space, std::string_view(own_key.data(), own_key.size()));
     if (list_.size() > kMostUnindexed) index_newest();
     return member;
   }
-  /// A copy that is aligned as an object is, and lasts until `clear`.
-  std::span<char> copy(std::string_view bytes) {
-    const std::size_t aligned = (bytes.size() + kObjectAlignment - 1) & ~(kObjectAlignment - 1);
+  /// The bytes are aligned as an object is, and last until `clear`.
+  std::span<char> allocate(std::size_t bytes) {
+    const std::size_t aligned = (bytes + kObjectAlignment - 1) & ~(kObjectAlignment - 1);
     if (aligned > free_.size()) add_block(aligned);
-    const std::span<char> own = free_.first(bytes.size());
+    const std::span<char> own = free_.first(bytes);
     free_ = free_.subspan(aligned);
-    bytes.copy(own.data(), bytes.size());
     return own;
   }
   void clear();

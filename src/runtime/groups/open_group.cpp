@@ -9,6 +9,7 @@
 
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
+#include "protocol/write_record.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/write_back/group_room.hpp"
 
@@ -46,6 +47,8 @@ OpenGroup::~OpenGroup() {
 void OpenGroup::run(FunctionRef<void()> body) {
   while (!try_once(body)) {
     members_.clear();
+    used_spaces_.clear();
+    held_frees_.clear();
     changed_bytes_ = 0;
     has_changes_ = is_overtaken_ = false;
     failure_ = nullptr;
@@ -60,7 +63,9 @@ bool OpenGroup::try_once(FunctionRef<void()> body) {
   const absl::Cleanup finish = [&] { settle(committed); };
   try {
     pins_.set_group(this);
+    is_in_body_ = true;
     body();
+    is_in_body_ = false;
     pins_.set_group(nullptr);
     if (is_overtaken_) return false;
     if (failure_) std::rethrow_exception(failure_);
@@ -73,6 +78,7 @@ bool OpenGroup::try_once(FunctionRef<void()> body) {
 }
 
 void OpenGroup::settle(bool committed) {
+  is_in_body_ = false;
   pins_.set_group(nullptr);
   for (const auto& action : when_settled_) action(committed);
   when_settled_.clear();
@@ -94,11 +100,42 @@ void OpenGroup::throw_plain_write() {
 // The holder may be a group whose body is reading one of this group's objects in the same way.
 void OpenGroup::wait_for_holder(FunctionRef<bool()> ready) {
   const auto is_pinned = [](const Member& member) { return member.pin.is_held(); };
-  const bool gives_way = !seniority_ && std::ranges::any_of(members_, is_pinned);
+  const bool gives_way =
+      !seniority_ && (std::ranges::any_of(members_, is_pinned) || body_holds_pins());
   if (!wait({.ready = ready,
              .deadline = gives_way ? Clock::now() + kPlainReadPatience : Instant::max()})) {
     restart();
   }
+}
+
+bool OpenGroup::body_holds_pins() const {
+  return is_in_body_ && pins_.read_pins() > outer_read_pins_;
+}
+
+// Unwinding the body is the only way to release its guards.
+void OpenGroup::give_way_if_body_holds_pins() {
+  if (!body_holds_pins()) return;
+  restarts_ = std::max(restarts_, kMostJuniorRestarts);
+  restart();
+}
+
+void OpenGroup::step_out(FunctionRef<void()> step) {
+  wait_unpinned([&] {
+    pins_.end_unpinned_write();
+    const absl::Cleanup resume = [this] { pins_.begin_unpinned_write(); };
+    step();
+  });
+}
+
+void OpenGroup::note_use_of(Space& space) {
+  if (std::ranges::find(used_spaces_, &space, &UsedSpace::space) != used_spaces_.end()) return;
+  used_spaces_.push_back({&space, space.drop_gate().stamp()});
+}
+
+bool OpenGroup::is_cleared() const {
+  return std::ranges::any_of(used_spaces_, [](const UsedSpace& used) {
+    return !used.space->drop_gate().is_undropped_since(used.stamp);
+  });
 }
 
 void OpenGroup::check_usable(const Space& space) {
@@ -116,10 +153,13 @@ Member& OpenGroup::try_member(Space& space, std::string_view key) {
   check_usable(space);
   if (Member* known = members_.find(space, key)) return *known;
   Space::check_sizes(key, 0);
+  note_use_of(space);
   WritePin pin = space.try_write(key);
   Member& added = members_.add(space, key);
   lacks_pins_ = !pin.is_held();
   added.pin = std::move(pin);
+  if (is_cleared()) [[unlikely]]
+    restart();
   return added;
 }
 
@@ -157,6 +197,7 @@ void OpenGroup::create(Space& space, std::string_view key, std::string_view valu
   check_usable(space);
   space.check_open();
   Space::check_sizes(key, value.size());
+  note_use_of(space);
   Member& added = members_.add(space, key);
   added.is_new = true;
   set_value(added, value);
@@ -164,7 +205,9 @@ void OpenGroup::create(Space& space, std::string_view key, std::string_view valu
 
 bool OpenGroup::erase(Space& space, std::string_view key) {
   if (!read(space, key)) return false;
-  member(space, key).change = Member::Change::kErase;
+  Member& erased = member(space, key);
+  count_change(erased, 0);
+  erased.change = Member::Change::kErase;
   has_changes_ = true;
   return true;
 }
@@ -215,23 +258,29 @@ ObjectId OpenGroup::make_object(std::string_view bytes) {
   return id;
 }
 
-void OpenGroup::set_value(Member& member, std::string_view value) {
-  if (member.value.data() != nullptr && member.value.size() == value.size()) {
-    if (!value.empty()) std::memmove(member.value.data(), value.data(), value.size());
-  } else {
-    const std::size_t added = member.value.data() == nullptr ? member.key.size() : 0;
-    const std::size_t total = changed_bytes_ + added + value.size() - member.value.size();
-    const std::size_t most =
-        std::min(GroupRoom::kMostJournalBytes, heap_.engine().store().arena.limit_bytes() / 8);
-    if (total > most) [[unlikely]] {
-      throw InvalidArgument(fmt::format(
-          "a group may write {} at most, which is the lesser of {} and an eighth of the budget; "
-          "split it up",
-          format_bytes(most), format_bytes(GroupRoom::kMostJournalBytes)));
-    }
-    member.value = members_.copy(value);
-    changed_bytes_ = total;
+void OpenGroup::count_change(Member& member, std::size_t value_bytes) {
+  const std::size_t bytes = protocol::WriteRecord::kHeaderBytes + member.key.size() + value_bytes;
+  const std::size_t total = changed_bytes_ + bytes - member.counted_bytes;
+  const std::size_t most =
+      std::min(GroupRoom::kMostJournalBytes, heap_.engine().store().arena.limit_bytes() / 8);
+  if (total > most && total > changed_bytes_) [[unlikely]] {
+    throw InvalidArgument(fmt::format(
+        "a group may write {} at most, which is the lesser of {} and an eighth of the budget; "
+        "split it up",
+        format_bytes(most), format_bytes(GroupRoom::kMostJournalBytes)));
   }
+  changed_bytes_ = total;
+  member.counted_bytes = bytes;
+}
+
+// Copies last until the group ends, so one that is outgrown is followed by one of twice its size.
+void OpenGroup::set_value(Member& member, std::string_view value) {
+  count_change(member, value.size());
+  if (member.room.data() == nullptr || member.room.size() < value.size()) {
+    member.room = members_.allocate(std::max(value.size(), 2 * member.room.size()));
+  }
+  member.value = member.room.first(value.size());
+  if (!value.empty()) std::memmove(member.value.data(), value.data(), value.size());
   member.change = Member::Change::kPut;
   has_changes_ = true;
 }
@@ -239,6 +288,7 @@ void OpenGroup::set_value(Member& member, std::string_view value) {
 bool OpenGroup::become_senior_if_due() {
   const bool is_due = members_.size() > kMostJuniorMembers || restarts_ >= kMostJuniorRestarts;
   if (!seniority_ && is_due && !seniority_.try_lock()) {
+    give_way_if_body_holds_pins();
     release_all();
     seniority_.lock();
   }
@@ -253,10 +303,7 @@ void OpenGroup::release_all() {
       member.space->count_references(1);
     }
     if (!member.pin.is_held()) continue;
-    if (member.was_read && !std::exchange(member.was_released, true) && member.pin.exists()) {
-      const std::span<char> seen = members_.copy(member.pin.view());
-      member.seen.emplace(seen.data(), seen.size());
-    }
+    if (member.was_read && !std::exchange(member.was_released, true)) member.seen = member.digest();
     member.pin.reset();
   }
   pause_point("group.released");
@@ -275,15 +322,17 @@ void OpenGroup::pin_all() {
     member->pin = member->space->try_write(member->key);
     const bool lets_go = !member->pin.is_held() && !seniority_;
     if (lets_go) {
+      give_way_if_body_holds_pins();
       release_all();
       if (++waits > members_.size()) ++restarts_;
       become_senior_if_due();
     }
     if (!member->pin.is_held()) member->pin = member->space->write(member->key, Access::kNormal);
-    if (member->was_released && member->stored() != member->seen) restart();
+    if (member->was_released && member->digest() != member->seen) restart();
     if (lets_go) member = members_.begin();
   }
   lacks_pins_ = false;
+  if (is_cleared()) restart();
 }
 
 void OpenGroup::wait_unpinned(FunctionRef<void()> step) {

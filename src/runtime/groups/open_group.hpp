@@ -6,7 +6,8 @@
 // it had read has changed. So the body never sees a mix of states.
 //
 // A group that is large, or keeps being overtaken, becomes the heap's one *senior* group, which
-// keeps its pins while it waits for an object.
+// keeps its pins while it waits for an object. So does one that would wait while its body holds a
+// read guard, which it cannot let go of. A `clear` of a container that it has used restarts it.
 //
 // A freed object goes with the group only if every plain write is saved, since one of those may
 // have removed a pointer to it. Otherwise it waits for a barrier, as a plain free does, and what
@@ -76,6 +77,8 @@ class OpenGroup {
   [[noreturn]] static void throw_plain_write();
   /// For a read that the body makes past the group. It may start the body again.
   void wait_for_holder(FunctionRef<bool()> ready);
+  /// For a read in the body that must save writes first. It runs as if no group were open.
+  void step_out(FunctionRef<void()> step);
   /// For a call that threw halfway: the group throws this, even if the body catches it.
   void fail(std::exception_ptr error) { failure_ = std::move(error); }
   /// `action` runs once, when the group has made its changes or has dropped them. It must not
@@ -92,6 +95,12 @@ class OpenGroup {
     std::optional<WritePin> note;
   };
 
+  /// A container that the body has used, and its `DropGate::stamp` from before that.
+  struct UsedSpace {
+    Space* space;
+    std::uint64_t stamp;
+  };
+
   bool try_once(FunctionRef<void()> body);
   void settle(bool committed);
   [[noreturn]] void restart();
@@ -100,7 +109,13 @@ class OpenGroup {
   /// It sets `lacks_pins_` where pinning the object would wait.
   Member& try_member(Space& space, std::string_view key);
   Member& member(Space& space, std::string_view key);
+  void note_use_of(Space& space);
+  bool is_cleared() const;
   void set_value(Member& member, std::string_view value);
+  /// Throws if the group would write too much.
+  void count_change(Member& member, std::size_t value_bytes);
+  bool body_holds_pins() const;
+  void give_way_if_body_holds_pins();
 
   /// Runs a step that may wait for the pool, with no pin held.
   void wait_unpinned(FunctionRef<void()> step);
@@ -113,12 +128,15 @@ class OpenGroup {
   bool is_free(const Member& member) const;
   bool must_hold_frees();
   void list_held_frees();
+  void enter_gates();
+  void leave_gates(std::size_t count);
   void apply(Headrooms& headrooms);
   void hold_frees();
 
   OpenHeap& heap_;
   PinTable& pins_;
   Members members_;
+  absl::InlinedVector<UsedSpace, 4> used_spaces_;
   std::vector<HeldFree> held_frees_;
   std::size_t changed_bytes_ = 0;
   bool has_changes_ = false;
@@ -127,6 +145,9 @@ class OpenGroup {
   bool lacks_pins_ = false;
   bool is_admitted_ = false;
   bool is_under_write_guard_ = false;
+  bool is_in_body_ = false;
+  /// Those of the guards that the caller holds around the group.
+  const std::size_t outer_read_pins_ = pins_.read_pins();
   int restarts_ = 0;
   std::exception_ptr failure_;
   std::unique_lock<Mutex> seniority_;

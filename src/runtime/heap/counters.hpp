@@ -65,6 +65,9 @@ struct alignas(kCacheLineBytes) Counters {
   std::atomic<std::uint64_t> write_backs{0};
   std::atomic<std::uint64_t> erasures_held{0};
   std::atomic<std::uint64_t> erasures_released{0};
+  /// For the container's `ChangeGate`.
+  std::atomic<std::uint64_t> gate_entries{0};
+  std::atomic<std::uint64_t> gate_exits{0};
 };
 
 class SpaceCounters {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
@@ -12,17 +13,23 @@ namespace farheap::runtime {
 
 class DropGate {
  public:
-  /// Records a drop, which takes effect in `take_effect`.
-  void pass(FunctionRef<void()> take_effect) {
+  /// Records a drop, which takes effect in `take_effect`. If it is not sent, it shares the last
+  /// one's record in the pool.
+  void pass(bool is_sent, FunctionRef<void()> take_effect) {
     open_since_ = Instant::max();
-    ++unsaved_drops_;
+    if (is_sent) ++unsaved_drops_;
+    ++stamp_;
     take_effect();
+    ++stamp_;
     open_since_ = Clock::now();
   }
   void on_drop_saved() { --unsaved_drops_; }
 
   /// Whether a fetch that began then cannot have seen an object that has been dropped.
   bool admits_fetch_from(Instant started) const { return started >= open_since_.load(); }
+  std::uint64_t stamp() const { return stamp_; }
+  /// Whether no drop has taken effect since `stamp()` gave this.
+  bool is_undropped_since(std::uint64_t stamp) const { return stamp % 2 == 0 && stamp_ == stamp; }
   /// It counts only those that have taken effect.
   int unsaved_drops() const {
     const int drops = unsaved_drops_;
@@ -33,6 +40,7 @@ class DropGate {
  private:
   std::atomic<Instant> open_since_{Instant::min()};
   std::atomic<int> unsaved_drops_{0};
+  std::atomic<std::uint64_t> stamp_{0};
 };
 
 }  // namespace farheap::runtime

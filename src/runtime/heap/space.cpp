@@ -11,6 +11,7 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/groups/open_group.hpp"
 #include "runtime/heap/guarded_wait.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
@@ -131,10 +132,7 @@ void Space::evict(std::string_view key) {
   // Once what it found is saved, an object that is dirty again was written after the call began.
   for (bool saved_once = false;; saved_once = true) {
     const Pinned pinned = pin_resident(pins, lookup, true);
-    if (pinned.pin == kMissing) {
-      if (drop_gate_.unsaved_drops() != 0) heap_.save_queued();
-      return;
-    }
+    if (pinned.pin == kMissing) break;
     Entry& entry = *pinned.entry;
     WritePin pin = make_write_pin(pins, pinned);
     if (pins.is_reading(entry)) throw UsageError("evict() needs the caller's own guard released");
@@ -143,17 +141,20 @@ void Space::evict(std::string_view key) {
       store_.log.note_waste(entry, entry.bytes());
       store_.drop(entry, lookup.hash);
       std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
-      return;
+      break;
     }
     if (saved_once) return;
     save(entry, lookup.hash, Saver::kCaller, true);
     pin.reset();
     held ? heap_.barrier().flush() : heap_.save_queued();
   }
+  // The key may be absent only by a `clear` that the pool has yet to hear of.
+  if (drop_gate_.unsaved_drops() != 0) heap_.save_queued();
 }
 
 void Space::save_all() {
   check_open();
+  if (OpenGroup* group = Scheduler::pins().group()) return group->step_out([this] { save_all(); });
   const std::lock_guard lock(save_all_mutex_);
   if (!unsaved_.exchange(false)) return;
   absl::Cleanup undo = [this] {
@@ -210,18 +211,37 @@ std::optional<std::uint64_t> Space::resident_objects() const {
 }
 
 std::uint64_t Space::count() {
-  check_open();
-  if (is_wholly_resident()) {
-    const SpaceIndex counted = index();
-    const std::optional<std::uint64_t> resident = resident_objects();
-    if (resident && is_wholly_resident() && index() == counted) return *resident;
-    std::uint64_t seen = 0;
-    for (Scan scan(*this, true); scan.next();) ++seen;
-    return seen;
+  while (true) {
+    check_open();
+    const std::uint64_t stamp = drop_gate_.stamp();
+    std::optional<std::uint64_t> count;
+    if (is_wholly_resident()) {
+      count = change_gate_.read_between_changes([this] { return resident_objects(); });
+      if (!count) yield();
+      if (!is_wholly_resident()) continue;
+    } else {
+      count = count_in_pool();
+    }
+    if (count && drop_gate_.is_undropped_since(stamp)) return *count;
   }
+}
+
+std::uint64_t Space::count_in_pool() {
   save_all();
   const Pending<std::uint64_t> count;
-  heap_.session().count(id_, count.callback());
+  if (!heap_.catalog().groups().is_started()) {
+    heap_.session().count(id_, count.callback());
+    return count.take();
+  }
+  heap_.outbox().send_between_groups(
+      [&session = heap_.session(), id = id_, answer = count.callback()](client::Done done) {
+        session.count(id, [answer, done = std::move(done)](const std::exception_ptr& error,
+                                                           std::uint64_t objects) {
+          answer(error, objects);
+          done(nullptr);
+        });
+      });
+  heap_.wait_for_pool([&] { return count.ready(); });
   return count.take();
 }
 

@@ -17,6 +17,7 @@
 #include "farheap/stats.hpp"
 #include "farheap/task.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/heap/change_gate.hpp"
 #include "runtime/heap/counters.hpp"
 #include "runtime/heap/drop_gate.hpp"
 #include "runtime/heap/hash_roster.hpp"
@@ -47,7 +48,8 @@ class Space final : public SavedContainer {
   WritePin write(std::string_view key, Access access);
   /// Pins a resident object, or gives nothing if the object is saved and remote. Not a use.
   std::optional<ReadPin> read_if_resident(std::string_view key);
-  /// The same as `write`, but it gives nothing where that would wait for the pool or for room.
+  /// The same as `write`, but it gives nothing where that would wait for the pool or for room, and
+  /// in a group's body.
   std::optional<WritePin> write_if_local(std::string_view key, Access access = Access::kNormal);
   /// These give nothing where they would wait at all, even for another holder.
   WritePin try_write(std::string_view key);
@@ -103,7 +105,7 @@ class Space final : public SavedContainer {
   }
   std::uint64_t count();
   bool is_empty();
-  /// Erases each key at most once. A guard keeps its object until it ends, for its holder alone.
+  /// Erases every key at one instant. A guard keeps its object until it ends, for its holder alone.
   void clear();
   /// Faster, but it may erase a key twice, so the container must have no other caller.
   void clear_abandoned();
@@ -111,6 +113,7 @@ class Space final : public SavedContainer {
   /// the servers and to eviction. The next barrier covers it.
   void clear_for_good();
   const DropGate& drop_gate() const { return drop_gate_; }
+  const ChangeGate& change_gate() const { return change_gate_; }
   /// Whether this is the key's entry, or a stale one that it had before a drop.
   bool is_entry_of(const Entry& entry, std::string_view key) const {
     return entry.key() == key && &store_.owner_of(entry) == this;
@@ -191,6 +194,8 @@ class Space final : public SavedContainer {
   };
 
   Pinned try_pin(PinTable& pins, const Lookup& lookup, bool insist);
+  /// The same, out of line and without insisting.
+  Pinned try_pin_once(PinTable& pins, const Lookup& lookup);
   /// The same, after spinning briefly if another holds it.
   Pinned try_pin_soon(PinTable& pins, const Lookup& lookup);
   Pinned spin_for_pin(PinTable& pins, const Lookup& lookup);
@@ -227,6 +232,7 @@ class Space final : public SavedContainer {
   void count_new_object(const PinTable& pins, const Resident& resident);
   /// Nothing if the number keeps changing.
   std::optional<std::uint64_t> resident_objects() const;
+  std::uint64_t count_in_pool();
   void count_copies(std::span<const Outbox::Copy> copies);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_outside_group(const PinTable& pins) {
@@ -237,13 +243,14 @@ class Space final : public SavedContainer {
   [[noreturn]] void throw_closed() const;
 
   // In space_clear.cpp.
-  bool can_drop() const;
+  bool try_erase_few();
   bool is_worth_a_sweep();
   void erase_each();
   void erase_unsaved();
   void drop();
-  /// For a protected entry that the caller does not hold. A write removes it, if it can.
+  /// For a protected entry that the caller is not writing. A write removes it, if it can.
   Pinned pin_stale(PinTable& pins, const Lookup& lookup, Entry& entry, bool insist);
+  bool try_renew(PinTable& pins, const Resident& stale);
 
   // Read on every access.
   const std::uint64_t seed_;
@@ -260,6 +267,7 @@ class Space final : public SavedContainer {
   PaidTables paid_tables_;
   DirtyKeys dirty_keys_{store_.arena};
   SpaceCounters counters_{store_.arena};
+  ChangeGate change_gate_{counters_};
 
   alignas(kCacheLineBytes) Outbox::Source source_;
   Mutex save_all_mutex_;

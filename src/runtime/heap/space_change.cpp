@@ -86,6 +86,7 @@ bool Space::assign_if(bool exists, std::string_view key, std::string_view value)
 WritePin Space::create(std::string_view key, std::string_view value) {
   check_outside_group(Scheduler::pins());
   check_sizes(key, value.size());
+  count_access(Scheduler::pins());
   const Lookup lookup{key, hash(key), false, true};
   const std::uint64_t cost = protocol::footprint(key.size(), value.size());
   heap_.charge(*this, lookup.hash, cost);
@@ -175,6 +176,7 @@ bool Space::leave_reserve(WritePin& pin) {
 std::optional<WritePin> Space::write_if_local(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
+  if (pins.group() != nullptr) return std::nullopt;
   const Pinned pinned = pin_resident(pins, {key, hash(key), access == Access::kNormal, true}, true);
   if (pinned.pin == kMissing) return std::nullopt;
   count_access(pins);
@@ -219,7 +221,7 @@ bool Space::try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid) {
   const std::size_t value_bytes = headroom.value_bytes();
   const Entry& entry = pin.table_->entry(pin.slot_);
   check_sizes(entry.key(), value_bytes);
-  check_no_reader(pin);
+  if (value_bytes != entry.value_bytes()) check_no_reader(pin);
   const bool fits = entry.bytes_with(value_bytes) <= entry.bytes();
   if (!fits && entry.has(State::kDirty) && is_awaited(entry)) wait_to_list();
   const std::uint64_t cost = unpaid ? 0 : cost_to_resize(entry, value_bytes);

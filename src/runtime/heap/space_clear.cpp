@@ -1,15 +1,18 @@
-// How a space is emptied: key by key if it is small, and otherwise by a drop.
+// How a space is emptied, which is by a drop. Where it is cheaper and nobody could tell, a few
+// resident objects are locked and erased together.
 //
 // A drop empties the container on the servers with one record for each shard. Here, it gives the
 // space a new index, which makes every resident entry *stale* at once. The outbox discards copies
 // of stale entries, and they leave in the background.
 //
 // A key has one slot at most, so a writer must first lock a stale entry and remove it. Guards thus
-// go on excluding each other across a drop. Only those who already hold a stale entry still see it.
+// go on excluding each other across a drop. Only a guard on a stale entry still sees it, and so do
+// the reads of one who is writing it.
 #include <string>
 #include <vector>
 
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/resident_keys.hpp"
 #include "runtime/heap/scan.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/pending.hpp"
@@ -22,26 +25,45 @@ namespace {
 constexpr std::uint64_t kSlotsPerErasure = 32;
 /// Erasing so few resident keys is as quick as a drop, and frees their memory at once.
 constexpr std::int64_t kFewEntries = 4096;
-/// Each takes a round trip, in which the heap saves nothing else.
-constexpr int kMostUnsavedDrops = 8;
 
 }  // namespace
 
-// What is wholly resident must be cleared without waiting for the pool.
+// It waits neither for the pool nor for a guard, unless a server is too old to drop.
 void Space::clear() {
   check_open();
-  const auto may_queue = [this] { return drop_gate_.unsaved_drops() < kMostUnsavedDrops; };
-  const bool is_small =
-      roster_.is_recording() && resident_objects().value_or(kFewEntries) < kFewEntries;
-  if (!can_drop() || (is_wholly_resident() && (is_small || !may_queue()))) return erase_each();
-  heap_.wait_for_pool(may_queue);
-  drop();
+  check_outside_group(Scheduler::pins());
+  count_access(Scheduler::pins());
+  if (try_erase_few()) return;
+  heap_.session().can_drop() ? drop() : erase_each();
+}
+
+bool Space::try_erase_few() {
+  if (!is_wholly_resident() || !roster_.is_recording() ||
+      resident_objects().value_or(kFewEntries) >= kFewEntries) {
+    return false;
+  }
+  PinTable& pins = Scheduler::pins();
+  const std::uint64_t stamp = drop_gate_.stamp();
+  std::vector<WritePin> locked;
+  for (ResidentKeys keys(*this); const std::string* key = keys.current(); keys.advance()) {
+    const Pinned pinned = try_pin_once(pins, {*key, hash(*key), false, true});
+    if (pinned.pin >= kMissing) return false;
+    locked.push_back(make_write_pin(pins, pinned));
+    if (!locked.back().exists() || pins.is_reading(*pinned.entry)) return false;
+  }
+  const ChangeGate::Closed closed(change_gate_);
+  if (resident_objects() != locked.size() || !is_wholly_resident() ||
+      !drop_gate_.is_undropped_since(stamp)) {
+    return false;
+  }
+  for (WritePin& pin : locked) erase(pin);
+  return true;
 }
 
 // A scan starts by saving what is dirty, which is wasted on objects that are about to go.
 void Space::clear_abandoned() {
   check_open();
-  if (can_drop() && !is_wholly_resident() && is_worth_a_sweep()) return drop();
+  if (heap_.session().can_drop() && !is_wholly_resident() && is_worth_a_sweep()) return drop();
   erase_unsaved();
   erase_each();
 }
@@ -51,10 +73,6 @@ void Space::clear_for_good() {
   if (is_small || !heap_.session().can_drop()) return clear_abandoned();
   close();
   drop();
-}
-
-bool Space::can_drop() const {
-  return heap_.session().can_drop() && !heap_.is_guarded_by_caller(this);
 }
 
 bool Space::is_worth_a_sweep() {
@@ -90,26 +108,31 @@ void Space::erase_unsaved() {
 // The space is wholly resident afterwards, so no read goes to the pool until an object has left.
 // That takes a saved copy, and the outbox sends none until the drop is saved.
 void Space::drop() {
+  const ChangeGate::Closed closed(change_gate_);
   const SpaceIndex fresh = store_.add_space(*this, &heap_, seed_);
   if (is_open()) store_.evicted.start(store_.record_of(fresh));
   counters_.forget_objects_of(fresh);
   const auto entries = static_cast<std::uint64_t>(counters_.sum(&Counters::references));
-  count_references(1);
   heap_.expect_credit_back();
 
   SpaceIndex former = 0;
-  const auto take_effect = [&] {
+  const auto take_effect = [&](bool is_sent) {
     mark_unsaved();
     heap_.barrier().note_plain_write();
-    drop_gate_.pass([&] { roster_.restart([&] { former = index_.exchange(fresh); }); });
+    drop_gate_.pass(is_sent, [&] { roster_.restart([&] { former = index_.exchange(fresh); }); });
   };
-  heap_.outbox().drop(source_, take_effect, [this](client::Done saved) {
+  const auto send = [this](client::Done saved) {
     heap_.session().drop(id_, [this, saved = std::move(saved)](const std::exception_ptr& error) {
       if (!error) drop_gate_.on_drop_saved();
       saved(error);
       count_references(-1);
     });
-  });
+  };
+  // Each drop that is sent takes a round trip, in which the heap saves nothing else.
+  if (!heap_.outbox().try_share_last_drop(source_, [&] { take_effect(false); })) {
+    count_references(1);
+    heap_.outbox().drop(source_, [&] { take_effect(true); }, send);
+  }
   paid_tables_.clear();
   store_.evicted.stop(store_.record_of(former));
   const bool are_many = entries >= store_.index.slots() / kSlotsPerErasure ||
@@ -125,10 +148,29 @@ Space::Pinned Space::pin_stale(PinTable& pins, const Lookup& lookup, Entry& entr
     if (insist) entry.ask_for();
     return {&entry, pin};
   }
+  if (!is_stale(entry)) return {&entry, pin};
+  if (pins.is_reading(entry)) {
+    if (try_renew(pins, {&entry, lookup.hash})) return {&entry, pin};
+    entry.change_locked(0, State::kWriter);
+    pins.end_write(pin);
+    return {&entry, PinTable::kBusy};
+  }
   store_.log.note_waste(entry, entry.bytes());
   store_.drop(entry, lookup.hash);
   pins.end_write(pin);
   return {nullptr, kMissing};
+}
+
+// The caller's read guard keeps the entry in its place. So it becomes the key's absent entry, with
+// its bytes left for the guard. The gate keeps the index from changing meanwhile.
+bool Space::try_renew(PinTable& pins, const Resident& stale) {
+  Counters& lane = counters(pins);
+  if (!change_gate_.try_enter(lane)) return false;
+  save(*stale.entry, stale.hash, Saver::kCaller, false);  // Settles its credit, and copies nothing.
+  stale.entry->change_locked(State::kAbsent, 0);
+  stale.entry->set_space(index());
+  ChangeGate::leave(lane);
+  return true;
 }
 
 }  // namespace farheap::runtime

@@ -20,6 +20,7 @@ constexpr int kMostPausesForGuard = 256;
 // In all: with something else to do, and without.
 constexpr int kBriefPausesInAll = 128;
 constexpr int kLongPausesInAll = 1024;
+constexpr int kWaitsToLeaveReserve = 2;
 
 std::string_view key_bytes(std::string_view key) { return key; }
 std::string_view key_bytes(const std::uint64_t& number) {
@@ -34,8 +35,7 @@ std::string_view key_bytes(const std::uint64_t& number) {
   Entry* entry = store_.index.protect_if(
       lookup.hash, hazard.slot(), [&](const Entry& any) { return is_entry_of(any, lookup.key); });
   if (entry == nullptr) return {nullptr, kMissing};
-  if (is_stale(*entry) && !pins.holds_any_of([&](const Entry& held) { return &held == entry; }))
-      [[unlikely]]
+  if (is_stale(*entry) && !pins.is_writing(*entry)) [[unlikely]]
     return pin_stale(pins, lookup, *entry, insist);
   const PinTable::Pin pin = lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)
                                              : pins.try_read(*entry, lookup.counts_as_use);
@@ -73,9 +73,9 @@ WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
   WritePin pin;
   pin.table_ = &pins;
   pin.space_ = this;
-  pin.bytes_ = {pinned.entry->value_data(), pinned.entry->value_bytes()};
   pin.slot_ = pinned.pin;
   pin.exists_ = !pinned.entry->has(State::kAbsent);
+  pin.bytes_ = {pinned.entry->value_data(), pin.exists_ ? pinned.entry->value_bytes() : 0};
   return pin;
 }
 
@@ -177,8 +177,14 @@ template <class Key>
       WritePacer::spend(pinned.entry->bytes());
   }
   WritePin pin = make_write_pin(pins, pinned);
-  while (pins.entry(pin.slot_).has(State::kBorrowed) && !leave_reserve(pin)) [[unlikely]]
-    pin = make_write_pin(pins, fetch());
+  for (int waits = 0; pins.entry(pin.slot_).has(State::kBorrowed); ++waits) [[unlikely]] {
+    // There may be room for a large object, though never for a second copy to move it to.
+    if (waits >= kWaitsToLeaveReserve && pin.view().size() > store_.arena.segment_bytes()) {
+      pins.entry(pin.slot_).change_locked(0, State::kBorrowed);
+    } else if (!leave_reserve(pin)) {
+      pin = make_write_pin(pins, fetch());
+    }
+  }
   if (watch_.is_on()) [[unlikely]]
     ObjectWatch::follow(*this, key, pin.view().size(), access);
   return pin;
@@ -221,6 +227,10 @@ std::optional<ReadPin> Space::try_read(std::string_view key) {
                                                                 const Lookup& lookup) {
   Pinned pinned = try_pin(pins, lookup, false);
   return pinned.pin == PinTable::kBusy ? spin_for_pin(pins, lookup) : pinned;
+}
+
+Space::Pinned Space::try_pin_once(PinTable& pins, const Lookup& lookup) {
+  return try_pin(pins, lookup, false);
 }
 
 [[gnu::noinline]] Space::Pinned Space::spin_for_pin(PinTable& pins, const Lookup& lookup) {
@@ -277,9 +287,8 @@ bool Space::is_local(std::string_view key) {
   watch_.stop();
   const HazardScope hazard(Scheduler::pins().lookup_slot());
   const Entry* entry = store_.protect_surely(hash(key), index(), key, hazard.slot());
-  if (entry == nullptr) return drop_gate_.unsaved_drops() != 0;
   // One in the reserve for read misses is saved, and cannot be written until there is room.
-  return !entry->has(State::kBorrowed);
+  return (entry != nullptr && !entry->has(State::kBorrowed)) || drop_gate_.unsaved_drops() != 0;
 }
 
 }  // namespace farheap::runtime

@@ -112,7 +112,7 @@ class Entry {
   }
 
   SpaceIndex space() const { return static_cast<SpaceIndex>((shape() & ~kRoomy) >> kSpaceShift); }
-  /// For an entry that is not yet in the index.
+  /// For an entry that is not yet in the index, or a stale one that is locked.
   void set_space(SpaceIndex space) {
     shape_.store(shape() ^ pack(this->space() ^ space, 0, 0), std::memory_order_release);
   }

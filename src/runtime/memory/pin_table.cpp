@@ -106,6 +106,15 @@ bool PinTable::is_reading(const Entry& entry) const {
   return false;
 }
 
+std::size_t PinTable::read_pins() const {
+  std::size_t pins = std::ranges::count_if(
+      held_, [](const Held& held) { return held.entry != nullptr && !held.write; });
+  for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
+    if (biased_pin(slot) != nullptr) ++pins;
+  }
+  return pins;
+}
+
 void PinTable::run_after_writes() {
   const auto last = std::exchange(last_after_writes_, {});  // An action may itself write.
   for (const auto& action : std::exchange(after_writes_, {})) action();

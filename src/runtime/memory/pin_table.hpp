@@ -90,6 +90,8 @@ class PinTable {
   std::uint32_t write_pins() const { return write_pins_; }
   bool holds_any_of(FunctionRef<bool(const Entry&)> matches) const;
   bool is_reading(const Entry& entry) const;
+  bool is_writing(const Entry& entry) const { return count_held(entry, true) != 0; }
+  std::size_t read_pins() const;
 
  private:
   struct Held {

@@ -70,8 +70,13 @@ void Sweeper::sweep(std::size_t partition) {
   std::vector<Entry*> locked;
   store_.index.for_each(partition, [&](Entry& entry) {
     if (!leaving_.contains(entry.space())) return;
-    if (try_lock_unused(entry)) return locked.push_back(&entry);
-    pinned_[partition].insert(entry.space());
+    if (!try_lock_unused(entry)) {
+      pinned_[partition].insert(entry.space());
+    } else if (leaving_.contains(entry.space())) {
+      locked.push_back(&entry);
+    } else {
+      entry.change_locked(0, State::kWriter);  // Its holder has just made it current again.
+    }
   });
   for (std::size_t i = 0; i < locked.size(); ++i) {
     if (i + kEntriesToDropAhead < locked.size()) {

@@ -93,17 +93,40 @@ void Outbox::save_first(Copy& copy) {
   count(counted);
 }
 
-// With every lane locked, each copy is either in this ticket or an earlier one, or discarded.
-void Outbox::drop(Source& source, FunctionRef<void()> change_index, SendDrop send) {
+void Outbox::with_lanes_locked(FunctionRef<void()> action) {
   for (ShardLane& lane : lanes_) lane.lock().lock();
+  action();
+  for (ShardLane& lane : lanes_) lane.lock().unlock();
+}
+
+Ticket Outbox::queue_drop(SendDrop send) {
   const Ticket ticket = open_ticket();
-  source.drop_ticket = ticket;
   drops_.push_back({ticket, std::move(send)});
   raise(used_, ticket);
-  raise(source.last_ticket, ticket);
   close(ticket);
-  change_index();
-  for (ShardLane& lane : lanes_) lane.lock().unlock();
+  return ticket;
+}
+
+// With every lane locked, each copy is either in this ticket or an earlier one, or discarded.
+void Outbox::drop(Source& source, FunctionRef<void()> change_index, SendDrop send) {
+  with_lanes_locked([&] {
+    source.drop_ticket = queue_drop(std::move(send));
+    raise(source.last_ticket, *source.drop_ticket);
+    change_index();
+  });
+}
+
+bool Outbox::try_share_last_drop(Source& source, FunctionRef<void()> change_index) {
+  bool shares = false;
+  with_lanes_locked([&] {
+    shares = source.drop_ticket == source.last_ticket.load() && !is_saved(*source.drop_ticket);
+    if (shares) change_index();
+  });
+  return shares;
+}
+
+void Outbox::send_between_groups(SendDrop send) {
+  with_lanes_locked([&] { queue_drop(std::move(send)); });
 }
 
 void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order,
@@ -135,10 +158,8 @@ void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticke
                     WriteBackRoom::Bytes& counted) {
   Entry& entry = *copy.entry;
   const std::uint32_t state = entry.state.load();
-  // A group that is sent before the drop must be whole.
   const std::atomic<SpaceIndex>* index = copy.source->index;
-  copy.was_copied = index == nullptr || entry.space() == index->load(std::memory_order_relaxed) ||
-                    (order == Order::kGrouped && !is_after(ticket, copy.source->drop_ticket));
+  copy.was_copied = index == nullptr || entry.space() == index->load(std::memory_order_relaxed);
   if (copy.was_copied) {
     write_record(lane, copy, saver, order, ticket, counted);
   } else {

@@ -58,7 +58,7 @@ class Outbox {
     /// If it is given, entries with another index are marked clean but not copied.
     const std::atomic<SpaceIndex>* index = nullptr;
     std::atomic<Ticket> last_ticket{0};
-    Ticket drop_ticket = 0;  // Every lane's lock guards it.
+    std::optional<Ticket> drop_ticket;  // Every lane's lock guards it.
   };
 
   /// A pinned entry to copy, and what became of it.
@@ -87,6 +87,11 @@ class Outbox {
   /// Calls `change_index` between two tickets, and `send` once the earlier one has been sent. That
   /// is not saved, and no later one is sent, until the drop is saved.
   void drop(Source& source, FunctionRef<void()> change_index, SendDrop send);
+  /// Only calls `change_index`, if the container has had no copy since a drop that is still
+  /// unsaved.
+  bool try_share_last_drop(Source& source, FunctionRef<void()> change_index);
+  /// Calls `send` as it would a drop's, so while no group is partly in the pool.
+  void send_between_groups(SendDrop send);
   /// Once, before the next two.
   void allow_groups(Arena& arena, const GroupJournal& journal);
   bool has_room_for_group() const { return groups_.load()->room.admits(); }
@@ -185,6 +190,9 @@ class Outbox {
   void close_if_due(Instant now);
   void collect();
   void collect_drops();
+  void with_lanes_locked(FunctionRef<void()> action);
+  /// Needs every lane's lock. It returns the ticket that it has closed.
+  Ticket queue_drop(SendDrop send);
   void enqueue(QueuedRun run);
   bool send(Batch& batch);
   void write(std::vector<client::RecordRun>& runs);
