@@ -9,6 +9,12 @@ object throw one after another, a whole timeout apart. The 16th waits 16 timeout
 and then starts a timeout of its own: save_all_mutex_ (src/runtime/heap/space.cpp, save_all), roots_mutex_ and
 ids_mutex_ (src/runtime/heap/catalog.cpp, open_root and reserve_ids).
 
-**Fix.** None yet.
+**Fix.** A lock that may be held across a wait for the pool is taken with `OpenHeap::lock_in_line`, which is itself a
+wait for the pool. The caller's next wait goes on from the time that it spent in line. That covers counts and loops,
+roots, IDs, the first group, and the opening of sequences, lists and caches.
 
-**Test.** `tests/known_bugs/callers-in-line-wait-many-timeouts`, which is expected to fail.
+**Test.** `CallersInLine.DoNotAddUpTheirTimeouts`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,12 @@ it.
 **Cause**, with lines as in 0.3.0: F_GETLK gives 0 for a holder outside the caller's namespace, which holder_of
 (apps/farheap/cluster_commands.cpp:26-30) also returns for "not locked".
 
-**Fix.** None yet.
+**Fix.** A lock whose holder cannot be named still counts as held. The command then refuses, and says to stop the pool
+from its own container.
 
-**Test.** `tests/known_bugs/cluster-down-in-a-container-leaves-the-pool-running`, which is expected to fail.
+**Test.** `ClusterCommand.DownFromAnotherPidNamespaceIsRefused`. It was written after the fix, and the script showed the
+bug on 0.3.0.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,10 @@ to those is queued, every later evict() waits until the timeout, though its own 
 **Cause**, with lines as in 0.3.0: Space::evict (src/runtime/heap/space.cpp:151) calls save_queued, which waits for
 every shard (open_heap.cpp:297-300), and not for its own as is_saved(ticket, hash) would.
 
-**Fix.** None yet.
+**Fix.** `evict` waits for the copies of its own key's shard only.
 
-**Test.** `tests/known_bugs/evict-waits-for-another-shards-server`, which is expected to fail.
+**Test.** `Waits.EvictNeedsOnlyItsOwnShard`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,10 @@ unrelated object. get() works, but size() and every loop over the map throw Unav
 (src/runtime/heap/space.cpp:158) runs a barrier, which waits for all that the heap has queued
 (src/runtime/write_back/barrier.cpp:178).
 
-**Fix.** None yet.
+**Fix.** A barrier of the whole heap clears the mark of each container that has not been written since it began.
 
-**Test.** `tests/known_bugs/loop-on-saved-map-waits-for-other-saves`, which is expected to fail.
+**Test.** `Waits.AFlushedMapIsCountedWhileOtherWritesCannotBeSaved`.
+
+**Cost.** Two more walks over the open containers in each flush.
+
+**Tried and failed.** Nothing.

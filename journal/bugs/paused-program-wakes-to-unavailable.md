@@ -10,6 +10,11 @@ does after a stop of 62 s with the default timeout. The transport counts its sta
 **Cause**, with lines as in 0.3.0: src/runtime/heap/fetcher.cpp:62 and open_heap.cpp:280 compare with the clock, with no
 second look.
 
-**Fix.** None yet.
+**Fix.** A caller waits in slices of a sixteenth of its timeout, and a slice that ends far too late counts only as
+planned (`Patience`). The session leaves the time that it overslept out of its requests' deadlines.
 
-**Test.** `tests/known_bugs/paused-program-wakes-to-unavailable`, which is expected to fail.
+**Test.** `AStoppedProgram.DoesNotBlameThePoolForItsOwnStop`, for a flush, a miss and a count.
+
+**Cost.** A process that is starved of CPU for over 100 ms at a time gives up later than its timeout.
+
+**Tried and failed.** Nothing.

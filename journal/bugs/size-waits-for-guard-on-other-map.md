@@ -9,6 +9,13 @@ on a DIFFERENT map, and at the timeout throws Unavailable, which blames a health
 for the guard, and rounds go one at a time (src/runtime/write_back/barrier.cpp:101), so the map's own round queues
 behind it.
 
-**Fix.** None yet.
+**Fix.** A caller that saves one container now copies its listed keys, and waits, in its own task. Only a pass over all
+dirty memory goes to the barrier's task, which runs such passes while it waits for a guard. A wait that times out on a
+guard says so.
 
-**Test.** `tests/known_bugs/size-waits-for-guard-on-other-map`, which is expected to fail.
+**Test.** `Waits.ACountPassesAFlushThatWaitsForAGuardOnAnotherMap`.
+
+**Cost.** None.
+
+**Tried and failed.** Running the whole of a container's round inside the waiting barrier was rejected: a guard on that
+container would then have held up a flush that did not need it.

@@ -129,7 +129,7 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     return true;
   }
   if (waiter.overdraws && waiter.done && overdraw_or_refuse(waiter)) return true;
-  if (context_.due(waiter.deadline)) {
+  if (context_.has_passed(waiter.deadline)) {
     if (waiter.done) waiter.done(explain(waiter));
     return true;
   }

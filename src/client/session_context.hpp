@@ -32,8 +32,19 @@ struct SessionContext {
     return false;
   }
 
-  Instant deadline() const {
-    return timeout < Instant::max() - now ? now + timeout : Instant::max();
+  /// If the session is woken far too late, its process was stopped, which no peer is blamed for.
+  void set_time(Instant time) {
+    const Instant expected = std::max(wake, now);
+    if (time > expected && time - expected > kMostLateness) overslept += time - expected;
+    now = time;
+  }
+  /// Deadlines leave that time out, so only `has_passed` can read them.
+  Instant deadline(Duration patience) const {
+    return patience < Instant::max() - now ? now - overslept + patience : Instant::max();
+  }
+  Instant deadline() const { return deadline(timeout); }
+  bool has_passed(Instant deadline) {
+    return deadline < Instant::max() - overslept && due(deadline + overslept);
   }
 
   LinkId dial(const std::string& address) {
@@ -59,10 +70,13 @@ struct SessionContext {
 
   std::uint32_t shard_count() const { return static_cast<std::uint32_t>(record.shards.size()); }
 
+  static constexpr Duration kMostLateness = std::chrono::milliseconds(250);
+
   SessionIo& io;
   Duration timeout;
   Instant now;
   Instant wake = Instant::max();
+  Duration overslept{};
   LinkId last_link = 0;
 
   /// Empty until the heap is ours. Its owner epoch is this session's.

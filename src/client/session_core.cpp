@@ -177,7 +177,7 @@ void SessionCore::check_open() {
     stage_ = Stage::kOpen;
     context_.opening = false;
     std::exchange(stage_done_, nullptr)(nullptr);
-  } else if (context_.due(stage_deadline_)) {
+  } else if (context_.has_passed(stage_deadline_)) {
     const std::string what = "cannot open heap '" + record.name + "'";
     context_.fail(record.heap != 0 ? links_.unavailable(what) : coordinator_.unavailable(what));
   }
@@ -196,7 +196,7 @@ void SessionCore::close(bool destroy, Done done) {
   stage_ = Stage::kClosing;
   stage_done_ = std::move(done);
   destroying_ = destroy;
-  stage_deadline_ = destroy ? context_.deadline() : context_.now + kClosePatience;
+  stage_deadline_ = destroy ? context_.deadline() : context_.deadline(kClosePatience);
   coordinator_.forget_requests();
   coordinator_.insist(
       protocol::CloseHeap{.owner = coordinator_.ownership(), .destroy = destroy},
@@ -204,7 +204,7 @@ void SessionCore::close(bool destroy, Done done) {
 }
 
 void SessionCore::check_close() {
-  if (!context_.due(stage_deadline_)) {
+  if (!context_.has_passed(stage_deadline_)) {
     coordinator_.advance();
   } else if (destroying_) {
     end(coordinator_.unavailable("cannot destroy heap '" + context_.record.name + "'"));

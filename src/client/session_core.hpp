@@ -29,7 +29,7 @@ class SessionCore {
  public:
   SessionCore(SessionIo& io, CoreOptions options, Instant now, Done opened);
 
-  void set_time(Instant now) { context_.now = now; }
+  void set_time(Instant now) { context_.set_time(now); }
   void on_frame(LinkId link, std::string_view frame);
   void on_end(LinkId link, const LinkEnd& end);
   /// Returns `Instant::max()` when only an event or a request can give it more to do.

@@ -57,7 +57,7 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   const ShardRequest& request = progress->request;
   const protocol::HeapRecord& record = context_.record;
   const auto responsive = [this](ServerId server) { return links_.responsive(server); };
-  if (context_.due(request.deadline)) {
+  if (context_.has_passed(request.deadline)) {
     fail(*progress, links_.unavailable("cannot read from heap '" + record.name + "'"));
     return;
   }

@@ -13,14 +13,12 @@
 namespace farheap::containers {
 
 inline void wait_with_deadline(const ObjectSpace& space, FunctionRef<bool()> ready) {
-  if (!ready()) unwrap(space).heap().wait_for_pool(ready);
+  unwrap(space).heap().wait_for_pool(ready);
 }
 
 [[nodiscard]] inline std::unique_lock<Mutex> lock_with_deadline(const ObjectSpace& space,
                                                                 Mutex& mutex) {
-  std::unique_lock lock(mutex, std::defer_lock);
-  wait_with_deadline(space, [&] { return lock || lock.try_lock(); });
-  return lock;
+  return unwrap(space).heap().lock_in_line(mutex);
 }
 
 }  // namespace farheap::containers

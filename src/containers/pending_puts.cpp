@@ -105,9 +105,12 @@ void PendingPuts::apply_before(std::uint64_t number) {
   std::unique_lock applying(apply_mutex_, std::defer_lock);
   const auto ready = [&] { return applied_ >= number || applying || applying.try_lock(); };
   runtime::OpenHeap& heap = space_.heap();
+  runtime::Patience patience = heap.patience(Clock::now());
   for (std::uint64_t seen = applied_; !ready();) {
-    if (runtime::wait({.ready = ready, .deadline = Clock::now() + heap.timeout()})) break;
-    if (std::exchange(seen, applied_) == applied_) heap.throw_unavailable();
+    if (runtime::wait({.ready = ready, .deadline = patience.next_look()})) break;
+    patience.look(Clock::now());
+    if (std::exchange(seen, applied_) != applied_) patience.note_progress();
+    if (patience.is_spent()) heap.throw_unavailable();
   }
   while (applied_ < number) apply_first();
 }

@@ -42,6 +42,16 @@ TEST_F(ClusterCommand, UpPrintsHowToConnectAndDownEndsEverything) {
   EXPECT_THAT(in_folder(R"("$farheap" cluster down)").output, HasSubstr("no pool"));
 }
 
+TEST_F(ClusterCommand, DownFromAnotherPidNamespaceIsRefused) {
+  const std::string apart = "unshare --map-root-user --pid --fork ";
+  if (in_folder(apart + "true").status != 0) GTEST_SKIP() << "no namespace can be made here";
+  ASSERT_EQ(in_folder(R"("$farheap" cluster up --servers 2)").status, 0);
+  const Outcome down = in_folder(apart + R"("$farheap" cluster down)");
+  EXPECT_NE(down.status, 0);
+  EXPECT_THAT(down.output, HasSubstr("another container"));
+  EXPECT_EQ(in_folder(R"("$farheap" status --json)").json()["servers_up"], 2);
+}
+
 TEST_F(ClusterCommand, KillingThePoolsParentLeavesNothingBehind) {
   cluster::ChildProcess keeper({farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
                                 {},

@@ -4,6 +4,7 @@
 // "take-over".
 //
 //   write BEGIN END VERSION     flush     evict BEGIN END     make BEGIN END     clear
+//   read BEGIN END              count
 //   churn BEGIN END             writes and flushes versions 2, 3, ..., printing "saved N" for each
 //   push BEGIN END              onto the vector "numbers"
 //   close     exit     return   the last two with status 0, and only `return` destroys the `Heap`
@@ -30,10 +31,12 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "write") table.write(keys, version);
   if (verb == "flush") heap.flush();
   if (verb == "clear") table.map().clear();
+  if (verb == "count") table.map().size();
   if (verb == "close") heap.close();
   if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {
     if (verb == "evict") table.map().ref(key).evict();
+    if (verb == "read") table.map().get(key);
     if (verb == "push") heap.root<Vector<std::uint32_t>>("numbers").push_back(key);
     if (verb == "make") heap.make<std::uint32_t>(key);
   }

@@ -63,7 +63,7 @@ void HeapGroups::redo_journal() {
 }
 
 void HeapGroups::start() {
-  const std::lock_guard lock(start_mutex_);
+  const auto lock = heap_.lock_in_line(start_mutex_);
   if (is_started()) return;
   heap_.catalog().allow_groups();
   const GroupJournal::Detours detours{

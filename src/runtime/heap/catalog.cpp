@@ -85,13 +85,13 @@ void Catalog::raise_format(int format) {
 }
 
 void Catalog::allow_groups() {
-  const std::lock_guard lock(ids_mutex_);
+  const auto lock = heap_.lock_in_line(ids_mutex_);
   raise_format(kGroupFormat);
 }
 
 void Catalog::allow_latest_records() {
   if (format_ >= kLatestFormat) return;
-  const std::lock_guard lock(ids_mutex_);
+  const auto lock = heap_.lock_in_line(ids_mutex_);
   raise_format(kLatestFormat);
 }
 
@@ -184,7 +184,7 @@ std::uint64_t Catalog::new_ids(std::uint64_t count) {
 }
 
 void Catalog::reserve_ids() {
-  const std::lock_guard lock(ids_mutex_);
+  const auto lock = heap_.lock_in_line(ids_mutex_);
   if (has_ids()) return;
   collector_.record_program_codecs();
   const std::uint64_t block = IdBlocks(settings_).take();
@@ -221,6 +221,11 @@ Catalog::Root Catalog::decode_root(std::string_view record) {
           {record.at(kIdBytes) == 'o', std::string(record.substr(kIdBytes + 1))}};
 }
 
+Catalog::NameLock Catalog::lock_name(std::string_view name) {
+  const std::shared_ptr<Mutex> mutex = name_locks_.of(name);
+  return {mutex, heap_.lock_in_line(*mutex)};
+}
+
 std::optional<Catalog::Root> Catalog::find_root(std::string_view name) {
   if (name.empty()) throw InvalidArgument("a root needs a name");
   const ReadPin pin = roots_.read(name);
@@ -230,7 +235,7 @@ std::optional<Catalog::Root> Catalog::find_root(std::string_view name) {
 
 std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
                                  std::string_view initial) {
-  const std::lock_guard lock(roots_mutex_);
+  const NameLock lock = lock_name(name);
   const std::optional<Root> root = find_root(name);
   if (!root) return make_root(name, type, initial, first_version(name, type));
   if (const auto difference = layouts_.admit(root->id, root->type, type)) {
@@ -280,7 +285,7 @@ std::string Catalog::type_name_of(std::string_view root) {
 }
 
 void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
-  std::unique_lock lock(roots_mutex_);
+  NameLock lock = lock_name(name);
   const std::optional<Root> root = find_root(name);
   if (!root) throw NotFound(fmt::format("heap \"{}\" has no root \"{}\"", heap_.name(), name));
   if (owned == OwnedObjects::kFree && !owned_freer(root->id) && layouts_.has_owners(root->id)) {
@@ -294,7 +299,7 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
     return remove_container(name, unwrap(heap_.spaces().open(root->id, name)), [&] {
       roots_.erase(name);
       if (owned == OwnedObjects::kLeave) forget_owned(root->id);
-      lock.unlock();  // Other roots can be opened while this one is emptied.
+      lock.held.unlock();  // The name can be used again while this one is emptied.
     });
   }
   // With the name held, nothing can fail once the object has gone.
@@ -405,7 +410,7 @@ void Catalog::free_leftovers() {
     if (id >= first_own_id_) continue;
     bool still_named = false;
     if (!scan.value().empty()) {
-      const std::lock_guard lock(roots_mutex_);
+      const NameLock lock = lock_name(scan.value());
       const std::optional<Root> root = find_root(scan.value());
       still_named = root && root->id == id;
       if (still_named) garbage_.erase(scan.key());

@@ -20,6 +20,7 @@
 #include "runtime/collector/collector.hpp"
 #include "runtime/groups/heap_groups.hpp"
 #include "runtime/heap/id_runs.hpp"
+#include "runtime/heap/name_locks.hpp"
 #include "runtime/heap/pending_frees.hpp"
 #include "runtime/types/root_layouts.hpp"
 
@@ -114,6 +115,13 @@ class Catalog {
     RootType type;
   };
 
+  /// Calls on one root's name take turns. Those on others do not wait for them.
+  struct NameLock {
+    std::shared_ptr<Mutex> mutex;
+    std::unique_lock<Mutex> held;
+  };
+
+  NameLock lock_name(std::string_view name);
   /// Zero if nothing has been made in the heap. Throws if the format is too new.
   int read_format() const;
   /// Needs `ids_mutex_`, once the heap has started.
@@ -124,7 +132,7 @@ class Catalog {
   std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
                           std::uint64_t version);
   /// A root that is made again with the type that it had reached starts at that version, or the
-  /// next start would convert it. Both need `roots_mutex_`.
+  /// next start would convert it. Both need the name's lock.
   void remember_version(std::string_view name, const Root& root);
   std::uint64_t first_version(std::string_view name, const RootType& type);
   static std::string encode_root(std::uint64_t id, const RootType& type);
@@ -151,12 +159,12 @@ class Catalog {
   const ObjectSpace garbage_;
   const RootLayouts layouts_;
 
-  Mutex roots_mutex_;
+  NameLocks name_locks_;
   struct Reached {
     RootType type;
     RootLayouts::Record layouts;
   };
-  /// Of the migrated roots that this owner has removed. `roots_mutex_` guards it.
+  /// Of the migrated roots that this owner has removed. `mutex_` guards it.
   std::map<std::string, Reached, std::less<>> removed_versions_;
   Mutex ids_mutex_;
   std::atomic<int> format_{0};  // It changes under `ids_mutex_`.

@@ -16,7 +16,7 @@ std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration
                                                       std::string_view initial) {
   if (migration.version == 0) throw InvalidArgument("a root's first migration is to version 1");
   Barrier::check_may_flush();
-  const std::lock_guard lock(roots_mutex_);
+  const NameLock lock = lock_name(migration.name);
   const std::optional<Root> root = find_root(migration.name);
   if (!root) {
     make_root(migration.name, migration.to, initial, migration.version);
@@ -39,12 +39,14 @@ std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration
 void Catalog::remember_version(std::string_view name, const Root& root) try {
   RootLayouts::Record record = layouts_.read(root.id);
   if (record.version == 0) return;
+  const std::lock_guard lock(mutex_);
   removed_versions_.insert_or_assign(std::string(name), Reached{root.type, std::move(record)});
 } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
   // The root must still be removable.
 }
 
 std::uint64_t Catalog::first_version(std::string_view name, const RootType& type) {
+  const std::lock_guard lock(mutex_);
   const auto found = removed_versions_.find(name);
   if (found == removed_versions_.end()) return 0;
   const auto& [old_type, layouts] = found->second;
@@ -67,7 +69,7 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
   heap_.barrier().flush();
   pause_point("migrate.saved");
 
-  const std::lock_guard lock(roots_mutex_);
+  const NameLock lock = lock_name(name);
   const std::optional<Root> root = find_root(name);
   if (!root || root->id != old) {
     throw UsageError(

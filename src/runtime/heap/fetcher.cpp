@@ -56,11 +56,15 @@ void Fetcher::note_miss(Space& space, std::uint64_t hash, Instant now) {
 }
 
 void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
-                    Patience& patience) {
+                    std::optional<Patience>& patience) {
   const Instant now = Clock::now();
-  if (patience.deadline == Instant::max()) note_miss(space, hash, now);
-  if (now >= patience.deadline) heap_.throw_unavailable();
-  patience.deadline = std::min(patience.deadline, now + heap_.timeout());
+  if (!patience) {
+    note_miss(space, hash, now);
+    patience = heap_.patience(now);
+  }
+  patience->look(now);
+  if (patience->is_spent()) heap_.throw_unavailable();
+  const Instant deadline = patience->next_look();
   const std::uint64_t failures_before = failure_serial_.load();
 
   std::uint64_t content = store_.index.peek(hash);
@@ -72,13 +76,13 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
         return start(space, {key, hash}, access, client::kCommonLane, Clock::now()) !=
                Start::kNoFetchFree;
       };
-      wait({retry, this, patience.deadline, &heap_});
+      wait({retry, this, deadline, &heap_});
     }
     const Index::Locked home(store_.index, hash);
     const Index::Slot* slot = find(home, space, key);
     content = slot != nullptr ? slot->load() : 0;
   }
-  if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, patience.deadline);
+  if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, deadline);
   if (failure_serial_.load() != failures_before) throw_if_failed(hash, failures_before);
 }
 

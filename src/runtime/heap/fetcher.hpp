@@ -29,10 +29,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     std::uint64_t hash;
     std::size_t most_bytes = kMaxObjectBytes;
   };
-  /// Carries one access's deadline across its calls to `await`.
-  struct Patience {
-    Instant deadline = Instant::max();
-  };
 
   Fetcher(OpenHeap& heap, Engine& engine);
 
@@ -44,8 +40,9 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Skips what it cannot start at once.
   void prefetch(Space& space, std::span<const Wanted> objects, Access access);
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
+  /// `patience` starts empty, and lasts for one access.
   void await(Space& space, std::string_view key, std::uint64_t hash, Access access,
-             Patience& patience);
+             std::optional<Patience>& patience);
   /// Waits a little for what the caller's last prefetch started, and loads it into this core's
   /// cache.
   void await_prefetched();

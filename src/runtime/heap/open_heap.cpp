@@ -261,7 +261,9 @@ void OpenHeap::around_saving(FunctionRef<void()> save) {
   const absl::Cleanup settle = [this, deposits = table_deposits_.take()] {
     if (!deposits.empty()) session_->settle(deposits);
   };
+  for (const auto& space : spaces_.all()) space->note_barrier_began();
   save();
+  for (const auto& space : spaces_.all()) space->note_barrier_ended();
 }
 
 std::uint64_t OpenHeap::flushable_bytes() {
@@ -273,18 +275,34 @@ std::uint64_t OpenHeap::flushable_bytes() {
 }
 
 void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
-  for (Instant progressed = Clock::now();;) {
+  if (!ready()) wait_patiently(ready, backlog);
+}
+
+std::unique_lock<Mutex> OpenHeap::lock_in_line(Mutex& mutex) {
+  std::unique_lock lock(mutex, std::try_to_lock);
+  if (lock) return lock;
+  const Duration waited = wait_patiently([&] { return lock || lock.try_lock(); }, nullptr);
+  Scheduler::pins().time_in_line() = {waited, Clock::now()};
+  return lock;
+}
+
+Patience OpenHeap::patience(Instant now) const {
+  return {timeout_, now, std::exchange(Scheduler::pins().time_in_line(), {})};
+}
+
+Duration OpenHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
+  for (Patience left = patience(Clock::now());;) {
     const Ticket saved = outbox_.saved_ticket();
     bool done = false;
     wait({.ready = [&] { return (done = ready()) || outbox_.has_failed(); },
-          .deadline = Clock::now() + timeout_ / 16,
+          .deadline = left.next_look(),
           .backlog = backlog});
-    if (done) return;
+    left.look(Clock::now());
+    if (outbox_.saved_ticket() != saved) left.note_progress();
+    if (done) return left.waited();
     check_owned();
     if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
-    const Instant now = Clock::now();
-    if (outbox_.saved_ticket() != saved) progressed = now;
-    if (now - progressed >= timeout_) throw_unavailable();
+    if (left.is_spent()) throw_unavailable();
   }
 }
 
@@ -304,6 +322,11 @@ void OpenHeap::flush() {
 void OpenHeap::save_queued() {
   const Ticket ticket = outbox_.seal();
   wait_for_pool([&] { return outbox_.is_saved(ticket); });
+}
+
+void OpenHeap::save_queued(std::uint64_t hash) {
+  const Ticket ticket = outbox_.seal();
+  wait_for_pool([&] { return outbox_.is_saved(ticket, hash); });
 }
 
 void OpenHeap::throw_unavailable() const {

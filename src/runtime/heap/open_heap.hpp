@@ -84,12 +84,19 @@ class OpenHeap final : public Job,
   bool help(Instant now, Helper helper);
   /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
   void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog = nullptr);
+  /// The same wait for a mutex whose holder may be waiting for the pool. Callers in line thus do
+  /// not add up their timeouts.
+  [[nodiscard]] std::unique_lock<Mutex> lock_in_line(Mutex& mutex);
+  /// For a wait for the pool that the caller begins now.
+  Patience patience(Instant now) const;
   /// The program's own flush. It throws `DataLost` if a write since the last went to a lost shard.
   void flush();
   /// A write that has returned cannot be saved, since what it changes is lost. A flush will say so.
   void note_lost_write() { ++lost_writes_; }
   /// Waits until everything in the outbox is saved.
   void save_queued();
+  /// The same for what is there for one key's shard.
+  void save_queued(std::uint64_t hash);
   [[noreturn]] void throw_unavailable() const;
 
   HeapStats stats();
@@ -126,6 +133,8 @@ class OpenHeap final : public Job,
   std::uint64_t flushable_bytes() override;
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
+  /// Returns how long the pool had saved nothing by then.
+  Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
   void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
 
   const ProcessMark process_;

@@ -146,7 +146,7 @@ void Space::evict(std::string_view key) {
     if (saved_once) return;
     save(entry, lookup.hash, Saver::kCaller, true);
     pin.reset();
-    held ? heap_.barrier().flush() : heap_.save_queued();
+    held ? heap_.barrier().flush() : heap_.save_queued(lookup.hash);
   }
   // The key may be absent only by a `clear` that the pool has yet to hear of.
   if (drop_gate_.unsaved_drops() != 0) heap_.save_queued();
@@ -155,17 +155,30 @@ void Space::evict(std::string_view key) {
 void Space::save_all() {
   check_open();
   if (OpenGroup* group = Scheduler::pins().group()) return group->step_out([this] { save_all(); });
-  const std::lock_guard lock(save_all_mutex_);
-  if (!unsaved_.exchange(false)) return;
+  const auto lock = heap_.lock_in_line(save_all_mutex_);
+  if (writes_.exchange(Writes::kSaved) == Writes::kSaved) return;
   absl::Cleanup undo = [this] {
     dirty_keys_.give_up();
-    unsaved_ = true;
+    mark_unsaved();
   };
   std::optional<std::string> keys = dirty_keys_.take();
   // A held erasure must follow the whole heap's earlier writes.
   has_held_erasures() ? heap_.barrier().flush()
                       : heap_.barrier().flush_container(*this, std::move(keys));
   std::move(undo).Cancel();
+}
+
+void Space::note_barrier_began() {
+  Writes unsaved = Writes::kUnsaved;
+  if (is_flushed()) writes_.compare_exchange_strong(unsaved, Writes::kInBarrier);
+}
+
+// An erasure that is still held came too late for that barrier.
+void Space::note_barrier_ended() {
+  Writes covered = Writes::kInBarrier;
+  if (writes_ == covered && !has_held_erasures()) {
+    writes_.compare_exchange_strong(covered, Writes::kSaved);
+  }
 }
 
 // Releases are read first, so none is seen without its hold.
@@ -254,7 +267,7 @@ bool Space::is_empty() {
 std::shared_ptr<SpaceAttachment> Space::attachment(
     FunctionRef<std::shared_ptr<SpaceAttachment>()> make) {
   check_open();
-  const std::lock_guard making(making_attachment_mutex_);
+  const auto making = heap_.lock_in_line(making_attachment_mutex_);
   if (auto existing = attachment()) return existing;
   auto made = make();
   const std::lock_guard lock(attachment_lock_);

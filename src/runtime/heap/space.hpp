@@ -101,8 +101,11 @@ class Space final : public SavedContainer {
   /// Returns once every write to this container that has ended is saved.
   void save_all();
   void mark_unsaved() override {
-    if (!unsaved_.load()) unsaved_.store(true);
+    if (writes_.load() != Writes::kUnsaved) writes_.store(Writes::kUnsaved);
   }
+  /// Around a barrier of the whole heap, which leaves `save_all` nothing to do.
+  void note_barrier_began();
+  void note_barrier_ended();
   std::uint64_t count();
   bool is_empty();
   /// Erases every key at one instant. A guard keeps its object until it ends, for its holder alone.
@@ -258,7 +261,8 @@ class Space final : public SavedContainer {
   Store& store_;
   std::atomic<SpaceIndex> index_;
   std::atomic<bool> closed_{false};
-  std::atomic<bool> unsaved_{false};
+  enum class Writes : std::uint8_t { kSaved, kUnsaved, kInBarrier };
+  std::atomic<Writes> writes_{Writes::kSaved};
   const bool temporary_;
   ObjectWatch watch_;
   OpenHeap& heap_;

@@ -271,7 +271,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
 
 [[gnu::noinline]] Space::Pinned Space::pin_fetched(PinTable& pins, Lookup lookup, Access access) {
   check_sizes(lookup.key, 0);
-  Fetcher::Patience patience;
+  std::optional<Patience> patience;
   while (true) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     if (pinned.pin != kMissing) return pinned;

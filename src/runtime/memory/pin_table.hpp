@@ -13,6 +13,7 @@
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
 #include "runtime/memory/lookahead.hpp"
+#include "runtime/patience.hpp"
 
 namespace farheap::runtime {
 
@@ -30,6 +31,7 @@ class PinTable {
 
   ThreadHazards& thread() const { return thread_; }
   Lookahead& lookahead() { return lookahead_; }
+  TimeInLine& time_in_line() { return time_in_line_; }
   HazardSlot& lookup_slot() const { return thread_.slots[ThreadHazards::kLookupSlot]; }
   /// An empty hazard slot that can become a pin, or null.
   HazardSlot* free_slot() const {
@@ -128,6 +130,7 @@ class PinTable {
   std::vector<std::function<void()>> after_writes_;
   std::vector<std::function<void()>> last_after_writes_;
   Lookahead lookahead_;
+  TimeInLine time_in_line_;
 };
 
 /// Locks an entry for the runtime's own use, if no one at all holds it.

@@ -1,7 +1,7 @@
 // The layouts that a heap's roots were stored with, and how far each root has been migrated.
 //
 // They are records of their own, so a heap from a library that kept none needs no conversion.
-// Not thread-safe.
+// Calls for one root must take turns.
 #pragma once
 
 #include <cstdint>

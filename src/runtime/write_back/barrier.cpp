@@ -48,7 +48,7 @@ std::shared_ptr<Barrier::Round> Barrier::request() {
   for (const auto& round : rounds_) {
     if (round->only == nullptr) return round;
   }
-  enqueue_locked(std::make_shared<Round>());
+  enqueue_locked(std::make_shared<Round>(listed_));
   return rounds_.back();
 }
 
@@ -73,19 +73,31 @@ void Barrier::flush() {
 
 void Barrier::flush_container(SavedContainer& container, std::optional<std::string> keys) {
   check_may_flush();
-  const auto round = std::make_shared<Round>();
-  round->only = &container;
-  round->keys = std::move(keys);
-  container.count_references(1);
-  {
-    const std::lock_guard lock(lock_);
-    enqueue_locked(round);
+  const auto round = std::make_shared<Round>(listed_);
+  if (keys) {
+    for (std::string_view left = *keys; !left.empty();) {
+      round->unsaved.push({&container, std::string(DirtyKeys::next(left))});
+    }
+  } else {
+    round->only = &container;
+    container.count_references(1);
+    {
+      const std::lock_guard lock(lock_);
+      enqueue_locked(round);
+    }
+    await(*round);
   }
-  await(*round);
+  save_listed(round->unsaved, State::kDirty);
+  wait_until_saved();
 }
 
 void Barrier::await(const Round& round) {
-  host_.wait_for_barrier([&] { return round.done.load(); });
+  try {
+    host_.wait_for_barrier([&] { return round.done.load(); });
+  } catch (const Unavailable&) {
+    if (waiting_for_guard_) rethrow_after_guard_wait();
+    throw;
+  }
   if (round.error) std::rethrow_exception(round.error);
 }
 
@@ -99,6 +111,7 @@ void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
 }
 
 void Barrier::run_rounds() {
+  task_pins_ = &Scheduler::pins();
   while (true) {
     std::shared_ptr<Round> round;
     std::vector<std::shared_ptr<SavedContainer>> unused;
@@ -106,19 +119,28 @@ void Barrier::run_rounds() {
       const std::lock_guard lock(lock_);
       unused.swap(kept_);
       running_ = !rounds_.empty();
-      if (rounds_.empty()) return;
+      if (rounds_.empty()) {
+        task_pins_ = nullptr;
+        return;
+      }
       round = std::move(rounds_.front());
       rounds_.pop_front();
     }
-    try {
-      round->only != nullptr ? save_container(*round) : save_heap();
-    } catch (...) {
-      round->error = std::current_exception();
-    }
-    if (round->only != nullptr) round->only->count_references(-1);
-    round->done = true;
+    run(*round);
   }
 }
+
+void Barrier::run(Round& round) {
+  try {
+    round.only != nullptr ? pass_over_dirty(round.only, round.unsaved) : save_heap(round.unsaved);
+  } catch (...) {
+    round.error = std::current_exception();
+  }
+  if (round.only != nullptr) round.only->count_references(-1);
+  round.done = true;
+}
+
+bool Barrier::is_in_own_task() const { return &Scheduler::pins() == task_pins_; }
 
 // What a barrier's own attachments write is part of that barrier.
 void Barrier::note_first_plain_write() {
@@ -128,7 +150,7 @@ void Barrier::note_first_plain_write() {
 // This barrier covers the erasures that came before, and those that its attachments make. One that
 // another thread makes meanwhile may follow a change, such as a pop, that its container will not
 // write until the next barrier.
-void Barrier::save_heap() {
+void Barrier::save_heap(ObjectList& unsaved) {
   plain_writes_.begin_barrier();
   std::deque<ObjectList> erasures = held_.take();
   held_since_ = Instant::max();
@@ -146,7 +168,8 @@ void Barrier::save_heap() {
   }
   host_.around_saving([&] {
     pause_point("flush.started");
-    save_dirty(nullptr);
+    pass_over_dirty(nullptr, unsaved);
+    save_listed(unsaved, State::kDirty);
     pause_point("flush.queued");
     wait_until_saved();
     pause_point("flush.saved");
@@ -165,28 +188,14 @@ void Barrier::release(std::deque<ObjectList>& erasures) {
   wait_until_saved();
 }
 
-void Barrier::save_container(const Round& round) {
-  if (round.keys) {
-    ObjectList list(listed_);
-    for (std::string_view keys = *round.keys; !keys.empty();) {
-      list.push({round.only, std::string(DirtyKeys::next(keys))});
-    }
-    save_listed(list, State::kDirty);
-  } else {
-    save_dirty(round.only);
-  }
-  wait_until_saved();
-}
-
-void Barrier::save_dirty(const SavedContainer* only) {
+void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved) {
   ObjectList later(listed_);
-  ObjectList moved(listed_);
   {
     pass_.start(only);
     const absl::Cleanup finish = [&] {
       pass_.finish(later);
       const std::lock_guard lock(lock_);
-      moved.swap(moved_);
+      unsaved.swap(moved_);
     };
     for (pass_.advance(kEntriesPerTurn); !pass_.is_done(); pass_.advance(kEntriesPerTurn)) {
       save_some_moved(later);
@@ -198,8 +207,7 @@ void Barrier::save_dirty(const SavedContainer* only) {
     }
   }
   // In one list, so that a guard on one of them holds up none of the others.
-  while (!later.empty()) moved.push(later.pop());
-  save_listed(moved, State::kDirty);
+  while (!later.empty()) unsaved.push(later.pop());
 }
 
 // No more than the pass itself saves in a turn, so that the pass still ends.
@@ -247,10 +255,7 @@ void Barrier::save_listed(ObjectList& list, std::uint32_t wanted_state, ObjectLi
     }
     wait_for_room();
     if (busy == list.objects().size()) {
-      outbox_.seal();
-      waiting_for_guard_ = true;
-      const absl::Cleanup done_waiting = [this] { waiting_for_guard_ = false; };
-      wait_for(try_first);
+      wait_for_guard(try_first);
     } else if (!try_first()) {
       list.push(list.pop());
       ++busy;
@@ -282,8 +287,45 @@ bool Barrier::try_save_listed(const ListedObject& object, std::uint32_t wanted_s
 
 // A barrier has no deadline, though its callers have. It ends early only if the heap is lost.
 void Barrier::wait_for(FunctionRef<bool()> ready) {
+  if (!is_in_own_task()) return host_.wait_for_barrier(ready);
   wait_until([&] { return outbox_.has_failed() || ready(); });
   if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
+}
+
+// The guard may last long, so passes for single containers go ahead meanwhile.
+void Barrier::wait_for_guard(FunctionRef<bool()> try_save) {
+  outbox_.seal();
+  if (!is_in_own_task()) {
+    try {
+      return wait_for(try_save);
+    } catch (const Unavailable&) {
+      rethrow_after_guard_wait();
+    }
+  }
+  waiting_for_guard_ = true;
+  const absl::Cleanup done_waiting = [this] { waiting_for_guard_ = false; };
+  while (true) {
+    std::shared_ptr<Round> other;
+    wait_for([&] { return other || try_save() || (other = take_container_round()); });
+    if (!other) return;
+    run(*other);
+  }
+}
+
+std::shared_ptr<Barrier::Round> Barrier::take_container_round() {
+  const std::lock_guard lock(lock_);
+  const auto found = std::ranges::find_if(rounds_, [](const auto& round) { return round->only; });
+  if (found == rounds_.end()) return nullptr;
+  std::shared_ptr<Round> round = std::move(*found);
+  rounds_.erase(found);
+  return round;
+}
+
+void Barrier::rethrow_after_guard_wait() {
+  if (!outbox_.is_saved(outbox_.seal())) throw;
+  throw Unavailable(
+      "saving has waited out the heap's timeout for a write guard or an update in another thread "
+      "or task; the pool is not at fault, and nothing was lost");
 }
 
 void Barrier::wait_for_room() {

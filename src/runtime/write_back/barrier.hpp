@@ -2,6 +2,7 @@
 //
 // One background task runs a heap's barriers, one after another, and callers that arrive together
 // share one. A barrier makes a single pass over what is dirty, so it ends under constant writes.
+// Whoever flushes one container leaves only such a pass to that task, and does its own waiting.
 #pragma once
 
 #include <atomic>
@@ -82,9 +83,11 @@ class Barrier {
 
  private:
   struct Round {
-    /// Null for the whole heap.
+    explicit Round(ListedBytes& account) : unsaved(account) {}
+
+    /// Null for the whole heap. Otherwise the round is only a pass, which leaves some `unsaved`.
     SavedContainer* only = nullptr;
-    std::optional<std::string> keys;
+    ObjectList unsaved;
     std::atomic<bool> done{false};
     std::exception_ptr error;
   };
@@ -96,17 +99,23 @@ class Barrier {
   bool is_worth_its_cost(Duration held_for) const;
 
   void run_rounds();
+  void run(Round& round);
+  bool is_in_own_task() const;
   void note_first_plain_write();
-  void save_heap();
+  void save_heap(ObjectList& unsaved);
   void release(std::deque<ObjectList>& erasures);
-  void save_container(const Round& round);
-  void save_dirty(const SavedContainer* only);
+  /// It lists in `unsaved` those that have moved, or are being written.
+  void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved);
   void save_some_moved(ObjectList& later);
   void warm(const ObjectList& list) const;
   /// It moves those of `released_last_` to `put_off`, if that is given.
   void save_listed(ObjectList& list, std::uint32_t wanted_state, ObjectList* put_off = nullptr);
   bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);
+  void wait_for_guard(FunctionRef<bool()> try_save);
+  std::shared_ptr<Round> take_container_round();
+  /// Call it while handling `Unavailable`.
+  [[noreturn]] void rethrow_after_guard_wait();
   void wait_for_room();
   void wait_until_saved();
 
@@ -118,6 +127,7 @@ class Barrier {
   Job& job_;
   DirtyPass pass_;
   std::atomic<bool> running_{false};
+  std::atomic<const PinTable*> task_pins_{nullptr};
   /// The pins of the barrier's task, while it runs attachments, and where their erasures go.
   std::atomic<const PinTable*> own_pins_{nullptr};
   ObjectList* own_erasures_ = nullptr;

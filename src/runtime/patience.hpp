@@ -1,0 +1,47 @@
+// Counts how long one caller has waited in vain, against its heap's timeout.
+//
+// The caller waits in slices. One that ends far too late counts only as planned, since the process
+// was stopped meanwhile, and the pool had no chance to be heard.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/clock.hpp"
+
+namespace farheap::runtime {
+
+/// What a caller has waited in line for a lock. A wait that follows at once goes on from there.
+struct TimeInLine {
+  Duration waited{};
+  Instant ended;
+};
+
+class Patience {
+ public:
+  Patience(Duration timeout, Instant now, const TimeInLine& before = {})
+      : timeout_(timeout), looked_at_(now) {
+    if (now - before.ended < slice()) waited_ = std::min(before.waited, timeout - slice());
+  }
+
+  /// When the next slice should end.
+  Instant next_look() const { return looked_at_ + std::min(slice(), timeout_ - waited_); }
+  void look(Instant now) {
+    waited_ += std::min(now - looked_at_, slice() + kMostLateness);
+    looked_at_ = now;
+  }
+  void note_progress() { waited_ = {}; }
+  Duration waited() const { return waited_; }
+  bool is_spent() const { return waited_ >= timeout_; }
+
+ private:
+  static constexpr Duration kMostLateness = std::chrono::milliseconds(100);
+
+  Duration slice() const { return timeout_ / 16; }
+
+  Duration timeout_;
+  Instant looked_at_;
+  Duration waited_{};
+};
+
+}  // namespace farheap::runtime

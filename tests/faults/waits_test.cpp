@@ -1,0 +1,154 @@
+// A call waits only for what it needs, gives up at its timeout, and names what it waited for.
+#include <atomic>
+#include <future>
+#include <latch>
+
+#include "faults/fault_test.hpp"
+#include "faults/other_owner.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::faults::waits {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+using Counts = HashMap<int, int>;
+
+class Waits : public FaultTest {
+ protected:
+  void cut_off() { network().block(kMe, "server-*"); }
+  /// Leaves a root with one entry, in a heap that is open again with nothing local.
+  void open_with_roots(std::initializer_list<const char*> names,
+                       std::chrono::seconds timeout = kShortDeadline) {
+    {
+      Heap earlier = open_heap();
+      for (const char* name : names) earlier.root<Counts>(name).put(1, 1);
+    }
+    open({.timeout = timeout});
+  }
+};
+
+class CallersInLine : public Waits, public ::testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Calls, CallersInLine, ::testing::Values("size", "root", "sequence"),
+                         [](const auto& call) { return call.param; });
+
+TEST_P(CallersInLine, DoNotAddUpTheirTimeouts) {
+  constexpr unsigned kCallers = 16;
+  start(2);
+  {
+    Heap earlier = open_heap();
+    earlier.root<Vector<int>>("sequence").push_back(1);
+  }
+  open_with_roots({"used", "unused"});
+  Counts used = heap().root<Counts>("used");
+  cut_off();
+  used.put(2, 2);
+  const Instant started = Clock::now();
+  testing::on_threads(kCallers, [&](unsigned /*caller*/) {
+    const auto call = [&] {
+      if (GetParam() == "size") used.size();
+      if (GetParam() == "root") heap().root<Counts>("unused");
+      if (GetParam() == "sequence") heap().root<Vector<int>>("sequence");
+    };
+    EXPECT_THROW(call(), Unavailable);
+  });
+  EXPECT_LT(Clock::now() - started, kShortDeadline * kCallers / 2);
+  network().heal();
+}
+
+TEST_F(Waits, AnOpenRootIsHadWhileAnotherIsBeingFetched) {
+  start(2);
+  open_with_roots({"hot", "cold"}, 30s);
+  ASSERT_EQ(heap().root<Counts>("hot").get(1), 1);
+  cut_off();
+  const std::uint64_t misses = heap().stats().total.misses;
+  auto cold = std::async(std::launch::async, [&] { return heap().root<Counts>("cold").get(1); });
+  ASSERT_TRUE(eventually([&] { return heap().stats().total.misses != misses; }));
+  EXPECT_EQ(heap().root<Counts>("hot").get(1), 1);
+  network().heal();
+  EXPECT_EQ(cold.get(), 1);
+}
+
+TEST_F(Waits, EvictNeedsOnlyItsOwnShard) {
+  constexpr Keys kSome{0, 40};
+  start(4);
+  open_with(kKeys, {.timeout = kShortDeadline});
+  pool().pause(NodeKind::kCoordinator, 0);
+  pool().pause(NodeKind::kServer, 0);
+  table().write(kKeys, 2);
+  ASSERT_THROW(heap().flush(), Unavailable);
+  table().write(kSome, 3);
+  std::atomic<int> stuck{0};
+  testing::on_threads(kSome.end, [&](unsigned key) {
+    try {
+      table().map().ref(key).evict();
+    } catch (const Unavailable&) {
+      ++stuck;
+    }
+  });
+  EXPECT_LT(stuck, kSome.size());
+  EXPECT_EQ(table().count_local(kSome), stuck);
+  pool().resume(NodeKind::kServer, 0);
+  pool().resume(NodeKind::kCoordinator, 0);
+  insist([&] { heap().flush(); });
+}
+
+TEST_F(Waits, AFlushedMapIsCountedWhileOtherWritesCannotBeSaved) {
+  start(2);
+  open({.timeout = kShortDeadline});
+  Counts other = heap().root<Counts>("other");
+  table().write(kManyKeys, 1);
+  heap().flush();
+  pool().kill(NodeKind::kServer, 0);
+  other.put(1, 1);
+  ASSERT_THROW(heap().flush(), Unavailable);
+  std::size_t size = 0;
+  insist([&] { size = table().map().size(); });
+  EXPECT_EQ(size, kManyKeys.size());
+  pool().restart(NodeKind::kServer, 0);
+  insist([&] { heap().flush(); });
+}
+
+TEST_F(Waits, ACountPassesAFlushThatWaitsForAGuardOnAnotherMap) {
+  start(2);
+  open_with_roots({"guarded", "counted"});
+  Counts guarded = heap().root<Counts>("guarded");
+  Counts counted = heap().root<Counts>("counted");
+  guarded.put(1, 2);
+  const auto guard = guarded.find_for_write(1);
+  std::async(std::launch::async, [&] {
+    const auto blames_a_guard = ThrowsMessage<Unavailable>(HasSubstr("write guard"));
+    EXPECT_THAT([&] { heap().flush(); }, blames_a_guard);
+    counted.put(2, 2);
+    EXPECT_EQ(counted.size(), 2);
+    for (int key = 0; key < 20'000; ++key) counted.put(key, key);  // Too many to be listed.
+    EXPECT_EQ(counted.size(), 20'000);
+    EXPECT_THAT([&] { guarded.size(); }, blames_a_guard);
+  }).get();
+}
+
+class AStoppedProgram : public Waits, public ::testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Calls, AStoppedProgram, ::testing::Values("flush", "read", "count"),
+                         [](const auto& call) { return call.param; });
+
+TEST_P(AStoppedProgram, DoesNotBlameThePoolForItsOwnStop) {
+  constexpr auto kTimeout = 6s;
+  start(2);
+  OtherOwner owner(pool(), "client-other", kTimeout);
+  owner.run({"write 0 10 1", "evict 0 10", "count"});
+  network().block("client-other", "server-*");
+  if (GetParam() == "flush") owner.run({"write 0 10 2"});
+  owner.start(GetParam() + " 0 1");
+  std::this_thread::sleep_for(300ms);
+  owner.pause();
+  std::this_thread::sleep_for(kTimeout);
+  owner.resume();
+  std::this_thread::sleep_for(100ms);
+  network().heal();
+  EXPECT_EQ(owner.answer(), "done");
+}
+
+}  // namespace
+}  // namespace farheap::faults::waits
