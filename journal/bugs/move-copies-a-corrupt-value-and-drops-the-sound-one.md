@@ -1,14 +1,20 @@
-# Move copies a corrupt value and drops the sound one
+# A move copied a corrupt value and dropped the sound one
 
 **Found by** an independent, model-run test of replication.
 
-**How it showed.** A value has one flipped bit on the copy that reads do not prefer, so nothing has noticed. A planned
-move (SIGTERM, drain, rebalance, widening) always pulls from that copy, checks no checksum, and then drops the sound
-one. Both copies are now corrupt: DataLost for good, with no server dead and status "healthy".
+**How it showed.** With one flipped bit on the copy that reads do not prefer, a rolling replacement of healthy servers
+ended in `DataLost`.
 
-**Cause**, with lines as in 0.3.0: src/server/replica/walk_jobs.cpp:104 and page_merger.cpp:37 never call is_sound();
-src/coordinator/spans.cpp:96 picks the source.
+**Cause.** Only a client's read checked a checksum. A fill took whatever its source had.
 
-**Fix.** None yet.
+**Fix.** The filling member checks every object. It keeps a corrupt one as it came, so that it never reads as absent, and
+asks the shard's other holders for those hashes before it goes on. Any holder's sound object of the same version replaces
+it, as does a complete member's state. The fill waits for a complete member for as long as that is one, and for any other
+holder for 2 s. A sound write also replaces a corrupt object of its own version, whoever sends it.
 
-**Test.** `tests/known_bugs/move-copies-a-corrupt-value-and-drops-the-sound-one`, which is expected to fail.
+**Test.** `Damaged.AMoveWaitsForTheOtherMemberAndTakesItsSoundObjects`,
+`ARepairTakesSoundObjectsFromAnOustedCopyButNoOlderOnes` and `ARepairWithNoSoundCopyCarriesTheDamage`.
+
+**Cost.** A CRC32C of each value that a fill pulls, and a round trip for each corrupt one. A filling server of 0.3 checks nothing.
+
+**Tried and failed.** Nothing.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "protocol/corrupt_key.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
@@ -213,6 +214,8 @@ void ShardRequests::on_reply(Progress& progress, ServerId server,
   const auto* refusal = answer_in<protocol::Refusal>(reply);
   if (refusal != nullptr && refusal->status == DataStatus::kBadRequest) {
     fail(progress, make_error<InvalidArgument>(std::string(refusal->reason)));
+  } else if (refusal != nullptr && refusal->reason == protocol::kCorruptKeyReason) {
+    progress.request.shunned.push_back(server);
   } else if (reply != nullptr && refusal == nullptr && progress.request.on_answer(server, *reply)) {
     progress.ended = true;
     progress.request = {};

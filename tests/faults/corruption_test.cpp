@@ -82,5 +82,59 @@ TEST_F(Corruption, OfBothCopiesIsDataLost) {
   EXPECT_EQ(count_readable(), kObjects);
 }
 
+class CorruptKeys : public FaultTest {
+ protected:
+  using Map = HashMap<std::string, std::uint32_t>;
+
+  static std::string key(std::uint32_t number) {
+    return std::to_string(number) + (number % 2 == 0 ? "<an even key>" : "<an odd key>");
+  }
+
+  void store_keys() {
+    start({.servers = 2, .server = {.capacity_bytes = 32 * kMiB}});
+    open();
+    map_ = heap().root<Map>("named");
+    for (std::uint32_t number = 0; number < kObjects; ++number) map_->put(key(number), number);
+    heap().flush();
+    for (std::uint32_t number = 0; number < kObjects; ++number) map_->ref(key(number)).evict();
+  }
+
+  void garble(std::size_t index, std::string_view text) {
+    const pid_t pid = pool().pid(NodeKind::kServer, index);
+    stage().pause(server(index));
+    const std::vector<std::uint64_t> addresses = find_in_memory(pid, text);
+    for (const std::uint64_t address : addresses) overwrite_memory(pid, address, "????");
+    stage().resume(server(index));
+    ASSERT_GE(addresses.size(), kObjects / 2);
+  }
+
+  std::uint32_t count_in_loop() {
+    std::uint32_t count = 0;
+    for (const auto& [name, number] : *map_) count += name == key(number) ? 1 : kObjects + 1;
+    return count;
+  }
+
+  std::optional<Map> map_;
+};
+
+TEST_F(CorruptKeys, OfOneCopyAreListedByTheOther) {
+  store_keys();
+  garble(0, "<an even key>");
+  garble(1, "<an odd key>");
+  EXPECT_EQ(count_in_loop(), kObjects);
+  for (std::uint32_t number = 0; number < kObjects; ++number) {
+    EXPECT_EQ(map_->get(key(number)), number);
+  }
+}
+
+TEST_F(CorruptKeys, OfBothCopiesEndALoopWithDataLostAndStillRead) {
+  store_keys();
+  for (const std::size_t index : {0, 1}) garble(index, "<an odd key>");
+  EXPECT_THROW(count_in_loop(), DataLost);
+  for (std::uint32_t number = 0; number < kObjects; ++number) {
+    EXPECT_EQ(map_->get(key(number)), number);
+  }
+}
+
 }  // namespace
 }  // namespace farheap::faults

@@ -21,7 +21,7 @@ Model scan_all(const Table& table) {
   std::uint64_t last_hash = 0;
   for (std::optional<std::uint64_t> cursor = 0; cursor;) {
     cursor = table.scan(*cursor, objects);
-    for (const auto& [hash, object] : objects) {
+    for (const auto& [hash, object, stray] : objects) {
       EXPECT_GE(hash, std::exchange(last_hash, hash));
       EXPECT_TRUE(found.emplace(object->key(), object->value(scratch)).second);
     }
@@ -104,7 +104,7 @@ TEST(Table, AScanSeesEachOldObjectOnceWhileTheIndexGrowsByALevel) {
   int added = 0;
   for (std::optional<std::uint64_t> cursor = 0; cursor;) {
     cursor = stored.table->scan(*cursor, objects);
-    for (const auto& [hash, object] : objects) {
+    for (const auto& [hash, object, stray] : objects) {
       if (object->key().starts_with("old")) seen.emplace(object->key());
     }
     for (int i = 0; i < 10'000 && added < 100'000; ++i) stored.put(std::to_string(added++), "");

@@ -71,9 +71,10 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
 
 class AgentJob final : public Job {
  public:
-  AgentJob(std::uint64_t id, Owner owner, const protocol::CallAgent& request,
+  AgentJob(Lane& lane, std::uint64_t id, Owner owner, const protocol::CallAgent& request,
            const std::optional<Pulled>& pulled, const agents::Registry& agents)
       : Job(owner.heap->store().budget()),
+        lane_(lane),
         id_(id),
         owner_(std::move(owner)),
         agents_(agents),
@@ -84,7 +85,7 @@ class AgentJob final : public Job {
         keys_(request.keys.begin(), request.keys.end()),
         key_page_bytes_(request.from_hash),
         pulled_(pulled),
-        walk_(request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
+        walk_(lane, request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
 
   std::optional<ReplyFrame> step() override {
     const auto [status, table] = find_readable(owner_, shard_, container_, pulled_);
@@ -92,6 +93,7 @@ class AgentJob final : public Job {
     try {
       if (!agent_) start();
       if (short_of_memory_) return encode_refusal(id_, DataStatus::kNoSpace);
+      if (met_stray_) return encode_corrupt_key_refusal(id_);
       if (corrupt_key_)
         return encode_reply(id_, protocol::AgentResult{.corrupt_key = corrupt_key_});
       if (agent_->result_bytes() > kMaxResultBytes) return too_large();
@@ -193,21 +195,25 @@ class AgentJob final : public Job {
                           "the agent's result is over 64 MiB: name fewer objects in one call");
   }
 
-  void feed_scanned(const Table* table) {
-    walk_.step(table, [this](std::uint64_t hash, const Object& object) {
-      return feed(hash, object) && !page_full();
+  void feed_scanned(Table* table) {
+    walk_.step(table, [this](const HashedObject& found) {
+      if (!found.stray || found.object->erased())
+        return feed(found.hash, *found.object) && !page_full();
+      met_stray_ = !walk_.end_before(found);
+      return false;
     });
   }
 
-  void feed_named(const Table* table) {
+  void feed_named(Table* table) {
     if (table == nullptr) next_key_ = keys_.size();
     for (const std::uint64_t limit = fed_bytes_ + kSliceBytes;
          next_key_ < keys_.size() && fed_bytes_ < limit; fed_bytes_ += kBytesPerObject) {
       if (next_key_ + 1 >= hashes_.size()) look_ahead(*table);
       const std::size_t key = next_key_++;
       if (next_key_ < keys_.size()) prefetch_value(*table, next_key_);
-      const Object* object = table->find(hashes_[key], keys_[key]);
-      if (object != nullptr && !feed(hashes_[key], *object)) return;
+      const Object* object = find_to_read(lane_, *table, hashes_[key], keys_[key]);
+      met_stray_ = object != nullptr && object->key() != keys_[key];
+      if (met_stray_ || (object != nullptr && !feed(hashes_[key], *object))) return;
     }
   }
 
@@ -260,6 +266,7 @@ class AgentJob final : public Job {
     return true;
   }
 
+  Lane& lane_;
   std::uint64_t id_;
   Owner owner_;
   const agents::Registry& agents_;
@@ -283,16 +290,17 @@ class AgentJob final : public Job {
   agents::StoredValue value_;
   std::size_t joined_bytes_ = 0;  // `value_` may keep a copy of that size.
   bool short_of_memory_ = false;
+  bool met_stray_ = false;
   std::optional<std::string> corrupt_key_;
 };
 
 }  // namespace
 
-std::unique_ptr<Job> make_agent_job(std::uint64_t id, Owner owner,
+std::unique_ptr<Job> make_agent_job(Lane& lane, std::uint64_t id, Owner owner,
                                     const protocol::CallAgent& request,
                                     const std::optional<Pulled>& pulled,
                                     const agents::Registry& agents) {
-  return std::make_unique<AgentJob>(id, std::move(owner), request, pulled, agents);
+  return std::make_unique<AgentJob>(lane, id, std::move(owner), request, pulled, agents);
 }
 
 }  // namespace farheap::server

@@ -62,7 +62,8 @@ void DatagramReads::find_tables() {
     table.prefetch_object(hash, kGuessedObjectBytes);
   });
   for (Lookup& lookup : fresh) {
-    if (lookup.table != nullptr) lookup.object = lookup.table->find(lookup.hash, lookup.key);
+    if (lookup.table != nullptr)
+      lookup.object = lookup.table->find_or_stray(lookup.hash, lookup.key);
     if (lookup.object == nullptr || lookup.object->slot_bytes() <= kGuessedObjectBytes) continue;
     prefetch_bytes(reinterpret_cast<const char*>(lookup.object) + kGuessedObjectBytes,
                    lookup.object->slot_bytes() - kGuessedObjectBytes);
@@ -94,6 +95,8 @@ void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, const Lookup& lo
     reply.add_status(ReadStatus::kNotServed);
   } else if (object == nullptr || object->erased()) {
     reply.add_status(ReadStatus::kAbsent);
+  } else if (object->key() != lookup.key) {
+    reply.add_found(stand_in_checksum(lookup.hash), {});  // So that the owner has it mended.
   } else if (object->value_bytes() > protocol::kMaxDatagramValueBytes) {
     reply.add_too_large(object->value_bytes());
   } else {

@@ -11,12 +11,20 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/clock.hpp"
 #include "server/replica/heap_copy.hpp"
 
 namespace farheap::server {
+
+/// Another holder of the shard, which may have sound what the source has corrupt.
+struct Twin {
+  protocol::ServerId server = 0;
+  std::string address;
+  bool complete = false;  // It is a member with every saved write.
+};
 
 /// One attempt to complete a shard. A record that changes its `since` or source ends it.
 struct Fill {
@@ -34,6 +42,17 @@ struct Fill {
   std::optional<Instant> unanswered_since;
   Instant not_before;
   int timeouts = 0;
+  bool pulled_all = false;
+
+  /// What the last page brought corrupt. Each is asked of the twins in turn, before the next page.
+  std::deque<Damage> damage;
+  std::vector<Twin> twins;  // Still to be asked about the first, the next one last.
+  std::optional<std::uint64_t> twin_next_hash;
+  std::set<protocol::ServerId> silent_twins;
+
+  protocol::ServerId next_server() const {
+    return damage.empty() ? member.source : twins.back().server;
+  }
 };
 
 class FillBoard {

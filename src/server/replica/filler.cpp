@@ -24,10 +24,44 @@ constexpr Duration kUnusedConnectionLife = 500ms;
 // A silent source gets twice as long each time, in case the page is only large and the link slow.
 constexpr int kMaxDoublings = 5;
 
+protocol::DataRequest::Body next_request(const Fill& fill) {
+  protocol::Pull pull{.heap = fill.heap->id(),
+                      .shard = fill.shard,
+                      .shard_epoch = fill.heap->shard(fill.shard).progress().epoch,
+                      .from_container = fill.next_container,
+                      .from_hash = fill.next_hash};
+  if (fill.damage.empty()) return pull;
+  const auto [first, last] = fill.damage.front().hashes;
+  pull.from_container = fill.damage.front().container;
+  pull.from_hash = fill.twin_next_hash.value_or(first);
+  return protocol::PullStretch{pull, last == UINT64_MAX ? std::nullopt : std::optional(last + 1)};
+}
+
+/// The holders that may have what the fill's source lacks, with complete members last.
+std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
+  std::vector<Twin> twins;
+  const auto record = fill.heap->record();
+  if (record->removed) return twins;
+  const protocol::Shard& shard = record->shards[fill.shard];
+  for (const auto& [server, address] : record->servers) {
+    if (server == self || server == fill.member.source || !shard.holds(server)) continue;
+    const protocol::Member* member = shard.find_member(server);
+    const bool complete = member != nullptr && member->complete();
+    if (complete || !fill.silent_twins.contains(server))
+      twins.push_back({server, address, complete});
+  }
+  std::ranges::stable_sort(twins, {}, &Twin::complete);
+  return twins;
+}
+
 }  // namespace
 
 Filler::Filler(Holdings& holdings, Outputs& outputs, PageMerger& merger)
-    : ledger_(holdings.ledger()), board_(holdings.fills()), outputs_(outputs), merger_(merger) {}
+    : self_(holdings.self()),
+      ledger_(holdings.ledger()),
+      board_(holdings.fills()),
+      outputs_(outputs),
+      merger_(merger) {}
 
 void Filler::tick(Instant now) {
   now_ = now;
@@ -61,7 +95,7 @@ bool Filler::pull_next() {
     return false;
   }
   std::shared_ptr<Fill> fill = board_.claim([&](const Fill& waiting) {
-    return waiting.not_before <= now_ && pages_from(waiting.member.source) < kMaxPagesFromOneSource;
+    return waiting.not_before <= now_ && pages_from(waiting.next_server()) < kMaxPagesFromOneSource;
   });
   if (!fill) return false;
   if (!fill->unanswered_since) fill->unanswered_since = now_;
@@ -69,24 +103,21 @@ bool Filler::pull_next() {
     retry_later(std::move(fill));
     return true;
   }
-  const protocol::Pull pull{.heap = fill->heap->id(),
-                            .shard = fill->shard,
-                            .shard_epoch = fill->heap->shard(fill->shard).progress().epoch,
-                            .from_container = fill->next_container,
-                            .from_hash = fill->next_hash};
+  const protocol::DataRequest request{kPullId, next_request(*fill)};
   Puller& puller = free_puller_for(*fill);
   puller.fill = std::move(fill);
   puller.asked_at = last_asked_ = now_;
-  outputs_.send(puller.connection, protocol::encode(protocol::DataRequest{kPullId, pull}));
+  outputs_.send(puller.connection, protocol::encode(request));
   return true;
 }
 
 Filler::Puller& Filler::free_puller_for(const Fill& fill) {
-  const protocol::ServerId source = fill.member.source;
+  const protocol::ServerId source = fill.next_server();
   const auto found = std::ranges::find_if(
       pullers_, [&](const Puller& puller) { return !puller.fill && puller.source == source; });
   if (found != pullers_.end()) return *found;
-  const ConnectionId connection = dial_source(outputs_, source, fill.source_address);
+  const ConnectionId connection = dial_source(
+      outputs_, source, fill.damage.empty() ? fill.source_address : fill.twins.back().address);
   return pullers_.emplace_back(Puller{connection, source});
 }
 
@@ -120,23 +151,63 @@ bool Filler::on_close(ConnectionId connection) {
 }
 
 void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
+  if (!fill->damage.empty()) return take_twins_page(std::move(fill), page);
   std::optional<std::uint64_t> next_hash;
   protocol::ContainerId next_container = 0;
   const protocol::DataStatus status =
-      merger_.merge(fill->heap, fill->shard, fill->generation, page);
+      merger_.merge(fill->heap, fill->shard, fill->generation, page, &fill->damage);
   if (status == protocol::DataStatus::kBehind) fill->unanswered_since.reset();
   if (status != protocol::DataStatus::kOk || !page.finish(next_hash, next_container)) {
-    retry_later(std::move(fill));
+    fill->damage.clear();
+    return retry_later(std::move(fill));
+  }
+  fill->pulled_all = !next_hash;
+  fill->next_container = next_container;
+  fill->next_hash = next_hash.value_or(0);
+  choose_twins(*fill);
+  go_on(std::move(fill));
+}
+
+void Filler::take_twins_page(std::shared_ptr<Fill> fill, const PageDecoder& page) {
+  std::optional<std::uint64_t> next_hash;
+  if (merger_.mend(*fill, page, next_hash) != protocol::DataStatus::kOk) {
+    return retry_later(std::move(fill));
+  }
+  if (!fill->heap->shard(fill->shard).holds_corrupt(fill->damage.front())) {
+    fill->damage.pop_front();
+    choose_twins(*fill);
   } else if (next_hash) {
-    fill->state = FillState::kRunning;
-    fill->unanswered_since.reset();
-    fill->next_container = next_container;
-    fill->next_hash = *next_hash;
-    board_.put_back(std::move(fill));
+    fill->twin_next_hash = next_hash;
   } else {
+    next_twin(*fill);
+  }
+  go_on(std::move(fill));
+}
+
+void Filler::choose_twins(Fill& fill) const {
+  if (fill.damage.empty()) return;
+  fill.twin_next_hash.reset();
+  fill.twins = twins_of(fill, self_);
+  if (fill.twins.empty()) fill.damage.clear();
+}
+
+void Filler::next_twin(Fill& fill) const {
+  fill.twin_next_hash.reset();
+  fill.twins.pop_back();
+  if (!fill.twins.empty()) return;
+  fill.damage.pop_front();
+  choose_twins(fill);
+}
+
+void Filler::go_on(std::shared_ptr<Fill> fill) {
+  if (fill->pulled_all && fill->damage.empty()) {
     fill->state = FillState::kDone;
     outputs_.report_soon();
+    return;
   }
+  fill->state = FillState::kRunning;
+  fill->unanswered_since.reset();
+  board_.put_back(std::move(fill));
 }
 
 bool Filler::should_hang_up(const Puller& puller) {
@@ -152,7 +223,8 @@ bool Filler::should_hang_up(const Puller& puller) {
 }
 
 void Filler::note_silence(Fill& fill) const {
-  if (now_ - fill.unanswered_since.value_or(now_) >= kStalledAfter) {
+  // A stall is blamed on this server, so a twin's silence is none.
+  if (fill.damage.empty() && now_ - fill.unanswered_since.value_or(now_) >= kStalledAfter) {
     fill.state = FillState::kStalled;
   }
 }
@@ -160,6 +232,12 @@ void Filler::note_silence(Fill& fill) const {
 void Filler::retry_later(std::shared_ptr<Fill> fill) {
   note_silence(*fill);
   fill->not_before = now_ + kRetryPause;
+  if (!fill->damage.empty() && now_ - fill->unanswered_since.value_or(now_) >= kStalledAfter) {
+    // The record may have changed. A complete member is asked again, silent or not.
+    fill->silent_twins.insert(fill->next_server());
+    choose_twins(*fill);
+    return go_on(std::move(fill));
+  }
   board_.put_back(std::move(fill));
 }
 

@@ -4,6 +4,9 @@
 // milliseconds, or more seldom still if clients keep the worker busy. That is the throttle: a
 // repair takes the idle time, and owners' writes go first. Each page in flight has a connection of
 // its own, which spreads them over the source's workers.
+//
+// What a page brings corrupt is asked of the shard's other holders before the fill goes on, since
+// they may be dropped once it is done. It waits for a complete member for as long as that is one.
 #pragma once
 
 #include <list>
@@ -41,11 +44,18 @@ class Filler {
   bool pull_next();
   Puller& free_puller_for(const Fill& fill);
   void take_page(std::shared_ptr<Fill> fill, PageDecoder& page);
+  void take_twins_page(std::shared_ptr<Fill> fill, const PageDecoder& page);
+  /// Chooses whom to ask about the first damage. It drops what there is nobody left to ask about.
+  void choose_twins(Fill& fill) const;
+  void next_twin(Fill& fill) const;
+  /// Puts the fill back, unless it is done.
+  void go_on(std::shared_ptr<Fill> fill);
   bool should_hang_up(const Puller& puller);
   void note_silence(Fill& fill) const;
   void retry_later(std::shared_ptr<Fill> fill);
   void forget(Pullers::iterator puller);
 
+  protocol::ServerId self_;
   Ledger& ledger_;
   FillBoard& board_;
   Outputs& outputs_;

@@ -46,24 +46,30 @@ struct Pulled {
 };
 
 // Each takes a shard that is in range, and copies what it needs of the request.
-std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request,
+std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
+                                   const protocol::Scan& request,
                                    const std::optional<Pulled>& pulled, std::size_t page_bytes);
-std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::Pull& request, std::size_t page_bytes);
 /// Null if the shard has left the request's epoch.
-std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullStretch& request, std::size_t page_bytes);
-std::unique_ptr<Job> make_agent_job(std::uint64_t id, Owner owner,
+std::unique_ptr<Job> make_agent_job(Lane& lane, std::uint64_t id, Owner owner,
                                     const protocol::CallAgent& request,
                                     const std::optional<Pulled>& pulled,
                                     const agents::Registry& agents);
+/// For a table that has had strays. It answers once it has found none left.
+std::unique_ptr<Job> make_count_job(Lane& lane, std::uint64_t id, Owner owner,
+                                    const protocol::Count& request,
+                                    const std::optional<Pulled>& pulled);
 /// Its frame is an encoded `Digest`.
-std::unique_ptr<Job> make_digest_job(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard);
+std::unique_ptr<Job> make_digest_job(Lane& lane, std::shared_ptr<HeapCopy> heap,
+                                     protocol::ShardIndex shard);
 
 /// Where an owner's read of a container goes, or why it is refused.
 struct Readable {
   protocol::DataStatus status = protocol::DataStatus::kOk;
-  const Table* table = nullptr;  // Null if the container is empty.
+  Table* table = nullptr;  // Null if the container is empty.
 };
 
 inline Readable find_readable(const Owner& owner, protocol::ShardIndex shard,
@@ -78,6 +84,15 @@ inline Readable find_readable(const Owner& owner, protocol::ShardIndex shard,
   }
   if (tables == nullptr) return {protocol::DataStatus::kNotServed};
   return {.table = tables->find(container)};
+}
+
+/// Gives a stray only if the key cannot be restored to it.
+inline const Object* find_to_read(Lane& lane, Table& table, std::uint64_t hash,
+                                  std::string_view key) {
+  const Object* object = table.find_or_stray(hash, key);
+  if (object == nullptr || object->key() == key) return object;
+  table.restore_key(lane, hash, key);
+  return table.find_or_stray(hash, key);
 }
 
 }  // namespace farheap::server

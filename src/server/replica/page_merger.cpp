@@ -1,6 +1,9 @@
 #include "server/replica/page_merger.hpp"
 
 #include <algorithm>
+#include <vector>
+
+#include "protocol/corrupt_key.hpp"
 
 namespace farheap::server {
 
@@ -23,38 +26,104 @@ PageMerger::PageMerger(Holdings& holdings, std::size_t worker, Outputs& outputs,
       run_(lane_, holdings.store().budget(), outputs) {}
 
 DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
-                             std::uint64_t generation, PageDecoder& page) {
-  const Ledger::Strain strain = ledger_.strain();
-  Room allowed{.growth_bytes = strain.growth_bytes, .undo_bytes = strain.undo_bytes};
+                             std::uint64_t generation, PageDecoder& page,
+                             std::deque<Damage>* damage) {
+  ShardCopy& copy = heap->shard(shard);
+  Room room = allowed();
   protocol::Version without_undo;
+  std::vector<Damage> corrupt;
   // Even an empty page carries the watermark.
   for (bool more = true; more; more = page.has_objects()) {
-    while (page.has_objects() && !run_.full()) {
+    std::optional<ContainerWrite> stray;
+    while (page.has_objects() && !run_.full() && !stray) {
       protocol::StoredObject object;
-      const bool decoded = page.next(object);
-      if (decoded && object.version == protocol::Version{}) {
+      bool valid = page.next(object);
+      if (const auto cell = protocol::take_stray_mark(object.version)) {
+        stray = write_of(object);
+        stray->write.hash = copy.range().cell(*cell).first;
+        valid = valid && *cell <= copy.range().cell_of(copy.range().last) &&
+                is_within_limits(stray->write);
+        corrupt.push_back({object.container, copy.range().cell(*cell), object.version});
+      } else if (object.version == protocol::Version{}) {
         without_undo = {};
-      } else if (!decoded || !run_.add(*heap, shard, write_of(object))) {
+      } else {
+        valid = valid && run_.add(*heap, shard, write_of(object));
+        if (object.version > page.saved()) without_undo = std::max(without_undo, object.version);
+        if (valid && damage != nullptr && !is_sound(run_.last())) {
+          corrupt.push_back(
+              {object.container, {run_.last().hash, run_.last().hash}, object.version});
+        }
+      }
+      if (!valid) {
         run_.clear();
         return DataStatus::kBadRequest;
-      } else if (object.version > page.saved()) {
-        without_undo = std::max(without_undo, object.version);
       }
     }
-    const std::span<const ContainerWrite> writes = run_.prepare();
-    const Applied applied =
-        heap->shard(shard).fill(lane_, generation, page.saved(), writes, run_.room(allowed));
-    run_.clear();
-    allowed.undo_bytes -= applied.kept_bytes;
-    heap->book_change(applied.growth_bytes);
-    counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
-    if (applied.status == DataStatus::kBehind) upkeep_.offer(heap, shard);
-    if (applied.status != DataStatus::kOk) return applied.status;
+    DataStatus status = apply_run(heap, shard, generation, page.saved(), room);
+    if (status == DataStatus::kOk && stray) {
+      status = book(heap, shard, copy.fill_stray(lane_, generation, *stray, run_.room(room)));
+    }
+    if (status != DataStatus::kOk) return status;
     lane_.quiesce();
     outputs_.serve_reads();
   }
-  heap->shard(shard).note_pulled_without_undo(without_undo);
+  copy.note_pulled_without_undo(without_undo);
+  for (const Damage& each : corrupt) {
+    if (damage != nullptr && copy.holds_corrupt(each)) damage->push_back(each);
+  }
   return DataStatus::kOk;
+}
+
+// Any copy's sound object of that version is the same write. A complete member that has none, and
+// nothing corrupt there, has the saved state of those hashes.
+DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
+                            std::optional<std::uint64_t>& next_hash) {
+  const Damage& damage = fill.damage.front();
+  ShardCopy& copy = fill.heap->shard(fill.shard);
+  PageDecoder whole = page;
+  bool decides = fill.twins.back().complete && !fill.twin_next_hash;
+  while (page.has_objects()) {
+    protocol::StoredObject object;
+    if (!page.next(object)) return DataStatus::kBadRequest;
+    if (object.version == protocol::Version{}) continue;
+    const bool sound = run_.add(*fill.heap, fill.shard, write_of(object)) && is_sound(run_.last());
+    decides = decides && sound;
+    if (sound && object.version == damage.version) {
+      Room room = allowed();
+      const DataStatus status = apply_run(fill.heap, fill.shard, fill.generation, {}, room);
+      if (status != DataStatus::kOk) return status;
+    }
+    run_.clear();
+  }
+  protocol::ContainerId next_container = 0;
+  if (!page.finish(next_hash, next_container)) return DataStatus::kBadRequest;
+  if (next_hash > damage.hashes.last) next_hash.reset();
+  if (!decides || next_hash) return DataStatus::kOk;
+  book(fill.heap, fill.shard, copy.remove_corrupt(lane_, fill.generation, damage));
+  return merge(fill.heap, fill.shard, fill.generation, whole);
+}
+
+Room PageMerger::allowed() const {
+  const Ledger::Strain strain = ledger_.strain();
+  return {.growth_bytes = strain.growth_bytes, .undo_bytes = strain.undo_bytes};
+}
+
+DataStatus PageMerger::apply_run(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                                 std::uint64_t generation, protocol::Version saved, Room& allowed) {
+  const std::span<const ContainerWrite> writes = run_.prepare();
+  const Applied applied =
+      heap->shard(shard).fill(lane_, generation, saved, writes, run_.room(allowed));
+  run_.clear();
+  allowed.undo_bytes -= applied.kept_bytes;
+  return book(heap, shard, applied);
+}
+
+DataStatus PageMerger::book(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                            const Applied& applied) {
+  heap->book_change(applied.growth_bytes);
+  counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
+  if (applied.status == DataStatus::kBehind) upkeep_.offer(heap, shard);
+  return applied.status;
 }
 
 }  // namespace farheap::server

@@ -1,6 +1,7 @@
 // Merges a page that was pulled from another server into this server's copy of the shard.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "server/replica/holdings.hpp"
@@ -19,10 +20,22 @@ class PageMerger {
 
   /// Unless it returns `kOk`, the page must be pulled again. `kBehind` means that the copy is still
   /// applying a drop, and `kStale` that it has left this generation.
+  /// What it had to keep corrupt is added to `damage`.
   protocol::DataStatus merge(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
-                             std::uint64_t generation, PageDecoder& page);
+                             std::uint64_t generation, PageDecoder& page,
+                             std::deque<Damage>* damage = nullptr);
+  /// Takes what mends the fill's first damage from a twin's page of those hashes. If they go on
+  /// beyond the page, it sets `next_hash`.
+  protocol::DataStatus mend(const Fill& fill, PageDecoder page,
+                            std::optional<std::uint64_t>& next_hash);
 
  private:
+  Room allowed() const;
+  protocol::DataStatus apply_run(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                                 std::uint64_t generation, protocol::Version saved, Room& allowed);
+  protocol::DataStatus book(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                            const Applied& applied);
+
   Ledger& ledger_;
   WorkerCounts& counts_;
   Lane& lane_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/corrupt_key.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -43,10 +45,12 @@ std::string head_of(std::uint64_t id) {
 }
 
 /// A `StoredObject` up to its value's bytes.
-void put_stored_head(std::string& out, protocol::ContainerId container, const Object& object) {
+void put_stored_head(std::string& out, protocol::ContainerId container, const Object& object,
+                     std::uint64_t mark = 0) {
   std::array<char, 33> fixed{};
   char* at = protocol::store(fixed.data(), container);
-  at = protocol::store(protocol::store(at, object.version().owner_epoch), object.version().number);
+  at = protocol::store(protocol::store(at, object.version().owner_epoch | mark),
+                       object.version().number);
   at = protocol::store(protocol::store(at, object.checksum()), object.erased());
   protocol::store(at, static_cast<std::uint32_t>(object.key().size()));
   out.append(fixed.data(), fixed.size()).append(object.key());
@@ -62,6 +66,10 @@ std::string encode_reply(std::uint64_t id, protocol::DataReply::Body body) {
 std::string encode_refusal(std::uint64_t id, DataStatus status, std::string_view reason) {
   return encode_reply(id,
                       protocol::Refusal{status, reason.empty() ? usual_reason(status) : reason});
+}
+
+std::string encode_corrupt_key_refusal(std::uint64_t id) {
+  return encode_refusal(id, DataStatus::kNotServed, protocol::kCorruptKeyReason);
 }
 
 ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
@@ -98,6 +106,13 @@ void PageEncoder::add_stored(protocol::ContainerId container, const Object& obje
 void PageEncoder::add_stored(const protocol::StoredObject& object) {
   count_item();
   WireWriter(frame_.bytes()).put(object);
+}
+
+void PageEncoder::add_stray(protocol::ContainerId container, const Object& object,
+                            std::uint32_t cell) {
+  count_item();
+  put_stored_head(frame_.bytes(), container, object, protocol::stray_mark(cell));
+  frame_.append_value(pool_, object);
 }
 
 void PageEncoder::add_scanned(const Object& object, bool keys_only) {

@@ -15,6 +15,7 @@ std::string encode_reply(std::uint64_t id, protocol::DataReply::Body body);
 /// With no reason, it gives the status's usual one.
 std::string encode_refusal(std::uint64_t id, protocol::DataStatus status,
                            std::string_view reason = {});
+std::string encode_corrupt_key_refusal(std::uint64_t id);
 /// A `ReadResult`.
 ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
                         PagePool& pool);
@@ -29,6 +30,8 @@ class PageEncoder {
 
   void add_stored(protocol::ContainerId container, const Object& object);
   void add_stored(const protocol::StoredObject& object);
+  /// For an object whose key is corrupt.
+  void add_stray(protocol::ContainerId container, const Object& object, std::uint32_t cell);
   void add_scanned(const Object& object, bool keys_only);
   bool holds(std::size_t bytes) const { return count_ > 0 && frame_.size() >= bytes; }
 

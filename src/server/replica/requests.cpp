@@ -253,7 +253,8 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
     return;
   }
   counts_.objects_read.add(1);
-  const Object* object = table != nullptr ? table->find(hash, read.key) : nullptr;
+  // A stray fails the owner's checksum.
+  const Object* object = table != nullptr ? find_to_read(lane_, *table, hash, read.key) : nullptr;
   if (!owner.heap->is_owner(owner.epoch)) {
     refuse(call, DataStatus::kFenced);
   } else if (object == nullptr || object->erased()) {
@@ -284,7 +285,7 @@ void Replica::serve(const Call& call, const protocol::Mend& mend) {
 }
 
 void Replica::serve(const Call& call, const protocol::Scan& scan) {
-  enqueue(call, make_scan_job(call.id, call.peer.owner, scan, call.pulled, page_bytes_));
+  enqueue(call, make_scan_job(lane_, call.id, call.peer.owner, scan, call.pulled, page_bytes_));
 }
 
 void Replica::serve(const Call& call, const protocol::Count& count) {
@@ -292,6 +293,10 @@ void Replica::serve(const Call& call, const protocol::Count& count) {
       find_readable(call.peer.owner, count.shard, count.container, call.pulled);
   if (status != DataStatus::kOk) {
     refuse(call, status);
+    return;
+  }
+  if (table != nullptr && table->has_had_strays()) {
+    enqueue(call, make_count_job(lane_, call.id, call.peer.owner, count, call.pulled));
     return;
   }
   reply(call, protocol::CountResult{table != nullptr ? table->live_count() : 0});
@@ -303,7 +308,8 @@ void Replica::serve(const Call& call, const protocol::CallAgent& request) {
     refuse(call, DataStatus::kNoSpace);
     return;
   }
-  enqueue(call, make_agent_job(call.id, call.peer.owner, request, call.pulled, agents_), key_bytes);
+  enqueue(call, make_agent_job(lane_, call.id, call.peer.owner, request, call.pulled, agents_),
+          key_bytes);
 }
 
 void Replica::serve(const Call& call, const protocol::ReadTail& request) {
@@ -317,7 +323,7 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
       PageEncoder::object_page(holdings_.store().pages(), call.id, shard.progress().saved);
   std::optional<std::uint64_t> cursor = request.cursor;
   const DataStatus status =
-      shard.read_tail({owner.epoch, request.shard_epoch}, cursor,
+      shard.read_tail(lane_, {owner.epoch, request.shard_epoch}, cursor,
                       [&](protocol::ContainerId container, const Object& object) {
                         if (page.holds(page_bytes_)) return false;
                         page.add_stored(container, object);
@@ -347,7 +353,7 @@ std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::
 
 void Replica::serve(const Call& call, const protocol::Pull& pull) {
   if (std::shared_ptr<HeapCopy> heap = admit_pull(call, pull)) {
-    enqueue(call, make_pull_job(call.id, std::move(heap), pull, page_bytes_));
+    enqueue(call, make_pull_job(lane_, call.id, std::move(heap), pull, page_bytes_));
   }
 }
 
@@ -356,7 +362,7 @@ void Replica::serve(const Call& call, const protocol::PullStretch& pull) {
   if (!heap) return;
   if (pull.until_hash && *pull.until_hash < pull.from.from_hash) {
     refuse(call, DataStatus::kBadRequest);
-  } else if (auto job = make_pull_job(call.id, std::move(heap), pull, page_bytes_)) {
+  } else if (auto job = make_pull_job(lane_, call.id, std::move(heap), pull, page_bytes_)) {
     enqueue(call, std::move(job));
   } else {
     refuse(call, DataStatus::kStale);

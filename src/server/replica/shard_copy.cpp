@@ -4,7 +4,6 @@
 #include <mutex>
 
 #include "base/check.hpp"
-#include "protocol/checksum.hpp"
 #include "protocol/released_copy.hpp"
 #include "protocol/safety_rules.hpp"
 
@@ -28,12 +27,6 @@ std::optional<protocol::Epoch> span_start(const protocol::Shard& shard, protocol
 }
 
 }  // namespace
-
-bool is_sound(std::uint64_t hash, const Object& object) {
-  std::uint32_t checksum = protocol::object_checksum(hash, {});
-  object.visit_value([&](std::string_view part) { checksum = crc32c(part, checksum); });
-  return object.erased() || checksum == object.checksum();
-}
 
 ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, protocol::HeapId heap,
                      protocol::ShardIndex index, HashRange range)
@@ -167,7 +160,9 @@ Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Versi
   const std::lock_guard hold(lock_);
   if (owner_epoch != epochs_.owner) return {DataStatus::kFenced};
   if (readable() == nullptr) return {DataStatus::kNotServed};
-  const Table* table = tables_->find(sound.container);
+  Table* table = tables_->find(sound.container);
+  if (table != nullptr)
+    table->restore_key(lane, sound.write.hash, sound.write.key, sound.write.version);
   const Object* stored =
       table != nullptr ? table->find(sound.write.hash, sound.write.key) : nullptr;
   if (stored == nullptr || is_sound(sound.write.hash, *stored)) return {};
@@ -180,15 +175,17 @@ Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Versi
   return merging.applied;
 }
 
-DataStatus ShardCopy::read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
+DataStatus ShardCopy::read_tail(Lane& lane, Epochs epochs, std::optional<std::uint64_t>& cursor,
                                 TakeObject take) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return status;
   cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
-    const Table* table = tables_->find(entry.container);
+    Table* table = tables_->find(entry.container);
     if (table == nullptr || entry.version <= saved_) return true;
+    const std::uint64_t hash = table->hash_of(entry.key);
+    table->restore_key(lane, hash, entry.key, entry.version);
     // An object that was written again has a later entry of its own.
-    const Object* object = table->find(table->hash_of(entry.key), entry.key);
+    const Object* object = table->find(hash, entry.key);
     return object == nullptr || object->version() != entry.version ||
            take(entry.container, *object);
   });

@@ -27,6 +27,13 @@ struct ContainerWrite {
   Write write;
 };
 
+/// A version that a fill has pulled corrupt.
+struct Damage {
+  protocol::ContainerId container = 0;
+  HashRange hashes;  // Its hash, or if its key is corrupt, its cell.
+  protocol::Version version;
+};
+
 struct Applied {
   protocol::DataStatus status = protocol::DataStatus::kOk;
   std::int64_t growth_bytes = 0;
@@ -85,6 +92,7 @@ class ShardCopy {
   const TableMap* held() const { return held_.load(std::memory_order_acquire); }
   std::optional<protocol::ContainerId> first_container_from(protocol::ContainerId container);
   std::uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
+  const HashRange& range() const { return range_; }
   Progress progress();
   /// `kNone` unless the record has this copy set aside or recalled.
   Rollback rollback() const { return rollback_; }
@@ -102,9 +110,16 @@ class ShardCopy {
   Applied mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
                ContainerWrite sound);
 
+  /// The same as `fill` for a stray of the source's, whose hash is one of its cell.
+  Applied fill_stray(Lane& lane, std::uint64_t generation, ContainerWrite stray, const Room& room);
+  /// Whether it holds that version corrupt.
+  bool holds_corrupt(const Damage& damage);
+  /// Removes that version, if it is corrupt, to make way for a complete member's state.
+  Applied remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
+
   /// Offers the tail's objects from `cursor` on until `take` returns false, and updates the cursor.
   using TakeObject = absl::FunctionRef<bool(protocol::ContainerId, const Object&)>;
-  protocol::DataStatus read_tail(Epochs epochs, std::optional<std::uint64_t>& cursor,
+  protocol::DataStatus read_tail(Lane& lane, Epochs epochs, std::optional<std::uint64_t>& cursor,
                                  TakeObject take);
 
   /// Offers what is kept of these objects' older versions, if none is missing and their keys are
@@ -168,6 +183,10 @@ class ShardCopy {
   void forget_some(Lane& lane, Applied& applied);
   void prefetch_tombstones() const;
   std::uint64_t discard_all(Lane& lane);
+
+  // In shard_damage.cpp.
+  std::vector<HashedObject> list_objects(protocol::ContainerId container, HashRange hashes) const;
+  std::optional<HashedObject> find_corrupt(const Damage& damage) const;
 
   // In shard_drops.cpp.
   bool was_dropped(const ContainerWrite& change) const;
@@ -236,8 +255,5 @@ class ShardCopy {
 /// one that there was no room to keep. It never matches, so the key reads as lost until it is
 /// written.
 std::uint32_t stand_in_checksum(std::uint64_t hash);
-
-/// Whether the stored bytes still match the client's checksum.
-bool is_sound(std::uint64_t hash, const Object& object);
 
 }  // namespace farheap::server

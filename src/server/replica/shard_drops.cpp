@@ -45,7 +45,7 @@ void ShardCopy::sweep_some(Lane& lane, Applied& applied) {
   if (Table* table = tables_->find(sweep.container)) {
     std::vector<HashedObject> listed;
     next = table->scan(sweep.next_hash, listed);
-    for (const auto& [hash, object] : listed) {
+    for (const auto& [hash, object, stray] : listed) {
       if (object->version() > sweep.through) continue;
       count_growth(-static_cast<std::int64_t>(object->footprint()), applied);
       table->remove(lane, hash, object->key());

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <mutex>
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include "protocol/checksum.hpp"
@@ -105,17 +106,19 @@ bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeOb
   }
   std::vector<std::pair<protocol::ContainerId, const Object*>> found;
   std::size_t bytes = 0;
+  bool corrupt = false;
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
     if (entry.replaced == nullptr) return true;
     const auto keys = names.find(entry.container);
     if (keys == names.end()) return true;
     const auto newest = keys->second.find(entry.key);
     if (newest == keys->second.end() || entry.replaced->version() >= newest->second) return true;
+    corrupt = corrupt || entry.replaced->key() != entry.key;
     found.emplace_back(entry.container, entry.replaced);
     bytes += protocol::footprint(entry.key.size(), 0);
     return bytes <= most_bytes;
   });
-  if (bytes > most_bytes) return false;
+  if (corrupt || bytes > most_bytes) return false;
   for (const auto& [container, object] : found) take(container, *object);
   return true;
 }
@@ -169,15 +172,17 @@ void ShardCopy::restore_tables(Lane& lane, protocol::Version cutoff, Applied& ap
 }
 
 void ShardCopy::restore_objects(Lane& lane, protocol::Version cutoff, Applied& applied) {
-  std::vector<std::pair<protocol::ContainerId, const Object*>> earlier;
+  // A kept object's own key may have become corrupt.
+  std::vector<std::tuple<protocol::ContainerId, std::string, const Object*>> earlier;
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
     if (entry.version <= cutoff) return true;
     if (entry.replaced != nullptr && entry.replaced->version() <= cutoff) {
-      earlier.emplace_back(entry.container, entry.replaced);
+      earlier.emplace_back(entry.container, entry.key, entry.replaced);
     }
     Table* table = tables_->find(entry.container);
     if (table == nullptr) return true;
     const std::uint64_t hash = table->hash_of(entry.key);
+    table->restore_key(lane, hash, entry.key, entry.version);
     const Object* object = table->find(hash, entry.key);
     if (object == nullptr || object->version() <= cutoff) return true;
     count_growth(-static_cast<std::int64_t>(object->footprint()), applied);
@@ -189,23 +194,22 @@ void ShardCopy::restore_objects(Lane& lane, protocol::Version cutoff, Applied& a
   // The newest of a key's earlier versions wins, in whatever order they come.
   Merging merging;
   std::string scratch;
-  for (const auto& [container, object] : earlier) {
-    const Write write{
-        .hash = protocol::key_hash(protocol::container_seed(heap_, container), object->key()),
-        .key = object->key(),
-        .value = object->value(scratch),
-        .version = object->version(),
-        .checksum = object->checksum(),
-        .erased = object->erased()};
+  for (const auto& [container, key, object] : earlier) {
+    const Write write{.hash = protocol::key_hash(protocol::container_seed(heap_, container), key),
+                      .key = key,
+                      .value = object->value(scratch),
+                      .version = object->version(),
+                      .checksum = object->checksum(),
+                      .erased = object->erased()};
     merge(lane, {container, write}, merging);
   }
   applied.growth_bytes += merging.applied.growth_bytes;
   merging.writer.reset();
-  for (const auto& [container, object] : earlier) {
+  for (const auto& [container, key, object] : earlier) {
     const Table* table = tables_->find(container);
     if (table == nullptr || object->value_bytes() > 0) continue;
-    const std::uint64_t hash = table->hash_of(object->key());
-    const Object* restored = table->find(hash, object->key());
+    const std::uint64_t hash = table->hash_of(key);
+    const Object* restored = table->find(hash, key);
     if (restored != nullptr && restored->value_bytes() == 0 && !is_sound(hash, *restored)) {
       restored_stand_ins_ = true;
     }

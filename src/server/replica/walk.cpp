@@ -6,18 +6,25 @@ namespace farheap::server {
 
 void Walk::list(const Table& table) {
   if (!unlisted_ || ended()) return;
+  listed_from_ = *unlisted_;
   unlisted_ = table.scan(*unlisted_, listed_);
   if (until_) unlisted_ = std::min(unlisted_.value_or(*until_), *until_);
   pending_.clear();
   keys_.clear();
   next_ = 0;
-  for (const auto& [hash, object] : listed_) {
+  for (const auto& [hash, object, stray] : listed_) {
     if (until_ && hash >= *until_) break;
     pending_.push_back({hash, static_cast<std::uint32_t>(keys_.size()),
-                        static_cast<std::uint32_t>(object->key().size())});
+                        static_cast<std::uint16_t>(object->key().size()), stray});
     keys_.append(object->key());
     if (pending_.size() <= kAhead) prefetch_bytes(object, kAheadBytes);
   }
+}
+
+void Walk::list_again_from(std::uint64_t hash) {
+  unlisted_ = std::max(hash, listed_from_);
+  pending_.clear();
+  next_ = 0;
 }
 
 }  // namespace farheap::server

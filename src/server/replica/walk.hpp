@@ -1,8 +1,10 @@
 // A scan of one container in one shard that can be put down between any two objects.
 //
 // It keeps keys, not pointers, so the lane may quiesce between calls, and the table may grow.
+// It skips nothing: a stray whose key it cannot restore is offered as such.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,13 +16,14 @@ namespace farheap::server {
 class Walk {
  public:
   /// With `until_hash`, the walk ends there, and that is then its cursor.
-  explicit Walk(std::uint64_t from_hash = 0, std::optional<std::uint64_t> until_hash = {})
-      : until_(until_hash), unlisted_(from_hash) {}
+  explicit Walk(Lane& lane, std::uint64_t from_hash = 0,
+                std::optional<std::uint64_t> until_hash = {})
+      : lane_(&lane), from_(from_hash), until_(until_hash), unlisted_(from_hash) {}
 
-  /// Offers objects and tombstones in hash order to `take(hash, object)`, for a few microseconds or
+  /// Offers objects and tombstones in hash order to `take(HashedObject)`, for a few microseconds or
   /// until that returns false. A null table is an empty one.
   template <class Take>
-  void step(const Table* table, Take&& take) {
+  void step(Table* table, Take&& take) {
     if (table == nullptr) {
       pending_.clear();
       next_ = 0;
@@ -33,24 +36,35 @@ class Walk {
           table->prefetch_object(pending_[next_ + kAhead].hash, kAheadBytes);
         }
         const Pending& item = pending_[next_++];
-        const Object* object =
-            table->find(item.hash, std::string_view(keys_).substr(item.offset, item.key_bytes));
-        if (object == nullptr) continue;
-        bytes += object->value_bytes() + kBytesPerObject;
-        if (!take(item.hash, *object)) return;
+        const auto key = std::string_view(keys_).substr(item.offset, item.key_bytes);
+        const HashedObject found{item.hash, table->find_or_stray(item.hash, key), item.stray};
+        if (found.object == nullptr && !item.stray) continue;
+        if (found.object == nullptr || found.object->key() != key ||
+            (item.stray && table->guess_key(*lane_, found))) {
+          return list_again_from(item.hash);
+        }
+        bytes += found.object->value_bytes() + kBytesPerObject;
+        if (!take(found)) return;
       }
     }
   }
 
   /// The hash of the first object not offered yet. Empty at the end of the shard.
   std::optional<std::uint64_t> cursor() const {
-    return next_ < pending_.size() ? pending_[next_].hash : unlisted_;
+    return next_ < pending_.size() ? std::max(pending_[next_].hash, listed_from_) : unlisted_;
   }
   bool ended() const { return cursor() == until_; }
   /// False between two keys with the same hash, which no cursor could tell apart.
   bool can_stop() const {
-    return next_ == 0 || next_ == pending_.size() ||
-           pending_[next_].hash != pending_[next_ - 1].hash;
+    return cursor() != from_ && (next_ == 0 || next_ == pending_.size() ||
+                                 pending_[next_].hash != pending_[next_ - 1].hash);
+  }
+  /// Ends the walk before the stray that it has just offered, which only another copy can list.
+  /// Returns false if that leaves it where it began.
+  bool end_before(const HashedObject& stray) {
+    list_again_from(stray.hash);
+    until_ = unlisted_;
+    return until_ != from_;
   }
 
  private:
@@ -62,11 +76,16 @@ class Walk {
   struct Pending {
     std::uint64_t hash;
     std::uint32_t offset;
-    std::uint32_t key_bytes;
+    std::uint16_t key_bytes;
+    bool stray;
   };
 
   void list(const Table& table);
+  void list_again_from(std::uint64_t hash);
 
+  Lane* lane_;
+  std::uint64_t from_;
+  std::uint64_t listed_from_ = 0;
   std::optional<std::uint64_t> until_;
   std::optional<std::uint64_t> unlisted_;
   std::vector<HashedObject> listed_;

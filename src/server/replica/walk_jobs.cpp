@@ -1,4 +1,5 @@
-// The jobs that walk a shard: scans for the owner, pulls for a repair, and digests.
+// The jobs that walk a shard: scans and careful counts for the owner, pulls for a repair, and
+// digests.
 #include "server/replica/jobs.hpp"
 #include "server/replica/replies.hpp"
 #include "server/replica/walk.hpp"
@@ -10,7 +11,7 @@ using protocol::DataStatus;
 
 class ScanJob final : public Job {
  public:
-  ScanJob(std::uint64_t id, Owner owner, const protocol::Scan& request,
+  ScanJob(Lane& lane, std::uint64_t id, Owner owner, const protocol::Scan& request,
           const std::optional<Pulled>& pulled, std::size_t page_bytes)
       : Job(owner.heap->store().budget()),
         id_(id),
@@ -18,7 +19,7 @@ class ScanJob final : public Job {
         owner_(std::move(owner)),
         request_(request),
         pulled_(pulled),
-        walk_(request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
+        walk_(lane, request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
 
   std::optional<ReplyFrame> step() override {
     const auto [status, table] = find_readable(owner_, request_.shard, request_.container, pulled_);
@@ -28,10 +29,17 @@ class ScanJob final : public Job {
     if (walk_.ended() || (page_.holds(page_bytes_) && walk_.can_stop())) {
       return page_.finish(walk_.cursor());
     }
-    walk_.step(table, [this](std::uint64_t /*hash*/, const Object& object) {
-      if (!object.erased()) page_.add_scanned(object, request_.keys_only);
+    bool blocked = false;
+    walk_.step(table, [&](const HashedObject& found) {
+      if (found.object->erased()) return true;
+      if (found.stray) {
+        blocked = !walk_.end_before(found);
+        return false;
+      }
+      page_.add_scanned(*found.object, request_.keys_only);
       return !page_.holds(page_bytes_);
     });
+    if (blocked) return encode_corrupt_key_refusal(id_);
     return std::nullopt;
   }
 
@@ -45,18 +53,51 @@ class ScanJob final : public Job {
   PageEncoder page_ = PageEncoder::scan_result(owner_.heap->store().pages(), id_);
 };
 
+class CountJob final : public Job {
+ public:
+  CountJob(Lane& lane, std::uint64_t id, Owner owner, const protocol::Count& request,
+           const std::optional<Pulled>& pulled)
+      : Job(owner.heap->store().budget()),
+        id_(id),
+        owner_(std::move(owner)),
+        request_(request),
+        pulled_(pulled),
+        walk_(lane) {}
+
+  std::optional<ReplyFrame> step() override {
+    const auto [status, table] = find_readable(owner_, request_.shard, request_.container, pulled_);
+    if (status != DataStatus::kOk) return encode_refusal(id_, status);
+    bool sure = true;
+    walk_.step(table, [&](const HashedObject& found) {
+      sure = !found.stray || found.object->erased();
+      return sure;
+    });
+    if (!sure) return encode_corrupt_key_refusal(id_);
+    if (!walk_.ended()) return std::nullopt;
+    return encode_reply(id_, protocol::CountResult{table != nullptr ? table->live_count() : 0});
+  }
+
+ private:
+  std::uint64_t id_;
+  Owner owner_;
+  protocol::Count request_;
+  std::optional<Pulled> pulled_;
+  Walk walk_;
+};
+
 /// Walks every container of a shard, in order, or a stretch of just one.
 class ShardWalk {
  public:
-  ShardWalk(ShardCopy& shard, protocol::ContainerId container, std::uint64_t from_hash)
-      : shard_(shard), container_(container), walk_(from_hash) {}
-  ShardWalk(ShardCopy& shard, const protocol::Pull& pull)
-      : ShardWalk(shard, pull.from_container, pull.from_hash) {}
-  ShardWalk(ShardCopy& shard, const protocol::PullStretch& pull)
-      : shard_(shard),
+  ShardWalk(Lane& lane, ShardCopy& shard, protocol::ContainerId container, std::uint64_t from_hash)
+      : lane_(lane), shard_(shard), container_(container), walk_(lane, from_hash) {}
+  ShardWalk(Lane& lane, ShardCopy& shard, const protocol::Pull& pull)
+      : ShardWalk(lane, shard, pull.from_container, pull.from_hash) {}
+  ShardWalk(Lane& lane, ShardCopy& shard, const protocol::PullStretch& pull)
+      : lane_(lane),
+        shard_(shard),
         container_(pull.from.from_container),
         last_container_(container_),
-        walk_(pull.from.from_hash, pull.until_hash) {}
+        walk_(lane, pull.from.from_hash, pull.until_hash) {}
 
   /// Returns false once everything has been offered.
   template <class Take>
@@ -67,7 +108,7 @@ class ShardWalk {
         container_ == last_container_ ? std::nullopt : shard_.first_container_from(container_ + 1);
     if (!next) return false;
     container_ = *next;
-    walk_ = Walk();
+    walk_ = Walk(lane_);
     return true;
   }
 
@@ -75,6 +116,7 @@ class ShardWalk {
   const Walk& within() const { return walk_; }
 
  private:
+  Lane& lane_;
   ShardCopy& shard_;
   protocol::ContainerId container_;
   protocol::ContainerId last_container_ = UINT64_MAX;
@@ -100,7 +142,12 @@ class PullJob final : public Job {
     if (tables == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
-    const bool more = walk_.step(*tables, [this](std::uint64_t /*hash*/, const Object& object) {
+    const bool more = walk_.step(*tables, [this](const HashedObject& found) {
+      const Object& object = *found.object;
+      if (found.stray) {
+        page_.add_stray(walk_.container(), object, shard_.range().cell_of(found.hash));
+        return !page_.holds(page_bytes_);
+      }
       page_.add_stored(walk_.container(), object);
       if (object.version() > start_.saved) {
         unsaved_[walk_.container()].emplace(object.key(), object.version());
@@ -152,21 +199,22 @@ class PullJob final : public Job {
 
 class DigestJob final : public Job {
  public:
-  DigestJob(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard)
+  DigestJob(Lane& lane, std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard)
       : Job(heap->store().budget()),
         heap_(std::move(heap)),
         shard_(heap_->shard(shard)),
         start_(shard_.progress()),
-        walk_(shard_, 0, 0),
+        walk_(lane, shard_, 0, 0),
         digest_{.heap = heap_->id(), .shard = shard} {}
 
   std::optional<ReplyFrame> step() override {
     const TableMap* tables = shard_.readable();
-    const auto add = [this](std::uint64_t hash, const Object& object) {
-      if (object.erased()) return true;
+    const auto add = [this](const HashedObject& found) {
+      const auto& [hash, object, stray] = found;
+      if (object->erased()) return true;
       ++digest_.objects;
-      digest_.sum += hash * (object.checksum() | (std::uint64_t{1} << 32));
-      digest_.corrupt += is_sound(hash, object) ? 0 : 1;
+      digest_.sum += hash * (object->checksum() | (std::uint64_t{1} << 32));
+      digest_.corrupt += !stray && is_sound(hash, *object) ? 0 : 1;
       return true;
     };
     if (tables != nullptr && walk_.step(*tables, add)) return std::nullopt;
@@ -191,28 +239,36 @@ class DigestJob final : public Job {
 
 }  // namespace
 
-std::unique_ptr<Job> make_scan_job(std::uint64_t id, Owner owner, const protocol::Scan& request,
+std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
+                                   const protocol::Scan& request,
                                    const std::optional<Pulled>& pulled, std::size_t page_bytes) {
-  return std::make_unique<ScanJob>(id, std::move(owner), request, pulled, page_bytes);
+  return std::make_unique<ScanJob>(lane, id, std::move(owner), request, pulled, page_bytes);
 }
 
-std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::Pull& request, std::size_t page_bytes) {
-  ShardWalk walk(heap->shard(request.shard), request);
+  ShardWalk walk(lane, heap->shard(request.shard), request);
   return std::make_unique<PullJob>(id, std::move(heap), request.shard, std::move(walk), page_bytes);
 }
 
-std::unique_ptr<Job> make_pull_job(std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullStretch& request, std::size_t page_bytes) {
   const protocol::ShardIndex shard = request.from.shard;
-  ShardWalk walk(heap->shard(shard), request);
+  ShardWalk walk(lane, heap->shard(shard), request);
   auto job = std::make_unique<PullJob>(id, std::move(heap), shard, std::move(walk), page_bytes);
   // In a later epoch the copy may have been dropped and begun again, and would look empty.
   return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
 }
 
-std::unique_ptr<Job> make_digest_job(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard) {
-  return std::make_unique<DigestJob>(std::move(heap), shard);
+std::unique_ptr<Job> make_count_job(Lane& lane, std::uint64_t id, Owner owner,
+                                    const protocol::Count& request,
+                                    const std::optional<Pulled>& pulled) {
+  return std::make_unique<CountJob>(lane, id, std::move(owner), request, pulled);
+}
+
+std::unique_ptr<Job> make_digest_job(Lane& lane, std::shared_ptr<HeapCopy> heap,
+                                     protocol::ShardIndex shard) {
+  return std::make_unique<DigestJob>(lane, std::move(heap), shard);
 }
 
 }  // namespace farheap::server

@@ -5,10 +5,18 @@
 #include <span>
 #include <utility>
 
+#include "protocol/checksum.hpp"
 #include "server/replica/heap_copy.hpp"
 #include "server/replica/outputs.hpp"
 
 namespace farheap::server {
+
+inline bool is_within_limits(const Write& write) {
+  return write.key.size() <= protocol::kMaxKeyBytes &&
+         write.value.size() <= (write.erased ? 0 : protocol::kMaxValueBytes) &&
+         write.version.number <= Object::kMaxNumber &&
+         write.version.owner_epoch <= Object::kMaxOwnerEpoch;
+}
 
 class WriteRun {
  public:
@@ -18,6 +26,7 @@ class WriteRun {
   /// A full run takes a few microseconds to apply.
   bool full() const { return size_ == kMaxWrites || bytes_ >= kMaxBytes; }
   std::size_t size() const { return size_; }
+  const Write& last() const { return writes_[size_ - 1].write; }
   /// Call it after each `prepare()`.
   void clear() {
     size_ = bytes_ = copied_bytes_ = 0;
@@ -29,17 +38,15 @@ class WriteRun {
     Write& write = change.write;
     write.hash =
         protocol::key_hash(protocol::container_seed(heap.id(), change.container), write.key);
-    if (protocol::shard_of(write.hash, heap.shard_count()) != shard ||
-        write.key.size() > protocol::kMaxKeyBytes ||
-        write.value.size() > (write.erased ? 0 : protocol::kMaxValueBytes) ||
-        write.version.number > Object::kMaxNumber ||
-        write.version.owner_epoch > Object::kMaxOwnerEpoch) {
+    if (protocol::shard_of(write.hash, heap.shard_count()) != shard || !is_within_limits(write)) {
       return false;
     }
     if (change.container == protocol::kDropsContainer) {
       const auto drop = protocol::ContainerDrop::of(change.container, write.key);
       if (!drop || !write.erased || write.version <= drop->through) return false;
     }
+    // With this, a tombstone too knows its key.
+    if (write.erased) write.checksum = protocol::object_checksum(write.hash, {});
     const TableMap* tables = heap.shard(shard).held();
     tables_[size_] = tables != nullptr ? tables->find(change.container) : nullptr;
     if (tables_[size_] != nullptr) tables_[size_]->prefetch_top(write.hash);

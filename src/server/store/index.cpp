@@ -67,7 +67,14 @@ std::optional<std::uint64_t> Index::list(std::uint64_t position, Objects& object
   return after_span(position, place.depth);
 }
 
-std::optional<std::uint64_t> Index::list_part(std::uint64_t position, Objects& objects) const {
+Index::Placed Index::placed(std::uint64_t word, std::uint64_t position, int level_start) const {
+  const std::uint64_t tag_bits = std::uint64_t{Leaf::tag_of(word)} << Leaf::kOffsetBits;
+  return {Leaf::object_of(word, base_),
+          (position & ~span_mask(level_start)) | (tag_bits >> level_start)};
+}
+
+std::optional<std::uint64_t> Index::list_part(std::uint64_t position,
+                                              PlacedObjects& objects) const {
   int level_start = 0;
   const Place place = descend(position, level_start);
   // Hashes stretch by up to 32 bits, so a deeper span might lie between two of them.
@@ -77,7 +84,7 @@ std::optional<std::uint64_t> Index::list_part(std::uint64_t position, Objects& o
   const int other_bits = Leaf::kTagBits - (depth - level_start);
   for (const std::uint64_t word : words_of(place)) {
     if ((Leaf::tag_of(word) ^ place.tag) >> other_bits != 0) continue;
-    objects.push_back(Leaf::object_of(word, base_));
+    objects.push_back(placed(word, position, level_start));
   }
   return after_span(position, depth);
 }
@@ -130,8 +137,8 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
     // A new level takes its tags from further along the position, which only the keys can give.
     for (const std::uint64_t word : words) __builtin_prefetch(Leaf::object_of(word, base_));
     for (std::uint64_t& word : words) {
-      const Object* object = Leaf::object_of(word, base_);
-      word = Leaf::entry(tag_at(position_of(*object) << depth), object, base_);
+      const Placed old = placed(word, position, path.level_start);
+      word = Leaf::entry(tag_at(position_of(old) << depth), old.object, base_);
     }
     const Cell* node = new (lane.metadata().allocate(sizeof(Cell)))
         Cell{build_leaf(lane, words, 0, position, depth)};

@@ -19,7 +19,14 @@ namespace farheap::server {
 
 class Index {
  public:
-  using PositionOf = absl::FunctionRef<std::uint64_t(const Object&)>;
+  /// An object, and as much of its position as its entry gives: at least the top `kTagBits`.
+  struct Placed {
+    Object* object;
+    std::uint64_t position;
+  };
+
+  using PositionOf = absl::FunctionRef<std::uint64_t(const Placed&)>;
+  using PlacedObjects = absl::InlinedVector<Placed, Leaf::kMaxEntries>;
   using Objects = absl::InlinedVector<Object*, Leaf::kMaxEntries>;
 
   /// The leaf that covers a position.
@@ -80,7 +87,7 @@ class Index {
   std::optional<std::uint64_t> list(std::uint64_t position, Objects& objects) const;
 
   /// The same for a quarter of the leaf, if that is a large one.
-  std::optional<std::uint64_t> list_part(std::uint64_t position, Objects& objects) const;
+  std::optional<std::uint64_t> list_part(std::uint64_t position, PlacedObjects& objects) const;
 
   /// Makes sure that the next `insert` at this position has room, and returns its place.
   /// Fails only if a tenant has made hundreds of keys with the same hash.
@@ -129,6 +136,7 @@ class Index {
     }
   }
 
+  Placed placed(std::uint64_t word, std::uint64_t position, int level_start) const;
   static Words words_of(const Place& place);
   static void publish(const Path& path, std::uint64_t position, std::uint64_t link);
   void free_node(std::pmr::memory_resource& memory, std::uint64_t node);

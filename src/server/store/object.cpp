@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/checksum.hpp"
 #include "server/store/lane.hpp"
 
 namespace farheap::server {
@@ -96,6 +97,12 @@ Object* Object::copy(Lane& lane) const {
   return twin;
 }
 
+Object* Object::copy_as(Lane& lane, std::string_view key) const {
+  Object* twin = copy(lane);
+  key.copy(twin->body() + (chained() ? sizeof(Link) : 0), key_bytes_);
+  return twin;
+}
+
 bool Object::move_piece(Lane& lane, Piece* piece) {
   if (!chained()) return false;
   for (Link* link = &first_piece();;) {
@@ -122,6 +129,16 @@ std::string_view Object::value(std::string& scratch) const {
   scratch.reserve(value_bytes_);
   visit_value([&](std::string_view part) { scratch.append(part); });
   return scratch;
+}
+
+bool has_checksum_of(std::uint64_t hash, const Object& object) {
+  std::uint32_t checksum = protocol::object_checksum(hash, {});
+  object.visit_value([&](std::string_view part) { checksum = crc32c(part, checksum); });
+  return checksum == object.checksum();
+}
+
+bool is_sound(const Write& write) {
+  return write.erased || write.checksum == protocol::object_checksum(write.hash, write.value);
 }
 
 }  // namespace farheap::server

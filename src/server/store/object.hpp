@@ -58,6 +58,8 @@ class Object : public Slot {
   static Object* make(Lane& lane, TableId table, const Write& write);
   /// Copies the object's own slot. The copy takes over its pieces.
   Object* copy(Lane& lane) const;
+  /// The same under another key of the same size.
+  Object* copy_as(Lane& lane, std::string_view key) const;
   /// Moves the piece to another slot. Returns false if it is not one of this object's.
   bool move_piece(Lane& lane, Piece* piece);
   /// Gives up the object and its pieces, once nothing links to it.
@@ -66,7 +68,8 @@ class Object : public Slot {
   std::string_view key() const { return {body() + (chained() ? sizeof(Link) : 0), key_bytes_}; }
   std::uint32_t value_bytes() const { return value_bytes_; }
   std::uint32_t checksum() const { return checksum_; }
-  bool erased() const { return erased_ != 0; }
+  /// A tombstone has no value, so one flipped bit does not make one of an object that has.
+  bool erased() const { return erased_ != 0 && value_bytes_ == 0; }
   protocol::Version version() const { return {owner_epoch_, number_}; }
   /// What it counts for in credit. A tombstone is free, so that erasing works in a full pool.
   std::uint64_t footprint() const {
@@ -117,5 +120,12 @@ class Object : public Slot {
 };
 
 static_assert(sizeof(Object) == 24 && sizeof(Piece) == 24);
+
+/// Whether the stored value matches the checksum, as the value of a key with this hash.
+bool has_checksum_of(std::uint64_t hash, const Object& object);
+inline bool is_sound(std::uint64_t hash, const Object& object) {
+  return object.erased() || has_checksum_of(hash, object);
+}
+bool is_sound(const Write& write);
 
 }  // namespace farheap::server

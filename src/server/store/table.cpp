@@ -1,7 +1,6 @@
 #include "server/store/table.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <mutex>
 #include <span>
 
@@ -16,9 +15,15 @@ HashRange HashRange::of_shard(protocol::ShardIndex shard, std::uint32_t shard_co
   return {first_of(shard), first_of(std::uint64_t{shard} + 1) - 1};
 }
 
+HashRange HashRange::cell(std::uint32_t number) const {
+  const int bits = Leaf::kOffsetBits - stretch();
+  const std::uint64_t start = first + (std::uint64_t{number} << bits);
+  return {start, start + ((std::uint64_t{1} << bits) - 1)};
+}
+
 Table::Table(Store& store, std::uint64_t seed, HashRange range)
     : range_(range),
-      stretch_(std::countl_zero(range.last - range.first)),
+      stretch_(range.stretch()),
       id_(store.new_table_id()),
       index_(id_, store.pages().base()),
       seed_(seed),
@@ -42,32 +47,39 @@ Table::~Table() {
   if (!closed_) store_.remove_table(id_);
 }
 
+std::optional<Index::Place> Table::make_room(Lane& lane, std::uint64_t position) {
+  return index_.make_room(lane, position,
+                          [this](const Index::Placed& placed) { return full_position(placed); });
+}
+
 Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
-  FARHEAP_CHECK(!closed_ && write.hash - range_.first <= range_.last - range_.first);
+  FARHEAP_CHECK(!closed_ && range_.contains(write.hash));
   const std::uint64_t position = position_of(write.hash);
   Index::Place place = index_.place_of(position);
-  const auto [entry, old] = search(place, write.key);
+  Found found = search(place, write.key);
+  if (may_be_stray(found) && restore_key_locked(lane, write.hash, write.key, write.version)) {
+    place = index_.place_of(position);
+    found = search(place, write.key);
+  }
+  Object* const old = found.object;
   if (old == nullptr) {
-    const auto room = index_.make_room(lane, position, [this](const Object& object) {
-      return position_of(hash_of(object.key()));
-    });
+    const auto room = make_room(lane, position);
     if (!room) return {Outcome::kTooManyCollisions};
     place = *room;
   } else if (write.version <= old->version() && !force) {
-    return {.old = old};
+    const bool mends =
+        write.version == old->version() && !is_sound(write.hash, *old) && is_sound(write);
+    if (!mends) return {.old = old};
   }
 
   const Object* object = Object::make(lane, id_, write);
   count(*object, 1);
-  if (newest() < write.version) {
-    newest_epoch_ = static_cast<std::uint32_t>(write.version.owner_epoch);
-    newest_number_ = write.version.number;
-  }
+  note_version(write.version);
   auto growth = static_cast<std::int64_t>(object->footprint());
   if (old == nullptr) {
     index_.insert(place, object);
   } else {
-    index_.replace(place, *entry, object);
+    index_.replace(place, *found.entry, object);
     count(*old, -1);
     growth -= static_cast<std::int64_t>(old->footprint());
   }
@@ -85,7 +97,10 @@ Table::Change Table::merge(Lane& lane, const Write& write, bool force) {
 void Table::forget(Lane& lane, std::uint64_t hash, std::string_view key,
                    protocol::Version version) {
   const std::lock_guard hold(lock_);
-  const Found found = search(index_.place_of(position_of(hash)), key);
+  Found found = search(index_.place_of(position_of(hash)), key);
+  if (may_be_stray(found) && restore_key_locked(lane, hash, key, version)) {
+    found = search(index_.place_of(position_of(hash)), key);
+  }
   if (found.object != nullptr && found.object->erased() && found.object->version() <= version) {
     remove_locked(lane, hash, found);
   }
@@ -108,12 +123,16 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
   out.clear();
   if (from_hash > range_.last) return std::nullopt;
   from_hash = std::max(from_hash, range_.first);
-  Index::Objects objects;
+  Index::PlacedObjects objects;
   const std::optional<std::uint64_t> next = index_.list_part(position_of(from_hash), objects);
-  for (const Object* object : objects) prefetch_bytes(object, 2 * kCacheLineBytes);
-  for (const Object* object : objects) {
+  for (const auto& [object, position] : objects) prefetch_bytes(object, 2 * kCacheLineBytes);
+  for (const auto& [object, position] : objects) {
     const std::uint64_t hash = hash_of(object->key());
-    if (hash >= from_hash) out.push_back({hash, object});
+    if (!is_stray(hash, position)) {
+      if (hash >= from_hash) out.push_back({hash, object});
+    } else if (position >> Leaf::kOffsetBits >= range_.cell_of(from_hash)) {
+      out.push_back({range_.first + (position >> stretch_), object, true});
+    }
   }
   std::ranges::sort(out, {}, &HashedObject::hash);
   // A key that was removed and put back while the leaf was read can appear at two entries.
@@ -123,6 +142,12 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
   out.erase(repeats.begin(), repeats.end());
   if (!next || (*next >> stretch_) > range_.last - range_.first) return std::nullopt;
   return range_.first + (*next >> stretch_);
+}
+
+void Table::note_version(protocol::Version version) {
+  if (version <= newest()) return;
+  newest_epoch_ = static_cast<std::uint32_t>(version.owner_epoch);
+  newest_number_ = version.number;
 }
 
 void Table::count(const Object& object, std::int64_t sign) {

@@ -1,9 +1,14 @@
 // The objects of one container in one shard, merged by version.
 //
 // Any thread inside its lane may call any method. Only changes take the table's lock.
+//
+// The index keeps the top of each position apart from the key. The hashes that share it are a
+// *cell*. An object whose key does not hash to its cell is a *stray*: the key is corrupt, and may
+// have been any of that cell. table_strays.cpp deals with them.
 #pragma once
 
 #include <atomic>
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -23,11 +28,21 @@ struct HashRange {
   std::uint64_t last = UINT64_MAX;
 
   static HashRange of_shard(protocol::ShardIndex shard, std::uint32_t shard_count);
+
+  bool contains(std::uint64_t hash) const { return hash - first <= last - first; }
+  int stretch() const { return std::countl_zero(last - first); }
+  /// The number of the hash's cell, and the hashes of a cell.
+  std::uint32_t cell_of(std::uint64_t hash) const {
+    return ((hash - first) << stretch()) >> Leaf::kOffsetBits;
+  }
+  HashRange cell(std::uint32_t number) const;
 };
 
 struct HashedObject {
   std::uint64_t hash;
   const Object* object;
+  /// Then `hash` is one of its cell, at which `find` gives it for its corrupt key.
+  bool stray = false;
 };
 
 class Table {
@@ -86,7 +101,23 @@ class Table {
     return search(index_.place_of(position_of(hash)), key).object;
   }
 
-  /// Applies the write if it is newer than what the table holds, or with `force`.
+  /// For a read. Where there is no such key, it gives a live stray of the key's cell, if any.
+  const Object* find_or_stray(std::uint64_t hash, std::string_view key) const {
+    const Found found = search(index_.place_of(position_of(hash)), key);
+    return may_be_stray(found) ? look_among_strays(hash, key) : found.object;
+  }
+  /// Gives this key back to a stray that has its checksum or `version`. Returns whether it did.
+  bool restore_key(Lane& lane, std::uint64_t hash, std::string_view key,
+                   std::optional<protocol::Version> version = {});
+  /// The same for whichever key is one bit away from the stray's.
+  bool guess_key(Lane& lane, const HashedObject& stray);
+  /// Takes over another copy's stray. `write.hash` is one of its cell.
+  Change add_stray(Lane& lane, const Write& write);
+  /// Whether a stray may be left whose key has been written again, and so is counted twice.
+  bool has_had_strays() const { return has_had_strays_.load(std::memory_order_acquire); }
+
+  /// Applies the write if it is newer than what the table holds, or a sound copy of a corrupt
+  /// object, or with `force`.
   Change merge(Lane& lane, const Write& write, bool force = false);
   /// Removes the key's tombstone if that is no newer than `version`.
   void forget(Lane& lane, std::uint64_t hash, std::string_view key, protocol::Version version);
@@ -94,7 +125,8 @@ class Table {
   void remove(Lane& lane, std::uint64_t hash, std::string_view key);
 
   /// Lists up to about 50 objects and tombstones, from `from_hash` on, in order. Returns the hash
-  /// to go on from. An object that is present throughout a scan is listed exactly once.
+  /// to go on from. An object that is present throughout a scan is listed exactly once. The
+  /// strays of `from_hash`'s cell are all listed, and so may have a lower hash.
   std::optional<std::uint64_t> scan(std::uint64_t from_hash, std::vector<HashedObject>& out) const;
 
   std::uint64_t hash_of(std::string_view key) const { return protocol::key_hash(seed_, key); }
@@ -111,6 +143,8 @@ class Table {
   struct Found {
     Leaf::Entry* entry = nullptr;
     Object* object = nullptr;
+    /// With no entry: whether another key's had the same tag.
+    bool near_miss = false;
   };
 
   Table(Store& store, std::uint64_t seed, HashRange range);
@@ -122,11 +156,27 @@ class Table {
       match = object;
       return object->key() == key;
     });
-    return {entry, entry != nullptr ? match : nullptr};
+    return entry != nullptr ? Found{entry, match} : Found{.near_miss = match != nullptr};
   }
+  std::optional<Index::Place> make_room(Lane& lane, std::uint64_t position);
   Change merge_locked(Lane& lane, const Write& write, bool force);
   void remove_locked(Lane& lane, std::uint64_t hash, Found found);
+  void note_version(protocol::Version version);
   void count(const Object& object, std::int64_t sign);
+
+  // In table_strays.cpp.
+  bool may_be_stray(const Found& found) const {
+    return found.object == nullptr && (found.near_miss || has_had_strays());
+  }
+  bool is_stray(std::uint64_t key_hash, std::uint64_t position) const {
+    return !range_.contains(key_hash) || range_.cell_of(key_hash) != position >> Leaf::kOffsetBits;
+  }
+  Found find_stray(std::uint64_t position, absl::FunctionRef<bool(const Object&)> suits) const;
+  const Object* look_among_strays(std::uint64_t hash, std::string_view key) const;
+  bool restore_key_locked(Lane& lane, std::uint64_t hash, std::string_view key,
+                          std::optional<protocol::Version> version);
+  /// Where the object goes when the index needs more of its position than its entry has.
+  std::uint64_t full_position(const Index::Placed& placed);
 
   /// Moves the slot if it is in use here, and returns its size if so.
   std::size_t move(Lane& lane, Slot* slot);
@@ -137,7 +187,8 @@ class Table {
 
   // What a read needs fills the first cache line.
   const HashRange range_;
-  const int stretch_;
+  const std::uint8_t stretch_;
+  std::atomic<bool> has_had_strays_{false};
   const TableId id_;
   Index index_;
   const std::uint64_t seed_;

@@ -1,0 +1,89 @@
+// How a shard's copy takes what a fill has pulled corrupt.
+//
+// It keeps such an object as it came, so that the key reads as lost and not as absent, until
+// another copy gives a sound one.
+#include <algorithm>
+#include <mutex>
+
+#include "protocol/checksum.hpp"
+#include "server/replica/shard_copy.hpp"
+
+namespace farheap::server {
+
+using protocol::DataStatus;
+
+std::vector<HashedObject> ShardCopy::list_objects(protocol::ContainerId container,
+                                                  HashRange hashes) const {
+  std::vector<HashedObject> within;
+  const Table* table = tables_ ? tables_->find(container) : nullptr;
+  if (table == nullptr) return within;
+  std::vector<HashedObject> listed;
+  for (std::optional next = hashes.first; next && *next <= hashes.last;) {
+    next = table->scan(*next, listed);
+    for (const HashedObject& found : listed) {
+      if (found.hash <= hashes.last) within.push_back(found);
+    }
+  }
+  return within;
+}
+
+std::optional<HashedObject> ShardCopy::find_corrupt(const Damage& damage) const {
+  for (const HashedObject& found : list_objects(damage.container, damage.hashes)) {
+    if (found.object->version() != damage.version) continue;
+    if (found.stray || !is_sound(found.hash, *found.object)) return found;
+  }
+  return std::nullopt;
+}
+
+bool ShardCopy::holds_corrupt(const Damage& damage) {
+  const std::lock_guard hold(lock_);
+  return find_corrupt(damage).has_value();
+}
+
+Applied ShardCopy::remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return {DataStatus::kStale};
+  Applied applied;
+  if (const std::optional<HashedObject> found = find_corrupt(damage)) {
+    Table& table = *tables_->find(damage.container);
+    count_growth(-static_cast<std::int64_t>(found->object->footprint()), applied);
+    table.remove(lane, found->hash, found->object->key());
+    if (table.empty()) lane.discard(take_table(lane, damage.container, applied));
+  }
+  return applied;
+}
+
+Applied ShardCopy::fill_stray(Lane& lane, std::uint64_t generation, ContainerWrite stray,
+                              const Room& room) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return {DataStatus::kStale};
+  Write& write = stray.write;
+  const auto bytes = protocol::footprint(write.key.size(), write.value.size());
+  if (!room.for_any || static_cast<std::int64_t>(bytes) > room.growth_bytes) {
+    return {DataStatus::kNoSpace};
+  }
+  if (write.version > saved_) {
+    pulled_unsaved_through_ = std::max(pulled_unsaved_through_, write.version);
+  }
+  // This copy may have the key already, in that version or another.
+  Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
+  for (const HashedObject& found :
+       list_objects(stray.container, range_.cell(range_.cell_of(write.hash)))) {
+    if (found.object->version() == write.version) return {};
+    if (found.stray || write.checksum != protocol::object_checksum(found.hash, write.value))
+      continue;
+    write.hash = found.hash;
+    write.key = found.object->key();
+    merge(lane, stray, merging);
+    return merging.applied;
+  }
+  // A tombstone is kept too, so that another copy is asked for its key.
+  Applied& applied = merging.applied;
+  if (was_dropped(stray)) return applied;
+  const Table::Change made = table_for(lane, stray.container, applied).add_stray(lane, write);
+  if (made.outcome != Table::Outcome::kApplied) applied.status = DataStatus::kBadRequest;
+  count_growth(made.footprint_bytes, applied);
+  return applied;
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,112 @@
+// How a table finds objects whose keys are corrupt, and gives them their keys back.
+//
+// A checksum starts from the key's hash, so a stray with a sound value knows its key when it sees
+// it. So does any stray that is shown its own version. A stray stays in its entry. Where the index
+// needs more of a position than that gives, it goes to the start of its cell.
+#include <climits>
+#include <mutex>
+#include <string>
+
+#include "base/check.hpp"
+#include "server/store/table.hpp"
+
+namespace farheap::server {
+namespace {
+
+std::uint64_t cell_start(std::uint64_t position) {
+  return position >> Leaf::kOffsetBits << Leaf::kOffsetBits;
+}
+
+}  // namespace
+
+std::uint64_t Table::full_position(const Index::Placed& placed) {
+  const std::uint64_t hash = hash_of(placed.object->key());
+  if (!is_stray(hash, placed.position)) return position_of(hash);
+  has_had_strays_ = true;
+  return cell_start(placed.position);
+}
+
+Table::Found Table::find_stray(std::uint64_t position,
+                               absl::FunctionRef<bool(const Object&)> suits) const {
+  Found found;
+  for (const std::uint64_t at : {position, cell_start(position)}) {
+    found.entry = index_.probe(index_.place_of(at), [&](Object* object) {
+      found.object = object;
+      return is_stray(hash_of(object->key()), position) && suits(*object);
+    });
+    if (found.entry != nullptr) return found;
+  }
+  return {};
+}
+
+const Object* Table::look_among_strays(std::uint64_t hash, std::string_view key) const {
+  const Found stray =
+      find_stray(position_of(hash), [](const Object& object) { return !object.erased(); });
+  // A key that is being restored appears before its stray goes.
+  const Object* restored = find(hash, key);
+  return restored != nullptr ? restored : stray.object;
+}
+
+bool Table::restore_key(Lane& lane, std::uint64_t hash, std::string_view key,
+                        std::optional<protocol::Version> version) {
+  const std::lock_guard hold(lock_);
+  return !closed_ && may_be_stray(search(index_.place_of(position_of(hash)), key)) &&
+         restore_key_locked(lane, hash, key, version);
+}
+
+bool Table::restore_key_locked(Lane& lane, std::uint64_t hash, std::string_view key,
+                               std::optional<protocol::Version> version) {
+  const std::uint64_t position = position_of(hash);
+  const auto is_its = [&](const Object& object) {
+    const bool its = object.key().size() == key.size() &&
+                     (object.version() == version || has_checksum_of(hash, object));
+    if (!its) has_had_strays_ = true;
+    return its;
+  };
+  Object* const stray = find_stray(position, is_its).object;
+  if (stray == nullptr) return false;
+  const auto is_stray_itself = [stray](const Object* object) { return object == stray; };
+
+  const Index::Place place = index_.place_of(position);
+  if (Leaf::Entry* entry = index_.probe(place, is_stray_itself)) {
+    index_.replace(place, *entry, stray->copy_as(lane, key));
+  } else {
+    const std::optional<Index::Place> room = make_room(lane, position);
+    if (!room) return false;
+    index_.insert(*room, stray->copy_as(lane, key));
+    entry = index_.probe(index_.place_of(cell_start(position)), is_stray_itself);
+    FARHEAP_CHECK(entry != nullptr);
+    index_.remove(lane, cell_start(position), *entry);
+  }
+  lane.retire(static_cast<Slot*>(stray));
+  return true;
+}
+
+bool Table::guess_key(Lane& lane, const HashedObject& stray) {
+  std::string key(stray.object->key());
+  for (char& byte : key) {
+    const char stored = byte;
+    for (int bit = 0; bit < CHAR_BIT; ++bit) {
+      byte = static_cast<char>(stored ^ (1 << bit));
+      const std::uint64_t hash = hash_of(key);
+      if (!is_stray(hash, position_of(stray.hash)) && restore_key(lane, hash, key)) return true;
+    }
+    byte = stored;
+  }
+  return false;
+}
+
+Table::Change Table::add_stray(Lane& lane, const Write& write) {
+  const std::lock_guard hold(lock_);
+  const std::uint64_t position = cell_start(position_of(write.hash));
+  const std::optional<Index::Place> room = make_room(lane, position);
+  if (!room) return {Outcome::kTooManyCollisions};
+  has_had_strays_ = true;
+  const Object* object = Object::make(lane, id_, write);
+  count(*object, 1);
+  note_version(write.version);
+  index_.insert(*room, object);
+  return {Outcome::kApplied, static_cast<std::int64_t>(object->footprint())};
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,204 @@
+// Keys and values that change in a server's memory: in reads, in walks and in fills.
+#include "protocol/checksum.hpp"
+#include "protocol/corrupt_key.hpp"
+#include "server/replica_fixture.hpp"
+#include "server/store_fixture.hpp"
+
+namespace farheap::server {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::DataStatus;
+using protocol::FillState;
+
+/// As failing memory would. A mask of one bit can be guessed.
+void flip_bits(std::string_view bytes, char mask = 0x55) {
+  *const_cast<char*>(bytes.data()) ^= mask;  // NOLINT(*-const-cast)
+}
+
+class Damaged : public ReplicaTest {
+ protected:
+  static constexpr std::size_t kKeys = 100;
+
+  Damaged() {
+    std::vector<Change> changes;
+    changes.reserve(kKeys);
+    for (std::size_t i = 0; i < kKeys; ++i) changes.push_back({"key" + std::to_string(i), "value"});
+    save({1, 2}, changes);
+  }
+
+  void save(const std::vector<protocol::ServerId>& members, const std::vector<Change>& changes) {
+    for (const protocol::ServerId member : members) {
+      TestOwner owner = owner_at(member);
+      ASSERT_EQ(owner.write(next_, changes), DataStatus::kOk);
+      owner.write(0, {}, next_ + changes.size() - 1);
+    }
+    next_ += changes.size();
+  }
+
+  const Object& stored(protocol::ServerId id, std::string_view key) {
+    const Table& table = *server(id).holdings.find(kHeap)->shard(0).held()->find(kContainer);
+    return *table.find(table.hash_of(key), key);
+  }
+  void spoil_key(protocol::ServerId id, std::string_view key, char mask = 0x55) {
+    flip_bits(stored(id, key).key(), mask);
+  }
+  void spoil_value(protocol::ServerId id, std::string_view key) {
+    stored(id, key).visit_value([](std::string_view part) { flip_bits(part); });
+  }
+
+  /// What an owner makes of this copy's answer.
+  std::string verdict(protocol::ServerId id, const std::string& key) {
+    const auto result =
+        owner_at(id).ask_for<protocol::ReadResult>(protocol::Read{0, kContainer, key});
+    if (!result.object) return "absent";
+    const std::string_view value = result.object->value;
+    const bool sound =
+        result.object->checksum == protocol::object_checksum(kHeap, kContainer, key, value);
+    return sound ? std::string(value) : "corrupt";
+  }
+
+  /// How many keys a scan lists. Empty if it is refused for a corrupt key.
+  std::optional<std::size_t> listed(protocol::ServerId id) {
+    TestOwner owner = owner_at(id);
+    std::size_t count = 0;
+    for (std::optional<std::uint64_t> from = 0; from;) {
+      const auto reply = owner.ask(protocol::Scan{0, kContainer, *from, true});
+      if (const auto* refusal = std::get_if<protocol::Refusal>(&reply)) {
+        EXPECT_EQ(refusal->reason, protocol::kCorruptKeyReason);
+        return std::nullopt;
+      }
+      const auto& page = std::get<protocol::ScanResult>(reply);
+      for (const protocol::ScanItem& item : page.items) EXPECT_TRUE(item.key.starts_with("key"));
+      count += page.items.size();
+      from = page.next_hash;
+    }
+    return count;
+  }
+
+  void begin_move() {
+    set_members({{1}, {2}, filling(3, 2)});
+    publish();
+  }
+  void finish_fill(Duration time = 2s) {
+    run_for(time);
+    ASSERT_EQ(fill_state(3), FillState::kDone);
+    shard().ousted.clear();
+    set_members({{3}, {4}});
+    publish({3});
+  }
+
+ private:
+  std::uint64_t next_ = 1;
+};
+
+TEST_F(Damaged, AKeyIsNeverAbsentAndAReadRestoresIt) {
+  spoil_key(1, "key7");
+  EXPECT_EQ(owner_at(1).read_datagram("key7"), protocol::ReadStatus::kFound);
+  EXPECT_EQ(listed(1), std::nullopt);
+  EXPECT_EQ(verdict(1, "key7"), "value");
+  EXPECT_EQ(listed(1), kKeys);
+}
+
+TEST_F(Damaged, AWalkRestoresAKeyWithOneFlippedBit) {
+  spoil_key(1, "key7", 4);
+  EXPECT_EQ(listed(1), kKeys);
+}
+
+TEST_F(Damaged, AKeyThatIsWrittenOrErasedAgainLeavesNothingBehind) {
+  spoil_key(1, "key7");
+  spoil_key(1, "key8");
+  save({1, 2}, {{"key7", "newer"}, {"key8"}});
+  EXPECT_EQ(verdict(1, "key7"), "newer");
+  EXPECT_EQ(verdict(1, "key8"), "absent");
+  EXPECT_EQ(listed(1), kKeys - 1);
+  EXPECT_EQ(used_bytes(1), used_bytes(2));
+}
+
+TEST_F(Damaged, AKeyAndItsValueAreMendedByVersion) {
+  spoil_value(1, "key7");
+  spoil_key(1, "key7");
+  EXPECT_EQ(verdict(1, "key7"), "corrupt");
+  const auto sound =
+      owner_at(2).ask_for<protocol::ReadResult>(protocol::Read{0, kContainer, "key7"});
+  owner_at(1).ask(protocol::Mend{0, {1, kKeys}, sound.object.value_or(protocol::StoredObject{})});
+  EXPECT_EQ(verdict(1, "key7"), "value");
+  EXPECT_EQ(owner_at(1).ask_for<protocol::CountResult>(protocol::Count{0, kContainer}).objects,
+            kKeys);
+}
+
+TEST_F(Damaged, AnObjectThatCannotBeToldFromItsSuccessorIsNeitherCountedNorMoved) {
+  spoil_value(2, "key7");
+  spoil_key(2, "key7");
+  save({1, 2}, {{"key7", "newer"}});
+  EXPECT_EQ(owner_at(2).status_of(protocol::Count{0, kContainer}), DataStatus::kNotServed);
+  begin_move();
+  finish_fill();
+  EXPECT_EQ(verdict(3, "key7"), "newer");
+  EXPECT_EQ(listed(3), kKeys);
+}
+
+TEST_F(Damaged, AMoveWaitsForTheOtherMemberAndTakesItsSoundObjects) {
+  spoil_value(2, "key7");
+  spoil_key(2, "key8");
+  spoil_value(1, "key9");
+  server(1).paused = true;
+  begin_move();
+  run_for(6s);
+  EXPECT_EQ(fill_state(3), FillState::kRunning);
+  server(1).paused = false;
+  finish_fill();
+  EXPECT_EQ(listed(3), kKeys);
+  for (const char* key : {"key7", "key8", "key9"}) EXPECT_EQ(verdict(3, key), "value");
+}
+
+TEST_F(Damaged, ARepairTakesSoundObjectsFromAnOustedCopyButNoOlderOnes) {
+  shard().ousted = {{1, 0, record.epoch + 1}};
+  set_members({{2}, {4}});
+  publish();
+  save({2}, {{"key9", "newer"}});
+  for (const char* key : {"key7", "key9"}) spoil_value(2, key);
+  spoil_key(2, "key8");
+  set_members({{2}, filling(3, 2)});
+  publish();
+  finish_fill();
+  EXPECT_EQ(listed(3), kKeys);
+  EXPECT_EQ(verdict(3, "key7"), "value");
+  EXPECT_EQ(verdict(3, "key9"), "corrupt");
+}
+
+TEST_F(Damaged, ARepairWithNoSoundCopyCarriesTheDamage) {
+  spoil_value(2, "key7");
+  spoil_key(2, "key8");
+  spoil_value(2, "key9");
+  spoil_key(2, "key9");
+  spoil_key(2, "key10");
+  server(1).paused = true;
+  shard().ousted = {{1, 0, record.epoch + 1}};
+  set_members({{2}, filling(3, 2)});
+  publish({2, 3});
+  save({3}, {{"key10"}});
+  finish_fill(5s);
+  EXPECT_EQ(listed(3), std::nullopt);
+  EXPECT_EQ(verdict(3, "key7"), "corrupt");
+  EXPECT_EQ(verdict(3, "key8"), "value");
+  EXPECT_EQ(verdict(3, "key9"), "corrupt");
+  EXPECT_EQ(verdict(3, "key10"), "absent");
+}
+
+TEST(Strays, AreFoundAfterTheIndexHasGrownByALevel) {
+  TestTable stored;
+  Table& table = *stored.table;
+  const std::uint64_t hash = table.hash_of("old");
+  table.merge(stored.lane(),
+              {hash, "old", "value", {1, 0}, protocol::object_checksum(hash, "value")});
+  flip_bits(table.find(hash, "old")->key());
+  for (int i = 0; i < 100'000; ++i) stored.put(std::to_string(i), "");
+  EXPECT_NE(table.find_or_stray(hash, "old"), nullptr);
+  EXPECT_TRUE(table.restore_key(stored.lane(), hash, "old"));
+  EXPECT_EQ(stored.get("old"), "value");
+  EXPECT_EQ(table.live_count(), 100'001U);
+}
+
+}  // namespace
+}  // namespace farheap::server
