@@ -13,12 +13,21 @@
 #include "farheap/errors.hpp"
 
 namespace farheap::cli {
+namespace {
 
-transport::Credentials load_secret(const Access& access) {
+transport::Credentials read_secret(const Access& access) {
   if (!access.secret_file.empty()) return transport::Credentials::load(access.secret_file);
   const std::filesystem::path local = cluster::Layout{kClusterFolder}.secret_file();
   if (std::filesystem::exists(local)) return transport::Credentials::load(local);
   throw InvalidArgument("no pool secret was given: use --secret-file, or set FARHEAP_SECRET_FILE");
+}
+
+}  // namespace
+
+// A process runs one command, and a pipe can be read only once.
+transport::Credentials load_secret(const Access& access) {
+  static const transport::Credentials kSecret = read_secret(access);
+  return kSecret;
 }
 
 std::string find_pool(const Access& access) {

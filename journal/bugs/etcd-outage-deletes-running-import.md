@@ -9,6 +9,11 @@ leader deletes it. No link hangs: the importer answers every ping, so a heartbea
 (src/coordinator/coordinator.cpp:91), but goes on judging owners by their silence (remove_abandoned_imports,
 src/coordinator/leader.cpp:118).
 
-**Fix.** None yet.
+**Fix.** The fix of running-import-deleted-after-leader-hangs cured it. An owner whose heartbeat no leader accepts shows
+itself to its servers, and the leader takes their word.
 
-**Test.** `tests/known_bugs/etcd-outage-deletes-running-import`, which is expected to fail.
+**Test.** `Backup.AnImportThatWaitsForInputOutlivesAStallOfEtcd`, which fails on 0.3.0.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -10,6 +10,10 @@ import is lost. The window is one etcd transaction. The case widens it by stalli
 which clears `draft` (src/coordinator/catalog.cpp:161). So seal() does not rebuild the list of servers
 (catalog.cpp:266), which lacks the new one.
 
-**Fix.** None yet.
+**Fix.** `Catalog::rename` edits the draft, as any other change does. Only records that come from servers are adopted.
 
-**Test.** `tests/known_bugs/import-ending-in-a-move-aborts-the-leader`, which is expected to fail.
+**Test.** `Removal.AnImportMayEndJustAsOneOfItsShardsStartsToMove`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,10 @@ says so.
 **Cause**, with lines as in 0.3.0: a first member's span starts at zero, so src/coordinator/shard_review.cpp:102 finds a
 gap in an empty shard.
 
-**Fix.** None yet.
+**Fix.** The fix of whole-ousted-copy-is-not-used cured it: an epoch in which nothing can have been saved needs no copy.
 
-**Test.** `tests/known_bugs/new-heap-on-two-dead-servers-is-lost`, which is expected to fail.
+**Test.** `LastCopy.OfAHeapThatItsServersNeverSawIsEmpty`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -10,6 +10,12 @@ message came". It shows as silent, and the pool as DEGRADED. The same follows a 
 release (src/server/net/control_link.cpp:138-140). ReportSlow, ReportBadPath and SetAside from programs are new messages
 too.
 
-**Fix.** None yet.
+**Fix.** A server sends load reports on a link only once a ping on it has been accepted, which only a leader of 0.4 or
+later does. Programs are still upgraded last, so their newer reports meet no such coordinator.
 
-**Test.** `tests/known_bugs/old-coordinator-drops-every-busy-new-server`, which is expected to fail.
+**Test.** `OldCoordinator.GetsNoLoadReportUntilItShowsThatItIsNew`.
+
+**Cost.** Under a coordinator of 0.3, a newer server reports no load, so none is spread from it until the coordinators
+are upgraded.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,10 @@ drain`, after it has started the drain. A key that comes in two writes is refuse
 **Cause**, with lines as in 0.3.0: each call loads the file again (apps/farheap/operator_session.cpp:35), and
 Credentials::load reads only once (src/transport/credentials.cpp:85).
 
-**Fix.** None yet.
+**Fix.** A command reads the secret once, and a key file is read to its end.
 
-**Test.** `tests/known_bugs/secret-from-a-pipe-fails-midway`, which is expected to fail.
+**Test.** `Operator.TheSecretMayComeThroughASlowPipe`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -11,6 +11,10 @@ syncs slow.
 the patience at each answer). It times out, but is applied. The retry finds its own claim, and so reads no entries, and
 Election::step_applied (src/coordinator/election.cpp:119) asks again with a new claim, which again has 1 s.
 
-**Fix.** None yet.
+**Fix.** Only a prompt answer resets the patience. A slow one shows that the next request needs as much.
 
-**Test.** `tests/known_bugs/slow-etcd-never-gets-a-leader`, which is expected to fail.
+**Test.** `Etcd.StaysPatientWhileItsAnswersAreSlow`.
+
+**Cost.** After a slow spell, a stalled member is left up to 3 s later, until one answer has been prompt.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,11 @@ and stays that far over its quota once the repair has ended. Each further failur
 **Cause**, with lines as in 0.3.0: divide_quotas (src/coordinator/allowances.cpp:114-126) counts only what live servers
 report. divide_pool, just above, also counts the copies that are missing.
 
-**Fix.** None yet.
+**Fix.** A quota counts the copies that are missing, as the pool's limit does. One function gives both what a heap lacks
+and what it has in surplus.
 
-**Test.** `tests/known_bugs/tenant-passes-its-quota-in-a-repair`, which is expected to fail.
+**Test.** `Spaces.AQuotaCountsTheCopiesThatARepairHasYetToMake`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

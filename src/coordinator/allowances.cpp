@@ -114,11 +114,11 @@ void Allowances::divide_pool() {
 void Allowances::divide_quotas() {
   const auto& quotas = pool_.catalog.quotas();
   std::erase_if(tenant_rations_, [&](const auto& entry) { return !quotas.contains(entry.first); });
-  std::map<std::string_view, std::uint64_t> surplus;
+  std::map<std::string_view, PendingBytes> pending;
   for (const HeapId id : pool_.unsettled) {
     const Heap* heap = pool_.catalog.find(id);
     if (heap != nullptr && quotas.contains(heap->record.tenant)) {
-      surplus[heap->record.tenant] += surplus_bytes(pool_, *heap);
+      add_pending(pool_, *heap, pending[heap->record.tenant]);
     }
   }
   for (const auto& [tenant, quota] : quotas) {
@@ -128,8 +128,8 @@ void Allowances::divide_quotas() {
       if (found == account.tenants.end()) continue;
       demands.push_back({id, found->second.committed_bytes, quota});
     }
-    tenant_rations_[tenant].divide(quota + std::min(surplus[tenant], UINT64_MAX - quota), demands,
-                                   pool_.now);
+    const std::uint64_t most = quota + std::min(pending[tenant].outgoing, UINT64_MAX - quota);
+    tenant_rations_[tenant].divide(excess(most, pending[tenant].incoming), demands, pool_.now);
   }
 }
 

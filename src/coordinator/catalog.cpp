@@ -138,6 +138,12 @@ HeapRecord& Catalog::edit(Heap& heap) {
   return record;
 }
 
+void Catalog::rename(Heap& heap, std::string name) {
+  unname(heap);
+  edit(heap).name = std::move(name);
+  names_.emplace(std::pair(heap.record.tenant, heap.record.name), heap.id());
+}
+
 void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
   if (shard == heap.record.shards[index]) return;
   HeapRecord& record = edit(heap);
@@ -190,6 +196,10 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
 
 void Catalog::uninstall(Heap& heap) {
   for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, -1);
+  unname(heap);
+}
+
+void Catalog::unname(const Heap& heap) {
   const auto [first, last] = names_.equal_range({heap.record.tenant, heap.record.name});
   const auto at = std::find_if(first, last, [&](const auto& at) { return at.second == heap.id(); });
   if (at != last) names_.erase(at);

@@ -111,8 +111,9 @@ class Catalog {
   const std::multimap<std::pair<std::string, std::string>, HeapId>& names() const { return names_; }
 
   Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
-  /// For changes to anything but the shards.
+  /// For changes to anything but the name and the shards.
   HeapRecord& edit(Heap& heap);
+  void rename(Heap& heap, std::string name);
   void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
   void remove(Heap& heap);
   /// Stores a record as it is, in place of any other for its heap.
@@ -140,6 +141,7 @@ class Catalog {
  private:
   Heap& install(HeapRecord record, Instant now);
   void uninstall(Heap& heap);
+  void unname(const Heap& heap);
   void count_copies(HeapId heap, const protocol::Shard& shard, int step);
   void enqueue(Heap& heap);
   void enqueue(std::string key, std::string value);

@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "base/system_error.hpp"
 
 namespace farheap::coordinator {
@@ -172,12 +173,14 @@ std::string EtcdClient::post(const std::string& path, const std::string& body) {
   curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &answer);
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, error.data());
+  const Instant started = Clock::now();
   const CURLcode result = curl_easy_perform(curl);
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, nullptr);
   long status = 0;
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
   if (result == CURLE_OK && status == 200) {
-    failures_ = 0;
+    // A slow answer shows that the next request needs as much patience.
+    if (Clock::now() - started < std::chrono::milliseconds(kTimeoutMs / 2)) failures_ = 0;
     return answer;
   }
   ++failures_;

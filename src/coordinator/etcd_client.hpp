@@ -44,7 +44,7 @@ class EtcdClient {
   EtcdOptions options_;
   std::unique_ptr<void, CurlDeleter> curl_;
   std::size_t endpoint_ = 0;
-  std::size_t failures_ = 0;  // In a row.
+  std::size_t failures_ = 0;  // Since the last prompt answer.
   std::uint64_t writes_since_compaction_ = 0;
 };
 

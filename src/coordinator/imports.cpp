@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "coordinator/ownership.hpp"
@@ -31,12 +30,6 @@ std::string new_unfinished_name(Pool& pool) {
 
 bool is_unfinished_name(const std::string& name) {
   return name.size() == kUnfinishedNameBytes && name.starts_with(kUnfinishedPrefix);
-}
-
-void rename_import(Pool& pool, Heap& heap, const std::string& name) {
-  HeapRecord renamed = pool.catalog.edit(heap);
-  renamed.name = name;
-  pool.catalog.adopt(std::move(renamed), pool.now);
 }
 
 bool remove_abandoned_imports(Pool& pool) {

@@ -13,8 +13,6 @@ namespace farheap::coordinator {
 /// Each is different, so that an import never finds what another has left.
 std::string new_unfinished_name(Pool& pool);
 bool is_unfinished_name(const std::string& name);
-/// Gives the heap the name that it is to have. Its owner keeps it.
-void rename_import(Pool& pool, Heap& heap, const std::string& name);
 
 /// Call it at each tick. True if it removed any.
 bool remove_abandoned_imports(Pool& pool);

@@ -213,7 +213,7 @@ class OperatorDesk::Call {
       wait_for_every_name();
       wait_for(reason_to_doubt(pool_, heap));
       check_name_is_free(heap.record.tenant, name);
-      rename_import(pool_, heap, name);
+      pool_.catalog.rename(heap, name);
     }
     answer_when_stored(Json::object());
   }

@@ -124,11 +124,14 @@ Space measure_space(Roster& roster, const Server* leaver) {
   return space;
 }
 
-std::uint64_t surplus_bytes(Pool& pool, const Heap& heap) {
-  std::uint64_t surplus = 0;
+void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
+  const auto is_whole = [&](const protocol::Member& member) {
+    return member.complete() && pool.roster.at(member.server).up();
+  };
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
-    if (shard.members.size() == 2 && shard.ousted.empty()) continue;
+    const auto whole_copies = std::ranges::count_if(shard.members, is_whole);
+    if (whole_copies == 2 && shard.members.size() == 2 && shard.ousted.empty()) continue;
     std::uint64_t total = 0;
     std::uint64_t largest = 0;
     for (const auto& named : heap.record.servers) {
@@ -139,9 +142,9 @@ std::uint64_t surplus_bytes(Pool& pool, const Heap& heap) {
       total += bytes;
       largest = std::max(largest, bytes);
     }
-    surplus += excess(total, 2 * largest);
+    pending.outgoing += excess(total, 2 * largest);
+    if (whole_copies < 2 && !shard.lost) pending.incoming += excess(2 * largest, total);
   }
-  return surplus;
 }
 
 PendingBytes measure_pending(Pool& pool) {

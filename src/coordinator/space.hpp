@@ -36,7 +36,7 @@ struct PendingBytes {
 
 PendingBytes measure_pending(Pool& pool);
 
-/// What the heap takes beyond two copies of each shard, while moves and repairs run.
-std::uint64_t surplus_bytes(Pool& pool, const Heap& heap);
+/// Adds what the heap lacks of two copies of each shard, and what it takes beyond them.
+void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending);
 
 }  // namespace farheap::coordinator

@@ -8,7 +8,9 @@
 #include <openssl/hmac.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
+#include <memory>
 #include <vector>
 
 #include "base/check.hpp"
@@ -81,11 +83,12 @@ Credentials Credentials::parse(std::string_view text) {
 Credentials Credentials::load(const std::filesystem::path& path) {
   const std::string failure = "cannot read the key file " + path.string();
   std::array<char, kMaxFileBytes> text{};
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const ssize_t length = file ? read(file.get(), text.data(), text.size()) : -1;
-  if (length < 0) throw_errno<InvalidArgument>(failure);
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file) throw_errno<InvalidArgument>(failure);
+  const std::size_t length = std::fread(text.data(), 1, text.size(), file.get());
+  if (std::ferror(file.get()) != 0) throw_errno<InvalidArgument>(failure);
   try {
-    return parse({text.data(), static_cast<std::size_t>(length)});
+    return parse({text.data(), length});
   } catch (const InvalidArgument& error) {
     throw InvalidArgument(failure + ": " + error.what());
   }

@@ -267,6 +267,19 @@ TEST_F(Backup, AnImportOutlivesItsCoordinatorAndAServer) {
   expect_filled(3000);
 }
 
+TEST_F(Backup, AnImportThatWaitsForInputOutlivesAStallOfEtcd) {
+  fill(3000);
+  export_test_heap();
+  succeed({"heap", "remove", "test"});
+  StalledImport import(*this, "test");
+  pool().pause(NodeKind::kEtcd, 0);
+  std::this_thread::sleep_for(8s);
+  pool().resume(NodeKind::kEtcd, 0);
+  pool().wait_until_healthy();
+  ASSERT_EQ(import.finish(), 0) << contents_of(path("log"));
+  expect_filled(3000);
+}
+
 TEST_F(Backup, AnImportGivesWayToAHeapThatTookItsNameMeanwhile) {
   fill(3000);
   export_test_heap();

@@ -125,6 +125,15 @@ TEST_F(Operator, ATenantGetsAKeyAndStaysWithinItsQuota) {
   theirs.close();
 }
 
+TEST_F(Operator, TheSecretMayComeThroughASlowPipe) {
+  const std::string script = R"((head -c 30 "$1"; sleep 0.3; tail -c +31 "$1") |
+      "$2" tenant quota default 1GiB --pool "$3" --secret-file /dev/stdin)";
+  const Outcome outcome = run({"/bin/sh", "-c", script, "sh", pool().secret_file(),
+                               cluster::sibling_program("farheap"), pool().pool()});
+  EXPECT_EQ(outcome.status, 0) << outcome.output;
+  EXPECT_THAT(farheap({"tenant", "list"}).output, HasSubstr("1 GiB"));
+}
+
 TEST_F(Operator, OnlyThePoolsSecretGivesAnyAnswer) {
   const std::string other = pool().folder() / "other.secret";
   ASSERT_EQ(farheap({"key", "new", other}).status, 0);

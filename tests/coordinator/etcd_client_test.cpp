@@ -2,6 +2,7 @@
 #include "coordinator/etcd_client.hpp"
 
 #include <random>
+#include <thread>
 
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
@@ -26,12 +27,13 @@ class Etcd : public testing::PoolTest {
   }
 
   /// As a coordinator does, since a busy machine can outlast any one try.
-  static StoreReply apply(EtcdClient& client, const StoreRequest& request) {
+  static StoreReply apply(EtcdClient& client, const StoreRequest& request, int most_tries = 5) {
     for (int tries = 1;; ++tries) {
       try {
         return client.apply(request);
       } catch (const Unavailable&) {
-        if (tries == 5) throw;
+        if (tries == most_tries) throw;
+        std::this_thread::sleep_for(std::chrono::milliseconds(50));
       }
     }
   }
@@ -79,6 +81,23 @@ TEST_F(Etcd, MovesOnFromAMemberThatIsDown) {
   EtcdClient client(two);
   EXPECT_THROW(client.apply({}), Unavailable);
   EXPECT_EQ(apply(client, {.new_claim = "mine"}).claim, "mine");
+}
+
+TEST_F(Etcd, StaysPatientWhileItsAnswersAreSlow) {
+  EtcdClient client(options());
+  pool().kill(NodeKind::kEtcd, 0);
+  for (int tries = 0; tries < 3; ++tries) ASSERT_THROW(client.apply({}), Unavailable);
+  pool().restart(NodeKind::kEtcd, 0);
+  EtcdClient other(options());
+  apply(other, {}, 600);
+  for (int request = 0; request < 2; ++request) {
+    pool().pause(NodeKind::kEtcd, 0);
+    const std::jthread slow_disk([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+      pool().resume(NodeKind::kEtcd, 0);
+    });
+    EXPECT_NO_THROW(client.apply({}));
+  }
 }
 
 TEST_F(Etcd, TakesAnEndpointThatEndsInASlash) {

@@ -90,6 +90,24 @@ TEST_F(Removal, AnImportStaysWhileItsOwnerIsConnected) {
   EXPECT_TRUE(record(unfinished).removed);
 }
 
+TEST_F(Removal, AnImportMayEndJustAsOneOfItsShardsStartsToMove) {
+  const auto started = call("heap.start_import", {{"tenant", "default"}, {"name", "b"}});
+  const HeapId imported = open(nlohmann::json::parse(started.body)["heap"]);
+  for (ModelServer& model : servers) model.sees_owners = true;
+  add_server();
+  run_for(kTickInterval * 2);
+  nodes[0].reaches_store = false;
+  run_for(500ms);  // A step is now stuck on its way, so what follows stays a draft.
+  send(OperatorCall{"server.drain", R"({"server": "server-1"})"}, kOperator);
+  run_for(500ms);
+  const nlohmann::json arguments{{"id", hex_id(imported)}, {"name", "b"}};
+  send(OperatorCall{"heap.finish_import", arguments.dump()}, kOperator);
+  nodes[0].reaches_store = true;
+  run_for(5s);
+  EXPECT_EQ(record(imported).name, "b");
+  EXPECT_FALSE(members(imported).contains(1));
+}
+
 TEST_F(Removal, ByIdCanBeRepeatedAndTouchesNoOtherHeap) {
   const HeapId namesake = open(hex_id(heap));
   const nlohmann::json arguments{{"heap", hex_id(heap)}, {"id", hex_id(heap)}, {"force", true}};

@@ -105,6 +105,20 @@ TEST_F(Spaces, OneFullServerInAPoolWithRoomShedsShards) {
   EXPECT_LT(server(full).used_bytes(sizes) + 4096, server(full).allowance.limit_bytes);
 }
 
+TEST_F(Spaces, AQuotaCountsTheCopiesThatARepairHasYetToMake) {
+  start(3);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 128 * kMiB}});
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  const protocol::ReportFull refusal{.owner = owner(heap), .server = 2, .bytes = 4096};
+  ASSERT_EQ(insist(refusal).verdict, Verdict::kPoolFull);
+  for (ModelServer& model : servers) model.fills = protocol::FillState::kRunning;
+  kill(1);
+  run_for(2s);
+  ASSERT_LT(status().used_bytes, 100 * kMiB);
+  EXPECT_EQ(insist(refusal).verdict, Verdict::kPoolFull);
+}
+
 TEST_F(Spaces, AQuotaBindsOneTenantAndOutlivesTheCoordinator) {
   start(4);
   call("tenant.quota", {{"tenant", "default"}, {"bytes", 128 * kMiB}});

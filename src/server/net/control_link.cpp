@@ -87,7 +87,11 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
     broadcast(protocol::encode_control(rolls_.held().value_or(*roll)));
   } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
     // A ping is answered at once, and none follows a request to stop.
-    if (std::exchange(link.pinged, false) || !stop_ || !rolls_.obeys(link.term)) return;
+    if (std::exchange(link.pinged, false)) {
+      link.takes_load = link.takes_load || reply->verdict == protocol::Verdict::kOk;
+      return;
+    }
+    if (!stop_ || !rolls_.obeys(link.term)) return;
     stop_->answered(*reply);
     follow_stop_request();
   } else if (rolls_.obeys(link.term) || !protocol::is_leaders_order(message)) {
@@ -121,7 +125,7 @@ void ControlLink::join(Link& link) {
   link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
   link.term = 0;
   link.joined = ever_joined_ = true;
-  link.complained = link.pinged = false;
+  link.complained = link.pinged = link.takes_load = false;
   link.silent_beats = 0;
   ++linked_count_;
 }
@@ -140,9 +144,21 @@ void ControlLink::check_life(Link& link) {
   if (!link.joined) return;
   if (++link.silent_beats >= kHungAfterBeats) {
     lose(link, "it does not answer");
-  } else if (link.silent_beats >= kPingAfterBeats && !stop_ && !std::exchange(link.pinged, true)) {
-    // Any answer will do, even that of a release that has no such call.
-    link.connection->send(protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
+  } else if (link.silent_beats >= kPingAfterBeats) {
+    ping(link);  // Any answer will do, even that of a release that has no such call.
+  }
+}
+
+void ControlLink::ping(Link& link) {
+  if (stop_ || std::exchange(link.pinged, true)) return;
+  link.connection->send(protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
+}
+
+// A coordinator of release 0.2 would hang up. Only a leader that knows the report accepts a ping.
+void ControlLink::report_load(const protocol::LoadReport& load) {
+  const std::string frame = protocol::encode_control(load);
+  for (Link& link : links_) {
+    if (link.joined) link.takes_load ? link.connection->send(frame) : ping(link);
   }
 }
 
@@ -151,9 +167,7 @@ void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbea
 void ControlLink::beat_on_time() {
   TimeSlicer give_way;
   broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now(), give_way)));
-  if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
-    broadcast(protocol::encode_control(*load));
-  }
+  if (const auto load = reporter_.load_report(Clock::now(), give_way)) report_load(*load);
   for (Link& link : links_) check_life(link);
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));

@@ -47,6 +47,7 @@ class ControlLink {
     /// Counted in heartbeats, so that this process's own pauses blame nobody.
     unsigned silent_beats = 0;
     bool pinged = false;
+    bool takes_load = false;
     bool joined = false;
     bool complained = false;
   };
@@ -56,6 +57,8 @@ class ControlLink {
   void lose(Link& link, const std::string& why);
   void receive(Link& link, protocol::ControlMessage message);
   void check_life(Link& link);
+  void ping(Link& link);
+  void report_load(const protocol::LoadReport& load);
   void beat();
   void beat_on_time();
   void follow_stop_request();
