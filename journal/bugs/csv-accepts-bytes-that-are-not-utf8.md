@@ -8,6 +8,10 @@ with no error. Strict readers refuse the file that results, and export_arrow han
 **Cause**, with lines as in 0.3.0: the check is glibc's iconv from UTF-8 to UTF-8, which takes all 31 bits
 (src/containers/frame/csv/text_input.cpp:50-52).
 
-**Fix.** None yet.
+**Fix.** The check uses Boost.Locale's decoder, which is strict and needs only a header.
 
-**Test.** `tests/known_bugs/csv-accepts-bytes-that-are-not-utf8`, which is expected to fail.
+**Test.** `CsvTest.RefusesAllThatIsNotStrictlyUtf8`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,11 @@ The format is accepted, and every fraction is dropped with no error and no note.
 **Cause**, with lines as in 0.3.0: %s is among the sound fields (src/containers/frame/csv/time_format.cpp:14), but
 absl::ParseTime ignores all other fields once it has seen %s.
 
-**Fix.** None yet.
+**Fix.** The fraction is read by a second parse, with `%Y` in the place of `%s`. A format that has `%s` beside a field
+that Abseil would ignore is refused. A cell between -1 and 0 is an error, because Abseil refuses `-0`.
 
-**Test.** `tests/known_bugs/csv-epoch-format-drops-the-fraction`, which is expected to fail.
+**Test.** `CsvCellsTest.AnEpochFormatReadsItsFraction`.
+
+**Cost.** Two parses for each cell of such a format.
+
+**Tried and failed.** Nothing.

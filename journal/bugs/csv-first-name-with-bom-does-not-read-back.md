@@ -8,6 +8,12 @@ The frame's own CSV then cannot be loaded into a frame with the same schema.
 **Cause**, with lines as in 0.3.0: needs_quotes (src/containers/frame/csv/writer.cpp:30) leaves the name bare, and
 text_input.cpp:75 strips the mark.
 
-**Fix.** None yet.
+**Fix.** The writer quotes any text that starts with U+FEFF, which covers the first cell of a file with no header too. A
+header that names the frame's columns exactly is also no longer searched for formula guards, which mixed up the names
+`=a` and `'=a`.
 
-**Test.** `tests/known_bugs/csv-first-name-with-bom-does-not-read-back`, which is expected to fail.
+**Test.** `CsvRoundTripTest.AByteOrderMarkThatStartsTheTextIsKept` and `RandomFramesReadBackTheSame`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,11 @@ is refused.
 **Cause**, with lines as in 0.3.0: absl::ParseTime (src/containers/frame/csv/time_format.cpp:48) normalises second 60,
 and clears the fraction.
 
-**Fix.** None yet.
+**Fix.** A second of 60 or 61 is refused, as it is with no format. Abseil does not say that it met one, so a time at the
+start of a minute whose text has those digits is parsed again with 59 in their place.
 
-**Test.** `tests/known_bugs/csv-format-drops-fraction-of-leap-second`, which is expected to fail.
+**Test.** `CsvCellsTest.AFormatRefusesALeapSecond`.
+
+**Cost.** A file with `23:59:60` needs that column as text.
+
+**Tried and failed.** Nothing.

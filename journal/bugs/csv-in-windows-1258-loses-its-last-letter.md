@@ -8,6 +8,11 @@ its last letter, with no error: "Ha Noi" loads as "Ha No". A last cell of one le
 **Cause**, with lines as in 0.3.0: these converters hold a letter back in case an accent follows, and the end of the
 text never flushes them with iconv(cd, nullptr, ...) (src/containers/frame/csv/text_input.cpp:33,72).
 
-**Fix.** None yet.
+**Fix.** The converter is flushed at the end of the text. It also goes on when its output is full, which a letter that
+was held back can cause.
 
-**Test.** `tests/known_bugs/csv-in-windows-1258-loses-its-last-letter`, which is expected to fail.
+**Test.** `CsvTest.KeepsALastLetterThatAnAccentCouldFollow`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,11 @@ such as 3,5. They load as 1.2 and 2750, with no note.
 **Cause**, with lines as in 0.3.0: src/containers/frame/csv/inference.cpp:114 takes the first grouping that fits, which
 is the comma, though the point fits too. It ignores the marks that other columns show.
 
-**Fix.** None yet.
+**Fix.** If either mark could be the decimal one, the file's other columns decide. If they show nothing, the column is
+text with a note, except between commas, where a point starts a fraction.
 
-**Test.** `tests/known_bugs/csv-mixed-marks-read-as-english`, which is expected to fail.
+**Test.** `CsvCellsTest.TwoMarksThatCouldSwapRolesFollowTheOtherColumns`.
+
+**Cost.** Such a column may need the option `decimal`.
+
+**Tried and failed.** Nothing.

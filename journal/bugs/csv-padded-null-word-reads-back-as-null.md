@@ -9,6 +9,11 @@ read_csv, the second is null, with no error and no note.
 (src/containers/frame/csv/writer.cpp:42-47), and the reader trims before it compares (cells.cpp:105). The quoted "NA"
 makes the column look like one of R's.
 
-**Fix.** None yet.
+**Fix.** The writer and the reader share `NullWords`, and both trim first. A column of only quoted spaces is text too,
+where it was nulls.
 
-**Test.** `tests/known_bugs/csv-padded-null-word-reads-back-as-null`, which is expected to fail.
+**Test.** `CsvRoundTripTest.TextThatLooksLikeANullStaysText` and `RandomFramesReadBackTheSame`.
+
+**Cost.** A few more strings are quoted.
+
+**Tried and failed.** Nothing.

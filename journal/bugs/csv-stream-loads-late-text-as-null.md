@@ -9,6 +9,11 @@ note.
 **Cause**, with lines as in 0.3.0: src/containers/frame/csv/reader.cpp:59 keeps the first rows' guess, kQuotedText, and
 BlockParser::push (block_parser.cpp:69) never checks text against it.
 
-**Fix.** None yet.
+**Fix.** A guess that a column quotes all its text is a doubt, since any later row can overturn it. The stream keeps its
+copy, and loads as a file does.
 
-**Test.** `tests/known_bugs/csv-stream-loads-late-text-as-null`, which is expected to fail.
+**Test.** `CsvCellsTest.LateTextInAStreamHasASayInWhatANullWordIs`.
+
+**Cost.** Such a stream takes room in the pool for its copy until the load ends.
+
+**Tried and failed.** Nothing.

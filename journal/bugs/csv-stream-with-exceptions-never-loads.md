@@ -8,6 +8,11 @@ failed open, always throws std::ios_base::failure ("basic_ios::clear: iostream e
 **Cause**, with lines as in 0.3.0: the last istream::read is short, which sets failbit
 (src/containers/frame/csv/csv_source.cpp:25).
 
-**Fix.** None yet.
+**Fix.** The reader takes bytes from the stream's buffer, and turns that buffer's exceptions into `Error`. The writer
+turns `ios_base::failure` into `Error` too.
 
-**Test.** `tests/known_bugs/csv-stream-with-exceptions-never-loads`, which is expected to fail.
+**Test.** `CsvTest.AStreamsExceptionMaskChangesNothing`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,11 @@ numbers, "nan(abc)" becomes null likewise.
 **Cause**, with lines as in 0.3.0: fast_float takes "nan" and "nan(...)" in any case
 (src/containers/frame/csv/numbers.cpp:76-79), and a NaN is stored as null.
 
-**Fix.** None yet.
+**Fix.** The number parser refuses a NaN, so only `null_words` makes a null. `-nan` and `-NaN`, which C prints, go with
+`nan` and `NaN`.
 
-**Test.** `tests/known_bugs/csv-word-nan-loads-as-null`, which is expected to fail.
+**Test.** `CsvCellsTest.OnlyANullWordIsNotANumber`.
+
+**Cost.** A file that has `NAN` for no value needs it in `null_words`. The note or the error names the cell.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,13 @@
 **Cause**, with lines as in 0.3.0: symlink_status treats a link like a pipe
 (src/containers/frame/csv/writer.cpp:183-187).
 
-**Fix.** None yet.
+**Fix.** `write_whole_file` follows links to the file that they lead to, even one that does not exist yet, writes a
+draft beside it, syncs the draft and renames it. Links in `/proc`, such as the one behind `/dev/stdout`, stand for open
+files, and are still written through.
 
-**Test.** `tests/known_bugs/write-csv-truncates-linked-file`, which is expected to fail.
+**Test.** `CsvRoundTripTest.AFileBehindLinksIsReplacedOnlyOnceTheNewOneIsComplete` and
+`ALinkToAnOpenFileIsWrittenThrough`.
+
+**Cost.** One `fsync` for each file. The folder of a link's target must be writable.
+
+**Tried and failed.** Nothing.

@@ -227,5 +227,57 @@ TEST_F(CsvCellsTest, WhateverWasWrittenLoadsAgain) {
   EXPECT_EQ(text.str(), "a\ncaf\xE9\n");
 }
 
+TEST_F(CsvCellsTest, AnEpochFormatReadsItsFraction) {
+  EXPECT_EQ(column({"1700000000.250000", "1700000060.000001", "-1.5", "0.25", "60.0"}, ',',
+                   {.timestamp_formats = {{"a", "%s.%f"}}}),
+            (Row{Timestamp(1'700'000'000'250ms), Timestamp(1'700'000'060s + 1us),
+                 Timestamp(-1500ms), Timestamp(250ms), Timestamp(60s)}));
+  EXPECT_EQ(column({"60 +0100"}, ',', {.timestamp_format = "%s %z"}), Row{Timestamp(60s)});
+  for (const std::string cell : {"1.0000001", "-0.25"}) {
+    EXPECT_THAT(fault("t\n" + cell, {.timestamp_formats = {{"t", "%s.%f"}}}),
+                StartsWith("line 2: "));
+  }
+  for (const char* format : {"%s%f", "%s %H", "%s.%E*S"}) {
+    EXPECT_THAT(fault("t\n", {.timestamp_format = format}), HasSubstr("the timestamp format"));
+  }
+}
+
+TEST_F(CsvCellsTest, AFormatRefusesALeapSecond) {
+  for (const char* format : {"%d/%m/%Y %H:%M:%S.%f", "%d/%m/%Y %T.%f"}) {
+    for (const std::string time : {"23:59:60.5", "23:59:60.0", "10:15:60.60", "10:15:61.0"}) {
+      EXPECT_THAT(fault("t\n31/12/2016 " + time, {.timestamp_formats = {{"t", format}}}),
+                  StartsWith("line 2: "));
+    }
+    EXPECT_EQ(column({"31/12/1960 10:06:00.60"}, ',', {.timestamp_format = format}),
+              Row{at(1960y / 12 / 31, 10h + 6min + 600ms)});
+  }
+}
+
+TEST_F(CsvCellsTest, OnlyANullWordIsNotANumber) {
+  EXPECT_EQ(rows("province\nNan\n")[0], Row{"Nan"});
+  EXPECT_EQ(rows("a\n1.5\nnan(abc)\n")[1], Row{"nan(abc)"});
+  EXPECT_EQ(rows("a\n1.5\nnan\n", {.null_words = {}})[1], Row{"nan"});
+  EXPECT_TRUE(same_rows(rows("a\n1.5\nNaN\n-nan\n"), {{1.5}, {Cell{}}, {Cell{}}}));
+}
+
+TEST_F(CsvCellsTest, TwoMarksThatCouldSwapRolesFollowTheOtherColumns) {
+  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3,5\n2,750;4\n"), {{1200.0, 3.5}, {2.75, 4.0}}));
+  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3.5\n2,750;4\n"), {{1.2, 3.5}, {2750.0, 4.0}}));
+  EXPECT_EQ(column({"1.200", "2,750"}), (Row{1.2, 2750.0}));
+  EXPECT_EQ(column({"1.200", "2,750"}, ';', {.decimal = ','}), (Row{1200.0, 2.75}));
+  expect_text({"1.200", "2,750"}, ';');
+  expect_text({"1.200", "2,750"}, '\t');
+}
+
+TEST_F(CsvCellsTest, LateTextInAStreamHasASayInWhatANullWordIs) {
+  const std::string start = "\"id\",\"country\"\n0,NA\n" + repeat("100000,\n", 40'000);
+  const CsvReadOptions typed{
+      .types = {{"id", ColumnType::kInt64}, {"country", ColumnType::kString}}};
+  const Table bare = rows(start + "1,US\n2,NA\n", typed);
+  EXPECT_EQ(bare.front(), (Row{0, "NA"}));
+  EXPECT_EQ(bare.back(), (Row{2, "NA"}));
+  EXPECT_EQ(rows(start + "1,\"US\"\n2,NA\n", typed).back(), (Row{2, {}}));
+}
+
 }  // namespace
 }  // namespace farheap::testing

@@ -213,5 +213,43 @@ TEST_F(CsvTest, WritesWhatReadsBackExactlyAndReportsProgress) {
   EXPECT_THROW(write_csv(frame, pool().folder() / "none" / "out.csv"), Error);
 }
 
+TEST_F(CsvTest, KeepsALastLetterThatAnAccentCouldFollow) {
+  EXPECT_EQ(rows("city\nHa Noi", {.encoding = "WINDOWS-1258"})[0], Row{"Ha Noi"});
+  EXPECT_EQ(rows("a,b\n1,\xE0", {.encoding = "WINDOWS-1255"})[0], (Row{1, "\u05D0"}));
+  EXPECT_THAT(fault("title", {.encoding = "WINDOWS-1258", .skip_lines = 1}),
+              HasSubstr("before any header"));
+}
+
+TEST_F(CsvTest, RefusesAllThatIsNotStrictlyUtf8) {
+  for (const std::string bytes : {"\xF4\x90\x80\x80", "\xF5\x80\x80\x80", "\xF8\x88\x80\x80\x80",
+                                  "\xED\xA0\x80", "\xC0\xAF", "\x80", "\xE2\x82"}) {
+    EXPECT_THAT(fault("a\nx" + bytes), StartsWith("line 2: this is not UTF-8"));
+    const DataFrame raw = load("a\nx" + bytes, {.raw_bytes = true});
+    std::ostringstream text;
+    EXPECT_THAT(refusal([&] { write_csv(raw, text); }), HasSubstr("not UTF-8"));
+  }
+  const std::string sound = repeat("\U0010FFFF語", 200);
+  EXPECT_EQ(rows("a\n" + sound)[0], Row{sound});
+}
+
+TEST_F(CsvTest, AStreamsExceptionMaskChangesNothing) {
+  struct Broken : std::streambuf {
+    int_type underflow() override { throw std::ios_base::failure("the disk failed"); }
+  } broken;
+  auto frame = heap().temporary<DataFrame>();
+  for (const auto mask : {std::ios::goodbit, std::ios::failbit | std::ios::badbit,
+                          std::ios::eofbit | std::ios::failbit}) {
+    std::istringstream sound("a\n1\n2\n");
+    sound.exceptions(mask);
+    EXPECT_EQ(read_csv(frame, sound).rows, 2);
+    EXPECT_EQ(sound.exceptions(), mask);
+
+    std::iostream failing(&broken);
+    failing.exceptions(mask);
+    EXPECT_THROW(read_csv(frame, failing), Error);
+    EXPECT_THROW(write_csv(frame, failing), Error);
+  }
+}
+
 }  // namespace
 }  // namespace farheap::testing

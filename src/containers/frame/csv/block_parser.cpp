@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace farheap::frame {
 namespace {
 
@@ -9,6 +11,12 @@ Readings readings_wanted(const CsvColumn& column) {
   const Readings text = column.quotes_text ? set_of(Reading::kQuotedText) : 0;
   if (!column.type) return (kEveryReading & ~kTextReadings) | text;
   return column.type == ColumnType::kString ? text : readings_of(*column.type);
+}
+
+bool is_marked_null_row(const Record& record) {
+  return record.cells[0] == kNullRowMark && !record.is_quoted(0) &&
+         std::ranges::all_of(record.cells.begin() + 1, record.cells.end(),
+                             [](std::string_view cell) { return cell.data() == nullptr; });
 }
 
 }  // namespace
@@ -51,6 +59,7 @@ CsvSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Visi
                                 "and the options `delimiter` and `skip_lines`",
                                 record.size(), columns_.size()));
     }
+    if (is_marked_null_row(record)) record.cells[0] = {};
     visit(record);
     ++summary.rows;
   }

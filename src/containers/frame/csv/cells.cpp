@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
-#include <algorithm>
 #include <optional>
 
 #include "containers/frame/timestamp_text.hpp"
@@ -50,17 +49,12 @@ CellValue classify_time(std::string_view text) {
 
 }  // namespace
 
-CellParser::CellParser(const CsvReadOptions& options) : options_(options), numbers_(options) {
-  for (const std::string& word : options.null_words) may_be_null_word_[first_byte(word)] = true;
-  // Besides digits and signs: "inf", "nan", "true", "false" and the months.
+CellParser::CellParser(const CsvReadOptions& options)
+    : options_(options), numbers_(options), null_words_(options.null_words) {
+  // Besides digits and signs: "inf", "true", "false" and the months.
   for (const char c : std::string_view("0123456789+-.,iInNtTfFJjMmAaSsOoDd")) {
     may_be_value_[static_cast<unsigned char>(c)] = true;
   }
-}
-
-bool CellParser::is_null_word(std::string_view text) const {
-  return may_be_null_word_[first_byte(text)] &&
-         std::ranges::find(options_.null_words, text) != options_.null_words.end();
 }
 
 inline CellValue CellParser::classify_unformatted(std::string_view text) const {
@@ -76,10 +70,11 @@ inline CellValue CellParser::classify_unformatted(std::string_view text) const {
 }
 
 CellValue CellParser::classify(std::string_view text, bool quoted, const TimeFormat* format) const {
+  const bool quotes_something = quoted && !text.empty();
   text = trim(text);
-  if (text.empty() || is_null_word(text)) {
+  if (text.empty() || null_words_.contains(text)) {
     const Readings all = (kEveryReading & ~kNumberReadings) | numbers_.allowed();
-    return {all & ~(quoted && !text.empty() ? set_of(Reading::kMissing) : 0)};
+    return {all & ~(quotes_something ? set_of(Reading::kMissing) : 0)};
   }
   CellValue value = classify_unformatted(text);
   if (format != nullptr) {
@@ -102,7 +97,7 @@ void CellParser::push_text(std::string_view text, bool quoted, Reading reading,
                            Column& column) const {
   const bool may_be_null =
       !quoted && (reading == Reading::kQuotedText || options_.null_words_in_strings);
-  if (text.data() == nullptr || (may_be_null && is_null_word(trim(text)))) {
+  if (text.data() == nullptr || (may_be_null && null_words_.contains(trim(text)))) {
     return column.push_null();
   }
   column.push_text(unguarded(text));

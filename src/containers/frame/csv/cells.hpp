@@ -4,6 +4,7 @@
 #include <array>
 #include <string_view>
 
+#include "containers/frame/csv/nulls.hpp"
 #include "containers/frame/csv/numbers.hpp"
 #include "containers/frame/csv/readings.hpp"
 #include "containers/frame/csv/time_format.hpp"
@@ -38,13 +39,12 @@ class CellParser {
   std::string_view unguarded(std::string_view text) const;
 
  private:
-  bool is_null_word(std::string_view text) const;
   CellValue classify_unformatted(std::string_view text) const;
 
   const CsvReadOptions& options_;
   NumberParser numbers_;
+  NullWords null_words_;
   /// By a cell's first byte, which settles most of them.
-  std::array<bool, 256> may_be_null_word_{};
   std::array<bool, 256> may_be_value_{};
 };
 

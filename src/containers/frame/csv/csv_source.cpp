@@ -8,6 +8,23 @@
 #include "farheap/errors.hpp"
 
 namespace farheap::frame {
+namespace {
+
+/// Goes round the stream, for which a short read is a failure that it may be set to throw for.
+std::size_t read_buffer(std::istream& input, char* out, std::size_t bytes) {
+  if (input.eof()) return 0;
+  if (input.fail()) throw Error("reading the CSV text failed");
+  std::size_t got = 0;
+  try {
+    got = static_cast<std::size_t>(input.rdbuf()->sgetn(out, static_cast<std::streamsize>(bytes)));
+  } catch (const std::exception& cause) {
+    throw Error(std::string("reading the CSV text failed: ") + cause.what());
+  }
+  if (got < bytes) input.setstate(std::ios::eofbit & ~input.exceptions());
+  return got;
+}
+
+}  // namespace
 
 CsvSource::CsvSource(std::istream& input, std::optional<std::uint64_t> file_bytes,
                      const ObjectSpace& neighbour)
@@ -19,12 +36,12 @@ void CsvSource::read(std::size_t bytes, std::string& out) {
   // Whole chunks, so that chunk n of the copy starts at n times their size.
   bytes = (bytes + kMaxChunkBytes - 1) / kMaxChunkBytes * kMaxChunkBytes;
   if (replaying_) return read_copy(bytes, out);
-  if (input_.eof()) return;
+  if (ended_) return;
   const std::size_t before = out.size();
   out.resize(before + bytes);
-  input_.read(&out[before], static_cast<std::streamsize>(bytes));
-  if (input_.fail() && !input_.eof()) throw Error("reading the CSV text failed");
-  out.resize(before + static_cast<std::size_t>(input_.gcount()));
+  const std::size_t got = read_buffer(input_, &out[before], bytes);
+  out.resize(before + got);
+  ended_ = got < bytes;
   for (std::string_view rest = std::string_view(out).substr(before); !rest.empty();) {
     const std::string_view chunk = rest.substr(0, kMaxChunkBytes);
     if (copy_) copy_->put(Extent().key(position_ / kMaxChunkBytes), chunk, Access::kOnce);
@@ -37,6 +54,7 @@ void CsvSource::rewind() {
   total_bytes_ = std::exchange(position_, 0);
   replaying_ = copy_.has_value();
   if (replaying_) return;
+  ended_ = false;
   input_.clear();
   if (!input_.seekg(0)) throw Error("reading the CSV text a second time failed");
 }

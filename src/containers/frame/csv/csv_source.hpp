@@ -39,6 +39,7 @@ class CsvSource {
   std::uint64_t position_ = 0;
   /// The key of each chunk is its position.
   std::optional<ObjectSpace> copy_;
+  bool ended_ = false;
   bool replaying_ = false;
 };
 

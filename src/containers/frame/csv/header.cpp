@@ -16,9 +16,7 @@ constexpr std::size_t kFirstBlockBytes = std::size_t{96} << 10;
 using Places = absl::flat_hash_map<std::string, std::size_t>;
 
 bool is_quoted_needlessly(const Record& record, std::size_t cell) {
-  const std::string_view text = record.cells[cell];
-  return record.is_quoted(cell) && !text.empty() && trim(text) == text &&
-         text.find_first_of("\",;\t|\r\n") == std::string_view::npos;
+  return record.is_quoted(cell) && quotes_are_needless(record.cells[cell]);
 }
 
 /// The second "x" becomes "x_2", unless another column has that name.
@@ -45,13 +43,15 @@ std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
   }
   std::vector<CsvColumn> columns;
   std::size_t named = 0;
+  const bool unguarded = std::ranges::all_of(
+      header.cells, [&](std::string_view text) { return places.contains(std::string(text)); });
   for (std::size_t cell = 0; cell < header.size(); ++cell) {
     const std::string_view text = header.cells[cell];
     std::string name(trim(cells.unguarded(text)));
     named += header.is_null(cell) ? 0 : 1;
     if (name.empty()) name = fmt::format("column_{}", cell + 1);
     // The frame's own names are known as `write_csv` writes them.
-    for (const std::string_view spelling : {without_formula_guard(text), text}) {
+    for (const std::string_view spelling : {unguarded ? text : without_formula_guard(text), text}) {
       if (places.contains(std::string(spelling))) {
         name = spelling;
         break;

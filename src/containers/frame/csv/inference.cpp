@@ -111,6 +111,11 @@ class ColumnJudge {
       return !semicolons && only_points ? grouped_by(Grouping::kComma) : std::nullopt;
     }
     using enum Grouping;
+    if (grouped_by(kComma) && grouped_by(kPoint)) {
+      // As with 1.200 above 2,750, either mark could be the decimal one.
+      if (only_commas) return grouped_by(kPoint);
+      return only_points || (delimiter_ == ',' && !shown.comma) ? grouped_by(kComma) : std::nullopt;
+    }
     for (const Grouping grouping : {kComma, kPoint, kNoBreak, kSpace, kApostrophe, kOther}) {
       const std::optional<Reading> reading = grouped_by(grouping);
       if (!reading) continue;
@@ -185,8 +190,8 @@ void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& co
   std::string hint;
   if (type == ColumnType::kTimestamp && column.time_format) {
     hint = fmt::format(
-        " and whose format is {:?}; %Y needs four digits, %Z needs UTC, GMT or an offset, and a "
-        "fraction must end at microseconds",
+        " and whose format is {:?}; %Y needs four digits, %Z needs UTC, GMT or an offset, seconds "
+        "end at 59, and a fraction must end at microseconds",
         column.time_format->text());
   } else if (type == ColumnType::kTimestamp) {
     hint = "; set the option `timestamp_format` or `timestamp_formats`";

@@ -76,7 +76,9 @@ CellValue parse_plain(std::string_view number) {
   const auto [end, error] = fast_float::from_chars_advanced(
       bare.begin(), bare.end(), value.real,
       fast_float::parse_options(fast_float::chars_format::general, mark == ',' ? ',' : '.'));
-  if (error != std::errc() || end != bare.end() || is_out_of_range(value.real, magnitude) ||
+  // Only `null_words` says which spellings of NaN mean no value.
+  if (error != std::errc() || end != bare.end() || std::isnan(value.real) ||
+      is_out_of_range(value.real, magnitude) ||
       (digits >= kLeastCheckedDigits && !keeps_digits(value.real, magnitude, digits))) {
     return {};
   }

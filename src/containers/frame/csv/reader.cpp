@@ -56,7 +56,9 @@ class Loader {
   CsvSummary run() {
     const std::optional<CsvFormat> guess = guess_format();
     const bool typed = std::ranges::all_of(columns_, [](auto& c) { return c.type.has_value(); });
-    if (typed && guess && source_.keeps_copy() && blocks_->delimiter() == ',') {
+    // Any later text with no quotes would turn the null words above it into text.
+    const bool settled = guess && std::ranges::count(*guess, Reading::kQuotedText) == 0;
+    if (typed && settled && source_.keeps_copy() && blocks_->delimiter() == ',') {
       // To spare the pool, the first rows settle the format, and a later one that differs fails.
       source_.keep_no_copy();
       convert(*guess);

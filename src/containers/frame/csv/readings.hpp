@@ -31,7 +31,7 @@ enum class Reading : std::uint8_t {
   /// The time format fits, but for a short year, a zone's name or too fine a fraction.
   kNearlyTime,
   kBlank,
-  /// Blank, and not a null word in quotes.
+  /// Blank, and not a null word or spaces in quotes.
   kMissing,
 };
 

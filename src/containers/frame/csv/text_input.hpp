@@ -11,6 +11,8 @@
 
 namespace farheap::frame {
 
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
 /// Appends up to `bytes` more to `out`, and nothing only at the end.
 using ReadBytes = std::function<void(std::size_t bytes, std::string& out)>;
 
@@ -25,8 +27,13 @@ class Converter {
 
   /// Moves whole characters from `bytes` to `out`. False if it stopped at ones that are malformed.
   bool convert(std::string_view& bytes, std::string& out);
+  /// At the end of the text, adds any letter that was held back in case an accent followed.
+  bool finish(std::string& out);
 
  private:
+  /// One call of iconv. Gives its error, or zero.
+  int step(char** from, std::size_t* from_left, std::string& out);
+
   iconv_t converter_;
 };
 

@@ -1,5 +1,6 @@
 #include "containers/frame/csv/time_format.hpp"
 
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
@@ -52,6 +53,32 @@ std::optional<absl::Time> parse_as(const std::string& format, std::string_view t
   return time;
 }
 
+/// Abseil carries a second of 60 or 61 into the next minute. It has if a 59 there is just before.
+bool has_leap_second(const std::string& format, std::string_view text, absl::Time time) {
+  const std::int64_t seconds = absl::ToUnixSeconds(time);
+  const std::int64_t past_minute = (seconds % 60 + 60) % 60;
+  if (past_minute > 1) return false;
+  const std::string_view digits = past_minute == 0 ? "60" : "61";
+  for (std::size_t at = text.find(digits); at < text.size(); at = text.find(digits, at + 1)) {
+    const std::optional<absl::Time> earlier =
+        parse_as(format, std::string(text).replace(at, digits.size(), "59"));
+    if (earlier && absl::ToUnixSeconds(*earlier) == seconds - past_minute - 1) return true;
+  }
+  return false;
+}
+
+/// Abseil drops the fraction after %s. It keeps one after %Y, which takes any number too.
+std::optional<absl::Time> parse_epoch_with_fraction(const std::string& format,
+                                                    std::string_view text) {
+  const std::optional<absl::Time> whole = parse_as(format, text);
+  const std::optional<absl::Time> as_year =
+      parse_as(absl::StrReplaceAll(format, {{"%%", "%%"}, {"%s", "%Y"}}), text);
+  if (!whole || !as_year) return std::nullopt;
+  const absl::Duration fraction = absl::UTCTimeZone().At(*as_year).subsecond;
+  // Abseil refuses "-0", so the seconds always have the sign.
+  return *whole < absl::UnixEpoch() ? *whole - fraction : *whole + fraction;
+}
+
 }  // namespace
 
 TimeFormat::TimeFormat(std::string format) : format_(std::move(format)) {
@@ -62,6 +89,16 @@ TimeFormat::TimeFormat(std::string format) : format_(std::move(format)) {
     throw InvalidArgument(fmt::format(
         "the timestamp format {:?} needs both %I and %p for a 12-hour clock, or else %H", format_));
   }
+  counts_seconds_ = has('s');
+  has_fraction_ = has('f');
+  if (counts_seconds_ &&
+      (fields.find_first_not_of("%fnstZz") != std::string::npos ||
+       (has_fraction_ && exact_formats_.front().find("%s.%E") == std::string::npos))) {
+    throw InvalidArgument(fmt::format(
+        "the timestamp format {:?} has %s, so its only other fields may be a zone, and a fraction "
+        "as in %s.%f",
+        format_));
+  }
   if (!has('Z')) return;
   // Beside an offset, a zone's name adds nothing. Alone, a name such as CST has several meanings.
   for (const char* zone : {"GMT", has('z') ? "%Z" : "%Ez"}) {
@@ -71,8 +108,10 @@ TimeFormat::TimeFormat(std::string format) : format_(std::move(format)) {
 
 std::optional<Timestamp> TimeFormat::parse(std::string_view text) const {
   for (const std::string& format : exact_formats_) {
-    const std::optional<absl::Time> time = parse_as(format, text);
-    if (!time) continue;
+    const std::optional<absl::Time> time = counts_seconds_ && has_fraction_
+                                               ? parse_epoch_with_fraction(format, text)
+                                               : parse_as(format, text);
+    if (!time || (!counts_seconds_ && has_leap_second(format, text, *time))) continue;
     const std::int64_t micros = absl::ToUnixMicros(*time);
     if (absl::FromUnixMicros(micros) == *time) return Timestamp(std::chrono::microseconds(micros));
   }

@@ -27,6 +27,9 @@ class TimeFormat {
   std::string format_;
   /// One for each way to write the zone.
   std::vector<std::string> exact_formats_;
+  /// Whether it has %s, and %f.
+  bool counts_seconds_ = false;
+  bool has_fraction_ = false;
 };
 
 }  // namespace farheap::frame

@@ -1,18 +1,16 @@
 // Writes CSV. Threads format batches, and the caller writes them in order.
 //
-// A null is an empty cell, and an empty string is "". Numbers read back exactly.
-#include <absl/cleanup/cleanup.h>
+// A null is an empty cell, as nulls.hpp says, and an empty string is "". Numbers read back exactly.
 #include <csv.h>
 #include <fmt/compile.h>
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
-#include <fstream>
-#include <system_error>
+#include <ostream>
 
-#include "base/random_id.hpp"
 #include "containers/frame/csv/cells.hpp"
+#include "containers/frame/csv/nulls.hpp"
+#include "containers/frame/csv/output_file.hpp"
 #include "containers/frame/csv/text_input.hpp"
 #include "containers/frame/row_scan.hpp"
 #include "containers/frame/timestamp_text.hpp"
@@ -38,12 +36,13 @@ bool needs_quotes(std::string_view text) {
                              [](char c) { return kSpecial[static_cast<unsigned char>(c)] != 0; });
 }
 
-/// Text that a reader would take for a null, or for a line about the file.
+/// Text that a reader would take for a null, or for a sign about the file.
 bool is_reserved_word(std::string_view text) {
-  constexpr std::size_t kLongestBytes = 5;
-  if (text.size() > kLongestBytes) return false;
-  static const std::vector<std::string> null_words = CsvReadOptions().null_words;
-  return text.empty() || text.starts_with("sep=") || std::ranges::count(null_words, text) > 0;
+  static const NullWords null_words(CsvReadOptions().null_words);
+  const std::string_view word = trim(text);
+  const bool names_delimiter = text.size() <= 5 && text.starts_with("sep=");
+  return word.empty() || null_words.contains(word) || text == kNullRowMark || names_delimiter ||
+         text.starts_with(kByteOrderMark);
 }
 
 void format_text(std::string_view text, bool always_quoted, const CsvWriteOptions& options,
@@ -97,21 +96,23 @@ void format_cell(const Column& column, std::size_t row, bool always_quoted,
 struct NullRow {
   std::size_t column = 0;
   std::string_view cell = "\"\"";
-  /// In a string column, only a null word can stand for null, and only if all its text is quoted.
+  /// In a string column, a null word stands for null only if all its text is quoted.
   bool quotes_column = false;
 };
 
-NullRow choose_null_row(FrameView rows) {
+NullRow choose_null_row(FrameView rows, bool has_header) {
   const Schema schema = rows.schema();
   const auto other =
       std::ranges::find_if(schema, [](auto& f) { return f.type != ColumnType::kString; });
   if (other != schema.end()) return {static_cast<std::size_t>(other - schema.begin())};
-  if (schema.empty()) return {};
+  // More programs know NA, but our reader needs the header to show that all text is quoted.
+  const NullRow marked{0, kNullRowMark};
+  if (schema.empty() || !has_header || !quotes_are_needless(schema[0].name)) return marked;
   constexpr std::size_t kMostColumnsTested = 16;
   for (std::size_t i = 0; i < std::min(schema.size(), kMostColumnsTested); ++i) {
     rows = rows.filter(col(schema[i].name).is_null());
   }
-  return rows.size() > 0 ? NullRow{0, "NA", true} : NullRow{};
+  return rows.size() > 0 ? NullRow{0, "NA", true} : marked;
 }
 
 std::string format_rows(const Columns& columns, const NullRow& null_row,
@@ -136,6 +137,18 @@ std::string format_rows(const Columns& columns, const NullRow& null_row,
   return out;
 }
 
+/// Throws `Error`, whatever the stream's own exceptions are set to.
+void put_text(std::ostream& output, std::string_view text, bool flush) {
+  constexpr const char* kFailure = "writing the CSV text failed; is the disk full?";
+  try {
+    output.write(text.data(), std::ssize(text));
+    if (flush) output.flush();
+  } catch (const std::ios_base::failure&) {
+    throw Error(kFailure);
+  }
+  if (!output) throw Error(kFailure);
+}
+
 }  // namespace
 }  // namespace frame
 
@@ -146,12 +159,10 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   }
   const frame::Job job = unwrap(rows).start();
   const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
-  const frame::NullRow null_row = frame::choose_null_row(rows);
+  const frame::NullRow null_row = frame::choose_null_row(rows, options.header);
   CsvProgress progress;
   const auto write = [&](std::string_view text, std::size_t count, bool is_last) {
-    output.write(text.data(), std::ssize(text));
-    if (is_last) output.flush();
-    if (!output) throw Error("writing the CSV text failed; is the disk full?");
+    frame::put_text(output, text, is_last);
     progress.bytes += text.size();
     progress.rows += count;
     progress.fraction = total_rows == 0 ? 0 : 1.0 * progress.rows / (total_rows + 1);
@@ -174,29 +185,9 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
 
 std::uint64_t write_csv(const FrameView& rows, const std::filesystem::path& file,
                         const CsvWriteOptions& options) {
-  namespace fs = std::filesystem;
-  const auto fail = [&](std::error_code cause) {
-    throw Error(fmt::format("cannot write {:?}: {}", file.string(), cause.message()));
-  };
-  // A device, a pipe or a link is written through, and must not be replaced.
-  std::error_code error;
-  const fs::file_status old = fs::symlink_status(file, error);
-  const bool replace = !fs::exists(old) || fs::is_regular_file(old);
-  const fs::path draft =
-      replace ? file.parent_path() / fmt::format(".farheap-{:x}.csv", random_id()) : file;
-  std::ofstream output(draft, std::ios::binary);
-  if (!output) fail({errno, std::generic_category()});
-  const absl::Cleanup discard = [&] {
-    if (replace) fs::remove(draft, error);
-  };
-  if (fs::is_regular_file(old)) fs::permissions(draft, old.permissions(), error);
-
-  const std::uint64_t count = write_csv(rows, output, options);
-  output.close();
-  if (!output) fail({errno, std::generic_category()});
-  if (!replace) return count;
-  fs::rename(draft, file, error);
-  if (error) fail(error);
+  std::uint64_t count = 0;
+  frame::write_whole_file(file,
+                          [&](std::ostream& output) { count = write_csv(rows, output, options); });
   return count;
 }
 

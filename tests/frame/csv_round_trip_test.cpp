@@ -1,0 +1,161 @@
+// What `write_csv` wrote reads back the same, and a write that fails leaves the old file.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <bit>
+#include <cmath>
+#include <fstream>
+
+#include "frame/csv_fixture.hpp"
+
+namespace farheap::testing {
+namespace {
+
+using namespace std::string_literals;
+using enum ColumnType;
+
+/// Made of the pieces that mean something to a reader.
+std::string awkward_text(Dice& dice) {
+  static const std::vector<std::string> pieces = {
+      "NA", "NA", "null", "<NA>", "nan", "-", " ",   " ",    "\t",     "\v", ",", ",",  ";",
+      "|",  "\"", "\n",   "\r",   "x",   "é", "1.5", "sep=", "\uFEFF", "'",  "=", "\0"s};
+  std::string text;
+  for (std::uint64_t count = dice.below(4); count > 0; --count) {
+    text += pieces[dice.below(pieces.size())];
+  }
+  return text;
+}
+
+Cell awkward_cell(ColumnType type, Dice& dice) {
+  const auto whole = static_cast<std::int64_t>(dice.one_in(2) ? dice() : dice.scaled(62));
+  if (type == kString) return awkward_text(dice);
+  if (type == kInt64) return whole;
+  if (type == kBool) return dice.one_in(2);
+  if (type == kTimestamp) return Timestamp(std::chrono::microseconds(whole));
+  const double real = dice.one_in(3) ? std::bit_cast<double>(whole)
+                                     : static_cast<double>(whole) / (dice.one_in(2) ? 1000 : 16);
+  return std::isnan(real) ? -HUGE_VAL : real;
+}
+
+class CsvRoundTripTest : public CsvTest {
+ protected:
+  DataFrame frame_of(const Schema& schema, const Table& table) {
+    auto frame = heap().temporary<DataFrame>(schema);
+    frame.append(batch_of(schema, table));
+    return frame;
+  }
+  std::string written(const Schema& schema, const Table& table,
+                      const CsvWriteOptions& options = {}) {
+    std::ostringstream text;
+    write_csv(frame_of(schema, table), text, options);
+    return text.str();
+  }
+  void expect_round_trip(const Schema& schema, const Table& table,
+                         const CsvWriteOptions& options = {}) {
+    const std::string text = written(schema, table, options);
+    SCOPED_TRACE(::testing::PrintToString(text.substr(0, 500)));
+    CsvReadOptions reading{.guard_formulas = options.guard_formulas};
+    for (std::size_t i = 0; !options.header && i < schema.size(); ++i) {
+      reading.column_names.push_back(schema[i].name);
+    }
+    auto back = heap().temporary<DataFrame>(schema);
+    ASSERT_NO_THROW(append(back, text, reading));
+    EXPECT_TRUE(same_rows(table_of(back), table));
+  }
+  static std::string contents(const std::filesystem::path& file) {
+    std::ostringstream text;
+    text << std::ifstream(file).rdbuf();
+    return text.str();
+  }
+};
+
+TEST_F(CsvRoundTripTest, RandomFramesReadBackTheSame) {
+  for (std::uint64_t seed = 0; seed < 1500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Schema schema;
+    for (const std::uint64_t width = 1 + dice.below(4); schema.size() < width;) {
+      const std::string name = awkward_text(dice);
+      if (std::ranges::count(schema, name, &Field::name) > 0) continue;
+      schema.push_back({name, dice.one_in(2) ? kString : static_cast<ColumnType>(dice.below(5))});
+    }
+    Table table(dice.below(7));
+    for (Row& row : table) {
+      const bool all_null = dice.one_in(4);
+      for (const Field& field : schema) {
+        row.push_back(all_null || dice.one_in(5) ? Cell{} : awkward_cell(field.type, dice));
+      }
+    }
+    expect_round_trip(schema, table,
+                      {.delimiter = ",;\t|"[dice.below(4)],
+                       .header = !dice.one_in(4),
+                       .guard_formulas = dice.one_in(2)});
+  }
+}
+
+TEST_F(CsvRoundTripTest, RandomNumbersAndTimesReadBackWithNoTypesGiven) {
+  const Schema schema = {{"i", kInt64}, {"f", kFloat64}, {"t", kTimestamp}};
+  Dice dice(1);
+  Table table(30'000);
+  for (Row& row : table) {
+    for (const Field& field : schema) row.push_back(awkward_cell(field.type, dice));
+  }
+  EXPECT_TRUE(same_rows(rows(written(schema, table, {.delimiter = ';'})), table));
+}
+
+TEST_F(CsvRoundTripTest, ARowOfNullsNeedsNoSignFromTheOtherRows) {
+  const Table table = {{"Doe, Jane", "Oslo"}, {{}, {}}, {"Roe, John", "Lima"}};
+  const Schema schema = {{"Last, First", kString}, {"City", kString}};
+  EXPECT_TRUE(same_rows(rows(written(schema, table)), table));
+  expect_round_trip(schema, table, {.header = false});
+  EXPECT_EQ(written({{"a", kString}}, {{"x"}, {Cell{}}}), "\"a\"\n\"x\"\nNA\n");
+  EXPECT_EQ(rows("a,b\n<NA>,x\n")[0], (Row{"<NA>", "x"}));
+}
+
+TEST_F(CsvRoundTripTest, TextThatLooksLikeANullStaysText) {
+  for (const char* text : {"NA ", " null", "\vNaN", "<NA>", " "}) {
+    for (const Table& table : {Table{{"NA"}, {text}}, Table{{text}}}) {
+      EXPECT_TRUE(same_rows(rows(written({{"a", kString}}, table)), table)) << text;
+    }
+  }
+}
+
+TEST_F(CsvRoundTripTest, AByteOrderMarkThatStartsTheTextIsKept) {
+  expect_round_trip({{"\uFEFFid", kInt64}}, {{7}});
+  expect_round_trip({{"a", kString}}, {{"\uFEFFx"}}, {.header = false});
+}
+
+TEST_F(CsvRoundTripTest, AFileBehindLinksIsReplacedOnlyOnceTheNewOneIsComplete) {
+  namespace fs = std::filesystem;
+  const fs::path folder = pool().folder();
+  fs::create_directory(folder / "old");
+  fs::create_symlink("report.csv", folder / "old/current.csv");
+  fs::create_symlink("old/current.csv", folder / "latest.csv");
+  const DataFrame bad = frame_of({{"a", kString}}, {{"caf\xE9"}});
+  EXPECT_THROW(write_csv(bad, folder / "latest.csv"), InvalidArgument);
+  EXPECT_FALSE(fs::exists(folder / "old/report.csv"));
+
+  for (const std::string text : {"first", "second"}) {
+    write_csv(frame_of({{"a", kString}}, {{text}}), folder / "latest.csv");
+    EXPECT_THROW(write_csv(bad, folder / "latest.csv"), InvalidArgument);
+    EXPECT_EQ(contents(folder / "old/report.csv"), "a\n" + text + "\n");
+  }
+  EXPECT_TRUE(fs::is_symlink(folder / "latest.csv") && fs::is_symlink(folder / "old/current.csv"));
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder / "old"), {}), 2);
+
+  fs::create_symlink("loop.csv", folder / "loop.csv");
+  EXPECT_THROW(write_csv(frame_of({{"a", kInt64}}, {{1}}), folder / "loop.csv"), Error);
+}
+
+// As /dev/stdout is, when the output is redirected.
+TEST_F(CsvRoundTripTest, ALinkToAnOpenFileIsWrittenThrough) {
+  const int file = open((pool().folder() / "out").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  const std::string path = "/dev/fd/" + std::to_string(file);
+  write_csv(frame_of({{"a", kInt64}}, {{1}}), path);
+  EXPECT_EQ(contents(path), "a\n1\n");
+  close(file);
+}
+
+}  // namespace
+}  // namespace farheap::testing
