@@ -6,6 +6,11 @@
 
 **Cause**, with lines as in 0.3.0: src/containers/frame/arrow/import.cpp:98-126 has no case for it.
 
-**Fix.** None yet.
+**Fix.** The import reads the format `e`. It also skips the entries of a dictionary that no row uses, since one that a
+frame cannot hold made it refuse a sound column.
 
-**Test.** `tests/known_bugs/arrow-refuses-float16`, which is expected to fail.
+**Test.** `ArrowTest.ImportsHalfFloats` and `IgnoresADictionarysUnusedEntries`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <cstring>
 
 #include "frame/model.hpp"
@@ -101,6 +102,23 @@ TEST(ArrowTest, ImportsOtherWidthsOffsetsAndDictionaries) {
   EXPECT_THAT(refusal([&] { Foreign("tsn:", 1, {nullptr, &fine}).import(); }), HasSubstr("finer"));
   EXPECT_THAT(refusal([&] { Foreign("L", 1, {nullptr, &big}).import(); }), HasSubstr("too large"));
   EXPECT_THAT(refusal([&] { Foreign("+l", 1, {}).import(); }), HasSubstr("\"c\" has the format"));
+}
+
+TEST(ArrowTest, ImportsHalfFloats) {
+  const std::array<std::uint16_t, 6> halves = {0x3E00, 0xFBFF, 0x0001, 0x0400, 0xFC00, 0x7E00};
+  EXPECT_TRUE(same_rows(Foreign("e", 6, {nullptr, halves.data()}).import(),
+                        {{1.5}, {-65504.0}, {0x1p-24}, {0x1p-14}, {-HUGE_VAL}, {Cell{}}}));
+}
+
+TEST(ArrowTest, IgnoresADictionarysUnusedEntries) {
+  const std::array<std::uint64_t, 2> values = {UINT64_MAX, 7};
+  const std::array<std::int8_t, 2> places = {0, 1};
+  Foreign entries("L", 2, {nullptr, values.data()});
+  Foreign indices("c", 2, {nullptr, places.data()});
+  indices.schema.dictionary = &entries.schema;
+  indices.array.dictionary = &entries.array;
+  EXPECT_TRUE(same_rows(indices.import(1), {{7}}));
+  EXPECT_THAT(refusal([&] { indices.import(); }), HasSubstr("too large"));
 }
 
 }  // namespace

@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <cmath>
 #include <utility>
+#include <vector>
 
 #include "agents/columns.hpp"
 #include "farheap/arrow.hpp"
@@ -17,17 +19,19 @@ void require(bool condition, const char* fault) {
   if (!condition) throw InvalidArgument(fault);
 }
 
-/// Some consecutive rows of an array.
+/// Some consecutive rows of an array. If `used` is given, the rows that it leaves out are null.
 class Slice {
  public:
-  Slice(const ArrowArray& array, std::int64_t first, std::int64_t rows)
-      : array_(array), first_(array.offset + first), rows_(rows) {
+  Slice(const ArrowArray& array, std::int64_t first, std::int64_t rows,
+        const std::vector<bool>* used = nullptr)
+      : array_(array), first_(array.offset + first), rows_(rows), used_(used) {
     require(array.offset >= 0 && rows >= 0 && array.length >= first + rows,
             "has a wrong length or offset");
   }
 
   std::int64_t rows() const { return rows_; }
   bool is_null(std::int64_t row) const {
+    if (used_ != nullptr && !(*used_)[static_cast<std::size_t>(row)]) return true;
     return array_.null_count != 0 && array_.n_buffers > 0 && array_.buffers[0] != nullptr &&
            !bit(0, row);
   }
@@ -55,6 +59,7 @@ class Slice {
   const ArrowArray& array_;
   std::int64_t first_;
   std::int64_t rows_;
+  const std::vector<bool>* used_;
 };
 
 template <class T>
@@ -70,6 +75,19 @@ Column import_numbers(const Slice& slice) {
     }
   };
   return slice.convert(kReal ? ColumnType::kFloat64 : ColumnType::kInt64, push);
+}
+
+/// IEEE 754 binary16 has a sign, five bits of exponent and ten of fraction.
+Column import_halves(const Slice& slice) {
+  return slice.convert(ColumnType::kFloat64, [&](Column& column, std::int64_t row) {
+    const int bits = slice.value<std::uint16_t>(row);
+    const int exponent = (bits >> 10) & 0x1F;
+    const int fraction = bits & 0x3FF;
+    double value =
+        exponent == 0 ? std::ldexp(fraction, -24) : std::ldexp(fraction + 0x400, exponent - 25);
+    if (exponent == 0x1F) value = fraction == 0 ? HUGE_VAL : std::nan("");
+    column.push_float((bits & 0x8000) != 0 ? -value : value);
+  });
 }
 
 /// A unit is `multiplier` / `divisor` microseconds.
@@ -104,6 +122,7 @@ Column import_values(std::string_view format, const Slice& slice) {
   if (format == "I") return import_numbers<std::uint32_t>(slice);
   if (format == "l") return import_numbers<std::int64_t>(slice);
   if (format == "L") return import_numbers<std::uint64_t>(slice);
+  if (format == "e") return import_halves(slice);
   if (format == "f") return import_numbers<float>(slice);
   if (format == "g") return import_numbers<double>(slice);
   if (format == "u") return import_strings<std::int32_t>(slice);
@@ -126,23 +145,31 @@ Column import_values(std::string_view format, const Slice& slice) {
 }
 
 Column import_column(const ArrowSchema& schema, const ArrowArray& array, std::int64_t first,
-                     std::int64_t rows) {
+                     std::int64_t rows, const std::vector<bool>* used = nullptr) {
   require(schema.format != nullptr, "has no format");
-  Column values = import_values(schema.format, Slice(array, first, rows));
+  Column values = import_values(schema.format, Slice(array, first, rows, used));
   if (schema.dictionary == nullptr) return values;
 
-  require(array.dictionary != nullptr && values.type == ColumnType::kInt64, "has a bad dictionary");
+  require(array.dictionary != nullptr && array.dictionary->length >= 0 &&
+              values.type == ColumnType::kInt64,
+          "has a bad dictionary");
+  // An entry that no row uses may be one that a frame cannot hold.
+  std::vector<bool> in_use(static_cast<std::size_t>(array.dictionary->length));
+  for (std::size_t row = 0; row < values.size(); ++row) {
+    if (values.is_null(row)) continue;
+    const auto entry = static_cast<std::size_t>(values.ints[row]);
+    require(entry < in_use.size(), "has an index outside its dictionary");
+    in_use[entry] = true;
+  }
   const Column entries =
-      import_column(*schema.dictionary, *array.dictionary, 0, array.dictionary->length);
+      import_column(*schema.dictionary, *array.dictionary, 0, array.dictionary->length, &in_use);
   Column column{.type = entries.type};
   for (std::size_t row = 0; row < values.size(); ++row) {
     if (values.is_null(row)) {
       column.push_null();
-      continue;
+    } else {
+      agents::append_cell(column, entries, static_cast<std::size_t>(values.ints[row]));
     }
-    const auto entry = static_cast<std::size_t>(values.ints[row]);
-    require(entry < entries.size(), "has an index outside its dictionary");
-    agents::append_cell(column, entries, entry);
   }
   return column;
 }
