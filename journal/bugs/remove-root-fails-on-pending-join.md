@@ -9,6 +9,11 @@ so the frame cannot be freed. An overflow in a side gives InvalidArgument likewi
 **Cause**, with lines as in 0.3.0: AppendState::before_removal lets the error out (src/containers/frame/appender.cpp:18,
 called from src/runtime/heap/catalog.cpp:280).
 
-**Fix.** None yet.
+**Fix.** A join that fails on this last chance lets go of its sides, and keeps the error for its readers. `Unavailable`
+and `UsageError` still stop the removal, since a repeat can save the join.
 
-**Test.** `tests/known_bugs/remove-root-fails-on-pending-join`, which is expected to fail.
+**Test.** `DeferredJoinTest.AJoinThatFailsLetsItsSideBeRemovedAndKeepsTheError`.
+
+**Cost.** The removal still tries the join once, and may fill the pool for that long.
+
+**Tried and failed.** Nothing.

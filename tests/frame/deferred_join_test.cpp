@@ -111,5 +111,18 @@ TEST_F(DeferredJoinTest, ALongChainAndManyThreadsGetTheRightRows) {
   });
 }
 
+TEST_F(DeferredJoinTest, AJoinThatFailsLetsItsSideBeRemovedAndKeepsTheError) {
+  const DataFrame frame = load("sample");
+  const DataFrame failing = frame.with_column("n", col("id") * INT64_MAX).join(frame, {"id"});
+  const DataFrame nested = failing.join(frame.select({"id"}), {"id"});
+  const DataFrame sound = frame.join(frame, {"id"});
+  heap().remove_root("sample");
+  for (const DataFrame& join : {failing, nested}) {
+    EXPECT_THAT(refusal([&] { join.head(1); }), ::testing::HasSubstr("overflows"));
+    EXPECT_THAT(refusal([&] { join.size(); }), ::testing::HasSubstr("overflows"));
+  }
+  EXPECT_TRUE(same_rows_in_any_order(table_of(sound), doubled()));
+}
+
 }  // namespace
 }  // namespace farheap::testing

@@ -15,7 +15,7 @@ struct AppendState final : SpaceAttachment {
     const std::vector<std::weak_ptr<FrameReader>> waiting = readers;
     lock.unlock();
     for (const std::weak_ptr<FrameReader>& each : waiting) {
-      if (const std::shared_ptr<FrameReader> reader = each.lock()) reader->finish();
+      if (const std::shared_ptr<FrameReader> reader = each.lock()) reader->let_go();
     }
   }
 

@@ -61,10 +61,11 @@ class FrameReader {
   FrameReader& operator=(const FrameReader&) = delete;
   virtual ~FrameReader() = default;
 
-  virtual void finish() = 0;
+  /// The frame is about to be removed. If this throws, it stays.
+  virtual void let_go() = 0;
 };
 
-/// If the frame's root is removed while the reader lives, the reader finishes first.
+/// If the frame's root is removed while the reader lives, the reader lets go of it first.
 void finish_before_removal(const ObjectSpace& frame, std::weak_ptr<FrameReader> reader);
 
 /// A new temporary frame beside the job's source, with the rows that `fill` adds.

@@ -91,6 +91,7 @@ std::shared_ptr<DeferredJoin> DeferredJoin::announced(std::shared_ptr<DeferredJo
 
 Source DeferredJoin::rows() {
   const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
   if (!whole_) {
     whole_ = run(sides_.value(), spec_, result_);
     finished_ = true;
@@ -98,6 +99,22 @@ Source DeferredJoin::rows() {
     part_.reset();
   }
   return *whole_;
+}
+
+void DeferredJoin::let_go() {
+  try {
+    finish();
+  } catch (const Unavailable&) {
+    throw;  // The removal can be repeated, and the join with it.
+  } catch (const UsageError&) {
+    throw;  // This is about the caller, and not about the join.
+  } catch (const Error&) {
+    const std::scoped_lock lock(mutex_);
+    if (!sides_) return;
+    failure_ = std::current_exception();
+    sides_.reset();
+    part_.reset();
+  }
 }
 
 std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint32_t> columns) {

@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -28,7 +29,9 @@ class DeferredJoin final : public FrameReader {
   const ObjectSpace& result() const { return result_; }
 
   bool is_finished() const { return finished_; }
-  void finish() override { rows(); }
+  void finish() { rows(); }
+  /// If the join cannot be run, its readers get that error from then on.
+  void let_go() override;
   /// The whole join, without any rows that were appended to its result later.
   Source rows();
 
@@ -64,6 +67,8 @@ class DeferredJoin final : public FrameReader {
   std::optional<Sides> sides_;
   std::optional<Source> whole_;
   std::optional<Part> part_;
+  /// Why it failed on its last chance to run.
+  std::exception_ptr failure_;
   /// The columns that partial runs have moved so far.
   std::size_t spent_ = 0;
 };
