@@ -8,6 +8,10 @@ no error. In pandas 3, numpy.floor of an Int64 column is the same Int64 column. 
 **Cause**, with lines as in 0.3.0: floor's only signature is float to float (src/agents/program.cpp:23), so the binder
 converts (src/containers/frame/binder.cpp:97-101).
 
-**Fix.** None yet.
+**Fix.** The binder leaves an int64 as it is. The other operations that convert an integer give a float in pandas too.
 
-**Test.** `tests/known_bugs/floor-of-int64-changes-it`, which is expected to fail.
+**Test.** `QueryTest.FloorLeavesAnIntegerAsItIs`.
+
+**Cost.** `floor` of an int64 has the type int64, where it had float64.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,11 @@ throws an overflow for the row that was dropped.
 **Cause**, with lines as in 0.3.0: Binder::add_filter (src/containers/frame/binder.cpp:63) joins each further filter to
 the 64th with &&, which evaluates both sides for every row.
 
-**Fix.** None yet.
+**Fix.** A filter that can throw is never joined to another. A plan with more filters than servers take runs in the
+program.
 
-**Test.** `tests/known_bugs/late-filter-overflows-on-dropped-rows`, which is expected to fail.
+**Test.** `AgentCallTest.NoFilterSeesTheRowsThatAnEarlierOneDropped`.
+
+**Cost.** Such a query fetches its rows.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,10 @@ unflushed writes go with it.
 **Cause**, with lines as in 0.3.0: part_bytes divides by the number of stored columns, which is 0
 (src/containers/frame/row_scan.cpp:29).
 
-**Fix.** None yet.
+**Fix.** The estimate of a part's size counts at least one stored column.
 
-**Test.** `tests/known_bugs/query-on-new-frame-divides-by-zero`, which is expected to fail.
+**Test.** `QueryTest.AFrameWithNoColumnsYetHasNoRows`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

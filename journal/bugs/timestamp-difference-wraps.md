@@ -7,6 +7,11 @@
 **Cause**, with lines as in 0.3.0: kSecondsBetween subtracts modulo 2^64 before it converts
 (src/agents/kernels.cpp:312-316).
 
-**Fix.** None yet.
+**Fix.** The kernel subtracts the earlier time from the later as unsigned numbers, which always fits, and then gives the
+sign.
 
-**Test.** `tests/known_bugs/timestamp-difference-wraps`, which is expected to fail.
+**Test.** `QueryTest.ADifferenceOfDistantTimesKeepsItsSign`.
+
+**Cost.** A few more instructions for each row, not measured. A server of 0.3.0 still wraps until it is upgraded.
+
+**Tried and failed.** Nothing.

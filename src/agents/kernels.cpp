@@ -131,6 +131,12 @@ void date_part(Column& out, const Column& a, Part part) {
   map(out.ints, of_time, a.ints);
 }
 
+/// The distance between two times may not fit an int64, but always fits without its sign.
+double seconds_between(Int x, Int y) {
+  const Bits micros = static_cast<Bits>(std::max(x, y)) - static_cast<Bits>(std::min(x, y));
+  return static_cast<double>(micros) / (x < y ? -1e6 : 1e6);
+}
+
 void sign_change(Column& out, const Column& a, bool only_negatives) {
   if (a.type == ColumnType::kFloat64) {
     return map(out.floats, [=](double x) { return only_negatives ? std::abs(x) : -x; }, a.floats);
@@ -306,10 +312,7 @@ void run_kernel(Op op, const Operands& operands, Column& out) {
     case Op::kMinute:
       return clock_part<kMinute, 60>(out, a);
     case Op::kSecondsBetween:
-      return map(
-          out.floats,
-          [](Bits x, Bits y) { return static_cast<double>(static_cast<Int>(x - y)) / 1e6; }, a.ints,
-          b.ints);
+      return map(out.floats, [](Int x, Int y) { return seconds_between(x, y); }, a.ints, b.ints);
     case Op::kLength:
       return map_texts(out, [](Text x, Text /*same*/) { return x.size(); }, a, a);
     case Op::kStartsWith:

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <sstream>
 
+#include "farheap/csv.hpp"
 #include "frame/model.hpp"
 #include "support/small_heap.hpp"
 
@@ -249,6 +251,35 @@ TEST_P(QueryTest, JoinsAKeyWhoseRowsFitInMemoryOnNeitherSide) {
     EXPECT_TRUE(same_rows_in_any_order(table_of(lefts.join(rights, {"key"}, kind)),
                                        joined(left, 0, side, kind)));
   }
+}
+
+TEST_P(QueryTest, ADifferenceOfDistantTimesKeepsItsSign) {
+  const FrameView frame =
+      load("times", {{"t", ColumnType::kTimestamp}}, {{Timestamp::min()}, {Timestamp::max()}});
+  EXPECT_EQ(frame.aggregate((Expr(Timestamp::max()) - col("t")).max()), Cell(0x1p64 / 1e6));
+  EXPECT_EQ(frame.aggregate((Expr(Timestamp::min()) - col("t")).min()), Cell(-0x1p64 / 1e6));
+}
+
+TEST_P(QueryTest, FloorLeavesAnIntegerAsItIs) {
+  const Table large = {{9'007'199'254'740'993}, {INT64_MAX}, {Cell{}}};
+  const FrameView frame = load("large", {{"n", ColumnType::kInt64}}, large);
+  EXPECT_TRUE(same_rows(table_of(frame.with_column("n", col("n").floor())), large));
+}
+
+TEST_P(QueryTest, AFrameWithNoColumnsYetHasNoRows) {
+  const FrameView frame = heap().root<DataFrame>("new").with_options(GetParam());
+  const FrameView ids = frame.with_column("id", row_number());
+  EXPECT_EQ(ids.head(5).size(), 0);
+  EXPECT_EQ(ids.filter(col("id") > 0).size(), 0);
+  for (const DataFrame& result :
+       {frame.collect(), frame.distinct(), ids.collect(), ids.distinct(), ids.sort({"id"}),
+        ids.top_k(1, {"id"}), ids.join(ids, {"id"}), ids.join(ids, {"id"}, JoinKind::kLeft)}) {
+    EXPECT_EQ(result.to_batch().size(), 0);
+  }
+  std::ostringstream text;
+  write_csv(frame, text);
+  write_csv(ids, text);
+  EXPECT_EQ(text.str(), "id\n");
 }
 
 std::string placement_name(const ::testing::TestParamInfo<QueryOptions>& info) {

@@ -105,6 +105,7 @@ Register Binder::emit_constant(const Cell& value) {
 Register Binder::emit_operation(Op op, std::vector<Register> operands, bool wraps) {
   const agents::Types given = types_of(operands);
   if (op == Op::kToFloat && given[0] == ColumnType::kFloat64) return operands[0];
+  if (op == Op::kFloor && given[0] == ColumnType::kInt64) return operands[0];
   const bool has_time = std::ranges::count(given, ColumnType::kTimestamp) > 0;
   if (op == Op::kSubtract && has_time) op = Op::kSecondsBetween;
 

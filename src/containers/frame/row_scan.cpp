@@ -36,7 +36,9 @@ bool must_split_parts(const Job& job) {
 
 /// About what one part's rows take as the job's columns.
 std::uint64_t part_bytes(const Job& job) {
-  const std::uint64_t widening = (job.schema.size() - 1) / job.source.schema.size() + 1;
+  // A frame has no columns before its first append.
+  const std::size_t stored = std::max<std::size_t>(job.source.schema.size(), 1);
+  const std::uint64_t widening = (std::max(job.schema.size(), stored) + stored - 1) / stored;
   return std::max(widening * std::max(job.source.extent.decoded_bytes / (job.source.parts() + 1),
                                       kLeastPartBytes),
                   job.resources.long_row_bytes) +
