@@ -77,7 +77,7 @@ class Cache {
     if constexpr (detail::HoldsClaims<V>) {
       std::optional<V> computed;
       const detail::Expiring unless_stored(computed);
-      detail::OwningReplacement<V> replacement;
+      detail::OwningReplacement<V> replacement(space_);
       return get_or([&] { return replacement.prepare(computed.emplace(compute())); }, &replacement);
     } else {
       const auto encoded = [&] {
@@ -107,7 +107,7 @@ class Cache {
     std::string key_scratch;
     const std::string_view key_bytes = detail::bytes_of_key<K>(key, key_scratch);
     if constexpr (detail::HoldsClaims<V>) {
-      detail::OwningReplacement<V> replacement;
+      detail::OwningReplacement<V> replacement(space_);
       core_->put(key_bytes, replacement.prepare(value), lifetime, &replacement);
     } else {
       std::string value_scratch;

@@ -155,7 +155,7 @@ auto update_pinned(WritePin& pin, Change&& change) {
       return Stored<T>::load(pin.view());
     }
   }();
-  OwningChange<T> claims;
+  OwningChange<T> claims(pin);
   if (pin.exists()) claims.replaces(pin.view());
   std::string scratch;
   if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {

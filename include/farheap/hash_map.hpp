@@ -130,7 +130,7 @@ class HashMap {
   }
   /// Erases the entry, and returns its value with whatever that owns.
   Taken<V> take(Key key) {
-    return detail::try_take<V>([&](auto take_value) {
+    return detail::try_take<V>(space_, [&](auto take_value) {
       WritePin pin = space_.write(KeyBytes(key));
       if (!pin.exists()) return;
       take_value(pin.view());

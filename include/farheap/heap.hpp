@@ -109,9 +109,9 @@ class Heap {
     if constexpr (((std::is_lvalue_reference_v<Arguments> &&
                     detail::HoldsClaims<std::remove_reference_t<Arguments>>) ||
                    ...)) {
-      detail::add_value<T>(value, store);
+      detail::add_value<T>(opened(), value, store);
     } else {
-      detail::add_value<T>(*detail::Expiring(value), store);
+      detail::add_value<T>(opened(), *detail::Expiring(value), store);
     }
     return Ptr<T>(id);
   }

@@ -56,8 +56,9 @@ class List {
       }
     }
     void update(FunctionRef<void(T&)> change) const {
-      detail::rewrite<T>(change, [&](auto rewrite) { nodes->update(id, rewrite); });
+      detail::rewrite<T>(space(), change, [&](auto rewrite) { nodes->update(id, rewrite); });
     }
+    const ObjectSpace& space() const { return nodes->node_space(); }
     bool is_rearranging() const { return false; }
     bool is_rearranged_with(const Place& /*other*/) const { return false; }
     void swap_with(const Place& other, Nodes::Take moving) const {
@@ -146,7 +147,7 @@ class List {
   /// Returns the position that followed.
   iterator erase(const_iterator at) {
     const auto unlink = [&](Nodes::Take take) { return nodes_->erase(id_of(at), take); };
-    return iterator({nodes_.get(), detail::drop<T>(unlink)});
+    return iterator({nodes_.get(), detail::drop<T>(space_, unlink)});
   }
   /// Each removes an element and returns it, or returns nothing if there is none.
   Taken<T> pop_front() { return pop(Side::kNext); }
@@ -159,13 +160,14 @@ class List {
     nodes_->walk([&](Nodes::Id id, std::string_view seen) {
       if (!doomed(Stored<T>::load(seen))) return true;
       const auto unlink = [&](Nodes::Take take) { return nodes_->erase_if_equal(id, seen, take); };
-      if (detail::drop<T>(unlink)) ++erased;
+      if (detail::drop<T>(space_, unlink)) ++erased;
       return false;
     });
     return erased;
   }
   void clear() {
-    while (detail::drop<T>([&](Nodes::Take take) { return nodes_->pop(Side::kNext, take); })) {
+    while (
+        detail::drop<T>(space_, [&](Nodes::Take take) { return nodes_->pop(Side::kNext, take); })) {
     }
   }
 
@@ -179,11 +181,11 @@ class List {
   iterator add(Nodes::Id id, Side side, Value value) {
     Place added{nodes_.get()};
     detail::add_value<T>(
-        value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
+        space_, value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
     return iterator(added);
   }
   Taken<T> pop(Side side) {
-    return detail::try_take<T>([&](Nodes::Take take) { nodes_->pop(side, take); });
+    return detail::try_take<T>(space_, [&](Nodes::Take take) { nodes_->pop(side, take); });
   }
 
   ObjectSpace space_;

@@ -33,7 +33,7 @@ class Queue : public detail::Indexed<T> {
   T at(std::uint64_t index) const { return this->nth(detail::End::kFront, index); }
 
   void push_front(typename Stored<T>::In value) {
-    detail::add_value<T>(value,
+    detail::add_value<T>(this->space(), value,
                          [&](std::string_view bytes) { this->sequence().push_front(bytes); });
   }
   void push_front(T&& value)

@@ -37,18 +37,19 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   UniquePtr(const UniquePtr&) = delete;
   UniquePtr& operator=(const UniquePtr&) = delete;
   ~UniquePtr() {
-    if (*this) detail::give_up_quietly(release_claim());
+    if (*this) detail::give_up_quietly(claim());
   }
 
   /// Gives up ownership without freeing the object.
   [[nodiscard]] Ptr<T> release() noexcept { return this->exchange_pointer(nullptr); }
-  /// Frees the object now. Unlike the destructor, it reports a failure.
-  void reset() { detail::give_up(release_claim()); }
+  /// Frees the object now. Unlike the destructor, it reports a failure, and then still owns it.
+  void reset() {
+    detail::give_up(claim());
+    (void)release();
+  }
 
  private:
-  detail::Claim release_claim() {
-    return detail::claim_on<T>(release().id(), detail::Sharing::kUnique);
-  }
+  detail::Claim claim() const { return detail::claim_on<T>(this->id(), detail::Sharing::kUnique); }
 };
 
 template <Storable T, class... Arguments>

@@ -119,7 +119,7 @@ class Vector : public detail::Indexed<T> {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
     detail::ElementBuffer<T> originals = detail::chunk_buffer<T>(range);
     while (!range.empty()) {
-      detail::OwningChange<std::span<T>> claims;
+      detail::OwningChange<std::span<T>> claims(this->space());
       const auto change_first = [&](std::uint64_t count) {
         std::span<T> run = buffer.first(count);
         claims.replaces(detail::as_chars<T>(run));

@@ -8,6 +8,12 @@ the resident node, and a moment later it is false, with no write in between.
 **Cause**, with lines as in 0.3.0: object_exists (src/runtime/api/ptr.cpp:113) waits only if the object is remote or is
 itself in the list, and not if its owner is.
 
-**Fix.** None yet.
+**Fix.** `exists()` waits if any pending claim is on an object that has owning fields, since only the pool knows what
+that owns.
 
-**Test.** `tests/known_bugs/exists-misses-pending-free-of-child`, which is expected to fail.
+**Test.** `PausedOwners.ExistsWaitsForTheFreeOfARemoteOwner`.
+
+**Cost.** While such a free is pending, `exists()` on a resident object waits for the pool, and in an outage throws
+`Unavailable`. Reads do not wait.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,12 @@ There is no crash.
 **Cause**, with lines as in 0.3.0: OpenClaims::finish (src/containers/open_claims.cpp:80) takes back only a release of
 the moved object itself. This one is inside the discarded new node, so line 94 puts it in doubt for good.
 
-**Fix.** None yet.
+**Fix.** A field that an undone write has got back is an extra owner, and no longer in doubt at once. The next last
+claim to end takes its place, here the one in the discarded node. Only an extra owner that is left at a barrier puts its
+object in doubt, and up to 256 outlast barriers while the background is at work.
 
-**Test.** `tests/known_bugs/failed-prepend-makes-chain-unfreeable`, which is expected to fail.
+**Test.** `LentClaimsTest.AChainCanBeFreedAfterAPrependThatThrew`, with the new node resident and remote.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -8,6 +8,11 @@ same, so neither a second reset() nor the destructor frees the chain, which stay
 **Cause**, with lines as in 0.3.0: UniquePtr::reset (include/farheap/unique_ptr.hpp:46) releases its claim before
 give_up(), and does not take it back.
 
-**Fix.** None yet.
+**Fix.** The pointer lets go only once the claim has ended. `reset()` on a field that was not yet stored lost its claim
+in the same way, and now leaves the free to the background.
 
-**Test.** `tests/known_bugs/failed-reset-cannot-be-repeated`, which is expected to fail.
+**Test.** `PausedOwners.AResetThatFailsLosesNoOwner`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -10,6 +10,14 @@ comes back, and its flushed object is gone.
 heap, which starts by itself and does not save the holder's heap. ValueChange::adopt (value_change.cpp:249) never
 compares the two.
 
-**Fix.** None yet.
+**Fix.** Every change of a value now says which heap the value is in. Claims and marks on another heap's objects go to
+that heap's background, which ends them after a flush of the value's heap (`background_flush.hpp`). Before a value gets
+such a claim, the object and its mark are saved. Refusing these fields would have broken programs and heaps that have
+them, and a write guard cannot refuse.
 
-**Test.** `tests/known_bugs/field-in-other-heap-dangles-after-crash`, which is expected to fail.
+**Test.** `OtherHeapTest.*`, for nine ways of dropping a value.
+
+**Cost.** Only where a value and its object are in different heaps, or one thread has owning values of two heaps open at
+once: a round trip for each store or move, and background flushes.
+
+**Tried and failed.** Nothing.

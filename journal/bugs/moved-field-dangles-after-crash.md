@@ -10,6 +10,14 @@ is gone.
 made the move. It ignores a mark that another has open. The job is still clean, so the flush does not wait for it, and
 releases the free.
 
-**Fix.** None yet.
+**Fix.** The rule is now that no object is freed while a saved value, or one that an open write may go back to, owns it.
+Each heap lists the moves that are open (`unsettled_claims.hpp`). Whoever ends the last claim on such an object leaves
+it there, and the mover ends it when its writes are over.
 
-**Test.** `tests/known_bugs/moved-field-dangles-after-crash`, which is expected to fail.
+**Test.** `LentClaimsTest.ACrashInTheUpdateFindsWhatAConsumerDropped` and
+`AnUpdateThatReturnsFreesWhatAConsumerDropped`.
+
+**Cost.** A move takes one more spin lock as it opens and closes, and a free reads one more flag.
+
+**Tried and failed.** Nothing. Waiting for every open mark, and not just for moves, would have starved the frees of a
+busy shared object.

@@ -101,6 +101,7 @@ class Ring final : public LinkedNodes, public SharedState {
     checkpoint_.save([&] { return std::string(bytes_of(summary_)); });
   }
 
+  const ObjectSpace& node_space() const override { return space(); }
   std::uint64_t size() const override {
     require_open();
     require_whole();

@@ -8,7 +8,11 @@
 
 #include "base/per_thread.hpp"
 #include "containers/owner_marks.hpp"
+#include "containers/ownership.hpp"
+#include "containers/shared_counts.hpp"
+#include "farheap/ptr.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::containers {
@@ -18,6 +22,27 @@ using runtime::Scheduler;
 
 // One for each of the thread's tasks that has any. They stay in place, and keep their buffers.
 std::deque<OpenClaims>& claims_of_thread() { return per_thread<std::deque<OpenClaims>>(); }
+
+runtime::OpenHeap& heap_with_id(std::uint64_t heap) {
+  return unwrap(detail::objects_of(heap)).heap();
+}
+
+void open_change_in_place(OwnerMarks& marks, std::uint64_t object) {
+  try {
+    return marks.open_change(object);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+  }
+  marks.open_change_surely(object);
+}
+
+template <class Item>
+std::vector<Item> take_of_heap(std::vector<Item>& items, std::uint64_t heap) {
+  const auto ours =
+      std::ranges::stable_partition(items, [&](const Item& item) { return item.id.heap != heap; });
+  std::vector<Item> taken(ours.begin(), ours.end());
+  items.erase(ours.begin(), ours.end());
+  return taken;
+}
 
 }  // namespace
 
@@ -37,12 +62,39 @@ OpenClaims& OpenClaims::find_or_add() {
   return added;
 }
 
-void OpenClaims::mark(ObjectId id) {
+void OpenClaims::mark(ObjectId id, Change change) {
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
-  marks.open_change(id.number);
+  change == Change::kMoveInPlace ? open_change_in_place(marks, id.number)
+                                 : marks.open_change(id.number);
+  const bool is_move = change != Change::kCount;
+  if (is_move) marks.unsettled().open_move(id.number);
   OpenClaims& open = find_or_add();
-  open.marked_.push_back(id);
+  open.marked_.push_back({id, is_move});
+  open.has_moves_ |= is_move;
   open.finish_unless_open();
+}
+
+void OpenClaims::add_extra_owner(const detail::Claim& claim) noexcept try {
+  OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
+  marks.open_change_surely(claim.id.number);
+  marks.unsettled().add_extra(claim.id.number);
+  marked_for_extras_.push_back({claim.id, false});
+  if (claim.sharing == detail::Sharing::kShared) count_extra_owner_later(claim.id);
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  // The object's heap is not open.
+}
+
+void OpenClaims::note_holder(runtime::OpenHeap& heap) {
+  if (std::ranges::find(holders_, &heap, &Holder::opening) != holders_.end()) return;
+  holders_.push_back({heap.catalog().pointer_id(), &heap});
+}
+
+bool OpenClaims::has_holder_outside(std::uint64_t heap) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) { return holder.heap != heap; });
+}
+
+void OpenClaims::save_for_other_heaps(ObjectId id) {
+  if (has_holder_outside(id.heap)) heap_with_id(id.heap).save_queued();
 }
 
 bool OpenClaims::defer_if_moving(const detail::Claim& claim) {
@@ -76,27 +128,71 @@ void OpenClaims::finish() noexcept {
   pins_ = nullptr;
   finishing_ = true;
   has_moves_ = false;
-  // An object that was taken and then dropped in a write that was undone is back as it was.
-  std::erase_if(doubled_, [this](ObjectId id) { return cancel_release(id); });
-  close_marks();
+  for (const detail::Claim& claim : doubled_) {
+    // An object that was taken and then dropped in a write that was undone is back as it was.
+    if (!cancel_release(claim.id)) add_extra_owner(claim);
+  }
+  const auto leave_foreign = [this](const auto& items) {
+    for (std::size_t i = 0; i < items.size();) {
+      has_holder_outside(items[i].id.heap) ? leave_until_holders_are_saved(items[i].id.heap)
+                                           : void(++i);
+    }
+  };
+  leave_foreign(marked_);
+  leave_foreign(marked_for_extras_);
+  leave_foreign(releases_);
+  close_marks(marked_, releases_);
   detail::give_up_quietly(releases_);
-  marked_.clear();
+  close_marks(marked_for_extras_, releases_);
+  holders_.clear();
   doubled_.clear();
   releases_.clear();
   finishing_ = false;
 }
 
-void OpenClaims::close_marks() noexcept {
-  std::ranges::sort(doubled_);
-  for (const ObjectId& id : marked_) {
+std::vector<BackgroundFlush::Result> OpenClaims::flush_holders_outside(std::uint64_t heap) {
+  std::vector<BackgroundFlush::Result> flushes;
+  for (const Holder& holder : holders_) {
+    if (holder.heap == heap) continue;
+    if (&heap_with_id(holder.heap) != holder.opening) throw Fenced("the heap was opened again");
+    flushes.push_back(OwnerMarks::of_heap(holder.heap).background_flush().request());
+  }
+  return flushes;
+}
+
+void OpenClaims::leave_until_holders_are_saved(std::uint64_t heap) noexcept try {
+  using enum BackgroundFlush::Outcome;
+  std::vector<Marked> marked = take_of_heap(marked_, heap);
+  std::ranges::copy(take_of_heap(marked_for_extras_, heap), std::back_inserter(marked));
+  std::vector<detail::Claim> releases = take_of_heap(releases_, heap);
+  runtime::OpenHeap& opened = heap_with_id(heap);
+  end_claims_after(
+      opened, [&catalog = opened.catalog(), marked = std::move(marked),
+               releases = std::move(releases), flushes = flush_holders_outside(heap)]() mutable {
+        for (const BackgroundFlush::Result& flush : flushes) {
+          wait_until([&] { return *flush != kPending || catalog.is_stopped(); });
+          if (*flush != kSaved) return std::vector<detail::Claim>();
+        }
+        close_marks(marked, releases);
+        return std::move(releases);
+      });
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  // One of the heaps is not open, and a saved value may still own these objects. They stay.
+}
+
+void OpenClaims::close_marks(std::vector<Marked>& marked,
+                             std::vector<detail::Claim>& releases) noexcept {
+  for (const Marked& each : marked) {
     try {
-      OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
-      marks.close_change(id.number, /*in_doubt=*/std::ranges::binary_search(doubled_, id));
-      if (&id == &marked_.back() || id.heap != marked_.back().heap) marks.hasten_barrier();
+      OwnerMarks& marks = OwnerMarks::of_heap(each.id.heap);
+      if (each.is_move) marks.unsettled().close_move(each.id.number, releases);
+      marks.close_change(each.id.number);
+      if (&each == &marked.back() || each.id.heap != marked.back().id.heap) marks.hasten_barrier();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
       // The mark stays, which can only leak the object.
     }
   }
+  marked.clear();
 }
 
 }  // namespace farheap::containers

@@ -1,11 +1,16 @@
 // What a task has done to claims during writes that it still has open.
 //
 // Until they all end, an `update` may throw, which leaves its object with the fields that it had.
-// So nothing that such a field could get back is freed before then, and no mark is released.
+// So nothing that such a field could get back is freed before then, by any task, and no mark is
+// released.
+//
+// A heap's barriers order only its own writes. So if a value is in another heap than its object,
+// that waits too until the value's heap has been flushed.
 #pragma once
 
 #include <vector>
 
+#include "containers/background_flush.hpp"
 #include "farheap/detail/claims.hpp"
 #include "runtime/memory/pin_table.hpp"
 
@@ -21,13 +26,27 @@ class OpenClaims {
   static OpenClaims& find_or_add();
   void finish_unless_open() noexcept;
 
+  enum class Change : std::uint8_t {
+    kCount,
+    /// No one frees the object meanwhile.
+    kMove,
+    /// The same, when the write has been made and so cannot fail for want of the pool.
+    kMoveInPlace,
+  };
   /// Marks the object until the caller's writes have ended and are saved.
-  static void mark(ObjectId id);
+  static void mark(ObjectId id, Change change);
   /// Puts off the end of a claim, if the caller may be holding one that its field could get back.
   static bool defer_if_moving(const detail::Claim& claim);
-  void note_move() { has_moves_ = true; }
-  /// A claim was taken from a value whose write was then undone, so the object has one too many.
-  void note_doubled(ObjectId id) { doubled_.push_back(id); }
+  /// A claim was taken from a value whose write was then undone, so that is an extra owner.
+  void note_doubled(const detail::Claim& claim) { doubled_.push_back(claim); }
+  /// For a field that is stored and has no claim. It needs nothing of the pool.
+  void add_extra_owner(const detail::Claim& claim) noexcept;
+
+  /// The caller is changing a value in this heap.
+  void note_holder(runtime::OpenHeap& heap);
+  /// Call it before a value gets a claim. If that value may be in another heap, it waits until the
+  /// object and its mark are saved.
+  void save_for_other_heaps(ObjectId id);
 
   /// Gives the claim up when the caller's writes end.
   void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
@@ -38,8 +57,25 @@ class OpenClaims {
   std::vector<OpenValue*>& values() { return values_; }
 
  private:
+  struct Marked {
+    ObjectId id;
+    bool is_move;
+  };
+
+  struct Holder {
+    std::uint64_t heap;
+    /// It may have closed since.
+    const runtime::OpenHeap* opening;
+  };
+
   void finish() noexcept;
-  void close_marks() noexcept;
+  /// Adds the claims that have waited for these moves to `releases`.
+  static void close_marks(std::vector<Marked>& marked,
+                          std::vector<detail::Claim>& releases) noexcept;
+  bool has_holder_outside(std::uint64_t heap) const;
+  /// Takes away the marks and releases of one heap, whose background ends them after those flushes.
+  void leave_until_holders_are_saved(std::uint64_t heap) noexcept;
+  std::vector<BackgroundFlush::Result> flush_holders_outside(std::uint64_t heap);
 
   /// Null while this is spare or finishing.
   runtime::PinTable* pins_ = nullptr;
@@ -47,8 +83,11 @@ class OpenClaims {
   bool waits_for_pins_ = false;
   bool has_moves_ = false;
   std::vector<OpenValue*> values_;
-  std::vector<ObjectId> marked_;
-  std::vector<ObjectId> doubled_;
+  std::vector<Holder> holders_;
+  std::vector<Marked> marked_;
+  /// These stay open until the releases have been made, since those may end the extra owners.
+  std::vector<Marked> marked_for_extras_;
+  std::vector<detail::Claim> doubled_;
   std::vector<detail::Claim> releases_;
 };
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/per_thread.hpp"
+#include "base/random_id.hpp"
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/ptr.hpp"
@@ -39,6 +40,8 @@ constexpr Duration kUnpaidTime = 2s;
 constexpr Duration kLongestPause = 1ms;
 // A mark keeps out of a lost shard by taking the number of a period that will never come.
 constexpr std::uint64_t kPeriodsApart = std::uint64_t{1} << 48;
+// Work in the background may yet end or count an extra owner, so this many outlast a barrier.
+constexpr std::size_t kMostExtrasKept = 256;
 constexpr std::size_t kErasuresPerTurn = 256;
 constexpr std::size_t kErasuresToWarm = 8;
 
@@ -62,6 +65,8 @@ OwnerMarks::OwnerMarks(const ObjectSpace& objects)
       marks_({std::shared_ptr<void>(), &unwrap(objects).heap().space(kMarksContainer, "")}),
       in_doubt_(
           std::min(objects.local_budget_bytes() / kBudgetBytesPerFilterByte, kLargestFilterBytes)),
+      first_period_(random_id() % (kPeriodsApart / 2)),
+      background_flush_(std::make_shared<BackgroundFlush>(unwrap(objects).heap())),
       spilled_tickets_(objects) {}
 
 void OwnerMarks::close() {
@@ -79,6 +84,11 @@ void OwnerMarks::revise_charge() {
 
 bool OwnerMarks::is_own(std::uint64_t object) const {
   return object >= unwrap(marks_).heap().catalog().first_own_id();
+}
+
+bool OwnerMarks::is_own_mark(const Key& key) const {
+  const std::uint64_t period = key.period % kPeriodsApart;
+  return period >= first_period_ && period <= period_;
 }
 
 void OwnerMarks::read_old_marks_once() {
@@ -99,6 +109,7 @@ void OwnerMarks::read_old_marks() {
   while (const auto page = pages.next()) {
     for (const client::ScannedObject& mark : page->objects) {
       const Key key = Stored<Key>::load(mark.key);
+      if (is_own_mark(key)) continue;
       in_doubt_.add(key.object);
       if (key.period == kForGood) continue;
       save_unpaid_mark({key.object, kForGood});
@@ -130,7 +141,6 @@ bool OwnerMarks::knows_at_once(std::uint64_t object) {
 }
 
 bool OwnerMarks::can_mark_at_once(std::uint64_t object) {
-  if (!old_marks_read_) return false;
   {
     Shard& shard = shard_of(object);
     const std::unique_lock lock(shard.mutex, std::try_to_lock);
@@ -149,14 +159,27 @@ void OwnerMarks::expect_change(std::uint64_t object) const {
 }
 
 void OwnerMarks::open_change(std::uint64_t object) {
-  read_old_marks_once();
+  open_change(object, [this](const Key& key) { save_mark(key); });
+}
+
+void OwnerMarks::open_change_surely(std::uint64_t object) {
+  open_change(object, [this](const Key& key) {
+    try {
+      save_unpaid_mark(key);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+      // The list still has it, so only a crash before the next barrier finds the object unmarked.
+    }
+  });
+}
+
+void OwnerMarks::open_change(std::uint64_t object, FunctionRef<void(const Key&)> save) {
   Shard& shard = shard_of(object);
   const std::lock_guard lock(shard.mutex);
   auto found = shard.marks.find(object);
   if (found == shard.marks.end()) {
     Key key{object, period_};
     while (runtime::should_avoid(unwrap(marks_), bytes_of(key))) key.period += kPeriodsApart;
-    save_mark(key);
+    save(key);
     found = shard.marks.emplace(object, Mark{key.period}).first;
     ++marked_;
   }
@@ -223,6 +246,16 @@ void OwnerMarks::hasten_barrier() {
   wait_until([&] { return marked_ < 2 * most || Clock::now() >= deadline; });
 }
 
+// The doubt comes first, so a claim that finds no extra owner finds that.
+bool OwnerMarks::keep_for_extras(std::uint64_t object, Mark& mark, bool may_wait) {
+  const std::uint32_t extras = unsettled_.extras(object);
+  if (extras == 0 || may_wait) return extras != 0;
+  in_doubt_.add(object);
+  mark.awaits_lasting_mark = true;
+  unsettled_.remove_extras(object, extras);
+  return true;
+}
+
 // Attachments run in the order of their containers' IDs, so a sequence publishes after this. A pop
 // whose change is closed here is therefore part of this barrier.
 void OwnerMarks::before_flush() {
@@ -231,12 +264,17 @@ void OwnerMarks::before_flush() {
   if (marked_ == 0) return;
   std::vector<Key> settled;
   std::vector<std::uint64_t> doubted;
+  const std::size_t most_kept = unwrap(marks_).heap().catalog().is_idle() ? 0 : kMostExtrasKept;
+  std::size_t kept = 0;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
-    marked_ -= absl::erase_if(shard.marks, [&](const auto& entry) {
-      const auto& [object, mark] = entry;
+    marked_ -= absl::erase_if(shard.marks, [&](auto& entry) {
+      auto& [object, mark] = entry;
+      const bool is_open = mark.open_changes != 0;
+      const bool has_extras = !is_open && keep_for_extras(object, mark, kept < most_kept);
+      if (has_extras) ++kept;
       if (mark.awaits_lasting_mark) doubted.push_back(object);
-      if (mark.open_changes != 0 || mark.awaits_lasting_mark) return false;
+      if (is_open || has_extras || mark.awaits_lasting_mark) return false;
       settled.push_back({object, mark.period});
       return true;
     });

@@ -3,8 +3,9 @@
 // An object's mark is saved before any later write, and erased after the first barrier that finds
 // no change to it open. So a restart that finds no mark has one saved field for a unique object,
 // and a count that covers every saved field for a shared one. An object whose mark is found is *in
-// doubt* for good, and no owner frees it. It then gets a mark whose key can be looked up, so local
-// memory holds only a filter of such objects. Thread-safe.
+// doubt* for good, and no owner frees it. So is one that still has an extra owner at a barrier. It
+// then gets a mark whose key can be looked up, so local memory holds only a filter of such objects.
+// Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -15,9 +16,11 @@
 
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
+#include "containers/background_flush.hpp"
 #include "containers/carried_claims.hpp"
 #include "containers/id_filter.hpp"
 #include "containers/spilled_tickets.hpp"
+#include "containers/unsettled_claims.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/task.hpp"
 
@@ -38,8 +41,10 @@ class OwnerMarks final : public detail::SharedState {
   void expect_change(std::uint64_t object) const;
   /// Marks an object. It works in a full pool.
   void open_change(std::uint64_t object);
+  /// The same for a write that has been made already. It needs nothing of the pool.
+  void open_change_surely(std::uint64_t object);
   /// Call it when the change's writes have ended. `in_doubt` keeps the mark for good.
-  void close_change(std::uint64_t object, bool in_doubt);
+  void close_change(std::uint64_t object, bool in_doubt = false);
   /// Call it after closing changes, with no write pin. It sees that a barrier will erase the marks.
   void hasten_barrier();
 
@@ -48,6 +53,10 @@ class OwnerMarks final : public detail::SharedState {
 
   /// What a migration of one of the heap's roots has carried over.
   CarriedClaims& carried() { return carried_; }
+  /// For other heaps, whose objects this heap's values have let go of.
+  BackgroundFlush& background_flush() { return *background_flush_; }
+  /// Add to it only while a change to the object is open.
+  UnsettledClaims& unsettled() { return unsettled_; }
   SpilledTickets& spilled_tickets() { return spilled_tickets_; }
 
   /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
@@ -80,6 +89,10 @@ class OwnerMarks final : public detail::SharedState {
   Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
   /// No crash can have left a mark for an object that this owner made.
   bool is_own(std::uint64_t object) const;
+  bool is_own_mark(const Key& key) const;
+  void open_change(std::uint64_t object, FunctionRef<void(const Key&)> save);
+  /// Whether the mark must stay for an extra owner. Unless `may_wait`, it then stays for good.
+  bool keep_for_extras(std::uint64_t object, Mark& mark, bool may_wait);
   void read_old_marks_once();
   void read_old_marks();
   void save_mark(const Key& key);
@@ -95,7 +108,9 @@ class OwnerMarks final : public detail::SharedState {
   Mutex old_marks_mutex_;
   std::atomic<bool> old_marks_read_{false};
   std::atomic<bool> old_marks_lost_{false};
-  std::atomic<std::uint64_t> period_{0};
+  /// It is drawn at random, so that this owner's marks differ from those that a crash has left.
+  const std::uint64_t first_period_;
+  std::atomic<std::uint64_t> period_{first_period_};
   std::atomic<bool> barrier_due_{false};
   std::atomic<bool> barrier_requested_{false};
   std::atomic<Instant> unpaid_until_{Instant::min()};
@@ -103,6 +118,8 @@ class OwnerMarks final : public detail::SharedState {
   alignas(kCacheLineBytes) std::atomic<std::size_t> marked_{0};
   std::array<Shard, 31> shards_;
   CarriedClaims carried_;
+  UnsettledClaims unsettled_;
+  const std::shared_ptr<BackgroundFlush> background_flush_;
   SpilledTickets spilled_tickets_;
 };
 

@@ -1,4 +1,6 @@
-// The freeing of what has lost its last owner.
+// An object is never freed while a saved value, or one that an open write may go back to, owns it.
+#include "containers/ownership.hpp"
+
 #include <algorithm>
 #include <span>
 #include <string>
@@ -23,6 +25,20 @@ using containers::count_key;
 using containers::OpenClaims;
 using containers::OwnerMarks;
 
+// Takes away the claims on other heaps' objects, from `first` on. They end once the holder's
+// erasure is saved.
+void release_foreign(const ObjectSpace& holder, std::uint64_t heap, std::vector<Claim>& claims,
+                     std::size_t first) {
+  const auto foreign = std::ranges::partition(
+      std::span(claims).subspan(first), [&](const Claim& claim) { return claim.id.heap == heap; });
+  if (foreign.empty()) return;
+  OpenClaims& open = OpenClaims::find_or_add();
+  open.note_holder(unwrap(holder).heap());
+  for (const Claim& claim : foreign) open.release_later(claim);
+  claims.resize(claims.size() - foreign.size());
+  open.finish_unless_open();
+}
+
 // Adds the claims that the object held to `held`, unless it throws.
 void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   const ObjectSpace objects = objects_of(id.heap);
@@ -39,9 +55,20 @@ void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
     held.resize(held_before);
     throw;
   }
+  release_foreign(objects, id.heap, held, held_before);
 }
 
 runtime::OpenHeap& heap_of(const Claim& claim) { return unwrap(objects_of(claim.id.heap)).heap(); }
+
+// False if the caller has no write open. A free must not be saved before the write that removes a
+// pointer to its object.
+bool try_end_after_writes(const Claim& claim) {
+  if (runtime::Scheduler::pins().write_pins() == 0) return false;
+  OpenClaims& open = OpenClaims::find_or_add();
+  open.release_later(claim);
+  open.finish_unless_open();
+  return true;
+}
 
 // If it throws, it can be called again with what `claim` has become.
 void end_claim(Claim& claim, std::vector<Claim>& held) {
@@ -50,9 +77,11 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
     if (!containers::redeem_ticket(claim.id)) return;
     claim.id = without_ticket(claim.id);
   }
-  const auto free = [&] { free_object(claim.id, claim.list_held, held); };
-  if (claim.sharing == Sharing::kShared) return containers::drop_owner(claim.id, free);
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
+  if (marks.unsettled().has(claim.id.number) && try_end_after_writes(claim)) return;
+  const auto free = [&] { free_object(claim.id, claim.list_held, held); };
+  if (claim.sharing == Sharing::kShared) return containers::drop_owner(claim, free);
+  if (marks.unsettled().try_absorb(claim)) return;
   if (marks.is_in_doubt(claim.id.number) || marks.carried().try_take(claim.id)) return;
   if (claim.sharing == Sharing::kAlone) objects_of(claim.id.heap).erase(count_key(claim.id));
   free();
@@ -80,13 +109,7 @@ void end_claims_patiently(std::vector<Claim>& waiting, const runtime::Catalog& c
 // lasts.
 bool try_hand_over(const Claim& claim) {
   if (OwnerMarks::of_heap(claim.id.heap).carried().is_migrating()) return false;
-  if (runtime::Scheduler::pins().write_pins() != 0) {
-    // A free must not be saved before the write that removes a pointer to its object.
-    OpenClaims& open = OpenClaims::find_or_add();
-    open.release_later(claim);
-    open.finish_unless_open();
-    return true;
-  }
+  if (try_end_after_writes(claim)) return true;
   runtime::OpenHeap& heap = heap_of(claim);
   return heap.catalog().pending_frees().try_add(claim, heap.engine().store().arena,
                                                 &end_claims_patiently);
@@ -223,8 +246,14 @@ void free_with_owned(ObjectId id, ListClaims list_held) {
 }
 
 void start_move(ObjectId id) {
-  OpenClaims::mark(id);
-  if (OpenClaims* open = OpenClaims::find()) open->note_move();
+  OpenClaims::mark(id, OpenClaims::Change::kMove);
+  if (OpenClaims* open = OpenClaims::find()) open->save_for_other_heaps(id);
 }
 
 }  // namespace farheap::detail
+
+void farheap::containers::end_claims_after(runtime::OpenHeap& heap,
+                                           runtime::PendingFrees::AwaitClaims await) {
+  heap.catalog().pending_frees().add_awaited(std::move(await), heap.engine().store().arena,
+                                             &detail::end_claims_patiently);
+}

@@ -6,7 +6,7 @@
 namespace farheap::detail {
 
 void erase_owner(WritePin& pin, std::string_view value, ListClaims list) {
-  ValueChange change;
+  ValueChange change(pin);
   change.replaces(value, list);
   pin.erase();
   change.commit();

@@ -38,7 +38,7 @@ class Count {
   std::uint64_t owners() const { return owners_; }
   void set(std::uint64_t owners) {
     if (owners_ == kUnknown) return;
-    OpenClaims::mark(id_);
+    OpenClaims::mark(id_, OpenClaims::Change::kCount);
     const std::uint64_t stored = owners | kNoMarkBeside;
     try {
       pin_.assign(bytes_of(stored));
@@ -62,6 +62,18 @@ class Count {
   std::uint64_t owners_ = kUnknown;
 };
 
+// False if the pool is out of reach. Another error leaves the owner to a lasting mark.
+bool try_count_extra_owner(ObjectId id) try {
+  UnsettledClaims& unsettled = OwnerMarks::of_heap(id.heap).unsettled();
+  Count count(id);
+  if (unsettled.extras(id.number) == 0 || count.is_of_freed_object()) return true;
+  count.set(count.owners() + 1);
+  unsettled.remove_extras(id.number, 1);
+  return true;
+} catch (const Unavailable&) {
+  return false;
+}
+
 }  // namespace
 
 DropOutlook foresee_drop(ObjectId id) {
@@ -77,17 +89,25 @@ DropOutlook foresee_drop(ObjectId id) {
   return marks.can_mark_at_once(id.number) ? kDoneAtOnce : kNeedsPool;
 }
 
-void drop_owner(ObjectId id, FunctionRef<void()> free) {
+void count_extra_owner_later(ObjectId id) {
+  runtime::Catalog& catalog = unwrap(objects_of(id.heap)).heap().catalog();
+  catalog.spawn_chore([&catalog, id] {
+    while (!catalog.is_stopped() && !try_count_extra_owner(id)) yield();
+  });
+}
+
+void drop_owner(const detail::Claim& claim, FunctionRef<void()> free) {
+  const ObjectId id = claim.id;
   LocalOwners& local = local_owners();
   if (local.try_remove(id)) return;
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   marks.expect_change(id.number);
-  const bool is_in_doubt = marks.is_in_doubt(id.number);
+  marks.is_in_doubt(id.number);  // Its fetches are made before the count is held.
   {
     Count count(id);
     if (local.try_remove(id)) return;
     if (count.owners() != 1) return count.set(count.owners() - 1);
-    if (is_in_doubt) return;
+    if (marks.unsettled().try_absorb(claim) || marks.is_in_doubt(id.number)) return;
     count.erase();
     local.set_being_freed(id, true);
   }
@@ -131,7 +151,7 @@ void prepare_for_field(ObjectId id) {
   containers::OwnerMarks::of_heap(id.heap).expect_change(id.number);
   Count count(id);
   if (count.is_of_freed_object()) throw_no_object();  // By another owner of the heap.
-  containers::OpenClaims::mark(id);
+  containers::OpenClaims::mark(id, containers::OpenClaims::Change::kCount);
   if (!local_owners().try_remove(id)) return;
   try {
     count.set(count.owners() + 1);
@@ -143,10 +163,11 @@ void prepare_for_field(ObjectId id) {
 
 std::uint64_t count_owners(ObjectId id) {
   unwrap(objects_of(id.heap)).heap().catalog().await_pending_frees();
-  if (containers::OwnerMarks::of_heap(id.heap).is_in_doubt(id.number)) return containers::kUnknown;
+  containers::OwnerMarks& marks = containers::OwnerMarks::of_heap(id.heap);
+  if (marks.is_in_doubt(id.number)) return containers::kUnknown;
   const Count count(id);
   if (count.owners() == containers::kUnknown) return count.owners();
-  return count.owners() + local_owners().count(id);
+  return count.owners() + local_owners().count(id) + marks.unsettled().extras(id.number);
 }
 
 }  // namespace farheap::detail

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 
+#include "farheap/detail/claims.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_id.hpp"
 #include "runtime/heap/object_keys.hpp"
@@ -19,6 +20,8 @@ enum class DropOutlook : std::uint8_t { kDoneAtOnce, kFreesObject, kNeedsPool };
 /// What `drop_owner` would do, as far as local memory can tell.
 DropOutlook foresee_drop(ObjectId id);
 /// Counts one owner less, and calls `free` if that was the last. If it throws, the owner remains.
-void drop_owner(ObjectId id, FunctionRef<void()> free);
+void drop_owner(const detail::Claim& claim, FunctionRef<void()> free);
+/// Has the count take over one of the object's extra owners, once the pool can be reached.
+void count_extra_owner_later(ObjectId id);
 
 }  // namespace farheap::containers

@@ -59,6 +59,7 @@ class OpenValue {
     std::ranges::sort(old_, {}, &Claim::id);
     fates_.assign(old_.size(), Fate::kDropped);
   }
+  void note_holder(runtime::OpenHeap& heap) { open_.note_holder(heap); }
   void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
 
   Source adopt(const AnyOwningField& field) {
@@ -79,6 +80,8 @@ class OpenValue {
     gained_.push_back({field.claim, std::nullopt});
     return Source::kOtherWrite;
   }
+  bool has_gained(ObjectId id) const { return !gained_.empty() && gained_.back().claim.id == id; }
+  void save_for_other_heaps(ObjectId id) { open_.save_for_other_heaps(id); }
   void note_gain(const Claim& claim) { gained_.push_back({claim, std::nullopt}); }
   void discard(const AnyOwningField& field) {
     if (!was_made_here(*field.content)) return;
@@ -140,7 +143,7 @@ class OpenValue {
       }
     }
     for (std::size_t i = 0; i < old_.size(); ++i) {
-      if (fates_[i] == Fate::kTaken) open_.note_doubled(old_[i].id);
+      if (fates_[i] == Fate::kTaken) open_.note_doubled(old_[i]);
     }
   }
 
@@ -186,7 +189,7 @@ void keep_for_copy(const AnyOwningField& field) {
   if (try_claim_for_copy(field)) return;
   if (field.claim.sharing == Sharing::kShared) return add_owner(id);
   if (!read_object(id, Access::kOnce)) throw_no_object();
-  OwnerMarks::of_heap(id.heap).put_in_doubt(id.number);
+  OpenClaims::find_or_add().add_extra_owner(field.claim);
 }
 
 }  // namespace
@@ -198,10 +201,6 @@ ObjectId make_loose(ObjectId id) {
     for (OpenValue* value : open->values()) value->note_made_loose(field);
   }
   return field;
-}
-
-void drop_if_loose(const AnyOwningField& field) {
-  if (containers::redeem_ticket(*field.content)) give_up(field.claim);
 }
 
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
@@ -238,6 +237,9 @@ Succession::~Succession() {
 }
 
 ValueChange::ValueChange() : value_(std::make_unique<OpenValue>()) {}
+ValueChange::ValueChange(runtime::OpenHeap& holder) : ValueChange() { value_->note_holder(holder); }
+ValueChange::ValueChange(const ObjectSpace& holder) : ValueChange(unwrap(holder).heap()) {}
+ValueChange::ValueChange(const WritePin& holder) : ValueChange(unwrap(holder).heap()) {}
 ValueChange::ValueChange(ValueChange&& other) noexcept = default;
 ValueChange& ValueChange::operator=(ValueChange&& other) noexcept = default;
 ValueChange::~ValueChange() = default;
@@ -248,26 +250,39 @@ void ValueChange::replaces(std::string_view old_value, ListClaims list) {
 
 void ValueChange::adopt(const AnyOwningField& field) {
   const OpenValue::Source source = value_->adopt(field);
-  if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
+  if (source == OpenValue::Source::kOtherWrite) {
+    OpenClaims::mark(field.claim.id, OpenClaims::Change::kMove);
+  }
   if (source == OpenValue::Source::kNone) {
     if (!try_claim_for_copy(field)) throw_copy();
     value_->note_gain(field.claim);
   }
+  if (value_->has_gained(field.claim.id)) value_->save_for_other_heaps(field.claim.id);
   *field.content = field.claim.id;
 }
 
 // It writes to the field only if the guard's holder has, since the object may otherwise be clean.
 void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
-  OpenValue::Source source = OpenValue::Source::kNone;
+  bool is_accounted = false;
   try {
-    source = value_->adopt(field);
-    if (has_ticket(*field.content)) *field.content = field.claim.id;
-    if (source == OpenValue::Source::kOtherWrite) start_move(field.claim.id);
+    const OpenValue::Source source = value_->adopt(field);
+    if (source == OpenValue::Source::kOtherWrite) {
+      OpenClaims::mark(field.claim.id, OpenClaims::Change::kMoveInPlace);
+    }
     if (source == OpenValue::Source::kNone) keep_for_copy(field);
-  } catch (const std::exception&) {
-    if (source == OpenValue::Source::kNone) *field.content = {};  // It would dangle.
+    is_accounted = true;
+    if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
+      value_->save_for_other_heaps(field.claim.id);
+    }
+  } catch (const NotFound&) {
+    *field.content = {};  // It would dangle.
+    return;
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // The object may well be there, so the field stays.
   }
+  if (!is_accounted) OpenClaims::find_or_add().add_extra_owner(field.claim);
+  if (has_ticket(*field.content)) *field.content = field.claim.id;
 }
 
 void ValueChange::discard(const AnyOwningField& field) noexcept { value_->discard(field); }

@@ -108,5 +108,65 @@ TEST_F(PausedOwners, LocalValuesAreDroppedWithoutWaitingForWhatTheyOwn) {
   EXPECT_EQ(objects(), 0U);
 }
 
+TEST_F(PausedOwners, AFieldThatAGuardAssignsIsKeptAndCounted) {
+  start(2);
+  open();
+  for (const int key : {1, 2}) {
+    heap().root<Holders>("holders").put(key, make_holder(make_shared<int>(heap(), key)));
+  }
+  open({.timeout = kShortDeadline});
+  auto holders = heap().root<Holders>("holders");
+  const Holder other = *holders.get(2);
+  ASSERT_TRUE(holders.contains(1));
+
+  pause_the_pool();
+  holders.find_for_write(1)->common = other.common;
+  resume_the_pool();
+  insist([&] { heap().close(); });
+  open();
+  holders = heap().root<Holders>("holders");
+  holders.erase(2);
+  ASSERT_EQ(holders.get(1)->common, other.common);
+  EXPECT_EQ(other.common.share().owners(), 2U);
+  holders.erase(1);
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(PausedOwners, AResetThatFailsLosesNoOwner) {
+  start(2);
+  open({.timeout = kShortDeadline});
+  const auto remote_chain = [&] {
+    UniquePtr<Link> chain = make_unique<Link>(heap(), make_unique<Link>(heap()));
+    chain.evict();
+    return chain;
+  };
+  UniquePtr<Link> pointer = remote_chain();
+  UniqueField<Link> field = remote_chain();
+
+  pause_the_pool();
+  EXPECT_THROW(pointer.reset(), Unavailable);
+  EXPECT_NO_THROW(field.reset());
+  resume_the_pool();
+  insist([&] { pointer.reset(); });
+  insist([&] { heap().flush(); });
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(PausedOwners, ExistsWaitsForTheFreeOfARemoteOwner) {
+  start(2);
+  open({.timeout = kShortDeadline});
+  const auto root = heap().root<Link>("chain");
+  root.write()->next.reset(make_unique<Link>(heap(), make_unique<Link>(heap())));
+  const Ptr<Link> child = root->next->next.get();
+  root.load().next.evict();
+  ASSERT_TRUE(child.exists());
+
+  pause_the_pool();
+  root.write()->next.reset();
+  EXPECT_THROW(child.exists(), Unavailable);
+  resume_the_pool();
+  insist([&] { EXPECT_FALSE(child.exists()); });
+}
+
 }  // namespace
 }  // namespace farheap::faults::paused_owners

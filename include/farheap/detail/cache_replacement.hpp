@@ -14,6 +14,8 @@ namespace farheap::detail {
 template <class V>
 class OwningReplacement final : public CacheCore::Replacement {
  public:
+  explicit OwningReplacement(const ObjectSpace& holder) : holder_(holder) {}
+
   /// Returns the bytes to store.
   std::string prepare(typename Stored<V>::In value) {
     V stored = copy_of<V>(value_.emplace(copy_of<V>(value)));
@@ -23,7 +25,7 @@ class OwningReplacement final : public CacheCore::Replacement {
     return std::string(Stored<V>::bytes(stored, scratch));
   }
   void begin(std::optional<std::string_view> old_value) override {
-    if (!whole_store_) whole_store_.emplace();
+    if (!whole_store_) whole_store_.emplace(holder_);
     claims_.emplace();
     if (old_value) claims_->replaces(*old_value);
     V stored = copy_of<V>(*value_);
@@ -32,6 +34,7 @@ class OwningReplacement final : public CacheCore::Replacement {
   void commit() override { claims_->commit(); }
 
  private:
+  const ObjectSpace& holder_;
   /// So that nothing is freed between two attempts, or under the cache's locks.
   std::optional<ValueChange> whole_store_;
   std::optional<V> value_;

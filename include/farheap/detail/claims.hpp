@@ -22,6 +22,10 @@ namespace farheap::containers {
 class OpenValue;
 }
 
+namespace farheap::runtime {
+class OpenHeap;
+}
+
 namespace farheap::detail {
 
 enum class Sharing : std::uint8_t {
@@ -74,13 +78,13 @@ void free_with_owned(ObjectId id, ListClaims list_held);
 /// Turns the caller's claim into a loose one, and returns the content of a field that carries it.
 ObjectId make_loose(ObjectId id);
 /// Ends the field's claim if that is loose. A stored field's ends when its write does.
-void drop_if_loose(const AnyOwningField& field);
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
 /// Takes the claim of a loose field, or of one in a value that the caller is writing. Throws
 /// `UsageError` for a copy.
 void take_claim(const AnyOwningField& field);
 /// Call it before a claim leaves a far object other than by being given up. Until the caller's open
-/// writes are saved, a crash makes the object one that only `Heap::collect` frees.
+/// writes are saved, a crash makes the object one that only `Heap::collect` frees. Until they end,
+/// no one frees it.
 void start_move(ObjectId id);
 
 /// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
@@ -97,7 +101,12 @@ std::uint64_t count_owners(ObjectId id);
 /// committed, they all go back to where they were. It belongs to one thread or task.
 class ValueChange {
  public:
+  /// It changes no value, and only keeps the caller's other changes open.
   ValueChange();
+  /// `holder` says which heap the value is in.
+  explicit ValueChange(const ObjectSpace& holder);
+  explicit ValueChange(const WritePin& holder);
+  explicit ValueChange(runtime::OpenHeap& holder);
   ValueChange(ValueChange&& other) noexcept;
   ValueChange& operator=(ValueChange&& other) noexcept;
   ValueChange(const ValueChange&) = delete;
@@ -110,7 +119,8 @@ class ValueChange {
   /// the field is a copy of one that is stored elsewhere.
   void adopt(const AnyOwningField& field);
   /// The same for a field that is already in place, so that a copy cannot be refused. Its object
-  /// gains an owner if it is shared, and is otherwise left to `Heap::collect`.
+  /// gains an owner, even if the pool is out of reach. A unique one is then left to
+  /// `Heap::collect`.
   void adopt_in_place(const AnyOwningField& field) noexcept;
   /// For a field of a new value that will not be stored. Ends its claim, if that became loose
   /// during this change.

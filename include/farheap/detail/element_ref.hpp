@@ -177,7 +177,8 @@ class ElementRef : public ElementRefBase {
     if (place_.is_rearranging() || other.place_.is_rearranging()) {
       throw UsageError("rearrange() may only move elements within their own container");
     }
-    const ValueChange keeps_moves_open;
+    const ValueChange keeps_moves_open(place_.space());
+    const ValueChange in_both_places(other.place_.space());
     place_.swap_with(other.place_, [](std::string_view value) {
       for_each_owning_field(Stored<T>::load(value),
                             [](const AnyOwningField& field) { start_move(field.claim.id); });

@@ -74,7 +74,7 @@ class Indexed {
   }
 
   void push_back(Value value) {
-    add_value<T>(value, [&](std::string_view bytes) {
+    add_value<T>(space_, value, [&](std::string_view bytes) {
       if constexpr (Packed<T>) {
         if (sequence_->try_push_back<kPackingOf<T>>(bytes.data())) return;
       }
@@ -97,7 +97,8 @@ class Indexed {
     if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
                   std::same_as<std::ranges::range_value_t<Range>, T>) {
       if constexpr (HoldsClaims<T>) {
-        add_value<std::vector<T>>(values, [&](std::string_view all) { sequence_->append(all); });
+        add_value<std::vector<T>>(space_, values,
+                                  [&](std::string_view all) { sequence_->append(all); });
       } else {
         sequence_->append(as_chars<T>(values));
       }
@@ -151,7 +152,7 @@ class Indexed {
       };
       while (size() > new_size) {
         const ValueChange frees_come_together;
-        for (size_type i = 0; i < kDropsPerBatch && drop<T>(remove_last);) ++i;
+        for (size_type i = 0; i < kDropsPerBatch && drop<T>(space_, remove_last);) ++i;
       }
     } else {
       sequence_->truncate(new_size);
@@ -168,7 +169,7 @@ class Indexed {
       std::array<char, sizeof(T)> bytes;
       if (sequence_->try_pop<kPackingOf<T>>(side, bytes.data())) return std::bit_cast<T>(bytes);
     }
-    return try_take<T>([&](ChunkedSequence::Take take) { sequence_->pop(side, take); });
+    return try_take<T>(space_, [&](ChunkedSequence::Take take) { sequence_->pop(side, take); });
   }
 
  private:

@@ -26,6 +26,7 @@ class LinkedNodes {
   LinkedNodes& operator=(const LinkedNodes&) = delete;
   virtual ~LinkedNodes() = default;
 
+  virtual const ObjectSpace& node_space() const = 0;
   virtual std::uint64_t size() const = 0;
   virtual Id neighbour(Id id, Side side, Access access) const = 0;
   virtual void read(Id id, Access access, Take take) const = 0;

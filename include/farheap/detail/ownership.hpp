@@ -55,7 +55,7 @@ class OwningField : public Owner<Self, T> {  // NOLINT(bugprone-crtp-constructor
   /// Takes over the caller's claim.
   void hold(Ptr<T> claimed) { this->content() = make_loose(claimed.id()); }
   void replace_with(Self fresh) {
-    drop_if_loose(std::exchange(static_cast<Self&>(*this), fresh).as_any_field());
+    drop_if_loose_quietly(std::exchange(static_cast<Self&>(*this), fresh).as_any_field());
   }
   /// Leaves the field null, and the caller with its claim.
   Ptr<T> take() {

@@ -17,6 +17,9 @@ namespace farheap::detail {
 template <class T, bool kOwns = HoldsClaims<T>>
 class OwningChange {
  public:
+  OwningChange() = default;
+  explicit OwningChange(const auto& /*holder*/) {}
+
   void replaces(std::string_view /*old_value*/) {}
   void adopt(T& /*value*/) {}
   void discard(const T& /*value*/) {}
@@ -26,6 +29,9 @@ class OwningChange {
 template <class T>
 class OwningChange<T, true> {
  public:
+  OwningChange() = default;
+  explicit OwningChange(auto& holder) : change_(holder) {}
+
   void replaces(std::string_view old_value) { change_.replaces(old_value, &list_claims<T>); }
   void adopt(T& value) {
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
@@ -74,10 +80,10 @@ T copy_of(typename Stored<T>::In value) {
 
 /// Calls `store(bytes)`, which adds the value where there was none, or throws.
 template <class T, class Store>
-void add_value(typename Stored<T>::In value, Store store) {
+void add_value([[maybe_unused]] auto& holder, typename Stored<T>::In value, Store store) {
   std::string scratch;
   if constexpr (HoldsClaims<T>) {
-    OwningChange<T> claims;
+    OwningChange<T> claims(holder);
     T stored = copy_of<T>(value);
     claims.adopt(stored);
     store(Stored<T>::bytes(stored, scratch));
@@ -89,7 +95,7 @@ void add_value(typename Stored<T>::In value, Store store) {
 
 template <class T>
 void assign_pinned(WritePin& pin, typename Stored<T>::In value) {
-  OwningChange<T> claims;
+  OwningChange<T> claims(pin);
   if (pin.exists()) claims.replaces(pin.view());
   T stored = copy_of<T>(value);
   claims.adopt(stored);
@@ -147,7 +153,8 @@ template <class T>
 class OwningPin : public WritePin {
  public:
   OwningPin() = default;
-  explicit OwningPin(WritePin pin) : WritePin(std::move(pin)), change_(std::in_place) {
+  explicit OwningPin(WritePin pin) : WritePin(std::move(pin)) {
+    if (is_held()) change_.emplace(static_cast<const WritePin&>(*this));
     if (exists()) change_->replaces(view(), &list_claims<T>);
   }
   OwningPin(OwningPin&& other) noexcept { *this = std::move(other); }

@@ -81,8 +81,9 @@ struct SequencePlace {
     sequence->write(position, Stored<T>::bytes(value, scratch));
   }
   void update(FunctionRef<void(T&)> change) const {
-    rewrite<T>(change, [&](auto new_bytes) { sequence->update(position, new_bytes); });
+    rewrite<T>(space(), change, [&](auto new_bytes) { sequence->update(position, new_bytes); });
   }
+  const ObjectSpace& space() const { return sequence->space(); }
   /// Elements then move as copies, and their claims stay with the sequence.
   bool is_rearranging() const { return sequence->is_rearranged_by_caller(); }
   bool is_rearranged_with(const SequencePlace& other) const {

@@ -31,9 +31,9 @@ class SharedState {
   /// The container has been removed, or its heap closed.
   virtual void close() { refuse_calls(); }
   bool is_closed() const { return closed_.load(std::memory_order_relaxed); }
+  const ObjectSpace& space() const { return space_; }
 
  protected:
-  const ObjectSpace& space() const { return space_; }
   void require_open() const {
     if (is_closed()) [[unlikely]] {
       throw_closed();

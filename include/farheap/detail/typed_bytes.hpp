@@ -23,9 +23,9 @@ std::optional<T> try_load(Lend lend) {
 
 /// The same for a `lend` that then removes the value, whose claims pass to the caller.
 template <class T, class Lend>
-Taken<T> try_take(Lend lend) {
+Taken<T> try_take([[maybe_unused]] const ObjectSpace& holder, Lend lend) {
   if constexpr (HoldsClaims<T>) {
-    const ValueChange keeps_moves_open;
+    const ValueChange keeps_moves_open(holder);
     std::optional<T> value;
     lend([&](std::string_view bytes) {
       for_each_owning_field(value.emplace(Stored<T>::load(bytes)),
@@ -41,8 +41,8 @@ Taken<T> try_take(Lend lend) {
 
 /// The same, but the value's claims end. Returns what `lend` does.
 template <class T, class Lend>
-auto drop(Lend lend) {
-  OwningChange<T> claims;
+auto drop(const ObjectSpace& holder, Lend lend) {
+  OwningChange<T> claims(holder);
   const auto result = lend([&](std::string_view bytes) { claims.replaces(bytes); });
   claims.commit();
   return result;
@@ -57,8 +57,8 @@ T load(Lend lend) {
 /// Turns a change of a value into a change of its bytes. `update(rewrite)` stores what
 /// `rewrite(old_bytes)` returns, or throws.
 template <class T, class Update>
-void rewrite(FunctionRef<void(T&)> change, Update update) {
-  OwningChange<T> claims;
+void rewrite(const ObjectSpace& holder, FunctionRef<void(T&)> change, Update update) {
+  OwningChange<T> claims(holder);
   std::optional<T> value;
   std::string scratch;
   update([&](std::string_view bytes) {

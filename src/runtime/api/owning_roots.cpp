@@ -53,7 +53,7 @@ void drop_claims_when_freed(ObjectId root, ListClaims list) {
   catalog.before_freeing(root.number, [root, list](const ObjectSpace& objects) {
     WritePin pin = objects.write(root.key(), Access::kOnce);
     if (!pin.exists()) return;
-    ValueChange change;
+    ValueChange change(pin);
     change.replaces(pin.view(), list);
     pin.erase_last();
     change.commit();

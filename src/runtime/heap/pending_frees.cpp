@@ -10,35 +10,56 @@
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 namespace {
 
 constexpr std::int64_t kBytesPerClaim = sizeof(detail::Claim) + 2;
 constexpr std::size_t kBudgetBytesPerClaim = 16 * kBytesPerClaim;
+constexpr std::int64_t kBytesPerAwait = 256;
 constexpr std::ptrdiff_t kClaimsPerTurn = 256;
 
 }  // namespace
 
 bool PendingFrees::try_add(const detail::Claim& claim, Arena& arena, EndClaims end) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (catalog_.is_stopped() || claims_.size() >= arena.limit_bytes() / kBudgetBytesPerClaim) {
-      return false;
-    }
-    claims_.push_back(claim);
-    ++added_;
-    arena.charge(kBytesPerClaim);
-    if (std::exchange(running_, true)) return true;
+  std::unique_lock lock(mutex_);
+  if (catalog_.is_stopped() || claims_.size() >= arena.limit_bytes() / kBudgetBytesPerClaim) {
+    return false;
   }
-  catalog_.spawn_chore([this, &arena, end] { run(arena, end); });
+  add(lock, claim, arena, end);
   return true;
 }
 
-bool PendingFrees::has(ObjectId id) const {
+void PendingFrees::add_awaited(AwaitClaims await, Arena& arena, EndClaims end) {
+  std::unique_lock lock(mutex_);
+  if (catalog_.is_stopped()) return;
+  awaited_.push_back(std::move(await));
+  arena.charge(kBytesPerAwait);
+  add(lock, {}, arena, end);
+}
+
+void PendingFrees::add(std::unique_lock<std::mutex>& lock, const detail::Claim& claim, Arena& arena,
+                       EndClaims end) {
+  claims_.push_back(claim);
+  ++added_;
+  arena.charge(kBytesPerClaim);
+  const bool was_running = std::exchange(running_, true);
+  lock.unlock();
+  if (!was_running) catalog_.spawn_chore([this, &arena, end] { run(arena, end); });
+}
+
+bool PendingFrees::has_awaited() const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(
-      claims_, [&](const detail::Claim& claim) { return detail::without_ticket(claim.id) == id; });
+  return !awaited_.empty();
+}
+
+bool PendingFrees::may_free(ObjectId id) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(claims_, [&](const detail::Claim& claim) {
+    return claim.id.number == 0 || claim.list_held != nullptr ||
+           detail::without_ticket(claim.id) == id;
+  });
 }
 
 void PendingFrees::note_failure(ObjectId id, std::string_view cause) {
@@ -67,11 +88,25 @@ std::vector<detail::Claim> PendingFrees::next_batch(std::ptrdiff_t ended) {
   return {claims_.begin(), claims_.begin() + std::min(std::ssize(claims_), kClaimsPerTurn)};
 }
 
+void PendingFrees::await_claims(std::vector<detail::Claim>& batch, Arena& arena) {
+  const auto is_null = [](const detail::Claim& claim) { return claim.id.number == 0; };
+  for (std::size_t left = std::erase_if(batch, is_null); left != 0; --left) {
+    std::unique_lock lock(mutex_);
+    const AwaitClaims await = std::move(awaited_.front());
+    lock.unlock();
+    std::ranges::copy(await(), std::back_inserter(batch));
+    arena.charge(-kBytesPerAwait);
+    lock.lock();
+    awaited_.pop_front();
+  }
+}
+
 void PendingFrees::run(Arena& arena, EndClaims end) {
   for (std::ptrdiff_t count = 0;; yield()) {
     std::vector<detail::Claim> batch = next_batch(count);
     if (batch.empty()) return;
     count = std::ssize(batch);
+    await_claims(batch, arena);
     end(batch, catalog_);
     arena.charge(-count * kBytesPerClaim);
   }
@@ -80,6 +115,8 @@ void PendingFrees::run(Arena& arena, EndClaims end) {
 void Catalog::await_pending_frees() {
   const std::uint64_t added = pending_frees_.added();
   if (pending_frees_.ended() >= added || heap_.is_guarded_by_caller()) return;
+  // They may be waiting for a flush of the heap that the caller is writing.
+  if (Scheduler::pins().write_pins() != 0 && pending_frees_.has_awaited()) return;
   heap_.wait_for_pool([&] { return pending_frees_.ended() >= added; });
 }
 

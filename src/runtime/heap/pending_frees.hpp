@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <string_view>
@@ -21,12 +22,18 @@ class PendingFrees {
  public:
   /// Ends these claims, however long it takes. It throws nothing.
   using EndClaims = void (*)(std::vector<detail::Claim>& claims, const Catalog& catalog);
+  /// Waits until some claims may end, and returns them. It throws nothing.
+  using AwaitClaims = std::function<std::vector<detail::Claim>()>;
 
   explicit PendingFrees(Catalog& catalog) : catalog_(catalog) {}
 
   /// False if too many are waiting already.
   bool try_add(const detail::Claim& claim, Arena& arena, EndClaims end);
-  bool has(ObjectId id) const;
+  /// For claims that must not end yet, so the caller cannot be asked to end them.
+  void add_awaited(AwaitClaims await, Arena& arena, EndClaims end);
+  bool has_awaited() const;
+  /// Whether one of them is on this object, or on one that may own it.
+  bool may_free(ObjectId id) const;
   /// Claims end in the order that they were added.
   std::uint64_t added() const { return added_; }
   std::uint64_t ended() const { return ended_; }
@@ -38,13 +45,20 @@ class PendingFrees {
   void report_failures(std::string_view heap_name);
 
  private:
+  /// It releases the lock.
+  void add(std::unique_lock<std::mutex>& lock, const detail::Claim& claim, Arena& arena,
+           EndClaims end);
+  /// Puts what each null claim stands for in its place.
+  void await_claims(std::vector<detail::Claim>& batch, Arena& arena);
   /// Forgets the last batch, of this many.
   std::vector<detail::Claim> next_batch(std::ptrdiff_t ended);
   void run(Arena& arena, EndClaims end);
 
   Catalog& catalog_;
   mutable std::mutex mutex_;
+  /// Each null one stands for one of `awaited_`.
   std::deque<detail::Claim> claims_;
+  std::deque<AwaitClaims> awaited_;
   bool running_ = false;
   std::uint64_t failures_ = 0;
   std::string first_failure_;

@@ -1,0 +1,15 @@
+// The freeing of what has lost its last owner. farheap/detail/claims.hpp has the other calls.
+#pragma once
+
+#include "runtime/heap/pending_frees.hpp"
+
+namespace farheap::runtime {
+class OpenHeap;
+}
+
+namespace farheap::containers {
+
+/// Has the heap's background call `await`, and end the claims that it returns.
+void end_claims_after(runtime::OpenHeap& heap, runtime::PendingFrees::AwaitClaims await);
+
+}  // namespace farheap::containers

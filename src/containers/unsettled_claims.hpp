@@ -1,0 +1,59 @@
+// The objects of one heap that have more owners than claims, or may turn out to.
+//
+// - A claim that is *moving* has left a value whose write is still open. That value may get it
+//   back, and its saved copy still has it. So the end of an object's last claim waits here.
+// - An *extra* owner is a field that has no claim of its own. The next last claim to end takes its
+//   place, and frees nothing.
+//
+// This is local memory, so such objects must be marked as well (owner_marks.hpp). Thread-safe, and
+// it never waits.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "base/spin_lock.hpp"
+#include "farheap/detail/claims.hpp"
+
+namespace farheap::containers {
+
+class UnsettledClaims {
+ public:
+  void open_move(std::uint64_t object);
+  /// The last to close adds the claims that have waited to `to_end`.
+  void close_move(std::uint64_t object, std::vector<detail::Claim>& to_end);
+
+  void add_extra(std::uint64_t object);
+  std::uint32_t extras(std::uint64_t object);
+  /// Call it once the object's count or a lasting mark covers that many.
+  void remove_extras(std::uint64_t object, std::uint32_t count);
+
+  bool has(std::uint64_t object);
+  /// For a claim whose end would free its object. False if nothing here prevents that.
+  bool try_absorb(const detail::Claim& claim);
+
+ private:
+  struct Object {
+    std::uint32_t open_moves = 0;
+    std::uint32_t extras = 0;
+    std::vector<detail::Claim> waiting;
+  };
+  struct alignas(kCacheLineBytes) Shard {
+    SpinLock lock;
+    std::atomic<bool> has_any{false};
+    absl::flat_hash_map<std::uint64_t, Object> objects;
+  };
+
+  Shard& shard_of(std::uint64_t object) { return shards_[object % shards_.size()]; }
+  /// Calls `change(Object&)` under the lock, and keeps the entry only if it says something.
+  template <class Change>
+  void update(std::uint64_t object, Change change);
+
+  std::array<Shard, 31> shards_;
+};
+
+}  // namespace farheap::containers

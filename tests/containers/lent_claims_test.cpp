@@ -1,0 +1,203 @@
+// An object is never freed while a saved value, or one that an open write may go back to, owns it.
+#include <unistd.h>
+
+#include "farheap/cache.hpp"
+#include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
+#include "farheap/queue.hpp"
+#include "farheap/shared_ptr.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+#include "support/victim.hpp"
+
+namespace farheap::testing::lent_claims {
+
+struct Job {
+  UniqueField<int> payload;
+  SharedField<int> style;
+};
+struct Node {
+  UniqueField<Node> next;
+};
+
+namespace {
+
+using Jobs = HashMap<int, Job>;
+
+Job make_job(Heap& heap) { return {make_unique<int>(heap, 1), make_shared<int>(heap, 2)}; }
+bool is_whole(const Job& job) {
+  return job.payload && job.payload.exists() && job.style && job.style.exists();
+}
+std::size_t objects_in(Heap& heap) {
+  std::size_t count = 0;
+  heap.for_each_object([&](ObjectId, std::string_view) { ++count; });
+  return count;
+}
+void on_another_thread(FunctionRef<void()> work) { std::jthread{work}; }
+
+// Moves the job's objects to a queue, from which another thread drops them.
+void hand_to_consumer(Heap& heap, Queue<Job>& work, Job& job) {
+  Job moved;
+  swap(moved.payload, job.payload);
+  swap(moved.style, job.style);
+  work.push_back(moved);
+  on_another_thread([&] {
+    work.pop_front();
+    heap.flush();
+  });
+}
+
+[[noreturn]] void await_kill(Progress& progress) {
+  ++progress.flushed;
+  while (true) pause();
+}
+void run_and_kill(const VictimRole& role, std::uint64_t argument = 0) {
+  Victim(role, argument).kill_when([](const Progress& now) { return now.flushed != 0; });
+}
+
+const VictimRole kInUpdate("lent-in-update", [](Progress& progress, std::uint64_t) {
+  Heap heap = open_small_heap();
+  auto work = heap.root<Queue<Job>>("work");
+  heap.root<Jobs>("jobs").update(1, [&](Job& job) {
+    hand_to_consumer(heap, work, job);
+    await_kill(progress);
+  });
+});
+
+class LentClaimsTest : public SmallHeapTest {
+ protected:
+  void SetUp() override {
+    SmallHeapTest::SetUp();
+    jobs().put(1, make_job(heap()));
+    heap().flush();
+  }
+  Jobs jobs() { return heap().root<Jobs>("jobs"); }
+  void expect_owned_once() {
+    heap().flush();
+    EXPECT_TRUE(is_whole(*jobs().get(1)));
+    EXPECT_EQ(jobs().get(1)->style.share().owners(), 2U);
+    jobs().erase(1);
+    EXPECT_EQ(objects_in(heap()), 0U);
+  }
+};
+
+TEST_F(LentClaimsTest, ACrashInTheUpdateFindsWhatAConsumerDropped) {
+  close_heap();
+  run_and_kill(kInUpdate);
+  EXPECT_TRUE(is_whole(*jobs().get(1)));
+}
+
+TEST_F(LentClaimsTest, AnUpdateThatThrowsGetsBackWhatAConsumerDropped) {
+  auto work = heap().root<Queue<Job>>("work");
+  const auto refused = [&](Job& job) {
+    hand_to_consumer(heap(), work, job);
+    throw std::runtime_error("undone");
+  };
+  EXPECT_THROW(jobs().update(1, refused), std::runtime_error);
+  expect_owned_once();
+}
+
+TEST_F(LentClaimsTest, AnUpdateThatReturnsFreesWhatAConsumerDropped) {
+  auto work = heap().root<Queue<Job>>("work");
+  jobs().update(1, [&](Job& job) { hand_to_consumer(heap(), work, job); });
+  EXPECT_EQ(objects_in(heap()), 0U);
+}
+
+TEST_F(LentClaimsTest, ErasingACopyOfAGuardedValueFreesNothing) {
+  auto history = heap().root<Jobs>("history");
+  {
+    auto job = jobs().find_for_write(1);
+    history.put(1, *job);
+    on_another_thread([&] { history.erase(1); });
+  }
+  expect_owned_once();
+}
+
+TEST_F(LentClaimsTest, AChainCanBeFreedAfterAPrependThatThrew) {
+  jobs().clear();
+  auto chains = heap().root<HashMap<int, Node>>("chains");
+  const auto prepend = [&](Node& head) {
+    head.next.reset(make_unique<Node>(heap(), head.next.exchange(nullptr)));
+  };
+  for (int i = 0; i < 10; ++i) chains.update(1, prepend);
+  for (const bool evicts : {false, true}) {
+    const auto refused = [&](Node& head) {
+      prepend(head);
+      if (evicts) on_another_thread([&] { head.next.evict(); });
+      throw std::runtime_error("undone");
+    };
+    EXPECT_THROW(chains.update(1, refused), std::runtime_error);
+    heap().flush();
+    EXPECT_EQ(objects_in(heap()), 10U);
+  }
+  close_heap();
+  heap().root<HashMap<int, Node>>("chains").erase(1);
+  EXPECT_EQ(objects_in(heap()), 0U);
+}
+
+// Values in one heap, whose objects are in another.
+struct TwoHeaps {
+  Heap index = open_small_heap("index");
+  Heap bodies = open_small_heap("bodies");
+  Jobs map = index.root<Jobs>("map");
+  Vector<Job> vector = index.root<Vector<Job>>("vector");
+  List<Job> list = index.root<List<Job>>("list");
+  Cache<int, Job> cache = index.root<Cache<int, Job>>("cache", 1 << 20);
+  Ptr<UniqueField<Job>> nested = index.root<UniqueField<Job>>("nested");
+
+  void fill() {
+    map.put(1, make_job(bodies));
+    vector.push_back(make_job(bodies));
+    list.push_back(make_job(bodies));
+    cache.put(1, make_job(bodies));
+    nested.store(UniqueField(make_unique<Job>(index, make_job(bodies))));
+  }
+  std::vector<std::function<void()>> ways_to_drop() {
+    return {[this] { map.erase(1); },           [this] { map.take(1); },
+            [this] { map.put(1, Job{}); },      [this] { *map.find_for_write(1) = {}; },
+            [this] { vector.pop_back(); },      [this] { vector.clear(); },
+            [this] { list.back() = Job{}; },    [this] { cache.erase(1); },
+            [this] { nested.write()->reset(); }};
+  }
+  bool has_none_dangling() const {
+    std::vector<Job> all{map.get(1).value_or(Job{}), cache.get(1).value_or(Job{})};
+    for (const Job& job : vector) all.push_back(job);
+    for (const Job& job : list) all.push_back(job);
+    if (const auto field = nested.load()) all.push_back(field.load());
+    return std::ranges::all_of(all, [](const Job& job) { return !job.payload || is_whole(job); });
+  }
+};
+
+const VictimRole kTwoHeaps("lent-two-heaps", [](Progress& progress, std::uint64_t way) {
+  TwoHeaps heaps;
+  heaps.ways_to_drop().at(way)();
+  heaps.bodies.flush();
+  await_kill(progress);
+});
+
+using OtherHeapTest = SmallHeapTest;
+
+TEST_F(OtherHeapTest, AnObjectLastsUntilItsHoldersHeapIsSaved) {
+  const std::size_t ways = TwoHeaps().ways_to_drop().size();
+  for (std::size_t way = 0; way < ways; ++way) {
+    TwoHeaps().fill();
+    run_and_kill(kTwoHeaps, way);
+    EXPECT_TRUE(TwoHeaps().has_none_dangling()) << way;
+  }
+}
+
+TEST_F(OtherHeapTest, ObjectsAreFreedWhicheverHeapClosesFirst) {
+  for (const bool holders_first : {false, true}) {
+    {
+      TwoHeaps heaps;
+      heaps.fill();
+      for (const auto& drop : heaps.ways_to_drop()) drop();
+      (holders_first ? heaps.index : heaps.bodies).close();
+    }
+    Heap bodies = open_small_heap("bodies");
+    EXPECT_EQ(objects_in(bodies), 0U) << holders_first;
+  }
+}
+
+}  // namespace
+}  // namespace farheap::testing::lent_claims
