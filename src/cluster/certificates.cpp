@@ -71,7 +71,6 @@ void issue(const fs::path& folder, const std::string& name, const Holder& author
 }  // namespace
 
 void write_etcd_certificates(const fs::path& folder) {
-  transport::start_openssl();
   const Holder authority;
   certify(authority, "farheap local pool", authority,
           {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}});

@@ -5,7 +5,6 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <openssl/hmac.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -13,7 +12,6 @@
 #include <memory>
 #include <vector>
 
-#include "base/check.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/random_id.hpp"
 #include "base/system_error.hpp"
@@ -40,13 +38,7 @@ Credentials Credentials::generate_pool_secret() {
 }
 
 Credentials::Key Credentials::derive(std::string_view purpose) const {
-  const NoFork no_fork;
-  start_openssl();
-  Key derived{};
-  const auto* done = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                          as_unsigned(purpose.data()), purpose.size(), derived.data(), nullptr);
-  FARHEAP_CHECK(done != nullptr);
-  return derived;
+  return hmac_sha256(key, purpose);
 }
 
 Credentials Credentials::for_tenant(std::string_view tenant) const {

@@ -1,6 +1,7 @@
 // Gcm through OpenSSL's EVP interface, which works on every processor.
 #include "base/check.hpp"
 #include "base/fork.hpp"
+#include "farheap/errors.hpp"
 #include "transport/gcm.hpp"
 #include "transport/openssl.hpp"
 
@@ -10,8 +11,11 @@ namespace {
 class OpenSslGcm final : public Gcm {
  public:
   explicit OpenSslGcm(const Key& key) : context_(EVP_CIPHER_CTX_new()) {
+    const Owned<EVP_CIPHER, EVP_CIPHER_free> cipher(
+        EVP_CIPHER_fetch(library_context(), "AES-128-GCM", "provider!=farheap"));
+    if (!cipher) throw Error("OpenSSL offers no AES-128-GCM: check its configuration");
     if (!context_ ||
-        EVP_EncryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr) != 1) {
+        EVP_EncryptInit_ex(context_.get(), cipher.get(), nullptr, key.data(), nullptr) != 1) {
       throw std::bad_alloc();
     }
   }
@@ -57,7 +61,6 @@ class OpenSslGcm final : public Gcm {
 
 std::unique_ptr<Gcm> Gcm::from_openssl(const Key& key) {
   const NoFork no_fork;
-  start_openssl();
   return std::make_unique<OpenSslGcm>(key);
 }
 

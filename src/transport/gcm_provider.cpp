@@ -10,7 +10,6 @@
 #include <new>
 #include <utility>
 
-#include "farheap/errors.hpp"
 #include "transport/gcm.hpp"
 #include "transport/openssl.hpp"
 
@@ -175,23 +174,11 @@ int start_provider(const OSSL_CORE_HANDLE* /*handle*/, const OSSL_DISPATCH* /*co
   return 1;
 }
 
-OSSL_LIB_CTX* make_library_context() {
-  start_openssl();
-  if (!Gcm::has_ipsec_mb()) return nullptr;
-  OSSL_LIB_CTX* library = OSSL_LIB_CTX_new();
-  if (library == nullptr || OSSL_PROVIDER_load(library, "default") == nullptr ||
-      OSSL_PROVIDER_add_builtin(library, "farheap", start_provider) != 1 ||
-      OSSL_PROVIDER_load(library, "farheap") == nullptr) {
-    throw Error("OpenSSL could not load its providers: check its installation");
-  }
-  return library;
-}
-
 }  // namespace
 
-OSSL_LIB_CTX* gcm_library_context() {
-  static OSSL_LIB_CTX* const library = make_library_context();
-  return library;
+bool load_gcm_provider(OSSL_LIB_CTX* library) {
+  return OSSL_PROVIDER_add_builtin(library, "farheap", start_provider) == 1 &&
+         OSSL_PROVIDER_load(library, "farheap") != nullptr;
 }
 
 }  // namespace farheap::transport

@@ -13,8 +13,7 @@ namespace farheap::transport {
 /// The property query that picks this provider's cipher, and OpenSSL's own for everything else.
 inline constexpr const char* kPreferGcmProvider = "?provider=farheap";
 
-/// Made at the first call, and never freed. Null, which is OpenSSL's default context, where Gcm is
-/// no faster than OpenSSL.
-OSSL_LIB_CTX* gcm_library_context();
+/// False if it fails. It needs `Gcm::has_ipsec_mb()`.
+bool load_gcm_provider(OSSL_LIB_CTX* library);
 
 }  // namespace farheap::transport

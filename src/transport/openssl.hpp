@@ -3,13 +3,20 @@
 
 #include <openssl/ssl.h>
 
+#include <array>
 #include <memory>
+#include <span>
+#include <string_view>
 
 namespace farheap::transport {
 
-/// Call before any other use. OpenSSL's own exit handler would free its state under a background
-/// thread that is still saving objects.
-inline void start_openssl() { OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+/// Holds every algorithm that links use, whatever the program has done to OpenSSL's default
+/// context. Made at the first call, and never freed. Throws `Error`.
+OSSL_LIB_CTX* library_context();
+
+using Sha256Digest = std::array<unsigned char, 32>;
+/// Throws `Error` if the host's OpenSSL does not offer it.
+Sha256Digest hmac_sha256(std::span<const unsigned char> key, std::string_view text);
 
 template <auto kFree>
 struct FreeWith {

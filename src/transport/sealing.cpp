@@ -1,25 +1,17 @@
 #include "transport/sealing.hpp"
 
-#include <openssl/hmac.h>
-
 #include <algorithm>
 #include <string>
 #include <utility>
 
 #include "base/check.hpp"
-#include "base/fork.hpp"
 #include "transport/openssl.hpp"
 
 namespace farheap::transport {
 namespace {
 
 ChannelKeys::Key derive_key(const ChannelKeys::Key& root, std::uint64_t generation) {
-  const NoFork no_fork;
-  start_openssl();
-  const std::string label = "generation " + std::to_string(generation);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  FARHEAP_CHECK(HMAC(EVP_sha256(), root.data(), static_cast<int>(root.size()),
-                     as_unsigned(label.data()), label.size(), digest.data(), nullptr) != nullptr);
+  const Sha256Digest digest = hmac_sha256(root, "generation " + std::to_string(generation));
   ChannelKeys::Key key{};
   std::copy_n(digest.begin(), key.size(), key.begin());
   return key;

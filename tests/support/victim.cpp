@@ -68,6 +68,8 @@ Victim::Victim(const VictimRole& role, std::uint64_t argument) {
 
 Victim::~Victim() { munmap(progress_, sizeof(Progress)); }
 
+int Victim::wait() { return process_->wait(); }
+
 const Progress& Victim::kill_when(const std::function<bool(const Progress&)>& due) {
   while (!due(*progress_)) {
     if (const std::optional<int> status = process_->poll()) {

@@ -42,6 +42,8 @@ class Victim {
 
   /// Returns once the process has gone. Throws if it ends by itself first.
   const Progress& kill_when(const std::function<bool(const Progress&)>& due);
+  /// Waits for it to end by itself, and returns its status.
+  int wait();
 
  private:
   Progress* progress_ = nullptr;

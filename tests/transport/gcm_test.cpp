@@ -93,7 +93,7 @@ class GcmProviderTest : public IpsecMbTest {
   const std::string plain_ = random_bytes(kTextBytes);
   std::string message_ = plain_ + std::string(kTagBytes, '\0');
   Owned<EVP_CIPHER, EVP_CIPHER_free> cipher_{
-      EVP_CIPHER_fetch(gcm_library_context(), "AES-128-GCM", kPreferGcmProvider)};
+      EVP_CIPHER_fetch(library_context(), "AES-128-GCM", kPreferGcmProvider)};
   Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
   int count_ = 0;
 };
