@@ -94,7 +94,7 @@ class WritePin : detail::WritePinState {
   std::string_view view() const { return {bytes_.data(), bytes_.size()}; }
   /// Marks the object as changed.
   std::span<char> bytes() {
-    changed_ = changed_ || exists_;
+    if (exists_ && !changed_) mark_changed();
     return bytes_;
   }
 
@@ -118,6 +118,7 @@ class WritePin : detail::WritePinState {
  private:
   friend class runtime::Space;
   friend runtime::Space& unwrap(const WritePin& held) { return *held.space_; }
+  void mark_changed() noexcept;
   void release() noexcept;
   runtime::Space& open_space() const;
 };

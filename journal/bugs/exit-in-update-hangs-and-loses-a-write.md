@@ -9,6 +9,13 @@ exits 74, and has lost the earlier, finished put of that key. A write guard has 
 **Cause**, with lines as in 0.3.0: the flush at exit (src/runtime/api/process_heaps.cpp:68,112) waits for the entry that
 its own thread has locked and will never release.
 
-**Fix.** None yet.
+**Fix.** A write pin notes its first change. When `exit` ends a thread's scheduler, the pins of the thread and of all
+its tasks that changed nothing are unlocked, so the last flush saves what finished writes left. An unsaved object that
+was being changed in place may be half written, and its earlier bytes are gone. The flush then saves all else, names
+that cause, and exits with 74 at once.
 
-**Test.** `tests/known_bugs/exit-in-update-hangs-and-loses-a-write`, which is expected to fail.
+**Test.** `ExitUnderGuardTest.*`, from callbacks of each container, a group, and nested and waiting tasks.
+
+**Cost.** One more call for each write guard that gives out its bytes.
+
+**Tried and failed.** Nothing.

@@ -30,6 +30,11 @@ runtime::Space& WritePin::open_space() const {
   return *space_;
 }
 
+void WritePin::mark_changed() noexcept {
+  changed_ = true;
+  if (table_ != nullptr) table_->note_change(slot_);
+}
+
 void WritePin::assign(std::string_view value) { open_space().resize(*this, value.size(), value); }
 
 void WritePin::resize(std::size_t size_bytes) {

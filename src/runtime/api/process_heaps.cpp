@@ -17,6 +17,7 @@
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
+#include "runtime/tasks/unfinished_writes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -82,6 +83,13 @@ void settle_at_exit(int status, void* /*argument*/) {
   FARHEAP_CHECK(on_exit(settle_at_exit, nullptr) == 0);
 }
 
+bool has_unfinished_write(OpenHeap& heap) {
+  const Store& store = heap.engine().store();
+  return UnfinishedWrites::any_of([&](const Entry* entry) {
+    return store.arena.whole().contains(entry) && store.group_of(*entry) == &heap;
+  });
+}
+
 void report_loss(const OpenHeap& heap, const char* cause) {
   std::fprintf(stderr,
                "farheap: writes to heap \"%s\" since its last flush may be lost, because %s. Call "
@@ -111,6 +119,11 @@ bool flush_or_report(OpenHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   const bool heard = heap.has_told_of_loss();
   try {
+    if (has_unfinished_write(heap)) {
+      heap.barrier().flush_unguarded(heap.timeout());
+      report_loss(heap, "the program exited while it was changing an object under a write guard");
+      return false;
+    }
     heap.flush();
     return true;
   } catch (const Fenced&) {

@@ -114,7 +114,7 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
   if (value) count_new_object(pins, {&entry, lookup.hash});
   heap_.expect_credit_back();
   WritePin pin = make_write_pin(pins, {&entry, pins.adopt_write(entry)});
-  pin.changed_ = true;
+  pin.mark_changed();
   return pin;
 }
 
@@ -240,7 +240,7 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
   };
   if (pin.exists_ && value_bytes == entry->value_bytes()) {
     fill(*entry);
-    pin.changed_ = true;
+    pin.mark_changed();
     return true;
   }
   if (!try_prepare_resize(pin, headroom, unpaid)) return false;
@@ -267,7 +267,8 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
   cancel_hold(*entry);
   entry->change_locked(cost != 0 ? State::kCharged : 0, State::kAbsent);
   pin.bytes_ = {entry->value_data(), value_bytes};
-  pin.exists_ = pin.changed_ = true;
+  pin.exists_ = true;
+  pin.mark_changed();
   return true;
 }
 
@@ -293,7 +294,7 @@ void Space::erase(WritePin& pin) {
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);
   pin.bytes_ = {};
   pin.exists_ = false;
-  pin.changed_ = true;
+  pin.mark_changed();
 }
 
 void Space::erase_last(WritePin& pin) {

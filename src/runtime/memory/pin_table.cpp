@@ -115,6 +115,18 @@ std::size_t PinTable::read_pins() const {
   return pins;
 }
 
+void PinTable::abandon_writes(FunctionRef<void(const Entry&)> on_unfinished) const {
+  for (const OnAbandon* each = on_abandon_; each != nullptr; each = each->outer_) each->release_();
+  for (const Held& held : held_) {
+    if (held.entry == nullptr || !held.write) continue;
+    if (held.changed) {
+      on_unfinished(*held.entry);
+    } else {
+      held.entry->state.fetch_and(~(State::kWriter | State::kUpgrading));
+    }
+  }
+}
+
 void PinTable::run_after_writes() {
   const auto last = std::exchange(last_after_writes_, {});  // An action may itself write.
   for (const auto& action : std::exchange(after_writes_, {})) action();

@@ -8,8 +8,10 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "farheap/function_ref.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
 #include "runtime/memory/lookahead.hpp"
@@ -26,6 +28,22 @@ class PinTable {
   /// Waiting would never end, because the caller is itself in the way.
   static constexpr Pin kDeadlock = kBusy - 1;
   static constexpr bool is_pin(Pin pin) { return pin < kDeadlock; }
+
+  /// While it exists, `abandon_writes` also calls `release`, for a lock that stands in for a pin.
+  class OnAbandon {
+   public:
+    OnAbandon(PinTable& pins, FunctionRef<void()> release)
+        : pins_(pins), release_(release), outer_(std::exchange(pins.on_abandon_, this)) {}
+    OnAbandon(const OnAbandon&) = delete;
+    OnAbandon& operator=(const OnAbandon&) = delete;
+    ~OnAbandon() { pins_.on_abandon_ = outer_; }
+
+   private:
+    friend class PinTable;
+    PinTable& pins_;
+    FunctionRef<void()> release_;
+    const OnAbandon* outer_;
+  };
 
   explicit PinTable(ThreadHazards& thread) : thread_(thread) {}
 
@@ -66,6 +84,10 @@ class PinTable {
     return remember(entry, true);
   }
   void move_write(Pin pin, Entry& entry) { held_[pin].entry = &entry; }
+  void note_change(Pin pin) { held_[pin].changed = true; }
+  /// For a holder that will never go on. Unlocks the entries that it has not changed, and shows
+  /// the others to `on_unfinished`.
+  void abandon_writes(FunctionRef<void(const Entry&)> on_unfinished) const;
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
     forget(pin);
@@ -99,6 +121,7 @@ class PinTable {
   struct Held {
     Entry* entry;
     bool write;
+    bool changed = false;
   };
 
   const Entry* biased_pin(std::uint32_t slot) const {
@@ -127,6 +150,7 @@ class PinTable {
   std::uint32_t streak_draw_ = 0;
   OpenGroup* group_ = nullptr;
   const Entry* upgrading_ = nullptr;
+  const OnAbandon* on_abandon_ = nullptr;
   std::vector<std::function<void()>> after_writes_;
   std::vector<std::function<void()>> last_after_writes_;
   Lookahead lookahead_;

@@ -1,6 +1,7 @@
 #include "runtime/tasks/scheduler.hpp"
 
 #include <absl/container/inlined_vector.h>
+#include <fmt/core.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -11,8 +12,10 @@
 
 #include "base/fork.hpp"
 #include "base/per_thread.hpp"
+#include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/core_waiter.hpp"
+#include "runtime/tasks/unfinished_writes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -56,9 +59,11 @@ Scheduler::Scheduler() : own_pins_(ThreadHazards::acquire()) { running_pins = &o
 Scheduler::~Scheduler() {
   // `exit` ends a thread's objects while it has tasks, and may itself be running on one's stack.
   for (std::unique_ptr<Task>& task : waiting_) {
-    if (task) task.release()->group->running_ = 0;
+    Task* const left = task.release();
+    if (left != nullptr && left->suspended) left->abandon();
   }
-  if (running_ != nullptr) running_->group->running_ = 0;
+  for (Task* task = running_; task != nullptr; task = task->outer) task->abandon();
+  UnfinishedWrites::abandon(own_pins_);
   running_pins = nullptr;
   own_pins_.thread().release();
 }
@@ -93,6 +98,11 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
       stack_bytes(bytes),
       fiber(bytes, &Scheduler::task_main, this),
       pins(owner.own_pins_.thread()) {}
+
+void Scheduler::Task::abandon() {
+  group->running_ = 0;
+  UnfinishedWrites::abandon(pins);
+}
 
 void Scheduler::Task::wait_for(const Wait& next) {
   wait = &next;
@@ -140,10 +150,10 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
 
 void Scheduler::run(Task& task) {
   load_.note_work();
-  Task* const outer = std::exchange(running_, &task);
+  task.outer = std::exchange(running_, &task);
   PinTable* const outer_pins = std::exchange(running_pins, &task.pins);
   task.fiber.resume();
-  running_ = outer;
+  running_ = task.outer;
   running_pins = outer_pins;
 }
 

@@ -82,6 +82,8 @@ class Scheduler {
     void wait_for(const Wait& next);
     /// Whether its wait is over, one way or the other.
     bool may_run(Instant now);
+    /// It will never go on, since its thread has called `exit`.
+    void abandon();
 
     /// Copied from `wait`, so that a round need not touch the task's stack.
     Watch watch;
@@ -94,6 +96,8 @@ class Scheduler {
     Fiber fiber;
     PinTable pins;
     TaskGroup* group = nullptr;
+    /// While it runs: the task that spawned it, if that is running too.
+    Task* outer = nullptr;
     std::function<void()> body;
     const Wait* wait = nullptr;
     bool suspended = false;

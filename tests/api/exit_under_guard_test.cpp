@@ -1,0 +1,104 @@
+// `exit` ends no guard, yet the last flush must not wait for the guards of the thread that called
+// it.
+#include <sysexits.h>
+
+#include <chrono>
+#include <cstdlib>
+
+#include "farheap/farheap.hpp"
+#include "support/pool_test.hpp"
+#include "support/victim.hpp"
+
+namespace farheap::testing {
+namespace {
+
+enum class ExitPlace : std::uint8_t {
+  kUpdate,
+  kUntouchedGuard,
+  kNestedTask,
+  kBesideWaitingTask,
+  kVectorUpdate,
+  kChunkUpdate,
+  kListUpdate,
+  kOrderedUpdate,
+  kGroup,
+  kHalfWritten,
+};
+constexpr int kKeysBeforeExit = 100;
+
+[[noreturn]] void exit_in_success() { std::exit(0); }  // NOLINT(concurrency-mt-unsafe)
+
+// With no end to the timeout, a flush that waits for the guard hangs the test.
+const VictimRole kExiting("exiting", [](Progress& /*progress*/, std::uint64_t place) {
+  Heap heap = Heap::open("exit", {.timeout = std::chrono::hours(1)});
+  auto map = heap.root<HashMap<int, int>>("map");
+  auto ordered = heap.root<OrderedMap<int, int>>("ordered");
+  auto vector = heap.root<Vector<int>>("vector");
+  auto list = heap.root<List<int>>("list");
+  for (int key = 0; key < kKeysBeforeExit; ++key) {
+    list.push_back(key);
+    map.put(key, key);
+    ordered.put(key, key);
+    vector.push_back(key);
+  }
+  const auto change_and_exit = [](int& value) {
+    value = -1;
+    exit_in_success();
+  };
+  TaskGroup tasks;
+  switch (static_cast<ExitPlace>(place)) {
+    case ExitPlace::kUpdate:
+      return map.update(5, change_and_exit);
+    case ExitPlace::kUntouchedGuard: {
+      const auto guard = map.find_for_write(5);
+      exit_in_success();
+    }
+    case ExitPlace::kNestedTask:
+      return tasks.spawn([&] { map.update(5, [&](int&) { tasks.spawn(exit_in_success); }); });
+    case ExitPlace::kBesideWaitingTask:
+      tasks.spawn([&] { map.update(5, [](int&) { sleep_for(std::chrono::hours(1)); }); });
+      exit_in_success();
+    case ExitPlace::kVectorUpdate:
+      return vector[kKeysBeforeExit - 1].update(change_and_exit);
+    case ExitPlace::kChunkUpdate:
+      return vector.update_chunks([&](std::span<int> values) { change_and_exit(values[0]); });
+    case ExitPlace::kListUpdate:
+      return list.front().update(change_and_exit);
+    case ExitPlace::kOrderedUpdate:
+      return ordered.update(5, change_and_exit);
+    case ExitPlace::kGroup:
+      return heap.atomically([&](Group& group) { group.update(map, 5, change_and_exit); });
+    case ExitPlace::kHalfWritten: {
+      auto guard = map.find_for_write(5);
+      change_and_exit(*guard);
+    }
+  }
+});
+
+using ExitUnderGuardTest = PoolTest;
+
+TEST_F(ExitUnderGuardTest, SavesEveryFinishedWriteAndNoOther) {
+  for (std::uint64_t place = 0; static_cast<ExitPlace>(place) != ExitPlace::kHalfWritten; ++place) {
+    SCOPED_TRACE(place);
+    ASSERT_EQ(Victim(kExiting, place).wait(), 0);
+    Heap heap = Heap::open("exit");
+    for (int key = 0; key < kKeysBeforeExit; ++key) {
+      ASSERT_EQ((heap.root<HashMap<int, int>>("map").get(key)), key);
+      ASSERT_EQ((heap.root<OrderedMap<int, int>>("ordered").get(key)), key);
+      ASSERT_EQ(heap.root<Vector<int>>("vector").at(key), key);
+    }
+    EXPECT_EQ(heap.root<List<int>>("list").front(), 0);
+    heap.destroy();
+  }
+}
+
+TEST_F(ExitUnderGuardTest, FailsAtOnceIfAnUnsavedObjectIsHalfWritten) {
+  ASSERT_EQ(Victim(kExiting, static_cast<std::uint64_t>(ExitPlace::kHalfWritten)).wait(), EX_IOERR);
+  Heap heap = Heap::open("exit");
+  const auto map = heap.root<HashMap<int, int>>("map");
+  EXPECT_NE(map.get(5), -1);
+  for (int key = 6; key < kKeysBeforeExit; ++key) EXPECT_EQ(map.get(key), key);
+}
+
+}  // namespace
+}  // namespace farheap::testing
