@@ -32,6 +32,8 @@ class TaskGroup {
   ~TaskGroup();
 
   /// Runs `body` at once, until it ends or first waits. Outside a task, it then calls `poll()`.
+  /// If the memory limit has no room for another stack, it first waits for one of this thread's
+  /// tasks to end, and throws `BudgetExceeded` if none does in 3 s.
   void spawn(std::function<void()> body);
   /// Takes in replies, and runs this thread's tasks that can go on. Never waits. Call it in the
   /// loop that accepts new work. Returns whether any task ran.

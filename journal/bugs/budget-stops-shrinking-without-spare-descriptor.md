@@ -8,6 +8,10 @@ and its own memory grows by 20 MiB a second. The budget stays where it was, and 
 **Cause**, with lines as in 0.3.0: src/runtime/memory/memory_limit.cpp:32 and src/base/cgroup.cpp:51,57 open their files
 anew for each look, and memory_limit.cpp:88 skips the look when that fails.
 
-**Fix.** None yet.
+**Fix.** `KernelFiles` keeps the process's and the cgroup's files open, and reads them again with `pread`.
 
-**Test.** `tests/known_bugs/budget-stops-shrinking-without-spare-descriptor`, which is expected to fail.
+**Test.** `CgroupTest.ADefaultBudgetShrinksWithNoDescriptorToSpare`.
+
+**Cost.** A default runtime holds two descriptors, and two or three for each level of its cgroup.
+
+**Tried and failed.** Nothing.

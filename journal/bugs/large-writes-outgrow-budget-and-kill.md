@@ -10,6 +10,13 @@ never refuses a copy, and it is charged only afterwards (src/runtime/memory/evic
 WriteBackRoom::count). And each copy comes from malloc (src/client/record_run.cpp:60, add_across_pages), which keeps
 freed ones in each thread's arena: the server sets M_MMAP_THRESHOLD against that, and the client does not.
 
-**Fix.** None yet.
+**Fix.** A copy of 256 KiB or more is counted and charged before it is made. Evictors make such copies one at a time,
+each after asking for room anew, and `make` and `evict` wait for room just before theirs. The copies are mapped, so they
+go back to the kernel when saved.
 
-**Test.** `tests/known_bugs/large-writes-outgrow-budget-and-kill`, which is expected to fail.
+**Test.** `BudgetTest.HoldsWhileManyThreadsWriteLargeObjects`.
+
+**Cost.** Each large copy takes page faults, and eviction copies large objects on one core at a time. Eviction, a
+barrier and callers can each still be one object past the outbox's allowance, since none could go on otherwise.
+
+**Tried and failed.** Nothing.

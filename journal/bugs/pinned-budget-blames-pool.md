@@ -9,6 +9,12 @@ Unavailable, which blames a healthy pool.
 (start_sized_reads, src/runtime/heap/fetcher_stream.cpp), and each few wait their own 3 s in Engine::allocate. Those
 behind them reach the deadline in Fetcher::await (src/runtime/heap/fetcher.cpp:64).
 
-**Fix.** None yet.
+**Fix.** A read that stood in line while another found the budget pinned counts its 3 s from when it was asked for, so
+the whole line is told together. A miss that reaches its timeout while an allocation is waiting for guards throws
+`BudgetExceeded` too.
 
-**Test.** `tests/known_bugs/pinned-budget-blames-pool`, which is expected to fail.
+**Test.** `LocalLimits.ReadsThatStandInLineForAPinnedBudgetAreEachToldSo`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

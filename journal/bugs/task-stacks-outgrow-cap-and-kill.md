@@ -8,6 +8,13 @@ shrunk to its floor, and the process is killed, far below the 32,000 tasks at wh
 **Cause**, with lines as in 0.3.0: Scheduler::spawn (src/runtime/tasks/scheduler.cpp) neither charges a stack, nor
 waits, nor refuses.
 
-**Fix.** None yet.
+**Fix.** Each look at the limit works out how many more stacks fit: now, within half of the margin, and in all, once the
+budget is at its floor and each stack has gone 16 KiB deeper. Past that, `spawn` waits for one of its thread's tasks to
+end, and throws `BudgetExceeded` after 3 s. The stacks' page tables count against the budget too.
 
-**Test.** `tests/known_bugs/task-stacks-outgrow-cap-and-kill`, which is expected to fail.
+**Test.** `BudgetTest.SpawnWaitsForAStackOrThrowsAtTheLimit`. `Bench.DirtyStorm` has its 4,096 tasks again.
+
+**Cost.** Near the limit, `spawn` waits. A default budget is 2 KiB smaller for each stack. A budget that the program has
+set watches no limit, so stacks come on top of it, like the program's other memory.
+
+**Tried and failed.** Nothing.

@@ -1,10 +1,12 @@
 #include "base/cgroup.hpp"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -46,15 +48,16 @@ fs::path unescape_mount_path(const std::string& text) {
 }
 
 /// A missing file, and version 2's "max", are no limit.
-std::uint64_t read_limit(const fs::path& path) {
+std::uint64_t read_limit(KernelFiles& files, const fs::path& path) {
   std::uint64_t bytes = 0;
-  return std::ifstream(path) >> bytes ? bytes : kUnlimitedBytes;
+  return absl::SimpleAtoi(files.read(path).value_or(""), &bytes) ? bytes : kUnlimitedBytes;
 }
 
 /// The sum of these lines of memory.stat, if it has any of them.
-std::optional<std::uint64_t> read_stat(const fs::path& group, const Fields& names) {
+std::optional<std::uint64_t> read_stat(KernelFiles& files, const fs::path& group,
+                                       const Fields& names) {
   std::optional<std::uint64_t> sum;
-  std::ifstream file(group / "memory.stat");
+  std::istringstream file(files.read(group / "memory.stat").value_or(""));
   std::string name;
   for (std::uint64_t bytes = 0; file >> name >> bytes;) {
     if (std::ranges::find(names, name) != names.end()) sum = sum.value_or(0) + bytes;
@@ -123,23 +126,30 @@ std::optional<MemoryCgroup> MemoryCgroup::find(const fs::path& root) {
 }
 
 std::vector<MemoryCgroup::Limit> MemoryCgroup::limits() const {
+  KernelFiles files;
+  return limits(files);
+}
+
+std::vector<MemoryCgroup::Limit> MemoryCgroup::limits(KernelFiles& files) const {
   std::vector<Limit> found;
   std::error_code ignored;
   for (fs::path group = directory;; group = group.parent_path()) {
     const bool is_top = group == mount || !group.has_relative_path();
     // Past memory.high the kernel throttles the process, which is as bad as the hard limit.
-    std::uint64_t bytes =
-        version == 2 ? std::min(read_limit(group / "memory.max"), read_limit(group / "memory.high"))
-                     : read_limit(group / "memory.limit_in_bytes");
+    std::uint64_t bytes = version == 2 ? std::min(read_limit(files, group / "memory.max"),
+                                                  read_limit(files, group / "memory.high"))
+                                       : read_limit(files, group / "memory.limit_in_bytes");
     // Only this line tells of the groups above a container's own. The true root has a
     // release_agent.
     if (version == 1 && is_top && !fs::exists(group / "release_agent", ignored)) {
-      bytes = read_stat(group, {"hierarchical_memory_limit"}).value_or(bytes);
+      bytes = read_stat(files, group, {"hierarchical_memory_limit"}).value_or(bytes);
     }
     if (bytes < kUnlimitedBytes) {
       const Fields held =
           version == 2 ? Fields{"anon", "shmem", "sock"} : Fields{"total_rss", "total_shmem"};
-      found.push_back({bytes, read_stat(group, held).value_or(0)});
+      found.push_back({bytes, read_stat(files, group, held).value_or(0)});
+    } else {
+      files.keep_open(group / "memory.stat");  // For when a limit is set.
     }
     if (is_top) return found;
   }

@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/kernel_files.hpp"
+
 namespace farheap {
 
 struct MemoryCgroup {
@@ -20,6 +22,8 @@ struct MemoryCgroup {
   };
   /// The present limits of this group and its ancestors. Version 2 hides those outside a container.
   std::vector<Limit> limits() const;
+  /// The same for a caller that will ask again, when there may be no descriptor to spare.
+  std::vector<Limit> limits(KernelFiles& files) const;
 
   int version = 2;
   std::filesystem::path mount;

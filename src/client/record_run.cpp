@@ -57,10 +57,11 @@ void RunWriter::add_across_pages(const protocol::WriteRecord& record) {
   const std::size_t bytes = record.encoded_bytes();
   if (bytes > kMostPagedRecordBytes) {
     end_piece();
-    std::shared_ptr<char> own = new_bytes(bytes);
-    prepare_to_fill(own.get(), bytes);
-    record.encode(own.get());
-    pieces_.push_back({{own.get(), bytes}, std::move(own)});
+    // Not from `malloc`, which would keep it for each thread that has ever made one.
+    auto own = std::make_shared<Mapping>(bytes);
+    own->populate(0, bytes);
+    record.encode(own->data());
+    pieces_.push_back({{own->data(), bytes}, std::move(own)});
     return;
   }
   if (!page_) turn_page(bytes);

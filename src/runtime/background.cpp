@@ -10,6 +10,7 @@
 
 #include "runtime/errors_unheard.hpp"
 #include "runtime/tasks/pending.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -53,8 +54,11 @@ void Background::unlist(const Job& job) {
   std::erase_if(jobs_, [&](const Listed& listed) { return listed.job == &job; });
 }
 
+// It never waits for a stack, since the chore may be what makes room.
 void Background::spawn(std::function<void()> chore) {
-  loop_.post([this, chore = std::move(chore)]() mutable { chores_.spawn(std::move(chore)); });
+  loop_.post([this, chore = std::move(chore)]() mutable {
+    Scheduler::of_this_thread().spawn(chores_, std::move(chore));
+  });
 }
 
 void Background::call(FunctionRef<void()> action) {

@@ -9,7 +9,9 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/patience.hpp"
 #include "runtime/tasks/scheduler.hpp"
+#include "runtime/tasks/stack_room.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -18,6 +20,10 @@ using namespace std::chrono_literals;
 
 // How long an allocation may find no room, with the pool not to blame, before guards are.
 constexpr Duration kPinnedTime = 3s;
+// A waiter that blames guards says so this often, at the least.
+constexpr Duration kPinnedMemory = 250ms;
+// How long a read miss waits for unsaved objects to leave, before it goes past the budget.
+constexpr Duration kReadPatience = 250ms;
 constexpr Duration kLongestPace = 20ms;
 constexpr int kEvictionStepsToHelp = 256;
 // Steps over pinned objects are slow, and one thread may be finding room for many reads in turn.
@@ -46,7 +52,10 @@ Engine::Engine(const RuntimeOptions& options)
   });
 }
 
-Engine::~Engine() { background_.stop(); }
+Engine::~Engine() {
+  background_.stop();
+  if (limit_.follows_cgroup()) StackRoom::of_this_process().lift();
+}
 
 Job::Progress Engine::step(Instant now) {
   index_fitter_.step(now);
@@ -131,13 +140,21 @@ void Engine::grow_index(bool found_no_room) {
 
 void Engine::follow_memory_limit() {
   Arena& arena = store_.arena;
-  if (const auto budget =
-          limit_.revise(arena.limit_bytes(), arena.committed_bytes(), Clock::now())) {
+  StackRoom& stacks = StackRoom::of_this_process();
+  if (const auto budget = limit_.revise(arena.limit_bytes(), arena.committed_bytes(), Clock::now(),
+                                        stacks.kernel_bytes())) {
     arena.set_limit(*budget, limit_.grace_bytes());
+    store_.log.follow_limit();
+    store_.evicted.follow_limit();
+    write_back_.follow_limit();
     background_.keep_awake(*this);
   }
+  stacks.revise(limit_.room().at_once_bytes, limit_.room().in_all_bytes);
+  const bool is_near_limit =
+      limit_.is_limited() &&
+      (arena.committed_bytes() > arena.limit_bytes() / 2 || !stacks.has_room());
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
-  limit_timer_->start_after(arena.committed_bytes() > arena.limit_bytes() / 2 ? 5ms : 100ms);
+  limit_timer_->start_after(is_near_limit ? 5ms : 100ms);
 }
 
 Entry* Engine::try_allocate(const Allocation& wanted) {
@@ -162,11 +179,12 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   // While the pool is behind, erasures would pile up in the room that read misses need.
   if (wanted.urgency == Urgency::kErase && write_back_.is_empty())
     return from(Queue::kErased, Urgency::kErase);
-  if (wanted.urgency != Urgency::kReadMiss) return nullptr;
+  if (wanted.urgency != Urgency::kReadMiss && wanted.urgency != Urgency::kLateReadMiss)
+    return nullptr;
   for (int attempt = 0; attempt < kBorrowAttempts; ++attempt) {
     while (store_.log.has_lent_enough() && evictor_.recycle_borrowed(Clock::now(), thread)) {
     }
-    if (Entry* entry = from(Queue::kBorrowed, Urgency::kReadMiss)) {
+    if (Entry* entry = from(Queue::kBorrowed, wanted.urgency)) {
       entry->change_locked(State::kBorrowed, 0);
       return entry;
     }
@@ -182,7 +200,8 @@ std::size_t Engine::evictable_bytes() const {
   return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());
 }
 
-Entry* Engine::allocate(const Allocation& wanted, Duration timeout, FunctionRef<bool()> give_up) {
+Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()> give_up,
+                        Instant asked_at) {
   const std::size_t block_bytes =
       store_.log.block_bytes_for(Entry::bytes_for(wanted.key.size(), wanted.value_bytes));
   const bool large = block_bytes != store_.arena.segment_bytes();
@@ -196,25 +215,46 @@ Entry* Engine::allocate(const Allocation& wanted, Duration timeout, FunctionRef<
   const absl::Cleanup withdraw = [&] { store_.log.add_demand(-demand); };
 
   const Instant start = Clock::now();
-  for (Instant pool_idle_since = start;;) {
+  Patience with_pool(timeout, start);
+  Patience with_guards(timeout, start);
+  // Those that stood in line while another waited in vain do not each wait as long again.
+  Duration in_line = found_pinned_at_.load() > asked_at ? start - asked_at : Duration::zero();
+  while (true) {
     Entry* entry = nullptr;
     const auto ready = [&] { return (entry = try_allocate(wanted)) != nullptr || give_up(); };
     if (wait({.ready = ready, .deadline = Clock::now() + 20ms, .backlog = this})) return entry;
     const Instant now = Clock::now();
-    if (!write_back_.is_empty()) pool_idle_since = now;
-    if (now - pool_idle_since >= std::min(kPinnedTime, timeout)) {
-      throw BudgetExceeded(
-          fmt::format("guards pin the whole local budget of {}, or open containers fill it; "
-                      "release some, or raise the budget",
-                      format_bytes(store_.arena.limit_bytes())));
+    with_pool.look(now);
+    with_guards.look(now);
+    if (write_back_.is_empty()) {
+      blamed_guards_at_ = now;
+      if (in_line + with_guards.waited() < std::min(kPinnedTime, timeout)) continue;
+      found_pinned_at_ = now;
+      throw_pinned();
     }
-    if (now - start >= timeout && !write_back_.is_empty()) {
+    with_guards.note_progress();
+    in_line = {};
+    if (wanted.urgency == Urgency::kReadMiss && now - std::min(asked_at, start) >= kReadPatience) {
+      wanted.urgency = Urgency::kLateReadMiss;
+    }
+    if (with_pool.is_spent()) {
       throw Unavailable(fmt::format(
           "local memory is full of unsaved objects, and the pool has made no room in {}; nothing "
           "was lost, so check `farheap status` and try again",
           format_duration(timeout)));
     }
   }
+}
+
+void Engine::throw_pinned() const {
+  throw BudgetExceeded(
+      fmt::format("guards pin the whole local budget of {}, or open containers fill it; "
+                  "release some, or raise the budget",
+                  format_bytes(store_.arena.limit_bytes())));
+}
+
+void Engine::throw_if_pinned() const {
+  if (Clock::now() < blamed_guards_at_.load() + kPinnedMemory) throw_pinned();
 }
 
 Entry* Engine::try_overdraw(const Allocation& wanted) {
@@ -246,20 +286,33 @@ std::shared_ptr<void> Engine::reserve(std::size_t bytes, Duration timeout) {
                                      format_bytes(bytes),
                                      format_bytes(store_.arena.limit_bytes())));
   }
-  return reserve_beside(bytes, 0, timeout);
-}
-
-std::shared_ptr<void> Engine::reserve_beside(std::size_t bytes, std::size_t object_bytes,
-                                             Duration timeout) {
-  const std::size_t evictable = evictable_bytes();
-  const std::size_t spare = evictable - std::min(evictable, 2 * object_bytes);
-  const auto amount = static_cast<std::int64_t>(std::min(bytes, spare));
-  store_.arena.charge(amount);
-  std::shared_ptr<void> held(this, [this, amount](void*) { store_.arena.charge(-amount); });
-  background_.wake(*this);
+  std::shared_ptr<void> held = charge(bytes);
   wait({.ready = [this] { return store_.arena.room() >= 0; },
         .deadline = Clock::now() + std::min(kPinnedTime, timeout)});
   return held;
+}
+
+std::shared_ptr<void> Engine::reserve_for_read(std::size_t bytes, std::size_t object_bytes,
+                                               Duration timeout, Instant asked_at) {
+  const std::size_t evictable = evictable_bytes();
+  const std::size_t spare = evictable - std::min(evictable, 2 * object_bytes);
+  std::shared_ptr<void> held = charge(std::min(bytes, spare));
+  const Instant late_at = Clock::now() + kReadPatience;
+  const auto is_over = [&] {
+    const std::int64_t room = store_.arena.room();
+    return room >= 0 ||
+           (room >= store_.log.reserve_bytes(Urgency::kLateReadMiss) && Clock::now() >= late_at);
+  };
+  const Instant since = found_pinned_at_.load() > asked_at ? asked_at : Clock::now();
+  wait({.ready = is_over, .deadline = since + std::min(kPinnedTime, timeout)});
+  return held;
+}
+
+std::shared_ptr<void> Engine::charge(std::size_t bytes) {
+  const auto amount = static_cast<std::int64_t>(bytes);
+  store_.arena.charge(amount);
+  background_.wake(*this);
+  return {this, [this, amount](void*) { store_.arena.charge(-amount); }};
 }
 
 }  // namespace farheap::runtime

@@ -41,17 +41,21 @@ class Engine final : public Backlog, private Job {
   /// miss that finds no other room gets an entry in the reserve, marked `kBorrowed`.
   Entry* try_allocate(const Allocation& wanted);
   /// Waits for room. Throws `BudgetExceeded`, or `Unavailable` if the pool is the cause.
-  /// `give_up` is polled, and a true result returns null.
-  Entry* allocate(const Allocation& wanted, Duration timeout, FunctionRef<bool()> give_up);
+  /// `give_up` is polled, and a true result returns null. `asked_at` is for one that has stood in
+  /// line.
+  Entry* allocate(Allocation wanted, Duration timeout, FunctionRef<bool()> give_up,
+                  Instant asked_at = Instant::max());
+  /// Throws `BudgetExceeded` if an allocation is waiting for room that the pool cannot make.
+  void throw_if_pinned() const;
   /// Allocates beyond the budget, if it is not yet far overdrawn. Ordinary allocations then wait
   /// until eviction has made up for it.
   Entry* try_overdraw(const Allocation& wanted);
   bool is_overdrawn() const { return overdrawn_bytes_ != 0; }
   /// Takes bytes from the budget until the result is destroyed, and evicts to make room for them.
   std::shared_ptr<void> reserve(std::size_t bytes, Duration timeout);
-  /// The same, but only as much as still lets an object of this size in.
-  std::shared_ptr<void> reserve_beside(std::size_t bytes, std::size_t object_bytes,
-                                       Duration timeout);
+  /// The same for a miss's buffers, but only as much as still lets its object in.
+  std::shared_ptr<void> reserve_for_read(std::size_t bytes, std::size_t object_bytes,
+                                         Duration timeout, Instant asked_at);
   /// Sends or evicts a little, if the pressure calls for this helper. True if it did.
   /// `flush_pressure` is that of the heap that the helper is using.
   bool help(Instant now, Helper helper, Pressure flush_pressure);
@@ -88,6 +92,8 @@ class Engine final : public Backlog, private Job {
   void follow_memory_limit();
   void repay_overdraft();
   std::size_t evictable_bytes() const;
+  std::shared_ptr<void> charge(std::size_t bytes);
+  [[noreturn]] void throw_pinned() const;
 
   const ProcessMark process_;
   MemoryLimit limit_;
@@ -101,6 +107,9 @@ class Engine final : public Backlog, private Job {
   std::atomic<Pressure> sending_pressure_{0};
   alignas(kCacheLineBytes) FetchPool fetches_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> overdrawn_bytes_{0};
+  /// When an allocation last found no room with nothing left to save, and when one gave up so.
+  std::atomic<Instant> blamed_guards_at_{};
+  std::atomic<Instant> found_pinned_at_{};
 
   alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
   /// One each, since the index takes much at once, and segments are needed all the time.

@@ -11,12 +11,14 @@
 #include "harness/memory_cap.hpp"
 #include "harness/sanitizers.hpp"
 #include "support/pool_test.hpp"
+#include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::testing {
 namespace {
 
 using Blobs = HashMap<std::uint64_t, std::string>;
+constexpr std::uint64_t kManyTasks = 6000;
 
 std::uint64_t anonymous_bytes() { return bench::process_memory_bytes(getpid(), "RssAnon"); }
 
@@ -35,6 +37,52 @@ const VictimRole kBursting("bursting", [](Progress& progress, std::uint64_t limi
   const Mapping burst(limit_bytes / 8);  // In huge pages, which are the fastest to fill.
   burst.populate(0, burst.size());
   fill(heap, limit_bytes / 4, kKiB);
+  progress.flushed = 1;
+});
+
+// Reports how many ran in `started`.
+const VictimRole kSpawning("spawning", [](Progress& progress, std::uint64_t tasks_end) {
+  const bench::MemoryCap cap(48 * kMiB);
+  cap.enter();
+  Heap heap = Heap::open("tasks");
+  fill(heap, 64 * kMiB, kKiB);
+  const Blobs blobs = heap.root<Blobs>("blobs");
+  TaskGroup tasks;
+  try {
+    for (std::uint64_t task = 0; task < kManyTasks; ++task) {
+      tasks.spawn([&, task] {
+        progress.started += blobs.contains(task) ? 1 : 0;
+        sleep_for(std::chrono::milliseconds(tasks_end != 0 ? 300 : 3'600'000));
+      });
+    }
+    if (tasks_end != 0) tasks.wait();
+  } catch (const BudgetExceeded&) {  // NOLINT(bugprone-empty-catch)
+  }
+  progress.flushed = 1;
+  pause();
+});
+
+// Reports its peak in `started`.
+const VictimRole kChangingLarge("changing-large", [](Progress& progress, std::uint64_t makes) {
+  constexpr std::uint64_t kKeys = 40;
+  const std::string value(4'000'000, 'x');
+  const std::uint64_t before = bench::process_memory_bytes(getpid(), "VmHWM");
+  Heap heap = Heap::open("large", {.runtime = Runtime({.budget_bytes = 64 * kMiB})});
+  Blobs blobs = heap.root<Blobs>("blobs");
+  for (std::uint64_t key = 0; key < kKeys; ++key) blobs.put(key, value);
+  const ObjectSpace objects = heap.objects();
+  on_threads(12, [&](unsigned thread) {
+    Dice dice(thread);
+    for (int step = 0; step < (makes != 0 ? 6 : 25); ++step) {
+      if (makes != 0) {
+        make_object(objects, value);  // `make` would first copy it.
+      } else {
+        ++(*blobs.find_for_write(dice.below(kKeys)))[0];
+      }
+    }
+  });
+  progress.started = bench::process_memory_bytes(getpid(), "VmHWM") - before;
+  heap.destroy();
   progress.flushed = 1;
 });
 
@@ -70,6 +118,21 @@ class BudgetTest : public PoolTest {
 
 TEST_F(BudgetTest, TheDefaultSurvivesASuddenEighthOfTheLimit) {
   EXPECT_NO_THROW(run(kBursting, 320 * kMiB));
+}
+
+TEST_F(BudgetTest, SpawnWaitsForAStackOrThrowsAtTheLimit) {
+  if (bench::MemoryCap(48 * kMiB).report().json().find("cgroup") == std::string::npos) {
+    GTEST_SKIP() << "this user may make no memory cgroup";
+  }
+  EXPECT_EQ(run(kSpawning, 1), kManyTasks);
+  EXPECT_LT(run(kSpawning, 0), kManyTasks);
+}
+
+// The allowance over it is for the threads' stacks, the streams, and one copy for each saver.
+TEST_F(BudgetTest, HoldsWhileManyThreadsWriteLargeObjects) {
+  for (const std::uint64_t makes : {0, 1}) {
+    EXPECT_LT(run(kChangingLarge, makes), 96 * kMiB) << "makes: " << makes;
+  }
 }
 
 TEST_F(BudgetTest, CoversContainersThatComeAndGo) {

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <fstream>
 
@@ -14,9 +15,13 @@ namespace farheap {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::FieldsAre;
+using testing::Gt;
 using testing::IsEmpty;
+using testing::Lt;
+using testing::Optional;
 
 class CgroupTest : public testing::Test {
  protected:
@@ -109,6 +114,39 @@ TEST_F(CgroupTest, ADefaultBudgetMakesRoomForSocketsNeighboursAndALowerLimit) {
   write("cg/a/memory.stat", "");
   EXPECT_NEAR(gib_after(1s), 0.55, 0.1);
   EXPECT_NEAR(gib_after(20s), 2.5, 0.2);
+}
+
+TEST_F(CgroupTest, ADefaultBudgetFollowsALimitThatIsSetLaterOrInAnotherGroup) {
+  using namespace std::chrono_literals;
+  enter_version_2();
+  runtime::MemoryLimit limit({}, root);
+  Instant now = Clock::now();
+  ASSERT_TRUE(limit.follows_cgroup());
+  EXPECT_EQ(limit.revise(limit.most_bytes(), 0, now), limit.most_bytes());
+  write("cg/a/memory.max", std::to_string(kGiB));
+  EXPECT_THAT(limit.revise(limit.most_bytes(), 0, now += 1s),
+              Optional(AllOf(Gt(700 * kMiB), Lt(880 * kMiB))));
+  write("cg/other/memory.max", std::to_string(kGiB / 2));
+  write("proc/self/cgroup", "0::/other");
+  EXPECT_THAT(limit.revise(700 * kMiB, 0, now += 1s), Optional(Lt(440 * kMiB)));
+}
+
+TEST_F(CgroupTest, ADefaultBudgetShrinksWithNoDescriptorToSpare) {
+  using namespace std::chrono_literals;
+  enter_version_2();
+  write("cg/a/memory.max", std::to_string(4 * kGiB));
+  write("cg/a/memory.stat", "");
+  runtime::MemoryLimit limit({}, root);
+  const Instant now = Clock::now();
+  const std::size_t budget = limit.revise(limit.most_bytes(), 0, now).value_or(0);
+  write("cg/a/memory.stat", fmt::format("anon {}", 2 * kGiB));
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  const std::optional<std::size_t> revised = limit.revise(budget, 0, now + 1s);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  EXPECT_THAT(revised, Optional(Lt(3 * kGiB / 2)));
 }
 
 TEST_F(CgroupTest, AHostMayHaveNone) { EXPECT_FALSE(MemoryCgroup::find(root)); }

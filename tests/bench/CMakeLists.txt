@@ -23,8 +23,7 @@ farheap_bench_test(MainJobOnMemcached main-job --store memcached ${small} ${shor
                    --rate max)
 farheap_bench_test(Demo demo --cap 32MiB --data 48MiB --cores 2 --seconds 1)
 farheap_bench_test(RollingRestart main-job ${small} ${short} --servers 3 --rate rolling-restart@2e4)
-# Each waiting query's stack takes 15 KB of the cap, which has room for about 1,280 of them.
-farheap_bench_test(DirtyStorm dirty-storm ${small} --servers 2 --seconds 1 --tasks 1024)
+farheap_bench_test(DirtyStorm dirty-storm ${small} --servers 2 --seconds 1)
 farheap_bench_test(PausedPool paused-pool ${small} --servers 2 --rate 2e4 --pause 1s)
 farheap_bench_test(FullPool full-pool --data 32MiB --cores 2 --seconds 0.5)
 farheap_bench_test(Failover failover --held-gb 0.04 --cores 2 --workers 1 --rate 2e4)

@@ -54,6 +54,46 @@ TEST_F(LocalLimits, ManyThreadsThatFindTheBudgetPinnedAreEachToldSo) {
   EXPECT_EQ(table().tally(kManyKeys), all(kManyKeys, 1));
 }
 
+TEST_F(LocalLimits, ReadsThatStandInLineForAPinnedBudgetAreEachToldSo) {
+  constexpr std::uint32_t kReaders = 256;
+  constexpr std::uint32_t kObjects = 1000;
+  start(2);
+  open({.timeout = 10s});
+  Table large(heap(), 16'000);
+  large.write({0, kObjects}, 1);
+  heap().flush();
+  std::vector<ReadGuard<std::string>> pins;
+  EXPECT_THROW(
+      for (std::uint32_t key = 0; key < kObjects; ++key) pins.push_back(large.map().find(key)),
+      BudgetExceeded);
+  ASSERT_LT(pins.size() + kReaders, kObjects);
+  std::uint32_t told = 0;
+  TaskGroup readers;
+  for (std::uint32_t reader = 0; reader < kReaders; ++reader) {
+    readers.spawn([&, key = kObjects - 1 - reader] {
+      try {
+        pins.push_back(large.map().find(key));
+      } catch (const BudgetExceeded&) {
+        ++told;
+      }
+    });
+  }
+  EXPECT_NO_THROW(readers.wait());
+  EXPECT_GT(told, kReaders / 2);
+}
+
+TEST_F(LocalLimits, LargeValuesCanBeReadWhileUnsavedObjectsFillTheBudget) {
+  constexpr Keys kLarge{1'000'000, 1'000'006};
+  start(2);
+  open({.timeout = 3s});
+  Table large(heap(), 1U << 20);
+  large.write(kLarge, 1);
+  for (auto key = kLarge.begin; key < kLarge.end; ++key) large.map().ref(key).evict();
+  stage().kill(server(0));
+  EXPECT_THROW(table().write(kManyKeys, 1), Unavailable);
+  for (auto key = kLarge.begin; key < kLarge.end; ++key) EXPECT_EQ(large.read(key), 1);
+}
+
 TEST_F(LocalLimits, AnObjectLargerThanTheBudgetIsAnError) {
   start(2);
   const std::string large(2 * kBudgetBytes, 'x');

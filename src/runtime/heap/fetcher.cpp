@@ -63,7 +63,10 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
     patience = heap_.patience(now);
   }
   patience->look(now);
-  if (patience->is_spent()) heap_.throw_unavailable();
+  if (patience->is_spent()) {
+    engine_.throw_if_pinned();
+    heap_.throw_unavailable();
+  }
   const Instant deadline = patience->next_look();
   const std::uint64_t failures_before = failure_serial_.load();
 

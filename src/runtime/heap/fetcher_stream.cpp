@@ -46,8 +46,8 @@ void Fetcher::start_sized_reads() {
       continue;
     }
     engine_.background().spawn([this, read]() mutable {
-      read.room = engine_.reserve_beside(kCopiesInTransit * read.value_bytes, read.value_bytes,
-                                         heap_.timeout());
+      read.room = engine_.reserve_for_read(kCopiesInTransit * read.value_bytes, read.value_bytes,
+                                           heap_.timeout(), read.fetch->started);
       read_stream(read);
     });
   }
@@ -76,7 +76,8 @@ void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_
   }
   engine_.background().spawn([this, read, exists, wanted, bytes = std::string(bytes)] {
     try {
-      Entry* entry = engine_.allocate(wanted, heap_.timeout(), [this] { return stopped_.load(); });
+      Entry* entry = engine_.allocate(
+          wanted, heap_.timeout(), [this] { return stopped_.load(); }, read.fetch->started);
       if (entry == nullptr) std::rethrow_exception(heap_.outbox().failure());
       install(*read.fetch, *entry, exists, bytes, Clock::now());
     } catch (...) {

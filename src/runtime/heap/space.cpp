@@ -13,6 +13,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/heap/guarded_wait.hpp"
+#include "runtime/heap/large_copies.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
 #include "runtime/tasks/pending.hpp"
@@ -35,6 +36,8 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool te
 void Space::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) {
   if (only_if_dirty && !entry.has(State::kDirty)) return;
   Outbox::Copy copy{{&entry, hash}, &source_};
+  const WriteBackRoom::Copying copying(engine_.write_back(), saver,
+                                       {static_cast<const Resident*>(&copy), 1});
   heap_.outbox().save({&copy, 1}, saver, only_if_dirty);
   count_copies({&copy, 1});
 }
@@ -45,6 +48,7 @@ void Space::save(std::span<const Resident> dirty, Saver saver) {
   };
   absl::InlinedVector<Outbox::Copy, 32> copies;
   for (const Resident& each : dirty) copies.push_back({each, &owner_of(each)->source_});
+  const WriteBackRoom::Copying copying(engine_.write_back(), saver, dirty);
   heap_.outbox().save(copies, saver, true);
   for (std::size_t first = 0, end = 0; first < copies.size(); first = end) {
     while (end < copies.size() && copies[end].source == copies[first].source) ++end;
@@ -66,6 +70,11 @@ void Space::count_copies(std::span<const Outbox::Copy> copies) {
 }
 
 bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
+  std::unique_lock turn(engine_.write_back().large_eviction_turn(), std::defer_lock);
+  if (WriteBackRoom::Copying::large_bytes(dirty) != 0) {
+    if (!turn.try_lock()) return false;
+    admitted = false;  // Others may have been admitted too, and each copy is too large to share it.
+  }
   if (admitted ? heap_.outbox().has_failed() : !heap_.outbox().has_room(Saver::kEviction))
     return false;
   save(dirty, Saver::kEviction);
@@ -144,6 +153,7 @@ void Space::evict(std::string_view key) {
       break;
     }
     if (saved_once) return;
+    if (entry.has(State::kDirty)) wait_to_copy_large(heap_, entry);
     save(entry, lookup.hash, Saver::kCaller, true);
     pin.reset();
     held ? heap_.barrier().flush() : heap_.save_queued(lookup.hash);

@@ -9,6 +9,7 @@
 #include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/guarded_wait.hpp"
+#include "runtime/heap/large_copies.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -319,6 +320,9 @@ void Space::save_first(WritePin& pin) {
   Outbox::Copy copy{{&entry, hash(entry.key())}, &source_};
   const bool unsaved = pin.changed_ || entry.has(State::kDirty) || !is_saved(copy);
   if (temporary_ || !unsaved || entry.has(State::kHeld)) return;
+  wait_to_copy_large(heap_, entry);
+  const WriteBackRoom::Copying copying(engine_.write_back(), Saver::kCaller,
+                                       {static_cast<const Resident*>(&copy), 1});
   heap_.outbox().save_first(copy);
   count_copies({&copy, 1});
   pin.changed_ = false;

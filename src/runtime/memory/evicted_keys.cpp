@@ -10,6 +10,8 @@ namespace {
 
 // Half of the room that eviction keeps free, so taking it stalls no one.
 constexpr std::size_t kBudgetShare = 128;
+// Its size is fixed, and a default budget can shrink.
+constexpr std::size_t kLargestBudgetShare = 32;
 constexpr std::size_t kFilterStepBytes = 4 * kKiB;
 // Most containers look for a record or two of their own when they open.
 constexpr std::int32_t kAnswersWorthAFilter = 64;
@@ -87,10 +89,19 @@ void EvictedKeys::count_use(Record& record, std::uint64_t hash, bool answered) {
   if (merit <= 0) stop(record);
 }
 
+bool EvictedKeys::fits_budget() const {
+  return filter_.size() <= arena_.limit_bytes() / kLargestBudgetShare;
+}
+
+void EvictedKeys::follow_limit() {
+  const std::lock_guard lock(mutex_);
+  if (members_ != 0 && !fits_budget()) end_generation();
+}
+
 void EvictedKeys::join(Record& record) {
   const std::lock_guard lock(mutex_);
   if (record.state_ != kNoneLeft) return;
-  const bool worthwhile = record.merit_ >= kAnswersWorthAFilter;
+  const bool worthwhile = record.merit_ >= kAnswersWorthAFilter && fits_budget();
   if (worthwhile && members_++ == 0) arena_.charge(static_cast<std::int64_t>(filter_.size()));
   record.merit_ = kMostMerit;
   record.state_ = worthwhile ? generation_.load() : kUnknown;

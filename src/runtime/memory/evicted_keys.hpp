@@ -36,6 +36,8 @@ class EvictedKeys {
   /// The container must have no object, here or in the pool, and no caller.
   void start(Record& record);
   void stop(Record& record);
+  /// Gives up the filter if the budget has shrunk too far for it.
+  void follow_limit();
 
   void note_leaving(Record& record, std::uint64_t hash) {
     if (record.state_.load(std::memory_order_relaxed) != kUnknown) add(record, hash);
@@ -53,6 +55,7 @@ class EvictedKeys {
   void add(Record& record, std::uint64_t hash);
   bool lacks(Record& record, std::uint64_t hash);
   void count_use(Record& record, std::uint64_t hash, bool answered);
+  bool fits_budget() const;
   void join(Record& record);
   void end_generation();
   std::size_t word_of(std::uint64_t hash) const;

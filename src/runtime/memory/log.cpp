@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
+constexpr std::size_t kMostLanes = 32;
 constexpr std::size_t kWarmBytes = 8 * kKiB;
 constexpr double kProbationPercent = 5;
 // Long runs of the main queue are all hot, and free nothing. Probation gives way meanwhile.
@@ -45,14 +46,21 @@ bool is_spent(const QueuedBlock& block) {
 Log::Log(Arena& arena, std::function<void()> on_taken)
     : arena_(arena),
       on_taken_(std::move(on_taken)),
-      read_reserve_bytes_(static_cast<std::int64_t>(std::clamp<std::size_t>(
-          arena.limit_bytes() / 256, 4 * arena.segment_bytes(), 256 * kMiB))),
-      lane_mask_(static_cast<std::uint32_t>(std::bit_floor(std::clamp<std::size_t>(
-                     arena.limit_bytes() / arena.segment_bytes() / 64, 1, 32))) -
-                 1),
       waste_(arena.most_segments()),
       places_(arena.most_segments()) {
+  follow_limit();
   for (auto& lanes : lanes_) lanes = std::vector<Lane>(lane_mask_ + 1);
+}
+
+void Log::follow_limit() {
+  const std::size_t limit = arena_.limit_bytes();
+  read_reserve_bytes_ = static_cast<std::int64_t>(
+      std::clamp<std::size_t>(limit / 256, 4 * arena_.segment_bytes(), 256 * kMiB));
+  const std::size_t most_lanes = lanes_.front().empty() ? kMostLanes : lanes_.front().size();
+  const auto mask = static_cast<std::uint32_t>(
+      std::bit_floor(std::clamp<std::size_t>(limit / arena_.segment_bytes() / 64, 1, most_lanes)) -
+      1);
+  if (lane_mask_.exchange(mask) > mask) seal_all();
 }
 
 std::int64_t Log::reserve_bytes(Urgency urgency) const {
@@ -64,6 +72,8 @@ std::int64_t Log::reserve_bytes(Urgency urgency) const {
       return read_reserve_bytes_ + (2 * segment);
     case Urgency::kReadMiss:
       return 2 * segment + segment / 8;
+    case Urgency::kLateReadMiss:  // The margin that a default budget leaves.
+      return -static_cast<std::int64_t>(std::max(arena_.limit_bytes() / 8, 4 * kMiB));
     case Urgency::kOverdraft:
       return INT64_MIN;
     case Urgency::kErase:
@@ -86,7 +96,7 @@ Entry* Log::try_allocate(Queue queue, Urgency urgency, std::uint32_t thread_numb
   }
 
   // The reserves are too small to spread over many lanes.
-  const bool from_reserve = urgency == Urgency::kErase || urgency == Urgency::kReadMiss;
+  const bool from_reserve = urgency != Urgency::kNormal && urgency != Urgency::kEviction;
   Lane& lane =
       lanes_[static_cast<std::size_t>(queue)][from_reserve ? 0 : thread_number & lane_mask_];
   Entry* entry = nullptr;
@@ -188,7 +198,7 @@ void Log::seal_all() {
 bool Log::has_lent_enough() {
   const std::lock_guard lock(lock_);
   return std::cmp_greater_equal(fifo(Queue::kBorrowed).bytes + arena_.segment_bytes(),
-                                read_reserve_bytes_);
+                                read_reserve_bytes_.load());
 }
 
 void Log::requeue(Block block, Queue queue) {

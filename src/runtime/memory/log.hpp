@@ -26,7 +26,14 @@ enum class Queue : std::uint8_t {
 };
 
 /// How far into the reserves an allocation may reach. An overdraft gets a block to itself, always.
-enum class Urgency : std::uint8_t { kNormal, kEviction, kReadMiss, kErase, kOverdraft };
+enum class Urgency : std::uint8_t {
+  kNormal,
+  kEviction,
+  kReadMiss,
+  kLateReadMiss,  // It has waited for unsaved objects to leave, and may go past the budget.
+  kErase,
+  kOverdraft,
+};
 
 struct QueuedBlock {
   /// Entries fill the block except for a margin at each end.
@@ -48,6 +55,8 @@ class Log {
   /// Returns a write-locked entry with its key set, or null if there is no room.
   Entry* try_allocate(Queue queue, Urgency urgency, std::uint32_t thread_number, SpaceIndex space,
                       std::string_view key, std::size_t value_bytes);
+  /// Sizes the reserve and the lanes for the arena's present limit.
+  void follow_limit();
   /// What the arena must give for an entry of this size.
   std::size_t block_bytes_for(std::size_t entry_bytes) const;
   /// The room that allocations of this urgency leave alone.
@@ -124,8 +133,8 @@ class Log {
 
   Arena& arena_;
   std::function<void()> on_taken_;
-  const std::int64_t read_reserve_bytes_;
-  const std::uint32_t lane_mask_;
+  std::atomic<std::int64_t> read_reserve_bytes_{0};
+  std::atomic<std::uint32_t> lane_mask_{0};
   std::array<std::vector<Lane>, kQueues> lanes_;
   std::vector<std::atomic<std::uint32_t>> waste_;
 

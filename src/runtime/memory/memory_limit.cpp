@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
-#include <fstream>
+#include <sstream>
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
@@ -25,12 +25,8 @@ constexpr Duration kBetweenLooks = std::chrono::milliseconds(50);
 std::size_t minus(std::size_t from, std::size_t amount) { return from - std::min(from, amount); }
 std::size_t page_bytes() { return static_cast<std::size_t>(sysconf(_SC_PAGESIZE)); }
 
-std::size_t anonymous_bytes() {
-  std::size_t mapped = 0;
-  std::size_t resident = 0;
-  std::size_t from_files = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident >> from_files;
-  return (resident - from_files) * page_bytes();
+std::size_t machine_bytes() {
+  return static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES)) * page_bytes();
 }
 
 // For page tables, code, sockets and other processes, and the lag in their figures.
@@ -39,22 +35,10 @@ std::size_t overhead_of(std::size_t limit) { return std::max<std::size_t>(limit 
 std::size_t burst_of(std::size_t limit) { return limit / 8; }
 std::size_t margin_of(std::size_t limit) { return burst_of(limit) + overhead_of(limit); }
 
-// What the limits leave for this process's anonymous memory.
-std::size_t share_of(const MemoryCgroup& group) {
-  const std::size_t own = anonymous_bytes();
-  std::size_t share = kMaxBudgetBytes;
-  for (const MemoryCgroup::Limit& limit : group.limits()) {
-    const std::size_t overhead = overhead_of(limit.bytes);
-    const std::size_t kept = std::max(overhead, minus(limit.held_bytes, own) + (overhead / 2));
-    share = std::min(share, minus(limit.bytes, kept + burst_of(limit.bytes)));
-  }
-  return share;
-}
-
 }  // namespace
 
 MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::path& root)
-    : most_bytes_(options.budget_bytes) {
+    : root_(root), most_bytes_(options.budget_bytes) {
   const char* source = "RuntimeOptions::budget_bytes";
   const char* setting = std::getenv("FARHEAP_BUDGET");  // NOLINT(concurrency-mt-unsafe)
   if (most_bytes_ == 0 && setting != nullptr) {
@@ -66,13 +50,15 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::p
     }
   } else if (most_bytes_ == 0) {
     source = "the memory cgroup's limit";
-    const std::size_t machine = static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES)) * page_bytes();
+    const std::size_t machine = machine_bytes();
     std::size_t limit = machine;
-    if (const auto group = MemoryCgroup::find(root)) {
-      for (const MemoryCgroup::Limit& each : group->limits()) limit = std::min(limit, each.bytes);
-      if (limit < machine) group_ = group;
+    follow_move();
+    if (group_) {
+      for (const MemoryCgroup::Limit& each : group_->limits()) limit = std::min(limit, each.bytes);
     }
-    most_bytes_ = std::min(group_ ? minus(limit, margin_of(limit)) : machine / 2, kMaxBudgetBytes);
+    started_limited_ = limit < machine;
+    most_bytes_ =
+        std::min(started_limited_ ? minus(limit, margin_of(limit)) : machine / 2, kMaxBudgetBytes);
   }
   if (most_bytes_ < kMinBudgetBytes || most_bytes_ > kMaxBudgetBytes) {
     throw InvalidArgument(fmt::format(
@@ -81,24 +67,74 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::p
   }
 }
 
+std::size_t MemoryLimit::anonymous_bytes() {
+  std::size_t mapped = 0;
+  std::size_t resident = 0;
+  std::size_t from_files = 0;
+  std::istringstream(files_.read("/proc/self/statm").value_or("")) >> mapped >> resident >>
+      from_files;
+  return (resident - from_files) * page_bytes();
+}
+
+// A running process can be put into another group.
+void MemoryLimit::follow_move() {
+  if (files_.read(root_ / "proc/self/cgroup") == membership_) return;
+  const std::optional<MemoryCgroup> group = MemoryCgroup::find(root_);
+  if (!group) return;
+  group_ = group;
+  files_ = {};
+  files_.keep_open("/proc/self/statm");
+  membership_ = files_.read(root_ / "proc/self/cgroup");
+}
+
+std::optional<MemoryLimit::Share> MemoryLimit::read_share(std::size_t own_bytes) {
+  std::optional<Share> share;
+  if (!group_) return share;
+  for (const MemoryCgroup::Limit& limit : group_->limits(files_)) {
+    if (limit.bytes >= machine_bytes() && !started_limited_) continue;
+    const std::size_t overhead = overhead_of(limit.bytes);
+    const std::size_t kept =
+        std::max(overhead, minus(limit.held_bytes, own_bytes) + (overhead / 2));
+    const std::size_t burst = burst_of(limit.bytes);
+    const Share each{minus(limit.bytes, kept + burst), minus(limit.bytes, kept + (burst / 2))};
+    if (!share) share = each;
+    share = {std::min(share->bytes, each.bytes), std::min(share->most_bytes, each.most_bytes)};
+  }
+  return share;
+}
+
+std::size_t MemoryLimit::grace_bytes() const {
+  return std::min(most_bytes_, share_ ? share_->bytes : most_bytes_) / 192;
+}
+
 std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
-                                               std::size_t committed_bytes, Instant now) {
-  // With no descriptor to spare, every figure would read as zero.
-  const std::size_t own_bytes = anonymous_bytes();
-  if (own_bytes == 0) return std::nullopt;
-  if (group_ && now >= next_look_) {
-    share_bytes_ = std::min(share_of(*group_), most_bytes_);
+                                               std::size_t committed_bytes, Instant now,
+                                               std::size_t unseen_bytes) {
+  const std::size_t seen_bytes = anonymous_bytes();
+  if (seen_bytes == 0) return std::nullopt;  // It could not be read.
+  if (now >= next_look_) {
+    follow_move();
+    share_ = read_share(seen_bytes);
     next_look_ = now + kBetweenLooks;
   }
-  const std::size_t allowed = minus(share_bytes_, minus(own_bytes, committed_bytes));
+  const std::size_t own_bytes = seen_bytes + unseen_bytes;
+  const std::size_t other_bytes = minus(own_bytes, committed_bytes);
+  room_ = !share_ ? Room{}
+                  : Room{minus(share_->most_bytes, own_bytes),
+                         minus(share_->most_bytes, other_bytes + kMinBudgetBytes)};
+
+  // Half of the machine is a budget, but a first limit bounds the whole process for good.
+  const std::size_t ceiling = started_limited_ ? most_bytes_ : 2 * kMaxBudgetBytes;
+  const std::size_t allowed =
+      minus(std::min(share_ ? share_->bytes : ceiling, ceiling), other_bytes);
   // Each change costs page faults, so it aims for the middle of a band.
   const std::size_t band = 2 * grace_bytes();
   // Most programs are still growing when they start a runtime, and giving back splits huge pages.
   const bool first = last_needed_ == Instant{};
-  if (first || budget_bytes + band >= allowed) last_needed_ = now;
+  if (first || budget_bytes + band >= allowed || budget_bytes >= most_bytes_) last_needed_ = now;
   if (!first && budget_bytes <= allowed && now < last_needed_ + kWaitToGrow) return std::nullopt;
   const std::size_t spare = (first ? 3 * band : 0) + (band / 2);
-  return std::max(allowed, kMinBudgetBytes + spare) - spare;
+  return std::min(std::max(allowed, kMinBudgetBytes + spare) - spare, most_bytes_);
 }
 
 }  // namespace farheap::runtime

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
+#include <string>
 
 #include "base/cgroup.hpp"
 #include "base/clock.hpp"
@@ -17,18 +19,45 @@ class MemoryLimit {
   explicit MemoryLimit(const RuntimeOptions& options, const std::filesystem::path& root = "/");
 
   std::size_t most_bytes() const { return most_bytes_; }
+  /// True for a default budget in any memory cgroup, since a limit can be set at any time.
   bool follows_cgroup() const { return group_.has_value(); }
+  /// Whether the group had a limit at the last look.
+  bool is_limited() const { return share_.has_value(); }
   /// The budget to change to, if a limit or other memory has moved far enough to matter.
+  /// `unseen_bytes` is what the kernel holds for the process, beyond the usual.
   std::optional<std::size_t> revise(std::size_t budget_bytes, std::size_t committed_bytes,
-                                    Instant now);
+                                    Instant now, std::size_t unseen_bytes = 0);
   /// How far a revised budget is below what the process could have.
-  std::size_t grace_bytes() const { return most_bytes_ / 192; }
+  std::size_t grace_bytes() const;
+
+  /// What the rest of the process may still take, as of the last `revise`.
+  struct Room {
+    std::size_t at_once_bytes = SIZE_MAX;
+    /// Once the budget has given way as far as it can.
+    std::size_t in_all_bytes = SIZE_MAX;
+  };
+  Room room() const { return room_; }
 
  private:
+  /// What the group's limits leave for this process's anonymous memory.
+  struct Share {
+    std::size_t bytes;
+    /// The same, with half of the margin for sudden allocations.
+    std::size_t most_bytes;
+  };
+
+  std::size_t anonymous_bytes();
+  void follow_move();
+  std::optional<Share> read_share(std::size_t own_bytes);
+
+  const std::filesystem::path root_;
   std::size_t most_bytes_;
+  KernelFiles files_;
+  std::optional<std::string> membership_;
   std::optional<MemoryCgroup> group_;
-  /// What the group's limits left for this process at the last look.
-  std::size_t share_bytes_ = 0;
+  bool started_limited_ = false;
+  std::optional<Share> share_;
+  Room room_;
   Instant next_look_;
   Instant last_needed_;
 };

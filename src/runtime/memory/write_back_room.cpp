@@ -1,6 +1,7 @@
 #include "runtime/memory/write_back_room.hpp"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/units.hpp"
 
@@ -13,11 +14,34 @@ constexpr WriteBackRoom::Bytes kSharePercentBesideLateBarrier = {35, 55, 10};
 
 }  // namespace
 
-WriteBackRoom::WriteBackRoom(Arena& arena)
-    : arena_(arena),
-      allowance_bytes_(static_cast<std::int64_t>(
-          std::clamp<std::size_t>(arena.limit_bytes() / 80, kMiB, 64 * kMiB))) {
-  arena_.charge(allowance_bytes_);
+std::int64_t WriteBackRoom::Copying::large_bytes(std::span<const Resident> entries) {
+  std::size_t bytes = 0;
+  for (const Resident& each : entries) {
+    if (each.entry->value_bytes() >= kLargeBytes) bytes += each.entry->value_bytes();
+  }
+  return static_cast<std::int64_t>(bytes);
+}
+
+WriteBackRoom::Copying::Copying(WriteBackRoom& room, Saver saver, std::span<const Resident> entries)
+    : room_(room) {
+  is_large_ = (bytes_[static_cast<std::size_t>(saver)] = large_bytes(entries)) != 0;
+  if (!is_large_) return;
+  ++room_.copying_;
+  room_.take(bytes_);
+}
+
+WriteBackRoom::Copying::~Copying() {
+  if (!is_large_) return;
+  room_.give_back(bytes_);
+  --room_.copying_;
+}
+
+WriteBackRoom::WriteBackRoom(Arena& arena) : arena_(arena) { follow_limit(); }
+
+void WriteBackRoom::follow_limit() {
+  allowance_bytes_ = static_cast<std::int64_t>(
+      std::clamp<std::size_t>(arena_.limit_bytes() / 80, kMiB, 64 * kMiB));
+  settle_charge();
 }
 
 bool WriteBackRoom::admits(Saver saver) const {
@@ -46,12 +70,21 @@ void WriteBackRoom::count(const Bytes& bytes, int sign) {
     queued_[index] += sign * bytes[index];
     change += sign * bytes[index];
   }
-  const auto excess = [this](std::int64_t total) {
-    return std::max<std::int64_t>(total - allowance_bytes_ - static_cast<std::int64_t>(kMiB / 2),
-                                  0);
-  };
-  const std::int64_t before = total_.fetch_add(change);
-  if (const std::int64_t more = excess(before + change) - excess(before)) arena_.charge(more);
+  total_ += change;
+  settle_charge();
+}
+
+std::int64_t WriteBackRoom::due_bytes() const {
+  return std::max(allowance_bytes_.load(), total_ - static_cast<std::int64_t>(kMiB / 2));
+}
+
+// It looks again after each change, since a caller that saw nothing to do may have raced with it.
+void WriteBackRoom::settle_charge() {
+  while (due_bytes() != charged_bytes_) {
+    const std::lock_guard lock(charging_);
+    const std::int64_t due = due_bytes();
+    arena_.charge(due - charged_bytes_.exchange(due));
+  }
 }
 
 }  // namespace farheap::runtime

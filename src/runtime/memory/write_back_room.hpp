@@ -7,10 +7,12 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 #include "base/spin_lock.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/pressure.hpp"
+#include "runtime/memory/store.hpp"
 
 namespace farheap::runtime {
 
@@ -26,12 +28,35 @@ class WriteBackRoom {
   /// Indexed by `Saver`.
   using Bytes = std::array<std::int64_t, kSavers>;
 
+  /// Counts the large ones among these entries while they are copied, which takes long enough for
+  /// other savers to ask for room.
+  class Copying {
+   public:
+    static constexpr std::size_t kLargeBytes = std::size_t{256} << 10;
+    static std::int64_t large_bytes(std::span<const Resident> entries);
+
+    Copying(WriteBackRoom& room, Saver saver, std::span<const Resident> entries);
+    Copying(const Copying&) = delete;
+    Copying& operator=(const Copying&) = delete;
+    ~Copying();
+
+   private:
+    WriteBackRoom& room_;
+    Bytes bytes_{};
+    bool is_large_ = false;
+  };
+
   /// Takes the allowance from the arena's budget.
   explicit WriteBackRoom(Arena& arena);
 
-  std::size_t allowance_bytes() const { return static_cast<std::size_t>(allowance_bytes_); }
+  /// Sizes the allowance for the arena's present limit.
+  void follow_limit();
+  std::size_t allowance_bytes() const { return static_cast<std::size_t>(allowance_bytes_.load()); }
   bool is_empty() const { return total_.load(std::memory_order_relaxed) <= 0; }
   bool admits(Saver saver) const;
+  bool is_copying_large() const { return copying_.load(std::memory_order_relaxed) != 0; }
+  /// Evictors hold it from asking for room for a large copy until they have made it.
+  SpinLock& large_eviction_turn() { return large_eviction_turn_; }
   /// A barrier fills its share whenever it runs, so that is left out.
   Pressure pressure() const;
 
@@ -45,12 +70,19 @@ class WriteBackRoom {
  private:
   std::int64_t used_sixteenths(Saver saver) const;
   void count(const Bytes& bytes, int sign);
+  std::int64_t due_bytes() const;
+  void settle_charge();
 
   Arena& arena_;
-  const std::int64_t allowance_bytes_;
+  std::atomic<std::int64_t> allowance_bytes_{0};
+  /// What the arena has been told of: the allowance, and what is queued beyond it.
+  std::atomic<std::int64_t> charged_bytes_{0};
+  SpinLock charging_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> total_{0};
   std::array<std::atomic<std::int64_t>, kSavers> queued_{};
   std::atomic<int> late_barriers_{0};
+  std::atomic<int> copying_{0};
+  SpinLock large_eviction_turn_;
 };
 
 }  // namespace farheap::runtime

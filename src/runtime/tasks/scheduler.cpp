@@ -15,6 +15,7 @@
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/core_waiter.hpp"
+#include "runtime/tasks/stack_room.hpp"
 #include "runtime/tasks/unfinished_writes.hpp"
 
 namespace farheap::runtime {
@@ -23,6 +24,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxIdleTasks = 256;
+// So a thread always has a task to wait for, and the library's own few never wait.
+constexpr std::size_t kTasksAlwaysAllowed = 32;
+constexpr Duration kLongestWaitForStack = 3s;
 constexpr const char* kWaitedAcrossFork =
     "a task or call that was waiting when the process forked goes on only in the parent";
 // Each source costs a system call. Were all polled at each spawn, late replies would slow a thread
@@ -97,7 +101,11 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
     : scheduler(owner),
       stack_bytes(bytes),
       fiber(bytes, &Scheduler::task_main, this),
-      pins(owner.own_pins_.thread()) {}
+      pins(owner.own_pins_.thread()) {
+  StackRoom::of_this_process().count_stacks(1);
+}
+
+Scheduler::Task::~Task() { StackRoom::of_this_process().count_stacks(-1); }
 
 void Scheduler::Task::abandon() {
   group->running_ = 0;
@@ -127,6 +135,20 @@ void Scheduler::task_main(void* argument) noexcept {
     if (!task.group->error_) task.group->error_ = std::current_exception();
   }
   --std::exchange(task.group, nullptr)->running_;
+}
+
+void Scheduler::wait_for_stack() {
+  const auto has_stack = [this] {
+    return !idle_.empty() || waiting_.size() < kTasksAlwaysAllowed ||
+           StackRoom::of_this_process().has_room();
+  };
+  if (has_stack() || wait({.ready = has_stack, .deadline = Clock::now() + kLongestWaitForStack})) {
+    return;
+  }
+  throw BudgetExceeded(fmt::format(
+      "the process's memory limit has no room for another task's stack, and none of this thread's "
+      "{} tasks has ended in {}; run fewer at once, or raise the limit",
+      waiting_.size(), format_duration(kLongestWaitForStack)));
 }
 
 void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {

@@ -70,6 +70,8 @@ class Scheduler {
   /// Returns false if the deadline came first. Other tasks run meanwhile.
   bool wait(const Wait& wait);
   void yield();
+  /// Waits until a task has ended, if memory allows no new stack. Throws `BudgetExceeded`.
+  void wait_for_stack();
   void spawn(TaskGroup& group, std::function<void()> body);
   /// Runs each task that can go on, once. True if any did.
   bool poll();
@@ -79,6 +81,9 @@ class Scheduler {
  private:
   struct Task {
     Task(Scheduler& owner, std::size_t bytes);
+    Task(const Task&) = delete;
+    Task& operator=(const Task&) = delete;
+    ~Task();
     void wait_for(const Wait& next);
     /// Whether its wait is over, one way or the other.
     bool may_run(Instant now);

@@ -18,7 +18,9 @@ TaskGroup::~TaskGroup() {
 }
 
 void TaskGroup::spawn(std::function<void()> body) {
-  Scheduler::of_this_thread().spawn(*this, std::move(body));
+  Scheduler& scheduler = Scheduler::of_this_thread();
+  scheduler.wait_for_stack();
+  scheduler.spawn(*this, std::move(body));
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static)

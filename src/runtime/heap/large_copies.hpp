@@ -1,0 +1,27 @@
+// Callers that copy large objects out take turns, or their copies could outgrow the budget.
+#pragma once
+
+#include "runtime/heap/guarded_wait.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::runtime {
+
+/// For a caller that has the entry locked, and can no longer fail. So it waits only while the pool
+/// keeps saving, and while nobody else wants its guard.
+inline void wait_to_copy_large(OpenHeap& heap, const Entry& entry) {
+  if (entry.value_bytes() < WriteBackRoom::Copying::kLargeBytes) return;
+  const Outbox& outbox = heap.outbox();
+  const WriteBackRoom& room = outbox.room();
+  GuardedWait guarded;
+  const auto is_over = [&] {
+    const bool has_turn = room.admits(Saver::kCaller) || !room.is_copying_large();
+    return (has_turn && outbox.has_room(Saver::kCaller)) || outbox.has_failed() ||
+           guarded.must_end();
+  };
+  for (Ticket saved = outbox.saved_ticket();; saved = outbox.saved_ticket()) {
+    if (wait({.ready = is_over, .deadline = Clock::now() + (heap.timeout() / 16)})) return;
+    if (outbox.saved_ticket() == saved) return;
+  }
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,47 @@
+// How many more task stacks the process's memory limit has room for.
+//
+// A default budget under a limit revises this as it watches the process, and gives way to the
+// stacks as far as it can. Otherwise there is no bound. Every call is thread-safe.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/fork.hpp"
+#include "base/units.hpp"
+
+namespace farheap::runtime {
+
+class StackRoom {
+ public:
+  static StackRoom& of_this_process() { return per_process<StackRoom>(); }
+
+  void count_stacks(std::int64_t change) { stacks_ += change; }
+  /// Page tables and mappings, which the process's own size leaves out.
+  std::size_t kernel_bytes() const { return stacks() * kKernelBytes; }
+
+  /// Takes what the process may still add now, and once the budget has given way.
+  void revise(std::size_t at_once_bytes, std::size_t in_all_bytes) {
+    const std::size_t for_new = in_all_bytes - std::min(in_all_bytes, stacks() * kUsualBytes);
+    most_stacks_ = stacks() + (std::min(at_once_bytes, for_new) / (2 * kUsualBytes));
+  }
+  void lift() { most_stacks_ = SIZE_MAX; }
+  bool has_room() const { return stacks() < most_stacks_; }
+
+ private:
+  /// How deep a miss touches a stack. As much again is kept for each, since it may yet go deeper.
+  static constexpr std::size_t kUsualBytes = 16 * kKiB;
+  static constexpr std::size_t kKernelBytes = 2 * kKiB;
+
+  /// The child of a `fork()` may end stacks that it never counted.
+  std::size_t stacks() const {
+    return static_cast<std::size_t>(std::max<std::int64_t>(stacks_, 0));
+  }
+
+  std::atomic<std::int64_t> stacks_{0};
+  std::atomic<std::size_t> most_stacks_{SIZE_MAX};
+};
+
+}  // namespace farheap::runtime
