@@ -10,6 +10,13 @@ works, and exports and imports with status 0, but every pointer in the restored 
 the two go out together to different shards. Line 109 then takes "no format" for "no pointers". Line 64 also skips
 free_leftovers().
 
-**Fix.** None yet.
+**Fix.** A heap with a block of IDs and no format counts as format 1, so the next open writes the record, and an import
+keeps its pointers. That mends the heaps and exports that 0.3.0 left so. Beside it: an owner that raised the format
+while its record was lost could lower it once the shard came back. It now writes the latest.
 
-**Test.** `tests/known_bugs/first-crash-leaves-heap-without-format`, which is expected to fail.
+**Test.** `HeapFormatTest.AHeapWhoseFirstOwnerSavedNoneKeepsItsPointersInAnImport`.
+
+**Cost.** One more read when an empty heap is opened. A copy that 0.3.0 imported from such a heap must be imported
+again.
+
+**Tried and failed.** Nothing.

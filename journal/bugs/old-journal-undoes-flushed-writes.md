@@ -10,6 +10,13 @@ the pool is healthy, and the next open replays the old journal over those flushe
 neither erase it nor note that it is void. A journal (src/runtime/write_back/group_journal.cpp:69) is replayed whatever
 was saved after it.
 
-**Fix.** None yet.
+**Fix.** An owner that finds a journal, or cannot rule one out, erases its first piece in every shard before it saves
+anything. A lost shard's new members keep that erasure, and it outranks the copies that return. The erasures wait for
+the owner's first write, so one that only reads leaves the journal to be finished later.
 
-**Test.** `tests/known_bugs/old-journal-undoes-flushed-writes`, which is expected to fail.
+**Test.** `LostSettings.AJournalThatComesBackUndoesNoLaterWrite`.
+
+**Cost.** One more round trip before the first save, after a crash in a group or while a shard is lost. If an owner
+writes while the journal is out of sight, a group that was partly saved stays so.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,10 @@ program mends it.
 **Cause**, with lines as in 0.3.0: src/containers/undo_copy.cpp:179-183 saves a longer "u" record, and a stream of
 blocks, without raising the format.
 
-**Fix.** None yet.
+**Fix.** The heap becomes format 3 before the record of a streamed copy is saved, so 0.2 refuses it by name.
 
-**Test.** `tests/known_bugs/old-release-cannot-open-a-vector-after-a-crashed-sort`, which is expected to fail.
+**Test.** `HeapFormatTest.OnlyASortThatStreamsItsCopyRaisesIt`.
+
+**Cost.** After a sort or rearrangement of elements that are not packed, 0.2 cannot open the heap, even with no crash.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,11 @@ TypeMismatch at every start.
 **Cause**, with lines as in 0.3.0: src/containers/second_chance.cpp:92-95 appends the recount's progress to the summary
 "s" without raising the format.
 
-**Fix.** None yet.
+**Fix.** The heap becomes format 3 before a summary with a recount's progress is saved, so 0.2 refuses it by name. The
+format has a lock of its own, since a flush now takes it.
 
-**Test.** `tests/known_bugs/old-release-cannot-use-a-cache-closed-while-recounting`, which is expected to fail.
+**Test.** `CacheRecountTest.SavingItsProgressRaisesTheFormat`.
+
+**Cost.** After a flush in the middle of a recount, 0.2 cannot open the heap.
+
+**Tried and failed.** Nothing.

@@ -11,6 +11,12 @@ then never returns.
 (src/containers/second_chance.cpp:86 and :92-95; src/containers/cache_recount.cpp:33-36). Hashes are seeded with the
 heap's ID (src/protocol/object.hpp:24), which an import changes.
 
-**Fix.** None yet.
+**Fix.** The recount's progress is stored with the heap's ID, and a heap with another ID counts afresh. Progress that
+0.3.0 stored has no ID, so it is trusted only in a heap that was never imported.
 
-**Test.** `tests/known_bugs/restored-cache-miscounts-for-good`, which is expected to fail.
+**Test.** `CacheRecountTest.StartsAgainInAnImportedCopy`.
+
+**Cost.** An imported cache repeats the part of the recount that was done. One whose recount 0.3.0 has already ended in
+an imported heap keeps its wrong totals, and must be imported again.
+
+**Tried and failed.** Nothing.

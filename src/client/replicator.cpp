@@ -26,8 +26,9 @@ constexpr Duration kLongestBackoff = 100ms;
 /// `batch` must not be empty.
 std::vector<Run> runs_of(WriteBatch batch, Done saved) {
   std::vector<RecordRun> records = batch.take_runs();
-  const auto pending = std::make_shared<PendingBatch>(
-      PendingBatch{std::move(batch.on_run_saved), std::move(saved), records.size()});
+  const auto pending =
+      std::make_shared<PendingBatch>(PendingBatch{std::move(batch.on_run_saved), std::move(saved),
+                                                  records.size(), batch.is_meant_for_lost_shards});
   std::vector<Run> runs;
   runs.reserve(records.size());
   for (RecordRun& each : records) runs.push_back({std::move(each), pending});
@@ -192,7 +193,9 @@ void Replicator::report_saved(ShardIndex shard) {
   streams_[shard].take_saved(just_saved_);
   if (!just_saved_.empty()) idle_since_[shard] = context_.record.epoch + 1;
   for (const Run& run : just_saved_) {
-    if (context_.record.shards[shard].lost) ++context_.runs_to_lost_shards;
+    if (context_.record.shards[shard].lost && !run.batch->is_meant_for_lost_shards) {
+      ++context_.runs_to_lost_shards;
+    }
     credit_.settle(shard, run.charged_bytes);
     plan_watermarks();
     if (run.batch->on_run_saved) run.batch->on_run_saved(shard);

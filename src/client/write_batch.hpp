@@ -38,6 +38,8 @@ class WriteBatch {
 
   /// If set, the session calls it as each run is saved, which for one shard is in order.
   std::function<void(protocol::ShardIndex)> on_run_saved;
+  /// Nobody is to read these writes back, so they do not count as `runs_to_lost_shards`.
+  bool is_meant_for_lost_shards = false;
 
  private:
   protocol::HeapId heap_ = 0;

@@ -15,6 +15,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -33,10 +34,17 @@ struct CacheSummary {
   std::uint64_t used_bytes = 0;
   std::uint64_t last_ticket = 0;
   EvictionLog::Summary log;
-  /// Stored only while there is one.
+  /// The rest is stored only while there is a recount.
   CacheRecount::Progress recount;
+  /// Its place is a hash, which means nothing in an imported copy. Release 0.3 did not store this.
+  protocol::HeapId recounted_heap = 0;
 };
 constexpr std::size_t kShortSummaryBytes = offsetof(CacheSummary, recount);
+
+bool is_recount_of(runtime::OpenHeap& heap, const CacheSummary& summary) {
+  return heap.id() ==
+         (summary.recounted_heap != 0 ? summary.recounted_heap : heap.catalog().pointer_id());
+}
 
 // The tickets that a crash left are unknown, so the next ones start at a random place among 2^61.
 std::uint64_t unused_ticket() { return (random_id() >> 3) | std::uint64_t{1} << 61; }
@@ -76,7 +84,9 @@ void SecondChance::recover() {
 void SecondChance::restore(Checkpoint::State state, std::string_view bytes) {
   CacheSummary summary;
   bytes.copy(reinterpret_cast<char*>(&summary), sizeof summary);
-  if (state != Checkpoint::State::kExact) {
+  const bool has_recount = bytes.size() > kShortSummaryBytes;
+  if (state != Checkpoint::State::kExact ||
+      (has_recount && !is_recount_of(unwrap(space_).heap(), summary))) {
     log_.start_empty();
     if (state == Checkpoint::State::kNew) return;
     last_ticket_ = unused_ticket();
@@ -86,7 +96,7 @@ void SecondChance::restore(Checkpoint::State state, std::string_view bytes) {
   entries_ = summary.entries;
   used_bytes_ = summary.used_bytes;
   last_ticket_ = summary.last_ticket;
-  if (bytes.size() > kShortSummaryBytes) recount_.start(summary.recount);
+  if (has_recount) recount_.start(summary.recount);
 }
 
 void SecondChance::before_flush() {
@@ -94,9 +104,12 @@ void SecondChance::before_flush() {
   checkpoint_.save([&] {
     const std::optional<EvictionLog::Summary> line = has_met_loss() ? std::nullopt : log_.save();
     if (!line) return std::string(kShortSummaryBytes, '\0');  // The next owner counts again.
-    const CacheSummary summary{entries_, used_bytes_, last_ticket_, *line, recount_.progress()};
-    return std::string(
-        bytes_of(summary).substr(0, recount_.is_running() ? sizeof summary : kShortSummaryBytes));
+    runtime::OpenHeap& heap = unwrap(space_).heap();
+    const CacheSummary summary{entries_, used_bytes_,         last_ticket_,
+                               *line,    recount_.progress(), heap.id()};
+    if (!recount_.is_running()) return std::string(bytes_of(summary).substr(0, kShortSummaryBytes));
+    heap.catalog().allow_format_3_records();
+    return std::string(bytes_of(summary));
   });
 }
 

@@ -227,6 +227,7 @@ std::string_view UndoCopy::record_bytes() const {
 
 // It returns once the record is saved, and so also all that was to be saved first.
 void UndoCopy::save_record() {
+  if (streamed_) unwrap(space_).heap().catalog().allow_format_3_records();
   if (record_in_doubt_) {
     WritePin record = space_.write(kRecordKey, Access::kOnce);
     unwrap(space_).resize(record, record_bytes().size(), record_bytes(), /*unpaid=*/true);

@@ -4,6 +4,7 @@
 #include "containers/cache_entry.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/cache.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::testing::cache_crash {
 namespace {
@@ -77,6 +78,7 @@ TEST_F(CacheCrashTest, KeepsFlushedEntriesAndExactTotals) {
 }
 
 constexpr std::uint64_t kManyKeys = 60'000;
+constexpr std::uint64_t kAddedKeys = 3000;
 constexpr std::size_t kValueBytes = 100;
 constexpr std::uint64_t kEntryBytes =
     sizeof(std::uint64_t) + kValueBytes + kCacheEntryOverheadBytes;
@@ -99,6 +101,13 @@ class CacheRecountTest : public CrashTest {
   void SetUp() override {
     CrashTest::SetUp();
     Victim(kFullCache, 0).kill_when([](const Progress& now) { return now.started > 0; });
+  }
+  static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
+  void close_halfway() {
+    auto cache = heap().root<Blobs>("full", 2 * kFullBytes);
+    for (std::uint64_t key = kManyKeys; key < kManyKeys + kAddedKeys; ++key)
+      cache.put(key, pattern(key, kValueBytes));
+    close_heap();
   }
   void expect_exact_totals(const Blobs& cache, std::uint64_t keys) {
     const std::uint64_t size = cache.size();
@@ -153,6 +162,32 @@ TEST_F(CacheRecountTest, EndsExactBesideOtherThreadsAndAcrossReopening) {
   heap().flush();  // It removes the mark of unsaved changes.
   // The summary and the two ends of the line. The old line's segments have gone too.
   EXPECT_EQ(heap().root_space("full", Blobs::type_tag()).count(), 3U);
+}
+
+TEST_F(CacheRecountTest, SavingItsProgressRaisesTheFormat) {
+  close_halfway();
+  EXPECT_EQ(inside(heap()).spaces().open(0, "").read("format").bytes(), "3");
+}
+
+TEST_F(CacheRecountTest, StartsAgainInAnImportedCopy) {
+  close_halfway();
+  Heap copy = open_small_heap("copy");
+  for (const protocol::ContainerId id : inside(heap()).catalog().lasting_containers()) {
+    const ObjectSpace from = inside(heap()).spaces().open(id, "");
+    const ObjectSpace to = inside(copy).spaces().open(id, "");
+    for (ObjectScan scan = from.scan(); scan.next();) to.put(scan.key(), scan.value());
+  }
+  inside(copy).catalog().adopt_pointers(inside(heap()).catalog().pointer_id());
+  copy.close();
+  const std::uint64_t size = heap().root<Blobs>("full", 2 * kFullBytes).size();
+  close_heap();
+
+  copy = open_small_heap("copy");
+  auto cache = copy.root<Blobs>("full", 2 * kFullBytes);
+  EXPECT_EQ(cache.size(), size);
+  cache.clear();
+  const ObjectSpace entries = copy.root_space("full", Blobs::type_tag());
+  for (ObjectScan scan = entries.scan(); scan.next();) ASSERT_FALSE(scan.key().starts_with("e:"));
 }
 
 }  // namespace

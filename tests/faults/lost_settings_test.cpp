@@ -3,6 +3,7 @@
 
 #include "base/pause_point.hpp"
 #include "faults/lost_shards_test.hpp"
+#include "runtime/write_back/group_journal.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -17,6 +18,38 @@ class LostSettings : public LostShardsTest {
 
   Heap open_numbered(std::size_t number) {
     return Heap::open(std::to_string(number), {.take_over = true, .runtime = runtime_});
+  }
+
+  static constexpr protocol::ContainerId kValues = 100;
+  static constexpr std::uint64_t kValueKeys = 8;
+  static ObjectSpace values_of(const Heap& heap) { return inside(heap).spaces().open(kValues, ""); }
+
+  /// As a crash does that comes before any copy is sent.
+  static void leave_journal(const Heap& heap, std::string_view value) {
+    runtime::OpenHeap& open = inside(heap);
+    open.catalog().allow_format_3_records();
+    client::WriteBatch copies(open.id(), open.shard_count());
+    for (std::uint64_t key = 0; key < kValueKeys; ++key)
+      copies.put(0, kValues, number_key(key), value, 0);
+    const runtime::Pending<> saved;
+    open.session().write(
+        runtime::GroupJournal(open.id(), open.shard_count(), 1).write(copies.take_runs()),
+        saved.callback());
+    saved.take();
+  }
+
+  /// Their shards are lost until the stage heals.
+  void forget_two_servers() {
+    hold_repairs();
+    const std::array addresses{summary_of(0).address, summary_of(1).address};
+    for (const std::size_t index : {0, 1}) stage().pause(server(index));
+    wait_for_servers(1);
+    for (const std::string& address : addresses) {
+      pool().call("server.forget", R"({"server": ")" + address + R"("})");
+    }
+    pool().add_server();
+    wait_for_servers(2);
+    pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
   }
 
  private:
@@ -98,6 +131,49 @@ TEST_F(LostSettings, TheJournalOfGroupsKeepsOutOfLostShards) {
   const Texts recovered(inside(*next).spaces().open(id, "texts"));
   for (const std::uint64_t key : sound) ASSERT_EQ(recovered.get(key), value);
   meets_loss([&] { EXPECT_EQ(settings_of(*next).read("format").bytes(), "4"); });
+}
+
+// Every other heap is only opened meanwhile, so its journal is still to be finished.
+TEST_F(LostSettings, AJournalThatComesBackUndoesNoLaterWrite) {
+  constexpr std::size_t kTwiceTheHeaps = 2 * kHeaps;
+  for (std::size_t number = 0; number < kTwiceTheHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    leave_journal(heap, "journaled");
+    heap.close();
+  }
+  forget_two_servers();
+
+  std::vector<std::vector<std::uint64_t>> written(kTwiceTheHeaps);
+  int lost_journals = 0;
+  for (std::size_t number = 0; number < kTwiceTheHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    learn_of_loss(heap);
+    const bool is_out_of_sight =
+        is_lost(inside(heap).spaces().open(runtime::GroupJournal::kContainer, ""), number_key(0));
+    if (!is_out_of_sight)
+      meets_loss([&] { heap.flush(); });  // Some of the group's own keys are lost.
+    for (std::uint64_t key = 0; key < kValueKeys && number % 2 == 0; ++key) {
+      if (is_lost(values_of(heap), number_key(key))) continue;
+      values_of(heap).put(number_key(key), "flushed");
+      written[number].push_back(key);
+    }
+    lost_journals += is_out_of_sight && !written[number].empty() ? 1 : 0;
+    heap.close();
+  }
+  EXPECT_GT(lost_journals, 0);
+
+  stage().heal();
+  wait_until_whole();
+  for (std::size_t number = 0; number < kTwiceTheHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    for (const std::uint64_t key : written[number]) {
+      ASSERT_EQ(values_of(heap).read(number_key(key)).bytes(), "flushed") << number;
+    }
+    if (number % 2 != 0) {
+      ASSERT_EQ(values_of(heap).count(), kValueKeys) << number;
+    }
+    heap.close();
+  }
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "runtime/groups/heap_groups.hpp"
 
 #include <mutex>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "base/pause_point.hpp"
 #include "base/random_id.hpp"
@@ -13,10 +13,11 @@
 namespace farheap::runtime {
 namespace {
 
-bool is_surely_empty(const ObjectSpace& pieces) try {
-  return pieces.count() == 0;
+// Nothing if a shard is lost.
+std::optional<std::uint64_t> count_pieces(const ObjectSpace& pieces) try {
+  return pieces.count();
 } catch (const DataLost&) {
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -32,20 +33,19 @@ void HeapGroups::recover() {
 // A crash at any step leaves the journal whole, or else no longer needed.
 void HeapGroups::redo_journal() {
   const ObjectSpace pieces = heap_.spaces().open(GroupJournal::kContainer, "");
-  if (is_surely_empty(pieces)) return;
-  std::vector<std::string> found;
+  const std::optional<std::uint64_t> count = count_pieces(pieces);
+  if (count == 0) return;
+  bool has_met_loss = !count;
   const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
     try {
-      if (const ReadPin pin = pieces.read(key, Access::kOnce)) {
-        found.emplace_back(key);
-        return std::string(pin.bytes());
-      }
-    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-      // The piece may have taken a detour.
+      if (const ReadPin pin = pieces.read(key, Access::kOnce)) return std::string(pin.bytes());
+    } catch (const DataLost&) {
+      has_met_loss = true;  // The piece may have taken a detour.
     }
     return std::nullopt;
   };
-  client::WriteBatch writes = GroupJournal(heap_.id(), heap_.shard_count(), 0).redo(read_piece);
+  const GroupJournal journal(heap_.id(), heap_.shard_count(), 0);
+  client::WriteBatch writes = journal.redo(read_piece);
   if (!writes.empty()) {
     const Pending<> saved;
     heap_.session().write(std::move(writes), saved.callback());
@@ -53,9 +53,11 @@ void HeapGroups::redo_journal() {
     saved.take();
     pause_point("groups.redone");
   }
-  for (const std::string& key : found) pieces.erase(key);
+  // Until this owner saves something, a journal that comes back is still right to finish.
+  heap_.outbox().precede_all_with(journal.cancel_all());
+  if (has_met_loss) return;
   try {
-    if (!heap_.lost_shards().any()) pieces.clear();
+    pieces.clear();
   } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
     // The pieces that are left can never again make a whole journal.
   }
@@ -65,7 +67,7 @@ void HeapGroups::redo_journal() {
 void HeapGroups::start() {
   const auto lock = heap_.lock_in_line(start_mutex_);
   if (is_started()) return;
-  heap_.catalog().allow_groups();
+  heap_.catalog().allow_format_3_records();
   const GroupJournal::Detours detours{
       .avoids = [&lost = heap_.lost_shards()](
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },

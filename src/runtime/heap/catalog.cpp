@@ -68,6 +68,7 @@ void Catalog::start() {
     raise_format(kUsualFormat);
     if (format_ >= kImportedFormat) read_pointer_id();
   } catch (const DataLost&) {
+    format_is_lost_ = true;
     read_pointer_id();  // What is in the other shards can still be read.
     return groups_.recover();
   }
@@ -78,22 +79,19 @@ void Catalog::start() {
   spawn_chore([this] { free_leftovers(); });
 }
 
+// A record that is lost may come back, and must not then be lower than it was.
 void Catalog::raise_format(int format) {
   if (format_ >= format) return;
+  const auto lock = heap_.lock_in_line(format_mutex_);
+  if (format_ >= format) return;
+  if (format_is_lost_) format = kLatestFormat;
   put_first_unpaid(unwrap(settings_), kFormatKey, std::to_string(format));
   format_ = format;
 }
 
-void Catalog::allow_groups() {
-  const auto lock = heap_.lock_in_line(ids_mutex_);
-  raise_format(kGroupFormat);
-}
+void Catalog::allow_format_3_records() { raise_format(kGroupFormat); }
 
-void Catalog::allow_latest_records() {
-  if (format_ >= kLatestFormat) return;
-  const auto lock = heap_.lock_in_line(ids_mutex_);
-  raise_format(kLatestFormat);
-}
+void Catalog::allow_latest_records() { raise_format(kLatestFormat); }
 
 void Catalog::add_latest_format(client::WriteBatch& batch) const {
   const Space& settings = unwrap(settings_);
@@ -102,9 +100,10 @@ void Catalog::add_latest_format(client::WriteBatch& batch) const {
             std::to_string(kLatestFormat), 0);
 }
 
+// A crash of the first owner may have saved its block of IDs, and not the format.
 int Catalog::read_format() const {
   const ReadPin stored = settings_.read(kFormatKey);
-  if (!stored) return 0;
+  if (!stored) return IdBlocks(settings_).any_taken() ? 1 : 0;
   for (int format = 1; format <= kLatestFormat; ++format) {
     if (stored.bytes() == std::to_string(format)) return format;
   }

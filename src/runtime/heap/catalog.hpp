@@ -34,8 +34,9 @@ class Catalog {
 
   /// Checks the heap's format, and starts to free what an earlier owner left behind.
   void start();
-  /// Marks the heap as one that may hold a journal, before any ordinary write that ends later.
-  void allow_groups();
+  /// Marks the heap as one that may hold records that release 0.2 would misread, such as a journal,
+  /// before any ordinary write that ends later.
+  void allow_format_3_records();
   /// The same for records that release 0.3 would misread, which then refuses the heap.
   void allow_latest_records();
   /// The same for writes that bypass the outbox. It never waits.
@@ -124,7 +125,6 @@ class Catalog {
   NameLock lock_name(std::string_view name);
   /// Zero if nothing has been made in the heap. Throws if the format is too new.
   int read_format() const;
-  /// Needs `ids_mutex_`, once the heap has started.
   void raise_format(int format);
   void read_pointer_id();
   std::optional<Root> find_root(std::string_view name);
@@ -167,7 +167,9 @@ class Catalog {
   /// Of the migrated roots that this owner has removed. `mutex_` guards it.
   std::map<std::string, Reached, std::less<>> removed_versions_;
   Mutex ids_mutex_;
-  std::atomic<int> format_{0};  // It changes under `ids_mutex_`.
+  Mutex format_mutex_;
+  std::atomic<int> format_{0};  // It changes under `format_mutex_`.
+  bool format_is_lost_ = false;
   std::atomic<std::uint64_t> next_id_{0};
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   IdRuns object_ids_;

@@ -21,6 +21,8 @@ constexpr std::uint64_t kRoomPerLeap = 32;
 
 }  // namespace
 
+bool IdBlocks::any_taken() const { return static_cast<bool>(settings_.read(kIdBlockKey)); }
+
 std::uint64_t IdBlocks::take() const {
   return advance([](std::uint64_t last) { return last + 1; });
 }

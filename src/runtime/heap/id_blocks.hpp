@@ -16,6 +16,7 @@ class IdBlocks {
 
   explicit IdBlocks(ObjectSpace settings) : settings_(std::move(settings)) {}
 
+  bool any_taken() const;
   /// The next block, whose record is saved before any later write. A heap's first is 1.
   std::uint64_t take() const;
   /// For an import: leaves the blocks that follow to the export's original and its other copies.

@@ -89,6 +89,16 @@ client::WriteBatch GroupJournal::erase() {
   return batch;
 }
 
+client::WriteBatch GroupJournal::cancel_all() const {
+  client::WriteBatch batch(heap_, shard_count_);
+  batch.is_meant_for_lost_shards = true;
+  for (std::uint32_t step = 0; step < shard_count_; ++step) {
+    const std::string key = key_of(0, step);
+    batch.erase(shard_of(kContainer, key), kContainer, key);
+  }
+  return batch;
+}
+
 std::optional<std::string> GroupJournal::find_piece(ReadPiece read_piece, std::uint64_t piece,
                                                     std::string_view header) const {
   for (std::uint32_t step = 0; step < shard_count_; ++step) {

@@ -4,7 +4,8 @@
 // restart finds all of it, nothing in the pool is newer, and writing the copies again is right. If
 // it finds only a part, either none of the copies was sent or all were saved.
 //
-// A piece whose own key lies in a lost shard takes a detour to a sound one.
+// A piece whose own key lies in a lost shard takes a detour to a sound one. A lost shard may come
+// back, so an owner that could not look in one must `cancel_all` before it saves anything.
 #pragma once
 
 #include <cstdint>
@@ -47,6 +48,8 @@ class GroupJournal {
   bool must_write_again() const;
   /// The writes that erase all that have been written.
   client::WriteBatch erase();
+  /// The writes after which no earlier journal is whole, wherever it lies.
+  client::WriteBatch cancel_all() const;
 
   /// Gives a piece's bytes, or nothing if it does not exist.
   using ReadPiece = FunctionRef<std::optional<std::string>(std::string_view key)>;

@@ -293,7 +293,7 @@ void Outbox::enqueue(QueuedRun run) {
 
 // True once the whole batch has gone.
 bool Outbox::send(Batch& batch) {
-  if (drops_in_flight_ != 0) return false;
+  if (drops_in_flight_ != 0 || !send_preface()) return false;
   if (!batch.first.empty()) {
     if (batch.first_waits && first_runs_in_flight_ != 0) return false;
     first_runs_in_flight_ += batch.first.size();

@@ -92,6 +92,9 @@ class Outbox {
   bool try_share_last_drop(Source& source, FunctionRef<void()> change_index);
   /// Calls `send` as it would a drop's, so while no group is partly in the pool.
   void send_between_groups(SendDrop send);
+  /// Has these writes saved before any copy or drop is sent, and only if one is. Call it at most
+  /// once.
+  void precede_all_with(client::WriteBatch writes);
   /// Once, before the next two.
   void allow_groups(Arena& arena, const GroupJournal& journal);
   bool has_room_for_group() const { return groups_.load()->room.admits(); }
@@ -209,6 +212,7 @@ class Outbox {
                          Order order, Ticket ticket);
   void wait_for_committing_groups();
   void collect_grouped(protocol::ShardIndex shard, std::vector<QueuedRun>& runs);
+  bool send_preface();
   bool send_behind_journal(Batch& batch);
   void write_journal(client::WriteBatch writes);
   void forget_grouped(Batch& batch);
@@ -223,6 +227,8 @@ class Outbox {
   std::vector<Drop> drops_;  // The first lane's lock guards it.
   std::unique_ptr<Groups> own_groups_;
   std::atomic<Groups*> groups_{nullptr};
+  std::optional<client::WriteBatch> preface_;  // Empty once it is sent.
+  std::atomic<bool> has_unsaved_preface_{false};
   std::atomic<bool> failed_{false};
   std::exception_ptr failure_;
 

@@ -13,6 +13,23 @@ void Outbox::allow_groups(Arena& arena, const GroupJournal& journal) {
   groups_ = own_groups_.get();
 }
 
+void Outbox::precede_all_with(client::WriteBatch writes) {
+  preface_ = std::move(writes);
+  has_unsaved_preface_ = true;
+}
+
+// True once it is saved, or if there is none.
+bool Outbox::send_preface() {
+  if (!has_unsaved_preface_) return true;
+  if (std::optional<client::WriteBatch> writes = std::exchange(preface_, std::nullopt)) {
+    ports_.write(*std::move(writes), [this](const std::exception_ptr& error) {
+      if (error) return fail(error);
+      has_unsaved_preface_ = false;
+    });
+  }
+  return false;
+}
+
 void Outbox::save_together(std::span<Copy> copies, std::uint32_t thread) {
   Groups& groups = *groups_.load(std::memory_order_acquire);
   for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch_grouped();
