@@ -64,6 +64,7 @@ class OpenCache final : public CacheCore, public SharedState {
                       TimeToLive lifetime, Take take, Replacement* replacement) override {
     const EntryKey key(user_key);
     if (look_up(key, take)) return;
+    require_outside_group();
     take(*flights_.share(key, [&](const std::atomic<bool>& superseded) {
       std::string value;
       // Another flight may have landed since the miss.

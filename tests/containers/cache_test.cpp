@@ -273,5 +273,18 @@ TEST_F(CacheTest, ThreadsNeverPassTheCapacityAndTheTotalsStayExact) {
   EXPECT_EQ(cache.used_bytes(), found_bytes);
 }
 
+TEST_F(CacheTest, AGroupsBodyComputesNothingThatOthersCouldShare) {
+  auto cache = heap().root<Cache<int, int>>("cache", 1U << 20);
+  cache.put(1, 1);
+  heap().atomically([&](Group&) {
+    const auto compute = [] {
+      ADD_FAILURE();
+      return 0;
+    };
+    EXPECT_EQ(cache.get_or_compute(1, compute), 1);
+    EXPECT_THROW(cache.get_or_compute(2, compute), UsageError);
+  });
+}
+
 }  // namespace
 }  // namespace farheap::testing
