@@ -115,7 +115,7 @@ class OrderedMap {
 
   std::uint64_t size() const { return tree_->size(); }
   bool empty() const { return size() == 0; }
-  /// It goes a leaf at a time, so a crash or another thread may see a part done.
+  /// Removes every entry at one instant. A crash leaves all of them or none.
   void clear() { tree_->clear(); }
 
   /// All entries, for `Range`'s calls to narrow or reverse.

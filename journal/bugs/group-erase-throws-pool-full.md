@@ -9,6 +9,12 @@ its first entry throws PoolFull however often it is tried, so the consumer can n
 (src/containers/tree/tree_editor.cpp:84), and the merge keeps the left node (:148-150), which must grow, and so needs
 credit. A plain erase swallows that error.
 
-**Fix.** None yet.
+**Fix.** A merge keeps the larger of its two nodes. What may still grow, such as a longer bound or an inner node, spends
+no credit, since the merge frees a whole node. A group that also splits or rewrites a node of the same map pays as
+before.
 
-**Test.** `tests/known_bugs/group-erase-throws-pool-full`, which is expected to fail.
+**Test.** `ContainersInFullPoolTest.GroupsEmptyAnOrderedMap`.
+
+**Cost.** A merge may take a few KiB of one server's repair headroom while it frees as much on another.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,11 @@ then crashes. size() is then off by one for good: the count passes for exact, so
 (src/containers/tree/tree.cpp:197, 212, 248 against :83), so the flush saves the new count and erases the mark while the
 leaf is not yet dirty.
 
-**Fix.** None yet.
+**Fix.** A change of the count now ends after the leaf's pin does, in plain calls and in groups. So the leaf is dirty by
+the time that a flush can take a checkpoint.
 
-**Test.** `tests/known_bugs/ordered-size-wrong-after-crash`, which is expected to fail.
+**Test.** `OrderedMapRaceTest.SizeIsExactAfterACrashThatFollowsAFlushBesideAWrite`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

@@ -9,6 +9,13 @@ true.
 see src/containers/tree/tree.cpp:264-270, and for HashMap src/runtime/groups/commit.cpp:100-116 with
 src/runtime/heap/space.cpp:212-232.
 
-**Fix.** None yet.
+**Fix.** A group applies its changes inside each container's `ChangeGate`, and `size()` and `empty()` read between two
+passages. An ordered map's count changes inside the gate too, so two maps' sizes never show half of a group either.
 
-**Test.** `tests/known_bugs/size-shows-half-a-group`, which is expected to fail.
+**Test.** `OrderedMapRaceTest.SizeSeesAllOfAGroupOrNone`, and for `HashMap` the last tests in
+`tests/api/clear_meaning_test.cpp`.
+
+**Cost.** `size()` adds up a few counters for each thread, and beside many groups it briefly holds them back.
+
+**Tried and failed.** One net change for each map was considered. It would still have let one map's size run ahead of
+another's.

@@ -90,6 +90,12 @@ void Checkpoint::recover_once(Restore restore) {
   recovered_.store(true, std::memory_order_release);
 }
 
+void Checkpoint::drop_with(FunctionRef<void()> drop) {
+  const auto lock = lock_with_deadline(space_, mutex_);
+  drop();
+  marked_ = false;
+}
+
 void Checkpoint::save(FunctionRef<std::string()> summarise) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !recovered_ || !marked_) return;

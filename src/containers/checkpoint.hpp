@@ -21,7 +21,7 @@ namespace farheap::containers {
 
 class Checkpoint {
  public:
-  /// Lasts for one change to the container.
+  /// Lasts for one change to the container, and until its pins have ended.
   class Change {
    public:
     explicit Change(Checkpoint& checkpoint);
@@ -53,6 +53,9 @@ class Checkpoint {
   }
   /// For `before_flush`. No change runs during `summarise`, which may write objects of its own.
   void save(FunctionRef<std::string()> summarise);
+  /// `drop` erases the whole container, and so the mark too. No change to what it leaves may begin
+  /// before this returns.
+  void drop_with(FunctionRef<void()> drop);
   /// The summary will not be exact again while this owner has the container.
   void give_up() { has_given_up_ = true; }
 

@@ -5,6 +5,7 @@
 #include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
+#include "farheap/ordered_map.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -148,6 +149,27 @@ TEST_F(ContainersInFullPoolTest, ARearrangementIsUndoneThoughThePoolFilledMeanwh
   };
   EXPECT_THROW(texts.rearrange(reverse_and_fill), PoolFull);
   EXPECT_TRUE(std::ranges::equal(texts.scan(), model));
+}
+
+// Keys of many lengths make merged nodes grow, and the pool is filled again after every erasure.
+TEST_F(ContainersInFullPoolTest, GroupsEmptyAnOrderedMap) {
+  constexpr std::uint64_t kEntries = 150;
+  const auto key_of = [](std::uint64_t number) {
+    return std::to_string(1000 + number) + pattern(number, number * 389 % 1000);
+  };
+  auto queue = heap().root<OrderedMap<std::string, std::string>>("queue");
+  for (std::uint64_t number = 0; number < kEntries; ++number) {
+    queue.put(key_of(number), pattern(number, 1000 + (number * 7919 % 20'000)));
+  }
+  fill([&](std::uint64_t) { heap().make<std::array<char, 4000>>(); });
+  for (std::uint64_t number = 0; number < kEntries; ++number) {
+    fill([&](std::uint64_t) { heap().make<std::array<char, 200>>(); });
+    ASSERT_TRUE(heap().atomically(
+        [&](Group& group) { return group.erase(queue, key_of(number * 7 % kEntries)); }));
+  }
+  EXPECT_TRUE(queue.empty());
+  heap().flush();
+  EXPECT_LE(queue.space().count(), 3U) << "the root, the summary and its mark";
 }
 
 }  // namespace

@@ -167,7 +167,7 @@ TYPED_TEST(OrderedMapModelTest, AgreesWithStdMap) {
   EXPECT_TRUE(map.empty());
   EXPECT_TRUE(map.begin() == map.end());
   this->heap().flush();
-  EXPECT_EQ(map.space().count(), 2) << "only the root and the summary should be left";
+  EXPECT_EQ(map.space().count(), 0) << "no node should be left";
 }
 
 using OrderedMapTest = SmallHeapTest;

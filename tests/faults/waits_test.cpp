@@ -3,6 +3,7 @@
 #include <future>
 #include <latch>
 
+#include "farheap/ordered_map.hpp"
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
 #include "support/small_heap.hpp"
@@ -148,6 +149,25 @@ TEST_P(AStoppedProgram, DoesNotBlameThePoolForItsOwnStop) {
   std::this_thread::sleep_for(100ms);
   network().heal();
   EXPECT_EQ(owner.answer(), "done");
+}
+
+// Its merges would be more than the room for groups holds.
+TEST_F(Waits, AnErasureInALocalLeafSkipsAMergeThatWouldWait) {
+  constexpr int kEntries = 100'000;
+  constexpr auto kTimeout = 20s;
+  start(2);
+  open({.timeout = kTimeout});
+  auto map = heap().root<OrderedMap<int, std::int64_t>>("ordered");
+  for (int key = 0; key < kEntries; ++key) map.put(key, key);
+  heap().flush();
+  cut_off();
+  for (int key = 0; key < kEntries; ++key) {
+    const Instant started = Clock::now();
+    if (key % 5 != 0) map.erase(key);
+    ASSERT_LT(Clock::now() - started, kTimeout / 2);
+  }
+  EXPECT_EQ(map.size(), kEntries / 5);
+  network().heal();
 }
 
 }  // namespace

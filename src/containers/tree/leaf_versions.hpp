@@ -1,6 +1,7 @@
 // Tells the loops over a tree that a leaf which they have copied may have changed. Thread-safe.
 //
-// Both sides call it under the leaf's pin. While there is no loop, a writer only reads one number.
+// A writer calls it after its change, and a loop before its copy. While there is no loop, a writer
+// only reads one number.
 #pragma once
 
 #include <array>

@@ -52,14 +52,13 @@ TreePlace LeafWalk::start() const {
   return {rest_.reversed && !bound->inclusive ? Kind::kJustBelow : Kind::kAt, bound->key};
 }
 
-std::optional<TreePlace> LeafWalk::next_leaf() {
-  if (!has_rest_) return std::nullopt;
-  const std::optional<TreePlace> place = copy_leaf(/*fetches_ahead=*/true);
+bool LeafWalk::next_leaf() {
+  const bool exists = has_rest_ && copy_leaf(/*fetches_ahead=*/true);
   ++leaves_;
-  return place;
+  return exists;
 }
 
-std::optional<TreePlace> LeafWalk::copy_leaf(bool fetches_ahead) {
+bool LeafWalk::copy_leaf(bool fetches_ahead) {
   TreePlace place = start();
   place.key = start_key_.assign(place.key);
   const auto look = [&](NodeId id, auto visit) {
@@ -69,15 +68,15 @@ std::optional<TreePlace> LeafWalk::copy_leaf(bool fetches_ahead) {
       visit(bytes);
     });
   };
-  const bool exists = descend(shape_, place, 0, look, [&](NodeId id) {
+  return descend(shape_, place, 0, look, [&](NodeId id) {
+    // Before the pin, which does not keep a clear out.
+    version_ = &versions_.of(id);
+    copied_version_ = *version_;
     const ReadPin pin = space_.read(bytes_of(id), access());
     const std::optional<Node> leaf = node_covering(pin.bytes(), shape_, place, 0);
     if (leaf) take(leaf_.emplace(bytes_.assign(leaf->bytes()), shape_));
-    version_ = &versions_.of(id);
-    copied_version_ = *version_;
     return leaf.has_value();
   });
-  return exists ? std::optional(place) : std::nullopt;
 }
 
 // It asks for more when half of what it asked for has been used, so that requests share packets.

@@ -23,14 +23,13 @@ class LeafWalk final : public detail::TreeCursor {
   ~LeafWalk() override { versions_.remove_watcher(); }
 
   bool next(std::string_view& key, std::string_view& value) override;
-  /// Moves to the next leaf, and gives a place in it that lasts until the next call.
-  std::optional<TreePlace> next_leaf();
 
  private:
+  bool next_leaf();
   TreePlace start() const;
   void drop_rest_of_leaf();
   /// Copies the leaf that the rest of the range starts in.
-  std::optional<TreePlace> copy_leaf(bool fetches_ahead);
+  bool copy_leaf(bool fetches_ahead);
   void prefetch_after(const Node& parent, TreePlace place);
   void take(const Node& leaf);
   Access access() const;

@@ -2,6 +2,9 @@
 // carries the whole of each node. So whichever writes a crash keeps, the nodes make one tree, and
 // it has every key that has been there since the last flush.
 //
+// A tree with no root is empty, whatever else a crash has left of it. So a clear has the root's
+// erasure saved first, and drops the container while it still holds the root.
+//
 // The number of entries is a checkpoint, and is counted again after a crash.
 #include "farheap/detail/tree.hpp"
 
@@ -9,10 +12,13 @@
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "containers/checkpoint.hpp"
 #include "containers/tree/descent.hpp"
+#include "containers/tree/entry_count.hpp"
 #include "containers/tree/leaf_walk.hpp"
 #include "containers/tree/tree_editor.hpp"
 #include "farheap/detail/shared_state.hpp"
@@ -40,27 +46,53 @@ void check_entry(NodeEntry entry) {
       entry.value.size(), kMaxOrderedValueBytes));
 }
 
+bool lacks_root(const ObjectSpace& space) try {
+  return !space.read(bytes_of(kRootNode));
+} catch (const DataLost&) {
+  return false;
+}
+
+bool may_have_nodes(const ObjectSpace& space) try {
+  for (ObjectScan scan = space.scan(/*keys_only=*/true); scan.next();) {
+    if (!Checkpoint::owns(scan.key())) return true;
+  }
+  return false;
+} catch (const DataLost&) {
+  return true;
+}
+
 class OpenTree final : public detail::Tree, public detail::SharedState {
  public:
   OpenTree(const ObjectSpace& space, const TreeShape& shape)
       : SharedState(space),
         shape_(shape),
-        checkpoint_(unwrap(space).unowned_handle(), sizeof(TreeSummary)) {}
+        checkpoint_(unwrap(space).unowned_handle(), sizeof(TreeSummary)),
+        size_(unwrap(space).drop_gate()),
+        was_rootless_(lacks_root(space)) {
+    // The rest of a clear that a crash cut short.
+    if (was_rootless_ && can_drop() && !unwrap(space).is_wholly_resident() &&
+        may_have_nodes(space)) {
+      unwrap(space).drop();
+    }
+  }
 
   void recover() {
     checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
-      if (state == Checkpoint::State::kExact) size_ = Stored<TreeSummary>::load(summary).size;
+      if (was_rootless_) return;
+      if (state == Checkpoint::State::kExact) size_.add(Stored<TreeSummary>::load(summary).size);
       if (state == Checkpoint::State::kStale) recount();
     });
   }
   void before_flush() override {
-    checkpoint_.save([&] { return std::string(bytes_of(TreeSummary{size_})); });
+    checkpoint_.save([&] { return std::string(bytes_of(TreeSummary{size_.get()})); });
   }
 
   std::uint64_t size() const override {
     require_open();
     if (size_is_lost_) throw DataLost("an ordered map cannot be counted, since a part is lost");
-    return static_cast<std::uint64_t>(std::max<std::int64_t>(size_, 0));
+    const std::int64_t size =
+        unwrap(space()).change_gate().read_between_changes([this] { return size_.get(); });
+    return static_cast<std::uint64_t>(std::max<std::int64_t>(size, 0));
   }
 
   bool get(std::string_view key, Access access, Take take) const override {
@@ -80,18 +112,14 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   bool edit(std::string_view key, Decide decide) override {
     while (true) {
       Outcome outcome;
-      const bool has_leaf = find_leaf(TreePlace::at(key), [&](NodeId id) {
-        WritePin pin = space().write(bytes_of(id));
-        const auto leaf = node_covering(pin.view(), shape_, TreePlace::at(key), 0);
-        if (leaf) outcome = edit_in_place(pin, *leaf, key, decide);
-        versions_.note_change(id);
-        return leaf.has_value();
+      const bool has_leaf = change_leaf(TreePlace::at(key), [&](PinnedLeaf& leaf) {
+        outcome = edit_in_place(leaf, key, decide);
       });
       if (!has_leaf) {
         const TreeEdit first = decide(std::nullopt);
         if (first.kind == TreeEdit::Kind::kPut) outcome.still_to_put = first.value;
       }
-      if (outcome.has_become_small) merge_if_small(TreePlace::at(key));
+      if (outcome.has_become_small) merge_if_small(TreePlace::at(key), outcome.has_become_empty);
       if (!outcome.still_to_put || put_if_unchanged({key, *outcome.still_to_put}, outcome)) {
         return outcome.was_present;
       }
@@ -123,10 +151,15 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   void clear() override {
     require_open();
-    LeafWalk walk(space(), shape_, versions_, {});
-    while (const std::optional<TreePlace> place = walk.next_leaf()) {
-      empty_leaf(*place);
-      merge_if_small(*place);
+    if (!can_drop()) return empty_each_leaf();
+    bool is_done = false;
+    while (!is_done && !try_drop()) {
+      // The root was a leaf, unless it has split since.
+      const bool has_leaf = change_leaf({TreePlace::Kind::kFirst, {}}, [&](PinnedLeaf& leaf) {
+        is_done = !leaf.node.high();
+        if (is_done) empty(leaf);
+      });
+      is_done = is_done || !has_leaf;
     }
   }
 
@@ -169,10 +202,22 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   struct Outcome {
     bool was_present = false;
     bool has_become_small = false;
+    bool has_become_empty = false;
     /// A value that the leaf has no room for, and the one that it is to replace.
     std::optional<std::string_view> still_to_put;
     std::string old_value;
   };
+
+  struct PinnedLeaf {
+    WritePin& pin;
+    const Node& node;
+    /// The container's `DropGate::stamp`.
+    std::uint64_t stamp;
+    /// A change of the number of entries starts this first. It outlasts the pin.
+    std::optional<Checkpoint::Change>& count_change;
+  };
+
+  bool can_drop() const { return unwrap(space()).heap().session().can_drop(); }
 
   template <class Use>
   bool find_leaf(TreePlace place, Use use) const {
@@ -190,29 +235,49 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     });
   }
 
-  Outcome edit_in_place(WritePin& pin, const Node& leaf, std::string_view key, Decide decide) {
-    const Node::Slot slot = leaf.find(key);
+  // False if the tree has no leaf.
+  template <class Change>
+  bool change_leaf(TreePlace place, Change change) {
+    const runtime::DropGate& drops = unwrap(space()).drop_gate();
+    return find_leaf(place, [&](NodeId id) {
+      std::optional<Checkpoint::Change> count_change;
+      const std::uint64_t stamp = drops.stamp();
+      WritePin pin = space().write(bytes_of(id));
+      const auto node = node_covering(pin.view(), shape_, place, 0);
+      if (!node || !drops.is_undropped_since(stamp)) return false;
+      PinnedLeaf leaf{pin, *node, stamp, count_change};
+      change(leaf);
+      versions_.note_change(id);
+      pause_point("tree.leaf_changed");
+      return true;
+    });
+  }
+
+  Outcome edit_in_place(PinnedLeaf& leaf, std::string_view key, Decide decide) {
+    const Node& node = leaf.node;
+    const Node::Slot slot = node.find(key);
     const TreeEdit edit = decide(slot.value);
     Outcome outcome{.was_present = slot.value.has_value()};
     if (edit.kind == TreeEdit::Kind::kErase && slot.value) {
-      const Checkpoint::Change change(checkpoint_);
-      const std::size_t bytes_before = leaf.entry_bytes();
-      leaf.erase(pin.bytes(), slot.index);
-      --size_;
-      outcome.has_become_small =
-          TreeEditor::has_become_small(Node(pin.view(), shape_), bytes_before);
+      leaf.count_change.emplace(checkpoint_);
+      const std::size_t bytes_before = node.entry_bytes();
+      node.erase(leaf.pin.bytes(), slot.index);
+      size_.add(-1, leaf.stamp);
+      const Node rest(leaf.pin.view(), shape_);
+      outcome.has_become_small = TreeEditor::has_become_small(rest, bytes_before);
+      outcome.has_become_empty = rest.count() == 0;
     } else if (edit.kind == TreeEdit::Kind::kPut) {
       const NodeEntry entry{key, edit.value};
       check_entry(entry);
-      if (!leaf.has_room_for(slot, entry)) {
+      if (!node.has_room_for(slot, entry)) {
         outcome.still_to_put = edit.value;
         outcome.old_value = slot.value.value_or("");
       } else if (slot.value) {
-        leaf.put(pin.bytes(), slot, entry);
+        node.put(leaf.pin.bytes(), slot, entry);
       } else {
-        const Checkpoint::Change change(checkpoint_);
-        leaf.put(pin.bytes(), slot, entry);
-        ++size_;
+        leaf.count_change.emplace(checkpoint_);
+        node.put(leaf.pin.bytes(), slot, entry);
+        size_.add(1, leaf.stamp);
       }
     }
     return outcome;
@@ -229,10 +294,11 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   }
 
   // The erasure that led here has been made, so its caller is told of no failure.
-  void merge_if_small(TreePlace place) {
+  void merge_if_small(TreePlace place, bool may_wait) {
     try {
       const runtime::ErrorsUnheard by_the_caller;
       in_group([&](Group& group) {
+        if (!may_wait && !unwrap(group).try_admit()) return;
         note_changes_if_committed(group);
         TreeEditor(group, space(), shape_).merge_if_small(place, 0);
       });
@@ -241,18 +307,46 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     }
   }
 
-  void empty_leaf(TreePlace place) {
-    find_leaf(place, [&](NodeId id) {
-      WritePin pin = space().write(bytes_of(id));
-      const auto leaf = node_covering(pin.view(), shape_, place, 0);
-      if (!leaf || leaf->count() == 0) return leaf.has_value();
-      const Checkpoint::Change change(checkpoint_);
-      const auto count = static_cast<std::int64_t>(leaf->count());
-      pin.assign(NodeDraft{.low = leaf->low(), .high = leaf->high()}.encode(shape_));
-      versions_.note_change(id);
-      size_ -= count;
-      return true;
+  // False if the root is a leaf, which is cheaper to empty.
+  bool try_drop() {
+    runtime::Space& nodes = unwrap(space());
+    WritePin root = space().write(bytes_of(kRootNode));
+    if (!root.exists()) return true;
+    if (Node(root.view(), shape_).level() == 0) return false;
+    // After a crash, release 0.3 would count the leaves that the drop has not reached.
+    if (nodes.is_flushed()) nodes.heap().catalog().allow_latest_records();
+    checkpoint_.drop_with([&] {
+      root.erase();
+      nodes.save_first(root);
+      pause_point("tree.root_erased");
+      nodes.drop();
     });
+    size_is_lost_ = false;
+    versions_.note_change_of_any();
+    return true;
+  }
+
+  void empty(PinnedLeaf& leaf) {
+    const auto count = static_cast<std::int64_t>(leaf.node.count());
+    if (count == 0) return;
+    leaf.count_change.emplace(checkpoint_);
+    leaf.pin.assign(NodeDraft{.low = leaf.node.low(), .high = leaf.node.high()}.encode(shape_));
+    size_.add(-count, leaf.stamp);
+  }
+
+  // For servers of release 0.2. It goes on from where the leaf ended while it was held.
+  void empty_each_leaf() {
+    std::optional<std::string> from;
+    do {
+      const TreePlace place = from ? TreePlace::at(*from) : TreePlace{TreePlace::Kind::kFirst, {}};
+      std::optional<std::string> next;
+      change_leaf(place, [&](PinnedLeaf& leaf) {
+        next = leaf.node.high();
+        empty(leaf);
+      });
+      merge_if_small(place, /*may_wait=*/true);
+      from = std::move(next);
+    } while (from);
   }
 
   // A group still has its pins when it settles.
@@ -266,7 +360,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     const runtime::OpenGroup::OutsideBody outside(unwrap(group));
     unwrap(group).when_settled(
         [this, change, open = std::make_shared<Checkpoint::Change>(checkpoint_)](bool committed) {
-          if (committed) size_ += change;
+          if (committed) size_.add(change);
         });
   }
 
@@ -278,7 +372,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   // A scan is quicker, but it needs every shard, and a walk only those that the map is in.
   void recount() try {
     const bool can_scan = !unwrap(space()).heap().lost_shards().any();
-    size_ = can_scan ? count_by_scan() : count_by_walk();
+    size_.add(can_scan ? count_by_scan() : count_by_walk());
   } catch (const DataLost&) {
     size_is_lost_ = true;
     checkpoint_.give_up();
@@ -303,8 +397,9 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   const TreeShape shape_;
   alignas(kCacheLineBytes) Checkpoint checkpoint_;
-  std::atomic<std::int64_t> size_{0};
-  bool size_is_lost_ = false;
+  EntryCount size_;
+  std::atomic<bool> size_is_lost_{false};
+  const bool was_rootless_;
   mutable LeafVersions versions_;
 };
 

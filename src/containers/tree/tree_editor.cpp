@@ -89,8 +89,12 @@ bool TreeEditor::erase(std::string_view key) {
 NodeEntry TreeEditor::add_node(const NodeDraft& draft) {
   const NodeId id =
       runtime::first_sound_id(unwrap(space_), [&] { return unwrap(group_).new_id(); });
-  group_.create_bytes(space_, bytes_of(id), draft.encode(shape_));
+  unwrap(group_).create(unwrap(space_), bytes_of(id), draft.encode(shape_), /*unpaid=*/is_merging_);
   return {draft.low.value_or(draft.entries.front().key), keep(bytes_of(id))};
+}
+
+void TreeEditor::write(NodeId id, std::string_view bytes) {
+  unwrap(group_).put(unwrap(space_), bytes_of(id), bytes, /*unpaid=*/is_merging_);
 }
 
 // The root keeps its ID, so when it splits, all of its entries move down.
@@ -101,7 +105,7 @@ void TreeEditor::store(NodeId id, const NodeDraft& draft, Growth growth) {
     for (const NodeDraft& node : nodes) root.entries.push_back(add_node(node));
     return store(kRootNode, root, growth);
   }
-  group_.put_bytes(space_, bytes_of(id), nodes.front().encode(shape_));
+  write(id, nodes.front().encode(shape_));
   if (nodes.size() == 1) return;
   const TreePlace place = TreePlace::at(*nodes[1].low);
   const std::optional<Held> parent = hold_copy(place, draft.level + 1);
@@ -124,7 +128,8 @@ bool TreeEditor::has_become_small(const Node& node, std::size_t entry_bytes_befo
   return is_useless(node) || fell_below(4) || fell_below(8);
 }
 
-// Only a useless node is worth a miss, or a merge that must be split again.
+// Only a useless node is worth a miss, a merge that must be split again, or one that leaves the
+// parent useless.
 void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   const std::optional<Held> small = hold_copy(place, level);
   if (!small || small->id == kRootNode) return;
@@ -133,6 +138,7 @@ void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   if (!must_go && small->node.entry_bytes() >= usual_bytes / 4) return;
   const std::optional<Held> parent = hold_copy(place, level + 1);
   FARHEAP_CHECK(parent.has_value() && parent->node.count() > 1);
+  if (!must_go && parent->id != kRootNode && parent->node.count() == 2) return;
   const std::size_t index = parent->node.child_index(place);
   const std::size_t other_index = index == 0 ? 1 : index - 1;
   const NodeId other_id = parent->node.child(other_index);
@@ -146,8 +152,10 @@ void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   joined.entries.insert(joined.entries.end(), right.entries.begin(), right.entries.end());
   joined.high = right.high;
   NodeDraft above = NodeDraft::of(parent->node);
-  NodeId kept = parent->node.child(right_index - 1);
-  NodeId erased = parent->node.child(right_index);
+  is_merging_ = true;
+  NodeId kept = small->id;
+  NodeId erased = other_id;
+  if (other.bytes().size() > small->node.bytes().size()) std::swap(kept, erased);  // So none grows.
   // A node may still be resident after its shard is lost, and must not take the other's entries.
   if (runtime::is_in_lost_shard(unwrap(space_), bytes_of(kept))) std::swap(kept, erased);
   above.entries.erase(entry_at(above, right_index));
@@ -163,7 +171,7 @@ void TreeEditor::shorten() {
   const Node root(*group_.read_bytes(space_, bytes_of(kRootNode)), shape_);
   if (root.level() == 0 || root.count() > 1) return;
   const NodeId child = root.child(0);
-  group_.put_bytes(space_, bytes_of(kRootNode), keep(*group_.read_bytes(space_, bytes_of(child))));
+  write(kRootNode, keep(*group_.read_bytes(space_, bytes_of(child))));
   group_.erase_bytes(space_, bytes_of(child));
 }
 

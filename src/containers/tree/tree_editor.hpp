@@ -23,7 +23,8 @@ class TreeEditor {
   /// These return whether the key was present. The bytes must not be the tree's own.
   bool put(NodeEntry entry);
   bool erase(std::string_view key);
-  /// Joins the node that covers the place to a neighbour, if it has become small.
+  /// Joins the node that covers the place to a neighbour, if it has become small. That spends no
+  /// credit, so that a full pool can be emptied.
   void merge_if_small(TreePlace place, unsigned level);
 
   /// Whether an erasure that left this node has made it worth a `merge_if_small`.
@@ -43,12 +44,14 @@ class TreeEditor {
   /// Writes the node, in several if it is too large, and tells its parent of those.
   void store(NodeId id, const NodeDraft& draft, NodeDraft::Growth growth);
   NodeEntry add_node(const NodeDraft& draft);
+  void write(NodeId id, std::string_view bytes);
   void shorten();
 
   Group& group_;
   const ObjectSpace& space_;
   const detail::TreeShape& shape_;
   std::forward_list<std::string> kept_;
+  bool is_merging_ = false;
 };
 
 }  // namespace farheap::containers

@@ -20,6 +20,12 @@ bool changes_size(const Member& member) {
 
 }  // namespace
 
+bool OpenGroup::try_admit() {
+  is_admitted_ =
+      is_admitted_ || !heap_.catalog().groups().is_started() || heap_.outbox().has_room_for_group();
+  return is_admitted_;
+}
+
 void OpenGroup::commit() {
   if (lacks_pins_) pin_all();
   if (!heap_.catalog().groups().is_started()) [[unlikely]]
@@ -39,6 +45,7 @@ void OpenGroup::commit() {
   const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
   if (is_cleared()) restart();
   apply(headrooms);
+  run_actions(/*committed=*/true);
 }
 
 // It waits in no gate, since whoever closes one waits for those inside.
@@ -110,7 +117,9 @@ void OpenGroup::gather_headroom(Headrooms& headrooms) {
       previous = has_own ? next
                          : headrooms.emplace_after(previous, *member.space, member.key,
                                                    member.value.size());
-      if (!member.space->try_prepare_resize(member.pin, *previous)) return &*previous;
+      if (!member.space->try_prepare_resize(member.pin, *previous, is_unpaid(member))) {
+        return &*previous;
+      }
     }
     return nullptr;
   };
@@ -127,7 +136,8 @@ void OpenGroup::apply(Headrooms& headrooms) {
       if (!member.pin.exists()) continue;
       member.space->erase(member.pin);
     } else if (changes_size(member)) {
-      const bool resized = member.space->try_resize(member.pin, *headroom++, value);
+      const bool resized =
+          member.space->try_resize(member.pin, *headroom++, value, is_unpaid(member));
       FARHEAP_CHECK(resized);
     } else {
       value.copy(member.pin.bytes().data(), value.size());

@@ -80,10 +80,16 @@ bool OpenGroup::try_once(FunctionRef<void()> body) {
 void OpenGroup::settle(bool committed) {
   is_in_body_ = false;
   pins_.set_group(nullptr);
-  for (const auto& action : when_settled_) action(committed);
-  when_settled_.clear();
+  run_actions(committed);
   for (Member& member : members_) member.pin.reset();
   for (HeldFree& free : held_frees_) free.note.reset();
+  when_settled_.clear();
+  has_run_actions_ = false;
+}
+
+void OpenGroup::run_actions(bool committed) {
+  if (std::exchange(has_run_actions_, true)) return;
+  for (const auto& action : when_settled_) action(committed);
 }
 
 void OpenGroup::restart() {
@@ -127,9 +133,10 @@ void OpenGroup::step_out(FunctionRef<void()> step) {
   });
 }
 
-void OpenGroup::note_use_of(Space& space) {
-  if (std::ranges::find(used_spaces_, &space, &UsedSpace::space) != used_spaces_.end()) return;
-  used_spaces_.push_back({&space, space.drop_gate().stamp()});
+OpenGroup::UsedSpace& OpenGroup::note_use_of(Space& space) {
+  auto* const known = std::ranges::find(used_spaces_, &space, &UsedSpace::space);
+  if (known != used_spaces_.end()) return *known;
+  return used_spaces_.emplace_back(UsedSpace{&space, space.drop_gate().stamp()});
 }
 
 bool OpenGroup::is_cleared() const {
@@ -185,19 +192,20 @@ std::optional<std::span<char>> OpenGroup::change(Space& space, std::string_view 
   return used.change == Member::Change::kPut ? std::optional(used.value) : std::nullopt;
 }
 
-void OpenGroup::put(Space& space, std::string_view key, std::string_view value) {
+void OpenGroup::put(Space& space, std::string_view key, std::string_view value, bool unpaid) {
   Member& used = try_member(space, key);
+  note_use_of(space).spends_credit |= !unpaid;
   if (!lacks_pins_) return set_value(used, value);
   const std::string kept(value);  // It may lie in an object that the group now lets go of.
   pin_all();
   set_value(used, kept);
 }
 
-void OpenGroup::create(Space& space, std::string_view key, std::string_view value) {
+void OpenGroup::create(Space& space, std::string_view key, std::string_view value, bool unpaid) {
   check_usable(space);
   space.check_open();
   Space::check_sizes(key, value.size());
-  note_use_of(space);
+  note_use_of(space).spends_credit |= !unpaid;
   Member& added = members_.add(space, key);
   added.is_new = true;
   set_value(added, value);
@@ -234,6 +242,8 @@ bool OpenGroup::peek(Space& space, std::string_view key,
       wait_unpinned(read_waiting);
     }
   }
+  if (is_cleared()) [[unlikely]]
+    restart();
   if (bytes) visit(*bytes);
   return bytes.has_value();
 }

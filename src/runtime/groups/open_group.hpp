@@ -66,13 +66,17 @@ class OpenGroup {
   /// As the calls of `Group`.
   std::optional<std::string_view> read(Space& space, std::string_view key);
   std::optional<std::span<char>> change(Space& space, std::string_view key);
-  void put(Space& space, std::string_view key, std::string_view value);
-  void create(Space& space, std::string_view key, std::string_view value);
+  /// `unpaid` is for a write that only moves bytes, so as to free others. It spends no credit,
+  /// unless the group has other puts in that container.
+  void put(Space& space, std::string_view key, std::string_view value, bool unpaid = false);
+  void create(Space& space, std::string_view key, std::string_view value, bool unpaid = false);
   bool erase(Space& space, std::string_view key);
   bool peek(Space& space, std::string_view key, FunctionRef<void(std::string_view)> visit);
   ObjectId make_object(std::string_view bytes);
 
   std::uint64_t new_id();
+  /// If true, the commit will not wait for earlier groups to be saved.
+  bool try_admit();
 
   [[noreturn]] static void throw_plain_write();
   /// For a read that the body makes past the group. It may start the body again.
@@ -81,8 +85,8 @@ class OpenGroup {
   void step_out(FunctionRef<void()> step);
   /// For a call that threw halfway: the group throws this, even if the body catches it.
   void fail(std::exception_ptr error) { failure_ = std::move(error); }
-  /// `action` runs once, when the group has made its changes or has dropped them. It must not
-  /// throw.
+  /// `action` runs once, when the group has made its changes or has dropped them. It must not throw
+  /// or wait. After changes, it runs inside their `ChangeGate`s. It is destroyed after the pins.
   void when_settled(std::function<void(bool committed)> action) {
     when_settled_.push_back(std::move(action));
   }
@@ -99,17 +103,20 @@ class OpenGroup {
   struct UsedSpace {
     Space* space;
     std::uint64_t stamp;
+    bool spends_credit = false;
   };
 
   bool try_once(FunctionRef<void()> body);
   void settle(bool committed);
+  void run_actions(bool committed);
   [[noreturn]] void restart();
   Catalog& catalog_with_ids();
   void check_usable(const Space& space);
   /// It sets `lacks_pins_` where pinning the object would wait.
   Member& try_member(Space& space, std::string_view key);
   Member& member(Space& space, std::string_view key);
-  void note_use_of(Space& space);
+  UsedSpace& note_use_of(Space& space);
+  bool is_unpaid(const Member& member) { return !note_use_of(*member.space).spends_credit; }
   bool is_cleared() const;
   void set_value(Member& member, std::string_view value);
   /// Throws if the group would write too much.
@@ -144,6 +151,7 @@ class OpenGroup {
   bool is_overtaken_ = false;
   bool lacks_pins_ = false;
   bool is_admitted_ = false;
+  bool has_run_actions_ = false;
   bool is_under_write_guard_ = false;
   bool is_in_body_ = false;
   /// Those of the guards that the caller holds around the group.

@@ -115,8 +115,10 @@ class Space final : public SavedContainer {
   /// The same for one that will never be used again. It may close the space, and leave the work to
   /// the servers and to eviction. The next barrier covers it.
   void clear_for_good();
+  /// As `clear`, but always with a drop, which needs `HeapSession::can_drop`.
+  void drop();
   const DropGate& drop_gate() const { return drop_gate_; }
-  const ChangeGate& change_gate() const { return change_gate_; }
+  ChangeGate& change_gate() { return change_gate_; }
   /// Whether this is the key's entry, or a stale one that it had before a drop.
   bool is_entry_of(const Entry& entry, std::string_view key) const {
     return entry.key() == key && &store_.owner_of(entry) == this;
@@ -250,7 +252,6 @@ class Space final : public SavedContainer {
   bool is_worth_a_sweep();
   void erase_each();
   void erase_unsaved();
-  void drop();
   /// For a protected entry that the caller is not writing. A write removes it, if it can.
   Pinned pin_stale(PinTable& pins, const Lookup& lookup, Entry& entry, bool insist);
   bool try_renew(PinTable& pins, const Resident& stale);
