@@ -203,8 +203,17 @@ class OpenCache final : public CacheCore, public SharedState {
     runtime::Headroom headroom(unwrap(space()), key, sizeof(EntryHeader) + value.bytes.size());
     entries_.store(key, headroom, {proceed, [&] { return value; }, replacement});
   }
-  // If the value cannot be kept after all, the one that it replaces must not show again.
+  // A lost shard may come back, with the value that the put has replaced.
   void apply(std::string_view key, runtime::Headroom& headroom) {
+    try {
+      return store_or_erase(key, headroom);
+    } catch (const DataLost&) {
+      entries_.erase_unread(key);
+    }
+    store_or_erase(key, headroom);
+  }
+  // If the value cannot be kept after all, the one that it replaces must not show again.
+  void store_or_erase(std::string_view key, runtime::Headroom& headroom) {
     const auto hand_over = [&] {
       const PendingPuts::Put& put = pending_.hand_over();
       return Value{put.value, put.expires_ms, put.used};

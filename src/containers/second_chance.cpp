@@ -75,6 +75,7 @@ SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_cla
       checkpoint_(space, kShortSummaryBytes),
       recount_(space, last_ticket_),
       relisting_(space, last_ticket_),
+      shards_with_unread_(unwrap(space).heap().shard_count()),
       log_(space) {}
 
 void SecondChance::recover() {
@@ -136,12 +137,22 @@ void SecondChance::recount_all() {
 }
 
 void SecondChance::require_full_count() const {
-  if (!recount_.has_met_loss()) return;
+  if (!recount_.has_met_loss() && !may_count_erased()) return;
   throw DataLost("some of a cache's entries may be lost, so it cannot account for all of them");
 }
 
+// While their shard is lost, they count as its other entries do.
+bool SecondChance::may_count_erased() const {
+  if (!has_erased_unread_) return false;
+  const runtime::LostShards& lost = unwrap(space_).heap().lost_shards();
+  for (protocol::ShardIndex shard = 0; shard < shards_with_unread_.size(); ++shard) {
+    if (shards_with_unread_[shard] && !lost.contains(shard)) return true;
+  }
+  return false;
+}
+
 bool SecondChance::has_met_loss() const {
-  return has_lost_victims_ || recount_.has_met_loss() || log_.losses() != 0;
+  return has_lost_victims_ || has_erased_unread_ || recount_.has_met_loss() || log_.losses() != 0;
 }
 
 // The walk finds only what is saved.
@@ -171,7 +182,7 @@ bool SecondChance::relist_some() {
 bool SecondChance::empty() {
   while (entries_ == 0 && recount_some()) {
   }
-  if (entries_ != 0) return false;
+  if (entries_ != 0 && !may_count_erased()) return false;
   require_full_count();
   return true;
 }
@@ -357,6 +368,15 @@ bool SecondChance::erase(std::string_view key, FunctionRef<void()> pinned) {
   const bool live = !EntryHeader::of(entry.view()).expired();
   drop(key, entry);
   return live;
+}
+
+void SecondChance::erase_unread(std::string_view key) {
+  runtime::Space& space = unwrap(space_);
+  const Checkpoint::Change change(checkpoint_);
+  WritePin entry = space.overwrite(key, std::nullopt, Access::kNormal);
+  if (entry.exists()) return drop(key, entry);
+  shards_with_unread_[space.heap().shard_of(space.hash(key))] = true;
+  has_erased_unread_ = true;
 }
 
 void SecondChance::drop(std::string_view key, WritePin& entry) {

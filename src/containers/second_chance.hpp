@@ -14,6 +14,7 @@
 #include <atomic>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "containers/cache_entry.hpp"
 #include "containers/cache_recount.hpp"
@@ -63,6 +64,8 @@ class SecondChance {
   void store(std::string_view key, runtime::Headroom& headroom, const Store& store);
   /// Returns whether there was an entry that had not expired. `pinned` runs under its write pin.
   bool erase(std::string_view key, FunctionRef<void()> pinned);
+  /// For an entry that is lost, and may come back. Nobody knows what it adds to the totals.
+  void erase_unread(std::string_view key);
   void erase_expired() { sweep_whole_line(); }
   /// These two clear the cache. The first picks the entries that exist now, and never waits. The
   /// second drops all of them that it can, and throws `DataLost` if that may leave some.
@@ -70,7 +73,7 @@ class SecondChance {
   void drop_cut_off();
 
   /// These three count what they need to of the entries that a crash left. They throw `DataLost`
-  /// if some of those may be lost.
+  /// if some of those may be lost, or if the shard of an entry that was erased unread is back.
   bool empty();
   std::uint64_t size();
   std::uint64_t used_bytes();
@@ -84,6 +87,7 @@ class SecondChance {
   bool recount_some();
   void recount_all();
   void require_full_count() const;
+  bool may_count_erased() const;
   bool line_has_gap() const { return mended_losses_ != log_.losses(); }
   void start_relisting();
   bool relist_some();
@@ -122,6 +126,8 @@ class SecondChance {
   Mutex relisting_mutex_;
   std::atomic<std::uint64_t> mended_losses_{0};
   std::atomic<bool> has_lost_victims_{false};
+  std::atomic<bool> has_erased_unread_{false};
+  std::vector<std::atomic<bool>> shards_with_unread_;
   /// What the totals held when a loss had left nothing to drop. It no longer takes up capacity.
   std::atomic<std::uint64_t> written_off_bytes_{0};
   EvictionLog log_;

@@ -23,13 +23,16 @@ class LostCache : public LostShardsTest {
   }
 
   /// A full cache with nothing resident, whose root is then found by its ID.
-  void fill_and_lose_shards() {
+  void fill() {
     space_ = space_of<TextCache>("cache");
     id_ = unwrap(space_).id();
     for (int number = 0; number < kCapacityEntries; ++number) cache().put(key(number), number);
     own_heap().flush();
     restart();
     ASSERT_EQ(cache().size(), kCapacityEntries);
+  }
+  void fill_and_lose_shards() {
+    fill();
     lose_shards();
   }
   void restart() {
@@ -37,6 +40,7 @@ class LostCache : public LostShardsTest {
     space_ = unwrap(own_heap().objects()).heap().spaces().open(id_, "cache");
   }
   TextCache cache() { return {space_, kCapacityEntries * kEntryBytes}; }
+  std::uint64_t count_objects() const { return space_.count(); }
   bool is_lost_entry(int number) { return is_lost(space_, containers::EntryKey(key(number))); }
 
   /// Each put to a sound shard is read back, and each other throws.
@@ -130,6 +134,29 @@ TEST_F(LostCache, AWaitingPutWhoseKeyIsLostFailsTheFlushAndNoOtherCall) {
     EXPECT_EQ(found, number);
     EXPECT_TRUE(!threw || is_lost(space, containers::EntryKey(std::to_string(number))));
   }
+}
+
+// So few puts stay pending until the flush.
+TEST_F(LostCache, APutThatIsLostLeavesNoOldValueToComeBack) {
+  constexpr int kPuts = 40;
+  fill();
+  for (int number = 1; number <= kPuts; ++number) cache().put(key(number), -number);
+  forget_two_servers();
+  EXPECT_THROW(own_heap().flush(), DataLost);
+  stage().heal();
+  wait_until_whole();
+  ASSERT_TRUE(eventually([&] { return !meets_loss([&] { count_objects(); }); }));
+  const auto count_and_check = [&] {
+    for (int number = 1; number <= kPuts; ++number) {
+      EXPECT_EQ(cache().get(key(number)).value_or(-number), -number);
+    }
+    return count_sound_entries(0, kCapacityEntries);
+  };
+  const int entries = count_and_check();
+  meets_loss([&] { EXPECT_EQ(cache().size(), entries); });
+  meets_loss([&] { own_heap().flush(); });
+  restart();
+  EXPECT_EQ(cache().size(), count_and_check());
 }
 
 }  // namespace

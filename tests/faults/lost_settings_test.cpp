@@ -38,20 +38,6 @@ class LostSettings : public LostShardsTest {
     saved.take();
   }
 
-  /// Their shards are lost until the stage heals.
-  void forget_two_servers() {
-    hold_repairs();
-    const std::array addresses{summary_of(0).address, summary_of(1).address};
-    for (const std::size_t index : {0, 1}) stage().pause(server(index));
-    wait_for_servers(1);
-    for (const std::string& address : addresses) {
-      pool().call("server.forget", R"({"server": ")" + address + R"("})");
-    }
-    pool().add_server();
-    wait_for_servers(2);
-    pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
-  }
-
  private:
   Runtime runtime_{{.budget_bytes = 64 * kMiB}};
 };

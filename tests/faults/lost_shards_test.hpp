@@ -1,6 +1,7 @@
 // A pool of three servers, two of which a test kills at once. That loses a third of the shards.
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "faults/fault_test.hpp"
@@ -58,6 +59,19 @@ class LostShardsTest : public FaultTest {
     wait_for_servers(3);
     pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
     learn_of_loss(own_heap());
+  }
+  /// Their shards are lost until the stage heals.
+  void forget_two_servers() {
+    hold_repairs();
+    const std::array addresses{summary_of(0).address, summary_of(1).address};
+    for (const std::size_t index : {0, 1}) stage().pause(server(index));
+    wait_for_servers(1);
+    for (const std::string& address : addresses) {
+      pool().call("server.forget", R"({"server": ")" + address + R"("})");
+    }
+    pool().add_server();
+    wait_for_servers(2);
+    pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
   }
   static void learn_of_loss(const Heap& open) {
     runtime::OpenHeap& heap = unwrap(open.objects()).heap();
