@@ -9,6 +9,13 @@ pool is DEGRADED meanwhile.
 
 **Cause**, with lines as in 0.3.0: src/client/server_links.cpp:129 and :348, and the redial after 10 s (:23).
 
-**Fix.** None yet.
+**Fix.** Bytes that the server's host acknowledges are a sign of life, while they belong to the next request that it must answer.
+Later ones are not, since a stopped server's kernel takes those too. A fill, and a read through a filling member, likewise
+count a page's bytes as they arrive.
 
-**Test.** `tests/known_bugs/large-write-on-slow-link-never-saves`, which is expected to fail.
+**Test.** `SlowUpload.*` and `Repair.WaitsForAPageWhoseBytesKeepComing`.
+
+**Cost.** A system call for each look at a server that is 25 ms overdue. One that stops in the middle of a 64 MiB frame is
+reported up to 1.3 s later.
+
+**Tried and failed.** Nothing.

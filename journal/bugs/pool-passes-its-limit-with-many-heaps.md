@@ -8,6 +8,13 @@ of the way into the repair headroom.
 **Likely cause**, with lines as in 0.3.0: an eighth of the unused capacity absorbs overhead (Ledger::slack,
 src/server/replica/ledger.cpp), so the overhead that counts as used grows as credit that has already been sold is spent.
 
-**Fix.** None yet.
+**Fix.** Capacity that is prepaid no longer absorbs overhead, and a sale leaves room for the overhead that it uncovers. So
+spending credit never raises a server's total.
 
-**Test.** `tests/known_bugs/pool-passes-its-limit-with-many-heaps`, which is expected to fail.
+**Test.** `Bound.CreditThatIsSpentStaysWithinTheAllowanceBesideOverhead`.
+
+**Cost.** Overhead shows as used a little earlier.
+
+**Left.** A full pool still lets programs open heaps, so that they can free space. Their connections count as used.
+
+**Tried and failed.** Nothing.

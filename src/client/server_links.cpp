@@ -122,12 +122,27 @@ void ServerLinks::ping(ServerId server, Peer& peer) {
   request(server, protocol::Ping{}, [&peer](const auto*) { peer.pinged = false; });
 }
 
-// A server that is busy with a long request still answers a ping, and one that is sending a long
-// reply over a slow link cannot, but its bytes keep coming. Neither should be taken for dead.
+// A stopped server's host acknowledges bytes too, so only those of the next request to be answered
+// count.
+bool ServerLinks::is_taking_a_request(Peer& peer) const {
+  std::size_t later_bytes = peer.unanswered_bytes;
+  for (const auto& [id, pending] : peer.pending) {
+    later_bytes -= pending.bytes;
+    if (pending.in_turn) break;
+  }
+  const Upload upload = context_.io.upload(peer.link);
+  const bool was_uploading = std::exchange(peer.uploading, upload.left_bytes > later_bytes);
+  if (peer.uploading) context_.due(context_.now + kPingAfter);
+  return std::exchange(peer.taken_bytes, upload.taken_bytes) != upload.taken_bytes && was_uploading;
+}
+
+// A server that is busy with a long request still answers a ping. One that is sending or receiving
+// a long frame over a slow link cannot, but the bytes keep moving. Neither should be taken for
+// dead.
 void ServerLinks::seek_life(ServerId server, Peer& peer) {
   if (!peer.welcomed || !owes(peer) || !context_.due(overdue_at(peer, kPingAfter))) return;
   const std::uint64_t received = context_.io.received_bytes(peer.link);
-  if (std::exchange(peer.received_bytes, received) != received) {
+  if (std::exchange(peer.received_bytes, received) != received || is_taking_a_request(peer)) {
     peer.owing_since = context_.now;
     peer.may_be_forgotten = false;
   } else if (std::ranges::none_of(peer.pending,
@@ -231,6 +246,7 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
   }
   if (peer->welcomed) peer->owing_since = context_.now;
   peer->heard_at = context_.now;
+  peer->uploading = false;
   peer->may_be_forgotten = false;
   peer->received_bytes = context_.io.received_bytes(link);
   if (const auto* refusal = answer_in<protocol::Refusal>(&reply->body)) {
@@ -324,6 +340,7 @@ void ServerLinks::disconnect(Peer& peer) {
   if (!owes(peer)) peer.owing_since = context_.now;
   if (peer.welcomed) context_.routes_changed = true;
   peer.may_be_forgotten = false;
+  peer.uploading = false;
   peer.welcomed = false;
   peer.unanswered_bytes = 0;
   back_off(peer);

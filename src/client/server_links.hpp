@@ -87,6 +87,8 @@ class ServerLinks {
     /// Since when it has owed us a sign of life: a welcome, or else any answer.
     Instant owing_since;
     std::uint64_t received_bytes = 0;  // As of then.
+    std::uint64_t taken_bytes = 0;
+    bool uploading = false;  // As of the last look.
     bool pinged = false;
     Instant greet_at;
     Duration backoff{};
@@ -124,6 +126,7 @@ class ServerLinks {
   void back_off(Peer& peer) const;
   void disconnect(Peer& peer);
   void ping(protocol::ServerId server, Peer& peer);
+  bool is_taking_a_request(Peer& peer) const;
   void seek_life(protocol::ServerId server, Peer& peer);
   void report(protocol::ServerId server, Peer& peer);
   void time_answer(Peer& peer, const Pending& answered, std::size_t reply_bytes);

@@ -136,6 +136,12 @@ void SessionDriver::send(LinkId link, std::span<const transport::SharedBytes> pa
   sends_.fetch_add(slices(queued + bytes) - slices(queued), std::memory_order_relaxed);
 }
 
+Upload SessionDriver::upload(LinkId link) const {
+  const transport::Connection& connection = *links_.at(link).connection;
+  const std::size_t unacknowledged = connection.unacknowledged_bytes();
+  return {connection.sent_bytes() - unacknowledged, connection.queued_bytes() + unacknowledged};
+}
+
 std::uint64_t SessionDriver::received_bytes(LinkId link) const {
   return links_.at(link).connection->received_bytes();
 }

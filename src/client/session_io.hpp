@@ -40,6 +40,12 @@ struct RouteTable {
   std::vector<ShardRoute> shards;
 };
 
+/// How far the peer's host has taken what was sent on a link.
+struct Upload {
+  std::uint64_t taken_bytes = 0;  // Only its rise matters.
+  std::size_t left_bytes = 0;
+};
+
 class SessionIo {
  public:
   virtual ~SessionIo() = default;
@@ -50,6 +56,7 @@ class SessionIo {
   virtual void send(LinkId link, std::span<const transport::SharedBytes> parts) = 0;
   /// Any count that rises as bytes arrive, within a frame too.
   virtual std::uint64_t received_bytes(LinkId link) const = 0;
+  virtual Upload upload(LinkId /*link*/) const { return {}; }
   /// No event follows for this link.
   virtual void hang_up(LinkId link) = 0;
   virtual void publish(const RouteTable& routes) = 0;

@@ -34,7 +34,8 @@ void for_each_holder(const Shard& shard, Visit visit) {
   for (const protocol::OustedCopy& copy : shard.ousted) visit(copy.server);
 }
 
-/// Whether some copy goes back to the shard's start. No change may drop the last that does.
+/// Whether some copy goes back to the shard's start. No change may drop the last that does, unless
+/// it gives up a lost shard for good.
 bool has_earliest_writes(const Shard& shard) {
   return std::ranges::any_of(shard.members, &Member::complete) ||
          std::ranges::count(shard.ousted, Epoch{0}, &protocol::OustedCopy::since) > 0;
@@ -149,7 +150,8 @@ void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
   HeapRecord& record = edit(heap);
   Shard& current = record.shards[index];
   FARHEAP_CHECK(shard.members.size() >= 2);
-  FARHEAP_CHECK(has_earliest_writes(shard) || !has_earliest_writes(current));
+  FARHEAP_CHECK(has_earliest_writes(shard) || !has_earliest_writes(current) ||
+                (current.lost && shard.ousted.empty()));
   // A new owner that has read the members' tails must learn if an ousted copy adds to them.
   if (!same_members(shard, current) || shard.pulls_from_ousted() != current.pulls_from_ousted()) {
     shard.epoch = record.epoch;

@@ -60,10 +60,10 @@ bool KeptCopies::is_current(ServerId id) const {
   return report != nullptr && report->epoch >= shard_.epoch;
 }
 
-const protocol::FillReport* KeptCopies::rollback_of(ServerId id) const {
+const protocol::FillReport* KeptCopies::report_from(ServerId id, ServerId source) const {
   const auto& fills = server(id).latest.fills;
   const auto found = std::ranges::find_if(fills, [&](const protocol::FillReport& fill) {
-    return fill.heap == heap_.id() && fill.shard == index_ && fill.source == id;
+    return fill.heap == heap_.id() && fill.shard == index_ && fill.source == source;
   });
   return found == fills.end() ? nullptr : &*found;
 }
@@ -124,7 +124,10 @@ void KeptCopies::drop_needless() {
       !server(shard_.members.back().server).audible) {
     return;
   }
-  if (!std::ranges::all_of(shard_.members, &Member::complete)) return drop_covered_spans();
+  if (!std::ranges::all_of(shard_.members, &Member::complete)) {
+    drop_covered_spans();
+    return give_up_for_good();
+  }
   for (const OustedCopy& copy : std::exchange(shard_.ousted, {})) {
     if (is_released(copy)) {
       shard_.ousted.push_back(copy);
@@ -157,6 +160,27 @@ void KeptCopies::drop_covered_spans() {
       return other.server != copy.server || other.since >= held_by_all;
     });
   });
+}
+
+// Members keep every tombstone for as long as the record names a copy that could bring back what
+// they erased. Once they have no room for more, no write would ever be saved again.
+void KeptCopies::give_up_for_good() {
+  const auto is_out_of_room = [&](const Member& member) {
+    const protocol::FillReport* report = report_from(member.server, 0);
+    return report != nullptr && report->state == protocol::FillState::kStalled &&
+           is_current(member.server);
+  };
+  const auto may_return = [&](ServerId id) { return !server(id).given_up(); };
+  if (!shard_.lost || shard_.ousted.empty() ||
+      std::ranges::none_of(shard_.members, is_out_of_room) ||
+      covered(shard_, may_return, heap_.next_epoch())) {
+    return;
+  }
+  pool_.actions.events.push_back(
+      fmt::format("lost shard {} of heap {} has no room for more erasures, so its old copies are "
+                  "given up for good",
+                  index_, hex_id(heap_.id())));
+  shard_.ousted.clear();
 }
 
 void KeptCopies::make_way() {

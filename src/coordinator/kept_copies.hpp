@@ -2,6 +2,8 @@
 //
 // No guess about a server ever costs a copy, or the record of one. A copy goes only when members
 // that are being heard hold all that it does, or when its own server says that it is of no use.
+// The one exception is a shard that is lost by proof or by an operator's word, and would otherwise
+// take no more writes.
 #pragma once
 
 #include "coordinator/pool.hpp"
@@ -30,10 +32,12 @@ class KeptCopies {
   bool may_exist(ServerId id) const;
   /// Whether the server has reported since it adopted the shard's present epoch.
   bool is_current(ServerId id) const;
-  const protocol::FillReport* rollback_of(ServerId id) const;
+  const protocol::FillReport* report_from(ServerId id, ServerId source) const;
+  const protocol::FillReport* rollback_of(ServerId id) const { return report_from(id, id); }
   void hear_set_aside(const protocol::OustedCopy& copy);
   void hear_released(const protocol::OustedCopy& copy);
   void drop_covered_spans();
+  void give_up_for_good();
   void release(ServerId id);
   void mark(ServerId id, protocol::OustedCopy::State state, protocol::Version cutoff);
   void erase(ServerId id);

@@ -70,6 +70,8 @@ enum class FillState : std::uint8_t {
 ///
 /// With the server itself as its source, it says that a copy that was set aside has rolled back. A
 /// server that reports the record without that cannot roll back.
+///
+/// Stalled and with no source, it says that a member of a lost shard has no room for tombstones.
 struct FillReport {
   HeapId heap = 0;
   ShardIndex shard = 0;

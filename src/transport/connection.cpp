@@ -59,6 +59,8 @@ void Connection::flush_together(std::span<Connection* const> connections) {
 
 std::uint64_t Connection::received_bytes() const { return stream_->received_bytes(); }
 
+std::size_t Connection::unacknowledged_bytes() const { return stream_->unacknowledged_bytes(); }
+
 std::uint64_t Connection::sent_bytes() const { return stream_->sent_bytes(); }
 
 bool Connection::release_buffer() { return stream_->release_buffer(); }

@@ -106,6 +106,8 @@ class Connection {
   /// Rises while a long frame is still arriving.
   std::uint64_t received_bytes() const;
   std::uint64_t sent_bytes() const;
+  /// Of those sent, what the peer's host has yet to acknowledge. It makes a system call.
+  std::size_t unacknowledged_bytes() const;
   /// Frees the buffer for frames, unless a frame is under way, and returns whether it did. The view
   /// of the last frame ends.
   bool release_buffer();

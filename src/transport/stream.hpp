@@ -40,6 +40,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   bool is_open() const { return opened_ && !closed(); }
   std::uint64_t received_bytes() const { return wire_ ? wire_->bytes_received() : 0; }
   std::uint64_t sent_bytes() const { return wire_ ? wire_->bytes_sent() : 0; }
+  std::size_t unacknowledged_bytes() const { return wire_ ? wire_->unacknowledged_bytes() : 0; }
   std::size_t queued_bytes() const { return queue_.bytes() + (wire_ ? wire_->unsent_bytes() : 0); }
   EventLoop& loop() const { return loop_; }
   const TlsSession& tls() const { return tls_; }

@@ -1,6 +1,8 @@
 #include "transport/wire.hpp"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -119,6 +121,11 @@ void Wire::push() {
     if (bytes.empty()) return;
     outbound_.consume(send(bytes));
   }
+}
+
+std::size_t Wire::unacknowledged_bytes() const {
+  int bytes = 0;
+  return ::ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? static_cast<std::size_t>(bytes) : 0;
 }
 
 bool Wire::has_room() const { return !kernel_full_ && outbound_.bytes < kMaxDelayedBytes; }

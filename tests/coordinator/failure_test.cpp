@@ -286,6 +286,19 @@ TEST_F(Failure, TwoSilentCopiesAreWaitedForUntilAnOperatorGivesThemUp) {
   EXPECT_TRUE(status().healthy());
 }
 
+TEST_F(Failure, ALostShardsOldCopiesAreGivenUpOnlyWhenItHasNoRoomForTombstones) {
+  start_one_shard(6);
+  kill(first);
+  kill(second);
+  run_for(60s);
+  ASSERT_TRUE(shard().lost);
+  EXPECT_FALSE(shard().ousted.empty());
+  server(shard().members[0].server).has_room_for_tombstones = false;
+  run_for(1s);
+  EXPECT_TRUE(shard().lost);
+  EXPECT_TRUE(shard().ousted.empty());
+}
+
 TEST_F(Failure, OnlyShardsWithBothCopiesGoneAreLostAndTheyNeverBecomeComplete) {
   start(4);
   heap = open("a", kMiB);

@@ -77,6 +77,10 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
       fill.state = fills;
       beat.fills.push_back(fill);
     }
+    for (const ShardIndex shard : holding.shards) {
+      if (has_room_for_tombstones || !record.shards[shard].lost) continue;
+      beat.fills.push_back({heap, shard, 0, 0, FillState::kStalled});
+    }
     if (told[heap] != report) beat.heaps.push_back(told[heap] = report);
   }
   return beat;

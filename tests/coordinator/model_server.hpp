@@ -26,6 +26,7 @@ struct ModelServer {
   State state = State::kRunning;
   protocol::FillState fills = protocol::FillState::kDone;
   bool fills_take_space = false;  // Before they are done.
+  bool has_room_for_tombstones = true;
   bool sees_owners = false;
   bool hears_owners = false;
   std::uint64_t credit_bytes = 0;

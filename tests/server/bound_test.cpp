@@ -87,6 +87,69 @@ TEST_F(Bound, TombstonesDuringARepairStopShortOfTheRoomThatIsKeptForIt) {
   EXPECT_EQ(used_bytes(1), 0U);
 }
 
+TEST_F(Bound, TombstonesLeaveHalfOfTheRoomToOthers) {
+  set_members({{1}, filling(3, 1)});
+  publish({1});
+  TestOwner owner = owner_at(1);
+  write_until_refused(owner, true,
+                      [](std::uint64_t number) { return Change{long_key(number), std::nullopt}; });
+  EXPECT_LT(used_bytes(1), kCapacityBytes / 2 + kMiB / 2);
+  EXPECT_EQ(fill_state(1), std::nullopt);
+
+  ++record.owner_epoch;
+  publish({1});
+  owner.hang_up();
+  EXPECT_EQ(owner_at(1).write(1, {{"levelled", std::nullopt}}), DataStatus::kOk);
+}
+
+TEST_F(Bound, ALostShardSaysWhenTombstonesChokeItAndForgetsThemOnceNoCopyCanReturn) {
+  shard().ousted = {{1, 0, record.epoch + 1}};
+  shard().lost = true;
+  set_members({filling(3, 0), filling(4, 0)});
+  publish();
+  TestOwner owner = owner_at(3);
+  const std::uint64_t end = write_until_refused(
+      owner, true, [](std::uint64_t number) { return Change{long_key(number), std::nullopt}; });
+  EXPECT_EQ(fill_state(3), protocol::FillState::kStalled);
+  shard().ousted.clear();
+  publish();
+  EXPECT_EQ(owner.write(end + 500, {{"k", "v"}}, end + 499), DataStatus::kOk);
+  EXPECT_EQ(tombstones(3), 0U);
+  EXPECT_EQ(fill_state(3), std::nullopt);
+}
+
+TEST_F(Bound, ADestroyedHeapLeavesOnlyItsRecord) {
+  const std::uint64_t before = budget().held_bytes();
+  ++record.heap;
+  record.shards.resize(256, shard());
+  publish();
+  const protocol::HeapRecord late = record;
+  record.removed = true;
+  record.shards.clear();
+  publish();
+  server(1).replica.on_control(protocol::RecordUpdate{late});
+  EXPECT_EQ(std::get<protocol::RecordUpdate>(server(1).told.back()).record, record);
+  EXPECT_LT(budget().held_bytes(), before + (4 * kKiB));
+}
+
+TEST_F(Bound, CreditThatIsSpentStaysWithinTheAllowanceBesideOverhead) {
+  constexpr std::uint64_t kLimit = kCapacityBytes * 7 / 8;
+  server(1).replica.on_control(protocol::Allowance{kLimit});
+  const MemoryBudget::Charge connections =
+      budget().charge_lasting(((budget().plan().held_bytes - kCapacityBytes) / 2) + kMiB);
+  TestOwner owner = owner_at(1);
+  std::uint64_t credit = 0;
+  for (std::uint64_t needed = kLimit; credit < needed; needed -= kKiB) {
+    credit = owner.ask_for<protocol::CreditGrant>(protocol::AskCredit{needed, needed})
+                 .balance.credit_bytes;
+  }
+  // As if it were spent on objects that take exactly their footprint.
+  const MemoryBudget::Charge objects = budget().charge_lasting(credit);
+  server(1).holdings.find(kHeap)->book_writes(1, static_cast<std::int64_t>(credit));
+  EXPECT_LE(used_bytes(1), kLimit);
+  EXPECT_GT(used_bytes(1), kLimit - (4 * kKiB));
+}
+
 TEST_F(Bound, AFullServerOverwritesALargeObjectButDoesNotGrowIt) {
   TestOwner owner = owner_at(1);
   owner.write(1, {{"k", patterned(1, 4 * kMiB)}});

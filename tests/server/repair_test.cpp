@@ -116,6 +116,19 @@ TEST_F(Repair, ReportsASilentSourceAndResumesWhereItStopped) {
   complete_and_check(3);
 }
 
+TEST_F(Repair, WaitsForAPageWhoseBytesKeepComing) {
+  server(1).paused = true;
+  set_members({{1}, filling(3, 1)});
+  publish();
+  for (int second = 0; second < 100; ++second) {
+    run_for(1s);
+    server(3).trickled_bytes += 100 * kKiB;
+    ASSERT_EQ(fill_state(3), FillState::kRunning);
+  }
+  run_for(3s);
+  EXPECT_EQ(fill_state(3), FillState::kStalled);
+}
+
 TEST_F(Repair, AnOustedCopyFinishesItWhenTheSurvivorDies) {
   shard().ousted = {{2, 0, record.epoch + 1}};
   set_members({{1}, filling(3, 1)});

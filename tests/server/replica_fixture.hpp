@@ -42,6 +42,7 @@ class TestServer final : public Outputs {
   void close(ConnectionId connection) override;
   void tell_coordinators(const protocol::ControlMessage& message) override;
   void report_soon() override {}
+  std::uint64_t received_bytes(ConnectionId /*connection*/) override { return trickled_bytes; }
   void serve_reads() override { ++read_turns; }
 
   ReplicaTest& pool;
@@ -50,6 +51,7 @@ class TestServer final : public Outputs {
   Replica replica;
   Reporter reporter{holdings};
   std::vector<protocol::ControlMessage> told;
+  std::uint64_t trickled_bytes = 0;  // Of frames that have yet to arrive whole.
   bool paused = false;
   std::size_t read_turns = 0;
 };

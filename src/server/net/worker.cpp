@@ -328,6 +328,11 @@ bool Worker::congested(ConnectionId connection) {
   return link != links_.end() && link->second.connection->queued_bytes() > kCongestedBytes;
 }
 
+std::uint64_t Worker::received_bytes(ConnectionId connection) {
+  const auto link = links_.find(connection);
+  return link != links_.end() ? link->second.connection->received_bytes() : 0;
+}
+
 void Worker::wake_workers() {
   for (const auto& worker : group_.workers) worker->loop_.wake();
 }

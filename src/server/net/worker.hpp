@@ -90,6 +90,7 @@ class Worker final : private Outputs {
   std::vector<protocol::ChannelOffer> open_channels(ConnectionId connection,
                                                     const Owner& owner) override;
   bool congested(ConnectionId connection) override;
+  std::uint64_t received_bytes(ConnectionId connection) override;
   void serve_reads() override;
   void note_copied(std::string_view part) override;
   bool has_spare_time() override;

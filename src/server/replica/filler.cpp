@@ -21,7 +21,9 @@ constexpr Duration kClaimPause = 200us;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kStalledAfter = 2s;
 constexpr Duration kUnusedConnectionLife = 500ms;
-// A silent source gets twice as long each time, in case the page is only large and the link slow.
+// More than a handshake or a refusal.
+constexpr std::uint64_t kProgressBytes = 16 << 10;
+// A silent source gets twice as long each time, in case it is only slow.
 constexpr int kMaxDoublings = 5;
 
 protocol::DataRequest::Body next_request(const Fill& fill) {
@@ -106,7 +108,9 @@ bool Filler::pull_next() {
   const protocol::DataRequest request{kPullId, next_request(*fill)};
   Puller& puller = free_puller_for(*fill);
   puller.fill = std::move(fill);
-  puller.asked_at = last_asked_ = now_;
+  puller.active_at = last_asked_ = now_;
+  puller.received_bytes = outputs_.received_bytes(puller.connection);
+  puller.receiving = false;
   outputs_.send(puller.connection, protocol::encode(request));
   return true;
 }
@@ -210,12 +214,18 @@ void Filler::go_on(std::shared_ptr<Fill> fill) {
   board_.put_back(std::move(fill));
 }
 
-bool Filler::should_hang_up(const Puller& puller) {
-  const Duration waited = now_ - puller.asked_at;
+bool Filler::should_hang_up(Puller& puller) {
+  const std::uint64_t received = outputs_.received_bytes(puller.connection);
+  if (received >= puller.received_bytes + kProgressBytes) {
+    puller.received_bytes = received;
+    puller.active_at = now_;
+    puller.receiving = true;
+  }
+  const Duration waited = now_ - puller.active_at;
   if (!puller.fill) return waited >= kUnusedConnectionLife;
   Fill& fill = *puller.fill;
   if (fill.ended) return true;
-  note_silence(fill);
+  if (!puller.receiving || waited >= kStalledAfter) note_silence(fill);
   if (waited < kStalledAfter * (1 << fill.timeouts)) return false;
   fill.timeouts = std::min(fill.timeouts + 1, kMaxDoublings);
   board_.mark_stalled(puller.source);

@@ -37,7 +37,9 @@ class Filler {
     ConnectionId connection = 0;
     protocol::ServerId source = 0;
     std::shared_ptr<Fill> fill;  // Set while a page is awaited.
-    Instant asked_at;
+    Instant active_at;           // When it last asked, or a part of the page came.
+    std::uint64_t received_bytes = 0;
+    bool receiving = false;
   };
   using Pullers = std::list<Puller>;
 
@@ -50,7 +52,7 @@ class Filler {
   void next_twin(Fill& fill) const;
   /// Puts the fill back, unless it is done.
   void go_on(std::shared_ptr<Fill> fill);
-  bool should_hang_up(const Puller& puller);
+  bool should_hang_up(Puller& puller);
   void note_silence(Fill& fill) const;
   void retry_later(std::shared_ptr<Fill> fill);
   void forget(Pullers::iterator puller);

@@ -72,6 +72,7 @@ class HeapCopy {
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);
 
+  void note_change() { changed_ = true; }
   /// Whether `report()` may differ since the last call.
   bool take_changed() { return changed_.exchange(false); }
   /// Leaves `owner_active` to the caller.

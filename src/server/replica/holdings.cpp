@@ -45,6 +45,14 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
 
   const std::lock_guard hold(mutex_);
   if (heaps_.emplace(record.heap, heap).second) listed_ = nullptr;
+  if (record.removed && heap->shard_count() != 0) {
+    // Only the record is remembered. The shards go with the last connection that is bound to them.
+    protocol::HeapRecord mark = record;
+    mark.shards.clear();
+    heaps_[record.heap] = std::make_shared<HeapCopy>(store_, ledger_, mark);
+    heaps_[record.heap]->adopt(lane, record, self_);
+    listed_ = nullptr;
+  }
   if (held_before && !heap->holds_any()) dropped_.push_back(record.heap);
   forget_old_heaps();
   return heap;

@@ -48,6 +48,12 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
   account.wanted_bytes = std::max(capped(request.wanted_bytes), needed);
 
   std::int64_t room = limit_bytes_ - committed_bytes();
+  // What is sold absorbs no overhead.
+  const std::int64_t absorbed = std::max<std::int64_t>(slack(), 0);
+  if (room > absorbed * kUnusedShareDivisor) {
+    room = std::max((room + absorbed) / (kUnusedShareDivisor + 1) * kUnusedShareDivisor,
+                    room + std::min<std::int64_t>(firm_slack() + overhead(), 0));
+  }
   bool quota_binds = false;
   if (const auto limit = tenant_limits_.find(account.tenant); limit != tenant_limits_.end()) {
     const Totals& tenant = *account.tenant_totals;
@@ -105,18 +111,20 @@ bool Ledger::has_room_to_repair() {
   return committed_bytes() < capacity_bytes_;
 }
 
-Ledger::Strain Ledger::strain() {
+Ledger::Strain Ledger::strain(bool filling) {
   const std::lock_guard hold(lock_);
   const std::int64_t left =
       capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) - totals_.used_bytes;
   // Other workers are given the same room at the same time. Past the slack, what is kept counts as
   // used, and may take what the server could still sell.
-  const std::int64_t spare = slack() - (totals_.credit_bytes / kUnusedShareDivisor);
+  const std::int64_t spare = slack();
   const std::int64_t unsold = limit_bytes_ - committed_bytes() + overhead();
   const std::int64_t undo_bytes = std::min(spare, spare / 2) + std::max<std::int64_t>(unsold, 0);
   return {.growth_bytes = left < 0 ? 0 : std::max(left, capped(kLargeBufferBytes)),
           .crowded = overhead() > 0 && committed_bytes() >= limit_bytes_,
-          .undo_bytes = undo_bytes};
+          .undo_bytes = undo_bytes,
+          .has_room_for_tombstones =
+              (filling ? -firm_slack() : -spare) < std::max<std::int64_t>(unsold / 2, 0)};
 }
 
 std::uint64_t Ledger::overhead_bytes() {
@@ -138,14 +146,19 @@ std::int64_t Ledger::committed_bytes() const {
          refused_bytes_;
 }
 
-// Half of the margin is left for prepaid writes to round up into.
+// Credit will be spent, so what it would absorb is not counted on.
 std::int64_t Ledger::slack() const {
+  const std::int64_t unused = capacity_bytes_ - totals_.used_bytes - totals_.credit_bytes -
+                              capped(store_.discarded_bytes());
+  return firm_slack() + (std::max<std::int64_t>(unused, 0) / kUnusedShareDivisor);
+}
+
+// Half of the margin is left for prepaid writes to round up into.
+std::int64_t Ledger::firm_slack() const {
   const MemoryBudget& budget = store_.budget();
   const std::int64_t footprints = totals_.used_bytes + capped(store_.discarded_bytes());
-  const std::int64_t absorbed =
-      ((capped(budget.plan().held_bytes) - capacity_bytes_) / 2) +
-      (std::max<std::int64_t>(capacity_bytes_ - footprints, 0) / kUnusedShareDivisor);
-  return absorbed + footprints + expected_bytes_ - capped(budget.held_bytes());
+  return ((capped(budget.plan().held_bytes) - capacity_bytes_) / 2) + footprints + expected_bytes_ -
+         capped(budget.held_bytes());
 }
 
 }  // namespace farheap::server

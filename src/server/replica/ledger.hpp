@@ -44,6 +44,8 @@ class Ledger {
     bool crowded = false;
     /// How much may be kept to undo unsaved writes, with no room taken from anyone's credit.
     std::int64_t undo_bytes = 0;
+    /// Whether more may be kept for a repair. They take at most half of what could still be sold.
+    bool has_room_for_tombstones = true;
   };
 
   Ledger(Store& store, std::uint64_t capacity_bytes);
@@ -70,7 +72,8 @@ class Ledger {
   protocol::Balance balance(const Account& account);
   protocol::Balance server_balance();
   bool has_room_to_repair();
-  Strain strain();
+  /// While the server is `filling`, tombstones get none of its unused capacity.
+  Strain strain(bool filling = false);
   std::uint64_t overhead_bytes();
 
  private:
@@ -79,6 +82,8 @@ class Ledger {
   std::int64_t overhead() const { return std::max<std::int64_t>(-slack(), 0); }
   /// How much more can be held beside the footprints before it counts as overhead.
   std::int64_t slack() const;
+  /// The part of that which no sale or repair will take away.
+  std::int64_t firm_slack() const;
 
   Store& store_;
   const std::int64_t capacity_bytes_;

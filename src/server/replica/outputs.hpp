@@ -56,6 +56,8 @@ class Outputs {
   }
   /// Whether so much waits to be sent that long replies should not be started.
   virtual bool congested(ConnectionId /*connection*/) { return false; }
+  /// Any count that rises as bytes arrive, within a frame too.
+  virtual std::uint64_t received_bytes(ConnectionId /*connection*/) { return 0; }
   /// Called every few microseconds during longer work, with no lock held.
   virtual void serve_reads() {}
   /// This part of the present frame is in the store, and will not be read again.

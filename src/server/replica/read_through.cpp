@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kStretchPullId = 1;
 constexpr std::size_t kMostAskedOfASource = 256;
 constexpr std::size_t kBytesPerWaitingPull = 256;
-/// Long enough for the largest object on a slow link. The owner asks other copies meanwhile.
+/// With no byte from it. The owner asks other copies meanwhile.
 constexpr Duration kSilentSourceLife = 3s;
 constexpr Duration kIdleSourceLife = 1s;
 constexpr Duration kPauseAfterFailure = 100ms;
@@ -136,6 +136,8 @@ void ReadThrough::tick(Instant now) {
   now_ = now;
   for (auto entry = sources_.begin(); entry != sources_.end();) {
     Source& source = entry->second;
+    const std::uint64_t received = outputs_.received_bytes(source.connection);
+    if (std::exchange(source.received_bytes, received) < received) source.active_at = now;
     const bool ends = has_expired(source);
     if (ends && source.connection != 0) {
       outputs_.close(source.connection);

@@ -71,6 +71,7 @@ class ReadThrough {
   struct Source {
     ConnectionId connection = 0;  // Zero for a while after a failure.
     Instant active_at;
+    std::uint64_t received_bytes = 0;
     std::deque<Pull> queued;
     std::deque<Pull> asked;  // A source runs one connection's pulls in order.
   };

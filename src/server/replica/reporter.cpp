@@ -31,31 +31,35 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
     if (report.shards.empty()) {
       reported_.erase(heap->id());
     } else {
-      last.rollbacks.clear();
+      last.shard_notes.clear();
       for (const protocol::ShardUsage& usage : report.shards) {
+        if (heap->shard(usage.shard).is_choked()) {
+          last.shard_notes.push_back(
+              {heap->id(), usage.shard, 0, 0, protocol::FillState::kStalled});
+        }
         const Rollback rollback = heap->shard(usage.shard).rollback();
         if (rollback == Rollback::kNone) continue;
-        last.rollbacks.push_back({heap->id(), usage.shard, 0, holdings_.self(),
-                                  rollback == Rollback::kWhole ? protocol::FillState::kDone
-                                                               : protocol::FillState::kStalled});
+        last.shard_notes.push_back({heap->id(), usage.shard, 0, holdings_.self(),
+                                    rollback == Rollback::kWhole ? protocol::FillState::kDone
+                                                                 : protocol::FillState::kStalled});
       }
       last.report = std::move(report);
     }
   }
-  add_rollbacks(beat);
+  add_shard_notes(beat);
   return beat;
 }
 
 protocol::Heartbeat Reporter::full_heartbeat() const {
   protocol::Heartbeat beat = totals();
   for (const auto& [heap, last] : reported_) beat.heaps.push_back(last.report);
-  add_rollbacks(beat);
+  add_shard_notes(beat);
   return beat;
 }
 
-void Reporter::add_rollbacks(protocol::Heartbeat& beat) const {
+void Reporter::add_shard_notes(protocol::Heartbeat& beat) const {
   for (const auto& [heap, last] : reported_) {
-    beat.fills.insert(beat.fills.end(), last.rollbacks.begin(), last.rollbacks.end());
+    beat.fills.insert(beat.fills.end(), last.shard_notes.begin(), last.shard_notes.end());
   }
 }
 

@@ -28,11 +28,11 @@ class Reporter {
   struct Reported {
     protocol::HeapReport report;
     std::optional<Instant> last_active;
-    std::vector<protocol::FillReport> rollbacks;  // As of the report, or later.
+    std::vector<protocol::FillReport> shard_notes;  // As of the report, or later.
   };
 
   protocol::Heartbeat totals() const;
-  void add_rollbacks(protocol::Heartbeat& beat) const;
+  void add_shard_notes(protocol::Heartbeat& beat) const;
   void measure_load(Instant now);
 
   Holdings& holdings_;

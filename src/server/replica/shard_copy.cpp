@@ -26,6 +26,12 @@ std::optional<protocol::Epoch> span_start(const protocol::Shard& shard, protocol
   return std::nullopt;
 }
 
+/// No copy is left that a member could pull from, so nothing can bring back an erased object.
+bool is_lost_for_good(const protocol::Shard& shard) {
+  return shard.lost && shard.ousted.empty() &&
+         std::ranges::all_of(shard.members, [](const auto& member) { return member.source == 0; });
+}
+
 }  // namespace
 
 ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, protocol::HeapId heap,
@@ -64,7 +70,9 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   // A new owner rewrites the tail before it raises the watermark.
   if (record.owner_epoch != epochs_.owner) usual_log_bytes_ = kUsualLogBytes + (2 * tail_.bytes());
   epochs_ = {.owner = record.removed ? 0 : record.owner_epoch, .shard = shard.epoch};
-  settled_ = member && shard.settled();
+  settled_ = member && (shard.settled() || is_lost_for_good(shard));
+  lost_ = shard.lost;
+  choked_ = false;
   held_.store(tables_.get(), std::memory_order_release);
   const bool serves = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
   readable_.store(serves ? tables_.get() : nullptr, std::memory_order_release);
@@ -118,6 +126,10 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   const bool closed =
       !room.for_any ||
       (!room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_);
+  const bool keeps_many_tombstones = !settled_ && saved_tombstones_.bytes() > kUsualLogBytes;
+  // A new owner must be able to level the shard, or the heap could not be opened.
+  const bool closed_to_erasures =
+      keeps_many_tombstones && !room.for_tombstones && saved_.owner_epoch == epochs_.owner;
   Merging merging{room.undo_bytes};
   Applied& applied = merging.applied;
   for (const ContainerWrite& change : writes) {
@@ -125,7 +137,8 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     if (change.write.version <= saved_) continue;
     const std::int64_t unmet = unmet_growth(change, room);
     if (unmet != 0 || change.write.version == refused_) note_refusal(change.write.version, unmet);
-    if (closed || unmet != 0) {
+    if (closed || unmet != 0 || (closed_to_erasures && change.write.erased)) {
+      if (lost_ && keeps_many_tombstones) choked_ = true;
       applied.status = DataStatus::kNoSpace;
       break;
     }

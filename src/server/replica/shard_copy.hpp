@@ -2,7 +2,8 @@
 //
 // Every change checks its epochs under the same lock that a new record takes, so once a record is
 // adopted no write from an older epoch or owner can follow. Reads take no lock. Everything applied
-// above the watermark is in the tail. A tombstone stays until it is saved and the shard is settled.
+// above the watermark is in the tail. A tombstone stays until it is saved, and the shard is settled
+// or lost for good.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -50,6 +51,8 @@ struct Room {
   bool for_any = true;
   /// How much may be kept of what unsaved writes replace.
   std::int64_t undo_bytes = 0;
+  /// False refuses erasures in a shard that has many tombstones, and cannot forget them yet.
+  bool for_tombstones = true;
 };
 
 /// How far a copy that is set aside has taken back the writes above the cutoff.
@@ -96,6 +99,9 @@ class ShardCopy {
   Progress progress();
   /// `kNone` unless the record has this copy set aside or recalled.
   Rollback rollback() const { return rollback_; }
+
+  /// Whether the shard is lost, and this copy has refused an erasure under the present record.
+  bool is_choked() const { return choked_; }
 
   void prefetch_for_writing() const { prefetch_bytes(this, sizeof *this); }
   /// Applies part of the owner's stream. It stops at a write that there is no room for.
@@ -225,6 +231,8 @@ class ShardCopy {
 
   alignas(kCacheLineBytes) SpinLock lock_;
   bool settled_ = false;
+  bool lost_ = false;
+  std::atomic<bool> choked_{false};
   bool in_upkeep_ = false;  // Offered or claimed.
   std::atomic<bool> upkeep_due_{false};
   Epochs epochs_;

@@ -15,6 +15,7 @@ constexpr std::size_t kAheadBytes = 2048;
 
 StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outputs)
     : ledger_(holdings.ledger()),
+      fills_(holdings.fills()),
       lane_(holdings.store().lane(worker)),
       counts_(holdings.counts(worker)),
       outputs_(outputs),
@@ -22,10 +23,11 @@ StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outp
 
 protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write& write) {
   written_.sections.assign(write.sections.size(), DataStatus::kOk);
-  const Ledger::Strain strain = ledger_.strain();
+  const Ledger::Strain strain = ledger_.strain(fills_.any());
   allowed_ = {.growth_bytes = strain.growth_bytes,
               .for_long_logs = !strain.crowded,
-              .undo_bytes = strain.undo_bytes};
+              .undo_bytes = strain.undo_bytes,
+              .for_tombstones = strain.has_room_for_tombstones};
   growth_bytes_ = 0;
   for (std::size_t section = 0; section < write.sections.size(); ++section) {
     const DataStatus status = gather(owner, write, section);
@@ -87,6 +89,7 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     growth_bytes_ += applied.growth_bytes;
     room.undo_bytes -= applied.kept_bytes;
     allowed_.undo_bytes -= applied.kept_bytes;
+    if (applied.status == DataStatus::kNoSpace) owner.heap->note_change();
     if (applied.status != DataStatus::kOk) written_.sections[section] = applied.status;
   }
   counts_.objects_written.add(writes.size());

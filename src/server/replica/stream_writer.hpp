@@ -31,6 +31,7 @@ class StreamWriter {
   void apply_run(const Owner& owner, const protocol::Write& write);
 
   Ledger& ledger_;
+  const FillBoard& fills_;
   Lane& lane_;
   WorkerCounts& counts_;
   Outputs& outputs_;
