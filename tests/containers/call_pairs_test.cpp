@@ -5,7 +5,7 @@
 #include <deque>
 #include <functional>
 
-#include "base/spin_lock.hpp"
+#include "containers/call_pairs.hpp"
 #include "farheap/list.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/unique_ptr.hpp"
@@ -34,11 +34,7 @@ struct TextOwner {
 namespace {
 
 using namespace std::chrono_literals;
-using Answer = std::int64_t;
-using Numbers = std::vector<std::int64_t>;
 
-constexpr Answer kDone = 0;
-constexpr Answer kNoElement = -1;
 constexpr Answer kConflict = -2;
 
 /// Places rise from the front to the back, and stay put when their numbers are moved about.
@@ -82,37 +78,6 @@ struct Model {
   }
 };
 
-/// One atomic step of a call, which gives the answer if it is the last. A call that takes several
-/// keeps its place in `cursor`.
-using Step = std::function<std::optional<Answer>(Model&, std::int64_t& cursor)>;
-
-struct Outcome {
-  std::array<std::optional<Answer>, 2> answers;
-  Numbers numbers;
-
-  bool operator==(const Outcome&) const = default;
-};
-
-struct Progress {
-  Model model;
-  std::array<std::optional<Answer>, 2> answers;
-  std::array<std::int64_t, 2> cursors{INT64_MIN, INT64_MIN};
-};
-
-bool can_reach(const Outcome& outcome, const std::array<const Step*, 2>& steps, Progress start) {
-  for (std::vector<Progress> open{std::move(start)}; !open.empty();) {
-    const Progress now = std::move(open.back());
-    open.pop_back();
-    if (Outcome{now.answers, now.model.numbers()} == outcome) return true;
-    for (const std::size_t i : {0, 1}) {
-      if (now.answers[i]) continue;
-      Progress& next = open.emplace_back(now);
-      next.answers[i] = (*steps[i])(next.model, next.cursors[i]);
-    }
-  }
-  return false;
-}
-
 template <class Far>
 class CallPairsTest : public SmallHeapTest {
  protected:
@@ -127,7 +92,7 @@ class CallPairsTest : public SmallHeapTest {
     const char* name;
     Kind kind;
     std::function<Answer()> real;
-    Step step;
+    Step<Model> step;
   };
 
   void SetUp() override {
@@ -145,30 +110,13 @@ class CallPairsTest : public SmallHeapTest {
   }
 
   void check_all_pairs() {
-    const std::jthread partner([this](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        if (turn_ != Turn::kOffered) {
-          std::this_thread::yield();
-          continue;
-        }
-        turn_ = Turn::kTaken;
-        make_call(1);
-        turn_ = Turn::kOver;
-      }
-    });
-    const auto deadline = std::chrono::steady_clock::now() + 1s;
-    do {
-      for (std::size_t a = 0; a < calls_.size(); ++a) {
-        for (std::size_t b = 0; b <= a && !HasFailure(); ++b) check_pair(calls_[a], calls_[b]);
-      }
-    } while (!HasFailure() && std::chrono::steady_clock::now() < deadline);
+    Partner partner;
+    for_each_pair(calls_, [&](const Call& a, const Call& b) { check_pair(partner, a, b); });
     far_->clear();
     heap().for_each_object([](ObjectId, std::string_view) { ADD_FAILURE() << "a payload leaked"; });
   }
 
  private:
-  enum class Turn : std::uint8_t { kOffered, kTaken, kOver };
-
   T make(std::int64_t number) {
     T element;
     element.number = number;
@@ -190,17 +138,7 @@ class CallPairsTest : public SmallHeapTest {
 
   template <class Real, class Modelled>
   void add(const char* name, Kind kind, Real real, Modelled modelled) {
-    Call& call = calls_.emplace_back(Call{name, kind});
-    if constexpr (std::is_void_v<std::invoke_result_t<Real>>) {
-      call.real = [real] { return real(), kDone; };
-    } else {
-      call.real = real;
-    }
-    if constexpr (std::is_invocable_v<Modelled, Model&>) {
-      call.step = [modelled](Model& model, std::int64_t&) { return modelled(model); };
-    } else {
-      call.step = modelled;
-    }
+    calls_.push_back({name, kind, as_call(real), as_step<Model>(modelled)});
   }
 
   void add_reads() {
@@ -360,43 +298,39 @@ class CallPairsTest : public SmallHeapTest {
     return model;
   }
 
-  void make_call(std::size_t i) {
-    for (std::uint64_t pauses = delays_[i]; pauses != 0; --pauses) cpu_relax();
+  static Answer answer_of(const Call& call) {
     try {
-      answers_[i] = pair_[i]->real();
+      return call.real();
     } catch (const std::out_of_range&) {
-      answers_[i] = kNoElement;
+      return kNoElement;
     } catch (const NotFound&) {
-      answers_[i] = kNoElement;
+      return kNoElement;
     } catch (const UsageError&) {
-      answers_[i] = kConflict;
+      return kConflict;
     }
   }
 
-  void check_pair(const Call& a, const Call& b) {
+  void check_pair(Partner& partner, const Call& a, const Call& b) {
     if (std::minmax(a.kind, b.kind).first == Kind::kRead &&
         std::max(a.kind, b.kind) == Kind::kRearrange) {
       return;
     }
-    Progress start{refill()};
-    pair_ = {&a, &b};
-    delays_ = {dice_.scaled(6), dice_.scaled(6)};
+    Progress<Model> start{refill()};
     const auto began = std::chrono::steady_clock::now();
-    for (turn_ = Turn::kOffered; turn_ == Turn::kOffered;) std::this_thread::yield();
-    make_call(0);
-    while (turn_ != Turn::kOver) std::this_thread::yield();
+    const Answers answers =
+        partner.call_both(dice_, [&](std::size_t i) { return answer_of(i == 0 ? a : b); });
 
-    Outcome outcome{answers_};
+    Outcome outcome{answers};
     for (const T& element : far_->scan()) outcome.numbers.push_back(checked(element));
     for (const std::size_t i : {0, 1}) {
       // A span whose thread has lost its core for this long is overtaken, and changes nothing.
-      if (answers_[i] == kConflict && std::chrono::steady_clock::now() - began >= 250ms) {
+      if (answers[i] == kConflict && std::chrono::steady_clock::now() - began >= 250ms) {
         start.answers[i] = kConflict;
       }
     }
-    EXPECT_TRUE(can_reach(outcome, {&a.step, &b.step}, start))
+    EXPECT_TRUE(can_reach<Model>(outcome, {&a.step, &b.step}, start))
         << fmt::format("on {}, {} gave {} and {} gave {}, which left {}", start.model.numbers(),
-                       a.name, *answers_[0], b.name, *answers_[1], outcome.numbers);
+                       a.name, *answers[0], b.name, *answers[1], outcome.numbers);
   }
 
   Dice dice_{1};
@@ -405,11 +339,6 @@ class CallPairsTest : public SmallHeapTest {
   std::optional<typename Far::reference> last_;
   typename Far::iterator last_position_;
   std::vector<Call> calls_;
-
-  std::atomic<Turn> turn_{Turn::kOver};
-  std::array<const Call*, 2> pair_{};
-  std::array<std::uint64_t, 2> delays_{};
-  std::array<std::optional<Answer>, 2> answers_;
 };
 
 using Paired = ::testing::Types<Vector<Plain>, Vector<Owner>, Vector<TextOwner>, Queue<Plain>,

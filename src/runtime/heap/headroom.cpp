@@ -1,5 +1,6 @@
 #include "runtime/heap/headroom.hpp"
 
+#include "base/pause_point.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 
@@ -9,6 +10,7 @@ bool Headroom::try_gather(std::uint64_t credit_bytes, bool needs_entry) {
   needed_credit_bytes_ = credit_bytes;
   needs_entry_ = needs_entry;
   if (credit_bytes > credit_bytes_) {
+    pause_point("credit.needed");
     if (!space_.heap().try_charge(space_, space_.hash(key_), credit_bytes - credit_bytes_))
       return false;
     credit_bytes_ = credit_bytes;

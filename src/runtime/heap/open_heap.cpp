@@ -190,6 +190,7 @@ bool OpenHeap::is_guarded_by_caller(const Space* only) const {
 }
 
 void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
+  pause_point("credit.needed");
   if (try_charge(space, hash, bytes)) return;
   const protocol::ShardIndex shard = shard_of(hash);
   const std::uint64_t deposit = space.paid_tables().due(shard);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/heap/contended_keys.hpp"
@@ -277,6 +278,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
     if (pinned.pin != kMissing) return pinned;
     watch_.note_miss();
     check_open();
+    pause_point("object.missed");
     heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
     if (engine_.paces_writes()) pace(0);
   }
