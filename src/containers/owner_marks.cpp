@@ -248,8 +248,11 @@ void OwnerMarks::hasten_barrier() {
 
 // The doubt comes first, so a claim that finds no extra owner finds that.
 bool OwnerMarks::keep_for_extras(std::uint64_t object, Mark& mark, bool may_wait) {
+  if (unsettled_.extras(object) == 0) return false;
+  // Such work starts before the change closes, and its result shows before it ends.
+  if (may_wait && !unwrap(marks_).heap().catalog().is_idle()) return true;
   const std::uint32_t extras = unsettled_.extras(object);
-  if (extras == 0 || may_wait) return extras != 0;
+  if (extras == 0) return true;
   in_doubt_.add(object);
   mark.awaits_lasting_mark = true;
   unsettled_.remove_extras(object, extras);
@@ -264,14 +267,13 @@ void OwnerMarks::before_flush() {
   if (marked_ == 0) return;
   std::vector<Key> settled;
   std::vector<std::uint64_t> doubted;
-  const std::size_t most_kept = unwrap(marks_).heap().catalog().is_idle() ? 0 : kMostExtrasKept;
   std::size_t kept = 0;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
     marked_ -= absl::erase_if(shard.marks, [&](auto& entry) {
       auto& [object, mark] = entry;
       const bool is_open = mark.open_changes != 0;
-      const bool has_extras = !is_open && keep_for_extras(object, mark, kept < most_kept);
+      const bool has_extras = !is_open && keep_for_extras(object, mark, kept < kMostExtrasKept);
       if (has_extras) ++kept;
       if (mark.awaits_lasting_mark) doubted.push_back(object);
       if (is_open || has_extras || mark.awaits_lasting_mark) return false;

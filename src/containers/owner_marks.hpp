@@ -91,7 +91,8 @@ class OwnerMarks final : public detail::SharedState {
   bool is_own(std::uint64_t object) const;
   bool is_own_mark(const Key& key) const;
   void open_change(std::uint64_t object, FunctionRef<void(const Key&)> save);
-  /// Whether the mark must stay for an extra owner. Unless `may_wait`, it then stays for good.
+  /// Whether the mark must stay for an extra owner. It stays for good, unless `may_wait`
+  /// and the background is at work.
   bool keep_for_extras(std::uint64_t object, Mark& mark, bool may_wait);
   void read_old_marks_once();
   void read_old_marks();

@@ -135,6 +135,39 @@ TEST_F(LentClaimsTest, AChainCanBeFreedAfterAPrependThatThrew) {
   EXPECT_EQ(objects_in(heap()), 0U);
 }
 
+TEST_F(LentClaimsTest, ProducersThatThrowBesideConsumersLeaveNoFieldDangling) {
+  auto work = heap().root<Queue<Job>>("work");
+  const Jobs all = jobs();
+  const SharedPtr<int> style = make_shared<int>(heap(), 2);
+  on_threads(4, [&](unsigned thread) {
+    Dice dice(thread);
+    Jobs mine = all;
+    const int key = static_cast<int>(thread);
+    for (int i = 0; i < 1500 && !HasFailure(); ++i) {
+      mine.put(key,
+               {make_unique<int>(heap(), i), dice.one_in(2) ? style : make_shared<int>(heap())});
+      try {
+        if (dice.one_in(3)) {
+          work.push_back(*mine.find_for_write(key));
+        } else {
+          mine.update(key, [&](Job& job) {
+            work.push_back(std::exchange(job, {}));
+            std::this_thread::yield();
+            if (dice.one_in(2)) throw std::runtime_error("undone");
+          });
+        }
+      } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
+      }
+      while (const auto popped = work.pop_front()) EXPECT_TRUE(is_whole(*popped));
+      if (dice.one_in(100)) heap().flush();
+      const Job kept = *mine.get(key);
+      EXPECT_TRUE(!kept.payload || is_whole(kept));
+    }
+  });
+  jobs().clear();
+  EXPECT_EQ(style.owners(), 1U);
+}
+
 // Values in one heap, whose objects are in another.
 struct TwoHeaps {
   Heap index = open_small_heap("index");

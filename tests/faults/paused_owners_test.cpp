@@ -1,6 +1,8 @@
 // Dropping a local value does not wait for the pool, and what it owned is freed when that returns.
 #include "farheap/shared_ptr.hpp"
 #include "faults/fault_test.hpp"
+#include "runtime/heap/object_keys.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::faults::paused_owners {
@@ -130,6 +132,22 @@ TEST_F(PausedOwners, AFieldThatAGuardAssignsIsKeptAndCounted) {
   EXPECT_EQ(other.common.share().owners(), 2U);
   holders.erase(1);
   EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(PausedOwners, ASwapBetweenGuardsIsMarkedWithoutThePool) {
+  start(2);
+  open();
+  for (const int key : {1, 2}) heap().root<Holders>("holders").put(key, make_holder(nullptr));
+  open({.timeout = kShortDeadline});
+  auto holders = heap().root<Holders>("holders");
+  ASSERT_TRUE(holders.contains(1) && holders.contains(2));
+  const runtime::Space& marks = unwrap(heap().objects()).heap().space(runtime::kMarksContainer, "");
+  const auto marks_made = [&] { return marks.stats().write_backs; };
+
+  pause_the_pool();
+  std::swap(holders.find_for_write(1)->plain, holders.find_for_write(2)->plain);
+  EXPECT_GE(marks_made(), 2U);
+  resume_the_pool();
 }
 
 TEST_F(PausedOwners, AResetThatFailsLosesNoOwner) {
