@@ -268,7 +268,7 @@ struct ReadTail {
 ///
 /// After the objects come the older versions that the unsaved ones replaced, and then a tombstone
 /// of version zero, which only says that those are all there. A source that lacks some sends
-/// neither.
+/// neither. What an unsaved drop has erased is sent too, in each page after that drop.
 struct Pull {
   HeapId heap = 0;
   ShardIndex shard = 0;

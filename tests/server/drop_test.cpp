@@ -31,6 +31,24 @@ class Drop : public ReplicaTest {
     publish();
     return fill_state(2) == protocol::FillState::kDone;
   }
+  /// Moves the first server's copy to the third, rolls that back, and makes it a member again.
+  void repair_and_take_back(std::uint64_t cutoff) {
+    set_members({{1}, filling(3, 1)});
+    publish();
+    run_for(5s);
+    ASSERT_EQ(fill_state(3), protocol::FillState::kDone);
+    shard().members = {{1}, {3}};
+    publish();
+    EXPECT_NE(owner_at(3).read("7"), "old");
+    shard().ousted = {
+        {3, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
+    set_members({{1}, filling(4, 0)});
+    publish();
+    ASSERT_EQ(fill_state(3), protocol::FillState::kDone);
+    shard().ousted.clear();
+    set_members({{1}, {3}});
+    publish();
+  }
   static std::uint64_t count(TestOwner& owner) {
     return owner.ask_for<protocol::CountResult>(protocol::Count{0, kContainer}).objects;
   }
@@ -132,6 +150,41 @@ TEST_F(Drop, ThatWasNeverSavedIsTakenBackWithTheWritesAroundIt) {
   EXPECT_EQ(owner.read("1"), "new");
   EXPECT_EQ(owner.read("2"), "old");
   EXPECT_EQ(owner.read("kept", kOther), "v");
+}
+
+TEST_F(Drop, ThatARepairBroughtIsTakenBack) {
+  TestOwner source = owner_at(1);
+  fill(source);
+  source.write(kObjects + 1, {{"1", "unsaved"}, {"new", "unsaved"}, drop_through(kObjects + 2)},
+               kObjects);
+  ASSERT_NO_FATAL_FAILURE(repair_and_take_back(kObjects));
+  TestOwner owner = owner_at(3);
+  EXPECT_EQ(count(owner), kObjects - 1);
+  EXPECT_EQ(owner.read("1"), "old");
+  EXPECT_EQ(owner.read("new"), std::nullopt);
+}
+
+TEST_F(Drop, ThatOvertookEarlierWritesIsTakenBackToThem) {
+  TestOwner owner = owner_at(2);
+  fill(owner);
+  owner.write(kObjects + 3, {{"1", "unsaved"}, drop_through(kObjects + 3)}, kObjects);
+  owner.write(kObjects + 1, {{"1", "late"}, {"2", std::nullopt}});
+  ASSERT_TRUE(set_aside_second_server(kObjects + 2));
+  set_members({{1}, {2}});
+  shard().ousted.clear();
+  publish();
+  EXPECT_EQ(owner.read("1"), "late");
+  EXPECT_EQ(owner.read("2"), std::nullopt);
+  EXPECT_EQ(count(owner), kObjects - 2);
+}
+
+TEST_F(Drop, ARepairAlsoBringsTheLargeValuesThatUnsavedWritesReplaced) {
+  TestOwner source = owner_at(1);
+  const std::string large(300 * kKiB, 'v');
+  source.write(1, {{"a", large}, {"b", large}});
+  source.write(3, {{"a", "unsaved"}, {"b", std::nullopt}}, 2);
+  ASSERT_NO_FATAL_FAILURE(repair_and_take_back(2));
+  for (const char* key : {"a", "b"}) EXPECT_TRUE(owner_at(3).read(key) == large);
 }
 
 TEST_F(Drop, ThatSweptAContainerCannotBeTakenBackAndTheServerSaysSo) {

@@ -33,6 +33,7 @@ class PageEncoder {
   /// For an object whose key is corrupt.
   void add_stray(protocol::ContainerId container, const Object& object, std::uint32_t cell);
   void add_scanned(const Object& object, bool keys_only);
+  std::size_t size() const { return frame_.size(); }
   bool holds(std::size_t bytes) const { return count_ > 0 && frame_.size() >= bytes; }
 
   /// Takes the fields that follow the list.

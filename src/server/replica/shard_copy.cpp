@@ -103,7 +103,12 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
 std::optional<protocol::ContainerId> ShardCopy::first_container_from(
     protocol::ContainerId container) {
   const std::lock_guard hold(lock_);
-  return tables_ ? tables_->first_from(container) : std::nullopt;
+  auto first = tables_ ? tables_->first_from(container) : std::nullopt;
+  for (const DroppedTable& dropped : dropped_tables_) {
+    if (dropped.container < container) continue;
+    first = std::min(first.value_or(dropped.container), dropped.container);
+  }
+  return first;
 }
 
 ShardCopy::Progress ShardCopy::progress() {
@@ -299,10 +304,10 @@ void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
 void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging) {
   const Write& write = change.write;
   Applied& applied = merging.applied;
-  if (was_dropped(change)) return note_dropped_write(change, merging);
+  if (was_dropped(change)) return keep_dropped_write(lane, change, merging);
   if (const auto drop = protocol::ContainerDrop::of(change.container, write.key)) {
     merging.writer.reset();
-    apply_drop(lane, *drop, write.version, merging);
+    apply_drop(lane, *drop, write, merging);
   }
   if (!merging.writer || merging.container != change.container) {
     merging.writer.reset();

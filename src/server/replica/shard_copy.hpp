@@ -93,6 +93,7 @@ class ShardCopy {
   const TableMap* readable() const { return readable_.load(std::memory_order_acquire); }
   /// Null unless this is a member or ousted.
   const TableMap* held() const { return held_.load(std::memory_order_acquire); }
+  /// It counts those that an unsaved drop has emptied.
   std::optional<protocol::ContainerId> first_container_from(protocol::ContainerId container);
   std::uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   const HashRange& range() const { return range_; }
@@ -133,6 +134,13 @@ class ShardCopy {
   using Names =
       std::map<protocol::ContainerId, std::map<std::string, protocol::Version, std::less<>>>;
   bool read_replaced(const Names& names, std::size_t most_bytes, TakeObject take);
+  /// What an unsaved drop took out of use. The table lasts until the lane quiesces.
+  struct UnsavedDrop {
+    Table* table = nullptr;
+    protocol::Version version;
+    std::string key;
+  };
+  UnsavedDrop find_unsaved_drop(protocol::ContainerId container);
   /// A fill has brought unsaved writes up to this one, without what they replaced.
   void note_pulled_without_undo(protocol::Version through);
 
@@ -165,6 +173,8 @@ class ShardCopy {
     protocol::ContainerId container = 0;
     protocol::Version earlier_through;  // Of the container's last drop.
     std::unique_ptr<Table> table;       // Null if it was empty.
+    std::string key;
+    bool has_late_writes = false;  // They are in the tail.
   };
 
   struct Sweep {
@@ -196,7 +206,7 @@ class ShardCopy {
 
   // In shard_drops.cpp.
   bool was_dropped(const ContainerWrite& change) const;
-  void apply_drop(Lane& lane, const protocol::ContainerDrop& drop, protocol::Version version,
+  void apply_drop(Lane& lane, const protocol::ContainerDrop& drop, const Write& write,
                   Merging& merging);
   void forget_drop(const protocol::ContainerDrop& drop);
   void sweep_some(Lane& lane, Applied& applied);
@@ -210,7 +220,7 @@ class ShardCopy {
   void keep_late_write(Lane& lane, const ContainerWrite& change, protocol::Version winner,
                        Merging& merging);
   /// The same for one that has arrived after its container's drop.
-  void note_dropped_write(const ContainerWrite& change, const Merging& merging);
+  void keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging);
   /// Takes the table out of use.
   std::unique_ptr<Table> keep_table(Lane& lane, protocol::ContainerId container, Applied& applied);
   std::unique_ptr<Table> reclaim_table(DroppedTable& dropped);

@@ -79,7 +79,10 @@ Applied ShardCopy::fill_stray(Lane& lane, std::uint64_t generation, ContainerWri
   }
   // A tombstone is kept too, so that another copy is asked for its key.
   Applied& applied = merging.applied;
-  if (was_dropped(stray)) return applied;
+  if (was_dropped(stray)) {
+    pulled_unsaved_through_ = std::max(pulled_unsaved_through_, newest_);
+    return applied;
+  }
   const Table::Change made = table_for(lane, stray.container, applied).add_stray(lane, write);
   if (made.outcome != Table::Outcome::kApplied) applied.status = DataStatus::kBadRequest;
   count_growth(made.footprint_bytes, applied);

@@ -14,8 +14,9 @@ bool ShardCopy::was_dropped(const ContainerWrite& change) const {
   return found != dropped_through_.end() && change.write.version <= found->second;
 }
 
-void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop,
-                           protocol::Version version, Merging& merging) {
+void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop, const Write& write,
+                           Merging& merging) {
+  const protocol::Version version = write.version;
   protocol::Version& through = dropped_through_[drop.container];
   if (drop.through <= through) return;
   DroppedTable dropped{version, drop.container, std::exchange(through, drop.through)};
@@ -26,6 +27,7 @@ void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop,
     offer_upkeep();
   } else if (version > saved_) {
     if (table != nullptr) dropped.table = keep_table(lane, drop.container, merging.applied);
+    dropped.key = write.key;
     dropped_tables_.push_back(std::move(dropped));
   } else if (table != nullptr) {
     lane.discard(take_table(lane, drop.container, merging.applied));

@@ -4,7 +4,8 @@
 // reads past them, so they must go before the copy can be a source again. Until a write is saved,
 // the copy therefore keeps what it replaced: an object in the write's tail entry, and a dropped
 // table in `dropped_tables_`. An object that there is no room for leaves a stand-in, so that only
-// its own key is in doubt. Where a drop comes out of order, it has no way back past that write.
+// its own key is in doubt. Where a drop comes after a newer write, it has no way back past it. That
+// costs nothing, since an owner writes to a container again only once its drop is saved.
 #include <algorithm>
 #include <mutex>
 #include <string>
@@ -55,15 +56,32 @@ void ShardCopy::keep_late_write(Lane& lane, const ContainerWrite& change, protoc
   tail_.push({winner, change.container, false, write.key, kept});
 }
 
-void ShardCopy::note_dropped_write(const ContainerWrite& change, const Merging& merging) {
+void ShardCopy::keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging) {
   const Write& write = change.write;
-  for (const DroppedTable& dropped : dropped_tables_) {
+  for (DroppedTable& dropped : dropped_tables_) {
     if (dropped.container != change.container || write.version <= dropped.earlier_through) continue;
     const Object* kept = dropped.table ? dropped.table->find(write.hash, write.key) : nullptr;
-    if (kept != nullptr && kept->version() >= write.version) return;
-    protocol::Version& through = merging.is_fill ? pulled_unsaved_through_ : no_undo_through_;
-    through = std::max(through, dropped.version);
+    if (kept != nullptr && kept->version() >= write.version &&
+        kept->version() <= std::max(saved_, write.version)) {
+      return;
+    }
+    // A fill could bring a whole container, so even stand-ins need room.
+    if (merging.is_fill && merging.undo_bytes <= 0) {
+      pulled_unsaved_through_ = std::max(pulled_unsaved_through_, dropped.version);
+    } else {
+      dropped.has_late_writes = true;
+      keep_late_write(lane, change, dropped.version, merging);
+    }
   }
+}
+
+ShardCopy::UnsavedDrop ShardCopy::find_unsaved_drop(protocol::ContainerId container) {
+  const std::lock_guard hold(lock_);
+  for (const DroppedTable& dropped : dropped_tables_) {
+    if (dropped.container != container || !dropped.table) continue;
+    return {dropped.table.get(), dropped.version, dropped.key};
+  }
+  return {};
 }
 
 // Keeping a table takes no more memory. It delays only the reuse of its credit.
@@ -100,8 +118,16 @@ void ShardCopy::free_all_kept(Lane& lane) {
 
 bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeObject take) {
   const std::lock_guard hold(lock_);
+  // A pull gets just one table for each container.
+  const auto is_left_out = [this](const DroppedTable& dropped) {
+    return dropped.has_late_writes || tables_->find(dropped.container) != nullptr ||
+           (dropped.table && std::ranges::count_if(dropped_tables_, [&](const DroppedTable& other) {
+                               return other.container == dropped.container && other.table;
+                             }) > 1);
+  };
   if (std::max(no_undo_through_, pulled_unsaved_through_) > saved_ ||
-      names.contains(protocol::kDropsContainer)) {
+      (names.contains(protocol::kDropsContainer) &&
+       std::ranges::any_of(dropped_tables_, is_left_out))) {
     return false;
   }
   std::vector<std::pair<protocol::ContainerId, const Object*>> found;

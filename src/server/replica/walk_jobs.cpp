@@ -3,6 +3,7 @@
 #include "server/replica/jobs.hpp"
 #include "server/replica/replies.hpp"
 #include "server/replica/walk.hpp"
+#include "transport/connection.hpp"
 
 namespace farheap::server {
 namespace {
@@ -91,7 +92,9 @@ class ShardWalk {
   ShardWalk(Lane& lane, ShardCopy& shard, protocol::ContainerId container, std::uint64_t from_hash)
       : lane_(lane), shard_(shard), container_(container), walk_(lane, from_hash) {}
   ShardWalk(Lane& lane, ShardCopy& shard, const protocol::Pull& pull)
-      : ShardWalk(lane, shard, pull.from_container, pull.from_hash) {}
+      : ShardWalk(lane, shard, pull.from_container, pull.from_hash) {
+    whole_ = true;
+  }
   ShardWalk(Lane& lane, ShardCopy& shard, const protocol::PullStretch& pull)
       : lane_(lane),
         shard_(shard),
@@ -102,7 +105,10 @@ class ShardWalk {
   /// Returns false once everything has been offered.
   template <class Take>
   bool step(const TableMap& tables, Take&& take) {
-    walk_.step(tables.find(container_), take);
+    Table* table = tables.find(container_);
+    drop_ = table == nullptr && whole_ ? shard_.find_unsaved_drop(container_)
+                                       : ShardCopy::UnsavedDrop{};
+    walk_.step(table != nullptr ? table : drop_.table, take);
     if (!walk_.ended()) return true;
     const auto next =
         container_ == last_container_ ? std::nullopt : shard_.first_container_from(container_ + 1);
@@ -113,6 +119,9 @@ class ShardWalk {
   }
 
   protocol::ContainerId container() const { return container_; }
+  /// A repair's pull also gets the objects that an unsaved drop has erased, to take it back with.
+  bool is_whole_pull() const { return whole_; }
+  const ShardCopy::UnsavedDrop& drop() const { return drop_; }
   const Walk& within() const { return walk_; }
 
  private:
@@ -121,6 +130,8 @@ class ShardWalk {
   protocol::ContainerId container_;
   protocol::ContainerId last_container_ = UINT64_MAX;
   Walk walk_;
+  bool whole_ = false;
+  ShardCopy::UnsavedDrop drop_;
 };
 
 class PullJob final : public Job {
@@ -144,6 +155,7 @@ class PullJob final : public Job {
       return encode_refusal(id_, DataStatus::kNoSpace);
     const bool more = walk_.step(*tables, [this](const HashedObject& found) {
       const Object& object = *found.object;
+      if (walk_.drop().table != nullptr) add_drop(walk_.drop());
       if (found.stray) {
         page_.add_stray(walk_.container(), object, shard_.range().cell_of(found.hash));
         return !page_.holds(page_bytes_);
@@ -157,7 +169,7 @@ class PullJob final : public Job {
     if (more && (!page_.holds(page_bytes_) || !walk_.within().can_stop())) {
       return std::nullopt;
     }
-    if (!unsaved_.empty()) add_replaced();
+    if (!unsaved_.empty() && !add_replaced()) return encode_refusal(id_, DataStatus::kNoSpace);
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
     if (shard_.progress().generation != start_.generation) {
       return encode_refusal(id_, DataStatus::kStale);
@@ -166,25 +178,53 @@ class PullJob final : public Job {
   }
 
  private:
-  void add_replaced() {
-    std::size_t room_bytes = protocol::kPageBytes;
-    const auto add = [&](protocol::ContainerId container, const Object& object) {
-      if (object.value_bytes() <= room_bytes) {
-        room_bytes -= object.value_bytes();
-        page_.add_stored(container, object);
-        return true;
-      }
-      const std::uint64_t hash =
-          protocol::key_hash(protocol::container_seed(heap_->id(), container), object.key());
-      protocol::StoredObject stand_in{.container = container, .key = object.key()};
-      stand_in.version = object.version();
-      stand_in.checksum = stand_in_checksum(hash);
-      page_.add_stored(stand_in);
+  /// It goes before what it erased, so that the puller never reads that.
+  void add_drop(const ShardCopy::UnsavedDrop& drop) {
+    if (!unsaved_[protocol::kDropsContainer].emplace(drop.key, drop.version).second) return;
+    page_.add_stored({.container = protocol::kDropsContainer,
+                      .version = drop.version,
+                      .erased = true,
+                      .key = drop.key});
+  }
+
+  /// False if there is no memory for the page.
+  bool add_replaced() {
+    if (!walk_.is_whole_pull() && unsaved_.contains(protocol::kDropsContainer)) return true;
+    std::vector<std::pair<protocol::ContainerId, const Object*>> replaced;
+    std::size_t copied_bytes = 0;  // Whole pages are only borrowed.
+    const auto list = [&](protocol::ContainerId container, const Object& object) {
+      replaced.emplace_back(container, &object);
+      copied_bytes += std::min<std::size_t>(object.value_bytes(), kPageBytes);
       return true;
     };
-    if (!shard_.read_replaced(unsaved_, protocol::kPageBytes, add)) return;
+    if (!shard_.read_replaced(unsaved_, protocol::kPageBytes, list)) return true;
+    // Their keys and the page's end take under twice the usual page.
+    std::size_t room_bytes = transport::kMaxFrameBytes - (2 * protocol::kPageBytes);
+    room_bytes -= std::min(room_bytes, page_.size());
+    if (!may_use(PageEncoder::memory_for(page_bytes_ + copied_bytes))) {
+      if (!may_use(PageEncoder::memory_for(page_bytes_))) return false;
+      room_bytes = std::min(room_bytes, protocol::kPageBytes);
+    }
+    for (const auto& [container, object] : replaced) {
+      if (object->value_bytes() > room_bytes) {
+        add_stand_in(container, *object);
+      } else {
+        room_bytes -= object->value_bytes();
+        page_.add_stored(container, *object);
+      }
+    }
     const auto& [container, keys] = *unsaved_.begin();
     page_.add_stored({.container = container, .erased = true, .key = keys.begin()->first});
+    return true;
+  }
+
+  void add_stand_in(protocol::ContainerId container, const Object& object) {
+    const std::uint64_t hash =
+        protocol::key_hash(protocol::container_seed(heap_->id(), container), object.key());
+    page_.add_stored({.container = container,
+                      .version = object.version(),
+                      .checksum = stand_in_checksum(hash),
+                      .key = object.key()});
   }
 
   std::uint64_t id_;
