@@ -14,7 +14,7 @@ end, and throws `BudgetExceeded` after 3 s. The stacks' page tables count agains
 
 **Test.** `BudgetTest.SpawnWaitsForAStackOrThrowsAtTheLimit`. `Bench.DirtyStorm` has its 4,096 tasks again.
 
-**Cost.** Near the limit, `spawn` waits. A default budget is 2 KiB smaller for each stack. A budget that the program has
-set watches no limit, so stacks come on top of it, like the program's other memory.
+**Cost.** Near the limit, `spawn` waits. A default budget is 2 KiB smaller for each stack. A runtime whose budget is set
+looks at the limit too, ten times a second.
 
 **Tried and failed.** Nothing.

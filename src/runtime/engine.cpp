@@ -151,8 +151,8 @@ void Engine::follow_memory_limit() {
   }
   stacks.revise(limit_.room().at_once_bytes, limit_.room().in_all_bytes);
   const bool is_near_limit =
-      limit_.is_limited() &&
-      (arena.committed_bytes() > arena.limit_bytes() / 2 || !stacks.has_room());
+      !stacks.has_room() ||
+      (limit_.gives_way() && arena.committed_bytes() > arena.limit_bytes() / 2);
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
   limit_timer_->start_after(is_near_limit ? 5ms : 100ms);
 }

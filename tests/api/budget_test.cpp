@@ -40,11 +40,12 @@ const VictimRole kBursting("bursting", [](Progress& progress, std::uint64_t limi
   progress.flushed = 1;
 });
 
-// Reports how many ran in `started`.
+// Reports how many ran in `started`. Tasks that never end get a budget that cannot give way.
 const VictimRole kSpawning("spawning", [](Progress& progress, std::uint64_t tasks_end) {
   const bench::MemoryCap cap(48 * kMiB);
   cap.enter();
-  Heap heap = Heap::open("tasks");
+  const std::size_t budget_bytes = tasks_end != 0 ? 0 : 16 * kMiB;
+  Heap heap = Heap::open("tasks", {.runtime = Runtime({.budget_bytes = budget_bytes})});
   fill(heap, 64 * kMiB, kKiB);
   const Blobs blobs = heap.root<Blobs>("blobs");
   TaskGroup tasks;

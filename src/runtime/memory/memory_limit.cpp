@@ -39,6 +39,7 @@ std::size_t margin_of(std::size_t limit) { return burst_of(limit) + overhead_of(
 
 MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::path& root)
     : root_(root), most_bytes_(options.budget_bytes) {
+  follow_move();
   const char* source = "RuntimeOptions::budget_bytes";
   const char* setting = std::getenv("FARHEAP_BUDGET");  // NOLINT(concurrency-mt-unsafe)
   if (most_bytes_ == 0 && setting != nullptr) {
@@ -52,7 +53,7 @@ MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::p
     source = "the memory cgroup's limit";
     const std::size_t machine = machine_bytes();
     std::size_t limit = machine;
-    follow_move();
+    is_default_ = true;
     if (group_) {
       for (const MemoryCgroup::Limit& each : group_->limits()) limit = std::min(limit, each.bytes);
     }
@@ -96,7 +97,8 @@ std::optional<MemoryLimit::Share> MemoryLimit::read_share(std::size_t own_bytes)
     const std::size_t kept =
         std::max(overhead, minus(limit.held_bytes, own_bytes) + (overhead / 2));
     const std::size_t burst = burst_of(limit.bytes);
-    const Share each{minus(limit.bytes, kept + burst), minus(limit.bytes, kept + (burst / 2))};
+    const Share each{minus(limit.bytes, kept + burst),
+                     minus(limit.bytes, kept + (is_default_ ? burst / 2 : 0))};
     if (!share) share = each;
     share = {std::min(share->bytes, each.bytes), std::min(share->most_bytes, each.most_bytes)};
   }
@@ -119,9 +121,11 @@ std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
   }
   const std::size_t own_bytes = seen_bytes + unseen_bytes;
   const std::size_t other_bytes = minus(own_bytes, committed_bytes);
+  const std::size_t least_bytes = is_default_ ? kMinBudgetBytes : committed_bytes;
   room_ = !share_ ? Room{}
                   : Room{minus(share_->most_bytes, own_bytes),
-                         minus(share_->most_bytes, other_bytes + kMinBudgetBytes)};
+                         minus(share_->most_bytes, other_bytes + least_bytes)};
+  if (!is_default_) return std::nullopt;
 
   // Half of the machine is a budget, but a first limit bounds the whole process for good.
   const std::size_t ceiling = started_limited_ ? most_bytes_ : 2 * kMaxBudgetBytes;

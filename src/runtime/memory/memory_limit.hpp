@@ -19,11 +19,12 @@ class MemoryLimit {
   explicit MemoryLimit(const RuntimeOptions& options, const std::filesystem::path& root = "/");
 
   std::size_t most_bytes() const { return most_bytes_; }
-  /// True for a default budget in any memory cgroup, since a limit can be set at any time.
+  /// True in any memory cgroup, since a limit can be set at any time.
   bool follows_cgroup() const { return group_.has_value(); }
-  /// Whether the group had a limit at the last look.
-  bool is_limited() const { return share_.has_value(); }
-  /// The budget to change to, if a limit or other memory has moved far enough to matter.
+  /// Whether it is a default budget, and the group had a limit at the last look.
+  bool gives_way() const { return is_default_ && share_; }
+  /// The budget to change to, if a limit or other memory has moved far enough to matter. One that
+  /// the program has set never changes.
   /// `unseen_bytes` is what the kernel holds for the process, beyond the usual.
   std::optional<std::size_t> revise(std::size_t budget_bytes, std::size_t committed_bytes,
                                     Instant now, std::size_t unseen_bytes = 0);
@@ -42,7 +43,7 @@ class MemoryLimit {
   /// What the group's limits leave for this process's anonymous memory.
   struct Share {
     std::size_t bytes;
-    /// The same, with half of the margin for sudden allocations.
+    /// What stacks may take it to. For a default budget, that leaves half of the margin.
     std::size_t most_bytes;
   };
 
@@ -55,6 +56,7 @@ class MemoryLimit {
   KernelFiles files_;
   std::optional<std::string> membership_;
   std::optional<MemoryCgroup> group_;
+  bool is_default_ = false;
   bool started_limited_ = false;
   std::optional<Share> share_;
   Room room_;

@@ -1,7 +1,7 @@
 // How many more task stacks the process's memory limit has room for.
 //
-// A default budget under a limit revises this as it watches the process, and gives way to the
-// stacks as far as it can. Otherwise there is no bound. Every call is thread-safe.
+// Each runtime revises this as it watches the process, and a default budget gives way to the stacks
+// as far as it can. With no runtime or no limit, there is no bound. Every call is thread-safe.
 #pragma once
 
 #include <algorithm>
