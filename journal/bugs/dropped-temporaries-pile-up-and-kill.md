@@ -10,6 +10,11 @@ of its own (Catalog::recycle, src/runtime/heap/catalog.cpp; Barrier::flush_conta
 paces make_temporary, and every waiting task is polled on each turn of the background thread (Scheduler::run_round), so
 a backlog slows its own draining.
 
-**Fix.** None yet.
+**Fix.** One `Recycler` queues dropped temporaries, and at most 64 background tasks empty them, sharing their round
+trips. Behind a backlog of 256, making a temporary waits up to 20 ms for an empty one.
 
-**Test.** `tests/known_bugs/dropped-temporaries-pile-up-and-kill`, which is expected to fail.
+**Test.** `BudgetTest.DroppedTemporariesWaitInLineWithoutStacks`.
+
+**Cost.** A loop of temporaries is paced by the pool.
+
+**Tried and failed.** Nothing.

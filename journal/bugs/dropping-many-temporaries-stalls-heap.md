@@ -9,6 +9,12 @@ the 30 s timeout, and blames the pool. So does close(), and ~Heap then gives up 
 (Catalog::recycle, src/runtime/heap/catalog.cpp). The flush queues behind all of those rounds (Barrier::request), and
 each is slowed by the polling of all the other tasks (Scheduler::run_round), so the time is quadratic.
 
-**Fix.** None yet.
+**Fix.** One `Recycler` queues dropped temporaries, and at most 64 background tasks empty them, sharing their round
+trips. Behind a backlog of 256, making a temporary waits up to 20 ms for an empty one. A flush waits behind none of the
+queue.
 
-**Test.** `tests/known_bugs/dropping-many-temporaries-stalls-heap`, which is expected to fail.
+**Test.** `BudgetTest.DroppedTemporariesWaitInLineWithoutStacks`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

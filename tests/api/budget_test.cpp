@@ -136,6 +136,28 @@ TEST_F(BudgetTest, HoldsWhileManyThreadsWriteLargeObjects) {
   }
 }
 
+TEST_F(BudgetTest, DroppedTemporariesWaitInLineWithoutStacks) {
+  constexpr std::size_t kTemporaries = 5000;
+  Heap heap = Heap::open("scratch", {.runtime = Runtime({.budget_bytes = 64 * kMiB})});
+  std::vector<Blobs> maps;
+  for (std::size_t i = 0; i < kTemporaries; ++i)
+    maps.emplace_back(heap.temporary<Blobs>()).put(1, "x");
+  heap.flush();
+  const std::uint64_t before = anonymous_bytes();
+  pool().pause(cluster::NodeKind::kServer, 0);
+  pool().pause(cluster::NodeKind::kServer, 1);
+  maps.clear();
+  sleep_for(std::chrono::milliseconds(300));
+  EXPECT_LT(anonymous_bytes(), before + (16 * kMiB));
+  pool().resume(cluster::NodeKind::kServer, 0);
+  pool().resume(cluster::NodeKind::kServer, 1);
+  for (std::size_t i = 0; i < kTemporaries; ++i) {
+    ASSERT_FALSE(maps.emplace_back(heap.temporary<Blobs>()).contains(1));
+  }
+  maps.clear();
+  heap.close();
+}
+
 TEST_F(BudgetTest, CoversContainersThatComeAndGo) {
   Heap heap = Heap::open("roots", {.runtime = Runtime({.budget_bytes = 8 * kMiB})});
   fill(heap, 16 * kMiB, kKiB);

@@ -372,14 +372,7 @@ void Catalog::unmark(std::uint64_t container) { garbage_.erase_last(bytes_of(con
 
 ObjectSpace Catalog::make_temporary() {
   objects_.check_open();
-  Space* space = nullptr;
-  {
-    const std::lock_guard lock(mutex_);
-    if (!empty_temporaries_.empty()) {
-      space = empty_temporaries_.back();
-      empty_temporaries_.pop_back();
-    }
-  }
+  Space* space = recycler_.take();
   if (space == nullptr) {
     const std::uint64_t id = garbage_.new_id();
     mark_as_garbage(id, "");
@@ -392,14 +385,14 @@ ObjectSpace Catalog::make_temporary() {
 }
 
 void Catalog::recycle(Space& temporary) {
-  spawn_chore([this, &temporary] {
-    free_owned(temporary.id(), temporary);
-    temporary.detach();
-    temporary.clear_abandoned();
-    temporary.save_all();
-    const std::lock_guard lock(mutex_);
-    empty_temporaries_.push_back(&temporary);
-  });
+  if (!stopped_) recycler_.add(temporary);
+}
+
+void Catalog::empty_temporary(Space& temporary) {
+  free_owned(temporary.id(), temporary);
+  temporary.detach();
+  temporary.clear_abandoned();
+  temporary.save_all();
 }
 
 void Catalog::free_leftovers() {
@@ -431,12 +424,7 @@ void Catalog::finish() {
     free_owned(space->id(), *space);
     heap_.wait_for_pool([this] { return is_idle(); });
   }
-  std::vector<Space*> empty;
-  {
-    const std::lock_guard lock(mutex_);
-    empty.swap(empty_temporaries_);
-  }
-  for (const Space* space : empty) garbage_.erase(bytes_of(space->id()));
+  for (const Space* space : recycler_.take_all()) garbage_.erase(bytes_of(space->id()));
 }
 
 void Catalog::spawn_chore(std::function<void()> chore) {

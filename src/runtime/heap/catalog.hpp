@@ -22,6 +22,7 @@
 #include "runtime/heap/id_runs.hpp"
 #include "runtime/heap/name_locks.hpp"
 #include "runtime/heap/pending_frees.hpp"
+#include "runtime/heap/recycler.hpp"
 #include "runtime/types/root_layouts.hpp"
 
 namespace farheap::runtime {
@@ -146,6 +147,7 @@ class Catalog {
   void unmark(std::uint64_t container);
   void free_leftovers();
   void recycle(Space& temporary);
+  void empty_temporary(Space& temporary);
   /// Null unless the container or object has owning fields and has been opened.
   FreeOwned owned_freer(std::uint64_t id);
   void free_owned(std::uint64_t id, Space& space);
@@ -175,11 +177,12 @@ class Catalog {
   IdRuns object_ids_;
 
   std::mutex mutex_;
-  std::vector<Space*> empty_temporaries_;
   std::map<std::uint64_t, FreeOwned> owned_freers_;
   std::atomic<int> chores_{0};
   std::atomic<bool> stopped_{false};
   HeapGroups groups_{heap_};
+  Recycler recycler_{[this](std::function<void()> work) { spawn_chore(std::move(work)); },
+                     [this](Space& temporary) { empty_temporary(temporary); }};
   PendingFrees pending_frees_{*this};
   Collector collector_;
 };

@@ -11,12 +11,9 @@ namespace farheap::runtime {
 inline void wait_to_copy_large(OpenHeap& heap, const Entry& entry) {
   if (entry.value_bytes() < WriteBackRoom::Copying::kLargeBytes) return;
   const Outbox& outbox = heap.outbox();
-  const WriteBackRoom& room = outbox.room();
   GuardedWait guarded;
   const auto is_over = [&] {
-    const bool has_turn = room.admits(Saver::kCaller) || !room.is_copying_large();
-    return (has_turn && outbox.has_room(Saver::kCaller)) || outbox.has_failed() ||
-           guarded.must_end();
+    return outbox.has_room(Saver::kCaller) || outbox.has_failed() || guarded.must_end();
   };
   for (Ticket saved = outbox.saved_ticket();; saved = outbox.saved_ticket()) {
     if (wait({.ready = is_over, .deadline = Clock::now() + (heap.timeout() / 16)})) return;

@@ -46,8 +46,9 @@ Outbox::Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, 
 
 // A heap with nothing on its way has room for one batch, so one that is stuck cannot stop others.
 bool Outbox::has_room(Saver saver) const {
-  return !has_failed() && (room_.admits(saver) ||
-                           (saved_ticket() + 1 == open_ticket() && open_bytes_ < batch_bytes_));
+  return !has_failed() &&
+         (room_.admits(saver) || (saved_ticket() + 1 == open_ticket() &&
+                                  open_bytes_ < batch_bytes_ && !room_.is_copying_large()));
 }
 
 // Each pass starts the cache misses that the next one needs.

@@ -1,0 +1,48 @@
+// Empties the temporaries that have lost their last handle, and keeps them for reuse.
+//
+// A few background tasks share the work, so their erasures share round trips, and a backlog costs
+// only its place in the queue. Every call is thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+namespace farheap::runtime {
+
+class Space;
+
+class Recycler {
+ public:
+  using Spawn = std::function<void(std::function<void()>)>;
+  /// It may throw `Error`, and the temporary is then left to the next owner.
+  using Empty = std::function<void(Space&)>;
+
+  Recycler(Spawn spawn, Empty empty) : spawn_(std::move(spawn)), empty_(std::move(empty)) {}
+
+  void add(Space& dropped);
+  /// An empty temporary, or null. Behind a backlog, it waits a little for one.
+  Space* take();
+  std::vector<Space*> take_all();
+
+ private:
+  Space* try_take();
+  /// Null tells the calling worker to end.
+  Space* next_dropped();
+  void work();
+
+  const Spawn spawn_;
+  const Empty empty_;
+  std::mutex mutex_;
+  std::deque<Space*> dropped_;
+  std::vector<Space*> emptied_;
+  std::size_t workers_ = 0;
+  /// The size of `dropped_`.
+  std::atomic<std::size_t> backlog_{0};
+};
+
+}  // namespace farheap::runtime
