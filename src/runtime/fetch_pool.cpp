@@ -1,10 +1,16 @@
 #include "runtime/fetch_pool.hpp"
 
+#include <absl/base/config.h>
+
 #include <algorithm>
 #include <bit>
 #include <memory>
 
 #include "base/units.hpp"
+
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+#include <sanitizer/lsan_interface.h>
+#endif
 
 namespace farheap::runtime {
 namespace {
@@ -23,9 +29,18 @@ FetchPool::FetchPool(Arena& arena, std::size_t budget_bytes)
               Mapping::Pages::kSmall, Mapping::Use::kAddresses),
       arena_(arena) {
   add(common_count_);
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  // Or the fetches' keys would look leaked, in a program that exits with a heap open.
+  __lsan_register_root_region(memory_.data(), memory_.size());
+#endif
 }
 
-FetchPool::~FetchPool() { std::destroy_n(&at(0), count_.load()); }
+FetchPool::~FetchPool() {
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  __lsan_unregister_root_region(memory_.data(), memory_.size());
+#endif
+  std::destroy_n(&at(0), count_.load());
+}
 
 // The reserve comes first, because it is quick to search.
 Fetch* FetchPool::try_take_beyond(const Fetch& stretch, const Reserve& reserve) {
