@@ -9,12 +9,14 @@ of the way into the repair headroom.
 src/server/replica/ledger.cpp), so the overhead that counts as used grows as credit that has already been sold is spent.
 
 **Fix.** Capacity that is prepaid no longer absorbs overhead, and a sale leaves room for the overhead that it uncovers. So
-spending credit never raises a server's total.
+spending credit never raises a server's total. New heaps could also take a pool that was already full to 143%, so the leader
+makes none while overhead has it past its limit.
 
-**Test.** `Bound.CreditThatIsSpentStaysWithinTheAllowanceBesideOverhead`.
+**Test.** `Bound.CreditThatIsSpentStaysWithinTheAllowanceBesideOverhead` and
+`Spaces.APoolThatOverheadHasTakenPastItsLimitOpensOnlyTheHeapsThatItHas`.
 
 **Cost.** Overhead shows as used a little earlier.
 
-**Left.** A full pool still lets programs open heaps, so that they can free space. Their connections count as used.
+**Left.** A full pool still lets programs open the heaps that it has, so that they can free space. Their connections count as used.
 
 **Tried and failed.** Nothing.

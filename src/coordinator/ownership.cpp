@@ -8,6 +8,7 @@
 
 #include "coordinator/imports.hpp"
 #include "coordinator/placement.hpp"
+#include "coordinator/space.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -56,6 +57,11 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   if (takers < 2) {
     return refusal(Verdict::kRetry,
                    fmt::format("a new heap needs two servers, and the pool has {}", takers));
+  }
+  if (is_overrun_by_overhead(pool.roster)) {
+    return refusal(Verdict::kPoolFull,
+                   "the pool is past its limit, and has no room for another heap; free some "
+                   "objects, close or remove some heaps, or add a server");
   }
   return {};
 }

@@ -147,6 +147,16 @@ void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
   }
 }
 
+bool is_overrun_by_overhead(Roster& roster) {
+  const Space space = measure_space(roster);
+  return space.used_bytes > space.limit_bytes() &&
+         std::ranges::any_of(counted_servers(roster), [](const Server* server) {
+           std::uint64_t in_heaps = 0;
+           for (const auto& [heap, report] : server->heaps) in_heaps += report.used_bytes();
+           return server->latest.used_bytes > in_heaps;
+         });
+}
+
 PendingBytes measure_pending(Pool& pool) {
   const std::vector<const Server*> counted = counted_servers(pool.roster);
   std::uint64_t largest_capacity = 0;

@@ -28,6 +28,9 @@ std::vector<const Server*> counted_servers(Roster& roster);
 /// `leaver`, if given, counts as draining.
 Space measure_space(Roster& roster, const Server* leaver = nullptr);
 
+/// Whether the pool is past its limit, and some server has overhead, which a new heap would add to.
+bool is_overrun_by_overhead(Roster& roster);
+
 /// How the pool's use will change once every shard has its two copies on counted servers.
 struct PendingBytes {
   std::uint64_t incoming = 0;  // Includes repairs that have yet to start.

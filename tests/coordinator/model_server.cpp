@@ -63,8 +63,9 @@ std::vector<FillReport> ModelServer::fills_held() const {
 
 Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
                                  std::map<HeapId, HeapReport>& told) const {
-  Heartbeat beat{
-      .used_bytes = used_bytes(sizes), .credit_bytes = credit_bytes, .busy_percent = busy_percent};
+  Heartbeat beat{.used_bytes = used_bytes(sizes) + overhead_bytes,
+                 .credit_bytes = credit_bytes,
+                 .busy_percent = busy_percent};
   for (const auto& [heap, holding] : holdings_) {
     const HeapRecord& record = records.at(heap);
     HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners};

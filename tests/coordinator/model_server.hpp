@@ -30,6 +30,7 @@ struct ModelServer {
   bool sees_owners = false;
   bool hears_owners = false;
   std::uint64_t credit_bytes = 0;
+  std::uint64_t overhead_bytes = 0;
   std::uint32_t busy_percent = 0;
   std::map<protocol::HeapId, protocol::HeapRecord> records;
   protocol::Allowance allowance;

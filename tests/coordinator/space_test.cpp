@@ -32,6 +32,18 @@ TEST_F(Spaces, CreditStopsShortOfWhatRepairWouldNeed) {
   EXPECT_GT(status().credit_bytes, kUsableBytes * 99 / 100);
 }
 
+TEST_F(Spaces, APoolThatOverheadHasTakenPastItsLimitOpensOnlyTheHeapsThatItHas) {
+  start(4);
+  open("a", 22 * kMiB);
+  for (ModelServer& model : servers) model.overhead_bytes = 64 * kMiB;
+  run_for(1s);
+  EXPECT_EQ(ask(OpenHeap{.name = "b", .token = 9}).verdict, Verdict::kPoolFull);
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .take_over = true, .token = 10}).verdict, Verdict::kOk);
+  for (ModelServer& model : servers) model.overhead_bytes = 0;
+  run_for(1s);
+  EXPECT_EQ(insist(OpenHeap{.name = "b", .token = 9}).verdict, Verdict::kOk);
+}
+
 TEST_F(Spaces, AFullPoolSaysSoAndStillRepairs) {
   start(4);
   const HeapId heap = open("a", 24 * kMiB);
