@@ -1,5 +1,6 @@
 // `exit` ends no guard, yet the last flush must not wait for the guards of the thread that called
 // it.
+#include <absl/base/config.h>
 #include <sysexits.h>
 
 #include <chrono>
@@ -8,6 +9,10 @@
 #include "farheap/farheap.hpp"
 #include "support/pool_test.hpp"
 #include "support/victim.hpp"
+
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+#include <sanitizer/lsan_interface.h>
+#endif
 
 namespace farheap::testing {
 namespace {
@@ -30,6 +35,10 @@ constexpr int kKeysBeforeExit = 100;
 
 // With no end to the timeout, a flush that waits for the guard hangs the test.
 const VictimRole kExiting("exiting", [](Progress& /*progress*/, std::uint64_t place) {
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  // In place of the check at exit, which from a task cannot see the thread's own locals.
+  __lsan_do_leak_check();
+#endif
   Heap heap = Heap::open("exit", {.timeout = std::chrono::hours(1)});
   auto map = heap.root<HashMap<int, int>>("map");
   auto ordered = heap.root<OrderedMap<int, int>>("ordered");
