@@ -12,7 +12,7 @@ freed ones in each thread's arena: the server sets M_MMAP_THRESHOLD against that
 
 **Fix.** A copy of 256 KiB or more is counted and charged before it is made. Evictors make such copies one at a time,
 each after asking for room anew, and `make` and `evict` wait for room just before theirs. The copies are mapped, so they
-go back to the kernel when saved.
+go back to the kernel when saved. A program's links also give up the buffer of a large reply at once.
 
 **Test.** `BudgetTest.HoldsWhileManyThreadsWriteLargeObjects`.
 

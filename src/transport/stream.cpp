@@ -15,6 +15,7 @@ namespace {
 using Kind = CloseReason::Kind;
 
 constexpr std::size_t kReadBytes = 64 * kKiB;
+constexpr std::size_t kLargestKeptFrameBytes = 2 * kMiB;
 /// With this much to send, a system call for each short slice would halve the rate.
 constexpr std::size_t kLongRunBytes = kMiB;
 /// It fits one segment, and keeps a helper from its own work for about 20 µs.
@@ -205,6 +206,9 @@ std::string_view Stream::deliver(std::string_view plain) {
                                                 *length, options_.max_frame_bytes)};
     } else if (const auto handlers = handlers_; frame && handlers->on_frame) {
       handlers->on_frame(*frame);
+      // Where nobody counts it, a large value must not stay behind in each link.
+      if (frame->size() > kLargestKeptFrameBytes && !handlers->resize_buffer)
+        reader_.release_memory();
     }
   }
   return plain;
