@@ -181,7 +181,8 @@ void CoordinatorLink::advance() {
     heard_at_ = context_.now;
   }
   for (auto& [id, pending] : pending_) {
-    if (pending.sent || !context_.due(pending.when)) continue;
+    // A coordinator that hangs up on a request would leave the `Watch` unanswered too.
+    if (pending.sent || (pending.once && watch_pending_) || !context_.due(pending.when)) continue;
     context_.send(link_, pending.frame);
     pending.sent = true;
     pending.when = context_.now;

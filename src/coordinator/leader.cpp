@@ -177,7 +177,8 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::OpenH
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::Watch& request) {
   if (const Heap* heap = owned(link, tenant, request)) {
-    pool_.actions.send(link, HeapReply{.request = request.request, .record = heap->published});
+    pool_.actions.send(link, HeapReply{request.request, Verdict::kOk,
+                                       protocol::SavedNothing::kOffer, heap->published});
   }
 }
 

@@ -121,6 +121,9 @@ struct IdleEpochs {
 
 /// The leader extends the spans of ousted copies over these epochs. Repeat it until it is `kOk`.
 struct SavedNothing {
+  /// The message in the answer to a `Watch`, from a leader that takes this. Others would hang up.
+  static constexpr const char* kOffer = "SavedNothing";
+
   std::uint64_t request = 0;
   Ownership owner;
   std::vector<IdleEpochs> shards;
