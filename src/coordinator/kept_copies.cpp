@@ -34,6 +34,10 @@ bool KeptCopies::is_lost() const {
   return !covered(shard_, [&](ServerId id) { return may_exist(id); }, heap_.next_epoch());
 }
 
+bool KeptCopies::is_last_resort(ServerId holder) const {
+  return !covered(shard_, [&](ServerId id) { return id != holder && may_exist(id); });
+}
+
 bool KeptCopies::awaits_owner() {
   const auto is_dead = [&](const Member& member) { return server(member.server).dead(); };
   const auto may_be_whole = [&](const OustedCopy& copy) {
@@ -88,8 +92,7 @@ void KeptCopies::hear_set_aside(const OustedCopy& copy) {
     return;
   }
   // A copy that lacks some values is the last resort, or it could displace one that has them.
-  const auto is_another = [&](ServerId id) { return id != copy.server && may_exist(id); };
-  if (rollback->state == protocol::FillState::kDone || !covered(shard_, is_another)) {
+  if (rollback->state == protocol::FillState::kDone || is_last_resort(copy.server)) {
     mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
   }
 }
@@ -107,7 +110,12 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
   if (holder.reported && !listed) {
     erase(copy.server);
   } else if (!is_released(copy)) {
-    if (kept) mark(copy.server, OustedCopy::State::kAsOusted, {});
+    // An owner may have levelled the members without it. Admitted again, it would bring back the
+    // unsaved writes of the owner before.
+    const bool no_owner_since = copy.until >= heap_.next_epoch();
+    if (kept && (no_owner_since || is_last_resort(copy.server))) {
+      mark(copy.server, OustedCopy::State::kAsOusted, {});
+    }
   } else if (!std::ranges::all_of(shard_.members, serves)) {
     mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
     shard_.epoch = heap_.next_epoch();
@@ -187,9 +195,12 @@ void KeptCopies::make_way() {
   for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
     const protocol::FillReport* rollback = rollback_of(copy.server);
     if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible ||
-        rollback == nullptr || rollback->state == protocol::FillState::kDone) {
+        rollback == nullptr) {
       continue;
     }
+    const bool stays_recalled =
+        may_be_erased(copy) && is_current(copy.server) && server(copy.server).takes_shards();
+    if (rollback->state == protocol::FillState::kDone && !stays_recalled) continue;
     const auto suffices = [&](const Member& member) {
       return member.complete() && server(member.server).audible;
     };

@@ -24,12 +24,14 @@ class KeptCopies {
   /// Acts on what the servers of copies that are set aside, released or recalled have said.
   void hear_holders();
   void drop_needless();
-  /// Frees the server of a copy that could not take back every write, so that it can join anew.
+  /// Frees the server of a copy that has not taken back every write, so that it can join anew.
   void make_way();
 
  private:
   const Server& server(ServerId id) const { return pool_.roster.at(id); }
   bool may_exist(ServerId id) const;
+  /// Whether the other copies that may still exist leave a gap.
+  bool is_last_resort(ServerId holder) const;
   /// Whether the server has reported since it adopted the shard's present epoch.
   bool is_current(ServerId id) const;
   const protocol::FillReport* report_from(ServerId id, ServerId source) const;

@@ -123,8 +123,8 @@ class Review {
     store();
   }
 
-  /// The first epoch from which nothing can have been saved: no owner has seen it, or a member
-  /// has died without seeing it.
+  /// The first epoch from which nothing can have been saved: no owner has seen it, or a member has
+  /// died without seeing the shard's epoch. Under a record that leaves that alone, it took writes.
   Epoch idle_since(const Shard& shard) {
     Epoch since = heap_.ownerless_since();
     for (const Member& member : shard.members) {
@@ -135,7 +135,9 @@ class Review {
         unseen = heap_.seen_through + 1;
         heard_at = holder.heard_at;
       }
-      if (holder.dead()) since = std::min(since, std::max(unseen, member.since));
+      if (!holder.dead() || unseen > shard.epoch) continue;
+      const bool saw_no_record = unseen == 1;
+      since = std::min(since, saw_no_record ? std::max(unseen, member.since) : shard.epoch);
     }
     return since;
   }

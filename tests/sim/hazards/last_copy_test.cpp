@@ -195,6 +195,33 @@ TEST_F(LastCopy, AnOwnerThatWasAwaySavesNothingInAnEpochThatWasTakenForIdle) {
   EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
 }
 
+TEST_F(LastCopy, DoesNotGrowOverWritesThatAMemberTookUnderAnOlderRecord) {
+  start({.servers = 5, .shards = 1});
+  sim.network.block(coordinator_address(0), owner->address());
+  sim.network.reset_streams(coordinator_address(0));
+  const std::size_t sleeper = oust_first_member();
+  // The survivor is taken for gone, and is not sent the record that takes the fill's source away.
+  const std::size_t survivor = member(1);
+  sim.network.reject(server_address(survivor));
+  ASSERT_TRUE(eventually([&] { return only_shard().members[0].source == 0; }));
+  ASSERT_GT(only_shard().ousted[0].until, only_shard().epoch);
+  sim.network.block(server_address(survivor), coordinator_address(0));
+  sim.network.end_rejection(server_address(survivor));
+  sim.network.unblock(coordinator_address(0), owner->address());
+  ASSERT_TRUE(eventually([&] { return owner->record().epoch == sim.record().epoch; }));
+  ASSERT_EQ(await(owner->write({{0, 100, false}})), Outcome::kOk);
+  sim.start_server(survivor);
+  sim.network.reset_streams(coordinator_address(0));  // The survivor's last heartbeats never come.
+  heal();
+  hold_repairs();
+  ASSERT_TRUE(eventually([&] { return !only_shard().members[1].complete(); }));
+  sim.servers[sleeper]->resume();
+  sim.network.unblock(server_address(sleeper), server_address(member(1)));
+  sim.network.unblock(server_address(member(1)), server_address(sleeper));
+  world.run_for(1s);
+  expect_everything_back();
+}
+
 TEST_F(LastCopy, ThatMissedAWriteOfThePresentOwnerIsNeverServed) {
   start({.servers = 5, .shards = 1});
   const std::size_t sleeper = oust_first_member();
@@ -315,6 +342,29 @@ TEST_F(LastCopy, ThatALeaverHasErasedIsNotTakenForAnEmptyShard) {
   reopen();
   sim.model.excuse_loss(0);
   EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
+TEST_F(LastCopy, ThatIsRecalledBringsBackNoUnsavedWrite) {
+  start({.servers = 3, .shards = 1});
+  const auto [leaver, other] = members();
+  const Value saved = stored(leaver, 0);
+  sim.network.block(owner->address(), server_address(other));
+  owner->write({{0, 100, false}});
+  ASSERT_TRUE(eventually([&] { return stored(leaver, 0) != saved; }));
+  crash_owner();
+  // The leaver's pings go unanswered, so it keeps its copy.
+  for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+    sim.network.block(server_address(leaver), server_address(server));
+  }
+  sim.drain(leaver, true);
+  ASSERT_TRUE(eventually([&] { return !only_shard().ousted.empty(); }));
+  reopen({.take_over = true});
+  read_all();
+  ASSERT_FALSE(only_shard().ousted.empty());
+  sim.servers[other] = nullptr;
+  sim.drain(leaver, false);
+  world.run_for(500ms);
+  expect_everything_back();
 }
 
 /// A large value is overwritten on one server alone, which then sleeps through a reattach.
