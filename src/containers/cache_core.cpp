@@ -116,13 +116,14 @@ class OpenCache final : public CacheCore, public SharedState {
     recovered();
     // None of these waits, so what is stored while the rest runs is kept.
     flights_.supersede_all();
-    pending_.expire_all();
+    pending_.clear_all();
     entries_.cut_off();
     settled().drop_cut_off();
   }
 
   bool empty() override {
     recovered();
+    pending_.settle_cleared();
     // In this order, because a put is counted before it stops being pending.
     return pending_.empty() && entries_.empty();
   }

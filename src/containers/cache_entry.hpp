@@ -58,6 +58,8 @@ struct EntryHeader {
   std::int64_t expires_ms = kNever;
 
   static constexpr std::int64_t kNever = INT64_MAX;
+  /// Of a put that a clear found waiting. To store it is to erase its key.
+  static constexpr std::int64_t kCleared = 0;
 
   static EntryHeader of(std::string_view entry) {
     return Stored<EntryHeader>::load(entry.substr(0, sizeof(EntryHeader)));

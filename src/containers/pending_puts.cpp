@@ -115,11 +115,12 @@ void PendingPuts::apply_before(std::uint64_t number) {
   while (applied_ < number) apply_first();
 }
 
-void PendingPuts::expire_all() {
+void PendingPuts::clear_all() {
   const std::lock_guard lock(add_mutex_);
   for (std::uint64_t number = applied_; number < added_; ++number) {
-    if (!slot(number).handed_over) slot(number).put.expires_ms = 0;
+    if (!slot(number).handed_over) slot(number).put.expires_ms = EntryHeader::kCleared;
   }
+  cleared_ = added_.load();
 }
 
 void PendingPuts::apply_first() {

@@ -54,8 +54,11 @@ class PendingPuts {
     if (bytes_ != 0) settle_if_listed(key);
   }
   void settle_all() { apply_before(added_); }
-  /// Makes every put that has not been handed over expire.
-  void expire_all();
+  /// Turns every put that has not been handed over into an erasure, until it is overwritten.
+  void clear_all();
+  void settle_cleared() {
+    if (applied_ < cleared_) apply_before(cleared_);
+  }
   /// Gives back the credit of those that will never be applied.
   void abandon();
 
@@ -92,6 +95,7 @@ class PendingPuts {
   /// Guards the slots, and is never held while waiting. The applier reads keys without it.
   Mutex add_mutex_;
   std::atomic<std::uint64_t> added_{0};
+  std::atomic<std::uint64_t> cleared_{0};
   std::atomic<std::size_t> bytes_{0};
   std::vector<Slot> slots_;
 };

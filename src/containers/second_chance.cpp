@@ -280,6 +280,8 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
     if (try_fill(key, entry, headroom, store)) {
       std::move(unclaim).Cancel();
       if (old_charge > charge) used_bytes_ -= old_charge - charge;
+      if (EntryHeader::of(entry.view()).expires_ms == EntryHeader::kCleared)
+        return drop(key, entry);
       relisting_.note_added(growth);
       return recount_.note_added(growth);
     }

@@ -66,6 +66,31 @@ TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {
   EXPECT_EQ(cache.size(), 1);
 }
 
+TEST_F(CacheLimitsTest, AClearThatFailsLeavesNoTraceOfThePutsThatWaited) {
+  auto cache = filled(2U << 20);
+  int key = kEntries;
+  // A put waits for its lookup only if its shard has credit at hand.
+  const auto fails_to_clear_a_waiting_put = [&] {
+    while (key < 2 * kEntries) {
+      cache.clear();
+      cache.put(++key, "waiting");
+      const PauseAction outage("cache.applying", [] { throw Unavailable("the pool is away"); });
+      try {
+        cache.clear();
+      } catch (const Unavailable&) {
+        return true;
+      }
+    }
+    return false;
+  };
+  ASSERT_TRUE(fails_to_clear_a_waiting_put());
+  EXPECT_FALSE(cache.contains(key));
+  EXPECT_TRUE(cache.empty());
+  ASSERT_TRUE(fails_to_clear_a_waiting_put());
+  EXPECT_EQ(cache.size(), 0);
+  EXPECT_EQ(cache.used_bytes(), 0);
+}
+
 TEST_F(CacheLimitsTest, KeysMayBeAsLongAsAnyOthers) {
   const auto open = [&] { return heap().root<Cache<std::string, int>>("cache", 1U << 20); };
   std::vector<std::string> keys;
