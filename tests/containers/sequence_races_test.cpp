@@ -275,6 +275,28 @@ TEST_F(SequenceRaceTest, AStandInThatIsKeptNeverGivesAnotherElement) {
   EXPECT_THROW(first.load(), std::out_of_range);
 }
 
+// The parameter is the temporary of an expression that a pop overtakes.
+template <class Far>
+void expect_reads_find_the_successor(Far far) {
+  for (const char* word : {"a", "b", "c"}) far.push_back(word);
+  [&](typename Far::reference&& front) {
+    const auto temporary = [&]() -> auto&& { return std::move(front); };
+    far.pop_front();
+    const auto last = far.back();
+    EXPECT_TRUE(temporary() == "b" && "a" != temporary());
+    EXPECT_TRUE(temporary() > "a" && "c" > temporary());
+    EXPECT_TRUE(temporary() != last && last != temporary() && temporary() == temporary());
+    EXPECT_TRUE(temporary() < last && last > temporary() && temporary() <= temporary());
+    last = temporary();
+  }(far.front());
+  EXPECT_EQ(elements_of(far), (std::vector<std::string>{"b", "b"}));
+}
+
+TEST_F(SequenceRaceTest, AFrontThatIsComparedOrAssignedGivesItsSuccessor) {
+  expect_reads_find_the_successor(heap().temporary<Queue<std::string>>());
+  expect_reads_find_the_successor(heap().temporary<List<std::string>>());
+}
+
 TEST_F(SequenceRaceTest, RemoveIfGoesOnWhenItsElementIsPopped) {
   auto list = heap().temporary<List<int>>();
   for (int value = 0; value < 8; ++value) list.push_back(value);

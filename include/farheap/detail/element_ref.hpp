@@ -27,6 +27,14 @@ auto three_way(const A& a, const B& b) {
   }
 }
 
+template <class T>
+concept ClassWithEquality = std::is_class_v<T> && std::equality_comparable<T>;
+template <class T, class U>
+concept ClassEquatableWith = std::is_class_v<T> && requires(const T& a, const U& b) { a == b; };
+template <class T, class U>
+concept ClassOrderedWith =
+    std::is_class_v<T> && requires(const T& a, const U& b) { three_way(a, b); };
+
 struct ElementRefBase {};
 
 template <class U>
@@ -87,6 +95,11 @@ class ElementRef : public ElementRefBase {
     store(other.load());
     return *this;
   }
+  // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
+  const ElementRef& operator=(const ElementRef&& other) const {
+    store(std::move(other).load());
+    return *this;
+  }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
   T operator+=(const T& x) const {
     return update([&](T& value) { return value += x; });
@@ -135,26 +148,57 @@ class ElementRef : public ElementRefBase {
   friend void swap(const ElementRef& a, T& b) { swap(b, a); }
   // NOLINTEND(*-noexcept-swap,bugprone-exception-escape)
 
-  // Numbers and enumerations compare through the conversion instead.
+  // Numbers and enumerations compare through the conversion instead. A temporary has overloads of
+  // its own, since it reads differently, and the compiler supplies the other order of operands.
   friend bool operator==(const ElementRef& a, const ElementRef& b)
-    requires std::is_class_v<T> && std::equality_comparable<T>
+    requires ClassWithEquality<T>
   {
     return a.load() == b.load();
   }
+  friend bool operator==(const ElementRef&& a, const ElementRef& b)
+    requires ClassWithEquality<T>
+  {
+    return std::move(a).load() == b.load();
+  }
+  friend bool operator==(const ElementRef&& a, const ElementRef&& b)
+    requires ClassWithEquality<T>
+  {
+    return std::move(a).load() == std::move(b).load();
+  }
   template <NotElementRef U>
-    requires std::is_class_v<T> && requires(const T& a, const U& b) { a == b; }
+    requires ClassEquatableWith<T, U>
   friend bool operator==(const ElementRef& a, const U& b) {
     return a.load() == b;
   }
+  template <NotElementRef U>
+    requires ClassEquatableWith<T, U>
+  friend bool operator==(const ElementRef&& a, const U& b) {
+    return std::move(a).load() == b;
+  }
   friend auto operator<=>(const ElementRef& a, const ElementRef& b)
-    requires std::is_class_v<T> && requires(const T& value) { three_way(value, value); }
+    requires ClassOrderedWith<T, T>
   {
     return three_way(a.load(), b.load());
   }
+  friend auto operator<=>(const ElementRef&& a, const ElementRef& b)
+    requires ClassOrderedWith<T, T>
+  {
+    return three_way(std::move(a).load(), b.load());
+  }
+  friend auto operator<=>(const ElementRef&& a, const ElementRef&& b)
+    requires ClassOrderedWith<T, T>
+  {
+    return three_way(std::move(a).load(), std::move(b).load());
+  }
   template <NotElementRef U>
-    requires std::is_class_v<T> && requires(const T& a, const U& b) { three_way(a, b); }
+    requires ClassOrderedWith<T, U>
   friend auto operator<=>(const ElementRef& a, const U& b) {
     return three_way(a.load(), b);
+  }
+  template <NotElementRef U>
+    requires ClassOrderedWith<T, U>
+  friend auto operator<=>(const ElementRef&& a, const U& b) {
+    return three_way(std::move(a).load(), b);
   }
 
  private:
