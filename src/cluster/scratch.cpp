@@ -23,7 +23,7 @@ constexpr const char* kJanitorScript = R"(
   read -r line
   sleep 0.5
   find . -mindepth 1 -delete
-  [ . -ef "$1" ] && rmdir "$1")";
+  rmdir "`env pwd -P`")";
 
 }  // namespace
 
@@ -36,15 +36,20 @@ ScratchFolder::ScratchFolder(const fs::path& path)
   const FileDescriptor watched(ends[0]);
   lifeline_.reset(ends[1]);
   if (mkdir(path_.c_str(), 0700) != 0) throw_errno("cannot make the folder " + path_.string());
+  folder_.reset(open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!folder_) throw_errno("cannot open the folder " + path_.string());
   janitor_.emplace(ChildOptions{.command = {"/bin/sh", "-c", kJanitorScript, "janitor", path_},
                                 .log_file = "/dev/null",
                                 .input_fd = watched.get(),
                                 .dies_with_parent = false});
 }
 
+// The folder may have been moved, and its first path given to another.
 ScratchFolder::~ScratchFolder() {
   std::error_code ignored;
-  fs::remove_all(path_, ignored);
+  const fs::path held = "/proc/self/fd/" + std::to_string(folder_.get());
+  const fs::path now = fs::read_symlink(held, ignored);
+  if (fs::equivalent(now, held, ignored)) fs::remove_all(now, ignored);
 }
 
 ReservedPort::ReservedPort() {

@@ -23,6 +23,7 @@ class ScratchFolder {
 
  private:
   std::filesystem::path path_;
+  FileDescriptor folder_;
   FileDescriptor lifeline_;  // The janitor waits for this to close.
   std::optional<ChildProcess> janitor_;
 };

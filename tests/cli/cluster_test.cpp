@@ -72,6 +72,16 @@ TEST_F(ClusterCommand, AKilledPoolsJanitorSparesTheNextFolderOfThatName) {
   keeper.kill();
   ASSERT_TRUE(eventually([&] { return processes_in(folder) == 0; }));
   EXPECT_TRUE(fs::exists(folder / "next"));
+  EXPECT_FALSE(fs::exists(scratch.path() / "old"));
+}
+
+TEST_F(ClusterCommand, DownRemovesItsOwnFolderAfterThatHasMoved) {
+  ASSERT_EQ(in_folder(R"("$farheap" cluster up --servers 2)").status, 0);
+  fs::rename(folder, scratch.path() / "old");
+  fs::create_directories(folder / "next");
+  EXPECT_EQ(in_folder(R"("$farheap" cluster down --folder old)").status, 0);
+  EXPECT_TRUE(fs::exists(folder / "next"));
+  EXPECT_FALSE(fs::exists(scratch.path() / "old"));
 }
 
 TEST(LocalCluster, ANodeThatCannotStartIsQuoted) {
