@@ -250,6 +250,12 @@ void start_move(ObjectId id) {
   if (OpenClaims* open = OpenClaims::find()) open->save_for_other_heaps(id);
 }
 
+bool can_start_move_at_once(ObjectId id) {
+  return OwnerMarks::of_heap(id.heap).can_mark_at_once(id.number);
+}
+
+void prepare_move(ObjectId id) { OpenClaims::mark(id, OpenClaims::Change::kCount); }
+
 }  // namespace farheap::detail
 
 void farheap::containers::end_claims_after(runtime::OpenHeap& heap,

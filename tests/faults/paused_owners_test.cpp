@@ -1,4 +1,8 @@
 // Dropping a local value does not wait for the pool, and what it owned is freed when that returns.
+#include <future>
+#include <thread>
+
+#include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "faults/fault_test.hpp"
 #include "runtime/heap/object_keys.hpp"
@@ -40,6 +44,15 @@ class PausedOwners : public FaultTest {
   void resume_the_pool() {
     stage().resume(kCoordinator);
     for (const std::size_t index : {0, 1}) stage().resume(server(index));
+  }
+  void use_up_credit() {
+    runtime::Space& space = unwrap(heap().objects());
+    for (int key = 0; key < 5000; ++key) {
+      for (std::uint64_t bytes = kMiB; bytes != 0; bytes /= 2) {
+        while (space.heap().try_charge(space, space.hash(std::to_string(key)), bytes)) {
+        }
+      }
+    }
   }
   Holder make_holder(const SharedPtr<int>& common) {
     return {make_unique<int>(heap(), 1), make_unique<Branch>(heap(), make_unique<int>(heap(), 2)),
@@ -108,6 +121,27 @@ TEST_F(PausedOwners, LocalValuesAreDroppedWithoutWaitingForWhatTheyOwn) {
   single.free();
   resume_the_pool();
   EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(PausedOwners, APopOrASwapThatWaitsForThePoolHoldsUpNoNeighbour) {
+  start(2);
+  open();
+  for (int i = 0; i < 10; ++i) {
+    heap().root<Queue<Branch>>("queue").push_back({make_unique<int>(heap(), i)});
+  }
+  for (const bool swaps : {false, true}) {
+    open({.timeout = 1h});
+    auto queue = heap().root<Queue<Branch>>("queue");
+    ASSERT_TRUE(queue[0].load().leaf);
+
+    pause_the_pool();
+    use_up_credit();
+    const std::jthread mover([&] { swaps ? swap(queue[1], queue[2]) : void(queue.pop_back()); });
+    std::this_thread::sleep_for(100ms);
+    const auto used = std::async(std::launch::async, [&] { queue[0].update([](Branch&) {}); });
+    EXPECT_EQ(used.wait_for(10s), std::future_status::ready) << swaps;
+    resume_the_pool();
+  }
 }
 
 TEST_F(PausedOwners, AFieldThatAGuardAssignsIsKeptAndCounted) {

@@ -86,6 +86,10 @@ void take_claim(const AnyOwningField& field);
 /// writes are saved, a crash makes the object one that only `Heap::collect` frees. Until they end,
 /// no one frees it.
 void start_move(ObjectId id);
+/// If not, `start_move` would wait for the pool. `prepare_move` does that waiting, and its effect
+/// lasts as long as the caller's open writes.
+bool can_start_move_at_once(ObjectId id);
+void prepare_move(ObjectId id);
 
 /// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
 void start_count(ObjectId id);

@@ -223,10 +223,8 @@ class ElementRef : public ElementRefBase {
     }
     const ValueChange keeps_moves_open(place_.space());
     const ValueChange in_both_places(other.place_.space());
-    place_.swap_with(other.place_, [](std::string_view value) {
-      for_each_owning_field(Stored<T>::load(value),
-                            [](const AnyOwningField& field) { start_move(field.claim.id); });
-    });
+    std::optional<T> moved;
+    start_moves(moved, [&](auto moving) { place_.swap_with(other.place_, moving); });
   }
 
   Place place_;

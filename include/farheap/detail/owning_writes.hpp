@@ -1,6 +1,7 @@
 // The writes that containers make, with the accounting that values with owning fields need.
 #pragma once
 
+#include <exception>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -117,6 +118,28 @@ inline constexpr std::size_t kDropsPerBatch = 64;
 
 /// Erases every object of a container whose objects are its values, and ends their claims.
 void erase_each_owner(const ObjectSpace& space, ListClaims list);
+
+/// Calls `lend(take)`, and starts to move the claims of each value whose bytes that passes to
+/// `take`. The last is left in `value`. `lend` holds what others may want to read, so it is left,
+/// and called again, for any wait for the pool. The caller has a `ValueChange` open.
+template <class T, class Lend>
+void start_moves(std::optional<T>& value, Lend lend) {
+  struct MustWait : std::exception {};
+  while (true) {
+    try {
+      return lend([&](std::string_view bytes) {
+        for_each_owning_field(value.emplace(Stored<T>::load(bytes)),
+                              [](const AnyOwningField& field) {
+                                if (!can_start_move_at_once(field.claim.id)) throw MustWait();
+                                start_move(field.claim.id);
+                              });
+      });
+    } catch (const MustWait&) {  // NOLINT(bugprone-empty-catch): the wait follows.
+    }
+    for_each_owning_field(value, [](const AnyOwningField& field) { prepare_move(field.claim.id); });
+    value.reset();
+  }
+}
 
 /// Makes loose the claims of a copy of a value that the caller is writing.
 template <class T>

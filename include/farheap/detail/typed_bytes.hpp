@@ -27,10 +27,7 @@ Taken<T> try_take([[maybe_unused]] const ObjectSpace& holder, Lend lend) {
   if constexpr (HoldsClaims<T>) {
     const ValueChange keeps_moves_open(holder);
     std::optional<T> value;
-    lend([&](std::string_view bytes) {
-      for_each_owning_field(value.emplace(Stored<T>::load(bytes)),
-                            [](const AnyOwningField& field) { start_move(field.claim.id); });
-    });
+    start_moves(value, lend);
     for_each_owning_field(
         value, [](const AnyOwningField& field) { *field.content = make_loose(field.claim.id); });
     return Owned<T>(std::move(value));
