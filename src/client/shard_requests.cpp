@@ -7,6 +7,7 @@
 
 #include "farheap/errors.hpp"
 #include "protocol/corrupt_key.hpp"
+#include "protocol/no_room.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
@@ -223,7 +224,34 @@ void ShardRequests::on_reply(Progress& progress, ServerId server,
     if (reply == nullptr && !contains(progress.cut_off, server)) progress.cut_off.push_back(server);
     progress.refused.push_back(server);
     progress.retry_at = context_.now + kRequestRetryPause;
+    if (refusal != nullptr && refusal->reason == protocol::kNoRoomForAgentReason) {
+      note_no_room(progress, server);
+    } else {
+      progress.without_room.clear();
+    }
   }
+}
+
+// A server holds some things only until a write is saved, so one round of refusals is not final.
+void ShardRequests::note_no_room(Progress& progress, ServerId server) const {
+  ServerSet& without_room = progress.without_room;
+  if (without_room.empty()) progress.without_room_since = context_.now;
+  if (!contains(without_room, server)) without_room.push_back(server);
+  const auto has_refused = [&](ServerId copy) {
+    return contains(without_room, copy) || contains(progress.request.shunned, copy);
+  };
+  const protocol::Shard& shard = context_.record.shards[progress.request.shard];
+  if (context_.now < progress.without_room_since + kAgentPatience ||
+      !std::ranges::all_of(protocol::readable_members(shard), has_refused)) {
+    return;
+  }
+  if (progress.request.hand_back) {
+    progress.ended = true;
+    return std::exchange(progress.request, {}).hand_back();
+  }
+  fail(progress, make_error<PoolFull>(
+                     "no server with a copy has the memory to run this plug-in, which needs twice "
+                     "its largest value and twice its result; free some space or add servers"));
 }
 
 void ShardRequests::fail(Progress& progress, const std::exception_ptr& error) {

@@ -59,10 +59,12 @@ class ShardRequests {
   struct Progress {
     ShardRequest request;
     bool ended = false;
-    ServerSet asked;     // These owe an answer.
-    ServerSet relaying;  // So do these filling members.
-    ServerSet refused;   // These are not asked again before `retry_at`.
-    ServerSet cut_off;   // Their links ended while they owed an answer.
+    ServerSet asked;         // These owe an answer.
+    ServerSet relaying;      // So do these filling members.
+    ServerSet refused;       // These are not asked again before `retry_at`.
+    ServerSet cut_off;       // Their links ended while they owed an answer.
+    ServerSet without_room;  // These hold too much to run a plug-in.
+    Instant without_room_since;
     Instant retry_at;
     Instant asked_at;
   };
@@ -76,6 +78,7 @@ class ShardRequests {
   void pursue(const std::shared_ptr<Progress>& progress);
   /// Whether an agent call may go to a server now. If not, it may have ended.
   bool may_send_call(Progress& progress);
+  void note_no_room(Progress& progress, protocol::ServerId server) const;
   bool every_shard_has_two_copies() const;
   void ask(const std::shared_ptr<Progress>& progress, protocol::ServerId server);
   void ask_filling_members(const std::shared_ptr<Progress>& progress);

@@ -67,6 +67,29 @@ TEST_F(AgentCallTest, ACallThatOnlyServersCanRunWaitsForTheRepairAndIsRepeatedOn
   expect_all_stored(keys);
 }
 
+class AgentCallOnSmallServersTest : public AgentCallTest {
+  cluster::ClusterOptions pool_options() const override {
+    return {.servers = 2,
+            .server = {.capacity_bytes = 128U << 20, .flags = {"--plugin=" FARHEAP_UNRULY_PLUGIN}}};
+  }
+};
+
+TEST_F(AgentCallOnSmallServersTest, AValueThatNoServerHasRoomToFeedIsNotWaitedFor) {
+  constexpr std::size_t kLargeBytes = 60U << 20;
+  Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
+  auto values = roomy.root<HashMap<std::string, std::string>>("values");
+  values.put("large", std::string(kLargeBytes, 'v'));
+  for (int key = 0; key < 400; ++key) values.put(std::to_string(key), std::string(100'000, 'v'));
+  roomy.flush();
+  values.space().evict("large");
+
+  EXPECT_THROW(call_agent(values.space(), {"echo", ""}, [](std::string_view) {}), PoolFull);
+  std::size_t bytes = 0;
+  call_agent(values.space(), {"echo", ""}, std::vector<std::string>{"large"}, EchoAgent::start,
+             [&](std::string_view result) { bytes += result.size(); });
+  EXPECT_EQ(bytes, kLargeBytes);
+}
+
 TEST_F(AgentCallTest, ResultsComeInPagesFromServersAndFromResidentObjects) {
   constexpr std::size_t kValueBytes = 150'000;
   const std::vector<std::string> keys = store(kValueBytes);

@@ -10,6 +10,7 @@
 #include "agents/query_agent.hpp"
 #include "agents/stored_value.hpp"
 #include "farheap/object_space.hpp"
+#include "protocol/no_room.hpp"
 #include "server/replica/jobs.hpp"
 #include "server/replica/replies.hpp"
 #include "server/replica/walk.hpp"
@@ -92,7 +93,7 @@ class AgentJob final : public Job {
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     try {
       if (!agent_) start();
-      if (short_of_memory_) return encode_refusal(id_, DataStatus::kNoSpace);
+      if (short_of_memory_) return no_space();
       if (met_stray_) return encode_corrupt_key_refusal(id_);
       if (corrupt_key_)
         return encode_reply(id_, protocol::AgentResult{.corrupt_key = corrupt_key_});
@@ -126,6 +127,7 @@ class AgentJob final : public Job {
   bool may_hold(std::size_t agent_bytes) {
     const std::size_t bytes = start_bytes_ + joined_bytes_ + agent_bytes;
     if (bytes <= charged_bytes_) return true;
+    wanted_bytes_ = bytes;
     std::size_t more = bytes - charged_bytes_;
     more += -more % kAgentBytes;
     MemoryBudget& budget = owner_.heap->store().budget();
@@ -164,7 +166,7 @@ class AgentJob final : public Job {
     std::exchange(value_, {});  // Frees its copy.
     joined_bytes_ = 0;
     if (selective_ == nullptr && !plug_in_may_take(0)) {
-      return encode_refusal(id_, DataStatus::kNoSpace);
+      return no_space();
     }
     std::string result = std::exchange(agent_, nullptr)->finish();
     if (result.size() > kMaxResultBytes) return too_large();
@@ -184,10 +186,20 @@ class AgentJob final : public Job {
       frame.bytes().reserve(bytes);
       frame.bytes().append(head).append(result).append(tail);
     } else {
-      return encode_refusal(id_, DataStatus::kNoSpace);
+      return no_space();
     }
     frame.charges() = std::move(charges_);
     return frame;
+  }
+
+  std::string no_space() const {
+    const MemoryBudget& budget = owner_.heap->store().budget();
+    const bool fits_alone =
+        budget.held_bytes() + wanted_bytes_ + kAgentBytes + kSmallBuffersBytes <=
+        budget.plan().counted_bytes;
+    return encode_refusal(
+        id_, DataStatus::kNoSpace,
+        fits_alone || agents::is_built_in(name_) ? "" : protocol::kNoRoomForAgentReason);
   }
 
   std::string too_large() const {
@@ -281,6 +293,7 @@ class AgentJob final : public Job {
 
   std::vector<MemoryBudget::Charge> charges_;
   std::size_t charged_bytes_ = 0;
+  std::size_t wanted_bytes_ = 0;
   std::size_t start_bytes_ = 0;
   std::unique_ptr<Agent> agent_;
   agents::SelectiveAgent* selective_ = nullptr;  // The same agent, if it is of that kind.
