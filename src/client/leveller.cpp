@@ -30,7 +30,7 @@ void Leveller::follow_record() {
 
 std::shared_ptr<Leveller::Survey> Leveller::begin_survey(ShardIndex shard) const {
   const protocol::Shard& copies = context_.record.shards[shard];
-  auto survey = std::make_shared<Survey>(Survey{copies.epoch, has_doubtful_copy(shard)});
+  auto survey = std::make_shared<Survey>(Survey{copies.epoch, must_set_aside(shard)});
   for (const protocol::Member& member : copies.members) survey->tails.push_back({member.server});
   return survey;
 }
@@ -59,9 +59,13 @@ void Leveller::ask_to_set_aside() {
 
 bool Leveller::has_doubtful_copy(ShardIndex shard) const {
   const protocol::Shard& copies = context_.record.shards[shard];
-  return !copies.lost && std::ranges::any_of(copies.ousted, [&](const protocol::OustedCopy& copy) {
+  return std::ranges::any_of(copies.ousted, [&](const protocol::OustedCopy& copy) {
     return copies.may_hold_unsaved(copy, context_.save_notice.saved_below_epoch[shard]);
   });
+}
+
+bool Leveller::must_set_aside(ShardIndex shard) const {
+  return !context_.record.shards[shard].lost && has_doubtful_copy(shard);
 }
 
 bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
@@ -70,7 +74,7 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
     replicator_.start(shard);
     return true;
   }
-  if (survey->provisional != has_doubtful_copy(shard)) survey = begin_survey(shard);
+  if (survey->provisional != must_set_aside(shard)) survey = begin_survey(shard);
   const protocol::Shard& copies = context_.record.shards[shard];
   // The leader could set nothing aside. The repair will bring the ousted copy's tail to the
   // members.
@@ -89,8 +93,10 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
   if (!done || std::exchange(survey->rewritten, true)) return false;
   replicator_.level(shard, rewrite(shard, *survey));
   survey->objects.clear();
-  if (!survey->provisional) replicator_.start(shard);
-  return !survey->provisional;
+  if (survey->provisional) return false;
+  if (has_doubtful_copy(shard)) replicator_.note_uneven(shard);
+  replicator_.start(shard);
+  return true;
 }
 
 void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail) {

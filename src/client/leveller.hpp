@@ -8,6 +8,9 @@
 // notice shows that it can hold nothing unsaved, the members are first levelled without it, and the
 // leader then sets it aside to take back whatever they lacked. That changes the shard's epoch, and
 // levelling starts over. After a clean close there is nothing to level at all.
+//
+// A lost shard has no watermark to go back to. If its copies return, the repair makes the members
+// equal, and nothing is read until it has ended.
 #pragma once
 
 #include <map>
@@ -57,6 +60,7 @@ class Leveller {
 
   std::shared_ptr<Survey> begin_survey(protocol::ShardIndex shard) const;
   bool has_doubtful_copy(protocol::ShardIndex shard) const;
+  bool must_set_aside(protocol::ShardIndex shard) const;
   void ask_to_set_aside();
   /// Returns whether the shard's stream has started.
   bool pursue(protocol::ShardIndex shard, std::shared_ptr<Survey>& survey);

@@ -63,7 +63,7 @@ void Replicator::start(ShardIndex shard) {
 }
 
 protocol::Version Replicator::watermark(ShardIndex shard) const {
-  if (!streams_[shard].levelled()) return {};
+  if (!streams_[shard].flowing()) return {};
   return {context_.record.owner_epoch, streams_[shard].saved_number()};
 }
 

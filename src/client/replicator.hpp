@@ -24,6 +24,7 @@ class Replicator {
   void level(protocol::ShardIndex shard, WriteBatch levelling);
   /// Lets the shard's other writes go.
   void start(protocol::ShardIndex shard);
+  void note_uneven(protocol::ShardIndex shard) { streams_[shard].note_uneven(); }
 
   const ShardStream& stream(protocol::ShardIndex shard) const { return streams_[shard]; }
   bool idle() const { return unsaved_batches_ == 0; }

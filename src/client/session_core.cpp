@@ -170,7 +170,7 @@ void SessionCore::check_open() {
   bool ready = record.heap != 0;
   for (protocol::ShardIndex index = 0; ready && index < record.shards.size(); ++index) {
     // A shard with no copy to read may stay so for good, and must not keep the rest closed.
-    ready = replicator_.stream(index).levelled() || record.shards[index].lost ||
+    ready = replicator_.stream(index).flowing() || record.shards[index].lost ||
             protocol::readable_members(record.shards[index]).empty();
   }
   if (ready) {

@@ -9,6 +9,10 @@
 namespace farheap::client {
 
 void ShardStream::follow(const protocol::Shard& shard) {
+  const bool lost_for_good = shard.lost && shard.ousted.empty();
+  if (lost_for_good || std::ranges::all_of(shard.members, &protocol::Member::complete)) {
+    uneven_ = false;
+  }
   if (shard.epoch == epoch_) return;
   epoch_ = shard.epoch;
   earlier_epochs_runs_ = saved_runs_ + (runs_.size() - spent_);

@@ -51,10 +51,14 @@ class ShardStream {
   void append(Run run);
   void level(std::vector<Run> levelling);
   void start();
+  /// The shard is lost, so its old copies cannot be levelled. Should they return, the members may
+  /// differ until all are complete.
+  void note_uneven() { uneven_ = true; }
 
   bool started() const { return started_; }
   bool levelling_saved() const { return saved_runs_ >= levelling_runs_; }
-  bool levelled() const { return started_ && levelling_saved(); }
+  bool flowing() const { return started_ && levelling_saved(); }
+  bool levelled() const { return flowing() && !uneven_; }
   bool all_saved() const { return levelled() && spent_ == runs_.size(); }
   bool earlier_epochs_saved() const { return levelled() && saved_runs_ >= earlier_epochs_runs_; }
   protocol::Epoch epoch() const { return epoch_; }
@@ -81,6 +85,7 @@ class ShardStream {
   std::size_t spent_ = 0;
   std::vector<Run> held_back_;
   bool started_ = false;
+  bool uneven_ = false;
   std::uint64_t levelling_runs_ = 0;
   std::uint64_t earlier_epochs_runs_ = 0;
   std::uint64_t saved_runs_ = 0;

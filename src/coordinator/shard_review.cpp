@@ -238,11 +238,23 @@ class Review {
     return true;
   }
 
+  /// Ousted copies may differ in writes that were never saved. So with no complete member, only the
+  /// one that has been filling longest pulls from them, and the others from it. Zero: any may.
+  ServerId first_to_fill(const Shard& shard) const {
+    const Member& eldest = *std::ranges::min_element(
+        shard.members, {}, [&](const Member& member) { return held_since(shard, member); });
+    const bool any_complete = std::ranges::any_of(shard.members, &Member::complete);
+    return any_complete || failed(eldest) ? 0 : eldest.server;
+  }
+
   void choose_sources(Shard& shard) const {
     const auto usable = [&](ServerId id) { return server(id).up() && !shard.is_set_aside(id); };
+    const ServerId pilot = first_to_fill(shard);
     for (Member& member : shard.members) {
       if (member.complete()) continue;
-      member.source = best_source(shard, member, usable);
+      member.source = best_source(shard, member, [&](ServerId id) {
+        return usable(id) && (pilot == 0 || pilot == member.server || pilot == id);
+      });
       // With no whole copy at hand, the members still share what has been saved since.
       for (const Member& other : shard.members) {
         if (member.source != 0 || other.source != 0 || other.complete() || !usable(other.server) ||

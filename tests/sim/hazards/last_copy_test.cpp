@@ -367,6 +367,59 @@ TEST_F(LastCopy, ThatIsRecalledBringsBackNoUnsavedWrite) {
   expect_everything_back();
 }
 
+/// An owner crashes with writes on one server alone. The next opens after both are forgotten.
+class UnevenCopies : public LastCopy {
+ protected:
+  void SetUp() override {
+    start({.servers = 6, .shards = 1});
+    ahead = member(0);
+    behind = member(1);
+    sim.network.block(owner->address(), server_address(behind));
+    for (Key key = 0; key < kKeys; ++key) owner->write({{key, 100, false}});
+    world.run_for(10ms);
+    crash_owner();
+    forget_members();
+    reopen();
+    world.run_for(100ms);
+    hold_repairs();
+  }
+
+  void connect(std::size_t one, std::size_t other) {
+    sim.network.unblock(server_address(one), server_address(other));
+    sim.network.unblock(server_address(other), server_address(one));
+  }
+
+  /// Returns the member that pulls from it.
+  std::size_t bring_back_the_one_ahead() {
+    sim.servers[ahead]->resume();
+    EXPECT_TRUE(eventually([&] { return only_shard().pulls_from_ousted(); }));
+    const std::size_t puller = member(only_shard().members[0].source != 0 ? 0 : 1);
+    connect(puller, ahead);
+    return puller;
+  }
+
+  std::size_t ahead = 0;
+  std::size_t behind = 0;
+};
+
+TEST_F(UnevenCopies, AreNotReadWhileTheirDifferenceRestsOnOneMember) {
+  const std::size_t puller = bring_back_the_one_ahead();
+  world.run_for(300ms);
+  await(owner->read_by_stream(0), 300ms);
+  for (const std::size_t server : {puller, ahead}) sim.servers[server] = nullptr;
+  expect_everything_back();
+}
+
+TEST_F(UnevenCopies, LeaveEqualMembersThoughOneDiesInTheRepair) {
+  const std::size_t puller = bring_back_the_one_ahead();
+  ASSERT_TRUE(eventually([&] { return sim.servers[puller]->balance().used_bytes > 0; }));
+  sim.servers[ahead] = nullptr;
+  sim.servers[behind]->resume();
+  connect(member(member(0) == puller ? 1 : 0), behind);
+  world.run_for(1s);
+  expect_everything_back();
+}
+
 /// A large value is overwritten on one server alone, which then sleeps through a reattach.
 class LargeUnsavedWrite : public LastCopy {
  protected:
