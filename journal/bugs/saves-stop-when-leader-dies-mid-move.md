@@ -8,6 +8,16 @@ coordinator dies. Every server is up and the network is whole, but no flush ends
 **Cause**, with lines as in 0.3.0: servers refuse the old shard epoch as stale and do not hand over their record
 (src/server/replica/shard_copy.cpp:107). The owner asks only a coordinator (src/client/session_context.cpp:10).
 
-**Fix.** None yet.
+**Fix.** A server sends its record before it says "stale". The frame is a refusal that answers no request, so
+no new kind of message is needed, and programs of 0.3 take it for one more "stale".
 
-**Test.** `tests/known_bugs/saves-stop-when-leader-dies-mid-move`, which is expected to fail.
+**Test.** `MissedMove.*` in the simulator.
+
+**Cost.** A record on each link that meets a change before the leader's word does. A released copy of an open
+heap no longer counts as whole merely because the owner is away.
+
+**Left open.** A record in which a repair still keeps an ousted copy is not handed over, so a program that
+misses the start of a repair still needs a leader.
+
+**Tried and failed.** Handing over every record was ruled out on reading. The leader grows an ousted copy's
+span over the epochs that it has not sent to the owner, and a save in one of those could then be undone.

@@ -251,6 +251,9 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
   peer->received_bytes = context_.io.received_bytes(link);
   if (const auto* refusal = answer_in<protocol::Refusal>(&reply->body)) {
     context_.heed(refusal->status);
+    if (reply->id == 0 && refusal->status == protocol::DataStatus::kStale) {
+      context_.handed_record = protocol::decode<protocol::HeapRecord>(refusal->reason);
+    }
   }
   auto pending = peer->pending.extract(reply->id);
   if (pending.empty()) return;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <exception>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -81,6 +82,8 @@ struct SessionContext {
 
   /// Empty until the heap is ours. Its owner epoch is this session's.
   protocol::HeapRecord record;
+  /// One that a server has just handed over, for the session to adopt.
+  std::optional<protocol::HeapRecord> handed_record;
   /// All that earlier owners, and this one, are known to have saved.
   protocol::SaveNotice save_notice;
   /// Runs of writes that went to a shard that had lost every copy, and so can never be read.

@@ -63,6 +63,7 @@ void SessionCore::on_frame(LinkId link, std::string_view frame) {
     coordinator_.on_frame(frame);
   } else if (!context_.failure) {
     links_.on_frame(link, frame);
+    if (const auto handed = std::exchange(context_.handed_record, {})) on_record(*handed);
   }
 }
 

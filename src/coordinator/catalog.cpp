@@ -10,6 +10,7 @@
 #include "base/check.hpp"
 #include "coordinator/spans.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/handed_record.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -319,6 +320,7 @@ StoreEntry Catalog::seal(Heap& heap) {
   // No leader could start on a store that held a malformed record.
   FARHEAP_CHECK(well_formed(record));
   heap.queued = heap.draft = false;
+  if (may_be_handed_over(record)) heap.owner_seen_through = record.epoch;
   update_digest(heap);
   sealed_[record.heap] = record;
   return {kHeapKey + hex_id(record.heap), protocol::encode(record)};

@@ -132,7 +132,7 @@ void Leader::settle() {
 
 void Leader::attach_owner(Heap& heap, LinkId link) {
   heap.owner_link = link;
-  heap.owner_seen_through = heap.seen_through;
+  heap.owner_seen_through = std::max(heap.owner_seen_through, heap.seen_through);
   heaps_by_link_[link].insert(heap.id());
 }
 

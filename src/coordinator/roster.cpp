@@ -169,6 +169,7 @@ void Roster::declare_gone(Server& server, const std::string& reason) {
 }
 
 void Roster::note_ended(Server& server, Instant now) {
+  if (std::ranges::count(server.latest.fills, protocol::FillReport::forwarded()) > 0) return;
   server.ended_at = now;
   server.audible = false;
   changes_.push_back(server.id());

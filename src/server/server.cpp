@@ -73,14 +73,23 @@ std::uint16_t datagram_port(const ServerOptions& options, std::size_t worker) {
   }
 }
 
-std::string advertised(const ServerOptions& options, const Endpoint& listening) {
+Endpoint advertised(const ServerOptions& options, const Endpoint& listening) {
   Endpoint address = options.advertise.empty() ? listening : Endpoint::parse(options.advertise);
   if (address.is_wildcard()) {
     throw InvalidArgument(fmt::format(
         "peers cannot dial {}: set advertise to an address of this machine", address.to_string()));
   }
   if (address.port() == 0) address = address.with_port(listening.port());
-  return address.to_string();
+  return address;
+}
+
+/// Whether a connection to `address` ends at this server's own socket, with nothing in between.
+bool is_direct(const Endpoint& address, const Endpoint& listening) {
+  if (!listening.is_wildcard()) return address == listening;
+  const Endpoint host = address.with_port(0);
+  const FileDescriptor socket = transport::open_socket(host, SOCK_DGRAM);
+  return address.port() == listening.port() &&
+         ::bind(socket.get(), host.address(), host.address_length()) == 0;
 }
 
 transport::FaultInjector& faults_for(const ServerOptions& options,
@@ -110,7 +119,8 @@ struct Server::Parts {
           std::make_unique<Worker>(group, index, listening, datagram_port(options, index)));
       listening = group.workers.front()->endpoint();
     }
-    address = advertised(options, listening);
+    const Endpoint reached_at = advertised(options, listening);
+    address = reached_at.to_string();
     spdlog::info("serving at {} with a capacity of {}, in at most {} of memory", address,
                  format_bytes(holdings.capacity_bytes()),
                  format_bytes(holdings.store().budget().plan().bound_bytes));
@@ -118,6 +128,7 @@ struct Server::Parts {
     protocol::Join join{holdings.self(), address, options.failure_domain, holdings.capacity_bytes(),
                         options.workers};
     control.emplace(holdings, coordinators, group.secret, std::move(join),
+                    !is_direct(reached_at, listening),
                     [this](auto message) { group.workers.front()->deliver(std::move(message)); });
     group.control = &*control;
     if (!options.metrics_listen.empty())

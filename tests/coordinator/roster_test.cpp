@@ -28,6 +28,12 @@ class SharedAddress : public ::testing::Test {
   }
   Liveness liveness(ServerId id) { return roster_.at(id).liveness; }
   void refuse(ServerId id) { roster_.declare_gone(roster_.at(id), "its port is closed"); }
+  void end_lifeline(ServerId id, protocol::Heartbeat last) {
+    roster_.heartbeat(roster_.at(id), std::move(last), now_);
+    roster_.disconnect(roster_.at(id), now_);
+    roster_.note_ended(roster_.at(id), now_);
+    refuse(id);
+  }
   bool dead(ServerId id) { return roster_.at(id).dead(); }
 
  private:
@@ -45,6 +51,15 @@ TEST_F(SharedAddress, OneMentionedWhileItsSuccessorWasSilentIsGoneOnceThatIsHear
   ASSERT_EQ(liveness(kDead), Liveness::kDown);
   run_for(2s, {kSuccessor});
   EXPECT_EQ(liveness(kDead), Liveness::kGone);
+}
+
+TEST_F(SharedAddress, TheEndOfALifelineIsNoProofThroughAProxy) {
+  end_lifeline(kBystander, {});
+  EXPECT_TRUE(dead(kBystander));
+  join(kDead);
+  end_lifeline(kDead, {.fills = {protocol::FillReport::forwarded()}});
+  EXPECT_EQ(liveness(kDead), Liveness::kGone);
+  EXPECT_FALSE(dead(kDead));
 }
 
 TEST_F(SharedAddress, OneWhoseJoinArrivesAfterItsSuccessorsIsGoneAllTheSame) {

@@ -76,7 +76,12 @@ protocol::DataReply::Body TestOwner::ask(protocol::DataRequest::Body request) {
   }
   // A greeting may be held for a while.
   for (int steps = 0; steps < 100 && pool_.replies_.size() == before; ++steps) pool_.step();
-  const auto reply = protocol::decode<protocol::DataReply>(pool_.replies_.at(before));
+  auto reply = protocol::decode<protocol::DataReply>(pool_.replies_.at(before));
+  const auto* unasked =
+      reply && reply->id == 0 ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
+  if (unasked != nullptr && protocol::decode<protocol::HeapRecord>(unasked->reason)) {
+    reply = protocol::decode<protocol::DataReply>(pool_.replies_.at(before + 1));
+  }
   if (!reply || reply->id != 9) throw std::runtime_error("the reply is malformed");
   return reply->body;
 }

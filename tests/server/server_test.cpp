@@ -8,8 +8,10 @@
 #include "base/units.hpp"
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/control.hpp"
 #include "protocol/data_messages.hpp"
 #include "transport/connection.hpp"
+#include "transport/listener.hpp"
 #include "transport/socket.hpp"
 
 namespace farheap::server {
@@ -69,6 +71,36 @@ TEST_F(ServerTest, RefusesAnAddressThatAnotherServerListensAt) {
   const Server first(options);
   options.listen = first.address();
   EXPECT_THROW(const Server second(options), InvalidArgument);
+}
+
+TEST_F(ServerTest, SaysWhetherItsAdvertisedAddressIsItsOwnSocket) {
+  const auto says_forwarded = [&](std::string listen, std::string advertise) {
+    transport::EventLoop loop;
+    std::unique_ptr<transport::Connection> link;
+    bool forwarded = false;
+    const auto on_frame = [&](std::string_view frame) {
+      const protocol::ControlMessage message = protocol::decode_control(frame).value();
+      if (const auto* beat = std::get_if<protocol::Heartbeat>(&message)) {
+        forwarded = std::ranges::count(beat->fills, protocol::FillReport::forwarded()) > 0;
+        loop.stop();
+      }
+    };
+    const transport::Listener coordinator(loop, transport::Endpoint::loopback(), secret,
+                                          [&](auto connection) {
+                                            link = std::move(connection);
+                                            link->set_handlers({.on_frame = on_frame});
+                                          });
+    options.coordinators = coordinator.endpoint().to_string();
+    options.listen = std::move(listen);
+    options.advertise = std::move(advertise);
+    const Server server(options);
+    loop.run();
+    return forwarded;
+  };
+  EXPECT_FALSE(says_forwarded("127.0.0.1:0", ""));
+  EXPECT_FALSE(says_forwarded("0.0.0.0:0", "127.0.0.1:0"));
+  EXPECT_TRUE(says_forwarded("0.0.0.0:0", "127.0.0.1:1"));
+  EXPECT_TRUE(says_forwarded("127.0.0.1:0", "127.0.0.2:0"));
 }
 
 TEST_F(ServerTest, StartsWithNoCapacityGiven) {

@@ -29,11 +29,12 @@ ControlLink::Link::Link(ControlLink& owner, const transport::Address& address)
     : coordinator(address), redial(owner.loop_, [this, &owner] { owner.dial(*this); }) {}
 
 ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
-                         transport::Credentials secret, protocol::Join join, OnMessage on_message)
+                         transport::Credentials secret, protocol::Join join, bool forwarded,
+                         OnMessage on_message)
     : secret_(std::move(secret)),
       join_(std::move(join)),
       on_message_(std::move(on_message)),
-      reporter_(holdings),
+      reporter_(holdings, forwarded),
       heartbeat_(loop_, [this] { beat_on_time(); }),
       early_heartbeat_(loop_, [this] {
         early_wanted_ = false;

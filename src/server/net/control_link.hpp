@@ -24,7 +24,8 @@ class ControlLink {
   using OnMessage = std::function<void(protocol::ControlMessage)>;
 
   ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
-              transport::Credentials secret, protocol::Join join, OnMessage on_message);
+              transport::Credentials secret, protocol::Join join, bool forwarded,
+              OnMessage on_message);
   ~ControlLink();
   ControlLink(const ControlLink&) = delete;
   ControlLink& operator=(const ControlLink&) = delete;

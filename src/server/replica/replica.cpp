@@ -1,6 +1,7 @@
 // A replica's connections, control messages and background work. requests.cpp has the requests.
 #include "server/replica/replica.hpp"
 
+#include "protocol/handed_record.hpp"
 #include "server/replica/replies.hpp"
 
 namespace farheap::server {
@@ -128,7 +129,18 @@ void Replica::reply(const Call& call, protocol::DataReply::Body body) {
 
 void Replica::refuse(const Call& call, protocol::DataStatus status, std::string_view reason) {
   counts_.refused_requests.add(1);
+  hand_over_record(call, status);
   outputs_.send(call.connection, encode_refusal(call.id, status, reason));
+}
+
+void Replica::hand_over_record(const Call& call, protocol::DataStatus status) {
+  using protocol::DataStatus;
+  const Owner& owner = call.peer.owner;
+  if (!owner.heap || (status != DataStatus::kStale && status != DataStatus::kNotServed)) return;
+  const auto record = owner.heap->record();
+  if (std::exchange(call.peer.handed_epoch, record->epoch) == record->epoch) return;
+  if (record->owner_epoch != owner.epoch || !may_be_handed_over(*record)) return;
+  outputs_.send(call.connection, encode_refusal(0, DataStatus::kStale, protocol::encode(*record)));
 }
 
 void Replica::enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes) {

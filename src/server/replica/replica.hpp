@@ -50,6 +50,7 @@ class Replica {
     Owner owner;             // Set by an owner's greeting.
     bool is_server = false;  // Set by another server's.
     bool told_fenced = false;
+    protocol::Epoch handed_epoch = 0;  // Of the last record that it was given.
   };
 
   struct Call {
@@ -97,6 +98,8 @@ class Replica {
   void reply(const Call& call, protocol::DataReply::Body body);
   void refuse(const Call& call, protocol::DataStatus status, std::string_view reason = {});
   void enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes = 0);
+  /// Sends the record, if the status says that the owner has missed it.
+  void hand_over_record(const Call& call, protocol::DataStatus status);
   void expel(ConnectionId connection);
   void want_record(protocol::HeapId heap);
   void adopt(const protocol::HeapRecord& record);

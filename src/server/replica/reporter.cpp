@@ -46,18 +46,19 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
       last.report = std::move(report);
     }
   }
-  add_shard_notes(beat);
+  add_notes(beat);
   return beat;
 }
 
 protocol::Heartbeat Reporter::full_heartbeat() const {
   protocol::Heartbeat beat = totals();
   for (const auto& [heap, last] : reported_) beat.heaps.push_back(last.report);
-  add_shard_notes(beat);
+  add_notes(beat);
   return beat;
 }
 
-void Reporter::add_shard_notes(protocol::Heartbeat& beat) const {
+void Reporter::add_notes(protocol::Heartbeat& beat) const {
+  if (forwarded_) beat.fills.push_back(protocol::FillReport::forwarded());
   for (const auto& [heap, last] : reported_) {
     beat.fills.insert(beat.fills.end(), last.shard_notes.begin(), last.shard_notes.end());
   }

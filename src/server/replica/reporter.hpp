@@ -13,7 +13,8 @@ namespace farheap::server {
 
 class Reporter {
  public:
-  explicit Reporter(Holdings& holdings) : holdings_(holdings) {}
+  explicit Reporter(Holdings& holdings, bool forwarded = false)
+      : holdings_(holdings), forwarded_(forwarded) {}
 
   /// Lists the heaps that have changed since the last call. Send it on every open link.
   protocol::Heartbeat heartbeat(Instant now, FunctionRef<void()> between_heaps = [] {});
@@ -32,10 +33,11 @@ class Reporter {
   };
 
   protocol::Heartbeat totals() const;
-  void add_shard_notes(protocol::Heartbeat& beat) const;
+  void add_notes(protocol::Heartbeat& beat) const;
   void measure_load(Instant now);
 
   Holdings& holdings_;
+  const bool forwarded_;  // See `FillReport::forwarded`.
   std::map<protocol::HeapId, Reported> reported_;
   Instant load_reported_at_;
   Instant measured_at_;

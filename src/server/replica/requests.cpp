@@ -213,6 +213,7 @@ void Replica::serve(const Call& call, const protocol::Write& write) {
   protocol::Written written = writer_.apply(owner, write);
   for (std::size_t i = 0; i < write.sections.size(); ++i) {
     if (written.sections[i] == DataStatus::kBehind) want_record(owner.heap->id());
+    hand_over_record(call, written.sections[i]);
     if (write.sections[i].shard < owner.heap->shard_count()) {
       upkeep_.offer(owner.heap, write.sections[i].shard);
     }

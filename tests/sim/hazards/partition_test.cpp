@@ -21,6 +21,62 @@ class OneLinkCut : public Hazard, public ::testing::WithParamInterface<Cut> {
 INSTANTIATE_TEST_SUITE_P(EachWay, OneLinkCut,
                          ::testing::Values(Cut::kToServer, Cut::kFromServer, Cut::kBothWays));
 
+/// The owner hears nothing of a move, and then the only coordinator dies.
+class MissedMove : public Hazard {
+ protected:
+  void SetUp() override {
+    start({.servers = 3, .shards = 1});
+    sim.network.block(coordinator_address(0), owner->address());
+    hold_repairs();
+    leaver = holder(0, 0);
+    sim.drain(leaver, true);
+    ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 3; }));
+    world.run_for(100ms);
+  }
+
+  void let_the_others_meet() {
+    for (std::size_t from = 0; from < sim.servers.size(); ++from) {
+      for (std::size_t to = 0; to < sim.servers.size(); ++to) {
+        if (from == leaver || to == leaver) continue;
+        sim.network.unblock(server_address(from), server_address(to));
+      }
+    }
+    ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 2; }));
+    world.run_for(100ms);
+  }
+
+  void expect_saves_with_no_coordinator() {
+    sim.coordinators[0] = nullptr;
+    EXPECT_EQ(await(owner->write({{0, 100, false}}), 1s), Outcome::kOk);
+    read_all();
+  }
+
+  std::size_t leaver = 0;
+};
+
+TEST_F(MissedMove, ThatHasBegunStopsNoSave) { expect_saves_with_no_coordinator(); }
+
+TEST_F(MissedMove, ThatHasEndedStopsNoSave) {
+  let_the_others_meet();
+  ASSERT_FALSE(shard(0).ousted.empty());
+  expect_saves_with_no_coordinator();
+}
+
+TEST_F(MissedMove, LeavesNoCopyThatPassesForWholeOnceTheOwnerHasSaved) {
+  sim.network.reset_streams(coordinator_address(0));
+  let_the_others_meet();
+  ASSERT_EQ(await(owner->write({{0, 100, false}}), 1s), Outcome::kOk);
+  const std::array members{holder(0, 0), holder(0, 1)};
+  for (const std::size_t member : members) sim.servers[member] = nullptr;
+  crash_owner();
+  world.run_for(2s);
+  for (const std::size_t member : members) sim.start_server(member);
+  heal();
+  reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
 TEST_P(OneLinkCut, AServerThatOnlyTheClientCannotReachIsReplaced) {
   start({});
   cut(owner->address(), holder(0, 0));
