@@ -252,9 +252,14 @@ void Catalog::restore(const Settings& settings) {
     if (!settings.quotas.contains(tenant)) set_quota(tenant, std::nullopt);
   }
   for (const auto& [tenant, bytes] : settings.quotas) set_quota(tenant, bytes);
-  for (auto& [id, server] : roster_.servers()) {
-    set_draining(server, std::ranges::count(settings.drains, id) > 0);
+  for (const ServerId id : std::exchange(drains_, settings.drains)) {
+    if (std::ranges::count(drains_, id) == 0) enqueue(kDrainKey + hex_id(id), "");
   }
+  for (const ServerId id : drains_) {
+    const Server* server = roster_.find(id);
+    enqueue(kDrainKey + hex_id(id), server != nullptr ? server->about.address : "not heard");
+  }
+  for (auto& [id, server] : roster_.servers()) restore_draining(server);
 }
 
 void Catalog::restore_draining(Server& server) const {

@@ -20,6 +20,7 @@
 
 #include "coordinator/actions.hpp"
 #include "coordinator/roster.hpp"
+#include "coordinator/settings.hpp"
 
 namespace farheap::coordinator {
 
@@ -88,12 +89,6 @@ struct Heap {
   /// The first epoch from which no owner has been there to save anything. At most `next_epoch()`.
   Epoch ownerless_since() const;
   Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
-};
-
-/// What operators have set, which no server keeps.
-struct Settings {
-  std::map<std::string, std::uint64_t> quotas;
-  std::vector<ServerId> drains;
 };
 
 class Catalog {

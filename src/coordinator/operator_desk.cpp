@@ -252,9 +252,15 @@ class OperatorDesk::Call {
     answer_when_stored(describe(server));
   }
 
+  /// Until etcd has been checked, the servers' copy may yet replace its quotas and drains.
+  void wait_for_settings() {
+    if (!pool_.catalog_checked) wait_for(pool_.standstill);
+  }
+
   void drain_server() {
     Server& server = find_server();
     const bool draining = !arguments_.value("cancel", false);
+    wait_for_settings();
     if (draining) wait_for_every_name();
     if (draining && !server.assigned.draining && !pool_can_spare(pool_, server)) {
       throw Refusal(Verdict::kPoolFull,
@@ -289,6 +295,7 @@ class OperatorDesk::Call {
     if (!valid_name(tenant) || !(bytes.is_null() || bytes.is_number_unsigned())) {
       throw Refusal(Verdict::kInvalid, "a quota needs a tenant's name and a number of bytes");
     }
+    wait_for_settings();
     pool_.catalog.set_quota(
         tenant, bytes.is_null() ? std::nullopt : std::optional(bytes.get<std::uint64_t>()));
     desk_.allowances_.hurry();

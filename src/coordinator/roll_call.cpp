@@ -109,6 +109,7 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
                                        ? "etcd had gone back, and has caught up with the servers"
                                        : "etcd had gone back, and no server has all that it lost");
   if (!whole) skip_lost_epochs(pool);
+  if (const auto settings = Settings::of(heard_)) pool.catalog.restore(*settings);
 }
 
 bool RollCall::advance(Pool& pool) {
@@ -178,6 +179,7 @@ void RollCall::stored(Pool& pool) {
   } else if (step_ == Step::kStoringRoll) {
     offered_ = stored_;
     list_holders(pool.roster, offered_);
+    pool.catalog.settings().attach_to(offered_);
     step_ = Step::kWitnessing;
   } else {
     return;

@@ -21,7 +21,9 @@ struct Roll {
     kGeneration = 0,  // Rises with each term.
     kWitnesses = 2,   // This and the next have a bit for each of the first 64 servers.
     kFormerWitnesses = 4,
-    kDigest = 6,  // Of the records that etcd held at this number.
+    kDigest = 6,          // Of the records that etcd held at this number.
+    kSettingsBytes = 8,   // The size of the encoded quotas and drains.
+    kSettings = 1 << 16,  // Their first eight bytes. The even keys that follow have the rest.
   };
 
   std::uint64_t term = 0;              // Random for each leader.

@@ -98,6 +98,31 @@ TEST_F(LostStore, GetsItsQuotasAndDrainsBackFromTheLeader) {
   EXPECT_TRUE(status().servers.front().draining);
 }
 
+TEST_F(LostStore, GetsItsQuotasAndDrainsBackFromTheServers) {
+  start(4);
+  open("a", kMiB);
+  call("tenant.quota", {{"tenant", "lifted"}, {"bytes", kMiB}});
+  call("server.drain", {{"server", "server-2"}});
+  const testing::MemoryStore backup = store;
+  call("tenant.quota", {{"tenant", "lifted"}, {"bytes", nullptr}});
+  call("server.drain", {{"server", "server-2"}, {"cancel", true}});
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 500 * kMiB}});
+  call("server.drain", {{"server", "server-1"}});
+  for (const testing::MemoryStore& left : {backup, testing::MemoryStore{}}) {
+    store = left;
+    // The second start has only what the first wrote back.
+    for (int life = 0; life < 2; ++life) {
+      restart_coordinator(0);
+      run_for(5s);
+      const PoolStatus now = status();
+      ASSERT_EQ(now.tenants.size(), 1U);
+      EXPECT_EQ(now.tenants.front().quota_bytes, 500 * kMiB);
+      EXPECT_TRUE(now.servers[0].draining);
+      EXPECT_FALSE(now.servers[1].draining);
+    }
+  }
+}
+
 TEST(ServerMemoTest, KeepsOneListForEachPoolAndRefusesADamagedOne) {
   const auto folder = std::filesystem::temp_directory_path() / hex_id(random_id());
   const auto secret = transport::Credentials::generate_pool_secret();
