@@ -9,6 +9,7 @@
 #include <array>
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <memory>
 #include <span>
@@ -31,46 +32,76 @@ concept CopiedInOneRun = CopiedWhole<typename T::value_type> && requires(T& valu
   values.resize(0);
 } && std::is_default_constructible_v<typename T::value_type>;
 
+/// Calls `visit` with each part that lies within the value's own bytes.
+template <class T, class Visit>
+void for_each_inline_part(const T& value, const Visit& visit) {
+  if constexpr (kFormOf<T> == Form::kStruct) {
+    for_each_field(value, visit);
+  } else if constexpr (kFormOf<T> == Form::kTuple) {
+    std::apply([&](const auto&... elements) { (visit(elements), ...); }, value);
+  } else if constexpr (kFormOf<T> == Form::kOptional) {
+    if (value.has_value()) visit(*value);
+  } else if constexpr (kFormOf<T> == Form::kVariant) {
+    std::visit(visit, value);
+  } else if constexpr (kFormOf<T> == Form::kArray) {
+    for (const auto& element : value) visit(element);
+  }
+}
+
+/// The byte at this address, if a part that is stored as its own bytes lies there, or else zero.
+template <class T>
+char stored_byte_at(std::uintptr_t address, const T& value) {
+  char byte = 0;
+  for_each_inline_part(value, [&]<class Part>(const Part& part) {
+    const std::uintptr_t offset = address - reinterpret_cast<std::uintptr_t>(std::addressof(part));
+    if (offset >= sizeof(Part)) return;
+    if constexpr (!HasCodec<Part> && CopiedWhole<Part>) {
+      std::string bytes(reinterpret_cast<const char*>(std::addressof(part)), sizeof(Part));
+      clear_unused_bits<Part>(bytes);
+      byte = static_cast<char>(byte | bytes[offset]);
+    } else if constexpr (!HasCodec<Part>) {
+      byte = static_cast<char>(byte | stored_byte_at(address, part));
+    }
+  });
+  return byte;
+}
+
+/// An empty part takes a byte. It is that of the part whose address it shares in `whole`, which is
+/// the value or a collection's element, and otherwise zero. So equal values have equal bytes.
 class PartWriter {
  public:
   explicit PartWriter(std::string& out) : out_(out) {}
 
-  template <class T>
-  void put(const T& value) {
+  template <class T, class Whole>
+  void put(const T& value, const Whole& whole) {
     if constexpr (HasCodec<T>) {
       std::string bytes;
       encode_with_codec(value, bytes);
       put_count(bytes.size());
       out_.append(bytes);
+    } else if constexpr (CopiedWhole<T> && std::is_empty_v<T> && sizeof(T) == 1) {
+      out_.push_back(
+          stored_byte_at(reinterpret_cast<std::uintptr_t>(std::addressof(value)), whole));
     } else if constexpr (CopiedWhole<T>) {
       put_whole(std::addressof(value), 1);
     } else {
-      put_parts(value);
+      put_parts(value, whole);
     }
   }
 
-  template <class T>
-  void put_parts(const T& value) {
-    const auto put_one = [this](const auto& part) { this->put(part); };
-    if constexpr (kFormOf<T> == Form::kStruct) {
-      for_each_field(value, put_one);
-    } else if constexpr (kFormOf<T> == Form::kTuple) {
-      std::apply([&](const auto&... elements) { (put_one(elements), ...); }, value);
-    } else if constexpr (kFormOf<T> == Form::kOptional) {
-      put_count(value.has_value() ? 1 : 0);
-      if (value.has_value()) put(*value);
-    } else if constexpr (kFormOf<T> == Form::kVariant) {
-      put_count(value.index());
-      std::visit(put_one, value);
-    } else if constexpr (kFormOf<T> == Form::kArray) {
-      for (const auto& element : value) put(element);
-    } else {
+  template <class T, class Whole>
+  void put_parts(const T& value, const Whole& whole) {
+    if constexpr (kFormOf<T> == Form::kCollection) {
       put_count(value.size());
       if constexpr (CopiedInOneRun<T>) {
         put_whole(value.data(), value.size());
       } else {
-        for (const typename T::value_type& element : value) put(element);
+        for (const typename T::value_type& element : value) put(element, element);
       }
+    } else {
+      if constexpr (kFormOf<T> == Form::kOptional) put_count(value.has_value() ? 1 : 0);
+      if constexpr (kFormOf<T> == Form::kVariant) put_count(value.index());
+      for_each_inline_part(value, [&](const auto& part) { this->put(part, whole); });
     }
   }
 
@@ -228,7 +259,7 @@ struct FieldCodec : detail::PartByPart {
   static void encode(detail::PartByPart);
   static void encode(const T& value, std::string& out) {
     static_assert(detail::can_store_parts<T>(), "a part of this type needs a farheap::Codec");
-    detail::PartWriter(out).put_parts(value);
+    detail::PartWriter(out).put_parts(value, value);
   }
   static T decode(std::string_view bytes) {
     detail::PartReader reader(bytes, typeid(T));

@@ -165,9 +165,9 @@ consteval bool may_hold_far_pointers() {
   }
 }
 
-template <HasOwnCodec T>
+template <HasCodec T>
 consteval bool codec_hides_pointers() {
-  if constexpr (requires { requires Codec<T>::kShowsPointers; }) {
+  if constexpr (!HasOwnCodec<T> || requires { requires Codec<T>::kShowsPointers; }) {
     return false;
   } else {
     return may_hold_far_pointers<T>();
@@ -182,7 +182,7 @@ inline const bool kNotedCodec = note_codec(typeid(T), codec_hides_pointers<T>())
 /// Every use of a codec comes through here, so that `Heap::collect` knows of it.
 template <HasCodec T>
 void note_use_of_codec() {
-  if constexpr (HasOwnCodec<T>) (void)&kNotedCodec<T>;
+  (void)&kNotedCodec<T>;
 }
 
 template <class T>

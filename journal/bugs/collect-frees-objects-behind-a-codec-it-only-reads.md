@@ -14,7 +14,7 @@ refuses on any of the three. Roots of earlier releases are judged by their field
 **Test.** `HiddenPointersTest.ACodecCountsThoughTheProgramOnlyReadsThroughIt`,
 `HiddenPointersTest.TheHeapTellsOtherProgramsOfThem` and `OthersCodecsTest.*`.
 
-**Cost.** A program with such a codec reads one record for each at its first allocation. Some heaps that could
+**Cost.** A program with such a codec writes one record for each at its first allocation. Some heaps that could
 be collected safely are refused until the calling program vouches for the codec.
 
 **Tried and failed.** Nothing else.

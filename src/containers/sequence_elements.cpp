@@ -62,7 +62,11 @@ class ChunkedSequence::WritableRun {
     return change(view());
   }
   /// Marks the elements as changed.
-  char* data() { return (stage_ ? sequence_.stage_.data() : chunk_.bytes().data()) + offset_; }
+  char* data() {
+    if (!stage_) return chunk_.bytes().data() + offset_;
+    sequence_.stage_was_written_.store(true, std::memory_order_relaxed);
+    return sequence_.stage_.data() + offset_;
+  }
   bool is_staged() const { return stage_.owns_lock(); }
   /// For an element that is a chunk by itself.
   WritePin& chunk() { return chunk_; }

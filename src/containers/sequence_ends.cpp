@@ -101,9 +101,13 @@ std::unique_lock<Mutex> ChunkedSequence::lock_for_flush() {
 }
 
 ItemRange ChunkedSequence::take_snapshot() {
+  // A pop and a push leave the positions as they were, too.
+  const bool has_changed = stage_was_written_.exchange(false) || has_noted_removal_;
   if (!try_drain()) {
     const ItemRange staged{stored_end(), end()};
-    if (std::exchange(reported_lost_, staged) != staged) unwrap(space()).heap().note_lost_write();
+    if (std::exchange(reported_lost_, staged) != staged || has_changed) {
+      unwrap(space()).heap().note_lost_write();
+    }
   }
   has_noted_removal_ = false;
   return intact_since_snapshot_ = {begin(), std::max(begin(), stored_end())};

@@ -4,6 +4,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/pause_point.hpp"
 #include "containers/pinned_together.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 
@@ -11,7 +12,7 @@ namespace farheap::detail {
 
 void ChunkedSequence::swap_elements(Element a, Element b, Take moving) {
   require_outside_group();
-  if (std::less()(b.sequence, a.sequence)) std::swap(a, b);  // The order of their stages' locks.
+  if (std::less()(b.sequence, a.sequence)) std::swap(a, b);  // So that swaps seldom start over.
   const std::array pair{a, b};
   do {
     for (const auto& [sequence, position] : pair) sequence->prepare_to_swap(position);
@@ -55,6 +56,7 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take m
   }
   std::array<WritePin, 2> pins;
   containers::pin_together(chunks, pins);
+  pause_point("swap.pinned");
   const auto pin_of = [&](std::size_t i) -> WritePin& { return pins[pins[i].is_held() ? i : 0]; };
 
   std::array<std::unique_lock<Mutex>, 2> stages;
@@ -63,7 +65,14 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take m
     const auto& [sequence, position] = pair[i];
     const bool was_staged = chunks[i].space == nullptr;
     if (was_staged && stages[0].mutex() != &sequence->stage_mutex_) {
-      stages[i] = sequence->lock_stage();
+      stages[i] = std::unique_lock(sequence->stage_mutex_, std::try_to_lock);
+      if (!stages[i]) {
+        // Its holder may be an update whose callback reads what is held here.
+        stages = {};
+        pins = {};
+        sequence->lock_stage();
+        return false;
+      }
     }
     if (sequence->must_wait_to_write({position, position + 1})) return false;
     if (was_staged) {
@@ -71,6 +80,7 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take m
         return false;
       }
       bytes[i] = sequence->staged(position, packing);
+      sequence->stage_was_written_.store(true, std::memory_order_relaxed);
     } else {
       if (!sequence->is_stored(position)) return false;
       sequence->check_chunk(pin_of(i).exists(), pin_of(i).view());

@@ -34,22 +34,30 @@ struct BlockKey {
 };
 
 void require_sound_shard(const ObjectSpace& space, std::string_view key) {
-  if (!runtime::is_in_lost_shard(unwrap(space), key)) return;
-  throw DataLost(
-      "a sequence cannot be rearranged, because its elements or the copy that guards them would "
-      "lie in a shard that has lost every copy");
+  runtime::require_sound_shard(
+      unwrap(space), key,
+      "a sequence cannot be rearranged, because its elements or the copy that guards them");
+}
+
+// A new sequence finds these keys absent without asking, but no later owner could open it.
+ReadPin read_as_a_restart_would(const ObjectSpace& space, std::string_view key) {
+  if (unwrap(space).is_flushed()) {
+    runtime::require_sound_shard(unwrap(space), key,
+                                 "a sequence cannot be opened, because the record of a sort");
+  }
+  return space.read(key, Access::kOnce);
 }
 
 // A copy that is armed has a first block, so a record that is lost matters only if one exists.
 ReadPin read_undo_record(const ObjectSpace& space) {
   std::exception_ptr loss;
   try {
-    return space.read(UndoCopy::kRecordKey, Access::kOnce);
+    return read_as_a_restart_would(space, UndoCopy::kRecordKey);
   } catch (const DataLost&) {
     loss = std::current_exception();
   }
   for (const UndoCopy::Area area : {0, 1}) {
-    if (space.read(BlockKey(area, 0), Access::kOnce)) std::rethrow_exception(loss);
+    if (read_as_a_restart_would(space, BlockKey(area, 0))) std::rethrow_exception(loss);
   }
   return {};
 }
@@ -169,6 +177,8 @@ void UndoCopy::write_elements(std::uint64_t part, std::string_view bytes) {
 }
 
 void UndoCopy::put(Area area, std::string_view block) {
+  // Beside a lost record, a restart would take the block for a part of an armed copy.
+  if (unwrap(space_).is_flushed()) require_sound_shard(space_, kRecordKey);
   require_sound_shard(space_, BlockKey(area, blocks_in_[area]));
   const std::uint64_t number = blocks_in_[area]++;
   blocks_made_[area] = std::max(blocks_made_[area], number + 1);
@@ -245,6 +255,7 @@ void UndoCopy::erase_record() {
   pause_point("undo.erasing");
   space_.evict(kRecordKey);
   recorded_ = record_in_doubt_ = false;
+  was_saved_ = true;
 }
 
 // An erasure that waited behind the elements could take effect long after the call had failed.
@@ -302,6 +313,9 @@ void UndoCopy::finish() {
   for (const Area area : {0, 1}) {
     for (std::uint64_t& made = blocks_made_[area]; made != 0; --made) erase(area, {made - 1, made});
   }
+  // A first block that outlived a crash would pass for an armed copy, were the record's shard lost.
+  if (!std::exchange(was_saved_, false)) return;
+  for (const Area area : {0, 1}) space_.evict(BlockKey(area, 0));
 }
 
 }  // namespace farheap::detail

@@ -24,6 +24,11 @@ struct Reversed {
 struct Inherited {
   Ptr<int> pointer;
 };
+template <class Padding>
+struct Named {
+  Ptr<int> pointer;
+};
+using LongNamed = Named<std::make_index_sequence<300>>;
 
 }  // namespace farheap::testing::hidden_pointers
 
@@ -69,6 +74,14 @@ template <>
 struct farheap::Codec<farheap::testing::hidden_pointers::Inherited>
     : FieldCodec<testing::hidden_pointers::Inherited> {};
 
+template <>
+struct farheap::Codec<farheap::testing::hidden_pointers::LongNamed> {
+  using LongNamed = testing::hidden_pointers::LongNamed;
+
+  static void encode(const LongNamed& /*value*/, std::string& /*out*/) {}
+  static LongNamed decode(std::string_view /*bytes*/) { return {}; }
+};
+
 namespace farheap::testing::hidden_pointers {
 namespace {
 
@@ -107,6 +120,13 @@ std::string refusal_to_collect() {
 TEST_F(HiddenPointersTest, ACodecCountsThoughTheProgramOnlyReadsThroughIt) {
   Stored<OnlyRead>::load("");
   EXPECT_THAT(refusal_to_collect(), ::testing::HasSubstr("OnlyRead"));
+}
+
+TEST_F(HiddenPointersTest, ACodecsTypeMayHaveANameThatIsLongerThanAKey) {
+  Stored<LongNamed>::load("");
+  EXPECT_EQ(heap().make<int>(1).load(), 1);
+  close_heap();
+  EXPECT_THAT(refusal_to_collect(), ::testing::HasSubstr("Named"));
 }
 
 TEST_F(HiddenPointersTest, ACodecThatDerivesFromFieldCodecCountsIfItHasItsOwnEncode) {

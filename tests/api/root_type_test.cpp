@@ -112,6 +112,7 @@ class RootTypeTest : public SmallHeapTest {
     const MapOf<Order> typed(heap().root_space("orders", "HashMap<l[8],N4shop5OrderE[16]>"));
     for (std::int64_t id = 0; id < count; ++id) MapOf<Order>(typed).put(id, {id, id * 10});
     container(0).put("format", format);
+    container(0).erase("id-rest");
     ASSERT_EQ(container(0).count(), 2);
     close_heap();
   }
@@ -342,7 +343,7 @@ TEST_F(RootTypeTest, ACrashLeavesTheRootWhollyOldOrWhollyNew) {
     heap().remove_root("orders");
     close_heap();
     EXPECT_EQ(container(3).count(), 0) << "garbage";
-    EXPECT_EQ(container(0).count(), 2) << "layouts";
+    EXPECT_EQ(container(0).count(), 3) << "layouts, beside the format and the IDs' two records";
   }
 }
 

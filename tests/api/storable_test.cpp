@@ -253,7 +253,18 @@ TEST(StorableTest, OrdinaryTypesComeBackEqual) {
   expect_round_trip(PackedKey{'a', 9});
 }
 
-TEST(StorableTest, AnEmptyPartIsAlwaysAZero) {
+// Release 0.3 stored such keys in the same way, and they must still be found.
+TEST(StorableTest, AnEmptyPartTakesTheByteOfANumberThatSharesItsAddress) {
+  using namespace std::string_literals;
+  constexpr std::uint16_t kNumber = 0x0707;
+  EXPECT_EQ(bytes_of(std::tuple(kNumber, std::monostate())), "\7\7\7"s);
+  EXPECT_EQ(bytes_of(std::tuple(std::monostate(), kNumber)), "\7\7\7"s);
+  EXPECT_EQ(bytes_of(vector{std::tuple(std::pair(kNumber, "x"s), std::monostate())}),
+            "\1\7\7\1x\7"s);
+  EXPECT_EQ(bytes_of(std::tuple("x"s, std::monostate())), "\1x\0"s);
+}
+
+TEST(StorableTest, AnyOtherEmptyPartIsAZero) {
   using namespace std::string_literals;
   using Cell = std::variant<std::monostate, string>;
   Cell cell;

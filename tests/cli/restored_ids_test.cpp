@@ -3,6 +3,8 @@
 
 #include "cli/shell.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/heap/id_blocks.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -26,6 +28,34 @@ TEST_F(RestoredIds, APointerFromAnotherLifeOfTheHeapIsNotFound) {
     open_small_heap().destroy();
     ASSERT_EQ(farheap({"heap", "import", path}).status, 0);
   }
+}
+
+TEST_F(RestoredIds, ImportsAndOpeningsLeaveTicketsRoomForTheirSerialNumbers) {
+  Heap often_imported = open_small_heap("often imported");
+  const runtime::IdBlocks blocks(often_imported.root_space("settings", "settings"));
+  for (int import = 0; import < 1000; ++import) blocks.leap();
+  EXPECT_LT(blocks.take(0, true).end, detail::kFirstSerialBit);
+
+  const std::uint64_t first = heap().make<int>(0).id().number;
+  std::uint64_t last = first;
+  for (int opening = 0; opening < 5; ++opening) {
+    close_heap();
+    const std::uint64_t next = heap().make<int>(0).id().number;
+    EXPECT_GT(next, std::exchange(last, next));
+  }
+  EXPECT_LT(last - first, std::uint64_t{1} << 24);
+}
+
+TEST_F(RestoredIds, AnOwnerThatRunsOutTakesMoreWhichTheNextDoesNotIssue) {
+  runtime::Catalog& catalog = unwrap(heap().objects()).heap().catalog();
+  std::uint64_t last = catalog.new_id();
+  const std::uint64_t beyond_its_first = last + runtime::IdBlocks::kFewestIds + 1;
+  while (last < beyond_its_first) {
+    const std::uint64_t next = catalog.new_id();
+    ASSERT_GT(next, std::exchange(last, next));
+  }
+  close_heap();
+  EXPECT_GT(heap().make<int>(0).id().number, last);
 }
 
 }  // namespace

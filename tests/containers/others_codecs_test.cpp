@@ -57,12 +57,13 @@ TEST_F(OthersCodecsTest, ARootsLayoutSaysWhetherItsCodecsHidePointers) {
   EXPECT_TRUE(refuses_root("List<5Other>", with_pointer("codec 5Other 0 hides")));
   EXPECT_TRUE(refuses_root("List<5Other>", with_pointer("parts 5Other 0 hides")));
   EXPECT_FALSE(refuses_root("List<5Other>", with_pointer("codec 5Other 0 shows")));
-  EXPECT_FALSE(refuses_root("List<5Other>", with_pointer("parts 5Other 0 -")));
+  EXPECT_FALSE(refuses_root("List<5Other>", with_pointer("parts 5Other 0 shows")));
 }
 
 TEST_F(OthersCodecsTest, AnEarlierReleasesRootIsJudgedByItsFieldsOrByThisProgramsCodec) {
   type_tag<Vouched>();
   EXPECT_TRUE(refuses_root("List<5Other>", with_pointer("codec 5Other 0 -")));
+  EXPECT_TRUE(refuses_root("List<5Other>", with_pointer("parts 5Other 0 -")));
   EXPECT_FALSE(refuses_root("List<7Vouched>", with_pointer("codec 7Vouched 0 -")));
   EXPECT_FALSE(
       refuses_root("List<5Other>", "codec 5Other 0 - 1\nstruct 5Other 0 - 2:n:0\nint - 4 -\n"));

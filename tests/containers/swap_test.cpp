@@ -1,4 +1,5 @@
 // A swap of two elements happens whole or not at all.
+#include "base/pause_point.hpp"
 #include "farheap/list.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "farheap/vector.hpp"
@@ -99,6 +100,29 @@ TYPED_TEST(SwapTest, ChangesNothingIfThePoolIsFull) {
   this->expect_after_reopening(numbers);
 }
 
+using SwapBesideUpdateTest = SmallHeapTest;
+
+TEST_F(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
+  auto pushed = heap().root<Vector<int>>("pushed");
+  auto stored = heap().root<Vector<int>>("stored");
+  for (Vector<int> each : {pushed, stored}) each.append({5, 5});
+  heap().flush();
+  pushed[0] = 0;
+  stored[0] = 0;
+  pushed.push_back(1);
+  PauseGate holds_chunk("swap.pinned");
+  std::jthread swapper([&] { swap(pushed[2], stored[1]); });
+  holds_chunk.wait_until_reached();
+  pushed[2].update([&](int& number) {
+    holds_chunk.release();
+    stored[0] = 7;
+    ++number;
+  });
+  swapper.join();
+  EXPECT_EQ(pushed.at(2), 5);
+  EXPECT_EQ(stored.at(1), 2);
+}
+
 using LargeSwapTest = SmallHeapTest;
 
 // The second is fetched into the reserve for read misses, and has no room to move out of it.
@@ -111,6 +135,20 @@ TEST_F(LargeSwapTest, EndsThoughTheBudgetHasNoRoomForAThirdCopy) {
   close_heap();
   texts = heap().root<Vector<std::string>>("texts");
   EXPECT_TRUE(texts.at(0) == pattern(1, kBytes) && texts.at(1) == pattern(0, kBytes));
+}
+
+TEST_F(LargeSwapTest, AListsPopEndsThoughItsNodesDoNotFitTogether) {
+  constexpr std::size_t kBytes = kSmallBudgetBytes * 5 / 16;
+  auto texts = heap().root<List<std::string>>("texts");
+  for (int i = 0; i < 4; ++i) texts.push_back(pattern(i, kBytes));
+  heap().flush();
+  int popped = 0;
+  try {
+    while (texts.pop_front()) ++popped;
+  } catch (const BudgetExceeded&) {
+    EXPECT_TRUE(texts.front().load() == pattern(popped, kBytes));
+  }
+  EXPECT_EQ(texts.size(), 4 - popped);
 }
 
 }  // namespace

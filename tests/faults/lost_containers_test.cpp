@@ -45,6 +45,12 @@ TEST_F(LostContainers, AFlushSavesTheRestAndThrowsOnceIfTheChunkOfStagedElements
   EXPECT_THROW(own_heap().flush(), DataLost);
   own_heap().flush();
   for (const ObjectSpace& space : spaces) EXPECT_EQ(Longs(space).back(), 3);
+  for (const ObjectSpace& space : spaces) {
+    if (!is_lost(space, number_key(0))) continue;
+    Longs vector(space);
+    vector.back() = 4;
+    EXPECT_THROW(own_heap().flush(), DataLost) << "each later change is reported too";
+  }
 
   reopen();
   int whole = 0;

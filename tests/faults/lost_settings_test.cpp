@@ -42,6 +42,24 @@ class LostSettings : public LostShardsTest {
   Runtime runtime_{{.budget_bytes = 64 * kMiB}};
 };
 
+TEST_F(LostSettings, NewIdsKeepClearOfThoseOfManyOwnersOfAnEarlierRelease) {
+  constexpr std::uint64_t kOldOwners = 300;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    heap.make<int>(0);
+    settings_of(heap).put("id-block", number_key(kOldOwners));
+  }
+  lose_shards();
+  int lost_id_blocks = 0;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    const std::uint64_t id = heap.make<int>(1).id().number;
+    EXPECT_TRUE(id >> 32 > kOldOwners || static_cast<std::uint32_t>(id) >= 1U << 31) << id;
+    lost_id_blocks += is_lost(settings_of(heap), "id-block") ? 1 : 0;
+  }
+  EXPECT_GT(lost_id_blocks, 0);
+}
+
 TEST_F(LostSettings, AnImportedHeapKeepsItsPointersAndIssuesNewIds) {
   constexpr int kObjects = 20;
   std::vector<std::vector<ObjectId>> ids(kHeaps);

@@ -427,6 +427,8 @@ class ChunkedSequence final : public SharedState {
   std::unique_ptr<containers::ChunkLedger> ledger_;
   /// What was staged when a flush last said that its chunk is lost.
   ItemRange reported_lost_;
+  /// Since the last snapshot.
+  std::atomic<bool> stage_was_written_{false};
   /// Taken before the main lock. It guards `undo_`.
   Mutex rearranging_mutex_;
   std::atomic<const void*> rearranger_{nullptr};

@@ -231,7 +231,7 @@ Shape shape_of() {
     note_use_of_codec<T>();
     Shape shape{std::is_base_of_v<PartByPart, Codec<T>> ? kFieldCodec : kCodec, &typeid(T*), 0,
                 kStructureMaker<T>};
-    if constexpr (HasOwnCodec<T>) shape.details = codec_hides_pointers<T>() ? kHides : kShows;
+    shape.details = codec_hides_pointers<T>() ? kHides : kShows;
     return shape;
   } else {
     return structure_of<T, kInFlat || Flat<T>>();

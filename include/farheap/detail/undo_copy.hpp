@@ -117,6 +117,8 @@ class UndoCopy {
   bool recorded_ = false;
   /// The record's erasure has been sent, and may or may not have been saved.
   bool record_in_doubt_ = false;
+  /// Its record has come and gone, so its blocks are in the pool.
+  bool was_saved_ = false;
   bool streamed_;
   /// For each area: the blocks that its last writer made, and the most that any has made.
   std::array<std::uint64_t, 2> blocks_in_{};

@@ -6,6 +6,7 @@
 
 #include "containers/frame/row_scan.hpp"
 #include "farheap/codec.hpp"
+#include "runtime/heap/lost_keys.hpp"
 
 namespace farheap::frame {
 
@@ -135,10 +136,22 @@ void Appender::add(const Job& job) {
   });
 }
 
+// The new groups hold the old tail too, and every query would need them.
+void Appender::require_sound_shards() const {
+  const runtime::Space& space = unwrap(space_);
+  if (!space.is_flushed() || !space.heap().lost_shards().any()) return;
+  constexpr std::string_view kRefusal = "nothing was appended to the frame, since some of its rows";
+  for (std::uint64_t group = header_.stored.objects; group < writer_->stored().objects; ++group) {
+    runtime::require_sound_shard(space, header_.stored.key(group), kRefusal);
+    runtime::require_sound_shard(space, index_page_key(group / kPageGroups), kRefusal);
+  }
+}
+
 void Appender::commit() {
   agents::EncodedGroup last = writer_->finish();
   if (last.bytes.size() > kMaxChunkBytes) writer_->put(std::exchange(last, {}));
   if (writer_->stored().objects > header_.stored.objects) put_index_page();
+  require_sound_shards();
 
   Header header{.stored = writer_->stored(), .names = header_.names, .types = header_.types};
   const std::string tail = extend_tail(header, last);

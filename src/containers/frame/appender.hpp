@@ -35,6 +35,7 @@ class Appender {
   void erase_leftovers(std::uint64_t end);
   void before_put(const Extent& stored);
   void put_index_page();
+  void require_sound_shards() const;
 
   ObjectSpace space_;
   std::shared_ptr<AppendState> state_;

@@ -11,9 +11,10 @@ namespace {
 using runtime::Catalog;
 using runtime::RootType;
 
-Catalog::Migration for_catalog(const Migration& migration, bool is_object) {
+Catalog::Migration for_catalog(const runtime::OpenHeap& heap, const Migration& migration,
+                               bool is_object) {
   return {migration.root, migration.version, RootType::from_tag(migration.old_tag, is_object),
-          RootType::from_tag(migration.new_tag, is_object)};
+          RootType::from_tag(migration.new_tag, is_object), heap.losses()};
 }
 
 // A task must not yield while an exception is in flight, and `undo` may.
@@ -33,7 +34,7 @@ void run_or_undo(FunctionRef<void()> run, FunctionRef<void()> undo) {
 bool migrate_container(const ObjectSpace& objects, const Migration& migration,
                        FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill) {
   runtime::OpenHeap& heap = unwrap(objects).heap();
-  const Catalog::Migration step = for_catalog(migration, false);
+  const Catalog::Migration step = for_catalog(heap, migration, false);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, {});
   if (!old) return false;
   runtime::Space& successor = heap.catalog().make_successor(step.name);
@@ -50,7 +51,7 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void(ObjectId)> free_successor) {
   runtime::OpenHeap& heap = unwrap(objects).heap();
-  const Catalog::Migration step = for_catalog(migration, true);
+  const Catalog::Migration step = for_catalog(heap, migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
   if (!old) return false;
   const ObjectId successor = make_successor({heap.catalog().pointer_id(), *old});

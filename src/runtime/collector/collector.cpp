@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/unpaid_records.hpp"
@@ -52,11 +53,8 @@ void Collector::await_pass() {
 void Collector::record_program_codecs() {
   for (const std::string& type : codecs_that_hide_pointers()) {
     Space& codecs = heap_.space(kCodecsContainer, "");
-    try {
-      if (!codecs.unowned_handle().read(type)) put_first_unpaid(codecs, type);
-    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-      // A heap with a lost shard cannot be collected.
-    }
+    // A heap with a lost shard cannot be collected.
+    if (!is_in_lost_shard(codecs, type)) put_first_unpaid(codecs, type);
   }
 }
 

@@ -36,7 +36,6 @@ constexpr int kGroupFormat = 3;
 constexpr int kLatestFormat = 4;
 constexpr std::string_view kPointerIdKey = "pointer-id";
 constexpr std::uint32_t kEveryShard = UINT32_MAX;
-constexpr int kIdBlockBits = IdBlocks::kBlockBits;
 
 using Number = Stored<std::uint64_t>;
 
@@ -168,29 +167,31 @@ std::vector<std::string> Catalog::root_codecs_that_hide_pointers() {
   return types;
 }
 
+// The end is read first and written last, so it is never that of a later range than the ID's.
 std::uint64_t Catalog::new_ids(std::uint64_t count) {
-  constexpr std::uint64_t kInBlock = (std::uint64_t{1} << kIdBlockBits) - 1;
-  for (std::uint64_t id = next_id_;;) {
+  while (true) {
+    const std::uint64_t end = ids_end_;
+    std::uint64_t id = next_id_;
     const std::uint64_t first = (id + count - 1) & ~(count - 1);
-    const bool fits = (first & kInBlock) != 0;
-    if ((id & kInBlock) == 0) {
-      reserve_ids();
-      id = next_id_;
-    } else if (next_id_.compare_exchange_weak(id, fits ? first + count : first) && fits) {
+    if (first + count > end) {
+      reserve_ids(end);
+    } else if (next_id_.compare_exchange_weak(id, first + count)) {
       return first;
     }
   }
 }
 
-void Catalog::reserve_ids() {
+void Catalog::reserve_ids(std::uint64_t spent_end) {
   const auto lock = heap_.lock_in_line(ids_mutex_);
-  if (has_ids()) return;
+  if (ids_end_ != spent_end) return;
   collector_.record_program_codecs();
-  const std::uint64_t block = IdBlocks(settings_).take();
-  if (block == 1) raise_format(kUsualFormat);
+  const auto [begin, end] = IdBlocks(settings_).take(ids_taken_, pointer_id_ != heap_.id());
+  if (begin == IdBlocks::kFirstId) raise_format(kUsualFormat);
   heap_.save_queued();
-  first_own_id_ = std::min(first_own_id_.load(), block << kIdBlockBits);
-  next_id_ = (block << kIdBlockBits) + (pointer_id_ == heap_.id() ? 1 : IdBlocks::random_start());
+  ids_taken_ += end - begin;
+  first_own_id_ = std::min(first_own_id_.load(), begin);
+  next_id_ = begin;
+  ids_end_ = end;
 }
 
 ObjectId Catalog::new_object_id() {

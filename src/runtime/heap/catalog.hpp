@@ -76,7 +76,7 @@ class Catalog {
   std::uint64_t first_own_id() const { return first_own_id_; }
   const IdRuns& object_ids() const { return object_ids_; }
   /// Whether the next ID needs no round trip.
-  bool has_ids() const { return static_cast<std::uint32_t>(next_id_) != 0; }
+  bool has_ids() const { return next_id_ < ids_end_; }
   ObjectId new_object_id();
   ObjectId make_object(std::string_view bytes);
 
@@ -99,6 +99,8 @@ class Catalog {
     std::uint64_t version = 0;
     RootType from;
     RootType to;
+    /// `OpenHeap::losses()` before it began.
+    std::uint64_t losses = 0;
   };
   /// The root's ID, if it needs a successor. A root that does not exist is made from `initial`.
   std::optional<std::uint64_t> start_migration(const Migration& migration,
@@ -140,7 +142,7 @@ class Catalog {
   static Root decode_root(std::string_view record);
   /// `count` is a power of two, and the first ID is a multiple of it.
   std::uint64_t new_ids(std::uint64_t count);
-  void reserve_ids();
+  void reserve_ids(std::uint64_t spent_end);
   /// `unname` takes the name away from the container.
   void remove_container(std::string_view name, Space& space, FunctionRef<void()> unname);
   void mark_as_garbage(std::uint64_t container, std::string_view name);
@@ -173,6 +175,8 @@ class Catalog {
   std::atomic<int> format_{0};  // It changes under `format_mutex_`.
   bool format_is_lost_ = false;
   std::atomic<std::uint64_t> next_id_{0};
+  std::atomic<std::uint64_t> ids_end_{0};
+  std::uint64_t ids_taken_ = 0;  // `ids_mutex_` guards it.
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   IdRuns object_ids_;
 

@@ -68,6 +68,12 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
   layouts_.write(successor, {migration.version, migration.to.layouts});
   heap_.barrier().flush();
   pause_point("migrate.saved");
+  if (heap_.losses() != migration.losses) {
+    throw DataLost(fmt::format(
+        "root \"{}\" was not migrated, since a part of its successor may lie in a shard that has "
+        "lost every copy",
+        name));
+  }
 
   const NameLock lock = lock_name(name);
   const std::optional<Root> root = find_root(name);

@@ -6,8 +6,10 @@
 #include "base/random_id.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/detail/claims.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/spare_copies.hpp"
+#include "runtime/heap/unpaid_records.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -17,32 +19,74 @@ constexpr std::string_view kIdBlockKey = "id-block";
 constexpr std::uint64_t kLeadOfCopies = 256;
 // Leaps keep below the IDs that leave a ticket no room for its serial number.
 constexpr std::uint64_t kRoomyBlocks = detail::kFirstSerialBit >> IdBlocks::kBlockBits;
-constexpr std::uint64_t kRoomPerLeap = 32;
+constexpr std::uint64_t kRoomPerLeap = 512;
+constexpr std::string_view kRestKey = "id-rest";
+constexpr std::uint64_t kGrowth = 64;
+
+/// An import brings this record along, but may not go on where its original does.
+struct Rest {
+  protocol::HeapId heap = 0;
+  std::uint64_t first_id = 0;
+};
+
+std::uint64_t random_start() {
+  constexpr std::uint64_t kHalfBlock = std::uint64_t{1} << (IdBlocks::kBlockBits - 1);
+  return kHalfBlock + (random_id() % kHalfBlock);
+}
+
+SpareCopies spare_copies(const ObjectSpace& settings) {
+  return {unwrap(settings).heap(), kIdBlockKey, IdBlocks::kSpareCopies};
+}
 
 }  // namespace
 
 bool IdBlocks::any_taken() const { return static_cast<bool>(settings_.read(kIdBlockKey)); }
 
-std::uint64_t IdBlocks::take() const {
-  return advance([](std::uint64_t last) { return last + 1; });
+IdBlocks::Range IdBlocks::take(std::uint64_t has_taken, bool is_imported) const {
+  Space& settings = unwrap(settings_);
+  LastBlock block = read_last();
+  const std::optional<std::uint64_t> rest_begin = read_rest_of(block.number);
+  std::uint64_t begin = rest_begin.value_or(0);
+  const bool is_new_block = begin == 0;
+  if (is_new_block) {
+    ++block.number;
+    const bool may_be_shared = is_imported || block.has_lost_record;
+    begin = (block.number << kBlockBits) + (may_be_shared ? random_start() : 1);
+    write_last(block);
+  }
+  const std::uint64_t block_end = (block.number + 1) << kBlockBits;
+  if (!rest_begin) return {begin, block_end};
+  // Until the block is known to be taken, an earlier release could issue the rest of it.
+  if (is_new_block) settings.heap().save_queued();
+  const std::uint64_t last = (begin + (kGrowth * has_taken)) | (kFewestIds - 1);
+  const Rest rest{settings.heap().id(), std::min(last + 1, block_end)};
+  put_first_unpaid(settings, kRestKey, {reinterpret_cast<const char*>(&rest), sizeof rest});
+  return {begin, rest.first_id};
 }
 
 void IdBlocks::leap() const {
-  advance([](std::uint64_t last) {
-    const std::uint64_t room = kRoomyBlocks - std::min(last, kRoomyBlocks);
-    const std::uint64_t least = std::max(room / kRoomPerLeap, 2 * kLeadOfCopies);
-    return last + least + (random_id() % least);
-  });
+  LastBlock block = read_last();
+  const std::uint64_t room = kRoomyBlocks - std::min(block.number, kRoomyBlocks);
+  const std::uint64_t least = std::max<std::uint64_t>(room / kRoomPerLeap, 1);
+  block.number += least + (random_id() % least);
+  write_last(block);
 }
 
-std::uint64_t IdBlocks::random_start() {
-  constexpr std::uint64_t kHalfBlock = std::uint64_t{1} << (kBlockBits - 1);
-  return kHalfBlock + (random_id() % kHalfBlock);
+std::optional<std::uint64_t> IdBlocks::read_rest_of(std::uint64_t block) const try {
+  if (is_in_lost_shard(unwrap(settings_), kRestKey)) return std::nullopt;
+  if (block == 0) return 0;
+  const ReadPin record = settings_.read(kRestKey);
+  if (!record) return 0;
+  const auto [heap, first_id] = Stored<Rest>::load(record.bytes());
+  const bool is_current = heap == unwrap(settings_).heap().id() && first_id >> kBlockBits == block;
+  // A rest that starts at a block's edge is what is left of the block before.
+  return is_current && first_id != block << kBlockBits ? first_id : 0;
+} catch (const DataLost&) {
+  return std::nullopt;
 }
 
 // Copies that lead by more than usual were written while the record's shard was lost.
-std::uint64_t IdBlocks::advance(FunctionRef<std::uint64_t(std::uint64_t)> next) const {
-  const SpareCopies copies(unwrap(settings_).heap(), kIdBlockKey, kSpareCopies);
+IdBlocks::LastBlock IdBlocks::read_last() const {
   std::uint64_t recorded = 0;
   std::exception_ptr loss;
   try {
@@ -52,16 +96,18 @@ std::uint64_t IdBlocks::advance(FunctionRef<std::uint64_t(std::uint64_t)> next) 
     loss = std::current_exception();
   }
   const bool is_new = !loss && recorded == 0;
-  const std::uint64_t copied = is_new ? 0 : copies.read_largest().value_or(0);
+  const std::uint64_t copied = is_new ? 0 : spare_copies(settings_).read_largest().value_or(0);
   if (loss && copied == 0) std::rethrow_exception(loss);
-  const std::uint64_t block = next(loss || copied > recorded + kLeadOfCopies ? copied : recorded);
-  if (!loss) {
+  return {loss || copied > recorded + kLeadOfCopies ? copied : recorded, loss != nullptr};
+}
+
+void IdBlocks::write_last(LastBlock block) const {
+  if (!block.has_lost_record) {
     WritePin record = settings_.write(kIdBlockKey);
-    record.assign({reinterpret_cast<const char*>(&block), sizeof block});
+    record.assign({reinterpret_cast<const char*>(&block.number), sizeof block.number});
     record.save_first();
   }
-  copies.write(loss ? block : block + kLeadOfCopies);
-  return block;
+  spare_copies(settings_).write(block.number + (block.has_lost_record ? 0 : kLeadOfCopies));
 }
 
 }  // namespace farheap::runtime

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "farheap/object_space.hpp"
@@ -12,20 +13,34 @@ namespace farheap::runtime {
 class IdBlocks {
  public:
   static constexpr int kBlockBits = 32;
+  static constexpr std::uint64_t kFirstId = (std::uint64_t{1} << kBlockBits) + 1;
+  /// Every range ends at a multiple of this.
+  static constexpr std::uint64_t kFewestIds = std::uint64_t{1} << 20;
   static constexpr std::uint32_t kSpareCopies = 8;
 
   explicit IdBlocks(ObjectSpace settings) : settings_(std::move(settings)) {}
 
   bool any_taken() const;
-  /// The next block, whose record is saved before any later write. A heap's first is 1.
-  std::uint64_t take() const;
+  struct Range {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  };
+  /// Unused IDs, whose record is saved before any later write. An owner that `has_taken` many gets
+  /// more. A block that another may have used, after an import or a loss, starts at a random place.
+  Range take(std::uint64_t has_taken, bool is_imported) const;
   /// For an import: leaves the blocks that follow to the export's original and its other copies.
   void leap() const;
-  /// Where an owner of an imported heap starts in a block, far from where any other does.
-  static std::uint64_t random_start();
 
  private:
-  std::uint64_t advance(FunctionRef<std::uint64_t(std::uint64_t last)> next) const;
+  struct LastBlock {
+    std::uint64_t number = 0;
+    bool has_lost_record = false;
+  };
+
+  LastBlock read_last() const;
+  void write_last(LastBlock block) const;
+  /// Where the IDs that nobody has taken start in that block, or zero. Empty if the record is lost.
+  std::optional<std::uint64_t> read_rest_of(std::uint64_t block) const;
 
   ObjectSpace settings_;
 };

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
+#include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::runtime {
@@ -12,6 +14,13 @@ namespace farheap::runtime {
 inline bool is_in_lost_shard(const Space& space, std::string_view key) {
   const OpenHeap& heap = space.heap();
   return heap.lost_shards().any() && heap.lost_shards().contains(heap.shard_of(space.hash(key)));
+}
+
+/// For a write that is about to replace sound data. `refusal` says what cannot be done.
+inline void require_sound_shard(const Space& space, std::string_view key,
+                                std::string_view refusal) {
+  if (!is_in_lost_shard(space, key)) return;
+  throw DataLost(std::string(refusal) + " would lie in a shard that has lost every copy");
 }
 
 /// For a new object that may as well have another key.

@@ -17,13 +17,15 @@ class LostShards {
     if (lost_.empty()) lost_ = std::vector<std::atomic<bool>>(routes.shards.size());
     std::size_t count = 0;
     for (std::size_t shard = 0; shard < lost_.size(); ++shard) {
-      lost_[shard] = routes.shards[shard].lost;
+      if (!lost_[shard].exchange(routes.shards[shard].lost) && lost_[shard]) ++losses_;
       count += routes.shards[shard].lost ? 1 : 0;
     }
     count_ = count;
   }
 
   bool any() const { return count_.load(std::memory_order_relaxed) != 0; }
+  /// How often a shard has become lost.
+  std::uint64_t losses() const { return losses_; }
   bool contains(protocol::ShardIndex shard) const { return lost_[shard]; }
   /// Whether a new object's key can be chosen so that it lies in a sound shard, and has to be.
   bool leave_a_choice() const { return any() && count_ < lost_.size(); }
@@ -31,6 +33,7 @@ class LostShards {
  private:
   std::vector<std::atomic<bool>> lost_;
   std::atomic<std::size_t> count_{0};
+  std::atomic<std::uint64_t> losses_{0};
 };
 
 }  // namespace farheap::runtime

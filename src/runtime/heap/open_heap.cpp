@@ -310,7 +310,7 @@ Duration OpenHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
 void OpenHeap::flush() {
   const std::uint64_t told = told_losses_;
   barrier_.flush();
-  const std::uint64_t losses = session_->stats().runs_to_lost_shards + lost_writes_;
+  const std::uint64_t losses = lost_writes();
   if (losses == told) return;
   if (!ErrorsUnheard::on_this_thread()) told_losses_ = losses;
   throw DataLost(

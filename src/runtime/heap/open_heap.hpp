@@ -93,6 +93,10 @@ class OpenHeap final : public Job,
   void flush();
   /// A write that has returned cannot be saved, since what it changes is lost. A flush will say so.
   void note_lost_write() { ++lost_writes_; }
+  /// Those, and the runs of writes that have gone to lost shards.
+  std::uint64_t lost_writes() const { return session_->stats().runs_to_lost_shards + lost_writes_; }
+  /// While this stays the same, all that is written and flushed lies in sound shards.
+  std::uint64_t losses() const { return lost_writes() + lost_shards_.losses(); }
   /// Waits until everything in the outbox is saved.
   void save_queued();
   /// The same for what is there for one key's shard.

@@ -160,7 +160,8 @@ void Layout::judge_codecs(std::map<std::string, bool>& hides_pointers) const {
     if (type.kind != Kind::kCodec && type.kind != Kind::kFieldCodec) continue;
     if (!type.details.empty()) {
       hides_pointers[type.name] = type.details != detail::kShows;
-    } else if (type.kind == Kind::kCodec) {
+    } else {
+      // Release 0.3 did not say, nor whether a codec derived from `FieldCodec` had its own encode.
       hides_pointers.emplace(type.name, holds(row, may_be_pointer));
     }
   }

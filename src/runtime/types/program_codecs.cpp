@@ -1,9 +1,14 @@
 #include "runtime/types/program_codecs.hpp"
 
+#include <fmt/core.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <atomic>
 #include <mutex>
 #include <set>
 
+#include "farheap/object_space.hpp"
 #include "farheap/storable.hpp"
 
 namespace farheap::runtime {
@@ -23,6 +28,14 @@ ProgramCodecs& program_codecs() {
 
 constinit std::atomic<bool> any_codec_hides_pointers{false};
 
+std::string fit_for_a_key(std::string_view type) {
+  constexpr std::size_t kHashDigits = 32;
+  if (type.size() <= kMaxKeyBytes) return std::string(type);
+  const XXH128_hash_t hash = XXH3_128bits(type.data(), type.size());
+  return fmt::format("{}{:016x}{:016x}", type.substr(0, kMaxKeyBytes - kHashDigits), hash.high64,
+                     hash.low64);
+}
+
 }  // namespace
 
 bool program_hides_pointers() { return any_codec_hides_pointers; }
@@ -36,7 +49,8 @@ std::vector<std::string> codecs_that_hide_pointers() {
 bool program_shows_pointers_of(std::string_view type) {
   ProgramCodecs& codecs = program_codecs();
   const std::lock_guard lock(codecs.mutex);
-  return codecs.showing.contains(type) && !codecs.hiding.contains(type);
+  const std::string name = fit_for_a_key(type);
+  return codecs.showing.contains(name) && !codecs.hiding.contains(name);
 }
 
 }  // namespace farheap::runtime
@@ -44,7 +58,7 @@ bool program_shows_pointers_of(std::string_view type) {
 bool farheap::detail::note_codec(const std::type_info& type, bool hides_pointers) {
   runtime::ProgramCodecs& codecs = runtime::program_codecs();
   const std::lock_guard lock(codecs.mutex);
-  (hides_pointers ? codecs.hiding : codecs.showing).emplace(type.name());
+  (hides_pointers ? codecs.hiding : codecs.showing).insert(runtime::fit_for_a_key(type.name()));
   if (hides_pointers) runtime::any_codec_hides_pointers = true;
   return true;
 }

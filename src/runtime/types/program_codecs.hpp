@@ -1,5 +1,6 @@
 // The types that this program has a `Codec` of its own for, by mangled name. Each is noted when the
-// program or its shared object is loaded. Thread-safe.
+// program or its shared object is loaded. A name that is too long for a key ends in its hash.
+// Thread-safe.
 #pragma once
 
 #include <string>
