@@ -22,7 +22,7 @@ constexpr std::uint64_t kMostBytesPerStep = std::uint64_t{512} << 10;
 CacheRecount::CacheRecount(ObjectSpace space, const std::atomic<std::uint64_t>& last_ticket)
     : space_(std::move(space)),
       last_ticket_(last_ticket),
-      skipped_shards_(unwrap(space_).heap().shard_count()) {}
+      gaps_(unwrap(space_).heap().shard_count()) {}
 
 void CacheRecount::start(const Progress& progress) {
   const auto lock = lock_with_deadline(space_, mutex_);
@@ -31,14 +31,26 @@ void CacheRecount::start(const Progress& progress) {
   next_hash_ = progress.next_hash;
   last_ticket_before_ = progress.last_ticket_before;
   uncounted_bytes_ = progress.uncounted_bytes;
+  for (Gap& gap : gaps_) gap.exists = gap.is_corrupt = false;
+  gap_count_ = 0;
   running_ = true;
 }
 
+std::optional<protocol::ShardIndex> CacheRecount::returned_gap() const {
+  const runtime::LostShards& lost = unwrap(space_).heap().lost_shards();
+  for (protocol::ShardIndex shard = 0; shard < gaps_.size(); ++shard) {
+    if (gaps_[shard].exists && !gaps_[shard].is_corrupt && !lost.contains(shard)) return shard;
+  }
+  return std::nullopt;
+}
+
 bool CacheRecount::is_counted(std::string_view key, std::uint64_t ticket) const {
-  if (!running_ && !has_met_loss_) return true;
+  if (!running_ && gap_count_ == 0) return true;
   if (ticket > last_ticket_before_ && ticket <= last_ticket_) return true;
   const std::uint64_t hash = unwrap(space_).hash(key);
-  return (!running_ || hash < next_hash_) && !skipped_shards_[unwrap(space_).heap().shard_of(hash)];
+  if (running_ && hash >= next_hash_) return false;
+  const Gap& gap = gaps_[unwrap(space_).heap().shard_of(hash)];
+  return !gap.exists || hash < gap.first_hash;
 }
 
 void CacheRecount::note_gone(std::uint64_t charge) {
@@ -52,11 +64,11 @@ void CacheRecount::note_added(std::uint64_t bytes) {
 }
 
 bool CacheRecount::step(Count count, Other other) {
-  if (!running_) return false;
+  if (!has_work()) return false;
   const auto lock = lock_with_deadline(space_, mutex_);
-  if (!running_) return true;
-  if (!walk_) walk_.emplace(unwrap(space_), next_hash_);
-  if (rest_of_page_.empty() && walk_->has_more()) turn_page();
+  if (!has_work()) return true;
+  const bool is_first_round = running_;
+  if (rest_of_page_.empty()) is_first_round ? turn_page() : turn_page_of_gap();
   const std::size_t keys =
       std::clamp<std::size_t>(kMostBytesPerStep / usual_charge_, 1, kMostKeysPerStep);
   prefetch(rest_of_page_.first(std::min(2 * keys, rest_of_page_.size())));
@@ -66,16 +78,41 @@ bool CacheRecount::step(Count count, Other other) {
     pass(rest_of_page_.first(same), count, other);
     rest_of_page_ = rest_of_page_.subspan(same);
   }
-  if (rest_of_page_.empty() && !walk_->has_more()) {
+  if (is_first_round && rest_of_page_.empty() && !walk_->has_more()) {
     running_ = false;
     walk_.reset();
   }
   return true;
 }
 
-void CacheRecount::turn_page() try { rest_of_page_ = walk_->next_page(); } catch (const DataLost&) {
-  has_met_loss_ = true;
-  skipped_shards_[walk_->skip_shard()] = true;
+void CacheRecount::turn_page() try {
+  if (!walk_) walk_.emplace(unwrap(space_), next_hash_);
+  if (walk_->has_more()) rest_of_page_ = walk_->next_page();
+} catch (const DataLost&) {
+  Gap& gap = gaps_[walk_->shard()];
+  gap.first_hash = walk_->from_hash();
+  gap.exists = true;
+  ++gap_count_;
+  walk_->skip_shard();
+}
+
+void CacheRecount::turn_page_of_gap() try {
+  if (!walk_) {
+    const std::optional<protocol::ShardIndex> shard = returned_gap();
+    if (!shard) return;
+    gap_shard_ = *shard;
+    walk_.emplace(unwrap(space_), gap_shard_, gaps_[gap_shard_].first_hash);
+  }
+  if (walk_->shard() == gap_shard_) {
+    rest_of_page_ = walk_->next_page();
+    return;
+  }
+  walk_.reset();
+  gaps_[gap_shard_].exists = false;
+  --gap_count_;
+} catch (const DataLost&) {
+  walk_.reset();
+  gaps_[gap_shard_].is_corrupt = !unwrap(space_).heap().lost_shards().contains(gap_shard_);
 }
 
 void CacheRecount::prefetch(std::span<const Key> keys) const {
@@ -99,7 +136,7 @@ void CacheRecount::pass(std::span<const Key> same_hash, Count count, Other other
       if (!entry || is_counted(key.bytes, EntryHeader::of(entry.bytes()).ticket)) continue;
       entries.emplace_back(key.bytes, std::move(entry));
     } catch (const DataLost&) {
-      has_met_loss_ = true;
+      has_lost_entry_ = true;
     }
   }
   for (const auto& [key, entry] : entries) {
@@ -110,8 +147,11 @@ void CacheRecount::pass(std::span<const Key> same_hash, Count count, Other other
     usual_charge_ = (3 * usual_charge_ + charge) / 4;
   }
   const std::uint64_t hash = same_hash.front().hash;
-  if (hash == UINT64_MAX) running_ = false;
-  next_hash_ = hash + 1;
+  if (hash == UINT64_MAX) {
+    (running_ ? running_ : gaps_[gap_shard_].exists) = false;
+  } else {
+    (running_ ? next_hash_ : gaps_[gap_shard_].first_hash) = hash + 1;
+  }
 }
 
 }  // namespace farheap::containers

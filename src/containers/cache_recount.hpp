@@ -3,7 +3,8 @@
 // An entry is counted, which means that it is in the totals and has a record in the log, if it was
 // added since the crash or if the recount has passed its hash. The recount passes an entry while it
 // has it pinned, so whoever holds an entry's write pin gets a lasting answer from `is_counted`.
-// It steps over what is lost, which stays uncounted. Thread-safe.
+// It steps over what is lost. The rest of a lost shard is a *gap*, which is counted once that shard
+// has returned. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -43,7 +44,9 @@ class CacheRecount {
   Progress progress() const { return {next_hash_, last_ticket_before_, uncounted_bytes_}; }
 
   bool is_running() const { return running_; }
-  bool has_met_loss() const { return has_met_loss_; }
+  /// Whether it is running, or a gap may be ready to be counted.
+  bool has_work() const { return running_ || (gap_count_ != 0 && returned_gap()); }
+  bool has_met_loss() const { return gap_count_ != 0 || has_lost_entry_; }
   bool is_counted(std::string_view key, std::uint64_t ticket) const;
   std::uint64_t uncounted_bytes() const { return running_ ? uncounted_bytes_.load() : 0; }
   /// An entry that was not counted has been replaced or dropped.
@@ -53,13 +56,22 @@ class CacheRecount {
   /// capacity rests on a guess.
   void note_added(std::uint64_t bytes);
   bool is_behind() const { return running_ && bytes_due_ > 0; }
-  /// Passes some dozens of objects. Returns false if the recount had already ended.
+  /// Passes some dozens of objects. Returns false if it had no work.
   bool step(Count count, Other other);
 
  private:
   using Key = runtime::KeyWalk::Key;
 
+  struct Gap {
+    std::atomic<bool> exists{false};
+    std::atomic<std::uint64_t> first_hash{0};
+    /// Its shard is not lost, and yet cannot be listed.
+    std::atomic<bool> is_corrupt{false};
+  };
+
+  std::optional<protocol::ShardIndex> returned_gap() const;
   void turn_page();
+  void turn_page_of_gap();
   void prefetch(std::span<const Key> keys) const;
   void pass(std::span<const Key> same_hash, Count count, Other other);
 
@@ -70,12 +82,15 @@ class CacheRecount {
   std::atomic<std::uint64_t> next_hash_{0};
   std::atomic<std::uint64_t> uncounted_bytes_{0};
   std::atomic<std::int64_t> bytes_due_{0};
-  std::atomic<bool> has_met_loss_{false};
-  std::vector<std::atomic<bool>> skipped_shards_;
+  std::atomic<bool> has_lost_entry_{false};
+  std::vector<Gap> gaps_;
+  std::atomic<std::size_t> gap_count_{0};
 
   Mutex mutex_;
   std::optional<runtime::KeyWalk> walk_;
   std::span<const Key> rest_of_page_;
+  /// The gap that the walk is of, once the recount has stopped running.
+  protocol::ShardIndex gap_shard_ = 0;
   /// The mean so far, which sets how many are fetched ahead.
   std::uint64_t usual_charge_ = kMaxChunkBytes;
 };

@@ -8,7 +8,7 @@
 // that a walk is mostly a strided stream. The lock is taken before any pin.
 //
 // If a rebuild meets a lost node, what lies beyond is unknown. The elements before it can still be
-// read and overwritten.
+// read and overwritten. The rebuild is made again once a lost shard has returned.
 #include "farheap/detail/linked_nodes.hpp"
 
 #include <absl/cleanup/cleanup.h>
@@ -28,6 +28,7 @@
 #include "containers/deadlines.hpp"
 #include "containers/deposit.hpp"
 #include "containers/pinned_together.hpp"
+#include "containers/rebuild.hpp"
 #include "containers/strays.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/codec.hpp"
@@ -84,7 +85,9 @@ void require_element(Id id) {
 class Ring final : public LinkedNodes, public SharedState {
  public:
   explicit Ring(const ObjectSpace& space)
-      : SharedState(space), checkpoint_(unwrap(space).unowned_handle(), sizeof(ListSummary)) {}
+      : SharedState(space),
+        checkpoint_(unwrap(space).unowned_handle(), sizeof(ListSummary)),
+        rebuild_(unwrap(space).unowned_handle(), checkpoint_, [this] { follow_links(); }) {}
 
   void recover() {
     checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
@@ -92,7 +95,7 @@ class Ring final : public LinkedNodes, public SharedState {
       if (state == Checkpoint::State::kNew) {
         space().put(bytes_of(kEnd), bytes_of(Links{}));
       } else if (state == Checkpoint::State::kStale || has_strays()) {
-        rebuild();
+        return rebuild_.run();
       }
       size_ = summary_.size;
     });
@@ -247,7 +250,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
   void require_whole() const {
-    if (!has_gap_) return;
+    if (rebuild_.is_complete()) return;
     throw DataLost("a list has lost an element, and with it the links to all that follow");
   }
   // The two are the end and the summary.
@@ -329,16 +332,9 @@ class Ring final : public LinkedNodes, public SharedState {
     return links.next;
   }
 
-  void rebuild() {
-    const Checkpoint::Change change(checkpoint_);
-    try {
-      follow_links();
-    } catch (const DataLost&) {
-      has_gap_ = true;
-      checkpoint_.give_up();
-    }
-  }
+  // Nothing is inserted or erased before this has succeeded.
   void follow_links() {
+    const Checkpoint::Change change(checkpoint_);
     if (!space().read(bytes_of(kEnd))) space().put(bytes_of(kEnd), bytes_of(Links{}));
     summary_ = {};
     absl::flat_hash_map<Id, std::uint64_t> reached;  // A bit for each ID.
@@ -356,13 +352,14 @@ class Ring final : public LinkedNodes, public SharedState {
       const Id stored = Stored<Id>::load(key);
       return (reached[stored / 64] >> (stored % 64) & 1) != 0;
     });
+    size_ = summary_.size;
   }
 
   const std::uint64_t owner_ = containers::new_owner_id();
   Checkpoint checkpoint_;
   Mutex mutex_;
   ListSummary summary_;
-  bool has_gap_ = false;
+  mutable containers::Rebuild rebuild_;
   std::atomic<std::uint64_t> size_{0};
   SpinLock cursors_lock_;
   std::vector<Cursor*> cursors_;

@@ -116,7 +116,7 @@ void SecondChance::before_flush() {
 
 // Returns false if there was nothing left to count.
 bool SecondChance::recount_some() {
-  if (!recount_.is_running()) return false;
+  if (!recount_.has_work()) return false;
   const Checkpoint::Change change(checkpoint_);
   const auto count = [&](std::string_view key, std::string_view entry) {
     ++entries_;
@@ -152,14 +152,21 @@ bool SecondChance::may_count_erased() const {
 }
 
 bool SecondChance::has_met_loss() const {
-  return has_lost_victims_ || has_erased_unread_ || recount_.has_met_loss() || log_.losses() != 0;
+  return has_lost_victims_ || has_erased_unread_ || recount_.has_met_loss() || line_losses() != 0;
+}
+
+// Once no shard is lost, they are entries that lack a record.
+void SecondChance::recall_lost_victims() {
+  if (!has_lost_victims_ || unwrap(space_).heap().lost_shards().any()) return;
+  ++victim_recalls_;
+  has_lost_victims_ = false;
 }
 
 // The walk finds only what is saved.
 void SecondChance::start_relisting() {
   if (!line_has_gap()) return;
   const auto lock = lock_with_deadline(space_, relisting_mutex_);
-  const std::uint64_t losses = log_.losses();
+  const std::uint64_t losses = line_losses();
   if (mended_losses_ == losses) return;
   const std::uint64_t last_ticket = last_ticket_;
   unwrap(space_).save_all();
@@ -410,11 +417,12 @@ void SecondChance::drop_cut_off() {
 void SecondChance::sweep_whole_line() {
   recount_all();
   const Checkpoint::Change change(checkpoint_);
+  recall_lost_victims();
   std::uint64_t failed = 0;
   std::uint64_t losses = 0;
   do {
     failed = failed_sweeps_;
-    losses = log_.losses();
+    losses = line_losses();
     start_relisting();
     while (relist_some()) {
     }
@@ -422,7 +430,7 @@ void SecondChance::sweep_whole_line() {
     const std::uint64_t end = log_.end_serial();
     while (sweep(Sweep::kNothingElse, end) != Swept::kNoRecord) make_room_in_log_unless_full();
     log_.wait_for_popped();
-  } while (failed != failed_sweeps_ || losses != log_.losses());
+  } while (failed != failed_sweeps_ || losses != line_losses());
 }
 
 // Judges the oldest record.

@@ -88,7 +88,9 @@ class SecondChance {
   void recount_all();
   void require_full_count() const;
   bool may_count_erased() const;
-  bool line_has_gap() const { return mended_losses_ != log_.losses(); }
+  std::uint64_t line_losses() const { return log_.losses() + victim_recalls_; }
+  bool line_has_gap() const { return mended_losses_ != line_losses(); }
+  void recall_lost_victims();
   void start_relisting();
   bool relist_some();
   bool has_met_loss() const;
@@ -126,6 +128,7 @@ class SecondChance {
   Mutex relisting_mutex_;
   std::atomic<std::uint64_t> mended_losses_{0};
   std::atomic<bool> has_lost_victims_{false};
+  std::atomic<std::uint64_t> victim_recalls_{0};
   std::atomic<bool> has_erased_unread_{false};
   std::vector<std::atomic<bool>> shards_with_unread_;
   /// What the totals held when a loss had left nothing to drop. It no longer takes up capacity.

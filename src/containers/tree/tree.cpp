@@ -11,12 +11,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <atomic>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/pause_point.hpp"
 #include "containers/checkpoint.hpp"
+#include "containers/rebuild.hpp"
 #include "containers/tree/descent.hpp"
 #include "containers/tree/entry_count.hpp"
 #include "containers/tree/leaf_walk.hpp"
@@ -68,6 +69,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
         shape_(shape),
         checkpoint_(unwrap(space).unowned_handle(), sizeof(TreeSummary)),
         size_(unwrap(space).drop_gate()),
+        recount_(unwrap(space).unowned_handle(), checkpoint_, [this] { recount(); }),
         was_rootless_(lacks_root(space)) {
     // The rest of a clear that a crash cut short.
     if (was_rootless_ && can_drop() && !unwrap(space).is_wholly_resident() &&
@@ -80,7 +82,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
       if (was_rootless_) return;
       if (state == Checkpoint::State::kExact) size_.add(Stored<TreeSummary>::load(summary).size);
-      if (state == Checkpoint::State::kStale) recount();
+      if (state == Checkpoint::State::kStale) recount_.run();
     });
   }
   void before_flush() override {
@@ -89,7 +91,9 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   std::uint64_t size() const override {
     require_open();
-    if (size_is_lost_) throw DataLost("an ordered map cannot be counted, since a part is lost");
+    if (!recount_.is_complete()) {
+      throw DataLost("an ordered map cannot be counted, since a part is lost");
+    }
     const std::int64_t size =
         unwrap(space()).change_gate().read_between_changes([this] { return size_.get(); });
     return static_cast<std::uint64_t>(std::max<std::int64_t>(size, 0));
@@ -110,6 +114,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   }
 
   bool edit(std::string_view key, Decide decide) override {
+    recount_.give_way();
     while (true) {
       Outcome outcome;
       const bool has_leaf = change_leaf(TreePlace::at(key), [&](PinnedLeaf& leaf) {
@@ -321,7 +326,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
       pause_point("tree.root_erased");
       nodes.drop();
     });
-    size_is_lost_ = false;
+    recount_.call_off();
     versions_.note_change_of_any();
     return true;
   }
@@ -369,13 +374,17 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     return detail::atomically(unwrap(space()).heap(), body);
   }
 
-  // A scan is quicker, but it needs every shard, and a walk only those that the map is in.
-  void recount() try {
-    const bool can_scan = !unwrap(space()).heap().lost_shards().any();
-    size_.add(can_scan ? count_by_scan() : count_by_walk());
-  } catch (const DataLost&) {
-    size_is_lost_ = true;
-    checkpoint_.give_up();
+  // A scan is quicker, but it needs every shard, and a map that is not yet in use.
+  void recount() {
+    runtime::OpenHeap& heap = unwrap(space()).heap();
+    if (!std::exchange(was_counted_, true) && !heap.lost_shards().any()) {
+      return size_.add(count_by_scan());
+    }
+    for (runtime::Patience patience = heap.patience(Clock::now());;) {
+      if (size_.try_set([this] { return count_by_walk(); })) return;
+      patience.look(Clock::now());
+      if (patience.is_spent()) throw Unavailable("an ordered map changes too fast to be counted");
+    }
   }
 
   std::int64_t count_by_walk() const {
@@ -398,7 +407,8 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   const TreeShape shape_;
   alignas(kCacheLineBytes) Checkpoint checkpoint_;
   EntryCount size_;
-  std::atomic<bool> size_is_lost_{false};
+  mutable Rebuild recount_;
+  bool was_counted_ = false;
   const bool was_rootless_;
   mutable LeafVersions versions_;
 };

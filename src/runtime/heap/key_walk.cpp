@@ -9,11 +9,11 @@ namespace farheap::runtime {
 
 // Each shard holds one range of hashes, and their order is that of the shards.
 KeyWalk::KeyWalk(Space& space, std::uint64_t from_hash)
+    : KeyWalk(space, space.heap().shard_of(from_hash), from_hash) {}
+
+KeyWalk::KeyWalk(Space& space, protocol::ShardIndex shard, std::uint64_t from_hash)
     : space_(space),
-      request_{.container = space.id(),
-               .shard = space.heap().shard_of(from_hash),
-               .from_hash = from_hash,
-               .keys_only = true} {
+      request_{.container = space.id(), .shard = shard, .from_hash = from_hash, .keys_only = true} {
   ask();
 }
 
@@ -23,12 +23,6 @@ void KeyWalk::go_on_from(std::optional<std::uint64_t> next_hash) {
   request_.from_hash = next_hash.value_or(0);
   if (!next_hash) ++request_.shard;
   request_.shard < space_.heap().shard_count() ? ask() : asked_.reset();
-}
-
-protocol::ShardIndex KeyWalk::skip_shard() {
-  const protocol::ShardIndex skipped = request_.shard;
-  go_on_from(std::nullopt);
-  return skipped;
 }
 
 std::span<const KeyWalk::Key> KeyWalk::next_page() {

@@ -26,13 +26,16 @@ class KeyWalk {
 
   /// Asks for the first page.
   KeyWalk(Space& space, std::uint64_t from_hash);
+  KeyWalk(Space& space, protocol::ShardIndex shard, std::uint64_t from_hash);
 
   bool has_more() const { return asked_.has_value(); }
   /// The next keys, which may be none, and last until the next call. Keys with one hash share a
   /// page. If it throws, it may be called again.
   std::span<const Key> next_page();
-  /// Leaves out the rest of the shard that the next page is in, and returns which that is.
-  protocol::ShardIndex skip_shard();
+  /// Where the next page is. The hash is zero at the start of any shard.
+  protocol::ShardIndex shard() const { return request_.shard; }
+  std::uint64_t from_hash() const { return request_.from_hash; }
+  void skip_shard() { go_on_from(std::nullopt); }
 
  private:
   void ask();
