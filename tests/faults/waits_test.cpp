@@ -6,6 +6,7 @@
 #include "farheap/ordered_map.hpp"
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::faults::waits {
@@ -127,6 +128,28 @@ TEST_F(Waits, ACountPassesAFlushThatWaitsForAGuardOnAnotherMap) {
     EXPECT_EQ(counted.size(), 20'000);
     EXPECT_THAT([&] { guarded.size(); }, blames_a_guard);
   }).get();
+}
+
+// An exit under a guard flushes in this way.
+TEST_F(Waits, WritesAreSavedAroundAGuardThatAnEarlierFlushWaitsFor) {
+  start(2);
+  open_with_roots({"guarded", "later"});
+  Counts guarded = heap().root<Counts>("guarded");
+  Counts later = heap().root<Counts>("later");
+  auto pushed = heap().root<Vector<int>>("pushed");
+  guarded.put(1, 2);
+  auto guard = guarded.find_for_write(1);
+  *guard = 3;
+  std::async(std::launch::async, [&] { EXPECT_THROW(heap().flush(), Unavailable); }).get();
+  later.put(1, 4);
+  pushed.push_back(5);
+  unwrap(later.space()).heap().barrier().flush_unguarded(60s);
+
+  Heap next = open_heap({.take_over = true});
+  EXPECT_EQ(next.root<Counts>("later").get(1), 4);
+  EXPECT_EQ(next.root<Vector<int>>("pushed").size(), 1);
+  guard.reset();
+  EXPECT_THROW(heap().flush(), Fenced);
 }
 
 class AStoppedProgram : public Waits, public ::testing::WithParamInterface<std::string> {};

@@ -46,7 +46,7 @@ Barrier::Barrier(Host& host, Store& store, const void* group, Outbox& outbox,
 std::shared_ptr<Barrier::Round> Barrier::request() {
   const std::lock_guard lock(lock_);
   for (const auto& round : rounds_) {
-    if (round->only == nullptr) return round;
+    if (round->only == nullptr && !round->skips_guarded) return round;
   }
   enqueue_locked(std::make_shared<Round>(listed_));
   return rounds_.back();
@@ -106,6 +106,16 @@ void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
   const std::shared_ptr<Round> round = request();
   wait({.ready = [&] { return round->done || waiting_for_guard_ || give_up(); },
         .deadline = deadline});
+  if (!round->done && !give_up() && Clock::now() < deadline) {
+    // The round that waits may be an earlier one, which has not seen the latest writes.
+    const auto unguarded = std::make_shared<Round>(listed_);
+    unguarded->skips_guarded = true;
+    {
+      const std::lock_guard lock(lock_);
+      enqueue_locked(unguarded);
+    }
+    wait({.ready = [&] { return unguarded->done || give_up(); }, .deadline = deadline});
+  }
   const Ticket ticket = outbox_.seal();
   wait({.ready = [&] { return outbox_.is_saved(ticket) || give_up(); }, .deadline = deadline});
 }
@@ -132,7 +142,11 @@ void Barrier::run_rounds() {
 
 void Barrier::run(Round& round) {
   try {
-    round.only != nullptr ? pass_over_dirty(round.only, round.unsaved) : save_heap(round.unsaved);
+    if (round.only != nullptr) {
+      pass_over_dirty(round.only, round.unsaved);
+    } else {
+      round.skips_guarded ? save_unguarded(round.unsaved) : save_heap(round.unsaved);
+    }
   } catch (...) {
     round.error = std::current_exception();
   }
@@ -177,6 +191,15 @@ void Barrier::save_heap(ObjectList& unsaved) {
   });
   plain_writes_.finish_barrier();
   copied_at_last_barrier_ = outbox_.copied_bytes();
+}
+
+void Barrier::save_unguarded(ObjectList& unsaved) {
+  host_.flush_attachments();
+  pass_over_dirty(nullptr, unsaved);
+  while (!unsaved.empty()) {
+    wait_for_room();
+    try_save_listed(unsaved.pop(), State::kDirty);
+  }
 }
 
 void Barrier::release(std::deque<ObjectList>& erasures) {
@@ -292,7 +315,7 @@ void Barrier::wait_for(FunctionRef<bool()> ready) {
   if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
 }
 
-// The guard may last long, so passes for single containers go ahead meanwhile.
+// The guard may last long, so rounds that wait for none go ahead meanwhile.
 void Barrier::wait_for_guard(FunctionRef<bool()> try_save) {
   outbox_.seal();
   if (!is_in_own_task()) {
@@ -306,15 +329,16 @@ void Barrier::wait_for_guard(FunctionRef<bool()> try_save) {
   const absl::Cleanup done_waiting = [this] { waiting_for_guard_ = false; };
   while (true) {
     std::shared_ptr<Round> other;
-    wait_for([&] { return other || try_save() || (other = take_container_round()); });
+    wait_for([&] { return other || try_save() || (other = take_round_that_may_pass()); });
     if (!other) return;
     run(*other);
   }
 }
 
-std::shared_ptr<Barrier::Round> Barrier::take_container_round() {
+std::shared_ptr<Barrier::Round> Barrier::take_round_that_may_pass() {
   const std::lock_guard lock(lock_);
-  const auto found = std::ranges::find_if(rounds_, [](const auto& round) { return round->only; });
+  const auto found = std::ranges::find_if(
+      rounds_, [](const auto& round) { return round->only != nullptr || round->skips_guarded; });
   if (found == rounds_.end()) return nullptr;
   std::shared_ptr<Round> round = std::move(*found);
   rounds_.erase(found);

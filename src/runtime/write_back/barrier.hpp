@@ -88,6 +88,8 @@ class Barrier {
     /// Null for the whole heap. Otherwise the round is only a pass, which leaves some `unsaved`.
     SavedContainer* only = nullptr;
     ObjectList unsaved;
+    /// It saves only what no guard holds, so it too may go ahead of a round that waits for one.
+    bool skips_guarded = false;
     std::atomic<bool> done{false};
     std::exception_ptr error;
   };
@@ -113,7 +115,8 @@ class Barrier {
   bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);
   void wait_for_guard(FunctionRef<bool()> try_save);
-  std::shared_ptr<Round> take_container_round();
+  std::shared_ptr<Round> take_round_that_may_pass();
+  void save_unguarded(ObjectList& unsaved);
   /// Call it while handling `Unavailable`.
   [[noreturn]] void rethrow_after_guard_wait();
   void wait_for_room();
