@@ -12,6 +12,8 @@ export share no record, so chance keeps them apart: while both are young, a stal
 
 **Test.** `RestoredIds.APointerFromAnotherLifeOfTheHeapIsNotFound`.
 
+**Since then.** [The leap was made smaller](often-restored-heap-frees-live-objects.md), and the odds are about n in 2³⁸.
+
 **Cost.** Each import uses up to a sixteenth of the blocks that are left below 2⁴⁸.
 
 **Tried and failed.** A leap through all 64 bits would give far better odds, but IDs from 2⁴⁸ up leave an owning field's ticket no room for its serial number.
