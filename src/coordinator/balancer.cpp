@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "coordinator/repair.hpp"
+#include "coordinator/repair_room.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -127,6 +128,9 @@ void Balancer::make_room_for_repair() {
     if (fullness(*source) > PoolFullness::kLeastCrowded && source->assigned.outgoing_bytes == 0)
       unload(*source, true);
   }
+  const std::size_t staying = ranked_.size();
+  leave_out_unsteady();
+  if (ranked_.size() == staying) clear_room_for_a_repair(pool_);
 }
 
 bool Balancer::relieve(Server& server) {

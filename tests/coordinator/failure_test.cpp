@@ -299,6 +299,30 @@ TEST_F(Failure, ALostShardsOldCopiesAreGivenUpOnlyWhenItHasNoRoomForTombstones) 
   EXPECT_TRUE(shard().ousted.empty());
 }
 
+TEST_F(Failure, RoomIsGatheredForAShardThatFitsOnNoServer) {
+  policy.shard_count = 1;
+  policy.rebalance = false;
+  start(0);
+  for (int i = 0; i < 4; ++i) add_server("", 256 * kMiB);
+  run_for(1s);
+  // Only server 3 has 60 MiB free, and it has the other copies. No move would even anything out.
+  std::multimap<std::set<ServerId>, std::uint64_t> mebibytes{
+      {{1, 3}, 60}, {{1, 3}, 60}, {{2, 3}, 14}, {{3, 4}, 14}, {{2, 4}, 94}, {{2, 4}, 95}};
+  ShardSizes placed;
+  for (int number = 0; !mebibytes.empty() && number < 500; ++number) {
+    const HeapId made = open(std::to_string(number));
+    const auto wanted = mebibytes.extract(members(made));
+    if (!wanted.empty()) placed[made] = wanted.mapped() * kMiB;
+  }
+  ASSERT_TRUE(mebibytes.empty());
+  sizes = placed;
+  run_for(1s);
+  kill(1);
+  run_for(10s);
+  const auto is_stranded = [&](const auto& each) { return members(each.first).contains(1); };
+  EXPECT_EQ(std::ranges::count_if(placed, is_stranded), 0);
+}
+
 TEST_F(Failure, OnlyShardsWithBothCopiesGoneAreLostAndTheyNeverBecomeComplete) {
   start(4);
   heap = open("a", kMiB);
