@@ -11,7 +11,8 @@ class Error : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The pool, or the tenant's quota, has no room for this allocation. Nothing was changed.
+/// The pool, or the tenant's quota, has no room for this allocation. Nothing was changed, though a
+/// call that is documented to go step by step keeps its earlier steps.
 class PoolFull : public Error {
  public:
   using Error::Error;

@@ -65,7 +65,8 @@ class HashMap {
   /// A reference with the interface of a `Ptr`, including `is_local()` and `evict()`.
   Ref<V> ref(Key key) const { return Ref<V>(space_, KeyBytes(key)); }
 
-  /// Inserts or overwrites. It needs no round trip, unless values have owning fields.
+  /// Inserts or overwrites. It needs no round trip while the heap has prepaid credit, unless
+  /// values have owning fields.
   void put(Key key, Value value, Access access = Access::kNormal) {
     if constexpr (kValuesOwn) {
       WritePin pin = space_.write(KeyBytes(key), access);

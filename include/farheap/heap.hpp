@@ -38,7 +38,8 @@ struct HeapOptions {
   bool create = true;
   /// Whether to fence an owner that still answers, or throw `HeapInUse`.
   bool take_over = false;
-  /// How long a call waits for the pool before it throws `Unavailable`.
+  /// How long a call waits for the pool before it throws `Unavailable`. A call that waits for
+  /// saves, such as a large flush, counts from the last one that the pool confirmed.
   std::chrono::milliseconds timeout = std::chrono::seconds(30);
   std::optional<Runtime> runtime;
 };
@@ -136,9 +137,10 @@ class Heap {
     return detail::atomically(owned(), body);
   }
 
-  /// Returns when every write that ended before the call is on two servers. Other threads keep
-  /// running. Throws `UsageError` if the caller holds a write guard. If an owned object could not
-  /// be freed in the background, it saves everything and then throws `Error`, once.
+  /// Returns when every write that ended before the call is on two servers, except those to
+  /// temporaries. Other threads keep running. Throws `UsageError` if the caller holds a write
+  /// guard. If an owned object could not be freed in the background, it saves everything and then
+  /// throws `Error`, once.
   void flush();
   /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
   void close();

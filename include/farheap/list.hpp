@@ -1,8 +1,9 @@
 // A far doubly linked list. Each element is a far object of its own.
 //
-// A handle is cheap to copy, and every call is thread-safe and atomic. An iterator holds no pin,
-// and stays valid until its own element is erased, after which using it throws `NotFound`. Elements
-// cannot move within the list. For work at the ends alone, `Queue` is much faster.
+// A handle is cheap to copy, and thread-safe, and a call on one element is atomic. An iterator
+// holds no pin, and stays valid until its own element is erased, after which using it throws
+// `NotFound`. Elements cannot move within the list. For work at the ends alone, `Queue` is much
+// faster.
 #pragma once
 
 #include <cstdint>

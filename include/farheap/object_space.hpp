@@ -2,9 +2,9 @@
 // be too.
 //
 // A handle is cheap to copy and thread-safe. Calls throw `UsageError` if it is empty or its heap
-// has closed, `Fenced` after a takeover, and `Forked` in a child process. Any call that reaches the
-// pool may throw `Unavailable` or `DataLost`, and any call that adds bytes may throw `PoolFull` or
-// `BudgetExceeded`. In a task, a call that waits yields.
+// has closed, `Fenced` once it has heard of a takeover, and `Forked` in a child process. Any call
+// that reaches the pool may throw `Unavailable` or `DataLost`, and any call that adds bytes may
+// throw `PoolFull` or `BudgetExceeded`. In a task, a call that waits yields.
 #pragma once
 
 #include <cstddef>
