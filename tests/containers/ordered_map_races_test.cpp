@@ -164,6 +164,35 @@ const VictimRole kClearer("ordered-map-clearer", [](Progress& progress, std::uin
   map.clear();
 });
 
+// Within one batch, what is saved first goes out before the journal of its groups.
+TEST_F(OrderedMapRaceTest, AClearGoesInALaterBatchThanTheGroupsBeforeIt) {
+  Numbers map = filled(heap());
+  const Ptr<int> other = heap().make<int>(0);
+  runtime::OpenHeap& open = unwrap(map.space()).heap();
+  open.catalog().allow_latest_records();
+  heap().flush();
+  PauseGate closes_no_batch("outbox.send");
+  heap().make<int>(1);
+  open.outbox().seal();
+  closes_no_batch.wait_until_reached();
+  heap().atomically([&](Group& group) { group.erase(map, 7), group.store(other, 7); });
+  const runtime::Ticket of_group = open.outbox().open_ticket();
+  const PauseAction check("tree.root_erased",
+                          [&] { EXPECT_NE(open.outbox().open_ticket(), of_group); });
+  map.clear();
+  closes_no_batch.release();
+}
+
+TEST_F(OrderedMapRaceTest, EvictingAKeyAfterAClearWaitsUntilThatIsSaved) {
+  Numbers map = filled(heap());
+  heap().flush();
+  PauseGate unsent("outbox.send");
+  map.clear();
+  auto evicted = std::async(std::launch::async, [&] { map.evict(1); });
+  EXPECT_EQ(evicted.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  unsent.release();
+}
+
 const VictimRole kRefiller("ordered-map-refiller", [](Progress& progress, std::uint64_t) {
   Heap heap = open_small_heap();
   Numbers map = filled(heap);

@@ -200,7 +200,12 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     return local;
   }
   void evict(std::string_view key) const override {
-    with_leaf_id(key, [&](NodeId id) { space().evict(bytes_of(id)); });
+    bool has_leaf = false;
+    with_leaf_id(key, [&](NodeId id) {
+      has_leaf = true;
+      space().evict(bytes_of(id));
+    });
+    if (!has_leaf) space().evict(bytes_of(kRootNode));  // A `clear` may have yet to be saved.
   }
 
  private:
@@ -321,10 +326,12 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     // After a crash, release 0.3 would count the leaves that the drop has not reached.
     if (nodes.is_flushed()) nodes.heap().catalog().allow_latest_records();
     checkpoint_.drop_with([&] {
-      root.erase();
-      nodes.save_first(root);
-      pause_point("tree.root_erased");
-      nodes.drop();
+      nodes.drop([&] {
+        root.erase();
+        nodes.heap().outbox().seal();  // Or it would overtake the journal of earlier groups.
+        nodes.save_first(root);
+        pause_point("tree.root_erased");
+      });
     });
     recount_.call_off();
     versions_.note_change_of_any();

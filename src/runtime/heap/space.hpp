@@ -116,7 +116,8 @@ class Space final : public SavedContainer {
   /// the servers and to eviction. The next barrier covers it.
   void clear_for_good();
   /// As `clear`, but always with a drop, which needs `HeapSession::can_drop`.
-  void drop();
+  /// `first` runs just before, once no group is making its changes here.
+  void drop(FunctionRef<void()> first = [] {});
   const DropGate& drop_gate() const { return drop_gate_; }
   ChangeGate& change_gate() { return change_gate_; }
   /// Whether this is the key's entry, or a stale one that it had before a drop.

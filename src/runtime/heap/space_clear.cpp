@@ -107,8 +107,9 @@ void Space::erase_unsaved() {
 
 // The space is wholly resident afterwards, so no read goes to the pool until an object has left.
 // That takes a saved copy, and the outbox sends none until the drop is saved.
-void Space::drop() {
+void Space::drop(FunctionRef<void()> first) {
   const ChangeGate::Closed closed(change_gate_);
+  first();
   const SpaceIndex fresh = store_.add_space(*this, &heap_, seed_);
   if (is_open()) store_.evicted.start(store_.record_of(fresh));
   counters_.forget_objects_of(fresh);
