@@ -1,4 +1,6 @@
 // etcd goes back, and the coordinators restart, while those that know most are silent. Hazard 11.
+#include <gmock/gmock.h>
+
 #include <ranges>
 
 #include "coordinator/witnesses.hpp"
@@ -137,7 +139,11 @@ TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
   ASSERT_LT(sim.record().epoch, lost);
   ASSERT_TRUE(eventually([&] { return sim.record().epoch > lost; }));
   put(0);
-  EXPECT_EQ(owner->record(), sim.record());
+  // The move goes on, so the store's next record may still be on its way to the owner.
+  EXPECT_GT(owner->record().epoch, lost);
+  EXPECT_THAT(protocol::lineage_of(sim.record(), owner->record()),
+              ::testing::AnyOf(protocol::Lineage::kSame, protocol::Lineage::kDescendant));
+  EXPECT_TRUE(eventually([&] { return owner->record() == sim.record(); }));
   heal();
   sim.start_coordinator(first);
   audit(sim);
