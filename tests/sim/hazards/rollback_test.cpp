@@ -137,10 +137,16 @@ TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
   sim.restore_etcd(backup);
   const protocol::Epoch lost = owner->record().epoch;
   ASSERT_LT(sim.record().epoch, lost);
+  std::vector<protocol::HeapRecord> stored;
+  sim.network.after_each_frame([&] {
+    if (stored.empty() || stored.back() != sim.record()) stored.push_back(sim.record());
+  });
   ASSERT_TRUE(eventually([&] { return sim.record().epoch > lost; }));
   put(0);
+  sim.network.after_each_frame({});
   // The move goes on, so the store's next record may still be on its way to the owner.
   EXPECT_GT(owner->record().epoch, lost);
+  EXPECT_THAT(stored, ::testing::Contains(owner->record()));
   EXPECT_THAT(protocol::lineage_of(sim.record(), owner->record()),
               ::testing::AnyOf(protocol::Lineage::kSame, protocol::Lineage::kDescendant));
   EXPECT_TRUE(eventually([&] { return owner->record() == sim.record(); }));
