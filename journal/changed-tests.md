@@ -1,0 +1,35 @@
+# Changed tests
+
+An independent, model-run review compared the changed tests, checkers and simulator at `9e17912` with 0.3.0, by reading them and without running them.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| Simulator: `asleep()`, used by the audit and `Credit.AnIdleHeapHoldsLittleAndACrashedOneNone` | "No timer" became "the next timer is the heartbeat". | **Looser.** It sees only the earliest timer. A stray one every 300 ms hides behind the heartbeat for part of each second, and the audit needs only one such moment in 25 s. Requiring it throughout several heartbeats would restore the check. |
+| Simulator: the excuse for `DataLost` | One excuse for the whole heap became one for each shard in doubt, and every record is checked for a last copy given up. | **Stricter in reach, looser in its trigger.** Other shards are no longer excused. But the excuse no longer needs two deaths and an order that admits a dead server, and `was_in_doubt` keeps it after the doubt ends. A lasting loss then fails the audit, but a passing false `DataLost` does not. |
+| Simulator: `can_restore`, the menu of faults | Rejecting firewalls are a new fault, and etcd never goes back after one. | **Looser in coverage.** About half of the seeds can reject, and those lose every later restore. No check changed. |
+| `ExitUnderGuardTest` (added since 0.3.0) | Under ASan, the leak check runs before the heap opens, which turns off the one at exit. | **Looser.** It checks no leak in any of the ten cases, though the reason given covers only an exit from a task. The checks of data and status are the same. |
+| `SwapBesideUpdateTest.HoldsNothingWhileItWaitsForANewestElement` (added since 0.3.0) | If the update has not begun within 2 s, the swap may go first. | **Looser.** Nothing confirms that a background flush was the cause, so a swap that always holds the element passes without reaching the case. A deadlock in the first order still fails it. |
+| `WrongSecret.InAProgramIsDeniedThoughACoordinatorIsDown` (added since 0.3.0) | The timeout rose from 2 s to 5 s. | **Looser in time only.** It still requires `AccessDenied`. |
+| Simulator: `Rollback.OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice` | The owner's record need not equal the store's at once. It must be past the lost epoch, be one that the store held, be of the same lineage, and catch up. | As strict about epochs. It allows only a newer record that is on its way. |
+| `Fencing.ReachesAnOldOwnerThatHearsOnlyTheServers` | The new owner takes over, after the coordinator restarts. | As strict. The restarted leader has no link to wait on, so only servers can fence the old owner in time. A plain open is now refused, which `IdleOwner.KeepsItsHeapWhileOnlyTheServersCanHearIt` checks. |
+| Simulator: `frames_received()` | Answers to heartbeats are not counted. | As strict for every other frame. It matches the request's ID, and a real report of a full server still counts. |
+| Simulator: `release` | It replaces `is_old`, and adds 0.3. | As strict. 0.2 hangs up on the same messages, and its replies with a record now carry no message. |
+| Simulator: `can_lose` | Servers may die during a move, and several before the heap exists. Released copies do not count. | Stricter: more deaths are tried. |
+| Simulator: the audit | It waits for a displaced whole copy to be used again, and stops early only while a doubt remains. | Stricter, apart from `asleep()` and the excuse above. |
+| Probes in the simulator and `ModelPool` | A refusal by a server that had joined is reported as its end. Restarted model coordinators recall their servers, and model servers erase released copies. | As strict. They follow the protocol, and no assertion changed. |
+| `Bound.LongRequestsAreRefusedWhileThereIsNoMemoryForThem` | 6 MiB more is taken before the call that must be refused. | As strict. The call now needs about 11 MiB, which fits in the 15 MiB that were free. With 9 MiB it is refused only if its result is charged. |
+| `StoredGroupTest`, the agents' fuzzer | `feed_stored` is granted any memory, and must return true. | Stricter by that assertion. |
+| `farheap-chaos`: the leak check in `inspection.cpp` | An empty heap may also hold its settings' spare copies: 1,280 B, and 164 B a shard if imported. | As strict. That is their exact footprint with eight or more shards (the default is 64), and the 1 KiB of slack is the same. |
+| `LayoutTest.TheTextIsFixed` | A codec's row says `hides` in place of `-`. | As strict. The match is exact, and `OthersCodecsTest` reads the old form. |
+| `RootTypeTest`: `store_as_released`, `ACrashLeavesTheRootWhollyOldOrWhollyNew` | The first erases the new `id-rest` record, and the second counts 3 records in place of 2. | As strict. Both counts are exact, so a leaked layout still fails. |
+| `OrderedMapModelTest.AgreesWithStdMap` | `clear()` must leave 0 objects in place of 2. | Stricter. |
+| `TestOwner::ask` | It skips one unasked message with ID 0 that holds a heap's record. | As strict. The real reply is checked as before, and any other stray message throws. |
+| `Etcd::apply` | It sleeps 50 ms between tries, and takes their number. | As strict. Existing callers keep five tries, and only a new test's set-up asks for more. |
+| The `DirtyStorm` benchmark test | It runs the default 4,096 tasks in place of 1,024. | Stricter. |
+| `tests/upgrade/run` | It also upgrades from 0.3.0. | Stricter. |
+| `Table` tests, `GcmProviderTest`, `OtherOwner`, `fault_owner`, the frame tests' build | They follow a new field, a new name, an optional takeover and a new plug-in. | As strict. No assertion changed. |
+| `CallPairsTest` (added since 0.3.0) | Its machinery moved to `call_pairs.hpp`. | As strict. The pairs, delays, duration, search and leak check are the same. |
+| `SwapTest` (added since 0.3.0) | It has two servers in place of three. | As strict. Every shard is now full. |
+| `ExportFile.NeverTakesThePlaceOfAClosedStandardStream` (added since 0.3.0) | It pauses the coordinator in place of the servers. | As strict. Descriptor 2 must be `/dev/null`, and the file must import. |
+| `LastCopy.OutlastsTheRejectionOfItsReplacementsToo` (added since 0.3.0) | Four members are rejected one by one with repairs held, and its writes are not awaited. | As strict about last copies: the same reads and audit follow. |
+| `OthersCodecsTest`, `LostSettings`, `SequenceRaceTest` (added since 0.3.0) | Old `parts` rows must be refused, `make` may not report a loss, and mutable ends are read too. | Stricter. |
