@@ -19,3 +19,6 @@ decode to, up to a whole part.
 
 **Tried and failed:** Holding the constant once was not enough: the program was still killed, by one
 batch.
+
+**Still open:** Those changes were not enough. On a busy machine the script showed the bug in ten runs of ten, and in eight of
+nine just after them. What else takes the memory is not known. `tests/known_bugs/top-k-on-long-text-outgrows-budget` is expected to fail.
