@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "coordinator/spans.hpp"
 #include "protocol/released_copy.hpp"
@@ -171,17 +172,33 @@ void KeptCopies::drop_covered_spans() {
 }
 
 // Members keep every tombstone for as long as the record names a copy that could bring back what
-// they erased. Once they have no room for more, no write would ever be saved again.
+// they erased. Once they have no room for more, erasures wait. A forgotten server may still have
+// the last copy, so only an operator who has been told of that ends the wait.
 void KeptCopies::give_up_for_good() {
   const auto is_out_of_room = [&](const Member& member) {
     const protocol::FillReport* report = report_from(member.server, 0);
     return report != nullptr && report->state == protocol::FillState::kStalled &&
            is_current(member.server);
   };
-  const auto may_return = [&](ServerId id) { return !server(id).given_up(); };
   if (!shard_.lost || shard_.ousted.empty() ||
-      std::ranges::none_of(shard_.members, is_out_of_room) ||
-      covered(shard_, may_return, heap_.next_epoch())) {
+      std::ranges::none_of(shard_.members, is_out_of_room)) {
+    return;
+  }
+  const auto may_return = [&](ServerId id) {
+    return !server(id).dead() && !server(id).written_off;
+  };
+  if (covered(shard_, may_return, heap_.next_epoch())) {
+    for (const OustedCopy& copy : shard_.ousted) {
+      Server& holder = pool_.roster.at(copy.server);
+      if (holder.up() || !may_return(copy.server) ||
+          std::exchange(holder.holds_up_erasures, true)) {
+        continue;
+      }
+      pool_.actions.events.push_back(fmt::format(
+          "erasures in lost shard {} of heap {} wait for server {}, which may have its last copy: "
+          "bring it back, or forget it again to give that up for good",
+          index_, hex_id(heap_.id()), hex_id(copy.server)));
+    }
     return;
   }
   pool_.actions.events.push_back(

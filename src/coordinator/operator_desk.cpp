@@ -286,6 +286,7 @@ class OperatorDesk::Call {
     }
     pool_.roster.declare_gone(server, "an operator said so");
     server.forgotten = true;
+    server.written_off = server.holds_up_erasures;
     answer({{"id", hex_id(server.id())}});
   }
 

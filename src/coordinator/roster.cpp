@@ -110,7 +110,7 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   server.latest = std::move(heartbeat);
   if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;
-  server.forgotten = server.outlived = false;
+  server.forgotten = server.holds_up_erasures = server.written_off = server.outlived = false;
   if (server.ended_at && now - *server.ended_at >= kSteadyFor) server.ended_at.reset();
   server.heard_at = now;
   server.silence = {};

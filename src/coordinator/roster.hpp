@@ -74,6 +74,9 @@ struct Server {
   bool superseded = false;  // A later server has its address.
   bool outlived = false;    // And that one has been heard since, so its join was no late one.
   bool forgotten = false;   // An operator has given up what it holds.
+  /// A lost shard's erasures have since waited for its return, and it was then forgotten again.
+  bool holds_up_erasures = false;
+  bool written_off = false;
   std::optional<Instant> ended_at;  // Its host has shown that the process is no more.
   Instant joined_at;
   Instant heard_at;

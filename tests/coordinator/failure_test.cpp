@@ -299,6 +299,37 @@ TEST_F(Failure, ALostShardsOldCopiesAreGivenUpOnlyWhenItHasNoRoomForTombstones) 
   EXPECT_TRUE(shard().ousted.empty());
 }
 
+TEST_F(Failure, ALostShardWithNoRoomForTombstonesKeepsAForgottenServersCopy) {
+  start_one_shard(6);
+  server(first).state = server(second).state = State::kPaused;
+  run_for(60s);
+  for (const ServerId id : {first, second}) call("server.forget", {{"server", hex_id(id)}});
+  run_for(1s);
+  server(shard().members[0].server).has_room_for_tombstones = false;
+  run_for(60s);
+  server(second).state = State::kRunning;
+  run_for(5s);
+  EXPECT_FALSE(shard().lost);
+}
+
+TEST_F(Failure, ForgettingServersAgainWhileErasuresWaitForThemGivesUpTheirCopies) {
+  start_one_shard(6);
+  server(first).state = server(second).state = State::kPaused;
+  run_for(60s);
+  for (const ServerId id : {first, second, first, second}) {
+    call("server.forget", {{"server", hex_id(id)}});
+  }
+  run_for(1s);
+  server(shard().members[0].server).has_room_for_tombstones = false;
+  run_for(1s);
+  call("server.forget", {{"server", hex_id(first)}});
+  run_for(1s);
+  EXPECT_FALSE(shard().ousted.empty());
+  call("server.forget", {{"server", hex_id(second)}});
+  run_for(1s);
+  EXPECT_TRUE(shard().ousted.empty());
+}
+
 TEST_F(Failure, RoomIsGatheredForAShardThatFitsOnNoServer) {
   policy.shard_count = 1;
   policy.rebalance = false;
