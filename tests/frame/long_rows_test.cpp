@@ -40,6 +40,19 @@ const VictimRole kCappedQueries("capped-queries", [](Progress& progress, std::ui
   progress.flushed = 1;
 });
 
+constexpr std::uint64_t kWantedRows = 12'000;
+
+/// Under a cap of 64 MiB, with as many threads as a large machine would give.
+const VictimRole kCappedTopK("capped-top-k", [](Progress& progress, std::uint64_t /*unused*/) {
+  const bench::MemoryCap cap(64 * kMiB);
+  cap.enter();
+  Heap heap = Heap::open("test");
+  const FrameView frame = heap.root<DataFrame>("documents").with_options({.threads = 32});
+  const std::vector<SortKey> keys = {descending("text")};
+  progress.started = frame.top_k(kWantedRows, keys).size() + frame.sort(keys).head(1).size();
+  progress.flushed = 1;
+});
+
 class LongRowsTest : public SmallHeapTest {
  protected:
   cluster::ClusterOptions pool_options() const override {
@@ -136,6 +149,27 @@ TEST_F(LongRowsTest, GoThroughCsv) {
 TEST_F(LongRowsTest, OfTwoMebibytesAreAnsweredUnderACapOf64) {
   if (bench::kSanitized) GTEST_SKIP() << "a sanitizer's own memory would be measured";
   EXPECT_EQ(answers_under_the_cap(2 * kMiB), 3);
+}
+
+TEST_F(LongRowsTest, AmongManyShortOnesAreRankedUnderACapOf64) {
+  if (bench::kSanitized) GTEST_SKIP() << "a sanitizer's own memory would be measured";
+  {
+    Heap heap = open_with_budget(64 * kMiB);
+    auto frame = heap.root<DataFrame>("documents", kDocuments);
+    for (int part = 0; part < 20; ++part) {
+      const bool is_long = part >= 18;
+      Batch rows(kDocuments);
+      for (int row = 0; row < (is_long ? 20'000 : 400'000); ++row) {
+        rows.columns[0].push_int(row % 100);
+        rows.columns[1].push_text(std::string(is_long ? 4000 : 0, "abc"[row % 3]));
+      }
+      frame.append(rows);
+    }
+  }
+  Victim victim(kCappedTopK, 0);
+  EXPECT_EQ(
+      victim.kill_when([](const Progress& progress) { return progress.flushed != 0; }).started,
+      kWantedRows + 1);
 }
 
 TEST_F(LongRowsTest, OfFourMebibytesAreAnsweredOrNamedUnderACapOf64) {

@@ -37,6 +37,13 @@ Job job_on(const View& view, Source source) {
   return job;
 }
 
+/// All the text that a frame holds, and zero for any other source.
+std::uint64_t text_bytes_of(const Source& source) {
+  if (source.layout.shape != agents::Shape::kRowGroups) return 0;
+  const std::uint64_t cell_bytes = source.extent.rows * agents::kCellBytes * source.schema.size();
+  return source.extent.decoded_bytes - std::min(source.extent.decoded_bytes, cell_bytes);
+}
+
 /// What to allow for one row of the job's output. It is zero if that has no text.
 std::size_t output_row_bytes(const Job& job) {
   const auto is_text = [&](agents::Register reg) {
@@ -72,12 +79,14 @@ void limit_threads(Resources& resources, std::size_t row_bytes, std::size_t stor
 }
 
 /// Each thread has an evaluator, and a few batches of what that gives.
-void make_room_for_evaluators(Job& job) {
-  if (job.is_plain()) return;
+void make_room_for_threads(Job& job) {
   const agents::PlanCost cost(job.plan);
-  const std::size_t evaluator_bytes = cost.evaluator_bytes(job.part_size());
-  const std::size_t thread_bytes =
-      2 * evaluator_bytes + kPassingCopies * cost.computed_text_bytes(job.part_size());
+  const agents::BlockSize part = job.part_size();
+  const std::size_t evaluator_bytes = job.is_plain() ? 0 : cost.evaluator_bytes(part);
+  const std::size_t loaded_bytes =
+      job.gives_text() ? std::min<std::size_t>(text_bytes_of(job.source), part.text_bytes) : 0;
+  const std::size_t thread_bytes = 2 * evaluator_bytes + kWorkingCopies * loaded_bytes +
+                                   kPassingCopies * cost.computed_text_bytes(part);
   Resources& resources = job.resources;
   if (thread_bytes > kLeastThreadBytes) {
     resources.threads = static_cast<unsigned>(
@@ -130,8 +139,12 @@ std::vector<std::uint64_t> Job::list_parts(std::uint64_t begin, std::uint64_t en
 
 agents::BlockSize Job::part_size() const {
   const std::uint64_t count = std::max<std::uint64_t>(source.parts(), 1);
-  return {source.extent.rows / count + 1,
-          std::min<std::uint64_t>(source.extent.decoded_bytes / count, agents::kMaxDecodedBytes)};
+  const std::uint64_t bytes = std::max(source.extent.decoded_bytes / count, text_bytes_of(source));
+  return {source.extent.rows / count + 1, std::min<std::uint64_t>(bytes, agents::kMaxDecodedBytes)};
+}
+
+bool Job::gives_text() const {
+  return std::ranges::count(schema, ColumnType::kString, &Field::type) > 0;
 }
 
 void Job::keep_outputs(const std::vector<std::size_t>& columns) {
@@ -166,10 +179,8 @@ std::uint64_t Job::most_bytes() const {
     }
     texts.push_back(output);
   }
-  const std::uint64_t column_bytes = source.extent.rows * agents::kCellBytes;
-  const std::uint64_t text_bytes =
-      texts.empty() ? 0 : source.extent.decoded_bytes - column_bytes * source.schema.size();
-  return column_bytes * plan.outputs.size() + text_bytes;
+  return source.extent.rows * agents::kCellBytes * plan.outputs.size() +
+         (texts.empty() ? 0 : text_bytes_of(source));
 }
 
 Job plain_job(Source source, const Resources& resources) {
@@ -191,7 +202,7 @@ void allot_resources(Job& job, const QueryOptions& options) {
     job.resources.memory->allow_long_rows(std::min(kPassingCopies * row_bytes, budget_bytes / 2));
   }
   limit_threads(job.resources, row_bytes, job.source.row_bytes(), budget_bytes);
-  make_room_for_evaluators(job);
+  make_room_for_threads(job);
 }
 
 Job View::start() const {

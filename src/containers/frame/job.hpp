@@ -44,8 +44,9 @@ struct Job {
   std::uint64_t parts() const { return only ? only->size() : source.parts(); }
   /// The source's numbers for parts [begin, end) of the job.
   std::vector<std::uint64_t> list_parts(std::uint64_t begin, std::uint64_t end) const;
-  /// What an average part holds.
+  /// What to allow for a part: the average, except that all of a frame's text may lie in a few.
   agents::BlockSize part_size() const;
+  bool gives_text() const;
   /// Keeps only these outputs, in this order.
   void keep_outputs(const std::vector<std::size_t>& columns);
   /// Whether it gives the stored rows just as they are.

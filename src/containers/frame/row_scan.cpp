@@ -39,9 +39,10 @@ std::uint64_t part_bytes(const Job& job) {
   // A frame has no columns before its first append.
   const std::size_t stored = std::max<std::size_t>(job.source.schema.size(), 1);
   const std::uint64_t widening = (std::max(job.schema.size(), stored) + stored - 1) / stored;
-  return std::max(widening * std::max(job.source.extent.decoded_bytes / (job.source.parts() + 1),
-                                      kLeastPartBytes),
-                  job.resources.long_row_bytes) +
+  const std::uint64_t average = job.source.extent.decoded_bytes / (job.source.parts() + 1);
+  const std::uint64_t text_bytes = job.gives_text() ? job.part_size().text_bytes : 0;
+  return std::max({widening * std::max(average, kLeastPartBytes), text_bytes,
+                   job.resources.long_row_bytes}) +
          computed_part_bytes(job);
 }
 
@@ -138,7 +139,6 @@ class RowScan {
   RowScan(const Job& job, ProcessRows process)
       : job_(job),
         process_(process),
-        gives_text_(std::ranges::count(job.schema, ColumnType::kString, &Field::type) > 0),
         pushdown_(job, Pushdown::Replies::kHeld, job.resources.memory_bytes / 4),
         threads_(job.resources.threads) {}
 
@@ -231,7 +231,7 @@ class RowScan {
   /// Its rows may be far longer than the average, and each may repeat the group's longest text.
   std::uint64_t weight_of(std::string_view group) const {
     const std::uint64_t rows = agents::RowGroup(group).rows();
-    if (!gives_text_) return rows;
+    if (!job_.gives_text()) return rows;
     const std::uint64_t most_bytes = std::min(rows * group.size(), kLeastPartBytes);
     return std::max(rows, part_rows(job_) * most_bytes / kLeastPartBytes);
   }
@@ -277,7 +277,6 @@ class RowScan {
 
   const Job& job_;
   const ProcessRows process_;
-  const bool gives_text_;
   Pushdown pushdown_;
   std::vector<std::unique_ptr<BatchMaker>> threads_;
 };
