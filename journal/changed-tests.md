@@ -9,7 +9,7 @@ An independent, model-run review compared the changed tests, checkers and simula
 | Simulator: `can_restore`, the menu of faults | Rejecting firewalls are a new fault, and etcd never goes back after one. | **Looser in coverage.** About half of the seeds can reject, and those lose every later restore. No check changed. |
 | `ExitUnderGuardTest` (added since 0.3.0) | Under ASan, the leak check runs before the heap opens, which turns off the one at exit. | **Looser.** It checks no leak in any of the ten cases, though the reason given covers only an exit from a task. The checks of data and status are the same. |
 | `SwapBesideUpdateTest.HoldsNothingWhileItWaitsForANewestElement` (added since 0.3.0) | If the update has not begun within 2 s, the swap may go first. | **Looser.** Nothing confirms that a background flush was the cause, so a swap that always holds the element passes without reaching the case. A deadlock in the first order still fails it. |
-| `WrongSecret.InAProgramIsDeniedThoughACoordinatorIsDown` (added since 0.3.0) | The timeout rose from 2 s to 5 s. | **Looser in time only.** It still requires `AccessDenied`. |
+| `WrongSecret.InAProgramIsDeniedThoughACoordinatorIsDown` (added since 0.3.0) | The timeout rose from 2 s to 5 s. | Restored. |
 | Simulator: `Rollback.OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice` | The owner's record need not equal the store's at once. It must be past the lost epoch, be one that the store held, be of the same lineage, and catch up. | As strict about epochs. It allows only a newer record that is on its way. |
 | `Fencing.ReachesAnOldOwnerThatHearsOnlyTheServers` | The new owner takes over, after the coordinator restarts. | As strict. The restarted leader has no link to wait on, so only servers can fence the old owner in time. A plain open is now refused, which `IdleOwner.KeepsItsHeapWhileOnlyTheServersCanHearIt` checks. |
 | Simulator: `frames_received()` | Answers to heartbeats are not counted. | As strict for every other frame. It matches the request's ID, and a real report of a full server still counts. |

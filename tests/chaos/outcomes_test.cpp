@@ -53,11 +53,26 @@ TEST_F(CheckOutcomes, ACallThatNeverEndsIsAHang) {
 }
 
 TEST_F(CheckOutcomes, DataIsLostOnlyAfterEveryHolderOfThatHeapLostItsMemory) {
-  episodes = {{.begin_us = 0, .lost_heaps = {"another"}},
-              {.begin_us = 2 * kSecond, .lost_heaps = {"heap"}}};
+  episodes = {{.begin_us = 0, .lost_shards = {{"another", {3}}}},
+              {.begin_us = 2 * kSecond, .lost_shards = {{"heap", {3}}}}};
   take(1, Call::kRead, Outcome::kDataLost);
   take(2, Call::kRead, Outcome::kDataLost);
   EXPECT_THAT(violations(), ElementsAre(Violation::kDataLost));
+}
+
+TEST_F(CheckOutcomes, ALostShardExcusesNoKeyOfAnother) {
+  episodes = {{.lost_shards = {{"heap", {0, 3}}}}};
+  for (const Token shard : {0, 3}) end(begin(Call::kRead), shard + 1, Outcome::kDataLost);
+  EXPECT_THAT(violations(), IsEmpty());
+  end(begin(Call::kRead), 2 + 1, Outcome::kDataLost);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kDataLost));
+}
+
+TEST_F(CheckOutcomes, AFlushMayNotOutlastTheTimeout) {
+  take(29, Call::kFlush);
+  EXPECT_THAT(violations(), IsEmpty());
+  take(32, Call::kFlush);
+  EXPECT_THAT(violations(), ElementsAre(Violation::kSlowFlush));
 }
 
 TEST_F(CheckOutcomes, AnOwnerIsFencedOnlyByAnother) {

@@ -56,7 +56,7 @@ TEST_F(WrongSecret, InAProgramIsDeniedThoughACoordinatorIsDown) {
   const std::string key = pool().folder() / "other.key";
   transport::Credentials::generate_pool_secret().for_tenant("default").save(key);
   const std::string both = pool().pool() + "," + down.address();
-  EXPECT_THROW(Heap::open("test", {.pool = both, .key_file = key, .timeout = 5s}), AccessDenied);
+  EXPECT_THROW(Heap::open("test", {.pool = both, .key_file = key, .timeout = 2s}), AccessDenied);
 }
 
 }  // namespace

@@ -85,11 +85,12 @@ constexpr std::uint64_t kEntryBytes =
 constexpr std::uint64_t kFullBytes = kManyKeys * kEntryBytes;
 
 // Leaves a full cache whose checkpoint is out of date.
-void fill_and_change(Progress& progress, std::uint64_t /*round*/) {
+void fill_and_change(Progress& progress, std::uint64_t lingers) {
   Heap heap = open_small_heap();
   auto cache = heap.root<Blobs>("full", kFullBytes);
   for (std::uint64_t key = 0; key < kManyKeys; ++key) cache.put(key, pattern(key, kValueBytes));
   heap.flush();
+  if (lingers != 0) std::this_thread::sleep_for(kUntilServersKnowOfSaves);
   cache.erase(0);
   heap.make<int>(0).evict();
   while (true) ++progress.started;
@@ -100,8 +101,11 @@ class CacheRecountTest : public CrashTest {
  protected:
   void SetUp() override {
     CrashTest::SetUp();
-    Victim(kFullCache, 0).kill_when([](const Progress& now) { return now.started > 0; });
+    Victim(kFullCache, lingers() ? 1 : 0).kill_when([](const Progress& now) {
+      return now.started > 0;
+    });
   }
+  virtual bool lingers() const { return false; }
   static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
   void close_halfway() {
     auto cache = heap().root<Blobs>("full", 2 * kFullBytes);
@@ -125,10 +129,17 @@ class CacheRecountTest : public CrashTest {
   }
 };
 
-TEST_F(CacheRecountTest, StoresDoNotWaitForItAndStayWithinTheCapacity) {
-  // The open reads both copies of the last writes, up to 1 MiB, depending on when the kill came.
+/// The crash comes long enough after the flush that the open need not compare the flushed writes.
+class LateCacheRecountTest : public CacheRecountTest {
+  bool lingers() const override { return true; }
+};
+
+TEST_F(CacheRecountTest, AnOpenComparesOnlyTheLastWrites) {
+  EXPECT_LT(heap().stats().bytes_received, kFullBytes / 4);
+}
+
+TEST_F(LateCacheRecountTest, StoresDoNotWaitForItAndStayWithinTheCapacity) {
   const std::uint64_t bytes_to_open = heap().stats().bytes_received;
-  EXPECT_LT(bytes_to_open, kFullBytes / 4);
   auto cache = heap().root<Blobs>("full", kFullBytes);
   for (std::uint64_t key = kManyKeys; key < kManyKeys + 100; ++key) {
     EXPECT_EQ(cache.get_or_compute(key, [&] { return pattern(key, kValueBytes); }),
@@ -136,6 +147,7 @@ TEST_F(CacheRecountTest, StoresDoNotWaitForItAndStayWithinTheCapacity) {
   }
   EXPECT_FALSE(cache.empty());
   EXPECT_LT(heap().stats().bytes_received - bytes_to_open, kFullBytes / 20);
+  EXPECT_LT(heap().stats().bytes_received, kFullBytes / 10);
   expect_exact_totals(cache, kManyKeys + 100);
   EXPECT_GE(cache.size(), kManyKeys - 1);
 }

@@ -1,12 +1,18 @@
 // Kills a process at an arbitrary point of a seeded script, round after round on one heap.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <thread>
 
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::testing {
+
+/// An owner tells its servers within a second that their writes are saved. An open after a crash
+/// compares the copies of those that they have not been told of.
+inline constexpr std::chrono::milliseconds kUntilServersKnowOfSaves{1200};
 
 /// Steps are numbered from one. The step after `flushed`, up to `started`, may or may not show.
 struct Crash {

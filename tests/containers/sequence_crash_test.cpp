@@ -202,16 +202,17 @@ TEST_F(SequenceCrashTest, OpeningFreesUnflushedChunksWithoutListingTheRest) {
   auto words = heap().root<Words>("words");
   for (std::uint64_t i = 0; i < kSize; ++i) words.push_back("flushed");
   heap().flush();
+  std::this_thread::sleep_for(kUntilServersKnowOfSaves);
   for (int i = 0; i < 100; ++i) {
     words.push_front("unflushed");
     words.push_back("unflushed");
     if (i % 10 == 9) words.front().evict(), words.back().evict();
   }
   Heap successor = Heap::open("test", {.take_over = true});
-  // The takeover itself compares the copies of recent writes, whose number varies.
   const std::uint64_t at_open = successor.stats().bytes_received;
   const auto found = successor.root<Words>("words");
   EXPECT_LT(successor.stats().bytes_received - at_open, kSize);
+  EXPECT_LT(successor.stats().bytes_received, kSize * sizeof(std::uint64_t));
   EXPECT_EQ(found.size(), kSize);
   EXPECT_EQ(found.space().count(), kSize + 1);
 }

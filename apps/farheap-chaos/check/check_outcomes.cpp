@@ -12,6 +12,8 @@ namespace {
 
 constexpr WallTime kSecond = 1'000'000;
 constexpr WallTime kFailoverLimit = 5 * kSecond;
+/// The clients' timeout, and a second for a busy machine.
+constexpr WallTime kFlushLimit = 31 * kSecond;
 /// Far past the clients' deadline, at which a call has to throw.
 constexpr WallTime kHangLimit = 60 * kSecond;
 /// Far more than a busy machine's scheduling, and less than most faults last.
@@ -26,8 +28,9 @@ class OutcomeCheck {
       may_fill_ = may_fill_ || episode.may_fill;
       if (episode.filled_us != 0) fills_.push_back(&episode);
       if (episode.excuses_delay) excuses_.push_back(&episode);
-      if (std::ranges::count(episode.lost_heaps, heap) != 0)
-        lost_at_ = std::min(lost_at_, episode.begin_us);
+      const auto lost = episode.lost_shards.find(std::string(heap));
+      if (lost == episode.lost_shards.end()) continue;
+      for (const std::uint32_t shard : lost->second) losses_.emplace_back(shard, episode.begin_us);
     }
     std::ranges::sort(excuses_, {}, &Episode::begin_us);
   }
@@ -82,6 +85,8 @@ class OutcomeCheck {
       flag(Violation::kUnavailable, position, time);
     } else if (time > kFailoverLimit && longest == &report_.longest_miss_us) {
       flag(Violation::kSlowMiss, position, time);
+    } else if (time > kFlushLimit && event.call == Call::kFlush) {
+      flag(Violation::kSlowFlush, position, time);
     }
   }
 
@@ -125,12 +130,19 @@ class OutcomeCheck {
            });
   }
 
+  bool may_be_lost(const Event& event) const {
+    return std::ranges::any_of(losses_, [&](const auto& loss) {
+      const auto [shard, since] = loss;
+      return since <= event.time && (event.seen == kAbsent || event.seen == shard + 1);
+    });
+  }
+
   void check_error(Position position, bool contested) {
     const Event& event = events_[position];
     const WallTime time = event.time - events_[event.began].time;
     if (event.outcome == Outcome::kFenced && !contested)
       flag(Violation::kWronglyFenced, position, time);
-    if (event.outcome == Outcome::kDataLost && event.time < lost_at_)
+    if (event.outcome == Outcome::kDataLost && !may_be_lost(event))
       flag(Violation::kDataLost, position, time);
     if ((event.outcome == Outcome::kPoolFull && !may_be_full(event.time - time, event.time)) ||
         event.outcome == Outcome::kOtherError) {
@@ -151,7 +163,7 @@ class OutcomeCheck {
   WallTime second_began_ = 0;
   std::uint64_t in_second_ = 0;
   bool may_fill_ = false;
-  WallTime lost_at_ = std::numeric_limits<WallTime>::max();
+  std::vector<std::pair<std::uint32_t, WallTime>> losses_;
 };
 
 }  // namespace

@@ -25,31 +25,13 @@ double to_ms(WallTime time) { return static_cast<double>(time) / 1000; }
 }  // namespace
 
 std::string_view name_of(Violation violation) {
-  static constexpr std::array kNames{"stale_read",
-                                     "lost_save",
-                                     "lost_update",
-                                     "torn_value",
-                                     "dangling_pointer",
-                                     "reused_id",
-                                     "fenced_owner_saved",
-                                     "wrongly_fenced",
-                                     "data_lost",
-                                     "unexpected_error",
-                                     "slow_miss",
-                                     "unavailable",
-                                     "hang",
-                                     "crash",
-                                     "local_wait",
-                                     "wrong_front",
-                                     "early_pool_full",
-                                     "copies_differ",
-                                     "leak",
-                                     "stolen_heap",
-                                     "shared_write_guard",
-                                     "expired_value",
-                                     "unfenced_owner",
-                                     "forked_child",
-                                     "over_limit"};
+  static constexpr std::array kNames{
+      "stale_read",  "lost_save",          "lost_update",     "torn_value",     "dangling_pointer",
+      "reused_id",   "fenced_owner_saved", "wrongly_fenced",  "data_lost",      "unexpected_error",
+      "slow_miss",   "slow_flush",         "unavailable",     "hang",           "crash",
+      "local_wait",  "wrong_front",        "early_pool_full", "copies_differ",  "leak",
+      "stolen_heap", "shared_write_guard", "expired_value",   "unfenced_owner", "forked_child",
+      "over_limit"};
   return kNames.at(static_cast<std::size_t>(violation));
 }
 

@@ -23,6 +23,7 @@ enum class Violation : std::uint8_t {
   kDataLost,  // While a copy still existed.
   kUnexpectedError,
   kSlowMiss,     // P5
+  kSlowFlush,    // It outlasted the timeout.
   kUnavailable,  // A call timed out though at most one thing had failed.
   kHang,
   kCrash,

@@ -24,7 +24,9 @@ class Chronicle {
   void excuse_delay() { episode_.excuses_delay = true; }
   /// A full pool is no failure, and excuses no delay.
   void begin_filling();
-  void lose(const std::string& heap) { episode_.lost_heaps.push_back(heap); }
+  void lose(const std::string& heap, std::uint32_t shard) {
+    episode_.lost_shards[heap].push_back(shard);
+  }
   /// Logs the episode, and starts the next.
   void close(const std::filesystem::path& folder);
 

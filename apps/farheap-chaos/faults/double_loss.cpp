@@ -8,12 +8,10 @@
 namespace farheap::chaos {
 namespace {
 
-bool has_shard_only_on(const nlohmann::json& heap, const std::set<std::string>& addresses) {
-  return std::ranges::any_of(heap.at("shards"), [&](const nlohmann::json& shard) {
-    return std::ranges::all_of(shard.at("copies"), [&](const nlohmann::json& copy) {
-      return copy.at("state").get<std::string>() != "complete" ||
-             addresses.contains(copy.at("address").get<std::string>());
-    });
+bool is_only_on(const nlohmann::json& shard, const std::set<std::string>& addresses) {
+  return std::ranges::all_of(shard.at("copies"), [&](const nlohmann::json& copy) {
+    return copy.at("state").get<std::string>() != "complete" ||
+           addresses.contains(copy.at("address").get<std::string>());
   });
 }
 
@@ -30,8 +28,10 @@ void lose_two_servers(const Scene& scene) {
   for (const auto& client : scene.clients) {
     const std::string shown =
         pool.call("heap.show", nlohmann::json{{"heap", client->heap()}}.dump());
-    if (has_shard_only_on(nlohmann::json::parse(shown), addresses))
-      scene.chronicle.lose(client->heap());
+    const nlohmann::json shards = nlohmann::json::parse(shown).at("shards");
+    for (std::uint32_t shard = 0; shard < shards.size(); ++shard) {
+      if (is_only_on(shards[shard], addresses)) scene.chronicle.lose(client->heap(), shard);
+    }
   }
   for (const Node node : doomed) kill(scene, node);
   linger(scene.dice, 3000, 6000);

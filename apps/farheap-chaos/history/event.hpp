@@ -108,6 +108,7 @@ enum class Outcome : std::uint8_t {
 
 struct Event {
   Position began = 0;
+  /// After `DataLost` in a call on one key that lies in one object, that object's shard plus one.
   Token seen = kAbsent;
   WallTime time = 0;
   Key key;

@@ -10,7 +10,7 @@
 namespace farheap::chaos {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Episode, begin_us, end_us, faults, excuses_delay,
-                                                lost_heaps, may_fill, filled_us, deposed)
+                                                lost_shards, may_fill, filled_us, deposed)
 
 namespace {
 

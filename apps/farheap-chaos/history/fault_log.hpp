@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -20,8 +21,8 @@ struct Episode {
   std::vector<std::string> faults;
   /// More than one failure, or a client that was paused or cut off. No time bound applies.
   bool excuses_delay = false;
-  /// Heaps of which some shard had every copy on servers that lost their memory.
-  std::vector<std::string> lost_heaps;
+  /// For each heap, the shards that had every copy on servers that lost their memory.
+  std::map<std::string, std::vector<std::uint32_t>> lost_shards;
   /// The pool may be too small for the clients, for the whole run.
   bool may_fill = false;
   /// If not zero, the pool was filled on purpose from then until the episode's end.

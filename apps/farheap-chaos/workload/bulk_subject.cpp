@@ -27,7 +27,9 @@ class BulkSubject final : public Subject {
         options_(options),
         heap_(heap),
         map_(heap.root<HashMap<std::uint32_t, std::string>>("bulk")),
-        loaded_(heap.root<bool>("bulk loaded")) {}
+        loaded_(heap.root<bool>("bulk loaded")) {
+    lies_in(map_.space());
+  }
 
   void prepare() override {
     bool loaded = true;

@@ -30,7 +30,9 @@ class GuardSubject final : public Subject {
  public:
   GuardSubject(Heap& heap, Recorder& recorder)
       : Subject(recorder, Container::kGuards, kGuardedKeys),
-        map_(heap.root<HashMap<std::uint32_t, std::string>>("guards")) {}
+        map_(heap.root<HashMap<std::uint32_t, std::string>>("guards")) {
+    lies_in(map_.space());
+  }
 
   void watch(Dice dice, FunctionRef<bool()> running) override {
     const std::jthread reader([this](const std::stop_token& stop) {

@@ -44,7 +44,9 @@ class MapSubject final : public Subject {
   MapSubject(Heap& heap, Recorder& recorder, const MapShape& shape)
       : Subject(recorder, shape.container, shape.keys),
         shape_(shape),
-        map_(heap.root<Map>(name_of(shape.container))) {}
+        map_(heap.root<Map>(name_of(shape.container))) {
+    lies_in(map_.space());
+  }
 
  private:
   void step(Key key, Dice& dice) override {

@@ -40,11 +40,19 @@ Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
     event.outcome = seen ? Outcome::kOk : Outcome::kDeclined;
   } catch (const std::exception& error) {
     event.outcome = outcome_of(error);
+    if (event.outcome == Outcome::kDataLost) event.seen = lost_place(event);
     if (event.outcome != Outcome::kFenced || !fenced_)
       fmt::print(stderr, "{}: {}\n", describe(event.began, event), error.what());
   }
   end(event, event.outcome);
   return event.outcome;
+}
+
+Token Recorder::lost_place(const Event& event) const {
+  const bool has_one_key =
+      event.call == Call::kRead || event.call == Call::kSave || writes(event.call);
+  const auto locator = locators_.find(event.key.container);
+  return has_one_key && locator != locators_.end() ? locator->second(event.key) + 1 : kAbsent;
 }
 
 Outcome Recorder::act(Call call, Key key, FunctionRef<void(Token)> body) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
+#include <map>
 #include <optional>
 
 #include "farheap/function_ref.hpp"
@@ -28,12 +30,20 @@ class Recorder {
   /// From inside a `kScan` call, whose token is `scan`.
   void scanned(Token scan, Key key, Token seen);
 
+  /// Says which shard holds each key of a container. Not thread-safe.
+  void locate(Container container, std::function<std::uint32_t(Key)> shard_of) {
+    locators_[container] = std::move(shard_of);
+  }
+
   Owner owner() const { return owner_; }
   bool fenced() const { return fenced_; }
 
  private:
+  Token lost_place(const Event& event) const;
+
   History& history_;
   Owner owner_;
+  std::map<Container, std::function<std::uint32_t(Key)>> locators_;
   std::atomic<bool> fenced_{false};
 };
 

@@ -3,7 +3,10 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/map_parts.hpp"
 #include "farheap/task.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/space.hpp"
 #include "workload/value.hpp"
 
 namespace farheap::chaos {
@@ -18,6 +21,14 @@ void Subject::audit(Instant until) {
     });
   }
   tasks.wait();
+}
+
+void Subject::lies_in(const ObjectSpace& space) {
+  recorder_.locate(container_, [&space](Key key) {
+    const std::uint32_t index = key.index;
+    const runtime::Space& objects = unwrap(space);
+    return objects.heap().shard_of(objects.hash(detail::KeyBytes<std::uint32_t>(index)));
+  });
 }
 
 void Subject::read(Key key) {

@@ -33,6 +33,10 @@ class Subject {
   virtual void step(Key key, Dice& dice) = 0;
   virtual Seen look_up(Key key) = 0;
 
+  /// For a container that keeps each key in one object, under the key's index. `DataLost` is then
+  /// right only if that object's shard is lost.
+  void lies_in(const ObjectSpace& space);
+
   virtual void read(Key key);
   /// A read that takes many misses, and so is not held to the time limit of one.
   void read_long(Key key);

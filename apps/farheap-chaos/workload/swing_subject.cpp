@@ -28,7 +28,9 @@ class SwingSubject final : public Subject {
   SwingSubject(Heap& heap, Recorder& recorder)
       : Subject(recorder, Container::kSwings, kSwingKeys),
         heap_(heap),
-        map_(heap.root<HashMap<std::uint32_t, std::string>>("swings")) {}
+        map_(heap.root<HashMap<std::uint32_t, std::string>>("swings")) {
+    lies_in(map_.space());
+  }
 
  private:
   void step(Key key, Dice& dice) override {
