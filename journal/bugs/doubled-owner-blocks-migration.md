@@ -5,9 +5,10 @@
 **How it showed.** After a crash has left an object with two owners in one root, a `migrate_root` that carries both over
 throws.
 
-**Cause.** try_claim_for_copy (src/containers/value_change.cpp:179) accepts one copy of a unique field in a migration,
-and refuses the second even if the object is in doubt.
+**Cause.** A migration accepted one copy of a unique field, and refused the second even if the old root had two.
 
-**Fix.** None yet.
+**Fix.** It accepts any number of copies of an object that is in doubt, or has an extra owner, and leaves that to `Heap::collect`.
 
-**Test.** `tests/known_bugs/doubled-owner-blocks-migration`, which is expected to fail.
+**Test.** `LentClaimsTest.AMigrationCarriesOverBothOwnersOfADoubledObject`.
+
+**Cost.** None.

@@ -5,10 +5,13 @@
 **How it showed.** A copy of an owning field that is assigned through a guard, just after its entry was erased, can be
 saved dangling.
 
-**Cause.** the free of a remote object with fields runs in the background. end_claim asks for extra owners
-(src/containers/ownership.cpp:84) before free_object waits for the fetch, and not after. keep_for_copy
-(src/containers/value_change.cpp:191) meanwhile finds the object, and adds one too late.
+**Cause.** A free asked for extra owners, and then waited for its object to be fetched. The copy meanwhile found the object, and
+added its owner too late.
 
-**Fix.** None yet.
+**Fix.** A free's last look for extra owners also notes that it has begun, under the same lock, and no owner is added after that.
+The copy adds its owner first, and then looks for the object. So it either keeps the object or becomes null. Shared objects use
+the same note, in place of one of their own.
 
-**Test.** `tests/known_bugs/guarded-copy-dangles-beside-background-free`, which is expected to fail.
+**Test.** `LentClaimsTest.AGuardedCopyOfAnObjectThatIsBeingFreedBecomesNull`.
+
+**Cost.** Each free of a unique object takes a spin lock twice.

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <cstdint>
@@ -42,25 +41,11 @@ class LocalOwners {
     return true;
   }
 
-  /// An object loses its count before it goes. In between, no owner may be added.
-  void set_being_freed(ObjectId object, bool being_freed) {
-    Shard& shard = shard_of(object);
-    const std::lock_guard lock(shard.lock);
-    being_freed ? void(shard.being_freed.insert(key_of(object)))
-                : void(shard.being_freed.erase(key_of(object)));
-  }
-  bool is_being_freed(ObjectId object) {
-    Shard& shard = shard_of(object);
-    const std::lock_guard lock(shard.lock);
-    return shard.being_freed.contains(key_of(object));
-  }
-
  private:
   using Key = std::pair<std::uint64_t, std::uint64_t>;
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
     absl::flat_hash_map<Key, std::uint64_t> owners;
-    absl::flat_hash_set<Key> being_freed;
   };
 
   static Key key_of(ObjectId object) { return {object.heap, object.number}; }

@@ -74,14 +74,15 @@ void OpenClaims::mark(ObjectId id, Change change) {
   open.finish_unless_open();
 }
 
-void OpenClaims::add_extra_owner(const detail::Claim& claim) noexcept try {
+bool OpenClaims::try_add_extra_owner(const detail::Claim& claim) noexcept try {
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
   marks.open_change_surely(claim.id.number);
-  marks.unsettled().add_extra(claim.id.number);
   marked_for_extras_.push_back({claim.id, false});
+  if (!marks.unsettled().try_add_extra(claim)) return false;
   if (claim.sharing == detail::Sharing::kShared) count_extra_owner_later(claim.id);
-} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-  // The object's heap is not open.
+  return true;
+} catch (const std::exception&) {
+  return true;  // The object's heap is not open.
 }
 
 void OpenClaims::note_holder(runtime::OpenHeap& heap) {
@@ -104,9 +105,9 @@ bool OpenClaims::defer_if_moving(const detail::Claim& claim) {
   return true;
 }
 
-bool OpenClaims::cancel_release(ObjectId id) {
+bool OpenClaims::cancel_release(const detail::Claim& claim) {
   const auto found =
-      std::ranges::find(releases_.rbegin(), releases_.rend(), id, &detail::Claim::id);
+      std::ranges::find(releases_.rbegin(), releases_.rend(), claim_key(claim), claim_key);
   if (found == releases_.rend()) return false;
   releases_.erase(std::prev(found.base()));
   return true;
@@ -130,7 +131,7 @@ void OpenClaims::finish() noexcept {
   has_moves_ = false;
   for (const detail::Claim& claim : doubled_) {
     // An object that was taken and then dropped in a write that was undone is back as it was.
-    if (!cancel_release(claim.id)) add_extra_owner(claim);
+    if (!cancel_release(claim)) try_add_extra_owner(claim);
   }
   const auto leave_foreign = [this](const auto& items) {
     for (std::size_t i = 0; i < items.size();) {

@@ -8,6 +8,7 @@
 // that waits too until the value's heap has been flushed.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "containers/background_flush.hpp"
@@ -17,6 +18,12 @@
 namespace farheap::containers {
 
 class OpenValue;
+
+/// Claims with equal keys can stand in for each other. A unique field cannot take a shared claim,
+/// since its end would free the object whatever the count.
+inline std::pair<ObjectId, bool> claim_key(const detail::Claim& claim) {
+  return {claim.id, claim.sharing == detail::Sharing::kShared};
+}
 
 class OpenClaims {
  public:
@@ -39,8 +46,9 @@ class OpenClaims {
   static bool defer_if_moving(const detail::Claim& claim);
   /// A claim was taken from a value whose write was then undone, so that is an extra owner.
   void note_doubled(const detail::Claim& claim) { doubled_.push_back(claim); }
-  /// For a field that is stored and has no claim. It needs nothing of the pool.
-  void add_extra_owner(const detail::Claim& claim) noexcept;
+  /// For a field that is stored and has no claim. It needs nothing of the pool. False if the object
+  /// is being freed.
+  bool try_add_extra_owner(const detail::Claim& claim) noexcept;
 
   /// The caller is changing a value in this heap.
   void note_holder(runtime::OpenHeap& heap);
@@ -50,8 +58,8 @@ class OpenClaims {
 
   /// Gives the claim up when the caller's writes end.
   void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
-  /// Takes such a claim back. False if there is none on the object.
-  bool cancel_release(ObjectId id);
+  /// Takes such a claim back. False if there is none like it.
+  bool cancel_release(const detail::Claim& claim);
 
   /// The values that the caller is changing, the innermost last.
   std::vector<OpenValue*>& values() { return values_; }

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "base/per_thread.hpp"
 #include "base/random_id.hpp"
 #include "containers/at_hand.hpp"
@@ -215,6 +216,18 @@ void OwnerMarks::close_change(std::uint64_t object, bool in_doubt) {
     mark.awaits_lasting_mark = true;
   }
   --mark.open_changes;
+}
+
+// The second step may wait for the pool, so an extra owner can come between the first and the last.
+void OwnerMarks::end_last_claim(const detail::Claim& claim, FunctionRef<void()> free) {
+  if (unsettled_.try_absorb(claim)) return;
+  if (is_in_doubt(claim.id.number) || carried_.try_take(claim.id)) return;
+  unsettled_.absorb_or_free(claim, [&] {
+    // A barrier may also have turned that owner into a doubt.
+    if (is_in_doubt(claim.id.number)) return;
+    pause_point("owners.freeing");
+    free();
+  });
 }
 
 void OwnerMarks::put_in_doubt(std::uint64_t object) {

@@ -81,10 +81,10 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
   if (marks.unsettled().has(claim.id.number) && try_end_after_writes(claim)) return;
   const auto free = [&] { free_object(claim.id, claim.list_held, held); };
   if (claim.sharing == Sharing::kShared) return containers::drop_owner(claim, free);
-  if (marks.unsettled().try_absorb(claim)) return;
-  if (marks.is_in_doubt(claim.id.number) || marks.carried().try_take(claim.id)) return;
-  if (claim.sharing == Sharing::kAlone) objects_of(claim.id.heap).erase(count_key(claim.id));
-  free();
+  marks.end_last_claim(claim, [&] {
+    if (claim.sharing == Sharing::kAlone) objects_of(claim.id.heap).erase(count_key(claim.id));
+    free();
+  });
 }
 
 bool can_end_at_once(const Claim& claim) {

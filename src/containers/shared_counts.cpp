@@ -1,7 +1,5 @@
 #include "containers/shared_counts.hpp"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/fork.hpp"
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
@@ -10,6 +8,7 @@
 #include "containers/owner_marks.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/errors_unheard.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -48,11 +47,16 @@ class Count {
       unwrap(space_).resize(pin_, sizeof stored, bytes_of(stored), /*unpaid=*/true);
     }
   }
-  void erase() { pin_.erase(); }
+  /// It lets go of the count too.
+  void erase() {
+    pin_.erase();
+    pin_.reset();
+  }
   /// A freed object has no count, and neither has an old one with one owner.
   bool is_of_freed_object() const {
     return owners_ == 1 && !pin_.exists() &&
-           (local_owners().is_being_freed(id_) || !space_.read(id_.key(), Access::kOnce));
+           (OwnerMarks::of_heap(id_.heap).unsettled().is_being_freed(id_.number) ||
+            !space_.read(id_.key(), Access::kOnce));
   }
 
  private:
@@ -66,7 +70,7 @@ class Count {
 bool try_count_extra_owner(ObjectId id) try {
   UnsettledClaims& unsettled = OwnerMarks::of_heap(id.heap).unsettled();
   Count count(id);
-  if (unsettled.extras(id.number) == 0 || count.is_of_freed_object()) return true;
+  if (!unsettled.has_extra_to_count(id.number) || count.is_of_freed_object()) return true;
   count.set(count.owners() + 1);
   unsettled.remove_extras(id.number, 1);
   return true;
@@ -103,16 +107,13 @@ void drop_owner(const detail::Claim& claim, FunctionRef<void()> free) {
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   marks.expect_change(id.number);
   marks.is_in_doubt(id.number);  // Its fetches are made before the count is held.
-  {
-    Count count(id);
-    if (local.try_remove(id)) return;
-    if (count.owners() != 1) return count.set(count.owners() - 1);
-    if (marks.unsettled().try_absorb(claim) || marks.is_in_doubt(id.number)) return;
+  Count count(id);
+  if (local.try_remove(id)) return;
+  if (count.owners() != 1) return count.set(count.owners() - 1);
+  marks.end_last_claim(claim, [&] {
     count.erase();
-    local.set_being_freed(id, true);
-  }
-  const absl::Cleanup freed = [&] { local.set_being_freed(id, false); };
-  free();
+    free();
+  });
 }
 
 }  // namespace farheap::containers
@@ -124,10 +125,16 @@ using containers::local_owners;
 
 void start_count(ObjectId id) {
   if (id.number == 0) return;
+  const ObjectSpace objects = objects_of(id.heap);
+  const std::string key = containers::count_key(id);
+  const std::uint64_t one = containers::kNoMarkBeside | 1;
+  // A write that was undone may have shared the object already.
+  const bool may_have_count = containers::OwnerMarks::of_heap(id.heap).unsettled().has(id.number);
+  const runtime::ErrorsUnheard by_the_caller;
   try {
-    objects_of(id.heap).put(containers::count_key(id),
-                            containers::bytes_of(containers::kNoMarkBeside | 1));
-  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
+    may_have_count ? void(objects.insert(key, containers::bytes_of(one)))
+                   : objects.put(key, containers::bytes_of(one));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // Failing would free the object, and the count can also be made when it first changes.
   }
 }

@@ -56,28 +56,28 @@ class OpenValue {
   void replaces(std::string_view old_value, detail::ListClaims list) {
     old_.clear();
     list(old_value, old_);
-    std::ranges::sort(old_, {}, &Claim::id);
+    std::ranges::sort(old_, {}, claim_key);
     fates_.assign(old_.size(), Fate::kDropped);
   }
   void note_holder(runtime::OpenHeap& heap) { open_.note_holder(heap); }
   void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
 
   Source adopt(const AnyOwningField& field) {
-    const ObjectId id = field.claim.id;
+    const Claim& claim = field.claim;
     if (redeem_ticket(*field.content)) {
       // A unique object has one claim, even if a `Codec` has wrapped it in a new field.
-      if (field.claim.sharing == Sharing::kShared || !decide(id, Fate::kKept)) {
-        gained_.push_back({field.claim, *field.content});
+      if (claim.sharing == Sharing::kShared || !decide(claim, Fate::kKept)) {
+        gained_.push_back({claim, *field.content});
       }
       return Source::kOwn;
     }
-    if (decide(id, Fate::kKept)) return Source::kOwn;
+    if (decide(claim, Fate::kKept)) return Source::kOwn;
     // `std::swap` and `=` between open writes move a claim with no call to the library.
-    OpenValue* const holder = holder_of(id);
-    if (holder != nullptr ? !holder->decide(id, Fate::kTaken) : !open_.cancel_release(id)) {
+    OpenValue* const holder = holder_of(claim);
+    if (holder != nullptr ? !holder->decide(claim, Fate::kTaken) : !open_.cancel_release(claim)) {
       return Source::kNone;
     }
-    gained_.push_back({field.claim, std::nullopt});
+    gained_.push_back({claim, std::nullopt});
     return Source::kOtherWrite;
   }
   bool has_gained(ObjectId id) const { return !gained_.empty() && gained_.back().claim.id == id; }
@@ -96,18 +96,18 @@ class OpenValue {
     gained_.clear();
   }
 
-  /// The value that the caller is changing and that has a claim on the object to spare, or null.
-  static OpenValue* holder_of(ObjectId id) {
+  /// The value that the caller is changing and that has such a claim to spare, or null.
+  static OpenValue* holder_of(const Claim& claim) {
     OpenClaims* const open = OpenClaims::find();
     if (open == nullptr) return nullptr;
     const auto values = open->values() | std::views::reverse;
     const auto holder =
-        std::ranges::find_if(values, [&](OpenValue* value) { return value->undecided(id); });
+        std::ranges::find_if(values, [&](OpenValue* value) { return value->undecided(claim); });
     return holder == values.end() ? nullptr : *holder;
   }
-  /// False if the old value has no claim on the object to spare.
-  bool decide(ObjectId id, Fate fate) {
-    Fate* const place = undecided(id);
+  /// False if the old value has no such claim to spare.
+  bool decide(const Claim& claim, Fate fate) {
+    Fate* const place = undecided(claim);
     if (place != nullptr) *place = fate;
     return place != nullptr;
   }
@@ -120,8 +120,8 @@ class OpenValue {
     std::optional<ObjectId> ticket;
   };
 
-  Fate* undecided(ObjectId id) {
-    const auto same = std::ranges::equal_range(old_, id, {}, &Claim::id);
+  Fate* undecided(const Claim& claim) {
+    const auto same = std::ranges::equal_range(old_, claim_key(claim), {}, claim_key);
     const auto first = fates_.begin() + (same.begin() - old_.begin());
     const auto last = first + std::ssize(same);
     const auto found =
@@ -148,7 +148,7 @@ class OpenValue {
   }
 
   OpenClaims& open_ = OpenClaims::find_or_add();
-  /// The old value's claims in order of ID, and what has become of each.
+  /// The old value's claims in order of key, and what has become of each.
   std::vector<Claim> old_;
   std::vector<Fate> fates_;
   std::vector<Gain> gained_;
@@ -172,24 +172,40 @@ using containers::OwnerMarks;
       "reorder a sequence with sort() or inside rearrange()");
 }
 
+// The old root may have several fields on an object that has an extra owner, or is in doubt.
+bool try_carry_over(OwnerMarks& marks, ObjectId id) {
+  if (marks.carried().try_add(id)) return true;
+  if (marks.unsettled().extras(id.number) == 0) return marks.is_in_doubt(id.number);
+  marks.put_in_doubt(id.number);
+  return true;
+}
+
 // Finds a claim for a copy, if it is one that may be stored.
 bool try_claim_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
-  containers::CarriedClaims& carried = OwnerMarks::of_heap(id.heap).carried();
-  if (field.claim.sharing == Sharing::kUnique) return carried.is_migrating() && carried.try_add(id);
+  OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
+  const bool is_migrating = marks.carried().is_migrating();
+  if (field.claim.sharing == Sharing::kUnique) return is_migrating && try_carry_over(marks, id);
   // A ticket shows that this is one new value, which is being stored in several places.
-  if (!has_ticket(*field.content) && !carried.is_migrating()) return false;
+  if (!has_ticket(*field.content) && !is_migrating) return false;
   add_owner(id);
   return true;
 }
 
-// A copy has been written in place, beside the field that owns its object.
+// A copy has been written in place, beside the field that owns its object. A unique one gets its
+// owner before the object is looked for, so that no free can come in between.
 void keep_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (try_claim_for_copy(field)) return;
   if (field.claim.sharing == Sharing::kShared) return add_owner(id);
-  if (!read_object(id, Access::kOnce)) throw_no_object();
-  OpenClaims::find_or_add().add_extra_owner(field.claim);
+  if (!OpenClaims::find_or_add().try_add_extra_owner(field.claim)) throw_no_object();
+  try {
+    if (read_object(id, Access::kOnce)) return;
+  } catch (const Error&) {
+    return;  // The object may well be there.
+  }
+  OwnerMarks::of_heap(id.heap).unsettled().remove_extras(id.number, 1);
+  throw_no_object();
 }
 
 }  // namespace
@@ -211,14 +227,14 @@ void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
 void take_claim(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (id.number == 0 || containers::redeem_ticket(*field.content)) return;
-  OpenValue* const holder = OpenValue::holder_of(id);
+  OpenValue* const holder = OpenValue::holder_of(field.claim);
   if (holder == nullptr) {
     throw UsageError(
         "this field is a copy, so it has no object to hand over; use the stored field, under its "
         "holder's write guard or in its update()");
   }
   start_move(id);
-  holder->decide(id, OpenValue::Fate::kTaken);
+  holder->decide(field.claim, OpenValue::Fate::kTaken);
 }
 
 Succession::Succession(const ObjectSpace& objects)
@@ -281,7 +297,9 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The object may well be there, so the field stays.
   }
-  if (!is_accounted) OpenClaims::find_or_add().add_extra_owner(field.claim);
+  if (!is_accounted && !OpenClaims::find_or_add().try_add_extra_owner(field.claim)) {
+    *field.content = {};
+  }
   if (has_ticket(*field.content)) *field.content = field.claim.id;
 }
 

@@ -1,9 +1,11 @@
 // An object is never freed while a saved value, or one that an open write may go back to, owns it.
 #include <unistd.h>
 
+#include "base/pause_point.hpp"
 #include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
+#include "farheap/migrate.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
@@ -166,6 +168,81 @@ TEST_F(LentClaimsTest, ProducersThatThrowBesideConsumersLeaveNoFieldDangling) {
   });
   jobs().clear();
   EXPECT_EQ(style.owners(), 1U);
+}
+
+class SharedFromUniqueTest : public LentClaimsTest {
+ protected:
+  Jobs readers() { return heap().root<Jobs>("readers"); }
+  void share_with_three(Job& job) {
+    const SharedPtr<int> payload = job.payload.exchange(nullptr);
+    for (int i = 0; i < 3; ++i) readers().put(sent_++, Job{{}, payload});
+  }
+  void share_and_throw() {
+    const auto refused = [&](Job& job) {
+      share_with_three(job);
+      throw std::runtime_error("undone");
+    };
+    EXPECT_THROW(jobs().update(1, refused), std::runtime_error);
+  }
+  void expect_object_to_outlast_each_reader() {
+    for (int reader = 0; reader < sent_; ++reader) {
+      EXPECT_TRUE(readers().get(reader)->style.exists()) << reader;
+      readers().erase(reader);
+    }
+  }
+
+ private:
+  int sent_ = 0;
+};
+
+TEST_F(SharedFromUniqueTest, ARetryKeepsTheOwnersOfTheFirstTry) {
+  share_and_throw();
+  jobs().update(1, [&](Job& job) { share_with_three(job); });
+  expect_object_to_outlast_each_reader();
+}
+
+TEST_F(SharedFromUniqueTest, TheFieldThatAnUndoneUpdateGetsBackFreesNothing) {
+  share_and_throw();
+  jobs().erase(1);
+  expect_object_to_outlast_each_reader();
+}
+
+TEST_F(SharedFromUniqueTest, AnOldCopyCannotTakeTheSharedFieldsPlace) {
+  const Job old{jobs().get(1)->payload, {}};
+  jobs().update(1, [&](Job& job) {
+    const SharedPtr<int> payload = job.payload.exchange(nullptr);
+    job.style.reset(payload);
+    readers().put(0, Job{{}, payload});
+  });
+  EXPECT_THROW(jobs().put(1, old), UsageError);
+  jobs().erase(1);
+  EXPECT_TRUE(readers().get(0)->style.exists());
+}
+
+TEST_F(LentClaimsTest, AGuardedCopyOfAnObjectThatIsBeingFreedBecomesNull) {
+  const Job copy{jobs().get(1)->payload, {}};
+  jobs().put(2, Job{});
+  PauseGate gate("owners.freeing");
+  std::jthread eraser([&] { jobs().update(1, [](Job& job) { job.payload.reset(); }); });
+  gate.wait_until_reached();
+  *jobs().find_for_write(2) = copy;
+  gate.release();
+  eraser.join();
+  EXPECT_FALSE(copy.payload.exists());
+  EXPECT_FALSE(jobs().get(2)->payload);
+}
+
+TEST_F(LentClaimsTest, AMigrationCarriesOverBothOwnersOfADoubledObject) {
+  const auto carry_over = [](Jobs& old, Jobs& fresh) {
+    for (const auto& [key, job] : old) fresh.put(key, job);
+  };
+  jobs().put(2, Job{});
+  const Job copy = *jobs().get(1);
+  *jobs().find_for_write(2) = copy;
+  close_heap();
+  EXPECT_TRUE((migrate_root<Jobs, Jobs>(heap(), "jobs", 1, carry_over)));
+  jobs().erase(1);
+  EXPECT_TRUE(is_whole(*jobs().get(2)));
 }
 
 // Values in one heap, whose objects are in another.
