@@ -14,7 +14,6 @@ drop first in each page, so that no puller ever reads them.
 
 **Cost.** While a drop is unsaved, a repair copies what it erased.
 
-**Left.** The copy still cannot roll back if it had no room for those objects, or if its source had itself got them this
-way. A drop that arrives after a newer write cannot be taken back either, but an owner sends none before the drop is saved.
+**Left.** Nothing since [a later fix](repair-ends-without-what-a-rollback-needs.md).
 
 **Tried and failed.** Nothing.

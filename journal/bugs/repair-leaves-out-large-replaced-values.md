@@ -12,6 +12,6 @@
 
 **Cost.** A page can be larger while writes are unsaved.
 
-**Left.** Stand-ins remain where a server has no room, or a page would pass 65 MiB.
+**Left.** Nothing since [a later fix](repair-ends-without-what-a-rollback-needs.md).
 
 **Tried and failed.** Nothing.

@@ -269,6 +269,10 @@ struct ReadTail {
 /// After the objects come the older versions that the unsaved ones replaced, and then a tombstone
 /// of version zero, which only says that those are all there. A source that lacks some sends
 /// neither. What an unsaved drop has erased is sent too, in each page after that drop.
+///
+/// A fill that has missed some ends by pulling `kKeptForUndo`, whose cursor is the source's own.
+/// That lists every such older version, with the same tombstone in each page. To release 0.3 it is
+/// an empty container.
 struct Pull {
   HeapId heap = 0;
   ShardIndex shard = 0;
@@ -277,6 +281,9 @@ struct Pull {
   std::uint64_t from_hash = 0;
   FARHEAP_FIELDS(heap, shard, shard_epoch, from_container, from_hash)
 };
+
+/// No container has this ID.
+inline constexpr ContainerId kKeptForUndo = (ContainerId{1} << 63) + 1;
 
 /// What a filling member pulls to answer a read: one container's objects and tombstones with a hash
 /// below `until_hash`. The source must be at exactly the shard epoch. The last page's `next` is

@@ -31,23 +31,48 @@ class Drop : public ReplicaTest {
     publish();
     return fill_state(2) == protocol::FillState::kDone;
   }
-  /// Moves the first server's copy to the third, rolls that back, and makes it a member again.
+  /// Makes the target a complete member beside the source.
+  void repair(protocol::ServerId target, protocol::ServerId source) {
+    set_members({{source}, filling(target, source)});
+    publish();
+    await_fill(target, source);
+  }
+  void await_fill(protocol::ServerId target, protocol::ServerId source) {
+    for (int i = 0; i < 60 && fill_state(target) != protocol::FillState::kDone; ++i) run_for(1s);
+    ASSERT_EQ(fill_state(target), protocol::FillState::kDone);
+    shard().members = {{source}, {target}};
+    publish();
+  }
+  /// Rolls the third server's copy back, and makes it a member again.
+  void take_back(std::uint64_t cutoff, protocol::FillState report = protocol::FillState::kDone) {
+    EXPECT_NE(owner_at(3).read("7"), "old");
+    const protocol::ServerId other = shard().members.front().server;
+    shard().ousted = {
+        {3, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
+    set_members({{other}, filling(2, 0)});
+    publish();
+    ASSERT_EQ(fill_state(3), report);
+    shard().ousted.clear();
+    set_members({{other}, {3}});
+    publish();
+  }
   void repair_and_take_back(std::uint64_t cutoff) {
+    ASSERT_NO_FATAL_FAILURE(repair(3, 1));
+    take_back(cutoff);
+  }
+  /// Fills the third server while it has almost no memory, and then gives it some.
+  void repair_without_room() {
+    MemoryBudget& budget = server(3).holdings.store().budget();
+    MemoryBudget::Charge others = budget.charge_lasting(budget.room_to_hold() - kMiB);
+    // Nothing of this counts as overhead, which would stop the fill by itself.
+    server(3).holdings.ledger().expect(static_cast<std::int64_t>(others.bytes()));
+    server(3).replica.on_control(protocol::Allowance{0});
     set_members({{1}, filling(3, 1)});
     publish();
     run_for(5s);
-    ASSERT_EQ(fill_state(3), protocol::FillState::kDone);
-    shard().members = {{1}, {3}};
-    publish();
-    EXPECT_NE(owner_at(3).read("7"), "old");
-    shard().ousted = {
-        {3, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
-    set_members({{1}, filling(4, 0)});
-    publish();
-    ASSERT_EQ(fill_state(3), protocol::FillState::kDone);
-    shard().ousted.clear();
-    set_members({{1}, {3}});
-    publish();
+    EXPECT_GT(budget.room_to_hold(), -static_cast<std::int64_t>(kMiB));
+    others = {};
+    await_fill(3, 1);
   }
   static std::uint64_t count(TestOwner& owner) {
     return owner.ask_for<protocol::CountResult>(protocol::Count{0, kContainer}).objects;
@@ -162,6 +187,47 @@ TEST_F(Drop, ThatARepairBroughtIsTakenBack) {
   EXPECT_EQ(count(owner), kObjects - 1);
   EXPECT_EQ(owner.read("1"), "old");
   EXPECT_EQ(owner.read("new"), std::nullopt);
+}
+
+TEST_F(Drop, ThatTwoRepairsPassedOnIsTakenBack) {
+  TestOwner source = owner_at(1);
+  fill(source);
+  source.write(kObjects + 1, {{"1", "unsaved"}, drop_through(kObjects + 1)}, kObjects);
+  ASSERT_NO_FATAL_FAILURE(repair(4, 1));
+  ASSERT_NO_FATAL_FAILURE(repair(3, 4));
+  ASSERT_NO_FATAL_FAILURE(take_back(kObjects));
+  TestOwner owner = owner_at(3);
+  EXPECT_EQ(count(owner), kObjects - 1);
+  EXPECT_EQ(owner.read("1"), "old");
+}
+
+TEST_F(Drop, ARepairWaitsForRoomToKeepWhatAnUnsavedDropErased) {
+  TestOwner source = owner_at(1);
+  const std::string large(700 * kKiB, 'v');
+  source.write(1, {{"a", large}, {"b", large}, {"c", large}, {"d", large}});
+  source.write(5, {drop_through(4)}, 4);
+  ASSERT_NO_FATAL_FAILURE(repair_without_room());
+  ASSERT_NO_FATAL_FAILURE(take_back(4));
+  for (const char* key : {"a", "b", "c", "d"}) EXPECT_TRUE(owner_at(3).read(key) == large);
+}
+
+TEST_F(Drop, ARepairWaitsForRoomToKeepWhatUnsavedWritesReplaced) {
+  TestOwner source = owner_at(1);
+  const std::string large(700 * kKiB, 'v');
+  source.write(1, {{"a", large}, {"b", large}, {"c", large}});
+  source.write(4, {{"a", "new"}, {"b", "new"}, {"c", "new"}}, 3);
+  ASSERT_NO_FATAL_FAILURE(repair_without_room());
+  EXPECT_LT(server(3).holdings.store().pages().taken_bytes(), 4 * large.size());
+  ASSERT_NO_FATAL_FAILURE(take_back(3));
+  for (const char* key : {"a", "b", "c"}) EXPECT_TRUE(owner_at(3).read(key) == large);
+}
+
+TEST_F(Drop, ARepairBringsMoreReplacedVersionsThanAPageHolds) {
+  TestOwner source = owner_at(1);
+  fill(source);
+  source.write(kObjects + 1, std::vector<Change>(5000, {"7", "unsaved"}), kObjects);
+  ASSERT_NO_FATAL_FAILURE(repair_and_take_back(kObjects));
+  EXPECT_EQ(owner_at(3).read("7"), "old");
 }
 
 TEST_F(Drop, ThatOvertookEarlierWritesIsTakenBackToThem) {

@@ -43,6 +43,8 @@ struct Fill {
   Instant not_before;
   int timeouts = 0;
   bool pulled_all = false;
+  /// The newest unsaved write that has come without what it replaced.
+  protocol::Version without_undo;
 
   /// What the last page brought corrupt. Each is asked of the twins in turn, before the next page.
   std::deque<Damage> damage;

@@ -156,18 +156,27 @@ bool Filler::on_close(ConnectionId connection) {
 
 void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   if (!fill->damage.empty()) return take_twins_page(std::move(fill), page);
+  const bool is_kept = fill->next_container == protocol::kKeptForUndo;
+  Shortfall shortfall;
+  bool has_all = false;
+  const protocol::DataStatus status =
+      is_kept ? merger_.merge_kept(*fill, page, has_all)
+              : merger_.merge(fill->heap, fill->shard, fill->generation, page, &shortfall);
+  if (status == protocol::DataStatus::kBehind) fill->unanswered_since.reset();
   std::optional<std::uint64_t> next_hash;
   protocol::ContainerId next_container = 0;
-  const protocol::DataStatus status =
-      merger_.merge(fill->heap, fill->shard, fill->generation, page, &fill->damage);
-  if (status == protocol::DataStatus::kBehind) fill->unanswered_since.reset();
   if (status != protocol::DataStatus::kOk || !page.finish(next_hash, next_container)) {
-    fill->damage.clear();
     return retry_later(std::move(fill));
   }
-  fill->pulled_all = !next_hash;
-  fill->next_container = next_container;
+  ShardCopy& copy = fill->heap->shard(fill->shard);
+  fill->damage = std::move(shortfall.damage);
+  fill->without_undo = std::max(fill->without_undo, shortfall.without_undo);
+  fill->next_container = next_hash ? next_container : protocol::kKeptForUndo;
   fill->next_hash = next_hash.value_or(0);
+  if (is_kept && !has_all) copy.note_pulled_without_undo(fill->without_undo);
+  if (is_kept && (!has_all || !next_hash)) fill->without_undo = {};
+  fill->pulled_all =
+      fill->next_container == protocol::kKeptForUndo && fill->without_undo <= copy.progress().saved;
   choose_twins(*fill);
   go_on(std::move(fill));
 }

@@ -26,8 +26,7 @@ PageMerger::PageMerger(Holdings& holdings, std::size_t worker, Outputs& outputs,
       run_(lane_, holdings.store().budget(), outputs) {}
 
 DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
-                             std::uint64_t generation, PageDecoder& page,
-                             std::deque<Damage>* damage) {
+                             std::uint64_t generation, PageDecoder& page, Shortfall* shortfall) {
   ShardCopy& copy = heap->shard(shard);
   Room room = allowed();
   protocol::Version without_undo;
@@ -49,7 +48,7 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
       } else {
         valid = valid && run_.add(*heap, shard, write_of(object));
         if (object.version > page.saved()) without_undo = std::max(without_undo, object.version);
-        if (valid && damage != nullptr && !is_sound(run_.last())) {
+        if (valid && shortfall != nullptr && !is_sound(run_.last())) {
           corrupt.push_back(
               {object.container, {run_.last().hash, run_.last().hash}, object.version});
         }
@@ -67,11 +66,30 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
     lane_.quiesce();
     outputs_.serve_reads();
   }
-  copy.note_pulled_without_undo(without_undo);
+  if (shortfall == nullptr) return DataStatus::kOk;
+  shortfall->without_undo = without_undo;
   for (const Damage& each : corrupt) {
-    if (damage != nullptr && copy.holds_corrupt(each)) damage->push_back(each);
+    if (copy.holds_corrupt(each)) shortfall->damage.push_back(each);
   }
   return DataStatus::kOk;
+}
+
+DataStatus PageMerger::merge_kept(const Fill& fill, PageDecoder& page, bool& has_all) {
+  ShardCopy& copy = fill.heap->shard(fill.shard);
+  // Even an empty page carries the watermark.
+  DataStatus status = copy.fill(lane_, fill.generation, page.saved(), {}, {}).status;
+  while (status == DataStatus::kOk && page.has_objects()) {
+    protocol::StoredObject object;
+    if (!page.next(object)) return DataStatus::kBadRequest;
+    has_all = object.version == protocol::Version{};
+    if (has_all) continue;
+    if (!run_.add(*fill.heap, fill.shard, write_of(object))) return DataStatus::kBadRequest;
+    const ContainerWrite& older = run_.prepare().front();
+    status = copy.fill_kept(lane_, fill.generation, older, run_.room(allowed())).status;
+    run_.clear();
+    lane_.quiesce();
+  }
+  return status;
 }
 
 // Any copy's sound object of that version is the same write. A complete member that has none, and
@@ -100,7 +118,10 @@ DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
   if (next_hash > damage.hashes.last) next_hash.reset();
   if (!decides || next_hash) return DataStatus::kOk;
   book(fill.heap, fill.shard, copy.remove_corrupt(lane_, fill.generation, damage));
-  return merge(fill.heap, fill.shard, fill.generation, whole);
+  Shortfall shortfall;
+  const DataStatus status = merge(fill.heap, fill.shard, fill.generation, whole, &shortfall);
+  copy.note_pulled_without_undo(shortfall.without_undo);
+  return status;
 }
 
 Room PageMerger::allowed() const {

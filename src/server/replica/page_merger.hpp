@@ -14,16 +14,23 @@ namespace farheap::server {
 /// Starts connecting to another server, and greets it. Pulls may be sent at once.
 ConnectionId dial_source(Outputs& outputs, protocol::ServerId source, const std::string& address);
 
+/// What a page has left wanting.
+struct Shortfall {
+  std::deque<Damage> damage;       // It had to be kept corrupt.
+  protocol::Version without_undo;  // The newest unsaved write, unless what they replaced came too.
+};
+
 class PageMerger {
  public:
   PageMerger(Holdings& holdings, std::size_t worker, Outputs& outputs, UpkeepQueue& upkeep);
 
   /// Unless it returns `kOk`, the page must be pulled again. `kBehind` means that the copy is still
   /// applying a drop, and `kStale` that it has left this generation.
-  /// What it had to keep corrupt is added to `damage`.
   protocol::DataStatus merge(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                              std::uint64_t generation, PageDecoder& page,
-                             std::deque<Damage>* damage = nullptr);
+                             Shortfall* shortfall = nullptr);
+  /// The same for a page of `kKeptForUndo`. It sets `has_all` if the source vouches for it.
+  protocol::DataStatus merge_kept(const Fill& fill, PageDecoder& page, bool& has_all);
   /// Takes what mends the fill's first damage from a twin's page of those hashes. If they go on
   /// beyond the page, it sets `next_hash`.
   protocol::DataStatus mend(const Fill& fill, PageDecoder page,

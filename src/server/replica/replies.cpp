@@ -45,15 +45,15 @@ std::string head_of(std::uint64_t id) {
 }
 
 /// A `StoredObject` up to its value's bytes.
-void put_stored_head(std::string& out, protocol::ContainerId container, const Object& object,
-                     std::uint64_t mark = 0) {
+void put_stored_head(std::string& out, protocol::ContainerId container, std::string_view key,
+                     const Object& object, std::uint64_t mark = 0) {
   std::array<char, 33> fixed{};
   char* at = protocol::store(fixed.data(), container);
   at = protocol::store(protocol::store(at, object.version().owner_epoch | mark),
                        object.version().number);
   at = protocol::store(protocol::store(at, object.checksum()), object.erased());
-  protocol::store(at, static_cast<std::uint32_t>(object.key().size()));
-  out.append(fixed.data(), fixed.size()).append(object.key());
+  protocol::store(at, static_cast<std::uint32_t>(key.size()));
+  out.append(fixed.data(), fixed.size()).append(key);
   WireWriter(out).put(object.value_bytes());
 }
 
@@ -76,7 +76,7 @@ ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const
                         PagePool& pool) {
   ReplyFrame frame = head_of<protocol::ReadResult>(id);
   WireWriter(frame.bytes()).put(true);
-  put_stored_head(frame.bytes(), container, object);
+  put_stored_head(frame.bytes(), container, object.key(), object);
   frame.bytes().reserve(frame.size() + std::min<std::size_t>(object.value_bytes(), kPageBytes));
   frame.append_value(pool, object);
   return frame;
@@ -97,9 +97,10 @@ PageEncoder PageEncoder::scan_result(PagePool& pool, std::uint64_t id) {
   return {pool, head_of<protocol::ScanResult>(id)};
 }
 
-void PageEncoder::add_stored(protocol::ContainerId container, const Object& object) {
+void PageEncoder::add_stored(protocol::ContainerId container, std::string_view key,
+                             const Object& object) {
   count_item();
-  put_stored_head(frame_.bytes(), container, object);
+  put_stored_head(frame_.bytes(), container, key, object);
   frame_.append_value(pool_, object);
 }
 
@@ -111,7 +112,7 @@ void PageEncoder::add_stored(const protocol::StoredObject& object) {
 void PageEncoder::add_stray(protocol::ContainerId container, const Object& object,
                             std::uint32_t cell) {
   count_item();
-  put_stored_head(frame_.bytes(), container, object, protocol::stray_mark(cell));
+  put_stored_head(frame_.bytes(), container, object.key(), object, protocol::stray_mark(cell));
   frame_.append_value(pool_, object);
 }
 

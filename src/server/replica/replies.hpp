@@ -28,7 +28,10 @@ class PageEncoder {
   /// The most memory that making a page of `page_bytes` takes.
   static std::size_t memory_for(std::size_t page_bytes) { return 2 * (page_bytes + kPageBytes); }
 
-  void add_stored(protocol::ContainerId container, const Object& object);
+  void add_stored(protocol::ContainerId container, const Object& object) {
+    add_stored(container, object.key(), object);
+  }
+  void add_stored(protocol::ContainerId container, std::string_view key, const Object& object);
   void add_stored(const protocol::StoredObject& object);
   /// For an object whose key is corrupt.
   void add_stray(protocol::ContainerId container, const Object& object, std::uint32_t cell);

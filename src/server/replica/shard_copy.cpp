@@ -43,7 +43,8 @@ ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, pro
       range_(range),
       tail_(store.metadata()),
       saved_tombstones_(store.metadata()),
-      dropped_through_(&store.metadata()) {}
+      dropped_through_(&store.metadata()),
+      kept_by_fills_(&store.metadata()) {}
 
 std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
                               protocol::Epoch previous, protocol::ServerId self) {
@@ -165,7 +166,7 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
   Applied& applied = merging.applied;
   for (const ContainerWrite& change : writes) {
-    if (!room.for_any || unmet_growth(change, room) != 0)
+    if (!room.for_any || unmet_growth(change, room, true) != 0)
       return {DataStatus::kNoSpace, applied.growth_bytes};
     merge(lane, change, merging);
   }
@@ -272,17 +273,29 @@ std::unique_ptr<Table> ShardCopy::take_table(Lane& lane, protocol::ContainerId c
 }
 
 // An erase is free, even if its tombstone needs a table, or a full server could not be emptied.
-std::int64_t ShardCopy::unmet_growth(const ContainerWrite& change, const Room& room) const {
+std::int64_t ShardCopy::unmet_growth(const ContainerWrite& change, const Room& room, bool is_fill) {
   const Write& write = change.write;
   auto growth =
       static_cast<std::int64_t>(protocol::footprint(write.key.size(), write.value.size()));
-  if (growth <= room.growth_bytes || write.erased || was_dropped(change)) return 0;
-  const Table* table = tables_->find(change.container);
-  if (const Object* old = table != nullptr ? table->find(write.hash, write.key) : nullptr) {
-    if (write.version <= old->version()) return 0;
-    growth -= static_cast<std::int64_t>(old->footprint());
+  if (growth <= room.growth_bytes || write.erased) return 0;
+  if (was_dropped(change) && find_drop_of(change) == nullptr) return 0;
+  if (const Object* old = find_rival(change)) {
+    const bool keeps_both = is_fill && write.version != old->version() &&
+                            std::max(write.version, old->version()) > saved_ &&
+                            !kept_by_fills_.contains(write.version);
+    if (!keeps_both && write.version <= old->version()) return 0;
+    if (!keeps_both) growth -= static_cast<std::int64_t>(old->footprint());
   }
   return growth > std::max<std::int64_t>(room.growth_bytes, 0) ? growth : 0;
+}
+
+const Object* ShardCopy::find_rival(const ContainerWrite& change) {
+  const Table* table = tables_->find(change.container);
+  if (was_dropped(change)) {
+    const DroppedTable* dropped = find_drop_of(change);
+    table = dropped != nullptr ? dropped->table.get() : nullptr;
+  }
+  return table != nullptr ? table->find(change.write.hash, change.write.key) : nullptr;
 }
 
 void ShardCopy::note_refusal(protocol::Version version, std::int64_t bytes) {
@@ -315,13 +328,21 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging
     merging.container = change.container;
   }
   const Table::Change made = merging.writer->merge(lane, write, merging.force);
-  if (made.outcome == Table::Outcome::kTooManyCollisions) applied.status = DataStatus::kBadRequest;
+  count_growth(made.footprint_bytes, applied);
+  follow_change(lane, change, made, merging);
+}
+
+void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
+                              Merging& merging) {
+  const Write& write = change.write;
+  if (made.outcome == Table::Outcome::kTooManyCollisions) {
+    merging.applied.status = DataStatus::kBadRequest;
+  }
   if (made.outcome == Table::Outcome::kSuperseded &&
       made.old->version() > std::max(saved_, write.version)) {
     keep_late_write(lane, change, made.old->version(), merging);
   }
   if (made.outcome != Table::Outcome::kApplied) return;
-  count_growth(made.footprint_bytes, applied);
   newest_ = std::max(newest_, write.version);
   KeyLog::Entry entry{write.version, change.container, write.erased, write.key};
   entry.same_size = made.footprint_bytes == 0;
@@ -356,7 +377,10 @@ void ShardCopy::raise_watermark(Lane& lane, protocol::Version saved) {
       }
       if (entry.erased) saved_tombstones_.push(entry);
     }
-    for (const auto& [object, same_size] : replaced) object->retire(lane, same_size);
+    for (const auto& [object, same_size] : replaced) {
+      if (!kept_by_fills_.empty()) kept_by_fills_.erase(object->version());
+      object->retire(lane, same_size);
+    }
   }
   if (!dropped_tables_.empty()) free_dropped_tables(lane, saved_);
   offer_upkeep();

@@ -119,6 +119,9 @@ class ShardCopy {
 
   /// The same as `fill` for a stray of the source's, whose hash is one of its cell.
   Applied fill_stray(Lane& lane, std::uint64_t generation, ContainerWrite stray, const Room& room);
+  /// The same for what the source keeps to undo unsaved writes. It changes no current object.
+  Applied fill_kept(Lane& lane, std::uint64_t generation, const ContainerWrite& older,
+                    const Room& room);
   /// Whether it holds that version corrupt.
   bool holds_corrupt(const Damage& damage);
   /// Removes that version, if it is corrupt, to make way for a complete member's state.
@@ -129,11 +132,15 @@ class ShardCopy {
   protocol::DataStatus read_tail(Lane& lane, Epochs epochs, std::optional<std::uint64_t>& cursor,
                                  TakeObject take);
 
-  /// Offers what is kept of these objects' older versions, if none is missing and their keys are
-  /// within `most_bytes`. Returns whether it did.
+  /// Offers what is kept of these objects' older versions, if none is missing or a stand-in, and
+  /// their keys are within `most_bytes`. Returns whether it did.
   using Names =
       std::map<protocol::ContainerId, std::map<std::string, protocol::Version, std::less<>>>;
   bool read_replaced(const Names& names, std::size_t most_bytes, TakeObject take);
+  /// Offers all that is kept, from `cursor` on until `take` returns false, and updates the cursor.
+  /// False if some unsaved write has left nothing, not even a stand-in.
+  using TakeKept = absl::FunctionRef<bool(const KeyLog::Entry&)>;
+  bool read_kept(std::optional<std::uint64_t>& cursor, TakeKept take);
   /// What an unsaved drop took out of use. The table lasts until the lane quiesces.
   struct UnsavedDrop {
     Table* table = nullptr;
@@ -174,7 +181,6 @@ class ShardCopy {
     protocol::Version earlier_through;  // Of the container's last drop.
     std::unique_ptr<Table> table;       // Null if it was empty.
     std::string key;
-    bool has_late_writes = false;  // They are in the tail.
   };
 
   struct Sweep {
@@ -184,15 +190,24 @@ class ShardCopy {
   };
 
   protocol::DataStatus check(Epochs epochs) const;
+  std::uint64_t hash_of(protocol::ContainerId container, std::string_view key) const {
+    return protocol::key_hash(protocol::container_seed(heap_, container), key);
+  }
   Table& table_for(Lane& lane, protocol::ContainerId container, Applied& applied);
   Table& add_table(Lane& lane, protocol::ContainerId container, std::unique_ptr<Table> table,
                    Applied& applied);
   std::unique_ptr<Table> take_table(Lane& lane, protocol::ContainerId container, Applied& applied);
   /// How much the write would grow, if that is more than there is room for, and otherwise zero.
-  std::int64_t unmet_growth(const ContainerWrite& change, const Room& room) const;
+  /// A fill also needs room for whichever version is kept.
+  std::int64_t unmet_growth(const ContainerWrite& change, const Room& room, bool is_fill = false);
+  /// What the write would be merged with: it may lie in a table that an unsaved drop has taken.
+  const Object* find_rival(const ContainerWrite& change);
   void note_refusal(protocol::Version version, std::int64_t bytes);
   void count_growth(std::int64_t bytes, Applied& applied);
   void merge(Lane& lane, const ContainerWrite& change, Merging& merging);
+  /// Logs a write that a table has been offered, and keeps the version that lost if need be.
+  void follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
+                     Merging& merging);
   void raise_watermark(Lane& lane, protocol::Version saved);
   bool needs_upkeep() const { return !sweeps_.empty() || (settled_ && !saved_tombstones_.empty()); }
   void offer_upkeep();
@@ -215,12 +230,15 @@ class ShardCopy {
   /// Whether there is room to keep such an object until the write that replaced it is saved.
   static bool may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging);
   /// Returns the object, or retires it and returns its stand-in.
-  static Object* keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging);
+  Object* keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging);
   /// For a write that has arrived after a newer one that is not saved.
   void keep_late_write(Lane& lane, const ContainerWrite& change, protocol::Version winner,
                        Merging& merging);
-  /// The same for one that has arrived after its container's drop.
+  /// The unsaved drop that has erased this write, if any.
+  DroppedTable* find_drop_of(const ContainerWrite& change);
+  /// Merges a write that has arrived after its container's drop into the table that the drop took.
   void keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging);
+  bool can_pass_on_undo(bool with_drops) const;
   /// Takes the table out of use.
   std::unique_ptr<Table> keep_table(Lane& lane, protocol::ContainerId container, Applied& applied);
   std::unique_ptr<Table> reclaim_table(DroppedTable& dropped);
@@ -261,6 +279,8 @@ class ShardCopy {
   std::pmr::map<protocol::ContainerId, protocol::Version> dropped_through_;
   std::vector<Sweep> sweeps_;
   std::vector<DroppedTable> dropped_tables_;
+  /// The versions that fills have put in the tail's entries, so that none is kept twice.
+  std::pmr::set<protocol::Version> kept_by_fills_;
   /// The newest write that cannot be taken back.
   protocol::Version no_undo_through_;
   /// The newest that a fill has brought unsaved, without what it replaced.
@@ -273,5 +293,8 @@ class ShardCopy {
 /// one that there was no room to keep. It never matches, so the key reads as lost until it is
 /// written.
 std::uint32_t stand_in_checksum(std::uint64_t hash);
+inline bool is_stand_in(std::uint64_t hash, const Object& object) {
+  return object.value_bytes() == 0 && !is_sound(hash, object);
+}
 
 }  // namespace farheap::server

@@ -3,9 +3,10 @@
 // A copy that is ousted while its owner crashes may hold writes that no member has. The next owner
 // reads past them, so they must go before the copy can be a source again. Until a write is saved,
 // the copy therefore keeps what it replaced: an object in the write's tail entry, and a dropped
-// table in `dropped_tables_`. An object that there is no room for leaves a stand-in, so that only
-// its own key is in doubt. Where a drop comes after a newer write, it has no way back past it. That
-// costs nothing, since an owner writes to a container again only once its drop is saved.
+// table in `dropped_tables_`. A fill waits for room to keep them. An owner's write that has no such
+// room leaves a stand-in, so that only its own key is in doubt. Where a drop comes after a newer
+// write, it has no way back past it. That costs nothing, since an owner writes to a container again
+// only once its drop is saved.
 #include <algorithm>
 #include <mutex>
 #include <string>
@@ -34,13 +35,14 @@ std::uint32_t stand_in_checksum(std::uint64_t hash) { return ~protocol::object_c
 
 bool ShardCopy::may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging) {
   const auto bytes = static_cast<std::int64_t>(protocol::footprint(key_bytes, value_bytes));
-  if (bytes > merging.undo_bytes) return value_bytes <= kAlwaysKeptValueBytes;
+  if (bytes > merging.undo_bytes) return merging.is_fill || value_bytes <= kAlwaysKeptValueBytes;
   merging.undo_bytes -= bytes;
   merging.applied.kept_bytes += bytes;
   return true;
 }
 
 Object* ShardCopy::keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging) {
+  if (merging.is_fill && is_sound(hash, old)) kept_by_fills_.insert(old.version());
   if (may_keep(old.key().size(), old.value_bytes(), merging)) return &old;
   Object* stand_in = make_stand_in(lane, hash, old.key(), old.version());
   old.retire(lane);
@@ -50,29 +52,45 @@ Object* ShardCopy::keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Me
 void ShardCopy::keep_late_write(Lane& lane, const ContainerWrite& change, protocol::Version winner,
                                 Merging& merging) {
   const Write& write = change.write;
+  if (kept_by_fills_.contains(write.version)) return;
+  if (merging.is_fill && is_sound(write)) kept_by_fills_.insert(write.version);
   Object* kept = may_keep(write.key.size(), write.value.size(), merging)
                      ? Object::make(lane, 0, write)
                      : make_stand_in(lane, write.hash, write.key, write.version);
   tail_.push({winner, change.container, false, write.key, kept});
 }
 
+Applied ShardCopy::fill_kept(Lane& lane, std::uint64_t generation, const ContainerWrite& older,
+                             const Room& room) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return {protocol::DataStatus::kStale};
+  const Object* newer = find_rival(older);
+  if (newer == nullptr || newer->version() <= std::max(saved_, older.write.version)) return {};
+  if (!room.for_any || unmet_growth(older, room, true) != 0)
+    return {protocol::DataStatus::kNoSpace};
+  Merging merging{.is_fill = true};
+  keep_late_write(lane, older, newer->version(), merging);
+  return {};
+}
+
+ShardCopy::DroppedTable* ShardCopy::find_drop_of(const ContainerWrite& change) {
+  const protocol::Version version = change.write.version;
+  const auto found = std::ranges::find_if(dropped_tables_, [&](const DroppedTable& dropped) {
+    return dropped.container == change.container && version > dropped.earlier_through &&
+           version < dropped.version;
+  });
+  return found != dropped_tables_.end() ? &*found : nullptr;
+}
+
 void ShardCopy::keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging) {
-  const Write& write = change.write;
-  for (DroppedTable& dropped : dropped_tables_) {
-    if (dropped.container != change.container || write.version <= dropped.earlier_through) continue;
-    const Object* kept = dropped.table ? dropped.table->find(write.hash, write.key) : nullptr;
-    if (kept != nullptr && kept->version() >= write.version &&
-        kept->version() <= std::max(saved_, write.version)) {
-      return;
-    }
-    // A fill could bring a whole container, so even stand-ins need room.
-    if (merging.is_fill && merging.undo_bytes <= 0) {
-      pulled_unsaved_through_ = std::max(pulled_unsaved_through_, dropped.version);
-    } else {
-      dropped.has_late_writes = true;
-      keep_late_write(lane, change, dropped.version, merging);
-    }
+  DroppedTable* dropped = find_drop_of(change);
+  if (dropped == nullptr) return;
+  if (!dropped->table) {
+    dropped->table = Table::make(store_, protocol::container_seed(heap_, change.container), range_);
   }
+  const Table::Change made = Table::Writer(*dropped->table).merge(lane, change.write, false);
+  store_.count_as_discarded(made.footprint_bytes);
+  follow_change(lane, change, made, merging);
 }
 
 ShardCopy::UnsavedDrop ShardCopy::find_unsaved_drop(protocol::ContainerId container) {
@@ -112,24 +130,41 @@ void ShardCopy::free_all_kept(Lane& lane) {
     return true;
   });
   free_dropped_tables(lane, {UINT64_MAX, UINT64_MAX});
+  kept_by_fills_.clear();
   no_undo_through_ = pulled_unsaved_through_ = {};
   restored_stand_ins_ = false;
 }
 
-bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeObject take) {
-  const std::lock_guard hold(lock_);
+bool ShardCopy::can_pass_on_undo(bool with_drops) const {
   // A pull gets just one table for each container.
   const auto is_left_out = [this](const DroppedTable& dropped) {
-    return dropped.has_late_writes || tables_->find(dropped.container) != nullptr ||
+    return tables_->find(dropped.container) != nullptr ||
            (dropped.table && std::ranges::count_if(dropped_tables_, [&](const DroppedTable& other) {
                                return other.container == dropped.container && other.table;
                              }) > 1);
   };
-  if (std::max(no_undo_through_, pulled_unsaved_through_) > saved_ ||
-      (names.contains(protocol::kDropsContainer) &&
-       std::ranges::any_of(dropped_tables_, is_left_out))) {
-    return false;
-  }
+  return tables_ && std::max(no_undo_through_, pulled_unsaved_through_) <= saved_ &&
+         (!with_drops || std::ranges::none_of(dropped_tables_, is_left_out));
+}
+
+bool ShardCopy::read_kept(std::optional<std::uint64_t>& cursor, TakeKept take) {
+  const std::lock_guard hold(lock_);
+  if (!can_pass_on_undo(true)) return false;
+  cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
+    if (entry.replaced == nullptr || entry.version <= saved_) return true;
+    // A rollback leaves its entries behind, with versions that it has taken back.
+    const Object* current = find_rival({entry.container,
+                                        {.hash = hash_of(entry.container, entry.key),
+                                         .key = entry.key,
+                                         .version = entry.version}});
+    return current == nullptr || current->version() <= entry.replaced->version() || take(entry);
+  });
+  return true;
+}
+
+bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeObject take) {
+  const std::lock_guard hold(lock_);
+  if (!can_pass_on_undo(names.contains(protocol::kDropsContainer))) return false;
   std::vector<std::pair<protocol::ContainerId, const Object*>> found;
   std::size_t bytes = 0;
   bool corrupt = false;
@@ -139,7 +174,8 @@ bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeOb
     if (keys == names.end()) return true;
     const auto newest = keys->second.find(entry.key);
     if (newest == keys->second.end() || entry.replaced->version() >= newest->second) return true;
-    corrupt = corrupt || entry.replaced->key() != entry.key;
+    corrupt = corrupt || entry.replaced->key() != entry.key ||
+              is_stand_in(hash_of(entry.container, entry.key), *entry.replaced);
     found.emplace_back(entry.container, entry.replaced);
     bytes += protocol::footprint(entry.key.size(), 0);
     return bytes <= most_bytes;
@@ -221,7 +257,7 @@ void ShardCopy::restore_objects(Lane& lane, protocol::Version cutoff, Applied& a
   Merging merging;
   std::string scratch;
   for (const auto& [container, key, object] : earlier) {
-    const Write write{.hash = protocol::key_hash(protocol::container_seed(heap_, container), key),
+    const Write write{.hash = hash_of(container, key),
                       .key = key,
                       .value = object->value(scratch),
                       .version = object->version(),
@@ -236,9 +272,7 @@ void ShardCopy::restore_objects(Lane& lane, protocol::Version cutoff, Applied& a
     if (table == nullptr || object->value_bytes() > 0) continue;
     const std::uint64_t hash = table->hash_of(key);
     const Object* restored = table->find(hash, key);
-    if (restored != nullptr && restored->value_bytes() == 0 && !is_sound(hash, *restored)) {
-      restored_stand_ins_ = true;
-    }
+    if (restored != nullptr && is_stand_in(hash, *restored)) restored_stand_ins_ = true;
   }
 }
 

@@ -120,7 +120,6 @@ class ShardWalk {
 
   protocol::ContainerId container() const { return container_; }
   /// A repair's pull also gets the objects that an unsaved drop has erased, to take it back with.
-  bool is_whole_pull() const { return whole_; }
   const ShardCopy::UnsavedDrop& drop() const { return drop_; }
   const Walk& within() const { return walk_; }
 
@@ -169,7 +168,7 @@ class PullJob final : public Job {
     if (more && (!page_.holds(page_bytes_) || !walk_.within().can_stop())) {
       return std::nullopt;
     }
-    if (!unsaved_.empty() && !add_replaced()) return encode_refusal(id_, DataStatus::kNoSpace);
+    if (!unsaved_.empty()) add_replaced();
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
     if (shard_.progress().generation != start_.generation) {
       return encode_refusal(id_, DataStatus::kStale);
@@ -187,44 +186,28 @@ class PullJob final : public Job {
                       .key = drop.key});
   }
 
-  /// False if there is no memory for the page.
-  bool add_replaced() {
-    if (!walk_.is_whole_pull() && unsaved_.contains(protocol::kDropsContainer)) return true;
+  /// Adds all or none. The puller asks for what is left out at the end of its fill.
+  void add_replaced() {
     std::vector<std::pair<protocol::ContainerId, const Object*>> replaced;
+    std::size_t bytes = 0;
     std::size_t copied_bytes = 0;  // Whole pages are only borrowed.
     const auto list = [&](protocol::ContainerId container, const Object& object) {
       replaced.emplace_back(container, &object);
+      bytes += object.value_bytes();
       copied_bytes += std::min<std::size_t>(object.value_bytes(), kPageBytes);
       return true;
     };
-    if (!shard_.read_replaced(unsaved_, protocol::kPageBytes, list)) return true;
     // Their keys and the page's end take under twice the usual page.
-    std::size_t room_bytes = transport::kMaxFrameBytes - (2 * protocol::kPageBytes);
-    room_bytes -= std::min(room_bytes, page_.size());
-    if (!may_use(PageEncoder::memory_for(page_bytes_ + copied_bytes))) {
-      if (!may_use(PageEncoder::memory_for(page_bytes_))) return false;
-      room_bytes = std::min(room_bytes, protocol::kPageBytes);
+    if (!shard_.read_replaced(unsaved_, protocol::kPageBytes, list) ||
+        page_.size() + bytes + (2 * protocol::kPageBytes) > transport::kMaxFrameBytes) {
+      return;
     }
-    for (const auto& [container, object] : replaced) {
-      if (object->value_bytes() > room_bytes) {
-        add_stand_in(container, *object);
-      } else {
-        room_bytes -= object->value_bytes();
-        page_.add_stored(container, *object);
-      }
-    }
+    auto charge = heap_->store().budget().try_charge(2 * copied_bytes);
+    if (!charge) return;
+    replaced_charge_ = std::move(*charge);
+    for (const auto& [container, object] : replaced) page_.add_stored(container, *object);
     const auto& [container, keys] = *unsaved_.begin();
     page_.add_stored({.container = container, .erased = true, .key = keys.begin()->first});
-    return true;
-  }
-
-  void add_stand_in(protocol::ContainerId container, const Object& object) {
-    const std::uint64_t hash =
-        protocol::key_hash(protocol::container_seed(heap_->id(), container), object.key());
-    page_.add_stored({.container = container,
-                      .version = object.version(),
-                      .checksum = stand_in_checksum(hash),
-                      .key = object.key()});
   }
 
   std::uint64_t id_;
@@ -234,7 +217,42 @@ class PullJob final : public Job {
   ShardCopy::Progress start_;
   ShardWalk walk_;
   ShardCopy::Names unsaved_;
+  MemoryBudget::Charge replaced_charge_;
   PageEncoder page_ = PageEncoder::object_page(heap_->store().pages(), id_, start_.saved);
+};
+
+class KeptJob final : public Job {
+ public:
+  KeptJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
+          std::size_t page_bytes)
+      : Job(heap->store().budget()),
+        id_(id),
+        page_bytes_(page_bytes),
+        heap_(std::move(heap)),
+        request_(request) {}
+
+  std::optional<ReplyFrame> step() override {
+    ShardCopy& shard = heap_->shard(request_.shard);
+    if (shard.held() == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
+    if (!may_use(PageEncoder::memory_for(page_bytes_)))
+      return encode_refusal(id_, DataStatus::kNoSpace);
+    PageEncoder page =
+        PageEncoder::object_page(heap_->store().pages(), id_, shard.progress().saved);
+    std::optional<std::uint64_t> cursor = request_.from_hash;
+    const bool has_all = shard.read_kept(cursor, [&](const KeyLog::Entry& entry) {
+      if (page.holds(page_bytes_)) return false;
+      page.add_stored(entry.container, entry.key, *entry.replaced);
+      return true;
+    });
+    if (has_all) page.add_stored({.erased = true});
+    return page.finish(cursor, protocol::kKeptForUndo);
+  }
+
+ private:
+  std::uint64_t id_;
+  std::size_t page_bytes_;
+  std::shared_ptr<HeapCopy> heap_;
+  protocol::Pull request_;
 };
 
 class DigestJob final : public Job {
@@ -287,6 +305,9 @@ std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
 
 std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::Pull& request, std::size_t page_bytes) {
+  if (request.from_container == protocol::kKeptForUndo) {
+    return std::make_unique<KeptJob>(id, std::move(heap), request, page_bytes);
+  }
   ShardWalk walk(lane, heap->shard(request.shard), request);
   return std::make_unique<PullJob>(id, std::move(heap), request.shard, std::move(walk), page_bytes);
 }
