@@ -1,25 +1,41 @@
 #include "containers/carried_claims.hpp"
 
+#include "containers/bytes_of.hpp"
+#include "containers/owner_marks.hpp"
 #include "farheap/codec.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::containers {
+namespace {
+using MarkNumber = Stored<std::uint64_t>;
+}  // namespace
 
-void CarriedClaims::start(const ObjectSpace& objects) {
+void CarriedClaims::start(const ObjectSpace& objects, const runtime::Space* successor) {
   const std::lock_guard lock(mutex_);
-  if (!list_) list_ = objects.make_temporary();
+  if (migrations_ == 0) {
+    if (list_) settle_list();
+    list_ = objects.make_temporary();
+    has_list_ = true;
+  }
+  successors_.insert(successor);
   ++migrations_;
 }
 
-// If it throws, the list stays in force, so its objects are still not freed twice.
-void CarriedClaims::end(FunctionRef<void(std::uint64_t)> left_over) {
+void CarriedClaims::end(const runtime::Space* successor) {
   const std::lock_guard lock(mutex_);
-  if (migrations_ == 1) {
-    for (ObjectScan scan = list_->scan(/*keys_only=*/true); scan.next();) {
-      left_over(Stored<std::uint64_t>::load(scan.key()));
-    }
-    list_.reset();
+  successors_.erase(successors_.find(successor));
+  if (--migrations_ == 0) settle_list();
+}
+
+// An object is in doubt before its entry or its mark goes.
+void CarriedClaims::settle_list() {
+  for (ObjectScan scan = list_->scan(); scan.next();) {
+    const std::uint64_t object = Stored<std::uint64_t>::load(scan.key());
+    marks_.put_in_doubt(object);
+    if (!scan.value().empty()) marks_.remove_lone_mark(object, MarkNumber::load(scan.value()));
   }
-  --migrations_;
+  has_list_ = false;
+  list_.reset();
 }
 
 std::optional<ObjectSpace> CarriedClaims::list() {
@@ -29,7 +45,7 @@ std::optional<ObjectSpace> CarriedClaims::list() {
 
 bool CarriedClaims::try_add(ObjectId id) {
   const std::optional<ObjectSpace> listed = list();
-  return listed && listed->insert(id.key(), {});
+  return listed && is_migrating() && listed->insert(id.key(), {});
 }
 
 bool CarriedClaims::try_take_listed(ObjectId id) {
@@ -37,8 +53,22 @@ bool CarriedClaims::try_take_listed(ObjectId id) {
   if (!listed) return false;
   WritePin entry = listed->write(id.key(), Access::kOnce);
   if (!entry.exists()) return false;
+  if (!entry.view().empty()) marks_.remove_lone_mark(id.number, MarkNumber::load(entry.view()));
   entry.erase();
   return true;
+}
+
+bool CarriedClaims::outlasts_crash(const runtime::Space* holder) {
+  const std::lock_guard lock(mutex_);
+  return holder == nullptr || (holder->is_flushed() && !successors_.contains(holder));
+}
+
+void CarriedClaims::mark_if_exposed(ObjectId id, const runtime::Space* holder) {
+  const std::optional<ObjectSpace> listed = list();
+  if (!listed || !outlasts_crash(holder)) return;
+  WritePin entry = listed->write(id.key(), Access::kOnce);
+  if (!entry.exists() || !entry.view().empty()) return;
+  entry.assign(bytes_of(marks_.add_lone_mark(id.number)));
 }
 
 }  // namespace farheap::containers

@@ -1,12 +1,15 @@
-// The unique objects that a migration has stored in a root's successor while the old root still
-// owns them. Whichever of the two is dropped takes the entry here, and so frees nothing.
+// The unique objects whose fields a migration has copied while the old root still owns them.
+// Whichever of the two owners is dropped takes the entry here, and so frees nothing.
 //
+// A crash discards a successor or a temporary, and its copies with it. Any other holder outlasts
+// a crash, so a copy that reaches one gets a mark, which the next owner takes for a doubt.
 // The list is a temporary far container, so it can be of any length. Thread-safe.
 #pragma once
 
 #include <atomic>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "farheap/object_id.hpp"
 #include "farheap/object_space.hpp"
@@ -14,25 +17,41 @@
 
 namespace farheap::containers {
 
+class OwnerMarks;
+
 class CarriedClaims {
  public:
-  /// Migrations may overlap, and then share the list.
-  void start(const ObjectSpace& objects);
-  /// The last to end calls `left_over` for each object that neither root gave up.
-  void end(FunctionRef<void(std::uint64_t object)> left_over);
+  explicit CarriedClaims(OwnerMarks& marks) : marks_(marks) {}
+
+  /// Migrations may overlap, and then share the list. A single object has no `successor`.
+  void start(const ObjectSpace& objects, const runtime::Space* successor);
+  /// The last to end puts in doubt each object that neither owner gave up. If that throws, the
+  /// migration has ended all the same, and the list stays in force until the next one starts.
+  void end(const runtime::Space* successor);
 
   bool is_migrating() const { return migrations_ != 0; }
   /// False if the object is listed already, or nothing is being migrated.
   bool try_add(ObjectId id);
-  bool try_take(ObjectId id) { return is_migrating() && try_take_listed(id); }
+  bool try_take(ObjectId id) { return has_list_ && try_take_listed(id); }
+  /// Call it before a value is stored with a claim that it had not. `holder` may be unknown.
+  void note_holder(ObjectId id, const runtime::Space* holder) {
+    if (has_list_) mark_if_exposed(id, holder);
+  }
 
  private:
   std::optional<ObjectSpace> list();
   bool try_take_listed(ObjectId id);
+  void mark_if_exposed(ObjectId id, const runtime::Space* holder);
+  bool outlasts_crash(const runtime::Space* holder);
+  void settle_list();
 
+  OwnerMarks& marks_;
   std::atomic<int> migrations_{0};
+  std::atomic<bool> has_list_{false};
   Mutex mutex_;
+  /// An entry's value is its mark's number, or empty.
   std::optional<ObjectSpace> list_;
+  std::multiset<const runtime::Space*> successors_;
 };
 
 }  // namespace farheap::containers

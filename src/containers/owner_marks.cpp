@@ -235,6 +235,18 @@ void OwnerMarks::put_in_doubt(std::uint64_t object) {
   close_change(object, /*in_doubt=*/true);
 }
 
+std::uint64_t OwnerMarks::add_lone_mark(std::uint64_t object) {
+  read_old_marks_once();  // It would later pass for one of those.
+  Key key{object, random_id() / 2};
+  while (runtime::should_avoid(unwrap(marks_), bytes_of(key))) ++key.period;
+  marks_.put_first(bytes_of(key), {}, Access::kOnce);
+  return key.period;
+}
+
+void OwnerMarks::remove_lone_mark(std::uint64_t object, std::uint64_t number) {
+  unwrap(marks_).overwrite(bytes_of(Key{object, number}), std::nullopt, Access::kOnce).erase_last();
+}
+
 void OwnerMarks::make_mark_last(std::uint64_t object) {
   save_unpaid_mark({object, kForGood});
   Shard& shard = shard_of(object);

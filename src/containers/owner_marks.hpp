@@ -52,6 +52,10 @@ class OwnerMarks final : public detail::SharedState {
   void end_last_claim(const detail::Claim& claim, FunctionRef<void()> free);
   /// Marks the object for good.
   void put_in_doubt(std::uint64_t object);
+  /// A mark that only a restart heeds. It takes no local memory, so the caller keeps its number.
+  std::uint64_t add_lone_mark(std::uint64_t object);
+  /// It is saved after every write that has ended.
+  void remove_lone_mark(std::uint64_t object, std::uint64_t number);
 
   /// What a migration of one of the heap's roots has carried over.
   CarriedClaims& carried() { return carried_; }
@@ -120,7 +124,7 @@ class OwnerMarks final : public detail::SharedState {
   std::atomic<std::uint64_t> unpaid_counts_{0};
   alignas(kCacheLineBytes) std::atomic<std::size_t> marked_{0};
   std::array<Shard, 31> shards_;
-  CarriedClaims carried_;
+  CarriedClaims carried_{*this};
   UnsettledClaims unsettled_;
   const std::shared_ptr<BackgroundFlush> background_flush_;
   SpilledTickets spilled_tickets_;

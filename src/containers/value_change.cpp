@@ -60,6 +60,7 @@ class OpenValue {
     fates_.assign(old_.size(), Fate::kDropped);
   }
   void note_holder(runtime::OpenHeap& heap) { open_.note_holder(heap); }
+  void set_space(const runtime::Space& space) { space_ = &space; }
   void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
 
   Source adopt(const AnyOwningField& field) {
@@ -81,7 +82,11 @@ class OpenValue {
     return Source::kOtherWrite;
   }
   bool has_gained(ObjectId id) const { return !gained_.empty() && gained_.back().claim.id == id; }
-  void save_for_other_heaps(ObjectId id) { open_.save_for_other_heaps(id); }
+  /// Call it before the value is stored with a claim that it had not.
+  void prepare_to_hold(ObjectId id) {
+    OwnerMarks::of_heap(id.heap).carried().note_holder(id, space_);
+    open_.save_for_other_heaps(id);
+  }
   void note_gain(const Claim& claim) { gained_.push_back({claim, std::nullopt}); }
   void discard(const AnyOwningField& field) {
     if (!was_made_here(*field.content)) return;
@@ -148,6 +153,8 @@ class OpenValue {
   }
 
   OpenClaims& open_ = OpenClaims::find_or_add();
+  /// Null if it is not known.
+  const runtime::Space* space_ = nullptr;
   /// The old value's claims in order of key, and what has become of each.
   std::vector<Claim> old_;
   std::vector<Fate> fates_;
@@ -237,25 +244,34 @@ void take_claim(const AnyOwningField& field) {
   holder->decide(field.claim, OpenValue::Fate::kTaken);
 }
 
-Succession::Succession(const ObjectSpace& objects)
-    : heap_(unwrap(objects).heap().catalog().pointer_id()) {
-  OwnerMarks::of_heap(heap_).carried().start(objects);
+Succession::Succession(const ObjectSpace& objects, const ObjectSpace* successor)
+    : heap_(unwrap(objects).heap().catalog().pointer_id()),
+      successor_(successor != nullptr ? &unwrap(*successor) : nullptr) {
+  OwnerMarks::of_heap(heap_).carried().start(objects, successor_);
 }
 
 Succession::~Succession() {
   const runtime::ErrorsUnheard by_the_caller;
-  try {
-    OwnerMarks& marks = OwnerMarks::of_heap(heap_);
-    marks.carried().end([&](std::uint64_t object) { marks.put_in_doubt(object); });
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-    // The list stays in force.
-  }
+  const auto attempt = [](FunctionRef<void()> step) {
+    try {
+      step();
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+      // What is left can only leak.
+    }
+  };
+  // A copy that is dropped only after the end would leave its object in doubt.
+  attempt([&] { unwrap(objects_of(heap_)).heap().catalog().await_pending_frees(); });
+  attempt([&] { OwnerMarks::of_heap(heap_).carried().end(successor_); });
 }
 
 ValueChange::ValueChange() : value_(std::make_unique<OpenValue>()) {}
 ValueChange::ValueChange(runtime::OpenHeap& holder) : ValueChange() { value_->note_holder(holder); }
-ValueChange::ValueChange(const ObjectSpace& holder) : ValueChange(unwrap(holder).heap()) {}
-ValueChange::ValueChange(const WritePin& holder) : ValueChange(unwrap(holder).heap()) {}
+ValueChange::ValueChange(const ObjectSpace& holder) : ValueChange(unwrap(holder).heap()) {
+  value_->set_space(unwrap(holder));
+}
+ValueChange::ValueChange(const WritePin& holder) : ValueChange(unwrap(holder).heap()) {
+  value_->set_space(unwrap(holder));
+}
 ValueChange::ValueChange(ValueChange&& other) noexcept = default;
 ValueChange& ValueChange::operator=(ValueChange&& other) noexcept = default;
 ValueChange::~ValueChange() = default;
@@ -273,7 +289,7 @@ void ValueChange::adopt(const AnyOwningField& field) {
     if (!try_claim_for_copy(field)) throw_copy();
     value_->note_gain(field.claim);
   }
-  if (value_->has_gained(field.claim.id)) value_->save_for_other_heaps(field.claim.id);
+  if (value_->has_gained(field.claim.id)) value_->prepare_to_hold(field.claim.id);
   *field.content = field.claim.id;
 }
 
@@ -289,7 +305,7 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
     if (source == OpenValue::Source::kNone) keep_for_copy(field);
     is_accounted = true;
     if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
-      value_->save_for_other_heaps(field.claim.id);
+      value_->prepare_to_hold(field.claim.id);
     }
   } catch (const NotFound&) {
     *field.content = {};  // It would dangle.

@@ -141,13 +141,15 @@ class ValueChange {
 /// builds. One of the two must be dropped before it ends.
 class Succession {
  public:
-  explicit Succession(const ObjectSpace& objects);
+  /// A single object has no `successor`.
+  explicit Succession(const ObjectSpace& objects, const ObjectSpace* successor = nullptr);
   Succession(const Succession&) = delete;
   Succession& operator=(const Succession&) = delete;
   ~Succession();
 
  private:
   std::uint64_t heap_;
+  const runtime::Space* successor_;
 };
 
 }  // namespace farheap::detail

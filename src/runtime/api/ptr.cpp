@@ -110,8 +110,8 @@ bool detail::object_exists(ObjectId id) {
   runtime::Space& objects = unwrap(objects_of(id.heap));
   runtime::Catalog& catalog = objects.heap().catalog();
   if (const runtime::PendingFrees& frees = catalog.pending_frees();
-      frees.ended() != frees.added() &&
-      (frees.may_free(id) || !objects.read_if_resident(id.key()))) {
+      frees.has_temporaries() || (frees.ended() != frees.added() &&
+                                  (frees.may_free(id) || !objects.read_if_resident(id.key())))) {
     catalog.await_pending_frees();
   }
   return static_cast<bool>(objects.read_numbered(id.number, Access::kNormal));

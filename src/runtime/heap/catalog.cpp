@@ -386,11 +386,16 @@ ObjectSpace Catalog::make_temporary() {
 }
 
 void Catalog::recycle(Space& temporary) {
-  if (!stopped_) recycler_.add(temporary);
+  if (stopped_) return;
+  if (owned_freer(temporary.id())) pending_frees_.add_temporary(temporary);
+  recycler_.add(temporary);
 }
 
 void Catalog::empty_temporary(Space& temporary) {
-  free_owned(temporary.id(), temporary);
+  {
+    const absl::Cleanup counted = [&] { pending_frees_.remove_temporary(temporary); };
+    free_owned(temporary.id(), temporary);
+  }
   temporary.detach();
   temporary.clear_abandoned();
   temporary.save_all();

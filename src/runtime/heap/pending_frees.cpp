@@ -62,6 +62,30 @@ bool PendingFrees::may_free(ObjectId id) const {
   });
 }
 
+void PendingFrees::add_temporary(const Space& temporary) {
+  const std::lock_guard lock(mutex_);
+  temporaries_.emplace_back(&temporary, temporaries_added_++);
+  has_temporaries_ = true;
+}
+
+void PendingFrees::remove_temporary(const Space& temporary) {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find_if(
+      temporaries_, [&](const auto& entry) { return entry.first == &temporary; });
+  if (found != temporaries_.end()) temporaries_.erase(found);
+  has_temporaries_ = !temporaries_.empty();
+}
+
+std::uint64_t PendingFrees::temporaries_added() const {
+  const std::lock_guard lock(mutex_);
+  return temporaries_added_;
+}
+
+bool PendingFrees::has_removed_temporaries(std::uint64_t first_added) const {
+  const std::lock_guard lock(mutex_);
+  return temporaries_.empty() || temporaries_.front().second >= first_added;
+}
+
 void PendingFrees::note_failure(ObjectId id, std::string_view cause) {
   const std::lock_guard lock(mutex_);
   if (failures_++ != 0) return;
@@ -113,6 +137,12 @@ void PendingFrees::run(Arena& arena, EndClaims end) {
 }
 
 void Catalog::await_pending_frees() {
+  // These come first, since they add claims. They may flush, which would wait for a write pin.
+  if (pending_frees_.has_temporaries() && !heap_.is_guarded_by_caller() &&
+      Scheduler::pins().write_pins() == 0) {
+    const std::uint64_t ended = pending_frees_.temporaries_added();
+    heap_.wait_for_pool([&] { return pending_frees_.has_removed_temporaries(ended); });
+  }
   const std::uint64_t added = pending_frees_.added();
   if (pending_frees_.ended() >= added || heap_.is_guarded_by_caller()) return;
   // They may be waiting for a flush of the heap that the caller is writing.

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "farheap/detail/claims.hpp"
@@ -17,6 +18,7 @@ namespace farheap::runtime {
 
 class Catalog;
 class Arena;
+class Space;
 
 class PendingFrees {
  public:
@@ -37,6 +39,13 @@ class PendingFrees {
   /// Claims end in the order that they were added.
   std::uint64_t added() const { return added_; }
   std::uint64_t ended() const { return ended_; }
+
+  /// A temporary whose values own objects has ended. It counts until it has given them all up.
+  void add_temporary(const Space& temporary);
+  void remove_temporary(const Space& temporary);
+  bool has_temporaries() const { return has_temporaries_; }
+  std::uint64_t temporaries_added() const;
+  bool has_removed_temporaries(std::uint64_t first_added) const;
 
   /// A free has been given up, so the object and what it owns stay in the pool.
   void note_failure(ObjectId id, std::string_view cause);
@@ -59,6 +68,10 @@ class PendingFrees {
   /// Each null one stands for one of `awaited_`.
   std::deque<detail::Claim> claims_;
   std::deque<AwaitClaims> awaited_;
+  /// Each with the number of those that were added before it.
+  std::deque<std::pair<const Space*, std::uint64_t>> temporaries_;
+  std::uint64_t temporaries_added_ = 0;
+  std::atomic<bool> has_temporaries_{false};
   bool running_ = false;
   std::uint64_t failures_ = 0;
   std::string first_failure_;
