@@ -84,6 +84,7 @@ class WriteGuard {
   /// False when the object does not exist. `assign` then creates it.
   explicit operator bool() const { return pin_.exists(); }
   decltype(auto) operator*() {
+    pin_.keep_old_value();
     const std::span<char> bytes = pin_.bytes();
     if constexpr (Flat<T>) {
       if (!pin_.exists()) [[unlikely]]
@@ -104,6 +105,7 @@ class WriteGuard {
   /// wait for the pool, with the guard held.
   void assign(typename Stored<T>::In value) {
     std::string scratch;
+    pin_.keep_old_value();
     pin_.assign(Stored<T>::bytes(value, scratch));
   }
   void resize(std::size_t elements)

@@ -94,8 +94,12 @@ class WritePin : detail::WritePinState {
   std::string_view view() const { return {bytes_.data(), bytes_.size()}; }
   /// Marks the object as changed.
   std::span<char> bytes() {
-    if (exists_ && !changed_) mark_changed();
+    if (exists_ && !changed_) begin_change();
     return bytes_;
+  }
+  /// Call it before a change that the program may cut short with `exit`, so that it can be undone.
+  void keep_old_value() {
+    if (exists_ && !changed_) copy_old_value();
   }
 
   /// Each creates the object if it does not exist. `resize` keeps the prefix and zeroes the rest.
@@ -118,7 +122,10 @@ class WritePin : detail::WritePinState {
  private:
   friend class runtime::Space;
   friend runtime::Space& unwrap(const WritePin& held) { return *held.space_; }
+  void copy_old_value();
+  void begin_change();
   void mark_changed() noexcept;
+  void check_not_revoked() const;
   void release() noexcept;
   runtime::Space& open_space() const;
 };

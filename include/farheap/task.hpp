@@ -16,8 +16,9 @@
 namespace farheap {
 
 namespace runtime {
+class AbandonedCalls;
 class Scheduler;
-}
+}  // namespace runtime
 
 /// Tasks that are waited for together. Only the thread that made a group may use it.
 class TaskGroup {
@@ -67,10 +68,19 @@ class Mutex {
     while (!try_lock()) wait_until([this] { return !locked_.load(std::memory_order_relaxed); });
   }
   bool try_lock() { return !locked_.exchange(true, std::memory_order_acquire); }
-  void unlock() { locked_.store(false, std::memory_order_release); }
+  void unlock() {
+    if (is_listed_) unlist();
+    locked_.store(false, std::memory_order_release);
+  }
 
  private:
+  friend class runtime::AbandonedCalls;
+  void unlist() noexcept;
+
   std::atomic<bool> locked_{false};
+  /// The library lists those of its own that a thread holds, for `exit` to unlock.
+  bool is_listed_ = false;
+  Mutex* next_listed_ = nullptr;
 };
 
 }  // namespace farheap

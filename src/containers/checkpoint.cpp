@@ -9,6 +9,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -70,7 +71,7 @@ void Checkpoint::mark() {
 
 // A summary of zeros holds the place of the first, and is not to be trusted.
 void Checkpoint::recover_once(Restore restore) {
-  const std::lock_guard lock(recovery_mutex_);
+  const auto lock = runtime::AbandonedCalls::lock(recovery_mutex_);
   if (recovered_) return;
   space_.prefetch(std::array{kSummaryKey, kMarkKey});
   const CheckpointRecord stored = read_checkpoint_record(space_, kSummaryKey);

@@ -1,6 +1,7 @@
 #include "containers/open_claims.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <iterator>
 #include <ranges>
@@ -20,8 +21,23 @@ namespace {
 
 using runtime::Scheduler;
 
+struct ClaimsOfThread {
+  ClaimsOfThread() = default;
+  ClaimsOfThread(const ClaimsOfThread&) = delete;
+  ClaimsOfThread& operator=(const ClaimsOfThread&) = delete;
+  // A guard in a static object ends after its thread's objects, and still uses its own.
+  ~ClaimsOfThread() {
+    if (std::ranges::none_of(all, &OpenClaims::is_open)) return;
+    kept = new std::deque<OpenClaims>(std::move(all));
+  }
+
+  std::deque<OpenClaims> all;
+  /// So that a leak checker can reach them.
+  static constinit inline std::atomic<const void*> kept{nullptr};
+};
+
 // One for each of the thread's tasks that has any. They stay in place, and keep their buffers.
-std::deque<OpenClaims>& claims_of_thread() { return per_thread<std::deque<OpenClaims>>(); }
+std::deque<OpenClaims>& claims_of_thread() { return per_thread<ClaimsOfThread>().all; }
 
 runtime::OpenHeap& heap_with_id(std::uint64_t heap) {
   return unwrap(detail::objects_of(heap)).heap();

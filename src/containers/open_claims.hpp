@@ -32,6 +32,7 @@ class OpenClaims {
   /// Call `finish_unless_open` after using it.
   static OpenClaims& find_or_add();
   void finish_unless_open() noexcept;
+  bool is_open() const { return pins_ != nullptr; }
 
   enum class Change : std::uint8_t {
     kCount,

@@ -17,6 +17,7 @@
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/saved_pages.hpp"
 #include "runtime/heap/unpaid_records.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -94,7 +95,7 @@ bool OwnerMarks::is_own_mark(const Key& key) const {
 
 void OwnerMarks::read_old_marks_once() {
   if (old_marks_read_) return;
-  const std::lock_guard lock(old_marks_mutex_);
+  const auto lock = runtime::AbandonedCalls::lock(old_marks_mutex_);
   try {
     if (!old_marks_read_) read_old_marks();
   } catch (const DataLost&) {
@@ -175,7 +176,7 @@ void OwnerMarks::open_change_surely(std::uint64_t object) {
 
 void OwnerMarks::open_change(std::uint64_t object, FunctionRef<void(const Key&)> save) {
   Shard& shard = shard_of(object);
-  const std::lock_guard lock(shard.mutex);
+  const auto lock = runtime::AbandonedCalls::lock(shard.mutex);
   auto found = shard.marks.find(object);
   if (found == shard.marks.end()) {
     Key key{object, period_};

@@ -11,6 +11,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -57,7 +58,8 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   space_.heap().barrier().note_plain_write();
   lock.unlock();
   if (added_ - looked_up_ >= std::min(kLookupBatch, kMostBytes / 4 / bytes)) {
-    if (const std::unique_lock applying(apply_mutex_, std::try_to_lock); applying) start_lookups();
+    std::unique_lock applying(apply_mutex_, std::defer_lock);
+    if (runtime::AbandonedCalls::try_lock(applying)) start_lookups();
   }
   return true;
 }
@@ -103,7 +105,7 @@ void PendingPuts::settle_if_listed(std::string_view key) {
 // It may also end by others' work, so a flush does not depend on winning the lock.
 void PendingPuts::apply_before(std::uint64_t number) {
   std::unique_lock applying(apply_mutex_, std::defer_lock);
-  const auto ready = [&] { return applied_ >= number || applying || applying.try_lock(); };
+  const auto ready = [&] { return applied_ >= number || runtime::AbandonedCalls::try_lock(applying); };
   runtime::OpenHeap& heap = space_.heap();
   runtime::Patience patience = heap.patience(Clock::now());
   for (std::uint64_t seen = applied_; !ready();) {

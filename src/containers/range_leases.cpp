@@ -25,15 +25,15 @@ bool excludes(RangeLeases::Kind kind, RangeLeases::Intent intent) {
 
 }  // namespace
 
-RangeLeases::Lease::Lease(RangeLeases& leases, ItemRange positions, Kind kind) : leases_(leases) {
+RangeLeases::Lease::Lease(RangeLeases& leases, ItemRange positions, Kind kind) : end_{leases, this} {
   const void* const holder = this_caller();
   const std::lock_guard lock(leases.lock_);
   leases.held_.push_back({this, ++leases.last_serial_, holder, positions, kind});
   leases.count_ = leases.held_.size();
 }
 
-RangeLeases::Lease::~Lease() {
-  leases_.remove_if([this](const Held& held) { return held.lease == this; });
+void RangeLeases::Lease::End::operator()() const {
+  leases.remove_if([this](const Held& held) { return held.lease == lease; });
 }
 
 void RangeLeases::Removal::wait(const ObjectSpace& space) {

@@ -15,6 +15,7 @@
 #include "base/spin_lock.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/prefetcher.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 
@@ -39,10 +40,17 @@ class RangeLeases {
     Lease(RangeLeases& leases, ItemRange positions, Kind kind);
     Lease(const Lease&) = delete;
     Lease& operator=(const Lease&) = delete;
-    ~Lease();
+    ~Lease() { end_(); }
 
    private:
-    RangeLeases& leases_;
+    struct End {
+      void operator()() const;
+      RangeLeases& leases;
+      const Lease* lease;
+    };
+
+    const End end_;
+    const runtime::OnAbandon on_exit_{end_};
   };
 
   /// One call's attempts to remove elements.

@@ -18,6 +18,7 @@
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -439,6 +440,11 @@ SecondChance::Swept SecondChance::sweep(Sweep what, std::uint64_t end_serial) {
   if (!record) return Swept::kNoRecord;
   {
     const absl::Cleanup finish = [&] { log_.finish(*record); };
+    const auto put_back = [&] {
+      log_.push(record->ticket, record->key);
+      log_.finish(*record);
+    };
+    const runtime::OnAbandon on_exit(put_back);
     pause_point("cache.sweeping");
     try {
       if (!lives_on(*record, what)) return Swept::kGone;

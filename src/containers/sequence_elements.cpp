@@ -45,7 +45,8 @@ class ChunkedSequence::WritableRun {
   WritableRun& operator=(const WritableRun&) = delete;
   ~WritableRun() {
     if (!stage_) return;
-    leave_stage();
+    sequence_.stage_writer_.store(nullptr, std::memory_order_relaxed);
+    stage_.unlock();
     runtime::Scheduler::pins().end_unpinned_write();
   }
 
@@ -53,13 +54,6 @@ class ChunkedSequence::WritableRun {
     if (stage_) return {sequence_.stage_.data() + offset_, bytes_};
     return sequence_.packing_.packed() ? std::string_view(&chunk_.view()[offset_], bytes_)
                                        : chunk_.view();
-  }
-  /// Shows them to the program, which may call `exit`. The last flush then needs the stage.
-  std::string_view show_to(FunctionRef<std::string_view(std::string_view)> change) {
-    if (!stage_) return change(view());
-    const auto release = [this] { leave_stage(); };
-    const runtime::PinTable::OnAbandon on_exit(runtime::Scheduler::pins(), release);
-    return change(view());
   }
   /// Marks the elements as changed.
   char* data() {
@@ -72,10 +66,6 @@ class ChunkedSequence::WritableRun {
   WritePin& chunk() { return chunk_; }
 
  private:
-  void leave_stage() {
-    sequence_.stage_writer_.store(nullptr, std::memory_order_relaxed);
-    stage_.unlock();
-  }
   std::size_t bytes_before(std::uint64_t end) const {
     return (std::min(wanted_.end, end) - wanted_.begin) * sequence_.packing_.element_bytes;
   }
@@ -166,7 +156,7 @@ void ChunkedSequence::update(std::uint64_t position,
   require_outside_group();
   require_elements({position, position + 1});
   WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
-  const std::string_view element = run.show_to(change);
+  const std::string_view element = change(run.view());
   packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
 }
 

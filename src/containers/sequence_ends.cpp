@@ -19,6 +19,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -181,8 +182,8 @@ bool ChunkedSequence::try_drain() {
 // Elements are read faster from a chunk, since threads can keep copies of its lines.
 void ChunkedSequence::drain_if_local() {
   if (stored_end() >= end() || flush_waits_) return;
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || stored_end() == end()) return;
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (!runtime::AbandonedCalls::try_lock(lock) || stored_end() == end()) return;
   const std::uint64_t number = packing_.chunk_of(stored_end());
   std::optional<WritePin> chunk = space().write_if_local(containers::bytes_of(number));
   if (chunk && chunk->view().size() == packing_.chunk_bytes()) drain_into(*chunk);

@@ -14,6 +14,7 @@
 #include "farheap/guards.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
 #include "runtime/tasks/scheduler.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -65,7 +66,7 @@ std::unique_lock<Mutex> ChunkedSequence::lock_stage() {
   if (stage_writer_.load(std::memory_order_relaxed) == &runtime::Scheduler::pins()) {
     throw UsageError("the callback of an element's update() must not use its own container");
   }
-  return std::unique_lock(stage_mutex_);
+  return runtime::AbandonedCalls::lock(stage_mutex_);
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_if_staged(std::uint64_t position) {

@@ -12,6 +12,7 @@
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
 
@@ -30,6 +31,11 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
   const RangeLeases::Lease lease(*leases_, kEverything, RangeLeases::Kind::kRearrangement);
   rearranger_ = &runtime::Scheduler::pins();
   const absl::Cleanup leave = [this] { rearranger_ = nullptr; };
+  const auto undo_later = [this] {
+    if (undo_) leave_undo_pending();
+    rearranger_ = nullptr;
+  };
+  const runtime::OnAbandon on_exit(undo_later);
   finish_undo();
   while (leases_->blocks(kEverything, RangeLeases::Intent::kRemove)) {
     leases_->wait(kEverything, RangeLeases::Intent::kRemove, space());
@@ -80,7 +86,7 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
 std::unique_lock<Mutex> ChunkedSequence::lock_if_undo_pending() {
   std::unique_lock alone(rearranging_mutex_, std::defer_lock);
   containers::wait_with_deadline(space(),
-                                 [&] { return alone || !undo_pending_ || alone.try_lock(); });
+                                 [&] { return !undo_pending_ || runtime::AbandonedCalls::try_lock(alone); });
   return alone;
 }
 

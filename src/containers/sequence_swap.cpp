@@ -7,6 +7,7 @@
 #include "base/pause_point.hpp"
 #include "containers/pinned_together.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
 
@@ -65,8 +66,8 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take m
     const auto& [sequence, position] = pair[i];
     const bool was_staged = chunks[i].space == nullptr;
     if (was_staged && stages[0].mutex() != &sequence->stage_mutex_) {
-      stages[i] = std::unique_lock(sequence->stage_mutex_, std::try_to_lock);
-      if (!stages[i]) {
+      stages[i] = std::unique_lock(sequence->stage_mutex_, std::defer_lock);
+      if (!runtime::AbandonedCalls::try_lock(stages[i])) {
         // Its holder may be an update whose callback reads what is held here.
         stages = {};
         pins = {};

@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstdlib>
+#include <string>
 
 #include "farheap/farheap.hpp"
 #include "support/pool_test.hpp"
@@ -27,9 +28,14 @@ enum class ExitPlace : std::uint8_t {
   kListUpdate,
   kOrderedUpdate,
   kGroup,
+  kReadThroughGuard,
+  kChangedGuard,
+  kAssignedGuard,
+  kGuardInWaitingTask,
   kHalfWritten,
 };
 constexpr int kKeysBeforeExit = 100;
+constexpr std::size_t kTooLargeToUndo = 8192;
 
 [[noreturn]] void exit_in_success() { std::exit(0); }  // NOLINT(concurrency-mt-unsafe)
 
@@ -37,7 +43,7 @@ constexpr int kKeysBeforeExit = 100;
 const VictimRole kExiting("exiting", [](Progress& /*progress*/, std::uint64_t place) {
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
   // In place of the check at exit, which from a task cannot see the thread's own locals.
-  __lsan_do_leak_check();
+  if (static_cast<ExitPlace>(place) == ExitPlace::kNestedTask) __lsan_do_leak_check();
 #endif
   Heap heap = Heap::open("exit", {.timeout = std::chrono::hours(1)});
   auto map = heap.root<HashMap<int, int>>("map");
@@ -77,9 +83,29 @@ const VictimRole kExiting("exiting", [](Progress& /*progress*/, std::uint64_t pl
       return ordered.update(5, change_and_exit);
     case ExitPlace::kGroup:
       return heap.atomically([&](Group& group) { group.update(map, 5, change_and_exit); });
-    case ExitPlace::kHalfWritten: {
+    case ExitPlace::kReadThroughGuard:
+      if (auto guard = map.find_for_write(5); *guard == 5) exit_in_success();
+      return;
+    case ExitPlace::kChangedGuard:
+      return change_and_exit(*map.find_for_write(5));
+    case ExitPlace::kAssignedGuard: {
       auto guard = map.find_for_write(5);
-      change_and_exit(*guard);
+      guard.assign(-1);
+      exit_in_success();
+    }
+    case ExitPlace::kGuardInWaitingTask:
+      tasks.spawn([&] {
+        auto guard = map.find_for_write(5);
+        *guard = -1;
+        sleep_for(std::chrono::hours(1));
+      });
+      exit_in_success();
+    case ExitPlace::kHalfWritten: {
+      auto texts = heap.root<HashMap<int, std::string>>("texts");
+      texts.put(5, std::string(kTooLargeToUndo, 'a'));
+      auto guard = texts.find_for_write(5);
+      (*guard)[0] = 'b';
+      exit_in_success();
     }
   }
 });
@@ -105,8 +131,8 @@ TEST_F(ExitUnderGuardTest, FailsAtOnceIfAnUnsavedObjectIsHalfWritten) {
   ASSERT_EQ(Victim(kExiting, static_cast<std::uint64_t>(ExitPlace::kHalfWritten)).wait(), EX_IOERR);
   Heap heap = Heap::open("exit");
   const auto map = heap.root<HashMap<int, int>>("map");
-  EXPECT_NE(map.get(5), -1);
-  for (int key = 6; key < kKeysBeforeExit; ++key) EXPECT_EQ(map.get(key), key);
+  EXPECT_FALSE((heap.root<HashMap<int, std::string>>("texts").get(5).value_or("").starts_with('b')));
+  for (int key = 0; key < kKeysBeforeExit; ++key) EXPECT_EQ(map.get(key), key);
 }
 
 }  // namespace

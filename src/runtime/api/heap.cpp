@@ -102,23 +102,28 @@ void Heap::close_quietly() noexcept {
   runtime::PinTable& pins = runtime::Scheduler::pins();
   const bool guarded = heap_->is_guarded_by_caller();
   const bool writing = pins.write_pins() != 0;
+  // During `exit`. The guard may be a static one that ends later, so the last flush decides.
+  const bool was_guarded = runtime::AbandonedPins::has_own(
+      [&](const runtime::Entry& entry) { return heap_->contains(entry); });
   const auto finish = [&] {
     const runtime::ErrorsUnheard by_the_caller;
     try {
       // A flush would wait for the caller's own write guard.
+      if (was_guarded) return heap_->barrier().flush_unguarded(heap_->timeout());
       if (guarded) return writing ? heap_->barrier().flush_unguarded(heap_->timeout()) : flush();
       if (runtime::flush_or_report(*heap_)) close();
     } catch (...) {  // NOLINT(bugprone-empty-catch)
       // Either all writes are saved and only tidying up has failed, or another flush will follow.
     }
-    if (heap_ && !guarded) end(heap_, OpenHeap::Ending::kKeep);
+    if (heap_ && !guarded && !was_guarded) end(heap_, OpenHeap::Ending::kKeep);
   };
   // A task holds none of the caller's write guards, which may well be on another heap.
   writing ? TaskGroup().spawn(finish) : finish();
-  if (!guarded) return;
+  if (!guarded && !was_guarded) return;
   // A read guard that outlives its heap still points into it, so the heap stays open until the
   // exit.
-  if (!writing) return heap_.reset();
+  if (was_guarded) heap_->leave_to_exit();
+  if (!writing || was_guarded) return heap_.reset();
   pins.last_after_writes([heap = std::move(heap_)] { const Heap closing(heap); });
 }
 

@@ -7,6 +7,7 @@
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
 
 namespace farheap {
 namespace {
@@ -26,8 +27,25 @@ void detail::throw_empty_handle() {
 
 runtime::Space& WritePin::open_space() const {
   if (table_ == nullptr) detail::throw_empty_handle();
+  check_not_revoked();
   space_->check_open();
   return *space_;
+}
+
+void WritePin::check_not_revoked() const {
+  if (table_->is_abandoned() && !runtime::AbandonedPins::try_keep(*table_, slot_)) [[unlikely]]
+    throw UsageError("this write guard was given up at the exit, since others needed its object");
+}
+
+void WritePin::copy_old_value() {
+  if (table_ == nullptr) return;
+  check_not_revoked();
+  table_->keep_old_value(slot_, view());
+}
+
+void WritePin::begin_change() {
+  if (table_ != nullptr) check_not_revoked();
+  mark_changed();
 }
 
 void WritePin::mark_changed() noexcept {
@@ -51,7 +69,12 @@ void WritePin::save_first() {
 void WritePin::erase_last() { open_space().erase_last(*this); }
 
 void WritePin::release() noexcept {
-  space_->end_write(*this);
+  if (!table_->is_abandoned() || runtime::AbandonedPins::try_keep(*table_, slot_)) [[likely]] {
+    space_->end_write(*this);
+  } else {
+    if (changed_) runtime::AbandonedPins::note_lost_write();
+    table_ = nullptr;
+  }
   bytes_ = {};
 }
 

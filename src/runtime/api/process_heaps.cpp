@@ -16,8 +16,8 @@
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/tasks/scheduler.hpp"
-#include "runtime/tasks/unfinished_writes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -64,14 +64,20 @@ void save_pending_frees(OpenHeap& heap) noexcept try {
 
 // A process that is failing anyway ends as after a crash, and does not wait for the pool.
 void settle_at_exit(int status, void* /*argument*/) {
-  if ((status & 0xFF) != EXIT_SUCCESS) return;
+  const bool succeeds = (status & 0xFF) == EXIT_SUCCESS;
   // Other threads may still be using these, so they are neither closed nor released.
-  static const auto* const heaps = new OpenHeaps(copy_of_open_heaps());
+  static auto* const heaps = new OpenHeaps(copy_of_open_heaps());
+  if (!succeeds) std::erase_if(*heaps, [](const auto& heap) { return !heap->is_left_to_exit(); });
+  for (const auto& heap : *heaps) heap->revoke_abandoned(AbandonedPins::Kind::kAll);
   for (const auto& heap : *heaps) {
     if (flush_or_report(*heap)) save_pending_frees(*heap);
   }
+  if (AbandonedPins::has_lost_write()) {
+    std::fputs("farheap: a write was undone at the exit, since others needed its object\n", stderr);
+    lost_writes_unheard = true;
+  }
   // glibc goes on with the remaining handlers, and takes the new status.
-  if (lost_writes_unheard) std::exit(EX_IOERR);  // NOLINT(concurrency-mt-unsafe)
+  if (succeeds && lost_writes_unheard) std::exit(EX_IOERR);  // NOLINT(concurrency-mt-unsafe)
 }
 
 // Before the program's static objects are made, so that the exit handler runs after they have gone.
@@ -84,9 +90,8 @@ void settle_at_exit(int status, void* /*argument*/) {
 }
 
 bool has_unfinished_write(OpenHeap& heap) {
-  const Store& store = heap.engine().store();
-  return UnfinishedWrites::any_of([&](const Entry* entry) {
-    return store.arena.whole().contains(entry) && store.group_of(*entry) == &heap;
+  return AbandonedPins::has_own([&](const Entry& entry) {
+    return heap.contains(entry) && entry.has(State::kWriter) && entry.has(State::kDirty);
   });
 }
 
@@ -131,7 +136,11 @@ bool flush_or_report(OpenHeap& heap) noexcept {
       report_loss(heap, "it was taken over or removed");
     }
   } catch (const Unavailable&) {
-    if (!heard) report_loss(heap, "the pool did not save them in time");
+    const bool is_pool_at_fault = !heap.barrier().try_save_objects_alone();
+    if (!heard) {
+      report_loss(heap, is_pool_at_fault ? "the pool did not save them in time"
+                                         : "another thread or its task stayed in the midst of a write");
+    }
   } catch (const DataLost&) {
     if (!heard) report_loss(heap, "some went to a shard that has lost every copy");
   } catch (const std::exception& error) {

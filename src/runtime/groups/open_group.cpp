@@ -12,6 +12,7 @@
 #include "protocol/write_record.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/write_back/group_room.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -297,10 +298,10 @@ void OpenGroup::set_value(Member& member, std::string_view value) {
 
 bool OpenGroup::become_senior_if_due() {
   const bool is_due = members_.size() > kMostJuniorMembers || restarts_ >= kMostJuniorRestarts;
-  if (!seniority_ && is_due && !seniority_.try_lock()) {
+  if (is_due && !AbandonedCalls::try_lock(seniority_)) {
     give_way_if_body_holds_pins();
     release_all();
-    seniority_.lock();
+    wait_until([this] { return AbandonedCalls::try_lock(seniority_); });
   }
   return seniority_.owns_lock();
 }

@@ -14,6 +14,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/guarded_wait.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -76,6 +77,7 @@ std::shared_ptr<client::HeapSession> OpenHeap::attach(const HeapOptions& options
 }
 
 void OpenHeap::close(Ending ending) {
+  revoke_abandoned(AbandonedPins::Kind::kAll);
   Background& background = engine_->background();
   const Pending<> ended;
   background.call([&] {
@@ -181,12 +183,19 @@ Job::Progress OpenHeap::step(Instant now) {
   return std::max(progress, waiting ? Progress::kWaiting : Progress::kIdle);
 }
 
-bool OpenHeap::is_guarded_by_caller(const Space* only) const {
+bool OpenHeap::contains(const Entry& entry) const {
   const Store& store = engine_->store();
+  return store.arena.whole().contains(&entry) && store.group_of(entry) == this;
+}
+
+bool OpenHeap::is_guarded_by_caller(const Space* only) const {
   return Scheduler::pins().holds_any_of([&](const Entry& entry) {
-    return store.arena.whole().contains(&entry) && store.group_of(entry) == this &&
-           (only == nullptr || &store.owner_of(entry) == only);
+    return contains(entry) && (only == nullptr || &engine_->store().owner_of(entry) == only);
   });
+}
+
+void OpenHeap::revoke_abandoned(AbandonedPins::Kind kind) const {
+  AbandonedPins::revoke(kind, [this](const Entry& entry) { return contains(entry); });
 }
 
 void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
@@ -243,7 +252,10 @@ bool OpenHeap::help(Instant now, Helper helper) {
 
 void OpenHeap::wait_for_barrier(FunctionRef<bool()> is_done) {
   check_owned();
-  wait_for_pool(is_done);
+  wait_for_pool([&] {
+    revoke_abandoned(AbandonedPins::Kind::kWrites);
+    return is_done();
+  });
   check_owned();
 }
 
@@ -280,9 +292,9 @@ void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
 }
 
 std::unique_lock<Mutex> OpenHeap::lock_in_line(Mutex& mutex) {
-  std::unique_lock lock(mutex, std::try_to_lock);
-  if (lock) return lock;
-  const Duration waited = wait_patiently([&] { return lock || lock.try_lock(); }, nullptr);
+  std::unique_lock lock(mutex, std::defer_lock);
+  if (AbandonedCalls::try_lock(lock)) return lock;
+  const Duration waited = wait_patiently([&] { return AbandonedCalls::try_lock(lock); }, nullptr);
   Scheduler::pins().time_in_line() = {waited, Clock::now()};
   return lock;
 }

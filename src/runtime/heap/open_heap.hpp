@@ -20,6 +20,7 @@
 #include "runtime/heap/lost_shards.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/space_table.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/write_back/barrier.hpp"
 #include "runtime/write_back/outbox.hpp"
 
@@ -59,6 +60,12 @@ class OpenHeap final : public Job,
   SpaceTable& spaces() { return spaces_; }
   /// Whether the caller holds a guard on any of the heap's objects, or on one of `only`.
   bool is_guarded_by_caller(const Space* only = nullptr) const;
+  /// Its `Heap` has ended, under a guard that `exit` had abandoned.
+  void leave_to_exit() { is_left_to_exit_ = true; }
+  bool is_left_to_exit() const { return is_left_to_exit_; }
+  /// Safe for an entry of a runtime that has ended.
+  bool contains(const Entry& entry) const;
+  void revoke_abandoned(AbandonedPins::Kind kind) const;
   /// A handle that keeps this object alive.
   ObjectSpace handle(Space& space) { return ObjectSpace({shared_from_this(), &space}); }
 
@@ -85,7 +92,7 @@ class OpenHeap final : public Job,
   /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
   void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog = nullptr);
   /// The same wait for a mutex whose holder may be waiting for the pool. Callers in line thus do
-  /// not add up their timeouts.
+  /// not add up their timeouts. `exit` unlocks it.
   [[nodiscard]] std::unique_lock<Mutex> lock_in_line(Mutex& mutex);
   /// For a wait for the pool that the caller begins now.
   Patience patience(Instant now) const;
@@ -143,6 +150,7 @@ class OpenHeap final : public Job,
 
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
+  std::atomic<bool> is_left_to_exit_{false};
   std::atomic<bool> told_fenced_{false};
   std::atomic<std::uint64_t> lost_writes_{0};
   std::atomic<std::uint64_t> told_losses_{0};

@@ -205,6 +205,7 @@ class Space final : public SavedContainer {
   /// The same, after spinning briefly if another holds it.
   Pinned try_pin_soon(PinTable& pins, const Lookup& lookup);
   Pinned spin_for_pin(PinTable& pins, const Lookup& lookup);
+  Pinned wait_for_pin(PinTable& pins, const Lookup& lookup);
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);

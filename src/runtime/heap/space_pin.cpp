@@ -9,6 +9,8 @@
 #include "runtime/heap/found_key.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -248,15 +250,30 @@ Space::Pinned Space::try_pin_once(PinTable& pins, const Lookup& lookup) {
   return pinned;
 }
 
+Space::Pinned Space::wait_for_pin(PinTable& pins, const Lookup& lookup) {
+  Pinned pinned{};
+  const auto is_wanted = [&](const Entry& entry) { return &entry == pinned.entry; };
+  const auto ready = [&] {
+    pinned = try_pin(pins, lookup, true);
+    if (pinned.pin != PinTable::kBusy) return true;
+    AbandonedPins::revoke(AbandonedPins::Kind::kAll, is_wanted);
+    if (AbandonedPins::has_own(is_wanted)) pinned.pin = PinTable::kDeadlock;
+    return pinned.pin != PinTable::kBusy;
+  };
+  const auto withdraw = [&] {
+    const HazardScope hazard(pins.lookup_slot());
+    Entry* entry = store_.protect_surely(lookup.hash, index(), lookup.key, hazard.slot());
+    if (entry != nullptr) stop_wanting(*entry);
+  };
+  const OnAbandon on_exit(withdraw);
+  pins.group() != nullptr ? pins.group()->wait_for_holder(ready) : void(wait({ready}));
+  return pinned;
+}
+
 Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {
   while (true) {
     Pinned pinned = try_pin_soon(pins, lookup);
-    if (pinned.pin == PinTable::kBusy) {
-      const auto ready = [&] {
-        return (pinned = try_pin(pins, lookup, true)).pin != PinTable::kBusy;
-      };
-      pins.group() != nullptr ? pins.group()->wait_for_holder(ready) : void(wait({ready}));
-    }
+    if (pinned.pin == PinTable::kBusy) pinned = wait_for_pin(pins, lookup);
     if (pinned.pin == PinTable::kDeadlock) {
       throw UsageError(
           "this guard could never be granted, because the caller already holds one on the same "
@@ -305,6 +322,10 @@ WritePin ObjectSpace::write(std::string_view key, Access access) const {
   return unwrap(*this).write(key, access);
 }
 
-void ReadPin::release() const noexcept { table_->end_read(slot_); }
+void ReadPin::release() const noexcept {
+  if (table_->is_abandoned() && !runtime::AbandonedPins::try_keep(*table_, slot_)) [[unlikely]]
+    return;
+  table_->end_read(slot_);
+}
 
 }  // namespace farheap

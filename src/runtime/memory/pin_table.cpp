@@ -115,16 +115,54 @@ std::size_t PinTable::read_pins() const {
   return pins;
 }
 
-void PinTable::abandon_writes(FunctionRef<void(const Entry&)> on_unfinished) const {
-  for (const OnAbandon* each = on_abandon_; each != nullptr; each = each->outer_) each->release_();
-  for (const Held& held : held_) {
-    if (held.entry == nullptr || !held.write) continue;
-    if (held.changed) {
-      on_unfinished(*held.entry);
-    } else {
-      held.entry->state.fetch_and(~(State::kWriter | State::kUpgrading));
-    }
+void PinTable::keep_old_value(Pin pin, std::string_view value) {
+  // The copy must cost little beside the guard itself, and lies outside the budget.
+  constexpr std::size_t kMostBytes = 4096;
+  constexpr Pin kMostPins = 16;
+  if (value.size() > kMostBytes || pin >= kMostPins || is_abandoned_) return;
+  if (old_values_.size() <= pin) old_values_.resize(pin + 1);
+  old_values_[pin].assign(value);
+  held_[pin].has_old_value = true;
+}
+
+bool PinTable::try_undo(Pin pin) {
+  const Held& held = held_[pin];
+  if (!held.changed) return true;
+  if (!held.has_old_value || held.entry->has(State::kAbsent) ||
+      held.entry->value_bytes() != old_values_[pin].size()) {
+    return false;
   }
+  std::ranges::copy(old_values_[pin], held.entry->value_data());
+  return true;
+}
+
+void PinTable::revoke_reads(FunctionRef<bool(const Entry&)> matches) {
+  for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
+    const Entry* entry = biased_pin(slot);
+    if (entry != nullptr && matches(*entry)) thread_.slots[slot] = nullptr;
+  }
+  for (Held& held : held_) {
+    if (held.fate != Fate::kOpen || held.entry == nullptr || held.write) continue;
+    if (!matches(*held.entry)) continue;
+    unshare(*std::exchange(held.entry, nullptr));
+    held.fate = Fate::kRevoked;
+  }
+}
+
+void PinTable::revoke_writes(FunctionRef<bool(const Entry&)> matches) {
+  for (Pin pin = 0; pin < held_.size(); ++pin) {
+    Held& held = held_[pin];
+    if (held.fate != Fate::kOpen || held.entry == nullptr || !held.write) continue;
+    if (!matches(*held.entry) || !try_undo(pin)) continue;
+    std::exchange(held.entry, nullptr)->state.fetch_and(~(State::kWriter | State::kUpgrading));
+    held.fate = Fate::kRevoked;
+  }
+}
+
+bool PinTable::try_keep(Pin pin) {
+  if (held_[pin].fate == Fate::kRevoked) return false;
+  held_[pin].fate = Fate::kKept;
+  return true;
 }
 
 void PinTable::run_after_writes() {
@@ -157,6 +195,14 @@ bool try_share(Entry& entry) {
     if ((state & State::kReaders) == State::kReaders) return false;
   } while (!entry.state.compare_exchange_weak(state, state + 1));
   return true;
+}
+
+// Any other writer that waits asks again.
+void stop_wanting(Entry& entry) {
+  std::uint32_t state = entry.state.load();
+  while ((state & State::kWriter) == 0 &&
+         !entry.state.compare_exchange_weak(state, state & ~(State::kWanted | State::kUpgrading))) {
+  }
 }
 
 bool try_take_back(Entry& entry) {

@@ -2,12 +2,14 @@
 //
 // A read pin on a biased entry is just a hazard slot, and ends when that is cleared. Any other pin
 // is a place in this table, for an entry whose state word records it. Only the holder's thread uses
-// a table.
+// a table, until it is abandoned.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -28,22 +30,6 @@ class PinTable {
   /// Waiting would never end, because the caller is itself in the way.
   static constexpr Pin kDeadlock = kBusy - 1;
   static constexpr bool is_pin(Pin pin) { return pin < kDeadlock; }
-
-  /// While it exists, `abandon_writes` also calls `release`, for a lock that stands in for a pin.
-  class OnAbandon {
-   public:
-    OnAbandon(PinTable& pins, FunctionRef<void()> release)
-        : pins_(pins), release_(release), outer_(std::exchange(pins.on_abandon_, this)) {}
-    OnAbandon(const OnAbandon&) = delete;
-    OnAbandon& operator=(const OnAbandon&) = delete;
-    ~OnAbandon() { pins_.on_abandon_ = outer_; }
-
-   private:
-    friend class PinTable;
-    PinTable& pins_;
-    FunctionRef<void()> release_;
-    const OnAbandon* outer_;
-  };
 
   explicit PinTable(ThreadHazards& thread) : thread_(thread) {}
 
@@ -85,9 +71,8 @@ class PinTable {
   }
   void move_write(Pin pin, Entry& entry) { held_[pin].entry = &entry; }
   void note_change(Pin pin) { held_[pin].changed = true; }
-  /// For a holder that will never go on. Unlocks the entries that it has not changed, and shows
-  /// the others to `on_unfinished`.
-  void abandon_writes(FunctionRef<void(const Entry&)> on_unfinished) const;
+  /// Copies a small value before its first change, for `revoke_writes`.
+  void keep_old_value(Pin pin, std::string_view value);
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
     forget(pin);
@@ -106,6 +91,13 @@ class PinTable {
     after_writes([] {});
   }
 
+  // For `AbandonedPins`, which has the rules and the lock.
+  void abandon() { is_abandoned_ = true; }
+  bool is_abandoned() const { return is_abandoned_; }
+  void revoke_reads(FunctionRef<bool(const Entry&)> matches);
+  void revoke_writes(FunctionRef<bool(const Entry&)> matches);
+  bool try_keep(Pin pin);
+
   /// The atomic group whose body is running, or null. Writes must go through it.
   OpenGroup* group() const { return group_; }
   void set_group(OpenGroup* group) { group_ = group; }
@@ -118,10 +110,14 @@ class PinTable {
   std::size_t read_pins() const;
 
  private:
+  enum class Fate : std::uint8_t { kOpen, kKept, kRevoked };
   struct Held {
     Entry* entry;
     bool write;
     bool changed = false;
+    bool has_old_value = false;
+    /// Only in an abandoned table.
+    Fate fate = Fate::kOpen;
   };
 
   const Entry* biased_pin(std::uint32_t slot) const {
@@ -129,12 +125,15 @@ class PinTable {
   }
   bool others_hold_biased(const Entry& entry) const;
   std::uint32_t count_held(const Entry& entry, bool write) const;
+  bool try_undo(Pin pin);
   void run_after_writes();
   std::uint32_t draw_streak_step();
 
   Pin remember(Entry& entry, bool write);
   void forget(Pin pin) {
     held_[pin].entry = nullptr;
+    if (is_abandoned_) [[unlikely]]
+      return;  // Another thread may be looking through the table.
     if (pin + 1 != held_.size()) return holes_.push_back(pin);
     held_.pop_back();
     if (holes_.size() == held_.size()) {
@@ -150,7 +149,9 @@ class PinTable {
   std::uint32_t streak_draw_ = 0;
   OpenGroup* group_ = nullptr;
   const Entry* upgrading_ = nullptr;
-  const OnAbandon* on_abandon_ = nullptr;
+  bool is_abandoned_ = false;
+  /// By pin. They keep their buffers.
+  std::vector<std::string> old_values_;
   std::vector<std::function<void()>> after_writes_;
   std::vector<std::function<void()>> last_after_writes_;
   Lookahead lookahead_;
@@ -165,6 +166,8 @@ bool try_share(Entry& entry);
 inline void lend_to_savers(Entry& entry) { entry.change_locked(State::kUpgrading, 0); }
 /// Ends that, unless such a pin is held.
 bool try_take_back(Entry& entry);
+/// For a writer that has asked for a protected entry, and will not come back.
+void stop_wanting(Entry& entry);
 inline void unshare(Entry& entry) { entry.state.fetch_sub(1, std::memory_order_release); }
 
 }  // namespace farheap::runtime

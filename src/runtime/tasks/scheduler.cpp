@@ -14,9 +14,10 @@
 #include "base/per_thread.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/core_waiter.hpp"
 #include "runtime/tasks/stack_room.hpp"
-#include "runtime/tasks/unfinished_writes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -58,23 +59,29 @@ constinit thread_local PinTable* running_pins = nullptr;
 
 Scheduler& Scheduler::of_this_thread() { return per_thread<Scheduler>(); }
 
-Scheduler::Scheduler() : own_pins_(ThreadHazards::acquire()) { running_pins = &own_pins_; }
+Scheduler::Scheduler() : own_pins_(std::make_unique<PinTable>(ThreadHazards::acquire())) {
+  running_pins = own_pins_.get();
+}
 
 Scheduler::~Scheduler() {
   // `exit` ends a thread's objects while it has tasks, and may itself be running on one's stack.
+  AbandonedCalls::end_all();
   for (std::unique_ptr<Task>& task : waiting_) {
     Task* const left = task.release();
     if (left != nullptr && left->suspended) left->abandon();
   }
   for (Task* task = running_; task != nullptr; task = task->outer) task->abandon();
-  UnfinishedWrites::abandon(own_pins_);
   running_pins = nullptr;
-  own_pins_.thread().release();
+  if (own_pins_->write_pins() == 0 && own_pins_->read_pins() == 0) {
+    own_pins_->thread().release();
+  } else {
+    AbandonedPins::add(*own_pins_.release());
+  }
 }
 
 void Scheduler::for_each_guarded_entry(FunctionRef<void(const Entry&)> visit) {
   if (running_pins == nullptr) return;
-  for (const PinTable* table : {running_pins, &of_this_thread().own_pins_}) {
+  for (const PinTable* table : {running_pins, of_this_thread().own_pins_.get()}) {
     table->holds_any_of([&](const Entry& entry) {
       visit(entry);
       return false;
@@ -85,6 +92,7 @@ void Scheduler::for_each_guarded_entry(FunctionRef<void(const Entry&)> visit) {
 // They stay in the list, because a round may be going through it.
 void Scheduler::disown_tasks_in_child() {
   if (running_pins == nullptr) return;
+  AbandonedCalls::forget_all();
   static constexpr auto kNever = [] { return false; };
   static const Wait kForever{kNever};
   static auto* const disowned = new TaskGroup;
@@ -101,7 +109,7 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
     : scheduler(owner),
       stack_bytes(bytes),
       fiber(bytes, &Scheduler::task_main, this),
-      pins(owner.own_pins_.thread()) {
+      pins(owner.own_pins_->thread()) {
   StackRoom::of_this_process().count_stacks(1);
 }
 
@@ -109,7 +117,7 @@ Scheduler::Task::~Task() { StackRoom::of_this_process().count_stacks(-1); }
 
 void Scheduler::Task::abandon() {
   group->running_ = 0;
-  UnfinishedWrites::abandon(pins);
+  AbandonedPins::add_of_task(pins);
 }
 
 void Scheduler::Task::wait_for(const Wait& next) {

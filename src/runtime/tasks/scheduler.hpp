@@ -53,7 +53,7 @@ class Scheduler {
   static Scheduler& of_this_thread();
   static PinTable& pins() {
     PinTable* table = running_pins;
-    return table != nullptr ? *table : of_this_thread().own_pins_;
+    return table != nullptr ? *table : *of_this_thread().own_pins_;
   }
 
   /// Visits what the running task, and the thread outside any task, have pinned.
@@ -131,7 +131,7 @@ class Scheduler {
   void run_ready_tasks(Instant now, client::Pace pace, Round& round);
   bool wait_on_thread(const Wait& wait);
 
-  PinTable own_pins_;
+  std::unique_ptr<PinTable> own_pins_;
   LoadMeter load_;
   Instant next_round_in_burst_;
   Task* running_ = nullptr;

@@ -195,6 +195,20 @@ void Barrier::save_heap(ObjectList& unsaved) {
 
 void Barrier::save_unguarded(ObjectList& unsaved) {
   host_.flush_attachments();
+  save_unguarded_objects(unsaved);
+}
+
+bool Barrier::try_save_objects_alone() try {
+  if (!outbox_.is_saved(outbox_.seal())) return false;
+  ObjectList unsaved(listed_);
+  save_unguarded_objects(unsaved);
+  wait_until_saved();
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+void Barrier::save_unguarded_objects(ObjectList& unsaved) {
   pass_over_dirty(nullptr, unsaved);
   while (!unsaved.empty()) {
     wait_for_room();
@@ -214,6 +228,8 @@ void Barrier::release(std::deque<ObjectList>& erasures) {
 void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved) {
   ObjectList later(listed_);
   {
+    std::unique_lock alone(pass_mutex_, std::defer_lock);
+    wait_for([&] { return alone || alone.try_lock(); });
     pass_.start(only);
     const absl::Cleanup finish = [&] {
       pass_.finish(later);

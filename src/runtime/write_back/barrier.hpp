@@ -56,6 +56,9 @@ class Barrier {
   /// Waits a while for whatever a barrier can save without waiting for a write pin, such as the
   /// caller's.
   void flush_unguarded(Duration patience, FunctionRef<bool()> give_up = [] { return false; });
+  /// After a flush has timed out: saves the objects that no guard holds, though a container's
+  /// attachment may be stuck. False if it is the pool that is stuck.
+  bool try_save_objects_alone();
   /// Throws `UsageError` if the caller holds a write guard.
   static void check_may_flush();
 
@@ -117,6 +120,7 @@ class Barrier {
   void wait_for_guard(FunctionRef<bool()> try_save);
   std::shared_ptr<Round> take_round_that_may_pass();
   void save_unguarded(ObjectList& unsaved);
+  void save_unguarded_objects(ObjectList& unsaved);
   /// Call it while handling `Unavailable`.
   [[noreturn]] void rethrow_after_guard_wait();
   void wait_for_room();
@@ -128,6 +132,7 @@ class Barrier {
   Outbox& outbox_;
   Background& background_;
   Job& job_;
+  Mutex pass_mutex_;
   DirtyPass pass_;
   std::atomic<bool> running_{false};
   std::atomic<const PinTable*> task_pins_{nullptr};

@@ -1,0 +1,40 @@
+// The pins that a thread and its tasks still held when the thread's objects ended, as at `exit`.
+//
+// Most will never be released. But one in a static object will, and it may be used until then. So a
+// thread's own pins are revoked only when they are in someone's way. Revoking a write pin restores
+// the object's old value. If that was not kept, the object may be half written, and stays locked.
+// Thread-safe.
+#pragma once
+
+#include <cstdint>
+
+#include "farheap/function_ref.hpp"
+#include "runtime/memory/pin_table.hpp"
+
+namespace farheap::runtime {
+
+class AbandonedPins {
+ public:
+  /// An entry's runtime may have ended, so this must check its address first.
+  using Matches = FunctionRef<bool(const Entry&)>;
+  enum class Kind : std::uint8_t { kWrites, kAll };
+
+  /// The table is never destroyed after this, and takes no new pins.
+  static void add(PinTable& pins);
+  /// The same for a task's, which is revoked at once.
+  static void add_of_task(PinTable& pins);
+
+  /// Revokes those that this thread has left, and those that another left over a second ago.
+  static void revoke(Kind kind, Matches matches);
+  /// Whether this thread has left one that is still held.
+  static bool has_own(Matches matches);
+
+  /// For the holder of such a pin, before it uses it: keeps it from being revoked. False if it is
+  /// too late.
+  static bool try_keep(PinTable& pins, PinTable::Pin pin);
+  /// Records that a write ended after it had been undone.
+  static void note_lost_write();
+  static bool has_lost_write();
+};
+
+}  // namespace farheap::runtime
