@@ -7,7 +7,7 @@ An independent, model-run review compared the changed tests, checkers and simula
 | Simulator: `asleep()`, used by the audit and `Credit.AnIdleHeapHoldsLittleAndACrashedOneNone` | "No timer" became "the next timer is the heartbeat". | **Looser.** It sees only the earliest timer. A stray one every 300 ms hides behind the heartbeat for part of each second, and the audit needs only one such moment in 25 s. Requiring it throughout several heartbeats would restore the check. |
 | Simulator: the excuse for `DataLost` | One excuse for the whole heap became one for each shard in doubt, and every record is checked for a last copy given up. | **Stricter in reach, looser in its trigger.** Other shards are no longer excused. But the excuse no longer needs two deaths and an order that admits a dead server, and `was_in_doubt` keeps it after the doubt ends. A lasting loss then fails the audit, but a passing false `DataLost` does not. |
 | Simulator: `can_restore`, the menu of faults | Rejecting firewalls are a new fault, and etcd never goes back after one. | **Looser in coverage.** About half of the seeds can reject, and those lose every later restore. No check changed. |
-| `ExitUnderGuardTest` (added since 0.3.0) | Under ASan, the leak check runs before the heap opens, which turns off the one at exit. | **Looser.** It checks no leak in any of the ten cases, though the reason given covers only an exit from a task. The checks of data and status are the same. |
+| `ExitUnderGuardTest` (added since 0.3.0) | Under ASan, the one case that exits from a task checks for leaks before the heap opens, in place of the check at exit. | **Looser in that case only**, where the checker cannot see the thread's own stack. The checks of data and status are the same. |
 | `SwapBesideUpdateTest.HoldsNothingWhileItWaitsForANewestElement` (added since 0.3.0) | If the update has not begun within 2 s, the swap may go first. | **Looser.** Nothing confirms that a background flush was the cause, so a swap that always holds the element passes without reaching the case. A deadlock in the first order still fails it. |
 | `WrongSecret.InAProgramIsDeniedThoughACoordinatorIsDown` (added since 0.3.0) | The timeout rose from 2 s to 5 s. | Restored. |
 | Simulator: `Rollback.OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice` | The owner's record need not equal the store's at once. It must be past the lost epoch, be one that the store held, be of the same lineage, and catch up. | As strict about epochs. It allows only a newer record that is on its way. |

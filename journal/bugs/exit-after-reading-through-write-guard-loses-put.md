@@ -8,6 +8,12 @@ is 74.
 **Cause.** a WriteGuard has no const access, and each * or -> calls WritePin::bytes(), which marks a change
 (include/farheap/guards.hpp, operator*; include/farheap/pin.hpp:97). The guide may be the thing to correct.
 
-**Fix.** None yet.
+**Fix.** A write guard copies a value of up to 4 KiB before it first gives it out or assigns to it, and the exit restores
+that. So the earlier put is saved, even if the guard has changed the value. A larger value
+[still has the bug](exit-under-guard-on-large-value-loses-put.md).
 
-**Test.** `tests/known_bugs/exit-after-reading-through-write-guard-loses-put`, which is expected to fail.
+**Test.** `ExitUnderGuardTest.SavesEveryFinishedWriteAndNoOther`, with a guard that is read through, changed and assigned.
+
+**Cost.** That copy, once for each write guard. `update`, `put` and the containers make none.
+
+**Tried and failed.** Nothing.

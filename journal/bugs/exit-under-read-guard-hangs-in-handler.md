@@ -9,6 +9,12 @@ are lost.
 skips read pins. The destructor gets a second Scheduler (src/base/per_thread.hpp), and waits for the reader as for
 another thread.
 
-**Fix.** None yet.
+**Fix.** Whoever finds an abandoned pin in the way revokes it, whether it is for reading or writing. The exiting thread
+does so at once. Another thread does after a second, since a handler may be about to release the pin, or may be joining
+that thread.
 
-**Test.** `tests/known_bugs/exit-under-read-guard-hangs-in-handler`, which is expected to fail.
+**Test.** `ExitHandlerTest.EndsStaticGuardsAndPassesThoseThatNeverEnd`.
+
+**Cost.** Another thread that wants the object waits that second.
+
+**Tried and failed.** Nothing.

@@ -4,6 +4,7 @@
 struct Job {
   int done;
   int tries;
+  char notes[8192];
 };
 
 int main(int, char** argv) {
