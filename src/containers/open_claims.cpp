@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <iterator>
+#include <memory>
 #include <ranges>
 #include <utility>
 
@@ -28,7 +29,7 @@ struct ClaimsOfThread {
   // A guard in a static object ends after its thread's objects, and still uses its own.
   ~ClaimsOfThread() {
     if (std::ranges::none_of(all, &OpenClaims::is_open)) return;
-    kept = new std::deque<OpenClaims>(std::move(all));
+    kept = std::make_unique<std::deque<OpenClaims>>(std::move(all)).release();
   }
 
   std::deque<OpenClaims> all;

@@ -10,8 +10,8 @@
 #include "containers/cache_entry.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/scheduler.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -105,7 +105,9 @@ void PendingPuts::settle_if_listed(std::string_view key) {
 // It may also end by others' work, so a flush does not depend on winning the lock.
 void PendingPuts::apply_before(std::uint64_t number) {
   std::unique_lock applying(apply_mutex_, std::defer_lock);
-  const auto ready = [&] { return applied_ >= number || runtime::AbandonedCalls::try_lock(applying); };
+  const auto ready = [&] {
+    return applied_ >= number || runtime::AbandonedCalls::try_lock(applying);
+  };
   runtime::OpenHeap& heap = space_.heap();
   runtime::Patience patience = heap.patience(Clock::now());
   for (std::uint64_t seen = applied_; !ready();) {

@@ -17,8 +17,8 @@
 #include "farheap/detail/owning_writes.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
-#include "runtime/tasks/scheduler.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::containers {
 namespace {

@@ -13,8 +13,8 @@
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
-#include "runtime/tasks/scheduler.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::detail {
 namespace {

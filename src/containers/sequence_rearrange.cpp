@@ -11,8 +11,8 @@
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/space.hpp"
-#include "runtime/tasks/scheduler.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::detail {
 
@@ -85,8 +85,8 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
 // Whoever holds the lock finishes the undo first, and may then keep it for long.
 std::unique_lock<Mutex> ChunkedSequence::lock_if_undo_pending() {
   std::unique_lock alone(rearranging_mutex_, std::defer_lock);
-  containers::wait_with_deadline(space(),
-                                 [&] { return !undo_pending_ || runtime::AbandonedCalls::try_lock(alone); });
+  containers::wait_with_deadline(
+      space(), [&] { return !undo_pending_ || runtime::AbandonedCalls::try_lock(alone); });
   return alone;
 }
 

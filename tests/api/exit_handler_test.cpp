@@ -17,8 +17,8 @@ namespace farheap::testing {
 namespace {
 
 using namespace std::chrono_literals;
-using Numbers = HashMap<int, int>;
-using Texts = HashMap<int, std::string>;
+using ExitNumbers = HashMap<int, int>;
+using ExitTexts = HashMap<int, std::string>;
 
 constexpr int kPutsBeforeHandler = 100;
 
@@ -40,8 +40,8 @@ struct StaticApp {
 
   WriteGuard<int> outlives_heap;
   Heap heap;
-  Numbers numbers = heap.root<Numbers>("numbers");
-  Texts texts = heap.root<Texts>("texts");
+  ExitNumbers numbers = heap.root<ExitNumbers>("numbers");
+  ExitTexts texts = heap.root<ExitTexts>("texts");
   WriteGuard<int> writing;
   WriteGuard<Holding> owning;
   ReadGuard<int> reading;
@@ -128,14 +128,14 @@ const VictimRole kFailingInUpdate("failing-in-update", [](Progress&, std::uint64
   app.numbers.update(0, [](int&) { exit_with(3); });
 });
 
-using Job = std::array<int, 250>;
+using WideJob = std::array<int, 250>;
 constexpr int kJobs = 200;
 
-struct Busy {
-  explicit Busy(Heap& heap)
-      : queue(heap.root<Queue<Job>>("queue")),
-        vector(heap.root<Vector<Job>>("vector")),
-        list(heap.root<List<Job>>("list")),
+struct BusyContainers {
+  explicit BusyContainers(Heap& heap)
+      : queue(heap.root<Queue<WideJob>>("queue")),
+        vector(heap.root<Vector<WideJob>>("vector")),
+        list(heap.root<List<WideJob>>("list")),
         sorted(heap.root<Vector<int>>("sorted")),
         cache(heap.root<Cache<int, int>>("cache", 1 << 20)) {}
 
@@ -147,9 +147,9 @@ struct Busy {
     cache.put(number, number);
   }
 
-  Queue<Job> queue;
-  Vector<Job> vector;
-  List<Job> list;
+  Queue<WideJob> queue;
+  Vector<WideJob> vector;
+  List<WideJob> list;
   Vector<int> sorted;
   Cache<int, int> cache;
 };
@@ -157,7 +157,7 @@ struct Busy {
 // Nothing is local, so each task is left in the middle of a call, with its container's lock.
 const VictimRole kBesideTasks("beside-tasks", [](Progress&, std::uint64_t has_handler) {
   static StaticApp app;
-  static Busy busy(app.heap);
+  static BusyContainers busy(app.heap);
   TaskGroup tasks;
   const auto repeat = [&](auto call) {
     tasks.spawn([call] {
@@ -194,7 +194,7 @@ const VictimRole kBesideStuckThread("beside-stuck-thread", [](Progress&, std::ui
     });
   }).detach();
   wait_until([] { return is_stuck.load(); });
-  auto numbers = heap.root<Numbers>("numbers");
+  auto numbers = heap.root<ExitNumbers>("numbers");
   for (int key = 0; key < kPutsBeforeHandler; ++key) numbers.put(key, key);
   exit_with();
 });
@@ -202,7 +202,7 @@ const VictimRole kBesideStuckThread("beside-stuck-thread", [](Progress&, std::ui
 class ExitHandlerTest : public PoolTest {
  protected:
   static void expect_puts(Heap& heap, int first) {
-    const auto numbers = heap.root<Numbers>("numbers");
+    const auto numbers = heap.root<ExitNumbers>("numbers");
     EXPECT_EQ(numbers.get(0), first);
     for (int key = 1; key < kPutsBeforeHandler; ++key) ASSERT_EQ(numbers.get(key), key);
   }
@@ -229,18 +229,18 @@ TEST_F(ExitHandlerTest, NeedsNoLockThatAWaitingTaskHas) {
     SCOPED_TRACE(has_handler);
     {
       Heap heap = Heap::open("exit");
-      Busy busy(heap);
+      BusyContainers busy(heap);
       for (int number = 0; number < kJobs; ++number) busy.add(number);
     }
     Victim victim(kBesideTasks, has_handler);
     ASSERT_EQ(victim.wait(), 0);
     Heap heap = Heap::open("exit");
     expect_puts(heap, 0);
-    Busy busy(heap);
+    BusyContainers busy(heap);
     const int last = has_handler != 0 ? -1 : kJobs - 1;
-    EXPECT_EQ(Job(busy.queue.back())[0], last);
-    EXPECT_EQ(Job(busy.list.back())[0], last);
-    EXPECT_EQ(Job(busy.vector.back())[0] == -1, has_handler != 0);
+    EXPECT_EQ(WideJob(busy.queue.back())[0], last);
+    EXPECT_EQ(WideJob(busy.list.back())[0], last);
+    EXPECT_EQ(WideJob(busy.vector.back())[0] == -1, has_handler != 0);
     EXPECT_EQ(busy.sorted.at(0), 0);
     EXPECT_EQ(busy.sorted.size(), kJobs + has_handler);
     EXPECT_EQ(busy.cache.get(last), last);

@@ -131,7 +131,8 @@ TEST_F(ExitUnderGuardTest, FailsAtOnceIfAnUnsavedObjectIsHalfWritten) {
   ASSERT_EQ(Victim(kExiting, static_cast<std::uint64_t>(ExitPlace::kHalfWritten)).wait(), EX_IOERR);
   Heap heap = Heap::open("exit");
   const auto map = heap.root<HashMap<int, int>>("map");
-  EXPECT_FALSE((heap.root<HashMap<int, std::string>>("texts").get(5).value_or("").starts_with('b')));
+  EXPECT_FALSE(
+      (heap.root<HashMap<int, std::string>>("texts").get(5).value_or("").starts_with('b')));
   for (int key = 0; key < kKeysBeforeExit; ++key) EXPECT_EQ(map.get(key), key);
 }
 

@@ -138,8 +138,9 @@ bool flush_or_report(OpenHeap& heap) noexcept {
   } catch (const Unavailable&) {
     const bool is_pool_at_fault = !heap.barrier().try_save_objects_alone();
     if (!heard) {
-      report_loss(heap, is_pool_at_fault ? "the pool did not save them in time"
-                                         : "another thread or its task stayed in the midst of a write");
+      report_loss(heap, is_pool_at_fault
+                            ? "the pool did not save them in time"
+                            : "another thread or its task stayed in the midst of a write");
     }
   } catch (const DataLost&) {
     if (!heard) report_loss(heap, "some went to a shard that has lost every copy");

@@ -11,8 +11,8 @@
 #include "base/units.hpp"
 #include "protocol/write_record.hpp"
 #include "runtime/heap/open_heap.hpp"
-#include "runtime/write_back/group_room.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/write_back/group_room.hpp"
 
 namespace farheap::runtime {
 namespace {
