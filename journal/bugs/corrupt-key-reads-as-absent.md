@@ -21,6 +21,6 @@ Rollbacks and tails take keys from the log, and one flipped bit no longer makes 
 not restore at once, a count walks it. An absent key has one chance in 2^24 for each stray of reading as corrupt on that copy.
 A server of 0.3 refuses a page with a stray, so such a fill waits for its upgrade.
 
-**Left.** An object's version and sizes, and the index itself, have no checksum.
+**Left.** Nothing since [the fix for versions, sizes and the index](flipped-bit-in-header-or-index.md).
 
 **Tried and failed.** Nothing.

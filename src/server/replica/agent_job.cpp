@@ -39,7 +39,7 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
   value.reset(hash, object.checksum());
   const Piece* piece = object.pieces();
   if (piece == nullptr) object.visit_value([&](std::string_view all) { value.extend(all); });
-  for (; piece != nullptr; piece = piece->next.load(std::memory_order_acquire)) {
+  for (; piece != nullptr; piece = piece->next.load()) {
     value.extend(piece->bytes());
   }
 }
@@ -62,7 +62,7 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
     prefetch_bytes(piece, piece != nullptr ? 3 * kCacheLineBytes : 0);
   for (bool more = true; std::exchange(more, false);) {
     for (const Piece*& piece : chains) {
-      if (piece != nullptr) piece = piece->next.load(std::memory_order_acquire);
+      if (piece != nullptr) piece = piece->next.load();
       if (piece == nullptr) continue;
       __builtin_prefetch(piece);
       more = true;

@@ -20,12 +20,12 @@ void ReplyFrame::append_value(PagePool& pool, const Object& object) {
   Piece* piece = object.pieces();
   if (piece == nullptr) object.visit_value([&](std::string_view all) { bytes_.append(all); });
   for (Piece* next = nullptr; piece != nullptr; piece = next) {
-    next = piece->next.load(std::memory_order_acquire);
+    next = piece->next.load();
     if (next != nullptr) prefetch_bytes(next, piece->is_whole_page() ? 1 : kMaxSharedSlotBytes);
     if (piece->is_whole_page() && Arena::try_share(pool, piece)) {
       pool_ = &pool;
       pages_.push_back({bytes_.size(), piece});
-      borrowed_bytes_ += piece->size;
+      borrowed_bytes_ += piece->size.load();
     } else {
       bytes_.append(piece->bytes());
     }

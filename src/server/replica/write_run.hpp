@@ -75,7 +75,9 @@ class WriteRun {
     // Looking for reads after each stage also gives its fetches time to arrive.
     outputs_.serve_reads();
     for (std::size_t i = 0; i < size_; ++i) {
-      if (tables_[i] != nullptr) tables_[i]->prefetch_entry(writes_[i].write.hash);
+      if (tables_[i] == nullptr) continue;
+      tables_[i]->prefetch_entry(writes_[i].write.hash);
+      tables_[i]->prefetch_leaf(writes_[i].write.hash);
     }
     outputs_.serve_reads();
     for (std::size_t i = 0; i < size_; ++i) {

@@ -11,7 +11,7 @@ namespace {
 // A leaf is rebuilt when it is over 80% or under 35% full, and then starts at about 60%.
 constexpr std::size_t limit_of(std::size_t capacity) { return capacity * 4 / 5; }
 constexpr std::size_t kSplitAt = limit_of(Leaf::kMaxEntries) * 7 / 8;
-constexpr std::size_t kMinEntries = 6;
+constexpr std::size_t kMinEntries = 5;
 constexpr std::size_t kDoubleBelow = 64;
 // The last level whose tags are all real bits of the position.
 constexpr int kMaxDepth = 64 - Leaf::kTagBits + 8;
@@ -29,14 +29,14 @@ std::optional<std::uint64_t> after_span(std::uint64_t position, int depth) {
   return last != UINT64_MAX ? std::optional(last + 1) : std::nullopt;
 }
 
-void put(Leaf& leaf, std::size_t capacity, std::uint64_t word) {
+void put(Leaf& leaf, std::size_t capacity, std::uint64_t word, Leaf::Counts& counts) {
   std::size_t at = Leaf::home(Leaf::tag_of(word), capacity);
-  while (leaf.entries()[at].load(std::memory_order_relaxed) > Leaf::kRemoved) {
+  while (leaf.read(leaf.entries()[at], capacity) > Leaf::kRemoved) {
     if (++at == capacity) at = 0;
   }
-  if (leaf.entries()[at].load(std::memory_order_relaxed) == Leaf::kVacant) ++leaf.occupied;
-  ++leaf.live;
-  leaf.entries()[at].store(word, std::memory_order_release);
+  if (leaf.read(leaf.entries()[at], capacity) == Leaf::kVacant) ++counts.occupied;
+  ++counts.live;
+  leaf.write(leaf.entries()[at], capacity, word);
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ struct Index::Path {
   int level_start;
   Place place;
 
-  std::uint64_t node() const { return node_link->load(std::memory_order_relaxed); }
+  std::uint64_t node() const { return node_link->load(); }
 };
 
 Index::Index(TableId table, char* base)
@@ -56,7 +56,7 @@ Index::Index(TableId table, char* base)
 void Index::free_node(std::pmr::memory_resource& memory, std::uint64_t node) {
   Cell* cells = target_of<Cell>(node);
   for (int i = 0; i < 1 << bits_of(node); ++i) {
-    if (is_node(cells[i])) free_node(memory, cells[i]);
+    if (is_node(cells[i].load())) free_node(memory, cells[i].load());
   }
   if (cells != &first_node_) memory.deallocate(cells, sizeof(Cell) << bits_of(node));
 }
@@ -93,29 +93,33 @@ std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,
                                              PositionOf position_of) {
   for (;;) {
     const Place place = place_of(position);
-    if (place.leaf != nullptr && place.leaf->occupied < limit_of(place.capacity)) return place;
-    if (place.leaf != nullptr && place.leaf->live >= kSplitAt) {
+    const auto [occupied, live] = place.leaf != nullptr ? place.leaf->counts() : Leaf::Counts{};
+    if (occupied < limit_of(place.capacity)) return place;
+    if (live >= kSplitAt) {
       if (place.depth == kMaxDepth) return std::nullopt;
       split(lane, position, position_of);
     } else {
       // A repair fills each leaf from nothing, so small ones double.
-      const std::size_t live = place.leaf != nullptr ? place.leaf->live : 0;
       rebuild(lane, position, live < kDoubleBelow ? live + 1 : 1);
     }
   }
 }
 
 void Index::insert(const Place& place, const Object* object) {
+  Leaf::Counts counts = place.leaf->counts();
   // A vacant entry must be left to end probes.
-  FARHEAP_CHECK(place.leaf->occupied + 1U < place.capacity);
-  put(*place.leaf, place.capacity, Leaf::entry(place.tag, object, base_));
+  FARHEAP_CHECK(counts.occupied + 1U < place.capacity);
+  put(*place.leaf, place.capacity, Leaf::entry(place.tag, object, base_), counts);
+  place.leaf->set_counts(counts);
 }
 
 void Index::remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry) {
-  entry.store(Leaf::kRemoved, std::memory_order_release);
   const Place place = place_of(position);
-  FARHEAP_CHECK(place.leaf->live > 0);
-  const std::size_t live = --place.leaf->live;
+  place.leaf->write(entry, place.capacity, Leaf::kRemoved);
+  Leaf::Counts counts = place.leaf->counts();
+  FARHEAP_CHECK(counts.live > 0);
+  const std::size_t live = --counts.live;
+  place.leaf->set_counts(counts);
   if (live == 0 || (live * 20 < place.capacity * 7U && capacity_for(live) < place.capacity)) {
     rebuild(lane, position);
   }
@@ -141,9 +145,8 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
       word = Leaf::entry(tag_at(position_of(old) << depth), old.object, base_);
     }
     const Cell* node = new (lane.metadata().allocate(sizeof(Cell)))
-        Cell{build_leaf(lane, words, 0, position, depth)};
-    cell_in(path.node(), position << path.level_start)
-        .store(make_link(node, 0, kNodeMark), std::memory_order_release);
+        Cell(build_leaf(lane, words, 0, position, depth));
+    cell_in(path.node(), position << path.level_start).store(make_link(node, 0, kNodeMark));
     last_level_start_ = std::max(last_level_start_.load(), depth);
     lane.retire(path.place.leaf);
     return;
@@ -154,7 +157,7 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
     std::pmr::memory_resource& memory = lane.metadata();
     auto* wide = static_cast<Cell*>(memory.allocate(2 * sizeof(Cell) << bits));
     for (int i = 0; i < 2 << bits; ++i) std::construct_at(wide + i, narrow[i / 2].load());
-    path.node_link->store(make_link(wide, bits + 1, kNodeMark), std::memory_order_release);
+    path.node_link->store(make_link(wide, bits + 1, kNodeMark));
     if (narrow != &first_node_) {
       lane.retire(std::shared_ptr<void>(narrow, [&memory, bits](Cell* cells) {
         memory.deallocate(cells, sizeof(Cell) << bits);
@@ -179,8 +182,9 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
 Index::Path Index::path_to(std::uint64_t position) {
   Cell* node_link = &root_;
   for (int level_start = 0;; level_start += kLevelBits) {
-    Cell& cell = cell_in(*node_link, position << level_start);
-    if (!is_node(cell)) return {node_link, level_start, place_in(cell, position << level_start)};
+    Cell& cell = cell_in(node_link->load(), position << level_start);
+    const std::uint64_t link = cell.load();
+    if (!is_node(link)) return {node_link, level_start, place_in(link, position << level_start)};
     node_link = &cell;
   }
 }
@@ -188,7 +192,7 @@ Index::Path Index::path_to(std::uint64_t position) {
 Index::Words Index::words_of(const Place& place) {
   Words words;
   for (std::size_t i = 0; i < place.capacity; ++i) {
-    const std::uint64_t word = place.leaf->entries()[i].load(std::memory_order_acquire);
+    const std::uint64_t word = place.leaf->read(place.leaf->entries()[i], place.capacity);
     if (word > Leaf::kRemoved) words.push_back(word);
   }
   return words;
@@ -198,14 +202,16 @@ std::uint64_t Index::build_leaf(Lane& lane, const Words& words, std::size_t room
                                 std::uint64_t position, int depth) const {
   if (words.size() + room == 0) return make_link(nullptr, depth, 0);
   const std::size_t capacity = capacity_for(words.size() + room);
-  auto* leaf = static_cast<Leaf*>(lane.allocate(sizeof(Leaf) + (capacity * sizeof(Leaf::Entry))));
+  const std::size_t bytes = sizeof(Leaf) + (capacity * sizeof(Leaf::Entry));
+  auto* leaf = static_cast<Leaf*>(lane.allocate(bytes));
   leaf->label(SlotKind::kLeaf, table_);
-  leaf->occupied = 0;
-  leaf->live = 0;
   leaf->first_position = position & ~span_mask(depth);
+  leaf->sum.store(0, std::memory_order_relaxed);
   std::uninitialized_value_construct_n(leaf->entries(), capacity);
-  for (const std::uint64_t word : words) put(*leaf, capacity, word);
-  return make_link(leaf, depth, capacity);
+  Leaf::Counts counts;
+  for (const std::uint64_t word : words) put(*leaf, capacity, word, counts);
+  leaf->set_counts(counts);
+  return make_link(leaf, depth, bytes / kCacheLineBytes);
 }
 
 // A leaf shallower than its node is linked from a run of cells.
@@ -213,7 +219,7 @@ void Index::publish(const Path& path, std::uint64_t position, std::uint64_t link
   const int depth = bits_of(link);
   Cell* first = &cell_in(path.node(), (position & ~span_mask(depth)) << path.level_start);
   const int count = 1 << (bits_of(path.node()) - (depth - path.level_start));
-  for (int i = 0; i < count; ++i) first[i].store(link, std::memory_order_release);
+  for (int i = 0; i < count; ++i) first[i].store(link);
 }
 
 }  // namespace farheap::server

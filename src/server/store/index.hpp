@@ -45,7 +45,7 @@ class Index {
   Index& operator=(const Index&) = delete;
 
   /// The last call. It leaves the leaves alone.
-  void free_nodes(std::pmr::memory_resource& memory) { free_node(memory, root_); }
+  void free_nodes(std::pmr::memory_resource& memory) { free_node(memory, root_.load()); }
 
   Place place_of(std::uint64_t position) const {
     int level_start = 0;
@@ -54,14 +54,14 @@ class Index {
 
   /// Fetches the first cell on the way to the position's leaf.
   void prefetch_top(std::uint64_t position) const {
-    __builtin_prefetch(&cell_in(root_.load(std::memory_order_acquire), position));
+    __builtin_prefetch(&cell_in(root_.load(), position));
   }
   /// Fetches the cell that links to the position's leaf, which in a large index is rarely cached.
   void prefetch_link(std::uint64_t position) const {
-    std::uint64_t link = root_.load(std::memory_order_acquire);
+    std::uint64_t link = root_.load();
     const int last_level = last_level_start_.load(std::memory_order_relaxed);
     for (int level_start = 0; level_start < last_level; level_start += kLevelBits) {
-      link = cell_in(link, position << level_start).load(std::memory_order_acquire);
+      link = cell_in(link, position << level_start).load();
       if (!is_node(link)) return;
     }
     __builtin_prefetch(&cell_in(link, position << last_level));
@@ -73,7 +73,7 @@ class Index {
     if (place.leaf == nullptr) return nullptr;
     Leaf::Entry* const end = place.leaf->entries() + place.capacity;
     for (Leaf::Entry* entry = place.home();;) {
-      const std::uint64_t word = entry->load(std::memory_order_acquire);
+      const std::uint64_t word = place.leaf->read(*entry, place.capacity);
       if (word == Leaf::kVacant) return nullptr;
       if (Leaf::tag_of(word) == place.tag && word != Leaf::kRemoved &&
           accept(Leaf::object_of(word, base_))) {
@@ -94,44 +94,49 @@ class Index {
   std::optional<Place> make_room(Lane& lane, std::uint64_t position, PositionOf position_of);
   void insert(const Place& place, const Object* object);
   void replace(const Place& place, Leaf::Entry& entry, const Object* object) {
-    entry.store(Leaf::entry(place.tag, object, base_), std::memory_order_release);
+    place.leaf->write(entry, place.capacity, Leaf::entry(place.tag, object, base_));
   }
   void remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry);
   /// Moves the leaf that covers `position` to a new slot, of the right size for its objects.
   void rebuild(Lane& lane, std::uint64_t position, std::size_t room = 0);
 
  private:
-  using Cell = std::atomic<std::uint64_t>;
+  using Cell = Corrected<std::uint64_t>;
   using Words = absl::InlinedVector<std::uint64_t, Leaf::kMaxEntries>;
   struct Path;
 
-  // A link is an address, then a byte for a leaf's depth or a node's bits, then a byte for a leaf's
-  // capacity, which in a link to a node is 255. So a lookup touches no header.
+  // A link is an address in words, then 6 bits for a leaf's depth or a node's bits, then 6 for a
+  // leaf's cache lines, which in a link to a node are 63. So a lookup touches no header.
   static constexpr int kLevelBits = 8;
-  static constexpr std::uint64_t kNodeMark = 255;
+  static constexpr std::uint64_t kNodeMark = 63;
 
-  static std::uint64_t make_link(const void* target, std::uint64_t bits, std::uint64_t capacity) {
-    return (reinterpret_cast<std::uintptr_t>(target) << 16) | (bits << 8) | capacity;
+  static std::uint64_t make_link(const void* target, std::uint64_t bits, std::uint64_t lines) {
+    return (reinterpret_cast<std::uintptr_t>(target) >> 3 << 12) | (bits << 6) | lines;
   }
   template <class Target>
   static Target* target_of(std::uint64_t link) {
-    return reinterpret_cast<Target*>(link >> 16);  // NOLINT(performance-no-int-to-ptr): packed.
+    return reinterpret_cast<Target*>(link >>
+                                     12 << 3);  // NOLINT(performance-no-int-to-ptr): packed.
   }
-  static int bits_of(std::uint64_t link) { return static_cast<int>((link >> 8) & 0xFF); }
-  static bool is_node(std::uint64_t link) { return (link & 0xFF) == kNodeMark; }
+  static int bits_of(std::uint64_t link) { return static_cast<int>((link >> 6) & 63); }
+  static bool is_node(std::uint64_t link) { return (link & 63) == kNodeMark; }
+  static std::uint16_t capacity_of(std::uint64_t link) {
+    const std::size_t bytes = (link & 63) * kCacheLineBytes;
+    return bytes != 0 ? (bytes - sizeof(Leaf)) / sizeof(Leaf::Entry) : 0;
+  }
   static Cell& cell_in(std::uint64_t node, std::uint64_t rest) {
     return target_of<Cell>(node)[(rest >> (64 - kLevelBits)) >> (kLevelBits - bits_of(node))];
   }
   static std::uint32_t tag_at(std::uint64_t rest) { return rest >> Leaf::kOffsetBits; }
   static Place place_in(std::uint64_t link, std::uint64_t rest) {
-    return {target_of<Leaf>(link), tag_at(rest), static_cast<std::uint16_t>(link & 0xFF),
+    return {target_of<Leaf>(link), tag_at(rest), capacity_of(link),
             static_cast<std::uint16_t>(bits_of(link))};
   }
 
   Place descend(std::uint64_t position, int& level_start) const {
-    std::uint64_t link = root_.load(std::memory_order_acquire);
+    std::uint64_t link = root_.load();
     for (level_start = 0;; level_start += kLevelBits) {
-      link = cell_in(link, position << level_start).load(std::memory_order_acquire);
+      link = cell_in(link, position << level_start).load();
       if (!is_node(link)) return place_in(link, position << level_start);
     }
   }
@@ -146,7 +151,7 @@ class Index {
   void split(Lane& lane, std::uint64_t position, PositionOf position_of);
 
   Cell root_;
-  Cell first_node_{0};  // While there is one leaf, finding it takes no other cache line.
+  Cell first_node_;  // While there is one leaf, finding it takes no other cache line.
   char* base_;
   TableId table_;
   std::atomic<int> last_level_start_{0};

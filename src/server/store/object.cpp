@@ -16,9 +16,9 @@ Piece* make_piece(Lane& lane, TableId table, std::uint64_t hash, std::string_vie
                   Piece* next) {
   auto* piece = static_cast<Piece*>(lane.allocate(sizeof(Piece) + bytes.size()));
   piece->label(SlotKind::kPiece, table);
-  piece->size = static_cast<std::uint32_t>(bytes.size());
+  piece->size.store(static_cast<std::uint32_t>(bytes.size()));
   piece->object_hash = hash;
-  piece->next.store(next, std::memory_order_relaxed);
+  piece->next.store(next);
   bytes.copy(reinterpret_cast<char*>(piece + 1), bytes.size());
   return piece;
 }
@@ -41,14 +41,15 @@ std::size_t piece_bytes(std::size_t remaining) {
 /// Pieces are allocated in the order of reading, which suits the processor's prefetcher.
 Piece* make_chain(Lane& lane, TableId table, std::uint64_t hash, std::string_view bytes,
                   Piece* rest, BetweenPages between) {
-  std::atomic<Piece*> first{rest};
+  CorrectedPointer<Piece> first;
+  first.store(rest);
   const char* const start = bytes.data();
-  for (std::atomic<Piece*>* link = &first; !bytes.empty(); between({start, bytes.data()})) {
+  for (CorrectedPointer<Piece>* link = &first; !bytes.empty(); between({start, bytes.data()})) {
     Piece* piece = make_piece(lane, table, hash, bytes.substr(0, piece_bytes(bytes.size())), rest);
-    bytes.remove_prefix(piece->size);
-    std::exchange(link, &piece->next)->store(piece, std::memory_order_relaxed);
+    bytes.remove_prefix(piece->size.load());
+    std::exchange(link, &piece->next)->store(piece);
   }
-  return first;
+  return first.load();
 }
 
 }  // namespace
@@ -59,29 +60,30 @@ Piece* make_pages(Lane& lane, std::string_view value, BetweenPages between) {
 }
 
 void retire_chain(Lane& lane, Piece* first) {
-  for (Piece* piece = first; piece != nullptr; piece = piece->next) lane.retire(piece);
+  for (Piece* piece = first; piece != nullptr; piece = piece->next.load()) lane.retire(piece);
+}
+
+void Object::set_header(const Header& is) {
+  header_ = std::bit_cast<decltype(header_)>(Hamming<HeaderWord>::encode(
+      is.version.number | (HeaderWord{is.key_bytes} << kKeyAt) |
+      (HeaderWord{is.erased} << kErasedAt) | (HeaderWord{is.value_bytes} << kValueAt) |
+      (HeaderWord{is.version.owner_epoch} << kEpochAt)));
 }
 
 Object* Object::make(Lane& lane, TableId table, const Write& write) {
-  const std::size_t inline_bytes = sizeof(Object) + write.key.size() + write.value.size();
-  const bool chained = inline_bytes > kMaxSharedSlotBytes;
-  auto* object = static_cast<Object*>(
-      lane.allocate(chained ? sizeof(Object) + sizeof(Link) + write.key.size() : inline_bytes));
+  const Header is{write.version, static_cast<std::uint32_t>(write.key.size()),
+                  static_cast<std::uint32_t>(write.value.size()), write.erased};
+  auto* object = static_cast<Object*>(lane.allocate(is.slot_bytes()));
   object->label(SlotKind::kObject, table);
   object->checksum_ = write.checksum;
-  object->owner_epoch_ = static_cast<std::uint32_t>(write.version.owner_epoch);
-  object->value_bytes_ = write.value.size();
-  object->erased_ = write.erased ? 1 : 0;
-  object->number_ = write.version.number;
-  object->key_bytes_ = write.key.size();
-  if (chained) {
+  object->set_header(is);
+  if (is.chained()) {
     write.key.copy(object->body() + sizeof(Link), write.key.size());
     Piece* pages = write.pages != nullptr ? std::exchange(*write.pages, nullptr)
                                           : make_pages(lane, write.value, [](std::string_view) {});
     const std::string_view start = write.value.substr(0, small_part_of(write.value.size()));
     object->first_piece().store(
-        make_chain(lane, table, write.hash, start, pages, [](std::string_view) {}),
-        std::memory_order_relaxed);
+        make_chain(lane, table, write.hash, start, pages, [](std::string_view) {}));
   } else {
     write.key.copy(object->body(), write.key.size());
     write.value.copy(object->body() + write.key.size(), write.value.size());
@@ -99,18 +101,18 @@ Object* Object::copy(Lane& lane) const {
 
 Object* Object::copy_as(Lane& lane, std::string_view key) const {
   Object* twin = copy(lane);
-  key.copy(twin->body() + (chained() ? sizeof(Link) : 0), key_bytes_);
+  key.copy(twin->body() + (chained() ? sizeof(Link) : 0), header().key_bytes);
   return twin;
 }
 
 bool Object::move_piece(Lane& lane, Piece* piece) {
   if (!chained()) return false;
   for (Link* link = &first_piece();;) {
-    Piece* current = link->load(std::memory_order_relaxed);
+    Piece* current = link->load();
     if (current == nullptr || current->is_whole_page()) return false;
     if (current == piece) {
-      link->store(make_piece(lane, owner(), piece->object_hash, piece->bytes(), piece->next),
-                  std::memory_order_release);
+      link->store(
+          make_piece(lane, owner(), piece->object_hash, piece->bytes(), piece->next.load()));
       lane.retire(piece);
       return true;
     }
@@ -119,14 +121,15 @@ bool Object::move_piece(Lane& lane, Piece* piece) {
 }
 
 void Object::retire(Lane& lane, bool overwritten) {
-  if (chained()) retire_chain(lane, first_piece());
+  if (chained()) retire_chain(lane, first_piece().load());
   overwritten ? lane.retire_overwritten(this) : lane.retire(this);
 }
 
 std::string_view Object::value(std::string& scratch) const {
-  if (!chained()) return {body() + key_bytes_, value_bytes_};
+  const Header is = header();
+  if (!is.chained()) return {body() + is.key_bytes, is.value_bytes};
   scratch.clear();
-  scratch.reserve(value_bytes_);
+  scratch.reserve(is.value_bytes);
   visit_value([&](std::string_view part) { scratch.append(part); });
   return scratch;
 }

@@ -7,13 +7,15 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <atomic>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <string>
 #include <string_view>
 
 #include "protocol/data_messages.hpp"
+#include "server/store/corrected.hpp"
 #include "server/store/slot.hpp"
 
 namespace farheap::server {
@@ -35,13 +37,13 @@ struct Write {
 };
 
 struct Piece : Slot {
-  std::uint32_t size;
+  Corrected<std::uint32_t> size;
   std::uint64_t object_hash;
-  std::atomic<Piece*> next;
+  CorrectedPointer<Piece> next;
 
-  std::string_view bytes() const { return {reinterpret_cast<const char*>(this + 1), size}; }
+  std::string_view bytes() const { return {reinterpret_cast<const char*>(this + 1), size.load()}; }
   /// Such a piece never moves.
-  bool is_whole_page() const { return sizeof(Piece) + size > kPageBytes / 2; }
+  bool is_whole_page() const { return sizeof(Piece) + size.load() > kPageBytes / 2; }
 };
 
 /// Copies the part of a value that goes in whole pages. After each, it tells `between` all that it
@@ -53,7 +55,7 @@ void retire_chain(Lane& lane, Piece* first);
 class Object : public Slot {
  public:
   static constexpr std::uint64_t kMaxOwnerEpoch = UINT32_MAX;
-  static constexpr std::uint64_t kMaxNumber = (std::uint64_t{1} << 53) - 1;
+  static constexpr std::uint64_t kMaxNumber = (std::uint64_t{1} << 49) - 1;
 
   static Object* make(Lane& lane, TableId table, const Write& write);
   /// Copies the object's own slot. The copy takes over its pieces.
@@ -65,29 +67,30 @@ class Object : public Slot {
   /// Gives up the object and its pieces, once nothing links to it.
   void retire(Lane& lane, bool overwritten = false);
 
-  std::string_view key() const { return {body() + (chained() ? sizeof(Link) : 0), key_bytes_}; }
-  std::uint32_t value_bytes() const { return value_bytes_; }
+  std::string_view key() const {
+    const Header is = header();
+    return {body() + (is.chained() ? sizeof(Link) : 0), is.key_bytes};
+  }
+  std::uint32_t value_bytes() const { return header().value_bytes; }
   std::uint32_t checksum() const { return checksum_; }
-  /// A tombstone has no value, so one flipped bit does not make one of an object that has.
-  bool erased() const { return erased_ != 0 && value_bytes_ == 0; }
-  protocol::Version version() const { return {owner_epoch_, number_}; }
+  bool erased() const { return header().erased; }
+  protocol::Version version() const { return header().version; }
   /// What it counts for in credit. A tombstone is free, so that erasing works in a full pool.
   std::uint64_t footprint() const {
-    return erased() ? 0 : protocol::footprint(key_bytes_, value_bytes_);
+    const Header is = header();
+    return is.erased ? 0 : protocol::footprint(is.key_bytes, is.value_bytes);
   }
-  std::size_t slot_bytes() const {
-    return sizeof(Object) + key_bytes_ + (chained() ? sizeof(Link) : value_bytes_);
-  }
+  std::size_t slot_bytes() const { return header().slot_bytes(); }
 
   /// Calls `visit(std::string_view)` with each stretch of the value, in order.
   template <class Visit>
   void visit_value(Visit&& visit) const {
-    if (!chained()) {
-      visit(std::string_view(body() + key_bytes_, value_bytes_));
+    if (const Header is = header(); !is.chained()) {
+      visit(std::string_view(body() + is.key_bytes, is.value_bytes));
       return;
     }
-    for (const Piece* piece = first_piece().load(std::memory_order_acquire); piece != nullptr;) {
-      const Piece* next = piece->next.load(std::memory_order_acquire);
+    for (const Piece* piece = first_piece().load(); piece != nullptr;) {
+      const Piece* next = piece->next.load();
       if (next != nullptr) prefetch_bytes(next, kMaxSharedSlotBytes);
       visit(piece->bytes());
       piece = next;
@@ -95,28 +98,55 @@ class Object : public Slot {
   }
 
   /// The first of the value's pieces, or null if it lies in the object's own slot.
-  Piece* pieces() const {
-    return chained() ? first_piece().load(std::memory_order_acquire) : nullptr;
-  }
+  Piece* pieces() const { return chained() ? first_piece().load() : nullptr; }
 
   /// The value in one stretch: in place if it is stored so, and otherwise gathered in `scratch`.
   std::string_view value(std::string& scratch) const;
 
  private:
-  using Link = std::atomic<Piece*>;
+  using Link = CorrectedPointer<Piece>;
+  using HeaderWord = __uint128_t;
 
-  bool chained() const { return sizeof(Object) + key_bytes_ + value_bytes_ > kMaxSharedSlotBytes; }
+  struct Header {
+    protocol::Version version;
+    std::uint32_t key_bytes;
+    std::uint32_t value_bytes;
+    bool erased;
+
+    bool chained() const { return sizeof(Object) + key_bytes + value_bytes > kMaxSharedSlotBytes; }
+    std::size_t slot_bytes() const {
+      return sizeof(Object) + key_bytes + (chained() ? sizeof(Link) : value_bytes);
+    }
+  };
+
+  // Where each field starts in the header's word. The version's number comes first.
+  static constexpr int kKeyAt = std::bit_width(kMaxNumber);
+  static constexpr int kErasedAt = kKeyAt + std::bit_width(protocol::kMaxKeyBytes);
+  static constexpr int kValueAt = kErasedAt + 1;
+  static constexpr int kEpochAt = kValueAt + std::bit_width(protocol::kMaxValueBytes);
+  static_assert(kEpochAt + std::bit_width(kMaxOwnerEpoch) == Hamming<HeaderWord>::kDataBits);
+
+  [[gnu::always_inline]] Header header() const {
+    const HeaderWord word = Hamming<HeaderWord>::decode(std::bit_cast<HeaderWord>(header_));
+    const auto field = [word](int from, int until) {
+      return static_cast<std::uint32_t>(word >> from) & ((1U << (until - from)) - 1);
+    };
+    return {{static_cast<std::uint64_t>(word >> kEpochAt),
+             static_cast<std::uint64_t>(word) & kMaxNumber},
+            field(kKeyAt, kErasedAt),
+            field(kValueAt, kEpochAt),
+            field(kErasedAt, kValueAt) != 0};
+  }
+  void set_header(const Header& is);
+
+  bool chained() const { return header().chained(); }
   const char* body() const { return reinterpret_cast<const char*>(this + 1); }
   char* body() { return reinterpret_cast<char*>(this + 1); }
   const Link& first_piece() const { return *reinterpret_cast<const Link*>(body()); }
   Link& first_piece() { return *reinterpret_cast<Link*>(body()); }
 
   std::uint32_t checksum_;
-  std::uint32_t owner_epoch_;
-  std::uint32_t value_bytes_ : 31;
-  std::uint32_t erased_ : 1;
-  std::uint64_t number_ : 53;
-  std::uint64_t key_bytes_ : 11;
+  std::array<std::uint64_t, 2> header_;
 };
 
 static_assert(sizeof(Object) == 24 && sizeof(Piece) == 24);

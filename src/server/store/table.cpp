@@ -173,7 +173,7 @@ std::size_t Table::move(Lane& lane, Slot* slot) {
     auto* piece = static_cast<Piece*>(slot);
     const auto moved = [&](Object* object) { return object->move_piece(lane, piece); };
     const Index::Place place = index_.place_of(position_of(piece->object_hash));
-    return index_.probe(place, moved) != nullptr ? piece->size : 0;
+    return index_.probe(place, moved) != nullptr ? piece->size.load() : 0;
   }
   auto* object = static_cast<Object*>(slot);
   const Index::Place place = index_.place_of(position_of(hash_of(object->key())));

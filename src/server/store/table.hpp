@@ -93,8 +93,11 @@ class Table {
     const auto fetch = [bytes](const Object* object) {
       return prefetch_bytes(object, bytes), true;
     };
-    // An insert goes on to update the leaf's counts.
-    if (index_.probe(place, fetch) == nullptr) __builtin_prefetch(place.leaf);
+    index_.probe(place, fetch);
+  }
+  /// A write goes on to update its leaf's sum.
+  void prefetch_leaf(std::uint64_t hash) const {
+    __builtin_prefetch(index_.place_of(position_of(hash)).leaf, 1);
   }
   /// Finds tombstones too.
   const Object* find(std::uint64_t hash, std::string_view key) const {

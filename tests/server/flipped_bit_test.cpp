@@ -1,0 +1,120 @@
+// One flipped bit in what describes or locates a stored object changes no answer.
+#include <climits>
+#include <map>
+
+#include "server/store_fixture.hpp"
+
+namespace farheap::server {
+namespace {
+
+/// Runs the check once for each bit, with that bit flipped.
+template <class Check>
+void with_each_bit_flipped(const void* start, std::size_t bytes, Check check) {
+  char* const at = static_cast<char*>(const_cast<void*>(start));  // NOLINT(*-const-cast)
+  const std::string sound(at, bytes);
+  for (std::size_t bit = 0; bit < bytes * CHAR_BIT && !testing::Test::HasFailure(); ++bit) {
+    SCOPED_TRACE(testing::Message() << "bit " << bit);
+    at[bit / CHAR_BIT] = static_cast<char>(at[bit / CHAR_BIT] ^ (1 << (bit % CHAR_BIT)));
+    check();
+    sound.copy(at, bytes);
+  }
+}
+
+class FlippedBit : public testing::Test {
+ protected:
+  /// Past the slot's label and the checksum.
+  static constexpr std::size_t kHeaderAt = 8;
+
+  const Object& put(const std::string& key, const std::string& value) {
+    stored_.put(key, value);
+    model_[key] = {value, stored_.number};
+    return *table().find(table().hash_of(key), key);
+  }
+  Table& table() const { return *stored_.table; }
+
+  void expect_everything() const {
+    for (const auto& [key, wanted] : model_) {
+      const Object* object = table().find(table().hash_of(key), key);
+      ASSERT_NE(object, nullptr) << key;
+      ASSERT_EQ(object->version(), (protocol::Version{1, wanted.second}));
+      ASSERT_EQ(object->value_bytes(), wanted.first.size());
+      ASSERT_TRUE(stored_.get(key) == wanted.first);
+    }
+    std::size_t count = 0;
+    std::vector<HashedObject> listed;
+    for (std::optional<std::uint64_t> from = 0; from; count += listed.size()) {
+      from = table().scan(*from, listed);
+    }
+    ASSERT_EQ(count, model_.size());
+  }
+
+  TestTable stored_;
+  std::map<std::string, std::pair<std::string, std::uint64_t>> model_;
+};
+
+TEST_F(FlippedBit, InAVersionOrASizeIsCorrected) {
+  for (const std::size_t bytes : {0, 100, 200'000}) {
+    const Object& object = put("key" + std::to_string(bytes), patterned(1, bytes));
+    with_each_bit_flipped(reinterpret_cast<const char*>(&object) + kHeaderAt,
+                          sizeof(Object) - kHeaderAt, [this] { expect_everything(); });
+  }
+}
+
+TEST_F(FlippedBit, BetweenTheValuesPiecesIsCorrected) {
+  const Object& object = put("large", patterned(1, 100'000));
+  const auto check = [this] { expect_everything(); };
+  with_each_bit_flipped(&object.pieces()->size, sizeof(std::uint32_t), check);
+  with_each_bit_flipped(&object.pieces()->next, sizeof(void*), check);
+  with_each_bit_flipped(&object + 1, sizeof(void*), check);
+}
+
+/// An index of its own, whose memory the test can find.
+class FlippedIndexBit : public FlippedBit {
+ protected:
+  void add(std::uint64_t count) {
+    for (std::uint64_t i = 0; i < count; ++i) {
+      const std::string key = std::to_string(i);
+      const Object& object = put(key, "v");
+      const auto position_of = [this](const Index::Placed& placed) {
+        return table().hash_of(placed.object->key());
+      };
+      const auto place = index_.make_room(stored_.lane(), table().hash_of(key), position_of);
+      index_.insert(place.value_or(Index::Place{}), &object);
+    }
+  }
+  void expect_each_found() const {
+    for (const auto& [key, wanted] : model_) {
+      const Object* object = table().find(table().hash_of(key), key);
+      const auto is_it = [object](const Object* other) { return other == object; };
+      ASSERT_NE(index_.probe(index_.place_of(table().hash_of(key)), is_it), nullptr) << key;
+    }
+    Index::Objects objects;
+    for (std::optional<std::uint64_t> from = 0; from;) from = index_.list(*from, objects);
+    ASSERT_EQ(objects.size(), model_.size());
+  }
+
+  Index index_{0, stored_.store.pages().base()};
+};
+
+TEST_F(FlippedIndexBit, InAnEntryIsCorrected) {
+  add(20);
+  const Index::Place place = index_.place_of(0);
+  with_each_bit_flipped(place.leaf->entries(), place.capacity * sizeof(Leaf::Entry),
+                        [this] { expect_each_found(); });
+}
+
+TEST_F(FlippedIndexBit, InALinkIsCorrected) {
+  add(20);
+  // It starts with the links to its root, and from there to its one leaf.
+  with_each_bit_flipped(&index_, 2 * sizeof(std::uint64_t), [this] { expect_each_found(); });
+}
+
+TEST_F(FlippedIndexBit, IsNotPassedOnWhenItsLeafIsRebuilt) {
+  add(3);
+  *index_.place_of(table().hash_of("0")).home() ^= std::uint64_t{1} << 50;
+  index_.rebuild(stored_.lane(), 0);
+  expect_each_found();
+}
+
+}  // namespace
+}  // namespace farheap::server
