@@ -89,7 +89,11 @@ class List {
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<T>
   {
-    List(space).clear();
+    List list(space);
+    list.nodes_->wait_for_clears();
+    const auto pop = [&](Nodes::Take take) { return list.nodes_->pop(Side::kNext, take); };
+    while (detail::drop<T>(space, pop)) {
+    }
   }
   static std::string type_tag() { return "List<" + farheap::type_tag<T>() + ">"; }
 
@@ -166,11 +170,8 @@ class List {
     });
     return erased;
   }
-  void clear() {
-    while (
-        detail::drop<T>(space_, [&](Nodes::Take take) { return nodes_->pop(Side::kNext, take); })) {
-    }
-  }
+  /// Erases every element at one instant, or throws and erases none.
+  void clear() { nodes_->clear(space_, detail::claims_lister<T>()); }
 
   const ObjectSpace& space() const { return space_; }
 

@@ -7,6 +7,9 @@
 // IDs count up at the back, down at the front, and up in a range of their own for the middle, so
 // that a walk is mostly a strided stream. The lock is taken before any pin.
 //
+// `clear` cuts all the nodes out of the ring, and erases them afterwards. IDs are not used again,
+// so meanwhile such a node is known by its ID.
+//
 // If a rebuild meets a lost node, what lies beyond is unknown. The elements before it can still be
 // read and overwritten. The rebuild is made again once a lost shard has returned.
 #include "farheap/detail/linked_nodes.hpp"
@@ -29,9 +32,11 @@
 #include "containers/deposit.hpp"
 #include "containers/pinned_together.hpp"
 #include "containers/rebuild.hpp"
+#include "containers/remains.hpp"
 #include "containers/strays.hpp"
 #include "containers/thread_state.hpp"
 #include "farheap/codec.hpp"
+#include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/guards.hpp"
 #include "runtime/heap/lost_keys.hpp"
@@ -82,6 +87,44 @@ void require_element(Id id) {
   throw NotFound("the list element has been erased, so its iterators are no longer valid");
 }
 
+void look_ahead(const ObjectSpace& space, std::uint64_t owner, Id id, std::size_t node_bytes,
+                Access access) {
+  if (id == LinkedNodes::kEnd) return;
+  Prefetcher& prefetcher = runtime::thread_prefetcher(owner, 1, node_bytes);
+  prefetcher.saw_chunk_bytes(node_bytes);
+  prefetch_chunks(space, prefetcher.visit(id, {LinkedNodes::kEnd + 1, INT64_MAX}, space), access);
+}
+
+// Those that are beyond a node that cannot be read stay, for an opening to free as strays.
+class ClearedNodes final : public containers::Remains {
+ public:
+  ClearedNodes(const ObjectSpace& handle, ListClaims list,
+               std::shared_ptr<const std::uint64_t> owner, Id first)
+      : Remains(handle, list), owner_(std::move(owner)), next_(first) {}
+
+ private:
+  bool is_empty() const override { return next_ == LinkedNodes::kEnd; }
+  void skip_next() override { next_ = LinkedNodes::kEnd; }
+  void free_next() override {
+    std::optional<ValueChange> change;
+    if (list() != nullptr) change.emplace(holder());
+    unwrap(holder()).wait_to_erase_last();
+    WritePin node = holder().write(bytes_of(next_), Access::kOnce);
+    if (!node.exists()) throw_erased();
+    const Id following = links_of(node.view()).next;
+    const std::size_t bytes = node.view().size();
+    if (change) change->replaces(node.view().substr(sizeof(Links)), list());
+    node.erase_last();
+    node.reset();
+    if (change) change->commit();
+    next_ = following;
+    look_ahead(holder(), *owner_, next_, bytes, Access::kOnce);
+  }
+
+  const std::shared_ptr<const std::uint64_t> owner_;
+  Id next_;
+};
+
 class Ring final : public LinkedNodes, public SharedState {
  public:
   explicit Ring(const ObjectSpace& space)
@@ -128,7 +171,7 @@ class Ring final : public LinkedNodes, public SharedState {
       const Id id = neighbour(kEnd, side, Access::kNormal);
       require_element(id);
       if (id == missing) throw_erased();
-      const ReadPin node = space().read(bytes_of(id));
+      const ReadPin node = try_pin(id);
       if (!node) {
         missing = id;
       } else if (links_of(node.bytes()).on(opposite(side)) == kEnd) {
@@ -142,7 +185,7 @@ class Ring final : public LinkedNodes, public SharedState {
     const absl::Cleanup leave = [&] { with_cursors([&] { std::erase(cursors_, &cursor); }); };
     step(cursor, kEnd);
     std::string value;
-    for (Id id = cursor; id != kEnd; id = cursor) {
+    for (Id id = cursor; id != kEnd && !is_cleared(id); id = cursor) {
       ReadPin node = pin_under(cursor, id);
       if (!node) continue;
       value = node.bytes().substr(sizeof(Links));
@@ -155,8 +198,8 @@ class Ring final : public LinkedNodes, public SharedState {
     require_element(other);
     const auto& other_ring = dynamic_cast<const Ring&>(other_list);
     if (&other_ring == this && id == other) return fetch(id);
-    const auto both_exist = [](const WritePin& a, const WritePin& b) {
-      return a.exists() && b.exists();
+    const auto both_exist = [&](const WritePin& a, const WritePin& b) {
+      return a.exists() && b.exists() && !is_cleared(id) && !other_ring.is_cleared(other);
     };
     if (!containers::try_swap_values({{{&space(), id}, {&other_ring.space(), other}}},
                                      sizeof(Links), both_exist, moving)) {
@@ -218,6 +261,14 @@ class Ring final : public LinkedNodes, public SharedState {
     if (id != kEnd) unlink(id, std::nullopt, take);
     return id != kEnd;
   }
+  void clear(const ObjectSpace& handle, ListClaims list) override {
+    require_outside_group();
+    if (size() == 0) return;
+    containers::Remains::free(std::make_shared<ClearedNodes>(handle, list, owner_, cut_out_all()));
+  }
+  void wait_for_clears() const override {
+    containers::wait_with_deadline(space(), [this] { return owner_.use_count() == 1; });
+  }
 
   bool is_local(Id id) const override { return space().is_local(bytes_of(id)); }
   void evict(Id id) const override { space().evict(bytes_of(id)); }
@@ -233,10 +284,10 @@ class Ring final : public LinkedNodes, public SharedState {
     const std::lock_guard lock(cursors_lock_);
     use();
   }
-  // Empty if the node has been erased, and so the cursor has left it.
+  // Empty if the node has been cleared, or erased, which makes the cursor leave it.
   ReadPin pin_under(const Cursor& cursor, Id id) const {
-    ReadPin node = space().read(bytes_of(id));
-    if (!node && cursor == id) throw_erased();
+    ReadPin node = try_pin(id);
+    if (!node && cursor == id && !is_cleared(id)) throw_erased();
     return node;
   }
   // The pin keeps the next node in the list until the cursor is on it.
@@ -268,14 +319,14 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
   ReadPin pin(Id id, Access access) const {
-    ReadPin node = space().read(bytes_of(id), access);
+    ReadPin node = try_pin(id, access);
     if (!node) throw_erased();
     return node;
   }
   void fetch(Id id) const { pin(id, Access::kNormal); }
   WritePin pin_for_write(Id id) const {
     WritePin node = space().write(bytes_of(id));
-    if (!node.exists()) throw_erased();
+    if (!node.exists() || is_cleared(id)) throw_erased();
     return node;
   }
   // The last one's pin is empty if it is the same node as the one before.
@@ -292,10 +343,29 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
   void look_ahead(Id id, std::size_t node_bytes, Access access) const {
-    if (id == kEnd) return;
-    Prefetcher& prefetcher = runtime::thread_prefetcher(owner_, 1, node_bytes);
-    prefetcher.saw_chunk_bytes(node_bytes);
-    prefetch_chunks(space(), prefetcher.visit(id, {kEnd + 1, INT64_MAX}, space()), access);
+    detail::look_ahead(space(), *owner_, id, node_bytes, access);
+  }
+
+  // Returns the first of the nodes.
+  Id cut_out_all() {
+    const Checkpoint::Change change(checkpoint_);
+    const auto lock = containers::lock_with_deadline(space(), mutex_);
+    WritePin end = pin_for_write(kEnd);
+    const Id first = std::exchange(change_links(end), {}).next;
+    cleared_ends_begin_ = summary_.end_ids.begin;
+    cleared_ends_end_ = summary_.end_ids.end;
+    cleared_middle_end_ = summary_.next_middle_id;
+    size_.store(summary_.size = 0, std::memory_order_release);
+    return first;
+  }
+  // Ask it with the node pinned. A write that finds it false then comes before the node's end.
+  bool is_cleared(Id id) const {
+    if (id >= kFirstMiddleId) return id < cleared_middle_end_;
+    return id >= cleared_ends_begin_ && id < cleared_ends_end_;
+  }
+  ReadPin try_pin(Id id, Access access = Access::kNormal) const {
+    ReadPin node = space().read(bytes_of(id), access);
+    return is_cleared(id) ? ReadPin() : std::move(node);
   }
 
   std::optional<Id> erase(Id id, std::optional<std::string_view> expected, Take take) {
@@ -314,7 +384,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
   // All that can fail comes before the first change.
   std::optional<Id> unlink(Id id, std::optional<std::string_view> expected, Take take) {
-    if (expected && !space().read(bytes_of(id))) return std::nullopt;
+    if (expected && !try_pin(id)) return std::nullopt;
     const Links links = links_of(pin(id, Access::kNormal).bytes());
     auto [node, before, after] = pin_together(std::array{id, links.previous, links.next});
     const std::string_view value = node.view().substr(sizeof(Links));
@@ -355,12 +425,18 @@ class Ring final : public LinkedNodes, public SharedState {
     size_ = summary_.size;
   }
 
-  const std::uint64_t owner_ = containers::new_owner_id();
+  /// Each unfinished `clear` shares it.
+  const std::shared_ptr<const std::uint64_t> owner_ =
+      std::make_shared<std::uint64_t>(containers::new_owner_id());
   Checkpoint checkpoint_;
   Mutex mutex_;
   ListSummary summary_;
   mutable containers::Rebuild rebuild_;
   std::atomic<std::uint64_t> size_{0};
+  /// The IDs that had been used at the last `clear`.
+  std::atomic<Id> cleared_ends_begin_{kFirstEndId};
+  std::atomic<Id> cleared_ends_end_{kFirstEndId};
+  std::atomic<Id> cleared_middle_end_{kFirstMiddleId};
   SpinLock cursors_lock_;
   std::vector<Cursor*> cursors_;
 };

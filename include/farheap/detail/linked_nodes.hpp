@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "farheap/detail/claims.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
@@ -50,6 +51,10 @@ class LinkedNodes {
   virtual bool erase_if_equal(Id id, std::string_view expected, Take take) = 0;
   /// Erases the node on that side of the end. Returns false if the list is empty.
   virtual bool pop(Side side, Take take) = 0;
+  /// Erases every node at one instant, and then ends their claims, unless `list` is null. The
+  /// background may finish that, and keeps `handle` meanwhile.
+  virtual void clear(const ObjectSpace& handle, ListClaims list) = 0;
+  virtual void wait_for_clears() const = 0;
 
   /// The node as a far object.
   virtual bool is_local(Id id) const = 0;

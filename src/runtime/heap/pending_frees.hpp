@@ -40,7 +40,8 @@ class PendingFrees {
   std::uint64_t added() const { return added_; }
   std::uint64_t ended() const { return ended_; }
 
-  /// A temporary whose values own objects has ended. It counts until it has given them all up.
+  /// A temporary whose values own objects has ended, or such values have been cut off a container.
+  /// It counts until it has given them all up.
   void add_temporary(const Space& temporary);
   void remove_temporary(const Space& temporary);
   bool has_temporaries() const { return has_temporaries_; }

@@ -1,0 +1,60 @@
+#include "containers/remains.hpp"
+
+#include <exception>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "farheap/detail/owning_writes.hpp"
+#include "runtime/errors_unheard.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::containers {
+
+void Remains::free(std::shared_ptr<Remains> remains) {
+  try {
+    const runtime::ErrorsUnheard by_the_caller;
+    return remains->free_all();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the background meets it too.
+  }
+  const runtime::Space& space = unwrap(remains->holder_);
+  runtime::Catalog& catalog = space.heap().catalog();
+  const bool owns = remains->list_ != nullptr;
+  if (owns) catalog.pending_frees().add_temporary(space);
+  catalog.spawn_chore([&catalog, &space, owns, remains = std::move(remains)]() mutable {
+    const std::shared_ptr<Remains> until_done = std::move(remains);
+    until_done->free_patiently();
+    if (owns) catalog.pending_frees().remove_temporary(space);
+  });
+}
+
+void Remains::free_all() {
+  while (!is_empty()) {
+    std::optional<detail::ValueChange> frees_come_together;
+    if (list_ != nullptr) frees_come_together.emplace();
+    for (std::size_t i = 0; i < detail::kDropsPerBatch && !is_empty(); ++i) {
+      pause_point("remains.freeing");
+      free_next();
+    }
+  }
+}
+
+void Remains::free_patiently() {
+  runtime::Space& space = unwrap(holder_);
+  runtime::Catalog& catalog = space.heap().catalog();
+  for (; !is_empty() && space.is_open() && !catalog.is_stopped(); yield()) {
+    try {
+      free_all();
+    } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch)
+    } catch (const std::exception& error) {
+      skip_next();  // A leak is the safe way to fail.
+      if (list_ == nullptr) continue;
+      catalog.pending_frees().note_failure(
+          {catalog.pointer_id(), space.id()},
+          std::string("it is a container whose old elements cannot be read: ") + error.what());
+    }
+  }
+}
+
+}  // namespace farheap::containers
