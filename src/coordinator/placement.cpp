@@ -4,9 +4,11 @@
 #include <optional>
 #include <span>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "coordinator/ration.hpp"
+#include "coordinator/spans.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -151,6 +153,11 @@ class Dealer {
   std::vector<Server*> seconds_;
 };
 
+bool has_too_many_spans(const Shard& shard, ServerId id) {
+  return std::cmp_greater_equal(std::ranges::count(shard.ousted, id, &protocol::OustedCopy::server),
+                                kMostSpansOfAServer);
+}
+
 bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit) {
   const std::uint64_t taken = counting_credit ? server.committed_bytes() : server.latest.used_bytes;
   return taken + server.assigned.incoming_bytes + bytes <= server.about.capacity_bytes;
@@ -192,7 +199,8 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
   std::optional<std::tuple<bool, bool, bool, bool, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (!server.audible || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
-        !has_room(server, bytes, false)) {
+        !has_room(server, bytes, false) ||
+        (has_too_many_spans(shard, id) && !pool_.roster.at(leaver).given_up())) {
       continue;
     }
     const bool compromise = !suits(server, shard, leaver, bytes);

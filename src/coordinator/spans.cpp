@@ -14,25 +14,6 @@ using protocol::OustedCopy;
 using protocol::ServerId;
 using protocol::Shard;
 
-namespace {
-
-constexpr std::ptrdiff_t kMostSpansOfAServer = 8;
-
-/// Each span may yet bridge a gap, but a server that comes and goes must not swell the record for
-/// ever. Its oldest always stays, since the server goes by that, and so does a complete one.
-void keep_span(Shard& shard, const OustedCopy& span) {
-  shard.ousted.push_back(span);
-  const auto its = [&](const OustedCopy& copy) { return copy.server == span.server; };
-  if (std::ranges::count_if(shard.ousted, its) <= kMostSpansOfAServer) return;
-  const auto oldest = std::ranges::find_if(shard.ousted, its);
-  const auto spare = std::find_if(oldest + 1, shard.ousted.end(), [&](const OustedCopy& copy) {
-    return its(copy) && copy.since > 0;
-  });
-  if (spare != shard.ousted.end()) shard.ousted.erase(spare);
-}
-
-}  // namespace
-
 bool covered(const Shard& shard, const ServerTest& usable, Epoch unused) {
   Epoch since = unused;
   for (const Member& member : shard.members) {
@@ -66,7 +47,7 @@ void detach_released_copies(Shard& shard) {
 }
 
 void lend_span(Shard& shard, const Member& lender, Epoch epoch) {
-  keep_span(shard, {lender.server, lender.since, epoch});
+  shard.ousted.push_back({lender.server, lender.since, epoch});
 }
 
 ServerId best_source(const Shard& shard, const Member& member, const ServerTest& usable) {
@@ -99,7 +80,7 @@ void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Ep
   // A later `since` starts a fill over, and the span that it leaves out stays on record.
   for (Member& other : shard.members) {
     if (other.server == server || other.complete() || other.since == epoch) continue;
-    keep_span(shard, {other.server, other.since, epoch});
+    shard.ousted.push_back({other.server, other.since, epoch});
     other.since = epoch;
   }
 }
@@ -107,7 +88,7 @@ void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Ep
 void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
   FARHEAP_CHECK(member != shard.members.end());
-  keep_span(shard, {server, member->since, epoch});
+  shard.ousted.push_back({server, member->since, epoch});
   if (replacement == 0) {
     shard.members.erase(member);
     return;

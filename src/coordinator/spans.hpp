@@ -10,6 +10,10 @@ namespace farheap::coordinator {
 
 using protocol::ServerTest;
 
+/// Each span may yet bridge a gap, and a server that comes and goes must not swell the record for
+/// ever. So with this many it is admitted again only in place of a member that is given up.
+inline constexpr std::size_t kMostSpansOfAServer = 8;
+
 /// Whether the copies on servers that pass `usable` hold, between them, every saved write.
 /// Nothing has been saved in the epoch `unused`, or later.
 bool covered(const protocol::Shard& shard, const ServerTest& usable,

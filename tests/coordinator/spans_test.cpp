@@ -16,12 +16,12 @@ TEST(Spans, AServerThatIsAdmittedAgainKeepsTheSpanThatBridgesAGap) {
   EXPECT_TRUE(covered(shard, [](ServerId id) { return id != 2; }));
 }
 
-TEST(Spans, AServerThatComesAndGoesDoesNotSwellTheRecord) {
+TEST(Spans, AServerThatComesAndGoesKeepsEverySpan) {
   Shard shard{.members = {{1, 0}, {2, 0}}};
   for (Epoch epoch = 2; epoch < 100; ++epoch) {
     oust(shard, shard.members[1].server, 2 + ((epoch + 1) % 2), epoch);
   }
-  EXPECT_LE(shard.ousted.size(), 16U);
+  EXPECT_TRUE(covered(shard, [](ServerId id) { return id != 1; }));
   EXPECT_EQ(*shard.find_ousted(2), (OustedCopy{2, 0, 2}));
 }
 

@@ -96,6 +96,27 @@ TEST_F(LastCopy, OutlastsTheRejectionOfItsReplacementsToo) {
   expect_everything_back();
 }
 
+TEST_F(LastCopy, StaysOnRecordHoweverOftenItsServerLeavesAndRejoins) {
+  start({.shards = 1});
+  hold_repairs();
+  const std::size_t survivor = member(1);
+  // Two servers take turns in the other place, and each saves a key that only the survivor shares.
+  for (Key key = 0; key < kKeys; ++key) {
+    const std::size_t leaver = member(0);
+    sim.servers[leaver]->pause();
+    const Ticket write = owner->write({{key, 100, false}});
+    await(write, 5s);
+    sim.servers[leaver]->resume();
+    ASSERT_EQ(await(write), Outcome::kOk);
+    world.run_for(500ms);
+  }
+  ASSERT_EQ(member(1), survivor);
+  EXPECT_LE(only_shard().ousted.size(), 16U);
+  ASSERT_TRUE(sim.can_lose(sim.servers[survivor]->id()));
+  sim.start_server(survivor);
+  expect_everything_back();
+}
+
 TEST_F(LastCopy, ThatWasForgottenJoinsUpAfterARollingRestart) {
   start({.servers = 6, .shards = 1});
   const std::array forgotten = forget_members();
