@@ -14,6 +14,4 @@ writes those of the newest roll back, and takes no change to them until it has c
 
 **Cost.** A roll grows by twice their encoded size: about 50 bytes for each quota.
 
-**Left open.** The rolls of a pool that has never had a heap all have number zero, so none is the newest.
-
 **Tried and failed.** A file in `state_dir` was ruled out on reading: a standby never learns the settings.

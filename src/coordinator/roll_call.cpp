@@ -12,6 +12,8 @@ using protocol::Roll;
 
 /// A term's numbers start at its generation times 2^32, above any that an earlier term has used.
 constexpr int kGenerationShift = 32;
+/// A pool that has never had a heap stays below the rolls of any that it turns out to be.
+constexpr int kHeaplessGenerationShift = 16;
 /// Until then a roll is only slow, and opens queue behind it.
 constexpr Duration kWitnessesLateAfter = std::chrono::milliseconds(750);
 constexpr Duration kLogInterval = std::chrono::seconds(5);
@@ -19,6 +21,8 @@ constexpr Duration kLogInterval = std::chrono::seconds(5);
 std::uint64_t latest_generation_in(const Roll& roll) {
   return std::max(roll.generation(), roll.number >> kGenerationShift);
 }
+
+bool has_had_heaps(const Roll& roll) { return (roll.number >> kGenerationShift) > 0; }
 
 void list_holders(Roster& roster, Roll& roll) {
   const ServerList witnesses = roll.servers;
@@ -63,7 +67,7 @@ void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   const bool outranked = roll.term != term_ && latest_generation_in(roll) >= stored_.generation();
   const bool news = roll.number > heard_.number;
   if (news) heard_ = std::move(roll);
-  note_due_ = note_due_ || news;
+  note_due_ = note_due_ || (news && has_had_heaps(heard_));
   if (pool == nullptr) return;
   const bool overlooked = news && step_ > Step::kCheckingCatalog && heard_.number > stored_.number;
   if (outranked || overlooked) start_ballot(*pool);
@@ -153,13 +157,15 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
 }
 
 void RollCall::draw_up(Pool& pool) {
-  // A pool that has never had a heap stays at zero, below the roll of any that it turns out to be.
   const std::uint64_t generation = stored_.generation();
-  const bool blank = catalog_check(pool).newest().number == 0 && pool.catalog.digest() == 0;
-  const std::uint64_t number =
-      blank ? 0 : std::max(stored_.number + 1, generation << kGenerationShift);
+  const Roll& newest = catalog_check(pool).newest();
+  const bool heapless = !has_had_heaps(newest) && pool.catalog.digest() == 0;
+  const bool blank = heapless && newest.number == 0 && pool.catalog.settings().empty();
+  const std::uint64_t first = generation
+                              << (heapless ? kHeaplessGenerationShift : kGenerationShift);
+  const std::uint64_t number = blank ? 0 : std::max({stored_.number + 1, newest.number + 1, first});
   // Any server can then tell a leader with an empty etcd whom to ask.
-  for_every_server_ = !pool.catalog_checked || stored_.number == 0 ||
+  for_every_server_ = !pool.catalog_checked || !has_had_heaps(stored_) ||
                       witnesses_.present != Witnesses::of(stored_).present;
   stored_ = witnesses_.roll();
   stored_.move_to_term(term_, generation);

@@ -19,6 +19,8 @@ struct Settings {
   static std::optional<Settings> of(const protocol::Roll& roll);
   void attach_to(protocol::Roll& roll) const;
 
+  bool empty() const { return quotas.empty() && drains.empty(); }
+
   FARHEAP_FIELDS(quotas, drains)
 };
 

@@ -1,5 +1,6 @@
 // What a leader makes of an etcd that has come back old or empty, beyond the records of live heaps.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 #include <fstream>
@@ -46,6 +47,18 @@ TEST_F(LostStore, AmongNewServersMakesNoSecondHeapOfAName) {
   EXPECT_THAT(reply.message, ::testing::HasSubstr("server-1"));
   for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
   EXPECT_EQ(open("a"), heap);
+}
+
+// Expected to fail: journal/bugs/empty-etcd-without-disks-passes-for-new.md.
+TEST_F(LostStore, KnownBugWithTheCoordinatorsDisksItPassesForANewPool) {
+  const HeapId heap = rebuild_among_strangers();
+  noted_servers.clear();
+  store = {};
+  restart_coordinator(0);
+  run_for(5s);
+  const protocol::HeapReply reply = insist(OpenHeap{.name = "a", .token = 9});
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(reply.record && reply.record->heap != heap) << "a second heap", "a second heap");
 }
 
 TEST_F(LostStore, IsANewPoolOnceTheOldServersHaveRestartedOrBeenForgotten) {
@@ -121,6 +134,43 @@ TEST_F(LostStore, GetsItsQuotasAndDrainsBackFromTheServers) {
       EXPECT_FALSE(now.servers[1].draining);
     }
   }
+}
+
+TEST_F(LostStore, GetsItsQuotasAndDrainsBackThoughThePoolNeverHadAHeap) {
+  start(4);
+  call("tenant.quota", {{"tenant", "lifted"}, {"bytes", kMiB}});
+  const testing::MemoryStore backup = store;
+  call("tenant.quota", {{"tenant", "lifted"}, {"bytes", nullptr}});
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 500 * kMiB}});
+  call("server.drain", {{"server", "server-1"}});
+  for (const testing::MemoryStore& left : {backup, testing::MemoryStore{}}) {
+    store = left;
+    restart_coordinator(0);
+    run_for(5s);
+    const PoolStatus now = status();
+    ASSERT_EQ(now.tenants.size(), 1U);
+    EXPECT_EQ(now.tenants.front().quota_bytes, 500 * kMiB);
+    EXPECT_TRUE(now.servers[0].draining);
+  }
+}
+
+TEST_F(LostStore, KeepsItsHeapsThoughAQuotaWasSetWhileItPassedForANewPool) {
+  start(2);
+  const HeapId heap = open("a", kMiB);
+  for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
+  store = {};
+  noted_servers.clear();
+  add_server();
+  add_server();
+  for (int life = 0; life < 3; ++life) {
+    restart_coordinator(0);
+    run_for(2s);
+    call("tenant.quota", {{"tenant", "default"}, {"bytes", (500 + life) * kMiB}});
+  }
+  EXPECT_LT(server(3).rolls.held().value().number, server(1).rolls.held().value().number);
+  for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
+  run_for(2s);
+  EXPECT_EQ(open("a"), heap);
 }
 
 TEST(ServerMemoTest, KeepsOneListForEachPoolAndRefusesADamagedOne) {
