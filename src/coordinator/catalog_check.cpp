@@ -33,8 +33,6 @@ ServerList possible_holders(const CatalogCheck& check) {
   return holders;
 }
 
-bool gone(const Server& server) { return server.liveness == Liveness::kGone; }
-
 /// The servers that could be hiding a record that matters.
 ServerList unheard_holders(const CatalogCheck& check) {
   Pool& pool = check.pool;
@@ -46,10 +44,10 @@ ServerList unheard_holders(const CatalogCheck& check) {
   std::erase_if(unheard, [&](const auto& named) { return accounted_for(check, server(named)); });
   // Nothing is saved under a record until two servers hold it.
   const bool whole = check.catalog_matches();
-  if (unheard.size() == 1 && (whole || gone(server(unheard.front())))) return {};
+  if (unheard.size() == 1 && (whole || server(unheard.front()).given_up())) return {};
   std::erase_if(unheard, [&](const auto& named) { return server(named).forgotten; });
   // The dead will never answer, so they need an operator only if something is missing.
-  return whole && std::ranges::all_of(unheard, gone, server) ? ServerList{} : unheard;
+  return whole && std::ranges::all_of(unheard, &Server::dead, server) ? ServerList{} : unheard;
 }
 
 /// The servers that could show that a pool which looks new is not.

@@ -95,7 +95,7 @@ Poll::Poll(Roster& roster, const ServerList& group,
     const Server& server = roster.at(named.server);
     if (agrees(server)) {
       ++agreed;
-    } else if (server.liveness == Liveness::kGone) {
+    } else if (server.given_up()) {
       ++gone;
     } else {
       silent.push_back(named);

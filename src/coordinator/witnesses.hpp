@@ -33,7 +33,7 @@ ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint
 /// How a group of witnesses has answered.
 struct Poll {
   std::size_t agreed = 0;
-  std::size_t gone = 0;
+  std::size_t gone = 0;  // By proof, or by an operator's word. A firewall refuses connections too.
   ServerList silent;
 
   /// Every server must be on the roster.

@@ -72,6 +72,30 @@ TEST_F(Rollback, ServesNoStaleCopyThoughOnlyItsHoldersAnswer) {
   expect_to_wait_until_healed();
 }
 
+TEST_F(Rollback, ServesNoStaleCopyThoughAFirewallRejectsThoseThatKnowBetter) {
+  start({.servers = 5, .shards = 1});
+  backup = sim.etcd;
+  const std::array stale{holder(0, 0), holder(0, 1)};
+  for (const std::size_t server : stale) replace(server);
+  put(0);
+  sim.coordinators[0] = nullptr;
+  for (const std::size_t server : stale) sim.network.reset_streams(server_address(server));
+  heal();
+  for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+    if (std::ranges::count(stale, server) == 0) sim.network.reject(server_address(server));
+  }
+  lose_control_plane();
+  expect_to_wait_until_healed();
+}
+
+TEST_F(Rollback, CouldHideARecordSoNoneIsMadeWhileMostWitnessesAreRejected) {
+  sim.start({.servers = 5, .shards = 1});
+  world.run_for(2s);
+  for (const std::size_t server : {0, 1, 2}) sim.network.reject(server_address(server));
+  world.run_for(5s);
+  expect_to_wait_until_healed();
+}
+
 TEST_F(Rollback, ToNothingIsNoticedThoughEveryWitnessIsSilent) {
   start({.servers = 22, .shards = 1});
   const auto witnesses = coordinator::Witnesses::of(sim.servers[0]->roll()).present;
