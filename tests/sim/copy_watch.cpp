@@ -16,9 +16,9 @@ bool CopyWatch::is_kept(protocol::Shard shard, Epoch idle_since) const {
 void CopyWatch::check(const protocol::HeapRecord& before, const protocol::HeapRecord& after) {
   for (protocol::ShardIndex index = 0; index < after.shards.size(); ++index) {
     const auto doubt = doubts_.find(index);
-    const bool in_doubt = doubt != doubts_.end() && doubt->second.since > 0;
+    const bool in_doubt = doubt != doubts_.end();
     if (coordinator::covered(after.shards[index], runs_)) {
-      if (in_doubt) doubt->second.since = 0;
+      doubts_.erase(index);
       continue;
     }
     const bool is_new = before.heap != after.heap || before.shards.empty();
@@ -35,10 +35,17 @@ void CopyWatch::check(const protocol::HeapRecord& before, const protocol::HeapRe
   }
 }
 
+bool CopyWatch::is_beyond_telling(const protocol::HeapRecord& record,
+                                  protocol::ShardIndex shard) const {
+  const auto doubt = doubts_.find(shard);
+  return doubt != doubts_.end() && record.shards[shard].lost &&
+         record.owner_epoch > doubt->second.owner_epoch;
+}
+
 bool CopyWatch::awaits_word(std::optional<Epoch> owner_epoch) const {
   return std::ranges::any_of(doubts_, [&](const auto& entry) {
     const Doubt& doubt = entry.second;
-    return doubt.since > 0 && doubt.owner_epoch == owner_epoch.value_or(doubt.owner_epoch);
+    return doubt.owner_epoch == owner_epoch.value_or(doubt.owner_epoch);
   });
 }
 

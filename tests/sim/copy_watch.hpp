@@ -19,14 +19,15 @@ class CopyWatch {
   CopyWatch(World& world, protocol::ServerTest runs) : world_(world), runs_(std::move(runs)) {}
 
   void check(const protocol::HeapRecord& before, const protocol::HeapRecord& after);
-  /// Whether the shard's whole copy has been displaced, at any time, while the heap had an owner.
-  bool was_in_doubt(protocol::ShardIndex shard) const { return doubts_.contains(shard); }
+  /// Whether this record calls the shard lost while its whole copy is displaced, and the owner who
+  /// knew that copy to be whole has gone.
+  bool is_beyond_telling(const protocol::HeapRecord& record, protocol::ShardIndex shard) const;
   /// Whether some shard still waits for the word of this owner, or of any.
   bool awaits_word(std::optional<protocol::Epoch> owner_epoch = {}) const;
 
  private:
   struct Doubt {
-    protocol::Epoch since = 0;  // Zero once it has ended.
+    protocol::Epoch since = 0;
     protocol::Epoch owner_epoch = 0;
   };
 

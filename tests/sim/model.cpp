@@ -82,10 +82,12 @@ void Model::observed(std::uint64_t owner, Key key, Moment oldest, const Value& v
   }
 }
 
-void Model::reported_lost(const std::vector<Key>& keys) {
-  if (std::ranges::any_of(keys, [&](Key key) { return excused(key) || is_in_doubt_(key); })) return;
-  world_.violate(
-      fmt::format("DataLost for keys {}, of which a copy survives", fmt::join(keys, " ")));
+void Model::reported_lost(const protocol::HeapRecord& record, protocol::ShardIndex shard,
+                          const std::vector<Key>& keys) {
+  if (std::ranges::any_of(keys, [&](Key key) { return excused(key); })) return;
+  if (is_in_doubt_ && is_in_doubt_(record, shard)) return;
+  world_.violate(fmt::format("DataLost in shard {} for keys {}, of which a copy survives", shard,
+                             fmt::join(keys, " ")));
 }
 
 }  // namespace farheap::sim

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/heap_record.hpp"
 #include "sim/world/world.hpp"
 
 namespace farheap::sim {
@@ -43,9 +44,12 @@ class Model {
   /// Says that a fault may really have destroyed the key.
   void excuse_loss(Key key) { excused_.insert(key); }
   bool excused(Key key) const { return excused_.contains(key); }
-  /// Says which keys lie in a shard whose copies the pool cannot tell to be whole.
-  void doubt(std::function<bool(Key)> is_in_doubt) { is_in_doubt_ = std::move(is_in_doubt); }
-  void reported_lost(const std::vector<Key>& keys);
+  /// Says whether an owner with that record cannot be told that the shard's copies are whole.
+  using DoubtTest = std::function<bool(const protocol::HeapRecord&, protocol::ShardIndex)>;
+  void doubt(DoubtTest is_in_doubt) { is_in_doubt_ = std::move(is_in_doubt); }
+  /// `keys` are those that the call had to read, which all lie in `shard`.
+  void reported_lost(const protocol::HeapRecord& record, protocol::ShardIndex shard,
+                     const std::vector<Key>& keys);
 
   std::vector<Key> keys() const;
   std::uint64_t reads_checked() const { return reads_checked_; }
@@ -66,7 +70,7 @@ class Model {
   std::uint64_t last_call_ = 0;
   std::uint64_t reads_checked_ = 0;
   std::set<Key> excused_;
-  std::function<bool(Key)> is_in_doubt_ = [](Key) { return false; };
+  DoubtTest is_in_doubt_;
 };
 
 }  // namespace farheap::sim

@@ -39,7 +39,6 @@ bool Simulation::etcd_is_behind() const {
 }
 
 bool Simulation::can_restore(const testing::MemoryStore& backup) const {
-  if (rejected_) return false;
   // A server that is stopping may lose its memory at any moment, which no restraint could time.
   if (std::ranges::any_of(servers, [](const auto& one) { return one && one->stopping(); }))
     return false;

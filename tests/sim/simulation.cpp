@@ -10,6 +10,13 @@
 namespace farheap::sim {
 namespace {
 
+const char* state_of(const protocol::OustedCopy& copy) {
+  using State = protocol::OustedCopy::State;
+  if (may_be_erased(copy)) return is_released(copy) ? " released" : " recalled";
+  if (copy.state == State::kAsOusted) return "";
+  return copy.state == State::kSetAside ? " set aside" : " rolled back";
+}
+
 std::string describe(const protocol::HeapRecord& record) {
   const auto name = [&](protocol::ServerId server) {
     const std::string* address = record.address_of(server);
@@ -24,7 +31,8 @@ std::string describe(const protocol::HeapRecord& record) {
         text += fmt::format("(since {}, from {})", member.since, name(member.source));
     }
     for (const protocol::OustedCopy& copy : shard.ousted) {
-      text += fmt::format(" [{} {}..{}]", name(copy.server), copy.since, copy.until);
+      text +=
+          fmt::format(" [{} {}..{}{}]", name(copy.server), copy.since, copy.until, state_of(copy));
     }
   }
   return text;
@@ -34,9 +42,7 @@ std::string describe(const protocol::HeapRecord& record) {
 
 void Simulation::start(const Shape& shape) {
   shape_ = shape;
-  model.doubt([this](Key key) {
-    return copies.was_in_doubt(protocol::shard_of(hash_of(record_.heap, key), shape_.shards));
-  });
+  model.doubt(std::bind_front(&CopyWatch::is_beyond_telling, &copies));
   for (std::size_t index = 0; index < shape.coordinators; ++index) {
     coordinator_addresses_.push_back(coordinator_address(index));
     coordinators.emplace_back();
@@ -123,13 +129,6 @@ void Simulation::crash(const Owner& owner) {
 void Simulation::drain(std::size_t server, bool draining) {
   call("server.drain",
        fmt::format(R"({{"server": "{}", "cancel": {}}})", server_address(server), !draining));
-}
-
-bool Simulation::reject(std::size_t server) {
-  if (restored_) return false;
-  rejected_ = true;
-  network.reject(server_address(server));
-  return true;
 }
 
 void Simulation::forget(protocol::ServerId server) {

@@ -38,9 +38,6 @@ class Simulation {
   Owner& start_owner(const OpenOptions& options = {});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
-  /// Puts a server behind a rejecting firewall, unless etcd has ever gone back. A rejected witness
-  /// passes for a dead one, so the two together are beyond the promises.
-  bool reject(std::size_t server);
   void forget(protocol::ServerId server);
   void restore_etcd(const testing::MemoryStore& backup);
   /// Whether enough servers are left to show that etcd had gone back to this.
@@ -88,7 +85,6 @@ class Simulation {
   std::vector<std::uint64_t> capacities_;
   std::vector<protocol::ServerId> servers_started_;
   bool restored_ = false;
-  bool rejected_ = false;
   std::size_t owners_started_ = 0;
   protocol::HeapRecord record_;
 };

@@ -361,6 +361,7 @@ TEST_F(Credit, AnIdleHeapHoldsLittleAndACrashedOneNone) {
   EXPECT_GT(sim.balance().credit_bytes, kMiB);
   world.run_for(3s);
   EXPECT_LT(sim.balance().credit_bytes, kMiB);
+  world.run_for(5s);
   EXPECT_TRUE(owner->asleep());
   crash_owner();
   world.run_for(10ms);

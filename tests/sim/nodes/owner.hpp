@@ -82,6 +82,7 @@ class Owner final : public SessionNode {
                    std::string_view reply);
   void finish_read(const Ticket& ticket, Key key, Model::Moment oldest, Value value);
 
+  std::vector<Key> keys_around(Key key) const;
   std::shared_ptr<Sweep> start_sweep(Key key);
   void scan_page(const Ticket& ticket, const std::shared_ptr<Sweep>& sweep, std::uint64_t from);
   void agent_page(const Ticket& ticket, const std::shared_ptr<Sweep>& sweep, std::uint64_t from);

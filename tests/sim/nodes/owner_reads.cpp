@@ -22,7 +22,8 @@ void Owner::fetch(const Ticket& ticket, Key key, Model::Moment oldest) {
   core().read(container_of(key), bytes_of(key),
               [=, this](const std::exception_ptr& error, std::optional<std::string_view> value) {
                 const Outcome outcome = outcome_of(error);
-                if (outcome == Outcome::kDataLost) model_.reported_lost({key});
+                if (outcome == Outcome::kDataLost)
+                  model_.reported_lost(record(), shard_of(key), {key});
                 if (error) {
                   finish(ticket, outcome);
                 } else {
@@ -99,13 +100,18 @@ void Owner::on_datagram(const Ticket& ticket, Key key, Model::Moment oldest,
   }
 }
 
+std::vector<Key> Owner::keys_around(Key key) const {
+  std::vector<Key> keys = model_.keys();
+  std::erase_if(keys, [&](Key other) {
+    return container_of(other) != container_of(key) || shard_of(other) != shard_of(key);
+  });
+  return keys;
+}
+
 std::shared_ptr<Owner::Sweep> Owner::start_sweep(Key key) {
   auto sweep = std::make_shared<Sweep>(Sweep{key});
-  for (const Key other : model_.keys()) {
-    if (container_of(other) == container_of(key) && shard_of(other) == shard_of(key)) {
-      sweep->oldest[other] = model_.oldest_allowed(epoch(), other);
-    }
-  }
+  for (const Key other : keys_around(key))
+    sweep->oldest[other] = model_.oldest_allowed(epoch(), other);
   return sweep;
 }
 
@@ -163,7 +169,9 @@ void Owner::note_found(Sweep& sweep, std::string_view key, std::string_view valu
 }
 
 void Owner::finish_sweep(const Ticket& ticket, const Sweep& sweep, Outcome outcome) {
-  if (outcome == Outcome::kDataLost) model_.reported_lost(model_.keys());
+  if (outcome == Outcome::kDataLost) {
+    model_.reported_lost(record(), shard_of(sweep.key), keys_around(sweep.key));
+  }
   for (const auto& [key, oldest] : sweep.oldest) {
     const auto found = sweep.found.find(key);
     if (found != sweep.found.end()) {

@@ -66,7 +66,9 @@ void SessionNode::advance() {
   const Instant next = core_->advance();
   if (std::exchange(wake_at_, next) == next || next == Instant::max()) return;
   after(next - world().now(), [this, next] {
-    if (wake_at_ == next) advance_soon();
+    if (wake_at_ != next) return;
+    quiet_heartbeats_ = awaits_heartbeat() ? quiet_heartbeats_ + 1 : 0;
+    advance_soon();
   });
 }
 

@@ -42,8 +42,8 @@ class SessionNode : public Process, private client::SessionIo {
   Outcome opened() const { return opened_; }
   bool ended() const { return core_->ended(); }
   const protocol::HeapRecord& record() const { return core_->record(); }
-  /// Whether the session waits for no timer but that of its heartbeat, a second after the last one.
-  bool asleep() const { return wake_at_ == heartbeat_answered_at_ + 1s; }
+  /// Whether no timer but its heartbeat's has woken the session through the last five heartbeats.
+  bool asleep() const { return quiet_heartbeats_ >= 5 && awaits_heartbeat(); }
   /// Answers to heartbeats are left out.
   std::uint64_t frames_received() const { return frames_received_; }
 
@@ -63,6 +63,7 @@ class SessionNode : public Process, private client::SessionIo {
   void publish(const client::RouteTable& routes) override { routes_ = routes; }
   void release() override;
 
+  bool awaits_heartbeat() const { return wake_at_ == heartbeat_answered_at_ + 1s; }
   void advance_soon();
   void advance();
   template <class Message>
@@ -78,6 +79,7 @@ class SessionNode : public Process, private client::SessionIo {
   Socket control_socket_ = 0;
   std::uint64_t heartbeat_ = 0;  // The last one's request.
   Instant heartbeat_answered_at_;
+  int quiet_heartbeats_ = 0;
   bool advance_due_ = false;
   Instant wake_at_ = Instant::max();
 };

@@ -151,7 +151,7 @@ void Nemesis::isolate_host() {
 void Nemesis::reject_servers() {
   for (std::uint64_t count = 1 + world_.below(2); count > 0; --count) {
     const std::size_t index = world_.below(simulation_.servers.size());
-    if (!simulation_.reject(index)) return;
+    simulation_.network.reject(server_address(index));
     world_.trace("FAULT: a firewall rejects {}", server_address(index));
     undo_later([this, index] { simulation_.network.end_rejection(server_address(index)); });
   }
