@@ -43,8 +43,9 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
       detail::assign_pinned<T>(pin, value);
     } else {
       std::string scratch;
-      const std::string_view bytes = Stored<T>::bytes(value, scratch);
-      if (!self().space().replace(self().key(), bytes)) detail::throw_no_object();
+      // One expression, since the bytes may be those of a temporary that `value` converts to.
+      if (!self().space().replace(self().key(), Stored<T>::bytes(value, scratch)))
+        detail::throw_no_object();
     }
   }
   template <std::same_as<T> Value>

@@ -1,4 +1,4 @@
-// Uses of types that cannot be stored. CMakeLists.txt compiles each by itself.
+// Code that must not compile. CMakeLists.txt compiles each by itself.
 #include <farheap/farheap.hpp>
 #include <memory>
 #include <span>
@@ -36,6 +36,14 @@ void use(farheap::Heap& heap) {
   heap.make<Named>("a");
 #elif defined(ROOT)
   heap.root<Pointing>("a");
+#elif defined(ASSIGNED_VECTOR_COPY)
+  auto numbers = heap.temporary<farheap::Vector<int>>();
+  auto largest = *numbers.begin();
+  largest = *(numbers.begin() + 1);
+#elif defined(ASSIGNED_LIST_COPY)
+  auto numbers = heap.temporary<farheap::List<int>>();
+  auto sum = *numbers.begin();
+  sum = sum + 1;
 #elif defined(NESTED)
   heap.root<farheap::HashMap<int, std::optional<Owning>>>("a");
 #endif

@@ -50,14 +50,24 @@ class ElementRef : public ElementRefBase {
   /// before the caller's expression has read it, and the temporary then reads its successor there.
   ElementRef(Place place, typename Place::FromEnd asked) : place_(place), asked_(asked) {}
   ElementRef(const ElementRef& other) : place_(other.place_) {}
+  /// `auto kept = std::move(*it)` means to keep the value, so `std::move(kept)` gives that later.
+  // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
+  ElementRef(const ElementRef&& other) : place_(other.place_), copy_(std::move(other).load()), moved_(true) {}
   ~ElementRef() = default;
 
   T load() const& { return place_.load(); }
-  T load() const&& { return asked_ ? place_.load_or_find(*asked_) : place_.load(); }
-  void store(const T& value) const { place_.store(value); }
+  T load() const&& {
+    if (moved_) return copy_of<T>(*copy_);
+    return asked_ ? place_.load_or_find(*asked_) : place_.load();
+  }
+  void store(const T& value) const {
+    place_.store(value);
+    forget_moved();
+  }
   /// Calls `change(T&)` atomically, and returns its result. `change` must not use the container.
   template <class Change>
   auto update(Change change) const {
+    forget_moved();
     if constexpr (std::is_void_v<std::invoke_result_t<Change&, T&>>) {
       place_.update(change);
     } else {
@@ -74,7 +84,9 @@ class ElementRef : public ElementRefBase {
   operator T() const& { return load(); }
   operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
-  const T& operator*() const& { return copy_.emplace(load()); }
+  const T& operator*() const& {
+ forget_moved();
+ return copy_.emplace(load()); }
   const T& operator*() const&& { return copy_.emplace(std::move(*this).load()); }
   const T* operator->() const& { return std::addressof(**this); }
   const T* operator->() const&& { return std::addressof(*std::move(*this)); }
@@ -101,17 +113,21 @@ class ElementRef : public ElementRefBase {
     return *this;
   }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
-  T operator+=(const T& x) const {
-    return update([&](T& value) { return value += x; });
+  template <class U = T>
+  T operator+=(U&& x) const {
+    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value += by; });
   }
-  T operator-=(const T& x) const {
-    return update([&](T& value) { return value -= x; });
+  template <class U = T>
+  T operator-=(U&& x) const {
+    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value -= by; });
   }
-  T operator*=(const T& x) const {
-    return update([&](T& value) { return value *= x; });
+  template <class U = T>
+  T operator*=(U&& x) const {
+    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value *= by; });
   }
-  T operator/=(const T& x) const {
-    return update([&](T& value) { return value /= x; });
+  template <class U = T>
+  T operator/=(U&& x) const {
+    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value /= by; });
   }
   T operator++() const {
     return update([](T& value) { return ++value; });
@@ -202,6 +218,19 @@ class ElementRef : public ElementRefBase {
   }
 
  private:
+  // The operand keeps its own type, as it would beside a `T&`. An element is read beforehand.
+  template <class U, class Change>
+  T update_by(U&& operand, Change change) const {
+    if constexpr (NotElementRef<std::remove_cvref_t<U>>) {
+      return update([&](T& value) { return change(value, operand); });
+    } else {
+      return update_by(std::forward<U>(operand).load(), change);
+    }
+  }
+  // It writes nothing to a stand-in that threads may share.
+  void forget_moved() const {
+    if (moved_) moved_ = false;
+  }
   // Returns the old value, with its claims.
   T exchange(const T& value) const {
     [[maybe_unused]] const OwningChange<T> keeps_moves_open;
@@ -230,6 +259,42 @@ class ElementRef : public ElementRefBase {
   Place place_;
   std::optional<typename Place::FromEnd> asked_;
   mutable std::optional<T> copy_;
+  /// `copy_` is the value that was moved here.
+  mutable bool moved_ = false;
+};
+
+/// What an iterator gives, always as a constant. So one that is not constant was declared as
+/// `auto x = *it`, which some of the standard library's algorithms take for a value of their own.
+/// Assigning to it would overwrite the element, and does not compile.
+template <class T, class Place>
+class IteratedRef : public ElementRef<T, Place> {
+ public:
+  using ElementRef<T, Place>::ElementRef;
+  using ElementRef<T, Place>::operator=;
+  IteratedRef(const IteratedRef& other) = default;
+  // NOLINTBEGIN(*-noexcept-move-*,bugprone-exception-escape,misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
+  IteratedRef(const IteratedRef&& other) : ElementRef<T, Place>(std::move(other)) {}
+  ~IteratedRef() = default;
+
+  const IteratedRef& operator=(const IteratedRef& other) const {
+    this->store(other.load());
+    return *this;
+  }
+  const IteratedRef& operator=(const IteratedRef&& other) const {
+    this->store(std::move(other).load());
+    return *this;
+  }
+  template <class U = T>
+  void operator=(U&& /*value*/) & {  // NOLINT(*-missing-std-forward)
+    static_assert(sizeof(U) == 0,
+                  "`auto x = *it` is no copy: assigning to x would overwrite the element. To write, "
+                  "use `auto&& x`. To read, as std::ranges::max does, pass std::as_const(container)");
+  }
+  friend void swap(const IteratedRef& a, const IteratedRef& b) {  // NOLINT(*-noexcept-swap)
+    using Base = const ElementRef<T, Place>;
+    swap(static_cast<Base&>(a), static_cast<Base&>(b));
+  }
+  // NOLINTEND(*-noexcept-move-*,bugprone-exception-escape,misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
 };
 
 }  // namespace farheap::detail

@@ -32,7 +32,7 @@ class Indexed {
   using difference_type = std::int64_t;
   using iterator = SequenceIterator<T, true>;
   using const_iterator = SequenceIterator<T, false>;
-  using reference = typename iterator::reference;
+  using reference = typename iterator::pointer;
   using const_reference = T;
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;

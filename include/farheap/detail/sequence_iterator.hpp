@@ -110,7 +110,7 @@ class SequenceIterator {
   using iterator_category = std::random_access_iterator_tag;
   using value_type = T;
   using difference_type = std::int64_t;
-  using reference = std::conditional_t<kMutable, ElementRef<T, SequencePlace<T>>, T>;
+  using reference = std::conditional_t<kMutable, const IteratedRef<T, SequencePlace<T>>, T>;
   using pointer = ElementRef<T, SequencePlace<T>>;
 
   SequenceIterator() = default;

@@ -1,0 +1,82 @@
+// Stand-ins and references treat their operands as a `T&` would.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::element_refs {
+namespace {
+
+using ::testing::ElementsAre;
+
+class ElementRefTest : public SmallHeapTest {
+ protected:
+  template <class Container = Vector<std::int64_t>>
+  Container holding(std::initializer_list<typename Container::value_type> values) {
+    auto container = heap().temporary<Container>();
+    for (const auto& value : values) container.push_back(value);
+    return container;
+  }
+  template <class Container>
+  static auto values_of(const Container& container) {
+    return std::vector<typename Container::value_type>(container.begin(), container.end());
+  }
+};
+
+TEST_F(ElementRefTest, AStoreConvertsItsArgument) {
+  const auto count = heap().root<std::int64_t>("count");
+  const auto price = heap().make<double>(1.0);
+  auto totals = heap().root<HashMap<int, std::uint64_t>>("totals");
+  totals.put(1, 1);
+  count.store(7);
+  price.store(8);
+  totals.ref(1).store(9);
+  EXPECT_EQ(count.load(), 7);
+  EXPECT_EQ(price.load(), 8.0);
+  EXPECT_EQ(totals.get(1), 9U);
+}
+
+TEST_F(ElementRefTest, ACompoundAssignmentConvertsOnlyItsResult) {
+  auto cents = holding({1000, 1000, -3, 3, 10});
+  auto rates = holding<Vector<double>>({2.5});
+  cents[0] *= 0.9;
+  cents[1] /= 0.5;
+  cents[2] += 0.5;
+  cents[3] -= 0.5;
+  cents[4] *= rates[0];
+  EXPECT_THAT(values_of(cents), ElementsAre(900, 2000, -2, 2, 25));
+  cents[0] += cents[0];
+  EXPECT_EQ(cents.at(0), 1800);
+}
+
+TEST_F(ElementRefTest, AnElementThatIsMovedIntoAutoKeepsItsValue) {
+  auto numbers = holding({3, 1, 9, 4});
+  std::ranges::rotate(numbers, numbers.begin() + 1);
+  EXPECT_THAT(values_of(numbers), ElementsAre(1, 9, 4, 3));
+  std::ranges::rotate(numbers, numbers.end() - 1);
+  EXPECT_THAT(values_of(numbers), ElementsAre(3, 1, 9, 4));
+  auto first = numbers[0];
+  auto second = numbers[1];
+  std::swap(first, second);
+  EXPECT_THAT(values_of(numbers), ElementsAre(1, 3, 9, 4));
+}
+
+TEST_F(ElementRefTest, LoopsAndAlgorithmsStillWriteThroughIterators) {
+  const auto change = [](auto numbers) {
+    for (auto&& number : numbers) number = number + 1;
+    std::ranges::for_each(numbers, [](auto&& number) { number *= 2; });
+    std::ranges::reverse(numbers);
+    EXPECT_THAT(values_of(numbers), ElementsAre(20, 4, 8));
+    EXPECT_EQ(std::ranges::max(std::as_const(numbers)), 20);
+  };
+  change(holding({3, 1, 9}));
+  change(holding<List<std::int64_t>>({3, 1, 9}));
+}
+
+}  // namespace
+}  // namespace farheap::testing::element_refs
