@@ -5,8 +5,12 @@
 
 #include <bit>
 #include <cmath>
+#include <csignal>
 #include <fstream>
+#include <iostream>
+#include <thread>
 
+#include "base/file_descriptor.hpp"
 #include "frame/csv_fixture.hpp"
 
 namespace farheap::testing {
@@ -148,6 +152,25 @@ TEST_F(CsvRoundTripTest, AFileBehindLinksIsReplacedOnlyOnceTheNewOneIsComplete) 
   EXPECT_THROW(write_csv(frame_of({{"a", kInt64}}, {{1}}), folder / "loop.csv"), Error);
 }
 
+/// While it lives, a standard stream is another descriptor, which it closes.
+class Redirection {
+ public:
+  Redirection(int standard, int other) : standard_(standard), usual_(dup(standard)) {
+    dup2(FileDescriptor(other).get(), standard);
+  }
+  Redirection(const Redirection&) = delete;
+  Redirection& operator=(const Redirection&) = delete;
+  ~Redirection() {
+    dup2(usual_.get(), standard_);
+    std::clearerr(stdin);
+    std::cin.clear();
+  }
+
+ private:
+  int standard_;
+  FileDescriptor usual_;
+};
+
 // As /dev/stdout is, when the output is redirected.
 TEST_F(CsvRoundTripTest, ALinkToAnOpenFileIsWrittenThrough) {
   const int file = open((pool().folder() / "out").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
@@ -155,6 +178,51 @@ TEST_F(CsvRoundTripTest, ALinkToAnOpenFileIsWrittenThrough) {
   write_csv(frame_of({{"a", kInt64}}, {{1}}), path);
   EXPECT_EQ(contents(path), "a\n1\n");
   close(file);
+}
+
+TEST_F(CsvRoundTripTest, StandardOutputKeepsWhatIsWrittenBeforeAndAfter) {
+  const auto path = pool().folder() / "out";
+  const auto frame = frame_of({{"a", kInt64}}, {{1}});
+  {
+    const Redirection to_file(STDOUT_FILENO, open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    ASSERT_EQ(write(STDOUT_FILENO, "before\n", 7), 7);
+    write_csv(frame, "/dev/stdout");
+    ASSERT_EQ(write(STDOUT_FILENO, "after\n", 6), 6);
+  }
+  const FileDescriptor appending(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  write_csv(frame, "/dev/fd/" + std::to_string(appending.get()));
+  EXPECT_EQ(contents(path), "before\na\n1\nafter\na\n1\n");
+}
+
+TEST_F(CsvRoundTripTest, AFailedReadOfStandardInputIsNoEnd) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC), 0);
+  const FileDescriptor writer(ends[1]);
+  const Redirection from_pipe(STDIN_FILENO, ends[0]);
+  ASSERT_EQ(write(writer.get(), "cents\n12", 8), 8);
+  auto frame = heap().temporary<DataFrame>();
+  EXPECT_THROW(read_csv(frame, std::cin), Error);
+  EXPECT_EQ(frame.size(), 0U);
+}
+
+TEST_F(CsvRoundTripTest, StandardInputIsReadOnAfterASignal) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const Redirection from_pipe(STDIN_FILENO, ends[0]);
+  struct sigaction interrupts{};
+  interrupts.sa_handler = [](int /*signal*/) {};
+  ASSERT_EQ(sigaction(SIGURG, &interrupts, nullptr), 0);
+  auto frame = heap().temporary<DataFrame>();
+  const std::jthread writer([out = FileDescriptor(ends[1]), reader = pthread_self()] {
+    EXPECT_EQ(write(out.get(), "cents\n12", 8), 8);
+    for (int signals = 0; signals < 30; ++signals) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      pthread_kill(reader, SIGURG);
+    }
+    EXPECT_EQ(write(out.get(), "345\n", 4), 4);
+  });
+  read_csv(frame, std::cin);
+  EXPECT_EQ(table_of(frame), (Table{{12345}}));
 }
 
 }  // namespace

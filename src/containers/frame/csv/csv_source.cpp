@@ -1,6 +1,10 @@
 #include "containers/frame/csv/csv_source.hpp"
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <iostream>
+#include <system_error>
 #include <utility>
 #include <vector>
 
@@ -10,13 +14,27 @@
 namespace farheap::frame {
 namespace {
 
+/// `std::cin` shows a failed read as an end, and only `stdin` knows better. True after a signal.
+bool should_read_again(const std::istream& input) {
+  const int cause = errno;
+  if (input.rdbuf() != std::cin.rdbuf() || std::ferror(stdin) == 0 || std::feof(stdin) != 0) {
+    return false;
+  }
+  std::clearerr(stdin);
+  if (cause != EINTR) throw std::system_error(cause, std::generic_category());
+  return true;
+}
+
 /// Goes round the stream, for which a short read is a failure that it may be set to throw for.
 std::size_t read_buffer(std::istream& input, char* out, std::size_t bytes) {
   if (input.eof()) return 0;
   if (input.fail()) throw Error("reading the CSV text failed");
   std::size_t got = 0;
   try {
-    got = static_cast<std::size_t>(input.rdbuf()->sgetn(out, static_cast<std::streamsize>(bytes)));
+    do {
+      got += static_cast<std::size_t>(
+          input.rdbuf()->sgetn(out + got, static_cast<std::streamsize>(bytes - got)));
+    } while (got < bytes && should_read_again(input));
   } catch (const std::exception& cause) {
     throw Error(std::string("reading the CSV text failed: ") + cause.what());
   }

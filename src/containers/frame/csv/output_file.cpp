@@ -1,12 +1,15 @@
 #include "containers/frame/csv/output_file.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <ext/stdio_filebuf.h>
 #include <fstream>
 #include <optional>
 #include <system_error>
@@ -30,17 +33,36 @@ bool is_in_proc(const fs::path& link) {
          system.f_type == PROC_SUPER_MAGIC;
 }
 
-/// The regular file that the path leads to, which need not exist yet. Empty for anything else.
-std::optional<fs::path> file_to_replace(fs::path path) {
-  for (int links = 0; links <= kMostLinks; ++links) {
+/// It stops at a link in /proc. The result need not exist.
+fs::path follow_links(fs::path path) {
+  for (int links = 0; links < kMostLinks; ++links) {
     std::error_code error;
-    const fs::file_status status = fs::symlink_status(path, error);
-    if (!fs::exists(status) || fs::is_regular_file(status)) return path;
-    if (!fs::is_symlink(status) || is_in_proc(path)) break;
     const fs::path target = fs::read_symlink(path, error);
-    if (!error) path = path.parent_path() / target;
+    if (error || is_in_proc(path)) break;
+    path = path.parent_path() / target;
   }
-  return std::nullopt;
+  return path;
+}
+
+bool can_replace(const fs::path& target) {
+  std::error_code error;
+  const fs::file_status status = fs::symlink_status(target, error);
+  return !fs::exists(status) || fs::is_regular_file(status);
+}
+
+/// The process's own descriptor that the target names, if it is standard output or error, or it
+/// appends. Opening its file anew would erase what has been written there.
+std::optional<int> shared_descriptor(const fs::path& target) {
+  std::error_code error;
+  int descriptor = 0;
+  if (!fs::equivalent(target.parent_path(), "/proc/self/fd", error) ||
+      !absl::SimpleAtoi(target.filename().string(), &descriptor)) {
+    return std::nullopt;
+  }
+  const int flags = ::fcntl(descriptor, F_GETFL);
+  const bool is_shared = descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO ||
+                         (flags != -1 && (flags & O_APPEND) != 0);
+  return is_shared ? std::optional(descriptor) : std::nullopt;
 }
 
 }  // namespace
@@ -51,7 +73,15 @@ void write_whole_file(const fs::path& path, FunctionRef<void(std::ostream&)> fil
     const std::error_code cause(errno, std::generic_category());
     throw Error(fmt::format("cannot write {:?}: {}", path.string(), cause.message()));
   };
-  const std::optional<fs::path> file = file_to_replace(path);
+  const fs::path target = follow_links(path);
+  if (const std::optional<int> shared = shared_descriptor(target)) {
+    __gnu_cxx::stdio_filebuf<char> buffer(::fcntl(*shared, F_DUPFD_CLOEXEC, 0), std::ios::out);
+    require(buffer.is_open());
+    std::ostream output(&buffer);
+    fill(output);
+    return require(output.flush().good());
+  }
+  const std::optional<fs::path> file = can_replace(target) ? std::optional(target) : std::nullopt;
   const fs::path draft =
       file ? file->parent_path() / fmt::format(".farheap-{:x}.csv", random_id()) : path;
   std::ofstream output(draft, std::ios::binary);
