@@ -203,7 +203,7 @@ class List<T>::Iterator {
   using value_type = T;
   using difference_type = std::int64_t;
   using pointer = detail::ElementRef<T, Place>;
-  using reference = std::conditional_t<kMutable, pointer, T>;
+  using reference = std::conditional_t<kMutable, const detail::IteratedRef<T, Place>, T>;
 
   Iterator() = default;
   explicit Iterator(Place place) : place_(place) {}
@@ -213,7 +213,7 @@ class List<T>::Iterator {
     return Iterator<false>(place_);
   }
 
-  reference operator*() const { return pointer(place_); }
+  reference operator*() const { return detail::IteratedRef<T, Place>(place_); }
   pointer operator->() const { return pointer(place_); }
   Iterator& operator++() { return step(Side::kNext); }
   Iterator& operator--() { return step(Side::kPrevious); }

@@ -184,7 +184,8 @@ TEST_F(CsvRoundTripTest, StandardOutputKeepsWhatIsWrittenBeforeAndAfter) {
   const auto path = pool().folder() / "out";
   const auto frame = frame_of({{"a", kInt64}}, {{1}});
   {
-    const Redirection to_file(STDOUT_FILENO, open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    const Redirection to_file(STDOUT_FILENO,
+                              open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     ASSERT_EQ(write(STDOUT_FILENO, "before\n", 7), 7);
     write_csv(frame, "/dev/stdout");
     ASSERT_EQ(write(STDOUT_FILENO, "after\n", 6), 6);

@@ -52,7 +52,8 @@ class ElementRef : public ElementRefBase {
   ElementRef(const ElementRef& other) : place_(other.place_) {}
   /// `auto kept = std::move(*it)` means to keep the value, so `std::move(kept)` gives that later.
   // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
-  ElementRef(const ElementRef&& other) : place_(other.place_), copy_(std::move(other).load()), moved_(true) {}
+  ElementRef(const ElementRef&& other)
+      : place_(other.place_), copy_(std::move(other).load()), moved_(true) {}
   ~ElementRef() = default;
 
   T load() const& { return place_.load(); }
@@ -85,8 +86,9 @@ class ElementRef : public ElementRefBase {
   operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
   const T& operator*() const& {
- forget_moved();
- return copy_.emplace(load()); }
+    forget_moved();
+    return copy_.emplace(load());
+  }
   const T& operator*() const&& { return copy_.emplace(std::move(*this).load()); }
   const T* operator->() const& { return std::addressof(**this); }
   const T* operator->() const&& { return std::addressof(*std::move(*this)); }
@@ -286,9 +288,10 @@ class IteratedRef : public ElementRef<T, Place> {
   }
   template <class U = T>
   void operator=(U&& /*value*/) & {  // NOLINT(*-missing-std-forward)
-    static_assert(sizeof(U) == 0,
-                  "`auto x = *it` is no copy: assigning to x would overwrite the element. To write, "
-                  "use `auto&& x`. To read, as std::ranges::max does, pass std::as_const(container)");
+    static_assert(
+        sizeof(U) == 0,
+        "`auto x = *it` is no copy: assigning to x would overwrite the element. To write, "
+        "use `auto&& x`. To read, as std::ranges::max does, pass std::as_const(container)");
   }
   friend void swap(const IteratedRef& a, const IteratedRef& b) {  // NOLINT(*-noexcept-swap)
     using Base = const ElementRef<T, Place>;
