@@ -76,9 +76,12 @@ class Cache {
     };
     if constexpr (detail::HoldsClaims<V>) {
       std::optional<V> computed;
-      const detail::Expiring unless_stored(computed);
+      detail::Expiring unless_stored(computed);
       detail::OwningReplacement<V> replacement(space_);
-      return get_or([&] { return replacement.prepare(computed.emplace(compute())); }, &replacement);
+      V value =
+          get_or([&] { return replacement.prepare(computed.emplace(compute())); }, &replacement);
+      unless_stored.note_stored(replacement.is_committed());
+      return value;
     } else {
       const auto encoded = [&] {
         const V value = compute();

@@ -97,7 +97,8 @@ class HashMap {
   bool insert(Key key, V&& value)
     requires detail::HoldsClaims<V>
   {
-    return insert(key, *detail::Expiring(value));
+    detail::Expiring expiring(value);
+    return expiring.note_stored(insert(key, *expiring));
   }
   /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result.
   /// If anything throws, the entry is as it was. It works on a copy, so a large value is changed

@@ -15,6 +15,6 @@ skips a 512th to a 256th of the blocks that are left. That allows over 200 milli
 `AnOwnerThatRunsOutTakesMoreWhichTheNextDoesNotIssue`.
 
 **Cost.** An owner waits for one more save after a million IDs, and again after 67 million. A heap that 0.3.0 has
-already opened 65,536 times is not helped.
+already opened 65,536 times needed [another fix](spent-ticket-comes-round-again.md).
 
 **Tried and failed.** Fewer bits of serial number for larger IDs would only have made the wrong free rarer.

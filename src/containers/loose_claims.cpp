@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "base/fork.hpp"
@@ -22,8 +23,6 @@
 namespace farheap::containers {
 namespace {
 
-using detail::kFirstSerialBit;
-using detail::kHasSerialBit;
 using detail::kLooseBit;
 
 // With this many of one heap in a shard, a background task spills them. If that falls behind, the
@@ -32,6 +31,15 @@ constexpr std::size_t kTicketsToSpill = 256;
 constexpr std::size_t kMostTickets = 3 * kTicketsToSpill;
 // The tickets of a few closed heaps are kept, since those may be opened again.
 constexpr std::size_t kClosedHeapsKept = 4;
+
+// Only an object with very many watchers comes to have a watched ticket issued again.
+constexpr int kTriesForUnwatchedTicket = 8;
+
+// Claims are alike, so it does not matter which of the watchers has lost its own.
+struct Watch {
+  std::uint64_t watchers = 0;
+  std::uint64_t redeemed = 0;
+};
 
 struct HeapTickets {
   // Serial numbers wrap, so two claims on one shared object can have the same ticket.
@@ -47,6 +55,40 @@ struct alignas(kCacheLineBytes) TicketShard {
   std::uint64_t next_serial = 0;
   absl::flat_hash_map<std::uint64_t, HeapTickets> heaps;
   std::size_t most_heaps = kClosedHeapsKept;
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Watch> watches;
+
+  // These need the lock.
+  Watch* watch_of(ObjectId field) {
+    const auto found = watches.find({field.heap, field.number});
+    return found == watches.end() ? nullptr : &found->second;
+  }
+  void note_redeemed(ObjectId field) {
+    if (Watch* const watch = watch_of(field)) ++watch->redeemed;
+  }
+  void stop_watching(ObjectId field) {
+    Watch* const watch = watch_of(field);  // The child of a fork has none of its parent's.
+    if (watch != nullptr && --watch->watchers == 0) watches.erase({field.heap, field.number});
+  }
+  ObjectId next_ticket(ObjectId id) {
+    const auto bits = std::ranges::find_if(
+        detail::kSerialBits, [&](const auto& each) { return id.number < each.first; });
+    if (bits != detail::kSerialBits.end())
+      id.number |= bits->flag | (next_serial++ * bits->first % bits->flag);
+    return {id.heap, id.number | kLooseBit};
+  }
+  Redemption redeem(ObjectId field) {
+    const auto of_heap = heaps.find(field.heap);
+    if (of_heap == heaps.end()) return Redemption::kVoid;
+    HeapTickets& tickets = of_heap->second;
+    const auto found = tickets.claims.find(field.number);
+    if (found == tickets.claims.end()) {
+      return detail::without_ticket(field).number <= tickets.highest_spilled
+                 ? Redemption::kMaybeSpilled
+                 : Redemption::kVoid;
+    }
+    if (--found->second == 0) tickets.claims.erase(found);
+    return Redemption::kGood;
+  }
 };
 
 TicketShard& tickets_of(ObjectId field) {
@@ -120,13 +162,13 @@ void start_spill(TicketShard& shard, std::uint64_t heap, std::shared_ptr<void> t
 
 }  // namespace
 
-ObjectId issue_ticket(ObjectId id) {
-  TicketShard& shard = tickets_of(id);
+ObjectId issue_ticket(ObjectId object) {
+  TicketShard& shard = tickets_of(object);
   std::unique_lock lock(shard.lock);
-  if (id.number < kFirstSerialBit) {
-    id.number |= kHasSerialBit | (shard.next_serial++ * kFirstSerialBit % kHasSerialBit);
+  ObjectId id = shard.next_ticket(object);
+  for (int tries = 1; tries < kTriesForUnwatchedTicket && shard.watch_of(id) != nullptr; ++tries) {
+    id = shard.next_ticket(object);
   }
-  id.number |= kLooseBit;
   HeapTickets& tickets = shard.heaps[id.heap];
   ++tickets.claims[id.number];
   if (const std::size_t held = tickets.claims.size(); held % kTicketsToSpill == 0) [[unlikely]] {
@@ -148,17 +190,19 @@ Redemption redeem_ticket_locally(ObjectId field) {
   if (!detail::has_ticket(field)) return Redemption::kVoid;
   TicketShard& shard = tickets_of(field);
   const std::lock_guard lock(shard.lock);
-  const auto of_heap = shard.heaps.find(field.heap);
-  if (of_heap == shard.heaps.end()) return Redemption::kVoid;
-  HeapTickets& tickets = of_heap->second;
-  const auto found = tickets.claims.find(field.number);
-  if (found == tickets.claims.end()) {
-    return detail::without_ticket(field).number <= tickets.highest_spilled
-               ? Redemption::kMaybeSpilled
-               : Redemption::kVoid;
-  }
-  if (--found->second == 0) tickets.claims.erase(found);
-  return Redemption::kGood;
+  const Redemption redemption = shard.redeem(field);
+  if (redemption == Redemption::kGood) shard.note_redeemed(field);
+  return redemption;
+}
+
+Redemption redeem_watched_ticket_locally(ObjectId field) {
+  TicketShard& shard = tickets_of(field);
+  const std::lock_guard lock(shard.lock);
+  Watch* const watch = shard.watch_of(field);
+  const bool is_spent = watch != nullptr && watch->redeemed != 0;
+  if (is_spent) --watch->redeemed;
+  shard.stop_watching(field);
+  return is_spent ? Redemption::kVoid : shard.redeem(field);
 }
 
 bool redeem_ticket(ObjectId field) {
@@ -168,13 +212,31 @@ bool redeem_ticket(ObjectId field) {
                                   .spilled_tickets()
                                   .page(SpilledTickets::page_number(field.number));
   // A spill that failed meanwhile has put it back.
-  return page.try_take(field.number) || redeem_ticket_locally(field) == Redemption::kGood;
+  if (!page.try_take(field.number)) return redeem_ticket_locally(field) == Redemption::kGood;
+  TicketShard& shard = tickets_of(field);
+  const std::lock_guard lock(shard.lock);
+  shard.note_redeemed(field);
+  return true;
 }
 
 void restore_ticket(ObjectId field) {
   TicketShard& shard = tickets_of(field);
   const std::lock_guard lock(shard.lock);
   ++shard.heaps[field.heap].claims[field.number];
+  if (Watch* const watch = shard.watch_of(field); watch != nullptr && watch->redeemed != 0)
+    --watch->redeemed;
 }
 
 }  // namespace farheap::containers
+
+void farheap::detail::watch_ticket(ObjectId field) {
+  auto& shard = containers::tickets_of(field);
+  const std::lock_guard lock(shard.lock);
+  ++shard.watches[{field.heap, field.number}].watchers;
+}
+
+void farheap::detail::stop_watching_ticket(ObjectId field) noexcept {
+  auto& shard = containers::tickets_of(field);
+  const std::lock_guard lock(shard.lock);
+  shard.stop_watching(field);
+}

@@ -17,6 +17,9 @@ ObjectId issue_ticket(ObjectId id);
 bool redeem_ticket(ObjectId field);
 /// The same, but it looks only in the table.
 Redemption redeem_ticket_locally(ObjectId field);
+/// The same for a watcher, who stops watching. It is void if the ticket has been redeemed
+/// meanwhile.
+Redemption redeem_watched_ticket_locally(ObjectId field);
 /// Makes a redeemed ticket good again.
 void restore_ticket(ObjectId field);
 

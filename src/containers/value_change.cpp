@@ -24,8 +24,9 @@ namespace {
 
 // For a claim that is about to end, where nothing may wait. If the ticket may have been spilled,
 // the claim carries it, and ending the claim redeems it. False if the ticket is void.
-bool redeem_or_keep_ticket(ObjectId field, Claim& claim) {
-  const Redemption redemption = redeem_ticket_locally(field);
+bool redeem_or_keep_ticket(ObjectId field, Claim& claim,
+                           Redemption (*redeem)(ObjectId) = &redeem_ticket_locally) {
+  const Redemption redemption = redeem(field);
   if (redemption == Redemption::kMaybeSpilled) claim.id = field;
   return redemption != Redemption::kVoid;
 }
@@ -229,6 +230,13 @@ ObjectId make_loose(ObjectId id) {
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
   Claim claim = field.claim;
   if (containers::redeem_or_keep_ticket(*field.content, claim)) give_up_quietly(claim);
+}
+
+void drop_watched_quietly(const AnyOwningField& field) noexcept {
+  Claim claim = field.claim;
+  if (containers::redeem_or_keep_ticket(*field.content, claim,
+                                        &containers::redeem_watched_ticket_locally))
+    give_up_quietly(claim);
 }
 
 void take_claim(const AnyOwningField& field) {

@@ -1,4 +1,7 @@
 // A heap that is restored from an export does not issue the IDs that were issued after the export.
+#include <gtest/gtest-spi.h>
+
+#include <set>
 #include <vector>
 
 #include "cli/shell.hpp"
@@ -44,6 +47,20 @@ TEST_F(RestoredIds, ImportsAndOpeningsLeaveTicketsRoomForTheirSerialNumbers) {
     EXPECT_GT(next, std::exchange(last, next));
   }
   EXPECT_LT(last - first, std::uint64_t{1} << 24);
+}
+
+// Expected to fail: journal/bugs/two-imports-can-share-ids.md. A new heap has 128 leaps to draw
+// from.
+TEST_F(RestoredIds, KnownBugTwoImportsOfOneExportNeverTakeTheSameId) {
+  constexpr std::size_t kImports = 129;
+  std::set<std::uint64_t> last_ids;
+  for (std::size_t import = 0; import < kImports; ++import) {
+    const runtime::IdBlocks blocks(heap().root_space(std::to_string(import), "settings"));
+    blocks.leap();
+    last_ids.insert(blocks.take(/*has_taken=*/std::uint64_t{1} << 26, /*is_imported=*/true).end -
+                    1);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_ids.size(), kImports), "last_ids");
 }
 
 TEST_F(RestoredIds, AnOwnerThatRunsOutTakesMoreWhichTheNextDoesNotIssue) {

@@ -31,7 +31,11 @@ class OwningReplacement final : public CacheCore::Replacement {
     V stored = copy_of<V>(*value_);
     claims_->adopt(stored);
   }
-  void commit() override { claims_->commit(); }
+  void commit() override {
+    claims_->commit();
+    is_committed_ = true;
+  }
+  bool is_committed() const { return is_committed_; }
 
  private:
   const ObjectSpace& holder_;
@@ -39,6 +43,7 @@ class OwningReplacement final : public CacheCore::Replacement {
   std::optional<ValueChange> whole_store_;
   std::optional<V> value_;
   std::optional<OwningChange<V>> claims_;
+  bool is_committed_ = false;
 };
 
 }  // namespace farheap::detail

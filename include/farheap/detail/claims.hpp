@@ -9,6 +9,7 @@
 // Any other field is a copy, and owns nothing.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -47,16 +48,25 @@ struct Claim {
   ListClaims list_held = nullptr;
 };
 
-// A ticket takes the top bits of an object's number: a flag, and then a serial number if the
-// object's number leaves room for one.
+// A ticket takes the top bits of an object's number: a flag, one that says where its serial number
+// starts, and that. Only a heap that release 0.3 opened very often has numbers from 2^48 up.
 inline constexpr std::uint64_t kLooseBit = std::uint64_t{1} << 63;
-inline constexpr std::uint64_t kHasSerialBit = std::uint64_t{1} << 62;
 inline constexpr std::uint64_t kFirstSerialBit = std::uint64_t{1} << 48;
+struct SerialBits {
+  std::uint64_t flag;
+  std::uint64_t first;
+};
+inline constexpr std::array<SerialBits, 3> kSerialBits{{{kLooseBit >> 1, kFirstSerialBit},
+                                                        {kLooseBit >> 2, kFirstSerialBit << 4},
+                                                        {kLooseBit >> 3, kFirstSerialBit << 8}}};
 
 constexpr bool has_ticket(ObjectId field) { return (field.number & kLooseBit) != 0; }
 constexpr ObjectId without_ticket(ObjectId field) {
-  const std::uint64_t limit = (field.number & kHasSerialBit) != 0 ? kFirstSerialBit : kLooseBit;
-  return {field.heap, field.number & (limit - 1)};
+  if (!has_ticket(field)) return field;
+  for (const auto& [flag, first] : kSerialBits) {
+    if ((field.number & flag) != 0) return {field.heap, field.number & (first - 1)};
+  }
+  return {field.heap, field.number & ~kLooseBit};
 }
 
 /// An owning field, whatever its type.
@@ -79,6 +89,12 @@ void free_with_owned(ObjectId id, ListClaims list_held);
 ObjectId make_loose(ObjectId id);
 /// Ends the field's claim if that is loose. A stored field's ends when its write does.
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
+/// An `Owned` watches its fields' tickets. Serial numbers wrap, so once one has been redeemed, it
+/// could otherwise take a later claim with the same ticket for its own.
+void watch_ticket(ObjectId field);
+void stop_watching_ticket(ObjectId field) noexcept;
+/// Stops watching, and ends the claim unless its ticket has been redeemed meanwhile.
+void drop_watched_quietly(const AnyOwningField& field) noexcept;
 /// Takes the claim of a loose field, or of one in a value that the caller is writing. Throws
 /// `UsageError` for a copy.
 void take_claim(const AnyOwningField& field);

@@ -156,19 +156,29 @@ void drop_loose_claims(const T& value) noexcept {
 }
 
 /// For a temporary that is passed to a container. If the call does not store it, nothing else
-/// could, so what it owns is freed at the end of the full expression.
+/// could, so what it owns is freed at the end of the full expression. A call that returns is taken
+/// to have stored it, after which its tickets may be issued again, to others.
 template <class T>
 class Expiring {
  public:
   explicit Expiring(const T& value) : value_(value) {}
   Expiring(const Expiring&) = delete;
   Expiring& operator=(const Expiring&) = delete;
-  ~Expiring() { drop_loose_claims(value_); }
+  ~Expiring() {
+    if (is_refused_ || std::uncaught_exceptions() > exceptions_) drop_loose_claims(value_);
+  }
 
   const T& operator*() const { return value_; }
+  /// Returns its argument.
+  bool note_stored(bool is_stored) {
+    is_refused_ = !is_stored;
+    return is_stored;
+  }
 
  private:
   const T& value_;
+  const int exceptions_ = std::uncaught_exceptions();
+  bool is_refused_ = false;
 };
 
 /// The pin of a write guard on a value with owning fields. The change is committed as it ends.
