@@ -288,8 +288,9 @@ bool OwnerMarks::keep_for_extras(std::uint64_t object, Mark& mark, bool may_wait
 // Attachments run in the order of their containers' IDs, so a sequence publishes after this. A pop
 // whose change is closed here is therefore part of this barrier.
 void OwnerMarks::before_flush() {
-  ++period_;
   barrier_due_ = barrier_requested_ = false;
+  const std::uint64_t new_period = ++period_;
+  pause_point("marks.new_period");
   if (marked_ == 0) return;
   std::vector<Key> settled;
   std::vector<std::uint64_t> doubted;
@@ -298,7 +299,8 @@ void OwnerMarks::before_flush() {
     const std::lock_guard lock(shard.mutex);
     marked_ -= absl::erase_if(shard.marks, [&](auto& entry) {
       auto& [object, mark] = entry;
-      const bool is_open = mark.open_changes != 0;
+      // The key of a mark of the new period may be used again, so it must not be erased yet.
+      const bool is_open = mark.open_changes != 0 || mark.period % kPeriodsApart == new_period;
       const bool has_extras = !is_open && keep_for_extras(object, mark, kept < kMostExtrasKept);
       if (has_extras) ++kept;
       if (mark.awaits_lasting_mark) doubted.push_back(object);
@@ -307,6 +309,7 @@ void OwnerMarks::before_flush() {
       return true;
     });
   }
+  pause_point("marks.settled");
   for (std::size_t i = 0; i < settled.size(); ++i) {
     if (i % kErasuresPerTurn == kErasuresPerTurn - 1) yield();
     if (i + kErasuresToWarm < settled.size()) {

@@ -1,0 +1,42 @@
+// The marks that say, in the pool, whose owners are changing.
+#include "containers/owner_marks.hpp"
+
+#include <future>
+
+#include "base/pause_point.hpp"
+#include "runtime/heap/object_keys.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::owner_marks {
+namespace {
+
+using OwnerMarksTest = SmallHeapTest;
+
+TEST_F(OwnerMarksTest, AFlushErasesNoMarkThatAChangeBesideItNeeds) {
+  const ObjectId id = heap().make<int>(1).id();
+  auto& marks = containers::OwnerMarks::of_heap(id.heap);
+  runtime::OpenHeap& inside = unwrap(heap().objects()).heap();
+  const ObjectSpace stored = inside.handle(inside.space(runtime::kMarksContainer, ""));
+  heap().flush();
+
+  PauseGate new_period("marks.new_period");
+  PauseGate settled("marks.settled");
+  auto flushing = std::async(std::launch::async, [&] { heap().flush(); });
+  new_period.wait_until_reached();
+  marks.open_change(id.number);
+  marks.close_change(id.number);
+  new_period.release();
+  settled.wait_until_reached();
+  marks.open_change(id.number);
+  settled.release();
+  flushing.get();
+  EXPECT_EQ(stored.count(), 1U);
+
+  marks.close_change(id.number);
+  heap().flush();
+  EXPECT_EQ(stored.count(), 0U);
+}
+
+}  // namespace
+}  // namespace farheap::testing::owner_marks
