@@ -7,6 +7,11 @@
 **Cause.** with no limit, the runtime looks only every 100 ms (src/runtime/engine.cpp:153-157), however fast it is
 growing, and the load takes the other 60 MiB in less than that. The page may be the thing to correct.
 
-**Fix.** None yet.
+**Fix.** A default budget also reads the limits whenever it has grown by 2 MiB, or a 64th. A thread that gets four times
+that far ahead of the last look pauses for the next (`growth_brake.hpp`).
 
-**Test.** `tests/known_bugs/limit-set-during-load-is-seen-too-late`, which is expected to fail.
+**Test.** `BudgetTest.ADefaultBudgetTakesLittleMemoryBetweenTwoLooksAtItsLimit`.
+
+**Cost.** Some hundreds of readings of the cgroup's files while a budget first fills.
+
+**Tried and failed.** Nothing.

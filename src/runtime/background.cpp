@@ -71,6 +71,7 @@ void Background::call(FunctionRef<void()> action) {
 }
 
 void Background::run() {
+  id_ = std::this_thread::get_id();
   pthread_setname_np(pthread_self(), "farheap");
   sigset_t signals;  // They belong to the program's own threads.
   sigfillset(&signals);

@@ -57,6 +57,7 @@ class Background {
   /// Runs `action` on the background thread, and waits for it.
   void call(FunctionRef<void()> action);
   void stop();
+  bool is_this_thread() const { return std::this_thread::get_id() == id_; }
 
  private:
   /// What changes on every turn is kept here, away from the lines that other threads read.
@@ -72,6 +73,7 @@ class Background {
   bool offer_idle_time(Instant now);
 
   transport::EventLoop loop_;
+  std::atomic<std::thread::id> id_;
   std::vector<Listed> jobs_;
   TaskGroup chores_;
   std::atomic<bool> stopping_{false};

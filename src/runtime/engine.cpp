@@ -7,6 +7,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/patience.hpp"
@@ -41,6 +42,7 @@ Engine::Engine(const RuntimeOptions& options)
              [this] {
                revise_pressure();
                background_.wake(*this);
+               if (!background_.is_this_thread()) growth_.pause_if_ahead();
              }),
       write_back_(store_.arena),
       evictor_(store_, write_back_),
@@ -58,6 +60,7 @@ Engine::~Engine() {
 }
 
 Job::Progress Engine::step(Instant now) {
+  if (growth_.wants_look()) follow_memory_limit();
   index_fitter_.step(now);
   repay_overdraft();
   evictor_.forget_large_objects(now);
@@ -141,8 +144,14 @@ void Engine::grow_index(bool found_no_room) {
 void Engine::follow_memory_limit() {
   Arena& arena = store_.arena;
   StackRoom& stacks = StackRoom::of_this_process();
-  if (const auto budget = limit_.revise(arena.limit_bytes(), arena.committed_bytes(), Clock::now(),
-                                        stacks.kernel_bytes())) {
+  const Instant now = Clock::now();
+  const std::size_t committed_bytes = arena.committed_bytes();
+  const bool has_new_stacks = stacks.has_unmeasured();
+  if (growth_.wants_look()) limit_.look_again();
+  const bool reads_limits = limit_.is_look_due(now);
+  pause_point("limit.looking");
+  if (const auto budget =
+          limit_.revise(arena.limit_bytes(), committed_bytes, now, stacks.kernel_bytes())) {
     arena.set_limit(*budget, limit_.grace_bytes());
     store_.log.follow_limit();
     store_.evicted.follow_limit();
@@ -150,8 +159,9 @@ void Engine::follow_memory_limit() {
     background_.keep_awake(*this);
   }
   stacks.revise(limit_.room().at_once_bytes, limit_.room().in_all_bytes);
+  if (reads_limits && limit_.is_default()) growth_.note_look(committed_bytes);
   const bool is_near_limit =
-      !stacks.has_room() ||
+      !stacks.has_room() || (has_new_stacks && limit_.room().at_once_bytes != SIZE_MAX) ||
       (limit_.gives_way() && arena.committed_bytes() > arena.limit_bytes() / 2);
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
   limit_timer_->start_after(is_near_limit ? 5ms : 100ms);

@@ -12,6 +12,7 @@
 #include "runtime/background.hpp"
 #include "runtime/fetch_pool.hpp"
 #include "runtime/memory/evictor.hpp"
+#include "runtime/memory/growth_brake.hpp"
 #include "runtime/memory/index_fitter.hpp"
 #include "runtime/memory/memory_limit.hpp"
 #include "runtime/memory/prefaulter.hpp"
@@ -98,6 +99,7 @@ class Engine final : public Backlog, private Job {
   const ProcessMark process_;
   MemoryLimit limit_;
   Store store_;
+  GrowthBrake growth_{store_.arena};
   WriteBackRoom write_back_;
   Evictor evictor_;
   Sweeper sweeper_{store_};

@@ -2,14 +2,20 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
+#include <cstring>
 #include <string>
 #include <vector>
 
+#include "base/cgroup.hpp"
 #include "base/mapping.hpp"
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/farheap.hpp"
 #include "harness/memory_cap.hpp"
 #include "harness/sanitizers.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "support/pool_test.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
@@ -59,6 +65,24 @@ const VictimRole kSpawning("spawning", [](Progress& progress, std::uint64_t task
     if (tasks_end != 0) tasks.wait();
   } catch (const BudgetExceeded&) {  // NOLINT(bugprone-empty-catch)
   }
+  progress.flushed = 1;
+  pause();
+});
+
+const VictimRole kSpawningDeep("spawning-deep", [](Progress& progress, std::uint64_t) {
+  const bench::MemoryCap cap(48 * kMiB);
+  cap.enter();
+  const Heap heap = Heap::open("tasks");
+  TaskGroup tasks;
+  for (int task = 0; task < 1000; ++task) {
+    tasks.spawn([&] {
+      std::array<char, 192 * kKiB> buffer;
+      explicit_bzero(buffer.data(), buffer.size());
+      ++progress.started;
+      sleep_for(std::chrono::milliseconds(100));
+    });
+  }
+  tasks.wait();
   progress.flushed = 1;
   pause();
 });
@@ -127,6 +151,27 @@ TEST_F(BudgetTest, SpawnWaitsForAStackOrThrowsAtTheLimit) {
   }
   EXPECT_EQ(run(kSpawning, 1), kManyTasks);
   EXPECT_LT(run(kSpawning, 0), kManyTasks);
+  EXPECT_EQ(run(kSpawningDeep, 0), 1000);
+}
+
+TEST_F(BudgetTest, ADefaultBudgetTakesLittleMemoryBetweenTwoLooksAtItsLimit) {
+  if (!MemoryCgroup::find("/")) GTEST_SKIP() << "this process is in no memory cgroup";
+  std::atomic<const runtime::Arena*> arena{nullptr};
+  std::atomic<std::size_t> at_last_look{0};
+  const PauseAction look("limit.looking", [&] {
+    if (arena != nullptr) at_last_look = arena.load()->committed_bytes();
+  });
+  Heap heap = Heap::open("growing", {.runtime = Runtime(RuntimeOptions{})});
+  Blobs blobs = heap.root<Blobs>("blobs");
+  arena = &unwrap(heap.objects()).heap().engine().store().arena;
+  at_last_look = arena.load()->committed_bytes();
+  const std::string value(100 * kKiB, 'x');
+  for (std::uint64_t key = 0; key < 1000; ++key) {
+    blobs.put(key, value);
+    const std::size_t committed_bytes = arena.load()->committed_bytes();
+    ASSERT_LT(committed_bytes, at_last_look + (24 * kMiB));
+  }
+  heap.destroy();
 }
 
 // The allowance over it is for the threads' stacks, the streams, and one copy for each saver.

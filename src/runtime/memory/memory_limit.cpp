@@ -114,7 +114,7 @@ std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
                                                std::size_t unseen_bytes) {
   const std::size_t seen_bytes = anonymous_bytes();
   if (seen_bytes == 0) return std::nullopt;  // It could not be read.
-  if (now >= next_look_) {
+  if (is_look_due(now)) {
     follow_move();
     share_ = read_share(seen_bytes);
     next_look_ = now + kBetweenLooks;

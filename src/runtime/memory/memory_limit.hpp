@@ -21,6 +21,10 @@ class MemoryLimit {
   std::size_t most_bytes() const { return most_bytes_; }
   /// True in any memory cgroup, since a limit can be set at any time.
   bool follows_cgroup() const { return group_.has_value(); }
+  bool is_default() const { return is_default_; }
+  bool is_look_due(Instant now) const { return now >= next_look_; }
+  /// Makes the next `revise` read the limits, however recently one did.
+  void look_again() { next_look_ = {}; }
   /// Whether it is a default budget, and the group had a limit at the last look.
   bool gives_way() const { return is_default_ && share_; }
   /// The budget to change to, if a limit or other memory has moved far enough to matter. One that

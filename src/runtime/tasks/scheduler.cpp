@@ -110,10 +110,10 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
       stack_bytes(bytes),
       fiber(bytes, &Scheduler::task_main, this),
       pins(owner.own_pins_->thread()) {
-  StackRoom::of_this_process().count_stacks(1);
+  StackRoom::of_this_process().add_stack(bytes);
 }
 
-Scheduler::Task::~Task() { StackRoom::of_this_process().count_stacks(-1); }
+Scheduler::Task::~Task() { StackRoom::of_this_process().remove_stack(); }
 
 void Scheduler::Task::abandon() {
   group->running_ = 0;

@@ -18,7 +18,13 @@ class StackRoom {
  public:
   static StackRoom& of_this_process() { return per_process<StackRoom>(); }
 
-  void count_stacks(std::int64_t change) { stacks_ += change; }
+  /// Until the next revision has measured it, a new stack counts as wholly used.
+  void add_stack(std::size_t bytes) {
+    ++stacks_;
+    unmeasured_bytes_ += bytes;
+  }
+  void remove_stack() { --stacks_; }
+  bool has_unmeasured() const { return unmeasured_bytes_ != 0; }
   /// Page tables and mappings, which the process's own size leaves out.
   std::size_t kernel_bytes() const { return stacks() * kKernelBytes; }
 
@@ -26,9 +32,13 @@ class StackRoom {
   void revise(std::size_t at_once_bytes, std::size_t in_all_bytes) {
     const std::size_t for_new = in_all_bytes - std::min(in_all_bytes, stacks() * kUsualBytes);
     most_stacks_ = stacks() + (std::min(at_once_bytes, for_new) / (2 * kUsualBytes));
+    most_unmeasured_bytes_ = at_once_bytes;
+    unmeasured_bytes_ = 0;
   }
-  void lift() { most_stacks_ = SIZE_MAX; }
-  bool has_room() const { return stacks() < most_stacks_; }
+  void lift() { most_stacks_ = most_unmeasured_bytes_ = SIZE_MAX; }
+  bool has_room() const {
+    return stacks() < most_stacks_ && unmeasured_bytes_ < most_unmeasured_bytes_;
+  }
 
  private:
   /// How deep a miss touches a stack. As much again is kept for each, since it may yet go deeper.
@@ -42,6 +52,8 @@ class StackRoom {
 
   std::atomic<std::int64_t> stacks_{0};
   std::atomic<std::size_t> most_stacks_{SIZE_MAX};
+  std::atomic<std::size_t> unmeasured_bytes_{0};
+  std::atomic<std::size_t> most_unmeasured_bytes_{SIZE_MAX};
 };
 
 }  // namespace farheap::runtime
