@@ -194,11 +194,15 @@ void end_claims_without_waiting(std::vector<Claim>& waiting) {
   }
 }
 
-// The caller has a read guard on the object, or has waited for the pool in vain. These get a task
-// of their own, which keeps trying, and `Heap::close` waits for it.
-void leave_to_background(std::vector<Claim> waiting) noexcept try {
-  runtime::Catalog& catalog = heap_of(waiting.back()).catalog();
-  catalog.spawn_chore([&catalog, waiting = std::move(waiting)]() mutable {
+// If the pool was out of reach, these join the
+// frees that a flush waits for. Otherwise the caller has a read guard on an object, and they get a
+// task of their own, which only `Heap::close` waits for.
+void leave_to_background(std::vector<Claim> waiting, const std::exception& error) noexcept try {
+  runtime::OpenHeap& heap = heap_of(waiting.back());
+  if (dynamic_cast<const UsageError*>(&error) == nullptr) {
+    return containers::end_claims_after(heap, [waiting = std::move(waiting)] { return waiting; });
+  }
+  heap.catalog().spawn_chore([&catalog = heap.catalog(), waiting = std::move(waiting)]() mutable {
     end_claims_patiently(waiting, catalog);
   });
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
@@ -210,8 +214,8 @@ void end_claims_now_or_later(std::vector<Claim> waiting) noexcept {
   try {
     end_claims_without_waiting(waiting);
     end_claims(waiting);
-  } catch (const std::exception&) {
-    leave_to_background(std::move(waiting));
+  } catch (const std::exception& error) {
+    leave_to_background(std::move(waiting), error);
   }
 }
 
@@ -229,8 +233,8 @@ void give_up_quietly(Claim claim) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
   try {
     can_end_at_once(claim) ? give_up(claim) : end_claims_now_or_later({claim});
-  } catch (const std::exception&) {
-    leave_to_background({claim});
+  } catch (const std::exception& error) {
+    leave_to_background({claim}, error);
   }
 }
 

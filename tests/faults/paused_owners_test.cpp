@@ -204,6 +204,30 @@ TEST_F(PausedOwners, AResetThatFailsLosesNoOwner) {
   EXPECT_EQ(objects(), 0U);
 }
 
+TEST_F(PausedOwners, AFlushWaitsForAFreeThatFoundNoRoomInLineAndTimedOut) {
+  start(2);
+  open({.timeout = kShortDeadline});
+  std::vector<UniquePtr<Link>> owners(30'000);
+  for (UniquePtr<Link>& owner : owners) owner = make_unique<Link>(heap());
+  insist([&] { heap().flush(); });
+  for (const UniquePtr<Link>& owner : owners) owner.evict();
+  const runtime::PendingFrees& frees = unwrap(heap().objects()).heap().catalog().pending_frees();
+
+  pause_the_pool();
+  for (Duration took{}; took < kShortDeadline / 2;) {
+    ASSERT_FALSE(owners.empty());
+    const std::uint64_t awaited = frees.added();
+    const Instant started = Clock::now();
+    owners.pop_back();
+    took = Clock::now() - started;
+    EXPECT_EQ(frees.added(), awaited + 1);
+  }
+  resume_the_pool();
+  insist([&] { heap().flush(); });
+  EXPECT_EQ(frees.ended(), frees.added());
+  EXPECT_EQ(objects(), owners.size());
+}
+
 TEST_F(PausedOwners, ExistsWaitsForTheFreeOfARemoteOwner) {
   start(2);
   open({.timeout = kShortDeadline});
