@@ -145,7 +145,7 @@ int export_heap(const Access& access, const HeapName& name, const std::string& p
   if (id_of(heap) != about["id"]) throw Error("the heap was removed as the export began");
   runtime::Catalog& catalog = inside(heap).catalog();
   catalog.finish();
-  heap.flush();
+  inside(heap).flush();  // It goes on for as long as the pool keeps saving.
   ExportWriter writer(file.get(), path,
                       {heap.name(), catalog.pointer_id(), progress.total_footprint_bytes()});
   scan_pages(inside(heap), catalog.lasting_containers(), [&](ExportedPage page) {
@@ -174,7 +174,7 @@ int import_heap(const Access& access, const HeapName& wanted, const std::string&
   try {
     put_pages(reader, inside(heap), progress);
     inside(heap).catalog().adopt_pointers(reader.header().pointer_id);
-    heap.flush();
+    inside(heap).flush();
     naming.update(heap_by_id(id_of(heap)));
     call(access, "heap.finish_import", naming);
   } catch (...) {

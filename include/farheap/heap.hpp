@@ -38,8 +38,9 @@ struct HeapOptions {
   bool create = true;
   /// Whether to fence an owner that still answers, or throw `HeapInUse`.
   bool take_over = false;
-  /// How long a call waits for the pool before it throws `Unavailable`. A call that waits for
-  /// saves, such as a large flush, counts from the last one that the pool confirmed.
+  /// How long a call waits for the pool before it throws `Unavailable`. It bounds the whole
+  /// of a `flush()`. Closing, and a call that saves on its way, such as `size()` or a sort, count
+  /// from the last save that the pool confirmed.
   std::chrono::milliseconds timeout = std::chrono::seconds(30);
   std::optional<Runtime> runtime;
 };
@@ -140,7 +141,7 @@ class Heap {
   /// Returns when every write that ended before the call is on two servers, except those to
   /// temporaries. Other threads keep running. Throws `UsageError` if the caller holds a write
   /// guard. If an owned object could not be freed in the background, it saves everything and then
-  /// throws `Error`, once.
+  /// throws `Error`, once. After `Unavailable` the saving goes on, and the call may be repeated.
   void flush();
   /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
   void close();

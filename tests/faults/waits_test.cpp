@@ -59,6 +59,24 @@ TEST_P(CallersInLine, DoNotAddUpTheirTimeouts) {
   network().heal();
 }
 
+// The outbox of this budget holds 1 MiB, so each MiB takes a slow round trip.
+TEST_F(Waits, AFlushEndsAtTheTimeoutThoughSavesGoOnAndACloseDoesNot) {
+  constexpr int kValues = 30'000;
+  start(2);
+  const Runtime runtime({.budget_bytes = 64 * kMiB});
+  Heap large = Heap::open("test", {.timeout = kShortDeadline, .runtime = runtime});
+  auto texts = large.root<HashMap<int, std::string>>("texts");
+  const std::string value(1000, 'x');
+  for (int key = 0; key < kValues; ++key) texts.put(key, value);
+
+  network().delay(kMe, "server-*", 150ms);
+  EXPECT_THROW(large.flush(), Unavailable);
+  large.close();
+  network().heal();
+  open();
+  EXPECT_EQ((heap().root<HashMap<int, std::string>>("texts").size()), kValues);
+}
+
 TEST_F(Waits, AnOpenRootIsHadWhileAnotherIsBeingFetched) {
   start(2);
   open_with_roots({"hot", "cold"}, 30s);

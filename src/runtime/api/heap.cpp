@@ -110,7 +110,8 @@ void Heap::close_quietly() noexcept {
     try {
       // A flush would wait for the caller's own write guard.
       if (was_guarded) return heap_->barrier().flush_unguarded(heap_->timeout());
-      if (guarded) return writing ? heap_->barrier().flush_unguarded(heap_->timeout()) : flush();
+      if (guarded && writing) return heap_->barrier().flush_unguarded(heap_->timeout());
+      if (guarded) return save_writes_and_frees(owned());
       if (runtime::flush_or_report(*heap_)) close();
     } catch (...) {  // NOLINT(bugprone-empty-catch)
       // Either all writes are saved and only tidying up has failed, or another flush will follow.
@@ -163,7 +164,11 @@ OpenHeap& Heap::owned() const {
 }
 
 void Heap::flush() {
-  save_writes_and_frees(owned());
+  runtime::Patience patience(owned().timeout(), Clock::now());
+  runtime::Patience*& whole_call = runtime::Scheduler::pins().whole_call();
+  whole_call = &patience;
+  const absl::Cleanup end_call = [&] { whole_call = nullptr; };
+  save_writes_and_frees(*heap_);
   heap_->catalog().pending_frees().report_failures(heap_->name());
 }
 

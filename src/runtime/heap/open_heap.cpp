@@ -304,14 +304,16 @@ Patience OpenHeap::patience(Instant now) const {
 }
 
 Duration OpenHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
-  for (Patience left = patience(Clock::now());;) {
+  Patience own = patience(Clock::now());
+  Patience* const whole_call = Scheduler::pins().whole_call();
+  for (Patience& left = whole_call != nullptr ? *whole_call : own;;) {
     const Ticket saved = outbox_.saved_ticket();
     bool done = false;
     wait({.ready = [&] { return (done = ready()) || outbox_.has_failed(); },
           .deadline = left.next_look(),
           .backlog = backlog});
     left.look(Clock::now());
-    if (outbox_.saved_ticket() != saved) left.note_progress();
+    if (whole_call == nullptr && outbox_.saved_ticket() != saved) left.note_progress();
     if (done) return left.waited();
     check_owned();
     if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
