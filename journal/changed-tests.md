@@ -8,6 +8,7 @@ An independent, model-run review compared the changed tests, checkers and simula
 | Simulator: the excuse for `DataLost` | One excuse for the whole heap became one for each shard in doubt, and every record is checked for a last copy given up. | The review found that the excuse outlasted the doubt. It now needs a doubt that still stands, a record that calls that shard lost, and a later owner than the one who knew. A corrupt key excuses only the scans that read it. Not reviewed again. |
 | Simulator: `can_restore`, the menu of faults | Rejecting firewalls are a new fault. | The review found that etcd never went back after one. The two now mix freely, in either order. Not reviewed again. |
 | `Spans.AServerThatComesAndGoesDoesNotSwellTheRecord` | It required that spans be thrown away, which [lost a copy](bugs/rejoining-server-loses-a-span.md). It now requires that none is. | The same bound of 16 is checked on the whole pool, by `LastCopy.StaysOnRecordHoweverOftenItsServerLeavesAndRejoins`. Not reviewed. |
+| `HalfRepaired.EveryCoordinatorDies` | The dead server's copy must now stay on record, since no coordinator has proof of its death. The test forgets that server before its last checks. | Those checks are the same. Not reviewed. |
 | `ExitUnderGuardTest` (added since 0.3.0) | Under ASan, the one case that exits from a task checks for leaks before the heap opens, in place of the check at exit. | **Looser in that case only**, where the checker cannot see the thread's own stack. The checks of data and status are the same. |
 | `SwapBesideUpdateTest.HoldsNothingWhileItWaitsForANewestElement` (added since 0.3.0) | If the update has not begun within 2 s, the swap may go first. | **Looser.** Nothing confirms that a background flush was the cause, so a swap that always holds the element passes without reaching the case. A deadlock in the first order still fails it. |
 | `WrongSecret.InAProgramIsDeniedThoughACoordinatorIsDown` (added since 0.3.0) | The timeout rose from 2 s to 5 s. | Restored. |

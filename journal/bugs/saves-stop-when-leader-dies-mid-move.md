@@ -16,8 +16,7 @@ no new kind of message is needed, and programs of 0.3 take it for one more "stal
 **Cost.** A record on each link that meets a change before the leader's word does. A released copy of an open
 heap no longer counts as whole merely because the owner is away.
 
-**Left open.** A record in which a repair still keeps an ousted copy is not handed over, so a program that
-misses the start of a repair [still needs a leader](saves-stop-when-leader-dies-mid-repair.md).
+A repair's record has [a fix of its own](saves-stop-when-leader-dies-mid-repair.md).
 
 **Tried and failed.** Handing over every record was ruled out on reading. The leader grows an ousted copy's
 span over the epochs that it has not sent to the owner, and a save in one of those could then be undone.

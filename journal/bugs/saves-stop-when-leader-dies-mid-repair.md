@@ -1,14 +1,24 @@
-# Saves stop when the leader dies mid repair
+# Saves stopped when the leader died mid repair
 
 **Found by** reading the fix of [saves-stop-when-leader-dies-mid-move](saves-stop-when-leader-dies-mid-move.md).
 
-**How it showed.** A paused server is replaced while a program's link to the coordinator is out, and the
-coordinator dies before the repair ends. No flush ends until a coordinator leads again.
+**How it showed.** A paused server was replaced while a program's link to the coordinator was out, and the
+coordinator died before the repair ended. No flush ended until a coordinator led again.
 
-**Cause.** Servers do not hand over a record that keeps an ousted copy.
+**Cause.** Servers handed over no record that kept an ousted copy, since the leader grows such a copy's span over the
+epochs that it has not sent to the owner.
 
-**Fix.** None yet. The leader grows such a copy's span over the epochs that it has not sent to the owner, which
-saves the shard if the owner has crashed and both members die. Handing the record over would mean giving that
-up, and so trading a stall for a loss.
+**Fix.** The leader says in each record whether it counts it as sent, and servers hand those over. It does so whenever the
+owner has a link to it or to a server that it hears. When an owner comes back into sight, it makes a new record.
 
-**Test.** `tests/known_bugs/saves-stop-when-leader-dies-mid-repair`, which is expected to fail.
+**Test.** `MissedRepair.*` in the simulator.
+
+**Cost.** One bit of a record's random ID.
+
+**Left open.** An owner that had no connection to any node when the record was made, and returns only after the last
+coordinator has died, still waits for a leader. `MissedRepair.KnownBugStopsTheSavesOfAnOwnerThatNobodySaw` is expected
+to fail.
+
+**Tried and failed.** Handing over every record was ruled out on reading. That owner looks just like one that has crashed.
+Either it may save without a leader, or the leader may conclude that it saved nothing, and the second is what
+saves the shard if both members die. So it would trade a stall for a loss.

@@ -14,9 +14,8 @@ before its first save is empty, and not lost.
 **Test.** `LastCopy.Ousted*`, `LastCopy.OfAHeapThatItsServersNeverSawIsEmpty`, and the simulator's check of
 every record. `LastCopy.ThatMissed*` and `LastCopy.AnOwnerThatWasAway*` guard the other side.
 
-**Cost.** `DataLost` comes one change to the record later, or 2 s if the owner does not answer. If an owner
-saw the replacement and has ended since, nobody alive knows whether it saved anything, so the shard is still
-lost.
+**Cost.** `DataLost` comes one change to the record later, or 2 s if the owner does not answer.
+[A later fix](whole-copy-is-not-used-after-its-owner-ends.md) covers an owner that has ended.
 
 **Tried and failed.** An open-ended span would be simpler, but a coordinator of 0.3 would not end it at the
 next open, and would serve stale data from it. Replacing the dead members while the owner's word was awaited

@@ -321,6 +321,8 @@ StoreEntry Catalog::seal(Heap& heap) {
                   [&](const auto& entry) { return !named.contains(entry.first); });
     record.servers.clear();
     for (const ServerId id : named) record.servers.push_back({id, roster_.at(id).about.address});
+    record.id &= ~protocol::kCountsAsSent;
+    if (owner_is_in_sight(heap)) record.id |= protocol::kCountsAsSent;
   }
   // No leader could start on a store that held a malformed record.
   FARHEAP_CHECK(well_formed(record));
@@ -329,6 +331,17 @@ StoreEntry Catalog::seal(Heap& heap) {
   update_digest(heap);
   sealed_[record.heap] = record;
   return {kHeapKey + hex_id(record.heap), protocol::encode(record)};
+}
+
+bool Catalog::owner_is_in_sight(const Heap& heap) const {
+  const auto sees_owner = [&](const protocol::ServerAddress& named) {
+    const Server* server = roster_.find(named.server);
+    const auto* report =
+        server != nullptr && server->audible ? server->report_on(heap.id()) : nullptr;
+    return report != nullptr && report->owner_connected;
+  };
+  return heap.record.owner_token != 0 &&
+         (heap.owner_link != 0 || std::ranges::any_of(heap.record.servers, sees_owner));
 }
 
 void Catalog::update_digest(Heap& heap) {

@@ -105,6 +105,9 @@ class Catalog {
   /// The heaps that exist, by tenant and name.
   const std::multimap<std::pair<std::string, std::string>, HeapId>& names() const { return names_; }
 
+  /// Whether the owner has a link to this leader, or to a server that is heard.
+  bool owner_is_in_sight(const Heap& heap) const;
+
   Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
   /// For changes to anything but the name and the shards.
   HeapRecord& edit(Heap& heap);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/spans.hpp"
+#include "protocol/idle_note.hpp"
 #include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
@@ -73,6 +74,34 @@ const protocol::FillReport* KeptCopies::report_from(ServerId id, ServerId source
   return found == fills.end() ? nullptr : &*found;
 }
 
+bool KeptCopies::is_vouched_for(const OustedCopy& copy) const {
+  return std::ranges::any_of(shard_.members, [&](const Member& member) {
+    const protocol::FillReport* note = report_from(member.server, protocol::kIdleNoteSource);
+    return note != nullptr && note->since <= copy.until && is_current(member.server);
+  });
+}
+
+bool KeptCopies::may_be_whole(const OustedCopy& copy) const {
+  const auto has_spoken = [&](const Member& member) { return is_current(member.server); };
+  return !server(copy.server).given_up() &&
+         (copy.until >= heap_.ownerless_since() || is_vouched_for(copy) ||
+          !std::ranges::all_of(shard_.members, has_spoken));
+}
+
+void KeptCopies::hear_members() {
+  const Epoch ownerless_since = heap_.ownerless_since();
+  bool worth_asking = false;
+  for (OustedCopy& copy : shard_.ousted) {
+    if (copy.until >= ownerless_since || !is_vouched_for(copy)) continue;
+    copy.until = std::max(copy.until, std::min(shard_.epoch, latest_end(shard_, copy)));
+    worth_asking = true;
+  }
+  // Their word on an epoch is final only once it is over, so the owner's last one is ended.
+  if (worth_asking && shard_.epoch < ownerless_since && !pool_.catalog.owner_is_in_sight(heap_)) {
+    shard_.epoch = heap_.next_epoch();
+  }
+}
+
 void KeptCopies::hear_holders() {
   std::set<ServerId> heard;
   for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
@@ -108,7 +137,7 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
   const auto heard = [&](const Member& one) { return server(one.server).audible; };
   // A server of release 0.3 reports a rollback, and never erases a copy that the record names.
   const bool kept = current && rollback_of(copy.server) != nullptr;
-  if (holder.reported && !listed) {
+  if (holder.audible && holder.reported && !listed) {
     erase(copy.server);
   } else if (!is_released(copy)) {
     // An owner may have levelled the members without it. Admitted again, it would bring back the
@@ -117,14 +146,14 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
     if (kept && (no_owner_since || is_last_resort(copy.server))) {
       mark(copy.server, OustedCopy::State::kAsOusted, {});
     }
-  } else if (!std::ranges::all_of(shard_.members, serves)) {
+  } else if (std::ranges::count_if(shard_.members, serves) < 2) {
     mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
     shard_.epoch = heap_.next_epoch();
   } else if (std::ranges::all_of(shard_.members, heard)) {
     const bool overdue = current && pool_.now - heap_.released_at >= kReleaseEndsAfter;
     // Not in the same record as the release, which may wait for etcd while the members die.
     const bool silent = !holder.up() && heap_.seen_through >= shard_.epoch;
-    if (kept || overdue || silent) erase(copy.server);
+    if (kept || ((overdue || silent) && !may_be_whole(copy))) erase(copy.server);
   }
 }
 
@@ -137,17 +166,26 @@ void KeptCopies::drop_needless() {
     drop_covered_spans();
     return give_up_for_good();
   }
-  for (const OustedCopy& copy : std::exchange(shard_.ousted, {})) {
+  protocol::OustedCopies kept;
+  for (const OustedCopy& copy : shard_.ousted) {
     if (is_released(copy)) {
-      shard_.ousted.push_back(copy);
+      kept.push_back(copy);
     } else if (shard_.find_member(copy.server) == nullptr) {
       pool_.note_drop(copy.server, heap_, index_);
-      if (copy.since == 0 && copy.until == heap_.next_epoch() &&
-          copy.state == OustedCopy::State::kAsOusted && !server(copy.server).given_up()) {
-        release(copy.server);
+      const auto is_own = [&](ServerId id) { return id == copy.server; };
+      if ((copy.state == OustedCopy::State::kAsOusted || may_be_erased(copy)) &&
+          shard_.reach(copy.since, is_own) == 0 && may_be_whole(copy)) {
+        std::erase_if(kept, [&](const OustedCopy& earlier) { return is_own(earlier.server); });
+        kept.push_back(
+            {copy.server, 0, copy.until, OustedCopy::State::kSetAside, protocol::kReleasedCutoff});
       }
     }
   }
+  if (std::ranges::ssize(kept) > std::ranges::count_if(shard_.ousted, protocol::is_released)) {
+    shard_.epoch = heap_.next_epoch();
+    heap_.released_at = pool_.now;
+  }
+  shard_.ousted = std::move(kept);
 }
 
 void KeptCopies::drop_covered_spans() {
@@ -223,14 +261,6 @@ void KeptCopies::make_way() {
     };
     if (std::ranges::any_of(shard_.members, suffices)) erase(copy.server);
   }
-}
-
-void KeptCopies::release(ServerId id) {
-  if (shard_.find_ousted(id) != nullptr) return;
-  shard_.epoch = heap_.next_epoch();
-  shard_.ousted.push_back(
-      {id, 0, shard_.epoch, OustedCopy::State::kSetAside, protocol::kReleasedCutoff});
-  heap_.released_at = pool_.now;
 }
 
 void KeptCopies::mark(ServerId id, OustedCopy::State state, protocol::Version cutoff) {

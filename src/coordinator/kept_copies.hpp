@@ -1,7 +1,8 @@
 // What becomes of one shard's ousted copies.
 //
 // No guess about a server ever costs a copy, or the record of one. A copy goes only when members
-// that are being heard hold all that it does, or when its own server says that it is of no use.
+// that are being heard hold all that it does and more, or when its own server says that it has
+// erased it or has no use for it.
 // The one exception is a shard that is lost by proof or by an operator's word, and would otherwise
 // take no more writes.
 #pragma once
@@ -21,6 +22,8 @@ class KeptCopies {
   /// Whether the owner's word on idle epochs could close the gap, and is still to come. It asks by
   /// changing the shard's epoch. A dead member must stay meanwhile, so that nothing is saved.
   bool awaits_owner();
+  /// Grows the copies' spans over the epochs in which a member has taken no write.
+  void hear_members();
   /// Acts on what the servers of copies that are set aside, released or recalled have said.
   void hear_holders();
   void drop_needless();
@@ -34,13 +37,16 @@ class KeptCopies {
   bool is_last_resort(ServerId holder) const;
   /// Whether the server has reported since it adopted the shard's present epoch.
   bool is_current(ServerId id) const;
+  /// Whether a member has taken no write since the copy's span ended, as far as it has said.
+  bool is_vouched_for(const protocol::OustedCopy& copy) const;
+  /// Whether the copy may exist, and have missed no write.
+  bool may_be_whole(const protocol::OustedCopy& copy) const;
   const protocol::FillReport* report_from(ServerId id, ServerId source) const;
   const protocol::FillReport* rollback_of(ServerId id) const { return report_from(id, id); }
   void hear_set_aside(const protocol::OustedCopy& copy);
   void hear_released(const protocol::OustedCopy& copy);
   void drop_covered_spans();
   void give_up_for_good();
-  void release(ServerId id);
   void mark(ServerId id, protocol::OustedCopy::State state, protocol::Version cutoff);
   void erase(ServerId id);
 

@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "coordinator/shard_review.hpp"
 #include "coordinator/spans.hpp"
+#include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -60,9 +61,15 @@ bool spans_domains(Roster& roster) {
 
 }  // namespace
 
+bool is_at_rest(Pool& pool, const Shard& shard) {
+  return shard.members.size() == 2 && std::ranges::all_of(shard.members, &Member::complete) &&
+         std::ranges::all_of(shard.ousted, [&](const protocol::OustedCopy& copy) {
+           return is_released(copy) && !pool.roster.at(copy.server).audible;
+         });
+}
+
 bool is_movable(Pool& pool, const Shard& shard) {
-  return shard.members.size() == 2 && shard.settled() &&
-         pool.roster.at(shard.members[0].server).audible &&
+  return is_at_rest(pool, shard) && pool.roster.at(shard.members[0].server).audible &&
          pool.roster.at(shard.members[1].server).audible;
 }
 

@@ -13,7 +13,11 @@
 
 namespace farheap::coordinator {
 
-/// Whether the shard has just two copies, both complete and heard.
+/// Whether the shard has two complete members, and no other copy but released ones on silent
+/// servers.
+bool is_at_rest(Pool& pool, const protocol::Shard& shard);
+
+/// Whether it is, and both members are heard.
 bool is_movable(Pool& pool, const protocol::Shard& shard);
 
 /// Makes the second copy the preferred one, which moves no data and stalls no write.

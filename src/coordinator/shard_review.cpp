@@ -10,6 +10,7 @@
 #include "coordinator/placement.hpp"
 #include "coordinator/repair.hpp"
 #include "coordinator/spans.hpp"
+#include "protocol/handed_record.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -28,12 +29,12 @@ class Review {
 
   /// Returns whether the shard is as it should be.
   bool visit(ShardIndex index) {
-    if (needs_mending(heap_.record.shards[index])) mend(index);
     const Shard& shard = heap_.record.shards[index];
+    if (needs_mending(shard) || !shard.ousted.empty()) mend(index);
     if (needs_mending(shard)) return false;
     Server* leaver = misplaced_member(shard);
     if (leaver != nullptr) move_away(index, *leaver);
-    return leaver == nullptr;
+    return leaver == nullptr && shard.ousted.empty();
   }
 
  private:
@@ -85,7 +86,7 @@ class Review {
   }
 
   bool needs_mending(const Shard& shard) const {
-    return !shard.settled() || shard.members.size() > 2 || shard.lost ||
+    return !is_at_rest(pool_, shard) || shard.lost ||
            std::ranges::any_of(shard.members, [&](const Member& member) { return failed(member); });
   }
 
@@ -102,6 +103,7 @@ class Review {
     };
     KeptCopies kept(pool_, heap_, index, shard);
     accept_last_fills(shard, index);
+    kept.hear_members();
     kept.hear_holders();
     if (!never_written_ && kept.awaits_owner()) return store();
     for (const Member& member : before.members) {
@@ -298,6 +300,11 @@ class Review {
 }  // namespace
 
 bool review_shards(Pool& pool, Heap& heap) {
+  // An owner that was out of sight may be back, and within reach of the servers alone.
+  if (!may_be_handed_over(heap.record) && pool.catalog.owner_is_in_sight(heap) &&
+      heap.owner_link == 0) {
+    pool.catalog.edit(heap);
+  }
   Review review(pool, heap);
   // Even a complaint that is too young to act on shows in the status.
   bool settled = std::ranges::none_of(

@@ -36,14 +36,16 @@ bool bridge_idle_epochs(Shard& shard, Epoch since, Epoch until) {
   return grown;
 }
 
-void detach_released_copies(Shard& shard) {
-  for (OustedCopy& copy : shard.ousted) {
-    for (const Member& member : shard.members) {
-      if (may_be_erased(copy) && !member.complete()) {
-        copy.until = std::min(copy.until, member.since - 1);
-      }
-    }
+Epoch latest_end(const Shard& shard, const OustedCopy& copy) {
+  Epoch end = std::numeric_limits<Epoch>::max();
+  for (const Member& member : shard.members) {
+    if (may_be_erased(copy) && !member.complete()) end = std::min(end, member.since - 1);
   }
+  return end;
+}
+
+void detach_released_copies(Shard& shard) {
+  for (OustedCopy& copy : shard.ousted) copy.until = std::min(copy.until, latest_end(shard, copy));
 }
 
 void lend_span(Shard& shard, const Member& lender, Epoch epoch) {

@@ -29,6 +29,8 @@ bool bridge_idle_epochs(protocol::Shard& shard, protocol::Epoch since, protocol:
 /// Ends the spans of released copies short of every filling member's. An owner does not level such
 /// a copy, so it must not complete a shard that the owner may have read.
 void detach_released_copies(protocol::Shard& shard);
+/// How far the copy's span may go by that rule.
+protocol::Epoch latest_end(const protocol::Shard& shard, const protocol::OustedCopy& copy);
 
 /// Puts on record what `lender`, which is filling, holds so far, so that it can be a source.
 void lend_span(protocol::Shard& shard, const protocol::Member& lender, protocol::Epoch epoch);

@@ -6,16 +6,20 @@
 
 #include <algorithm>
 
-#include "protocol/released_copy.hpp"
+#include "protocol/heap_record.hpp"
 
 namespace farheap::protocol {
 
-/// A leader grows ousted copies' spans over the epochs that it has not sent to the owner. So only
-/// these records are handed over, and it counts them as sent.
+/// Set in a record's ID by a leader that counts the record as sent to the owner. A leader of 0.3
+/// leaves it to chance, and grows no span.
+inline constexpr RecordId kCountsAsSent = 1;
+
+/// A leader grows ousted copies' spans over the epochs that no owner can have seen. So only these
+/// records are handed over, and it counts them as seen.
 inline bool may_be_handed_over(const HeapRecord& record) {
-  return record.owner_token != 0 && std::ranges::all_of(record.shards, [](const Shard& shard) {
-           return std::ranges::all_of(shard.ousted, is_released);
-         });
+  return record.owner_token != 0 &&
+         ((record.id & kCountsAsSent) != 0 ||
+          std::ranges::all_of(record.shards, [](const Shard& one) { return one.ousted.empty(); }));
 }
 
 }  // namespace farheap::protocol

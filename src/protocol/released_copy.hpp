@@ -2,8 +2,9 @@
 //
 // An order can be long on its way, and the shard's members may die meanwhile. So the leader only
 // *releases* such a copy. Its server erases it once every member has answered a ping that was sent
-// after the order arrived, and the record names it until then. If a member fails first, the leader
-// *recalls* the copy, and its server reports a rollback if it still has it.
+// after the order arrived, and the record names it until then or until it has missed a write. If a
+// member fails first, the leader *recalls* the copy, and its server reports a rollback if it still
+// has it.
 //
 // To release 0.3, both look like a copy that is set aside with nothing to take back.
 #pragma once

@@ -8,7 +8,7 @@
 namespace farheap::server {
 namespace {
 
-/// A later answer says too little about the present. The leader then decides.
+/// A later answer says too little about the present, so the members are then asked again.
 constexpr Duration kAnswersCountFor = std::chrono::seconds(1);
 
 }  // namespace
@@ -82,9 +82,15 @@ void Releaser::erase_confirmed() {
 
 void Releaser::tick(Instant now) {
   now_ = now;
-  std::erase_if(releases_, [&](const Release& release) { return now >= release.stale_at; });
-  if (links_.empty() || now < hang_up_at_) return;
-  for (const auto& [server, link] : std::exchange(links_, {})) outputs_.close(link.connection);
+  if (now >= hang_up_at_) {
+    for (const auto& [server, link] : std::exchange(links_, {})) outputs_.close(link.connection);
+  }
+  const auto is_stale = [&](const Release& release) { return now >= release.stale_at; };
+  for (auto stale = std::ranges::find_if(releases_, is_stale); stale != releases_.end();
+       stale = std::ranges::find_if(releases_, is_stale)) {
+    const std::shared_ptr<HeapCopy> heap = stale->heap;
+    follow(heap, *heap->record());
+  }
 }
 
 }  // namespace farheap::server

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/idle_note.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -23,7 +25,7 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
     Reported& last = known != reported_.end() ? known->second : reported_[heap->id()];
     if (heap->take_owner_activity()) last.last_active = now;
     const bool active = last.last_active && now - *last.last_active < kActiveFor;
-    if (!changed && active == last.report.owner_active) continue;
+    if (!changed && active == last.report.owner_active && last.shard_notes.empty()) continue;
 
     protocol::HeapReport report = heap->report();
     report.owner_active = active;
@@ -36,6 +38,9 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
         if (heap->shard(usage.shard).is_choked()) {
           last.shard_notes.push_back(
               {heap->id(), usage.shard, 0, 0, protocol::FillState::kStalled});
+        }
+        if (const protocol::Epoch since = heap->shard(usage.shard).idle_since(); since != 0) {
+          last.shard_notes.push_back(protocol::idle_note(heap->id(), usage.shard, since));
         }
         const Rollback rollback = heap->shard(usage.shard).rollback();
         if (rollback == Rollback::kNone) continue;

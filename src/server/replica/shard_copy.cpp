@@ -66,6 +66,9 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   const protocol::Member* found = shard.find_member(self);
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
   if (member != member_) ++generation_;
+  // In records that never arrived, it may have been out of the shard while writes were saved.
+  const bool stayed = member_ && member && member->since <= previous;
+  if (shard.epoch != epochs_.shard && (idle_since_ == 0 || !stayed)) idle_since_ = shard.epoch;
   member_ = member;
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
@@ -117,6 +120,11 @@ ShardCopy::Progress ShardCopy::progress() {
   return {saved_, newest_, generation_, epochs_.shard};
 }
 
+protocol::Epoch ShardCopy::idle_since() {
+  const std::lock_guard hold(lock_);
+  return member_ && !settled_ ? idle_since_ : 0;
+}
+
 DataStatus ShardCopy::check(Epochs epochs) const {
   if (epochs.owner != epochs_.owner) return DataStatus::kFenced;
   if (epochs.shard > epochs_.shard) return DataStatus::kBehind;
@@ -128,6 +136,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
                          std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return {status};
+  if (!writes.empty()) idle_since_ = 0;
   raise_watermark(lane, saved);
   const bool closed =
       !room.for_any ||
@@ -198,6 +207,7 @@ DataStatus ShardCopy::read_tail(Lane& lane, Epochs epochs, std::optional<std::ui
                                 TakeObject take) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return status;
+  idle_since_ = 0;
   cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
     Table* table = tables_->find(entry.container);
     if (table == nullptr || entry.version <= saved_) return true;

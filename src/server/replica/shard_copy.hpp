@@ -101,6 +101,9 @@ class ShardCopy {
   /// `kNone` unless the record has this copy set aside or recalled.
   Rollback rollback() const { return rollback_; }
 
+  /// For protocol/idle_note.hpp. Zero if there is nothing to say.
+  protocol::Epoch idle_since();
+
   /// Whether the shard is lost, and this copy has refused an erasure under the present record.
   bool is_choked() const { return choked_; }
 
@@ -265,6 +268,7 @@ class ShardCopy {
   std::atomic<bool> upkeep_due_{false};
   Epochs epochs_;
   std::optional<protocol::Member> member_;
+  protocol::Epoch idle_since_ = 0;  // Zero if the owner has used it under the present shard epoch.
   std::uint64_t generation_ = 0;
   std::unique_ptr<TableMap> tables_;
   std::atomic<std::uint64_t> bytes_{0};

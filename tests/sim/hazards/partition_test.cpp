@@ -1,4 +1,6 @@
 // Nodes that cannot reach each other, and coordinators that are wrong or absent. Hazards 9 to 11.
+#include <gtest/gtest-spi.h>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -20,6 +22,66 @@ class OneLinkCut : public Hazard, public ::testing::WithParamInterface<Cut> {
 
 INSTANTIATE_TEST_SUITE_P(EachWay, OneLinkCut,
                          ::testing::Values(Cut::kToServer, Cut::kFromServer, Cut::kBothWays));
+
+/// The owner hears nothing of a member's replacement, and the only coordinator dies in the repair.
+class MissedRepair : public Hazard {
+ protected:
+  void SetUp() override {
+    start({.servers = 3, .shards = 1});
+    hold_repairs();
+    sim.network.block(coordinator_address(0), owner->address());
+  }
+
+  void replace_a_member() {
+    const auto resume = sim.servers[holder(0, 0)]->pause();
+    ASSERT_TRUE(eventually([&] { return !shard(0).ousted.empty(); }));
+    world.run_for(100ms);
+    resume();
+  }
+
+  void replace_a_member_with_the_owner_out_of_sight() {
+    sim.network.block("*", owner->address());
+    sim.network.reset_streams(coordinator_address(0));
+    for (const auto& server : sim.servers) sim.network.reset_streams(server->address());
+    world.run_for(10ms);
+    sim.network.block(owner->address(), "*");
+    replace_a_member();
+    sim.network.unblock(owner->address(), "*");
+    sim.network.unblock("*", owner->address());
+  }
+
+  Outcome save_with_no_coordinator() {
+    sim.coordinators[0] = nullptr;
+    return await(owner->write({{0, 100, false}}), 15s);
+  }
+};
+
+TEST_F(MissedRepair, StopsNoSave) {
+  replace_a_member();
+  EXPECT_EQ(save_with_no_coordinator(), Outcome::kOk);
+  read_all();
+}
+
+TEST_F(MissedRepair, StopsNoSaveThoughOnlyServersSeeTheOwner) {
+  sim.network.reset_streams(coordinator_address(0));
+  replace_a_member();
+  EXPECT_EQ(save_with_no_coordinator(), Outcome::kOk);
+  read_all();
+}
+
+TEST_F(MissedRepair, StopsNoSaveOnceTheLeaderHasLearntThatTheOwnerIsBack) {
+  replace_a_member_with_the_owner_out_of_sight();
+  world.run_for(2s);
+  EXPECT_EQ(save_with_no_coordinator(), Outcome::kOk);
+  read_all();
+}
+
+// Expected to fail: journal/bugs/saves-stop-when-leader-dies-mid-repair.md.
+TEST_F(MissedRepair, KnownBugStopsTheSavesOfAnOwnerThatNobodySaw) {
+  replace_a_member_with_the_owner_out_of_sight();
+  const Outcome outcome = save_with_no_coordinator();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+}
 
 /// The owner hears nothing of a move, and then the only coordinator dies.
 class MissedMove : public Hazard {

@@ -119,6 +119,11 @@ TEST_F(HalfRepaired, TheTargetDies) {
 TEST_F(HalfRepaired, EveryCoordinatorDies) {
   sim.coordinators[0] = nullptr;
   sim.start_coordinator(1);
+  heal();
+  world.run_for(2s);
+  // The proof of the first server's death has gone with them, so its copy may yet be needed.
+  ASSERT_EQ(shard(0).ousted.size(), 1U);
+  sim.forget(shard(0).ousted[0].server);
   finish_and_check();
 }
 

@@ -1,0 +1,138 @@
+// A former member's copy that has missed no write stays on record, and is known to be whole.
+#include <gtest/gtest-spi.h>
+
+#include "sim/hazards/last_copy_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+enum class Ending : std::uint8_t { kNone, kClose, kCrash };
+
+class IdleCopy : public LastCopy, public ::testing::WithParamInterface<Ending> {
+ protected:
+  void SetUp() override { start({.servers = 6, .shards = 1}); }
+
+  void end_owner() {
+    if (GetParam() == Ending::kClose) close_heap();
+    if (GetParam() == Ending::kCrash) crash_owner();
+    world.run_for(2s);
+  }
+
+  /// Returns the server that was replaced, which is still paused.
+  protocol::ServerId repair_without_first_member() {
+    const std::size_t sleeper = oust_first_member();
+    heal();
+    world.run_for(10s);
+    EXPECT_TRUE(std::ranges::all_of(only_shard().members, &protocol::Member::complete));
+    return sim.servers[sleeper]->id();
+  }
+
+  /// Returns the leaver, which hears the leader and no other server.
+  std::size_t move_from_a_lonely_leaver() {
+    const std::size_t leaver = member(0);
+    for (const auto& other : sim.servers)
+      sim.network.block(server_address(leaver), other->address());
+    sim.drain(leaver, true);
+    world.run_for(10s);
+    EXPECT_EQ(only_shard().find_member(sim.servers[leaver]->id()), nullptr);
+    return leaver;
+  }
+
+  void expect_to_outlast_the_members() {
+    kill_members();
+    EXPECT_FALSE(world.run_until([&] { return only_shard().lost; }, 5s));
+    expect_everything_back();
+  }
+};
+
+TEST_P(IdleCopy, IsWholeThoughTheOwnerSawItReplaced) {
+  oust_first_member();
+  end_owner();
+  expect_to_outlast_the_members();
+}
+
+TEST_P(IdleCopy, IsWholeUnderTheNextLeaderToo) {
+  oust_first_member();
+  end_owner();
+  sim.start_coordinator(0);
+  world.run_for(4s);  // It changes nothing until it has given up on hearing the sleeper.
+  expect_to_outlast_the_members();
+}
+
+TEST_P(IdleCopy, IsNotTakenForWholeAfterAWrite) {
+  const std::size_t sleeper = oust_first_member();
+  put(0);
+  end_owner();
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  if (owner == nullptr) reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
+TEST_P(IdleCopy, OnASilentServerOutlastsTheRepair) {
+  repair_without_first_member();
+  end_owner();
+  expect_to_outlast_the_members();
+}
+
+TEST_P(IdleCopy, OnASilentServerOutlastsLaterMovesAndHoldsUpNone) {
+  repair_without_first_member();
+  end_owner();
+  for (const std::size_t server : members()) {
+    sim.drain(server, true);
+    ASSERT_TRUE(eventually([&] { return !only_shard().holds(sim.servers[server]->id()); }));
+  }
+  world.run_for(2s);
+  for (std::size_t server = 0; server < sim.servers.size(); ++server) sim.drain(server, false);
+  expect_to_outlast_the_members();
+}
+
+TEST_P(IdleCopy, OnASilentServerGoesAfterAWrite) {
+  const protocol::ServerId sleeper = repair_without_first_member();
+  end_owner();
+  if (owner == nullptr) reopen();
+  put(0);
+  EXPECT_TRUE(world.run_until([&] { return !only_shard().holds(sleeper); }, 2s));
+}
+
+TEST_P(IdleCopy, OnASilentServerGoesWhenThatIsForgotten) {
+  const protocol::ServerId sleeper = repair_without_first_member();
+  end_owner();
+  sim.forget(sleeper);
+  EXPECT_TRUE(world.run_until([&] { return !only_shard().holds(sleeper); }, 2s));
+}
+
+TEST_P(IdleCopy, OnALeaverThatCannotReachTheMembersIsKept) {
+  const std::size_t leaver = move_from_a_lonely_leaver();
+  end_owner();
+  sim.drain(leaver, false);
+  expect_to_outlast_the_members();
+}
+
+TEST_P(IdleCopy, OnALeaverGoesOnceThatReachesTheMembers) {
+  const std::size_t leaver = move_from_a_lonely_leaver();
+  end_owner();
+  heal();
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+  EXPECT_EQ(sim.servers[leaver]->balance().used_bytes, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Owners, IdleCopy,
+                         ::testing::Values(Ending::kNone, Ending::kClose, Ending::kCrash));
+
+// Expected to fail: journal/bugs/whole-copy-is-not-used-after-its-owner-ends.md.
+TEST_F(LastCopy, KnownBugIsNotUsedIfTheOwnerDiesWithBothMembers) {
+  start({.servers = 5, .shards = 1});
+  const std::size_t sleeper = oust_first_member();
+  crash_owner();
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(only_shard().lost), "lost");
+}
+
+}  // namespace
+}  // namespace farheap::sim
