@@ -12,8 +12,10 @@ struct Finding {
   std::string detail;
 };
 
-/// Copies that differ count as damaged only if both had applied the same writes, and were at rest.
-inline Finding compare_copies(const nlohmann::ordered_json& copies) {
+/// Copies that differ count as damaged only if both were at rest, and either had applied the same
+/// writes or gave the same digests as the time before.
+inline Finding compare_copies(const nlohmann::ordered_json& copies,
+                              const nlohmann::ordered_json& earlier = {}) {
   const auto describe = [](const nlohmann::ordered_json& copy, const char* count) {
     return copy[count].dump() + " objects on " + copy["address"].dump();
   };
@@ -28,7 +30,7 @@ inline Finding compare_copies(const nlohmann::ordered_json& copies) {
     const auto agree = [&](const char* field) { return copy[field] == first[field]; };
     if (agree("objects") && agree("sum")) continue;
     const bool comparable = copy["steady"] == true && first["steady"] == true &&
-                            agree("owner_epoch") && agree("write_number");
+                            (copies == earlier || (agree("owner_epoch") && agree("write_number")));
     if (!comparable) return {Finding::kUnchecked, "it has writes under way"};
     return {Finding::kDamaged, "the copies differ: " + describe(first, "objects") + ", and " +
                                    describe(copy, "objects")};

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <thread>
+#include <utility>
 
 #include "copy_comparison.hpp"
 #include "farheap/errors.hpp"
@@ -91,8 +92,9 @@ int verify_heap(const Access& access, const HeapName& name) {
     Finding finding{Finding::kUnchecked};
     for (int tries = 0; tries < kComparisonTries && finding.kind == Finding::kUnchecked; ++tries) {
       std::this_thread::sleep_for(tries * 20ms);
-      copies = call(access, "heap.digest", arguments, kWalkTimeout);
-      finding = compare_copies(copies);
+      const Json earlier =
+          std::exchange(copies, call(access, "heap.digest", arguments, kWalkTimeout));
+      finding = compare_copies(copies, earlier);
     }
     ++counts.at(finding.kind);
     if (finding.kind == Finding::kSame) {

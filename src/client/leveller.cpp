@@ -90,7 +90,8 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
       ask(shard, survey, tail);
     }
   }
-  if (!done || std::exchange(survey->rewritten, true)) return false;
+  if (!done || !settle_doubts(shard, survey) || std::exchange(survey->rewritten, true))
+    return false;
   replicator_.level(shard, rewrite(shard, *survey));
   survey->objects.clear();
   if (survey->provisional) return false;
@@ -105,7 +106,7 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
                  [this, survey, &tail](const protocol::DataReply::Body* reply) {
                    tail.asked = false;
                    if (const auto* page = answer_in<protocol::ObjectPage>(reply)) {
-                     merge(*survey, *page);
+                     merge(*survey, tail.server, *page);
                      tail.cursor = page->next;
                    } else {
                      if (reply != nullptr) links_.note_behind(tail.server);
@@ -114,16 +115,68 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
                  });
 }
 
-void Leveller::merge(Survey& survey, const protocol::ObjectPage& page) const {
+void Leveller::merge(Survey& survey, protocol::ServerId server,
+                     const protocol::ObjectPage& page) const {
   survey.saved = std::max(survey.saved, page.saved);
   for (const protocol::StoredObject& object : page.objects) {
-    // A corrupt copy can never be read, so it needs no levelling. The first read of it mends it.
-    if (!object.erased && !is_sound(context_.record.heap, object)) continue;
-    Newest& newest = survey.objects[{object.container, std::string(object.key)}];
+    Name name(object.container, object.key);
+    if (!object.erased && !is_sound(context_.record.heap, object)) {
+      Doubt& doubt = survey.doubts[std::move(name)];
+      doubt.version = std::max(doubt.version, object.version);
+      doubt.corrupt_at.insert(server);
+      continue;
+    }
+    Newest& newest = survey.objects[std::move(name)];
     if (object.version > newest.version) {
       newest = {object.version, object.erased, std::string(object.value)};
     }
   }
+}
+
+bool Leveller::settle_doubts(ShardIndex shard, const std::shared_ptr<Survey>& survey) {
+  if (survey->doubts.empty()) return true;
+  const protocol::Shard& copies = context_.record.shards[shard];
+  const std::vector<protocol::ServerId> readable = protocol::readable_members(copies);
+  for (auto next = survey->doubts.begin(); next != survey->doubts.end();) {
+    const auto entry = next++;
+    const Name& name = entry->first;
+    Doubt& doubt = entry->second;
+    if (doubt.asked) continue;
+    const auto other = std::ranges::find_if(
+        readable, [&](protocol::ServerId server) { return !doubt.corrupt_at.contains(server); });
+    const auto known = survey->objects.find(name);
+    const bool is_rewritten = known != survey->objects.end() &&
+                              protocol::needs_levelling(known->second.version, survey->saved);
+    if (is_rewritten || copies.lost || other == readable.end()) {
+      survey->doubts.erase(entry);
+    } else if (links_.ready(*other) && context_.due(doubt.ask_at)) {
+      doubt.asked = true;
+      links_.request(*other, protocol::Read{shard, name.first, name.second},
+                     [this, survey, name, server = *other](const protocol::DataReply::Body* reply) {
+                       hear(*survey, name, server, answer_in<protocol::ReadResult>(reply));
+                     });
+    }
+  }
+  return survey->doubts.empty();
+}
+
+void Leveller::hear(Survey& survey, const Name& name, protocol::ServerId server,
+                    const protocol::ReadResult* result) const {
+  Doubt& doubt = survey.doubts.at(name);
+  doubt.asked = false;
+  if (result == nullptr) {
+    doubt.ask_at = context_.now + kTailRetryPause;
+    return;
+  }
+  protocol::StoredObject object = result->object.value_or(protocol::StoredObject{.erased = true});
+  object.container = name.first;
+  object.key = name.second;
+  if (!object.erased && !is_sound(context_.record.heap, object)) {
+    doubt.corrupt_at.insert(server);
+    return;
+  }
+  survey.objects[name] = {doubt.version, object.erased, std::string(object.value)};
+  survey.doubts.erase(name);
 }
 
 WriteBatch Leveller::rewrite(ShardIndex shard, const Survey& survey) const {

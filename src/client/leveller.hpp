@@ -2,7 +2,8 @@
 //
 // A crashed owner may have left a write on some members only. Every such write is in that member's
 // tail. So this reads all the members' tails within one shard epoch, and starts the new stream by
-// rewriting the newest state of each object named.
+// rewriting the newest state of each object named. One that is only there corrupt gets the state
+// that another member has.
 //
 // An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. Unless a save
 // notice shows that it can hold nothing unsaved, the members are first levelled without it, and the
@@ -16,6 +17,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -48,6 +50,16 @@ class Leveller {
     Instant ask_at;
   };
 
+  using Name = std::pair<protocol::ContainerId, std::string>;
+
+  /// An object that is corrupt in some member's tail.
+  struct Doubt {
+    protocol::Version version;
+    std::set<protocol::ServerId> corrupt_at;
+    bool asked = false;
+    Instant ask_at;
+  };
+
   struct Survey {
     protocol::Epoch epoch = 0;
     /// It began while an ousted copy could hold unsaved writes, and so cannot start the stream.
@@ -55,7 +67,8 @@ class Leveller {
     bool rewritten = false;
     std::vector<Tail> tails;
     protocol::Version saved;
-    std::map<std::pair<protocol::ContainerId, std::string>, Newest> objects;
+    std::map<Name, Newest> objects;
+    std::map<Name, Doubt> doubts;
   };
 
   std::shared_ptr<Survey> begin_survey(protocol::ShardIndex shard) const;
@@ -65,7 +78,11 @@ class Leveller {
   /// Returns whether the shard's stream has started.
   bool pursue(protocol::ShardIndex shard, std::shared_ptr<Survey>& survey);
   void ask(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail);
-  void merge(Survey& survey, const protocol::ObjectPage& page) const;
+  void merge(Survey& survey, protocol::ServerId server, const protocol::ObjectPage& page) const;
+  /// Returns whether none is left.
+  bool settle_doubts(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey);
+  void hear(Survey& survey, const Name& name, protocol::ServerId server,
+            const protocol::ReadResult* result) const;
   WriteBatch rewrite(protocol::ShardIndex shard, const Survey& survey) const;
 
   SessionContext& context_;

@@ -76,6 +76,12 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   const bool shunned = std::erase_if(copies, is_shunned) > 0 ||
                        std::ranges::any_of(shard.members, is_shunned, &protocol::Member::server);
   if (shard.lost || (shunned && copies.empty())) {
+    // A fill asks the ousted copies for what its source has corrupt.
+    const auto may_get_it = [&](const protocol::Member& member) {
+      return !is_shunned(member.server);
+    };
+    if (!shard.lost && !shard.ousted.empty() && std::ranges::any_of(shard.members, may_get_it))
+      return;
     fail(*progress,
          make_error<DataLost>(fmt::format(
              "every copy of {} shard {} of heap '{}' is {}; the rest of the heap is unaffected",

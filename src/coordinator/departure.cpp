@@ -79,6 +79,25 @@ std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suff
   return needed;
 }
 
+/// The shards whose twins may yet have corrupt what the leaver has sound.
+std::size_t count_unchecked_twins(Pool& pool, TwinChecks& checks, const Server& leaver) {
+  std::size_t unchecked = 0;
+  for (const auto& [id, copies] : leaver.assigned.copies_by_heap) {
+    const std::vector<protocol::Shard>& shards = pool.catalog.find(id)->record.shards;
+    for (ShardIndex index = 0; index < shards.size(); ++index) {
+      const protocol::Member* own = shards[index].find_member(leaver.id());
+      if (own == nullptr || !own->complete() || shards[index].lost) continue;
+      const auto is_sound_twin = [&](const protocol::Member& member) {
+        const Server& other = pool.roster.at(member.server);
+        return &member != own && member.complete() && will_stay(pool, other, leaver) &&
+               checks.has_passed(leaver, other, id, index);
+      };
+      unchecked += std::ranges::any_of(shards[index].members, is_sound_twin) ? 0 : 1;
+    }
+  }
+  return unchecked;
+}
+
 }  // namespace
 
 bool pool_can_spare(Pool& pool, const Server& leaver) {
@@ -86,7 +105,7 @@ bool pool_can_spare(Pool& pool, const Server& leaver) {
   return space.staying_servers >= 2 && pool.two_copies_bytes() <= space.paired_bytes;
 }
 
-std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {
+std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver) {
   if (!leaver.stop_asked_at) leaver.stop_asked_at = leaver.assigned.transferring_at = pool.now;
   if (!pool.standstill.empty()) return pool.standstill;
   if (!leaver.reported || !pool.has_heard_every_server())
@@ -102,6 +121,10 @@ std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver) {
     repairer.review_heaps_on(leaver);
   }
   if (needed == 0) {
+    if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0) {
+      return fmt::format("the other copies of {} shards are not yet known to be free of corruption",
+                         unchecked);
+    }
     leaver.assigned.let_go = true;
     return {};
   }

@@ -2,12 +2,13 @@
 //
 // It is drained first, as soon as the others have the room. Only if they never will, because the
 // pool is too small and no server is expected back, does it go with copies, and then only while
-// each of them has a complete twin on a server that no leader has let go.
+// each of them has a complete and sound twin on a server that no leader has let go.
 #pragma once
 
 #include <string>
 
 #include "coordinator/repair.hpp"
+#include "coordinator/twin_checks.hpp"
 
 namespace farheap::coordinator {
 
@@ -16,6 +17,6 @@ bool pool_can_spare(Pool& pool, const Server& leaver);
 
 /// Takes the departure a step further. Returns what it waits for, or nothing if the server may go
 /// once all changes so far are stored.
-std::string advance_departure(Pool& pool, Repairer& repairer, Server& leaver);
+std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver);
 
 }  // namespace farheap::coordinator

@@ -275,7 +275,7 @@ class OperatorDesk::Call {
   }
 
   void stop_server() {
-    wait_for(advance_departure(pool_, desk_.repairer_, find_server()));
+    wait_for(advance_departure(pool_, desk_.repairer_, desk_.twin_checks_, find_server()));
     answer_when_stored(Json::object());
   }
 
@@ -322,6 +322,7 @@ void OperatorDesk::serve(LinkId link, const protocol::OperatorCall& call,
 }
 
 void OperatorDesk::digest_arrived(const Server& server, const protocol::Digest& digest) {
+  twin_checks_.digest_arrived(server, digest);
   for (auto& [link, comparison] : comparisons_) {
     if (comparison.heap == digest.heap && comparison.shard == digest.shard &&
         comparison.awaited.erase(server.id()) > 0) {
@@ -332,6 +333,7 @@ void OperatorDesk::digest_arrived(const Server& server, const protocol::Digest& 
 }
 
 void OperatorDesk::tick() {
+  twin_checks_.tick();
   for (auto& [link, comparison] : comparisons_) {
     std::erase_if(comparison.awaited, [&](const auto& asked) {
       const Server* holder = pool_.roster.find(asked.first);

@@ -9,13 +9,14 @@
 #include "coordinator/pool.hpp"
 #include "coordinator/repair.hpp"
 #include "coordinator/status.hpp"
+#include "coordinator/twin_checks.hpp"
 
 namespace farheap::coordinator {
 
 class OperatorDesk {
  public:
   OperatorDesk(Pool& pool, Repairer& repairer, Allowances& allowances)
-      : pool_(pool), repairer_(repairer), allowances_(allowances) {}
+      : pool_(pool), repairer_(repairer), allowances_(allowances), twin_checks_(pool) {}
 
   /// `leader` is this coordinator's address.
   void serve(LinkId link, const protocol::OperatorCall& call, const std::string& leader);
@@ -43,6 +44,7 @@ class OperatorDesk {
   Pool& pool_;
   Repairer& repairer_;
   Allowances& allowances_;
+  TwinChecks twin_checks_;
   std::map<LinkId, Comparison> comparisons_;
 };
 

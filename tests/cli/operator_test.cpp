@@ -93,6 +93,12 @@ TEST(CopyComparison, TellsDamageFromWritesUnderWay) {
   EXPECT_EQ(against({{"corrupt", 1}}), cli::Finding::kDamaged);
   EXPECT_EQ(against({{"sum", "ac"}, {"write_number", 10}}), cli::Finding::kUnchecked);
   EXPECT_EQ(against({{"objects", 6}, {"steady", false}}), cli::Finding::kUnchecked);
+
+  // One copy has missed the last write, and nothing brings it.
+  nlohmann::ordered_json at_rest{copy, copy};
+  at_rest[1].update({{"sum", "ac"}, {"write_number", 10}});
+  EXPECT_EQ(cli::compare_copies(at_rest, {copy, copy}).kind, cli::Finding::kUnchecked);
+  EXPECT_EQ(cli::compare_copies(at_rest, at_rest).kind, cli::Finding::kDamaged);
 }
 
 TEST_F(Operator, ADrainedServerCanBeStoppedTogetherWithAnother) {

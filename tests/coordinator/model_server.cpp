@@ -17,6 +17,9 @@ std::optional<ControlMessage> ModelServer::obey(const ControlMessage& message) {
   if (const auto* want = std::get_if<WantRecord>(&message); want && records.contains(want->heap)) {
     return RecordUpdate{records.at(want->heap)};
   }
+  if (const auto* want = std::get_if<WantDigest>(&message)) {
+    return Digest{.heap = want->heap, .shard = want->shard, .steady = true};
+  }
   if (const auto* update = std::get_if<RecordUpdate>(&message)) {
     const auto held = records.find(update->record.heap);
     const Lineage lineage =

@@ -29,6 +29,20 @@ bool FillBoard::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::He
   return began;
 }
 
+void FillBoard::add(std::shared_ptr<Fill> fill) {
+  const std::lock_guard hold(mutex_);
+  if (fill->heap->shard(fill->shard).progress().generation != fill->generation) return;
+  if (!fills_.try_emplace({fill->heap->id(), fill->shard}, fill).second) return;
+  waiting_.push_back(std::move(fill));
+  any_ = true;
+}
+
+void FillBoard::remove(const Fill& fill) {
+  const std::lock_guard hold(mutex_);
+  if (!fill.ended) fills_.erase({fill.heap->id(), fill.shard});
+  any_ = !fills_.empty();
+}
+
 std::shared_ptr<Fill> FillBoard::claim(absl::FunctionRef<bool(const Fill&)> suits) {
   const std::lock_guard hold(mutex_);
   const auto found = std::ranges::find_if(waiting_, [&](const auto& fill) { return suits(*fill); });
@@ -55,6 +69,7 @@ std::vector<protocol::FillReport> FillBoard::reports() const {
   const std::lock_guard hold(mutex_);
   reports.reserve(fills_.size());
   for (const auto& [name, fill] : fills_) {
+    if (fill->only_mends) continue;
     reports.push_back(
         {name.first, name.second, fill->member.since, fill->member.source, fill->state});
   }

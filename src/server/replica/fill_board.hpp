@@ -35,6 +35,8 @@ struct Fill {
   std::uint64_t generation = 0;
   std::atomic<protocol::FillState> state{protocol::FillState::kRunning};
   std::atomic<bool> ended{false};
+  /// The copy is complete, and has `damage` alone to pull. The leader hears nothing of it.
+  bool only_mends = false;
 
   // These belong to whoever has claimed it.
   protocol::ContainerId next_container = 0;
@@ -62,6 +64,10 @@ class FillBoard {
   /// Follows a record that the heap has just adopted. Returns whether any fill began.
   bool follow(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record,
               protocol::ServerId self);
+
+  /// For a fill that only mends. It is dropped if the shard has another.
+  void add(std::shared_ptr<Fill> fill);
+  void remove(const Fill& fill);
 
   /// The longest waiting fill that `suits`, or null. Put it back, unless it is done.
   std::shared_ptr<Fill> claim(absl::FunctionRef<bool(const Fill&)> suits);

@@ -85,6 +85,18 @@ bool Filler::use_idle_time() {
   return false;
 }
 
+void Filler::mend(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard,
+                  std::uint64_t generation, std::deque<Damage> damage) {
+  std::shared_ptr<Fill> fill(new Fill{.heap = std::move(heap),
+                                      .shard = shard,
+                                      .generation = generation,
+                                      .only_mends = true,
+                                      .pulled_all = true,
+                                      .damage = std::move(damage)});
+  choose_twins(*fill);
+  if (!fill->damage.empty()) board_.add(std::move(fill));
+}
+
 bool Filler::pull_next() {
   const auto pages_from = [this](std::optional<protocol::ServerId> source) {
     return std::ranges::count_if(pullers_, [&](const Puller& puller) {
@@ -101,7 +113,7 @@ bool Filler::pull_next() {
   });
   if (!fill) return false;
   if (!fill->unanswered_since) fill->unanswered_since = now_;
-  if (!ledger_.has_room_to_repair()) {
+  if (!fill->only_mends && !ledger_.has_room_to_repair()) {
     retry_later(std::move(fill));
     return true;
   }
@@ -214,6 +226,7 @@ void Filler::next_twin(Fill& fill) const {
 
 void Filler::go_on(std::shared_ptr<Fill> fill) {
   if (fill->pulled_all && fill->damage.empty()) {
+    if (fill->only_mends) return board_.remove(*fill);
     fill->state = FillState::kDone;
     outputs_.report_soon();
     return;

@@ -29,6 +29,10 @@ class Filler {
   /// Asks for one more page, if there is room for it. Returns whether it did.
   bool use_idle_time();
 
+  /// Asks the shard's other holders for what a complete copy has corrupt.
+  void mend(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard, std::uint64_t generation,
+            std::deque<Damage> damage);
+
   /// Both return false if the connection is not one of the filler's.
   bool on_frame(ConnectionId connection, std::string_view frame);
   bool on_close(ConnectionId connection);

@@ -14,6 +14,8 @@
 
 namespace farheap::server {
 
+class Filler;
+
 class Job {
  public:
   explicit Job(MemoryBudget& budget) : budget_(budget) {}
@@ -62,8 +64,8 @@ std::unique_ptr<Job> make_agent_job(Lane& lane, std::uint64_t id, Owner owner,
 std::unique_ptr<Job> make_count_job(Lane& lane, std::uint64_t id, Owner owner,
                                     const protocol::Count& request,
                                     const std::optional<Pulled>& pulled);
-/// Its frame is an encoded `Digest`.
-std::unique_ptr<Job> make_digest_job(Lane& lane, std::shared_ptr<HeapCopy> heap,
+/// Its frame is an encoded `Digest`. The filler is given what it finds corrupt.
+std::unique_ptr<Job> make_digest_job(Lane& lane, Filler& filler, std::shared_ptr<HeapCopy> heap,
                                      protocol::ShardIndex shard);
 
 /// Where an owner's read of a container goes, or why it is refused.

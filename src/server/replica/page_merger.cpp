@@ -99,19 +99,23 @@ DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
   const Damage& damage = fill.damage.front();
   ShardCopy& copy = fill.heap->shard(fill.shard);
   PageDecoder whole = page;
-  bool decides = fill.twins.back().complete && !fill.twin_next_hash;
+  bool decides = !fill.only_mends && fill.twins.back().complete && !fill.twin_next_hash;
   while (page.has_objects()) {
     protocol::StoredObject object;
     if (!page.next(object)) return DataStatus::kBadRequest;
     if (object.version == protocol::Version{}) continue;
     const bool sound = run_.add(*fill.heap, fill.shard, write_of(object)) && is_sound(run_.last());
     decides = decides && sound;
+    DataStatus status = DataStatus::kOk;
     if (sound && object.version == damage.version) {
-      Room room = allowed();
-      const DataStatus status = apply_run(fill.heap, fill.shard, fill.generation, {}, room);
-      if (status != DataStatus::kOk) return status;
+      const ContainerWrite& write = run_.prepare().front();
+      status = run_.room().for_any
+                   ? book(fill.heap, fill.shard,
+                          copy.replace_corrupt(lane_, fill.generation, damage, write))
+                   : DataStatus::kNoSpace;
     }
     run_.clear();
+    if (status != DataStatus::kOk) return status;
   }
   protocol::ContainerId next_container = 0;
   if (!page.finish(next_hash, next_container)) return DataStatus::kBadRequest;

@@ -108,7 +108,7 @@ void Replica::adopt(const protocol::HeapRecord& record) {
 void Replica::start_digest(const protocol::WantDigest& request) {
   const std::shared_ptr<HeapCopy> heap = holdings_.find(request.heap);
   if (!heap || request.shard >= heap->shard_count() ||
-      !jobs_.add(kCoordinators, 0, make_digest_job(lane_, heap, request.shard))) {
+      !jobs_.add(kCoordinators, 0, make_digest_job(lane_, filler_, heap, request.shard))) {
     outputs_.tell_coordinators(protocol::Digest{.heap = request.heap, .shard = request.shard});
   }
 }

@@ -28,7 +28,7 @@ struct ContainerWrite {
   Write write;
 };
 
-/// A version that a fill has pulled corrupt.
+/// A version that a fill has pulled corrupt, or that a walk has found so.
 struct Damage {
   protocol::ContainerId container = 0;
   HashRange hashes;  // Its hash, or if its key is corrupt, its cell.
@@ -127,6 +127,9 @@ class ShardCopy {
                     const Room& room);
   /// Whether it holds that version corrupt.
   bool holds_corrupt(const Damage& damage);
+  /// Replaces that version, if it is still held corrupt, with another copy's.
+  Applied replace_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
+                          const ContainerWrite& sound);
   /// Removes that version, if it is corrupt, to make way for a complete member's state.
   Applied remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
 

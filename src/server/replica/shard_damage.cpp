@@ -40,6 +40,15 @@ bool ShardCopy::holds_corrupt(const Damage& damage) {
   return find_corrupt(damage).has_value();
 }
 
+Applied ShardCopy::replace_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
+                                   const ContainerWrite& sound) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return {DataStatus::kStale};
+  Merging merging{.is_fill = true};
+  if (find_corrupt(damage)) merge(lane, sound, merging);
+  return merging.applied;
+}
+
 Applied ShardCopy::remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};

@@ -1,5 +1,6 @@
 // The jobs that walk a shard: scans and careful counts for the owner, pulls for a repair, and
 // digests.
+#include "server/replica/filler.hpp"
 #include "server/replica/jobs.hpp"
 #include "server/replica/replies.hpp"
 #include "server/replica/walk.hpp"
@@ -257,8 +258,9 @@ class KeptJob final : public Job {
 
 class DigestJob final : public Job {
  public:
-  DigestJob(Lane& lane, std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard)
+  DigestJob(Lane& lane, Filler& filler, std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard)
       : Job(heap->store().budget()),
+        filler_(filler),
         heap_(std::move(heap)),
         shard_(heap_->shard(shard)),
         start_(shard_.progress()),
@@ -272,14 +274,23 @@ class DigestJob final : public Job {
       if (object->erased()) return true;
       ++digest_.objects;
       digest_.sum += hash * (object->checksum() | (std::uint64_t{1} << 32));
-      digest_.corrupt += !stray && is_sound(hash, *object) ? 0 : 1;
+      if (!stray && is_sound(hash, *object)) return true;
+      if (++digest_.corrupt <= kMostMended) {
+        const HashRange& range = shard_.range();
+        damage_.push_back({walk_.container(),
+                           stray ? range.cell(range.cell_of(hash)) : HashRange{hash, hash},
+                           object->version()});
+      }
       return true;
     };
     if (tables != nullptr && walk_.step(*tables, add)) return std::nullopt;
 
     const ShardCopy::Progress end = shard_.progress();
-    digest_.steady = tables != nullptr && end.generation == start_.generation &&
-                     end.newest == start_.newest && end.newest <= end.saved;
+    if (tables == nullptr || end.generation != start_.generation) {
+      return protocol::encode(protocol::Digest{.heap = digest_.heap, .shard = digest_.shard});
+    }
+    filler_.mend(heap_, digest_.shard, end.generation, std::move(damage_));
+    digest_.steady = end.newest == start_.newest && end.newest <= end.saved;
     // A repaired copy never saw the tombstones that were forgotten, but has the same watermark.
     const protocol::Version newest = std::max(end.newest, end.saved);
     digest_.owner_epoch = newest.owner_epoch;
@@ -288,10 +299,14 @@ class DigestJob final : public Job {
   }
 
  private:
+  static constexpr std::uint64_t kMostMended = 4096;  // The next walk finds the rest.
+
+  Filler& filler_;
   std::shared_ptr<HeapCopy> heap_;
   ShardCopy& shard_;
   ShardCopy::Progress start_;
   ShardWalk walk_;
+  std::deque<Damage> damage_;
   protocol::Digest digest_;
 };
 
@@ -327,9 +342,9 @@ std::unique_ptr<Job> make_count_job(Lane& lane, std::uint64_t id, Owner owner,
   return std::make_unique<CountJob>(lane, id, std::move(owner), request, pulled);
 }
 
-std::unique_ptr<Job> make_digest_job(Lane& lane, std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_digest_job(Lane& lane, Filler& filler, std::shared_ptr<HeapCopy> heap,
                                      protocol::ShardIndex shard) {
-  return std::make_unique<DigestJob>(lane, std::move(heap), shard);
+  return std::make_unique<DigestJob>(lane, filler, std::move(heap), shard);
 }
 
 }  // namespace farheap::server

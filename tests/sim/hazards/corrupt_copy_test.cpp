@@ -1,0 +1,65 @@
+// One corrupt copy costs nothing beside a stop, a pause or an owner's crash.
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class CorruptCopy : public Hazard {
+ protected:
+  void corrupt(std::size_t server, Key key) {
+    ASSERT_TRUE(sim.servers[server]->corrupt(sim.record().heap, key));
+  }
+  void restart_gently(std::size_t server) {
+    bool stopped = false;
+    sim.stop_server(server, [&] { stopped = true; });
+    ASSERT_TRUE(eventually([&] { return stopped; }));
+    sim.start_server(server);
+    world.run_for(1s);
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  }
+};
+
+TEST_F(CorruptCopy, IsMendedBeforeItsTwinStopsInAPoolOfTwo) {
+  start({.servers = 2});
+  for (Key key = 0; key < kKeys; ++key) corrupt(0, key);
+  restart_gently(1);
+  read_all();
+}
+
+TEST_F(CorruptCopy, OnBothServersHoldsNoStopUpAndCostsNoOtherKey) {
+  start({.servers = 2, .shards = 1});
+  for (const Key key : {0, 1}) corrupt(0, key);
+  for (const Key key : {0, 2}) corrupt(1, key);
+  restart_gently(1);
+  put(0);
+  read_all();
+}
+
+TEST_F(CorruptCopy, IsNoLossWhileTheSoundOneIsPausedAndOusted) {
+  start({.shards = 1});
+  const std::size_t sound = holder(0, 1);
+  corrupt(holder(0, 0), 0);
+  sim.servers[sound]->pause();
+  const Ticket read = owner->read_by_stream(0);
+  ASSERT_TRUE(eventually([&] { return !shard(0).ousted.empty(); }));
+  world.run_for(300ms);
+  sim.servers[sound]->resume();
+  EXPECT_EQ(await(read), Outcome::kOk);
+}
+
+TEST_F(CorruptCopy, OfAnUnsavedWriteIsLevelledFromTheOtherCopy) {
+  start({.shards = 1});
+  const std::size_t ahead = holder(0, 0);
+  const std::size_t behind = holder(0, 1);
+  sim.network.block(owner->address(), server_address(behind));
+  ASSERT_EQ(await(owner->write({{0, 100}, {kKeys, 100}}), 10ms), Outcome::kPending);
+  crash_owner();
+  for (const Key key : {Key{0}, kKeys}) corrupt(ahead, key);
+  reopen();
+  world.run_for(1s);
+  for (const Key key : {Key{0}, kKeys}) EXPECT_TRUE(stored(ahead, key) == stored(behind, key));
+  read_all();
+}
+
+}  // namespace
+}  // namespace farheap::sim
