@@ -21,7 +21,7 @@ class Queue : public detail::Indexed<T> {
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<T>
   {
-    Queue(space).clear();
+    Queue(space).drop_each();
   }
   static std::string type_tag() { return "Queue<" + farheap::type_tag<T>() + ">"; }
 

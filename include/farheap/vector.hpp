@@ -7,11 +7,13 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <memory>
+#include <deque>
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <utility>
+#include <vector>
 
 #include "farheap/detail/indexed.hpp"
 
@@ -27,30 +29,37 @@ class Vector : public detail::Indexed<T> {
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<T>
   {
-    Vector(space).clear();
+    Vector(space).drop_each();
   }
   static std::string type_tag() { return "Vector<" + farheap::type_tag<T>() + ">"; }
 
-  /// If it throws while growing, some of the new elements may have been added.
+  /// If it throws, the vector is as it was.
   void resize(std::uint64_t size, const T& value = T{}) {
     this->truncate(size);
-    if constexpr (detail::Packed<T>) {
-      std::uint64_t at = std::min(size, this->size());
-      detail::ElementBuffer<T> buffer(std::min(size - at, kChunkElements));
-      const std::span<T> fill = buffer.first(std::min(size - at, kChunkElements));
-      std::uninitialized_fill(fill.begin(), fill.end(), value);
-      while (at < size) {
-        const std::uint64_t count = std::min(detail::kPackingOf<T>.rest_of_chunk(at), size - at);
-        this->append(fill.first(count));
-        at += count;
+    detail::OwningChange<T> claims(this->space());
+    std::string run;
+    std::string scratch;
+    this->sequence().grow(size, [&](std::uint64_t count) -> std::string_view {
+      if constexpr (detail::HoldsClaims<T>) {
+        for (run.clear(); count != 0; --count) {
+          T stored = detail::copy_of<T>(value);
+          claims.adopt(stored);
+          run.append(Stored<T>::bytes(stored, scratch));
+        }
+        return run;
+      } else {
+        const std::string_view element = Stored<T>::bytes(value, scratch);
+        if (count == 1) return element;
+        while (run.size() < count * element.size()) run.append(element);
+        return {run.data(), count * element.size()};
       }
-    } else {
-      for (std::uint64_t at = this->size(); at < size; ++at) this->push_back(value);
-    }
+    });
+    claims.commit();
   }
 
-  /// These copy a run of existing elements out or in, a chunk at a time. A run that does not fit
-  /// writes nothing, and other threads' pops of it wait for a write.
+  /// These copy a run of existing elements out or in. Other threads may see it a chunk at a time.
+  /// A write that throws has written nothing, and other threads' pops of the run wait for it. One
+  /// of more chunks than the budget can hold at once follows the rules of `rearrange`.
   void read(std::uint64_t first, std::span<T> values, Access access = Access::kNormal) const
     requires detail::Packed<T>
   {
@@ -61,16 +70,10 @@ class Vector : public detail::Indexed<T> {
     requires detail::Packed<T>
   {
     if constexpr (detail::HoldsClaims<T>) {
-      if (!values.empty() && !this->sequence().is_rearranged_by_caller()) {
-        const auto overwrite = [&](std::span<T> run) {
-          std::ranges::copy(values.first(run.size()), run.begin());
-          values = values.subspan(run.size());
-        };
-        const ItemRange range{first, first + values.size()};
-        return this->sequence().keep_during(range, [&] { update_each(range, overwrite, access); });
-      }
+      if (!this->sequence().is_rearranged_by_caller()) return write_owners(first, values, access);
     }
-    this->sequence().write_run(first, detail::as_chars(values), access);
+    this->sequence().write_run(
+        first, detail::as_chars(values), access, [](std::string_view) {}, [] {});
   }
 
   /// For tight loops: calls `visit(std::span<const T>)` on each chunk's part of a range, in order.
@@ -114,6 +117,20 @@ class Vector : public detail::Indexed<T> {
   std::uint64_t settled_size() const { return this->sequence().settle(); }
 
  private:
+  // Each chunk is a value of its own, so that a claim which moves between two is marked.
+  void write_owners(std::uint64_t first, std::span<const T> values, Access access) {
+    std::vector<T> stored(values.begin(), values.end());
+    std::deque<std::pair<detail::OwningChange<std::span<T>>, std::span<T>>> parts;
+    std::span<T> rest = stored;
+    const auto replaced = [&](std::string_view old) {
+      parts.emplace_back(this->space(), rest.first(old.size() / sizeof(T))).first.replaces(old);
+      rest = rest.subspan(old.size() / sizeof(T));
+    };
+    this->sequence().write_run(first, detail::as_chars<T>(stored), access, replaced, [&] {
+      for (auto& [claims, part] : parts) claims.adopt(part);
+    });
+    for (auto& [claims, part] : parts) claims.commit();
+  }
   template <class Change>
   void update_each(ItemRange range, Change& change, Access access) {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);

@@ -100,7 +100,13 @@ void ChunkLedger::trim(ItemRange positions) {
 
 void ChunkLedger::write_header(ItemRange header, ItemRange positions) {
   if (header != published_) space_.put(kHeaderKey, bytes_of(header));
-  free_all_but(chunks_of(positions), chunks_of(std::exchange(published_, header)));
+  const ItemRange covered = chunks_of(std::exchange(published_, header));
+  free_all_but(chunks_of(positions), covered);
+  // A chunk that is kept outside the new header must later wait for it too.
+  const ItemRange kept = overlap(held_, covered);
+  if (kept.empty()) return;
+  erased_below_ = erased_below_ || kept.begin < chunks_of(header).begin;
+  erased_above_ = erased_above_ || kept.end > chunks_of(header).end;
 }
 
 void ChunkLedger::save_first(ItemRange positions) const {

@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "base/pause_point.hpp"
+
 namespace farheap::detail {
 
 void erase_owner(WritePin& pin, std::string_view value, ListClaims list) {
@@ -24,6 +26,7 @@ void erase_each_owner(const ObjectSpace& space, ListClaims list) {
       WritePin pin = space.write(key, Access::kOnce);
       if (pin.exists()) erase_owner(pin, pin.view(), list);
     }
+    pause_point("owners.cleared_batch");
   }
 }
 

@@ -48,20 +48,28 @@ void swap_prepared(PinPair& pins, HeadroomPair& rooms) {
 }  // namespace
 
 void pin_together(std::span<const NumberedObject> objects, std::span<WritePin> pins) {
+  try_pin_together(objects, pins, /*may_fetch=*/true);
+}
+
+bool try_pin_together(std::span<const NumberedObject> objects, std::span<WritePin> pins,
+                      bool may_fetch) {
   const auto is_wanted = [&](std::size_t i) {
     return objects[i].space != nullptr && (i == 0 || objects[i] != objects[i - 1]);
   };
   for (std::size_t awaited = 0, tries = 0; awaited != objects.size(); ++tries) {
     for (WritePin& pin : pins) pin.reset();
-    if (is_wanted(awaited)) {
-      pins[awaited] = objects[awaited].space->write(bytes_of(objects[awaited].number));
+    const bool is_late = tries >= kTriesBeforeFetchingUnderPins;
+    if (const auto& [space, number] = objects[awaited]; is_wanted(awaited)) {
+      if (is_late && !may_fetch && !space->is_local(bytes_of(number))) return false;
+      pins[awaited] = space->write(bytes_of(number));
     }
     for (awaited = 0; awaited != objects.size(); ++awaited) {
       if (!is_wanted(awaited) || pins[awaited].is_held()) continue;
-      pins[awaited] = try_pin_another(objects[awaited], tries >= kTriesBeforeFetchingUnderPins);
+      pins[awaited] = try_pin_another(objects[awaited], is_late && may_fetch);
       if (!pins[awaited].is_held()) break;
     }
   }
+  return true;
 }
 
 bool try_swap_values(const std::array<NumberedObject, 2>& objects, std::size_t kept_bytes,

@@ -25,6 +25,9 @@ struct NumberedObject {
 /// Nor does it while it fetches, or their readers would wait for the pool, unless the objects are
 /// so large that they keep pushing each other out.
 void pin_together(std::span<const NumberedObject> objects, std::span<WritePin> pins);
+/// The same, but unless it `may_fetch` under pins, it gives up where it would have to.
+bool try_pin_together(std::span<const NumberedObject> objects, std::span<WritePin> pins,
+                      bool may_fetch);
 
 /// Exchanges two objects' bytes after the first `kept_bytes`, or changes nothing. Once both are
 /// pinned it asks `accepts`, and returns false if that does. `moving` then gets each value.

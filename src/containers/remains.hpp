@@ -28,6 +28,8 @@ class Remains {
 
  private:
   virtual bool is_empty() const = 0;
+  /// Whether `free_next` frees so little that several calls should share their round trips.
+  virtual bool is_batched() const { return true; }
   /// If it throws, it can be called again.
   virtual void free_next() = 0;
   /// Gives up on what `free_next` has failed at.

@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
@@ -169,11 +170,24 @@ void ChunkedSequence::keep_during(ItemRange positions, FunctionRef<void()> write
   write();
 }
 
-void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, Access access) {
-  require_outside_group();
-  if (elements.empty()) return;
+bool ChunkedSequence::try_write_in_one_step(std::uint64_t first, std::string_view elements,
+                                            Access access, Take replaced,
+                                            FunctionRef<void()> before_writing) {
+  const std::uint64_t count = packing_.count(elements.size());
+  if (count > packing_.rest_of_chunk(first)) return false;
+  WritableRun run(*this, first, count, look_ahead(own_prefetcher(), first, access));
+  if (run.view().size() != elements.size()) return false;
+  replaced(run.view());
+  before_writing();
+  elements.copy(run.data(), elements.size());
+  invalidate({first, first + count});
+  return true;
+}
+
+void ChunkedSequence::write_in_turn(std::uint64_t first, std::string_view elements, Access access) {
   keep_during({first, first + packing_.count(elements.size())}, [&] {
     while (!elements.empty()) {
+      pause_point("sequence.writing");
       WritableRun run(*this, first, packing_.count(elements.size()),
                       look_ahead(own_prefetcher(), first, access));
       const std::uint64_t count = packing_.count(run.view().size());

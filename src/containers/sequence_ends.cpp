@@ -17,17 +17,11 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
 namespace {
-
-// Dead chunks wait for the next flush until they reach either of these. That keeps a stack that
-// swings across a boundary, and a short queue, from writing to the pool at every step.
-constexpr std::uint64_t kMaxDeadBytes = std::uint64_t{1} << 20;
-constexpr std::uint64_t kMaxDeadChunks = 1000;
 
 std::string_view empty_chunk(Packing packing) {
   static constinit std::array<char, kMaxChunkBytes> zeros{};
@@ -121,7 +115,7 @@ void ChunkedSequence::note_removal() {
 
 void ChunkedSequence::publish_snapshot() {
   prepare_to_free();
-  ledger_->publish(intact_since_snapshot_, {begin(), end()});
+  ledger_->publish(intact_since_snapshot_, {begin(), std::max(end(), kept_end_.load())});
   intact_ = ledger_->published();
 }
 
@@ -141,7 +135,7 @@ std::unique_lock<Mutex> ChunkedSequence::lock_after_rearranging() {
   // Only a rearrangement leases this position.
   constexpr ItemRange kPastEveryElement{UINT64_MAX - 1, UINT64_MAX};
   for (;; wait_to_write(kPastEveryElement)) {
-    std::unique_lock lock = lock_for_undo();
+    std::unique_lock lock = lock_after_resizing();
     if (!must_wait_to_write(kPastEveryElement)) return lock;
   }
 }
@@ -279,11 +273,11 @@ void ChunkedSequence::push_front(std::string_view element) {
   }
 }
 
-bool ChunkedSequence::pop(End side, Take take, std::uint64_t keep) {
+bool ChunkedSequence::pop(End side, Take take) {
   require_outside_group();
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
     const auto lock = lock_to_move_ends();
-    if (end() - begin() <= keep) return false;
+    if (begin() == end()) return false;
     trim_if_much_is_dead();
     const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
     const bool is_staged = position >= stored_end();
@@ -306,29 +300,6 @@ bool ChunkedSequence::pop(End side, Take take, std::uint64_t keep) {
                       take_and_remove);
     }
     if (removed) return true;
-  }
-}
-
-// A write that holds one of the elements meanwhile counts as having come first.
-void ChunkedSequence::truncate(std::uint64_t size) {
-  require_outside_group();
-  for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
-    const auto lock = lock_to_move_ends();
-    if (size >= end() - begin()) return;
-    {
-      const auto stage = lock_stage();
-      if (!removal.may_take({begin() + size, end()})) continue;
-      cut_back(begin() + size);
-    }
-    // The sizes of these elements are unknown, so they might be worth freeing at once.
-    if (!packing_.packed()) popped_bytes_ = kMaxDeadBytes;
-    try {
-      const runtime::ErrorsUnheard by_the_caller;
-      trim_if_much_is_dead();
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-      // The elements are gone, and the next flush frees their chunks.
-    }
-    return;
   }
 }
 

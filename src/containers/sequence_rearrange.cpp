@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <exception>
+#include <utility>
 
 #include "containers/chunk_ledger.hpp"
 #include "containers/deadlines.hpp"
@@ -20,7 +21,8 @@ bool ChunkedSequence::is_rearranged_by_caller() const {
   return rearranger_ == &runtime::Scheduler::pins();
 }
 
-void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
+void ChunkedSequence::rearrange(std::optional<ItemRange> part,
+                                FunctionRef<void(UndoCopy&)> change) {
   if (is_rearranged_by_caller()) {
     throw UsageError(
         "sort() and rearrange() cannot be called inside another on the same container");
@@ -42,11 +44,12 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
   }
   ItemRange positions;
   {
-    const auto lock = lock_after_flush();
+    const auto lock = lock_after_resizing();
     // These send pushes and pops the slow way, where they find the lease.
     stage_limit_ = 0;
     note_writer();
     positions = {begin(), end()};
+    if (part && (part->begin < positions.begin || part->end > positions.end)) throw_removed();
     if (positions.empty()) return;
     drain();
     // Under an older header, an element could move to a position that a restart does not see.
@@ -57,14 +60,18 @@ void ChunkedSequence::rearrange(FunctionRef<void(UndoCopy&)> change) {
       ledger_->wait_for_header();
     }
   }
+  if (part) {  // A copy has all the elements of each of its chunks.
+    const std::uint64_t last = part->end - 1;
+    positions = {std::max(positions.begin, packing_.chunk_of(part->begin) << packing_.chunk_shift),
+                 std::min(positions.end, last + packing_.rest_of_chunk(last))};
+  }
   undo_ = std::make_unique<UndoCopy>(*this, positions);
-  std::exception_ptr error;  // A task must not yield while an exception is in flight.
   try {
     change(*undo_);
   } catch (...) {
-    error = std::current_exception();
+    rearranging_error_ = std::current_exception();  // A task must not yield while one is in flight.
   }
-  if (error) {
+  if (const std::exception_ptr error = std::exchange(rearranging_error_, nullptr)) {
     finish_undo();
     std::rethrow_exception(error);
   }

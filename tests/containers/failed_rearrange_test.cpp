@@ -1,4 +1,6 @@
 // A rearrangement that throws has changed nothing, now or after a restart.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "base/pause_point.hpp"
@@ -37,6 +39,13 @@ class FailedRearrangeTest : public SmallHeapTest {
 TEST_F(FailedRearrangeTest, ItIsUndoneIfItsLastStepFails) {
   reverse_and_fail_at("undo.erasing");
   EXPECT_TRUE(is_as_it_was(open()));
+}
+
+// Expected to fail: journal/bugs/failed-rearrange-shows-after-crash.md.
+TEST_F(FailedRearrangeTest, KnownBugItIsUndoneIfOnlyItsLastAcknowledgementIsLost) {
+  reverse_and_fail_at("undo.erasing");
+  open().space().count();  // The pool gets the last step.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_successor_sees_it_as_it_was()), "as_it_was");
 }
 
 TEST_F(FailedRearrangeTest, AFlushMakesSureOfTheUndo) {

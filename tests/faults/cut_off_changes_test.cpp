@@ -1,4 +1,8 @@
 // A call on many elements whose pool fails it does all of its work, or throws and does none.
+#include <gtest/gtest-spi.h>
+
+#include "base/pause_point.hpp"
+#include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "farheap/vector.hpp"
@@ -49,6 +53,55 @@ TEST_F(CutOffChange, AListIsClearedWholeAndFreedLater) {
   EXPECT_THROW(list.erase(last), NotFound);
   expect_all_freed();
   EXPECT_EQ(list.space().count(), 2U);
+}
+
+TEST_F(CutOffChange, AVectorOfOwnersIsClearedWholeAndFreedLater) {
+  auto vector = filled<Vector<Field>>(Vector<Field>::kChunkElements + 10);
+  vector[0].evict();
+  cut_off();
+  vector.clear();
+  EXPECT_EQ(vector.size(), 0U);
+  stage().heal();
+  insist([&] { vector.push_back(Field()); });
+  expect_all_freed();
+  EXPECT_EQ(vector.size(), 1U);
+}
+
+TEST_F(CutOffChange, AVectorThatCannotGrowKeepsItsSize) {
+  auto numbers = heap().root<Vector<int>>("numbers");
+  numbers.resize(3, 1);
+  cut_off();
+  EXPECT_THROW(numbers.resize(16 * kMiB, 2), Unavailable);
+  EXPECT_EQ(numbers.size(), 3U);
+  heal();
+  EXPECT_EQ(numbers.space().count(), 2U);
+}
+
+TEST_F(CutOffChange, AWriteThatCannotFetchItsLastChunkChangesNoOther) {
+  constexpr std::size_t kSize = 3 * Vector<int>::kChunkElements;
+  auto numbers = heap().root<Vector<int>>("numbers");
+  numbers.resize(kSize, 1);
+  numbers[kSize - 1].evict();
+  cut_off();
+  EXPECT_THROW(numbers.write(0, std::vector(kSize, 2)), Unavailable);
+  heal();
+  EXPECT_EQ(std::ranges::count(numbers.scan(), 1), kSize);
+}
+
+// Expected to fail: journal/bugs/outage-leaves-owning-map-part-cleared.md.
+TEST_F(CutOffChange, KnownBugAMapOfOwnersIsClearedWholeOrNotAtAll) {
+  constexpr int kEntries = 1000;
+  auto map = heap().root<HashMap<int, Field>>("map");
+  for (int key = 0; key < kEntries; ++key) map.put(key, Field());
+  for (int key = 0; key < kEntries; ++key) map.ref(key).evict();
+  {
+    const PauseAction outage("owners.cleared_batch", [&] {
+      for (const std::size_t index : {0, 1}) stage().pause(server(index));
+    });
+    EXPECT_THROW(map.clear(), Unavailable);
+  }
+  heal();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map.size(), kEntries), "map.size()");
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 // - A pop is a write of its element: it holds it until the end has moved, and honours leases.
 // - A call that changes elements in several steps has a lease (src/containers/range_leases.hpp).
 //   That of a rearrangement covers every position, so pushes wait for it too.
+// - A resize that is at work beyond the end sets `kept_end_`. Pushes, pops and rearrangements wait.
 #pragma once
 
 #include <algorithm>
@@ -23,11 +24,15 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <exception>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
+#include "farheap/detail/claims.hpp"
 #include "farheap/detail/line_cache.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
@@ -76,6 +81,11 @@ struct Packing {
   }
   constexpr std::size_t chunk_offset(std::uint64_t position) const {
     return (position & (chunk_elements() - 1)) * element_bytes;
+  }
+  /// The bytes of `count` elements in their chunk.
+  constexpr std::string_view part_of(std::string_view chunk, std::uint64_t position,
+                                     std::uint64_t count) const {
+    return packed() ? chunk.substr(chunk_offset(position), count * element_bytes) : chunk;
   }
   constexpr bool is_edge_of_line(std::size_t offset) const {
     return offset == 0 || offset + element_bytes == line_bytes();
@@ -167,7 +177,7 @@ class ChunkedSequence final : public SharedState {
     require_outside_group();
     require_open();
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock || begin() == end()) return false;
+    if (!lock || begin() == end() || kept_end_.load(std::memory_order_relaxed) != 0) return false;
     const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
     if (position % kPacking.chunk_elements() == 0) return false;
     // It takes no pin, so it is only for a sequence whose elements nobody writes.
@@ -223,7 +233,10 @@ class ChunkedSequence final : public SharedState {
   void keep_during(ItemRange positions, FunctionRef<void()> write);
   /// For packed elements only. Each is atomic for a chunk at a time.
   void read_run(std::uint64_t first, std::span<char> elements, Access access);
-  void write_run(std::uint64_t first, std::string_view elements, Access access);
+  /// It writes all or none. `replaced` gets each chunk's part of the old elements, and
+  /// `before_writing` may then change the new ones. A rearranging caller cannot count on them.
+  void write_run(std::uint64_t first, std::string_view elements, Access access, Take replaced,
+                 FunctionRef<void()> before_writing);
   /// Reads at least one element and at most the rest of its chunk, and returns how many.
   std::uint64_t read_some(std::uint64_t first, std::span<char> elements, Access access);
   /// The same, and then writes back those that `change(count)` has changed. `originals` is scratch
@@ -236,13 +249,18 @@ class ChunkedSequence final : public SharedState {
   /// If one of these throws, the sequence is as it was. `append` takes any number of packed ones.
   void append(std::string_view elements);
   void push_front(std::string_view element);
-  /// Returns false if there are no more than `keep` elements.
-  bool pop(End side, Take take, std::uint64_t keep = 0);
+  /// Returns false if there are no elements.
+  bool pop(End side, Take take);
   /// Keeps the first `size` elements.
   void truncate(std::uint64_t size);
+  /// The same for elements with claims, which `list` finds in a chunk's part. The background may
+  /// finish ending them, and keeps `handle` meanwhile.
+  void truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list);
+  /// Adds elements until there are `size`. `next(count)` gives that many, at most a chunk's.
+  void grow(std::uint64_t size, FunctionRef<std::string_view(std::uint64_t)> next);
 
   /// Runs `change`, which fills the copy and arms it before it writes an element.
-  void rearrange(FunctionRef<void(UndoCopy&)> change);
+  void rearrange(FunctionRef<void(UndoCopy&)> change) { rearrange(std::nullopt, change); }
   bool is_rearranged_by_caller() const;
 
   /// Moves the stage into its chunk, and returns the end of what chunks now hold.
@@ -257,6 +275,10 @@ class ChunkedSequence final : public SharedState {
  private:
   friend class UndoCopy;
 
+  // Dead chunks wait for the next flush until they reach either of these. That keeps a stack that
+  // swings across a boundary, and a short queue, from writing to the pool at every step.
+  static constexpr std::uint64_t kMaxDeadBytes = std::uint64_t{1} << 20;
+  static constexpr std::uint64_t kMaxDeadChunks = 1000;
   static constexpr std::size_t kVersions = 256;
   static constexpr std::size_t kCacheLineBytes = 64;
 
@@ -350,6 +372,13 @@ class ChunkedSequence final : public SharedState {
   void store_one(WritableRun& run, std::uint64_t position, std::string_view element);
   void note_written(std::uint64_t position, std::string_view element);
   void invalidate(ItemRange positions);
+  /// False unless the elements lie together.
+  bool try_write_in_one_step(std::uint64_t first, std::string_view elements, Access access,
+                             Take replaced, FunctionRef<void()> before_writing);
+  void write_in_turn(std::uint64_t first, std::string_view elements, Access access);
+  /// Empty if the chunks cannot all be resident at once.
+  std::vector<WritePin> try_pin_run(ItemRange positions, Access access);
+  void write_or_fail_rearrangement(std::uint64_t first, std::string_view elements, Access access);
   void prepare_to_swap(std::uint64_t position);
   static bool try_swap_packed(const std::array<Element, 2>& pair, Take moving);
   static bool try_swap_unpacked(const std::array<Element, 2>& pair, Take moving);
@@ -357,7 +386,9 @@ class ChunkedSequence final : public SharedState {
   std::unique_lock<Mutex> lock_after_flush();
   /// The same, but it does not first finish an undo.
   std::unique_lock<Mutex> lock_for_undo();
-  /// The same as the first, once no other caller is rearranging the sequence.
+  /// The same, once no resize is at work.
+  std::unique_lock<Mutex> lock_after_resizing();
+  /// The same as the first, once no other caller is resizing or rearranging the sequence.
   std::unique_lock<Mutex> lock_after_rearranging();
   /// The same, but it refuses a caller who is rearranging it.
   std::unique_lock<Mutex> lock_to_move_ends();
@@ -380,6 +411,14 @@ class ChunkedSequence final : public SharedState {
   void prepare_to_free();
   void trim_if_much_is_dead();
 
+  class CutElements;
+  std::uint64_t place_beyond_end(std::uint64_t position, std::string_view elements);
+  /// False if nothing is to go. `before` gets the first position that is, under both locks.
+  bool try_cut(std::uint64_t size, FunctionRef<void(std::uint64_t)> before);
+  void trim_after_resizing();
+
+  /// The copy covers only the chunks of `part`, if that is given.
+  void rearrange(std::optional<ItemRange> part, FunctionRef<void(UndoCopy&)> change);
   std::unique_lock<Mutex> lock_if_undo_pending();
   void resume_undo();
   void secure_undo();
@@ -413,6 +452,8 @@ class ChunkedSequence final : public SharedState {
   std::atomic<std::uint64_t> front_moves_{0};
   std::atomic<std::uint64_t> begin_{0};
   std::atomic<std::uint64_t> end_{0};
+  /// Zero, or the end of the positions whose chunks a resize needs. It is set under the main lock.
+  std::atomic<std::uint64_t> kept_end_{0};
   std::atomic<bool> flush_waits_{false};
   /// Since the last snapshot.
   bool has_noted_removal_ = false;
@@ -429,10 +470,11 @@ class ChunkedSequence final : public SharedState {
   ItemRange reported_lost_;
   /// Since the last snapshot.
   std::atomic<bool> stage_was_written_{false};
-  /// Taken before the main lock. It guards `undo_`.
+  /// Taken before the main lock. It guards `undo_` and `rearranging_error_`.
   Mutex rearranging_mutex_;
   std::atomic<const void*> rearranger_{nullptr};
   std::unique_ptr<UndoCopy> undo_;
+  std::exception_ptr rearranging_error_;
   /// Pops from all threads make one stream.
   Prefetcher pop_prefetcher_;
   std::array<char, kMaxPackedBytes> stage_{};

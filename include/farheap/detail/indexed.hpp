@@ -109,6 +109,7 @@ class Indexed {
   void append(std::initializer_list<T> values) { append(std::span(values)); }
   /// Removes the last element and returns it, or returns nothing if there is none.
   Taken<T> pop_back() { return pop(End::kBack); }
+  /// Removes every element at one instant, or throws and removes none.
   void clear() { truncate(0); }
 
   /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
@@ -147,16 +148,19 @@ class Indexed {
   ChunkedSequence& sequence() const { return *sequence_; }
   void truncate(size_type new_size) {
     if constexpr (HoldsClaims<T>) {
-      const auto remove_last = [&](auto take) {
-        return sequence_->pop(End::kBack, take, new_size);
-      };
-      while (size() > new_size) {
-        const ValueChange frees_come_together;
-        for (size_type i = 0; i < kDropsPerBatch && drop<T>(space_, remove_last);) ++i;
-      }
+      using Part = std::conditional_t<Packed<T>, std::span<T>, T>;
+      sequence_->truncate(new_size, space_, &list_claims<Part>);
     } else {
       sequence_->truncate(new_size);
     }
+  }
+  /// For a container that is about to go, so nothing may be left to the background.
+  void drop_each() {
+    const auto remove_last = [&](auto take) { return sequence_->pop(End::kBack, take); };
+    do {
+      const ValueChange frees_come_together;
+      for (size_type i = 0; i < kDropsPerBatch && drop<T>(space_, remove_last);) ++i;
+    } while (!empty());
   }
   T nth(End side, size_type index) const {
     return SequencePlace<T>::find(*sequence_, {side, index});
