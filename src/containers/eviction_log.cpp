@@ -10,6 +10,7 @@
 #include "containers/deadlines.hpp"
 #include "farheap/codec.hpp"
 #include "runtime/heap/lost_keys.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -100,14 +101,13 @@ void EvictionLog::make_room() {
   if (!needs_room()) return;
   while (should_avoid(summary_.end_segment)) skipped_.insert(summary_.end_segment++);
   const std::string segment = take_back();
-  try {
-    space_.put(segment_key(summary_.end_segment), segment, Access::kOnce);
-  } catch (...) {
+  runtime::CallCleanup put_back([&] {
     const std::lock_guard back(back_lock_);
     back_.insert(0, segment);
     back_is_long_.store(true, std::memory_order_relaxed);
-    throw;
-  }
+  });
+  space_.put(segment_key(summary_.end_segment), segment, Access::kOnce);
+  put_back.cancel();
   ++summary_.end_segment;
 }
 

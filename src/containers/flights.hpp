@@ -11,8 +11,10 @@
 #include <string>
 #include <string_view>
 
+#include "farheap/errors.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/task.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 
@@ -60,11 +62,20 @@ class Flights {
   };
 
   void lead(std::string_view key, Flight& flight, Compute compute) {
+    const auto give_up = [&] {
+      flight.error = std::make_exception_ptr(
+          Unavailable("the call that was computing this key was abandoned by exit()"));
+      land(key, flight);
+    };
     try {
+      const runtime::OnAbandon on_exit(give_up);
       flight.value = compute(flight.superseded);
     } catch (...) {
       flight.error = std::current_exception();
     }
+    land(key, flight);
+  }
+  void land(std::string_view key, Flight& flight) {
     const std::lock_guard lock(mutex_);
     if (!flight.superseded) flights_.erase(key);
     count_ = flights_.size();

@@ -1,7 +1,5 @@
 #include "containers/pending_puts.hpp"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <mutex>
 #include <utility>
@@ -134,7 +132,7 @@ void PendingPuts::apply_first() {
   try {
     runtime::Headroom headroom(space_, first.put.key, sizeof(EntryHeader) + first.put.value.size());
     headroom.add_credit(first.credit_bytes);
-    const absl::Cleanup keep_the_rest = [&] { first.credit_bytes = headroom.take_credit(); };
+    runtime::CallCleanup keep_the_rest([&] { first.credit_bytes = headroom.take_credit(); });
     apply_(first.put.key, headroom);
   } catch (const DataLost&) {
     space_.heap().note_lost_write();  // Whoever is applying it did not make this put.

@@ -26,7 +26,7 @@ bool excludes(RangeLeases::Kind kind, RangeLeases::Intent intent) {
 }  // namespace
 
 RangeLeases::Lease::Lease(RangeLeases& leases, ItemRange positions, Kind kind)
-    : end_{leases, this} {
+    : end_(End{leases, this}) {
   const void* const holder = this_caller();
   const std::lock_guard lock(leases.lock_);
   leases.held_.push_back({this, ++leases.last_serial_, holder, positions, kind});

@@ -38,9 +38,6 @@ class RangeLeases {
   class Lease {
    public:
     Lease(RangeLeases& leases, ItemRange positions, Kind kind);
-    Lease(const Lease&) = delete;
-    Lease& operator=(const Lease&) = delete;
-    ~Lease() { end_(); }
 
    private:
     struct End {
@@ -49,8 +46,7 @@ class RangeLeases {
       const Lease* lease;
     };
 
-    const End end_;
-    const runtime::OnAbandon on_exit_{end_};
+    runtime::CallCleanup<End> end_;
   };
 
   /// One call's attempts to remove elements.

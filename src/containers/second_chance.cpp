@@ -284,16 +284,16 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
       drop_until_room_for(growth);
       continue;
     }
-    absl::Cleanup unclaim = [&] { used_bytes_ -= growth; };
+    runtime::CallCleanup unclaim([&] { used_bytes_ -= growth; });
     if (try_fill(key, entry, headroom, store)) {
-      std::move(unclaim).Cancel();
+      unclaim.cancel();
       if (old_charge > charge) used_bytes_ -= old_charge - charge;
       if (EntryHeader::of(entry.view()).expires_ms == EntryHeader::kCleared)
         return drop(key, entry);
       relisting_.note_added(growth);
       return recount_.note_added(growth);
     }
-    std::move(unclaim).Invoke();
+    unclaim();
     entry.reset();
     headroom.wait();
   }

@@ -6,6 +6,7 @@
 #include "containers/bytes_of.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/detail/claims.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::containers {
 
@@ -49,7 +50,7 @@ bool SpilledTickets::Page::try_take(std::uint64_t ticket) {
 }
 
 ObjectSpace SpilledTickets::pages() {
-  const std::lock_guard lock(mutex_);
+  const auto lock = runtime::AbandonedCalls::lock(mutex_);
   if (!pages_) pages_ = objects_.make_temporary();
   return unwrap(*pages_).unowned_handle();
 }

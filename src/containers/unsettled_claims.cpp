@@ -1,6 +1,5 @@
 #include "containers/unsettled_claims.hpp"
-
-#include <absl/cleanup/cleanup.h>
+#include "runtime/tasks/abandoned_calls.hpp"
 
 #include <algorithm>
 #include <mutex>
@@ -86,7 +85,7 @@ void UnsettledClaims::absorb_or_free(const detail::Claim& claim, FunctionRef<voi
     if (!absorbed) ++entry.frees;
   });
   if (absorbed) return;
-  const absl::Cleanup end = [&] { update(object, [](Object& entry) { --entry.frees; }); };
+  runtime::CallCleanup end([&] { update(object, [](Object& entry) { --entry.frees; }); });
   free();
 }
 

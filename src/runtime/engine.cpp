@@ -1,6 +1,5 @@
 #include "runtime/engine.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/patience.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
 #include "runtime/tasks/stack_room.hpp"
 
@@ -222,7 +222,7 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
   }
   const auto demand = static_cast<std::int64_t>(large ? block_bytes : 0);
   store_.log.add_demand(demand);
-  const absl::Cleanup withdraw = [&] { store_.log.add_demand(-demand); };
+  CallCleanup withdraw([&] { store_.log.add_demand(-demand); });
 
   const Instant start = Clock::now();
   Patience with_pool(timeout, start);

@@ -182,6 +182,33 @@ const VictimRole kBesideTasks("beside-tasks", [](Progress&, std::uint64_t has_ha
   exit_with();
 });
 
+Batch thousand_rows() {
+  Batch rows(Schema{{"number", ColumnType::kInt64}});
+  for (std::int64_t number = 0; number < 1000; ++number) rows.push_back({number});
+  return rows;
+}
+
+// The handler repeats each call, and leaves -1 in key 0 if all of them answer rightly.
+const VictimRole kRepeatingCalls("repeating-calls", [](Progress&, std::uint64_t) {
+  static StaticApp app;
+  static auto cache = app.heap.root<Cache<int, int>>("cache", 1 << 20);
+  static auto frame = app.heap.root<DataFrame>("frame");
+  static const Batch rows = thousand_rows();
+  TaskGroup tasks;
+  tasks.spawn([] { app.numbers.size(); });
+  tasks.spawn([] { cache.get_or_compute(1, [] { return sleep_for(1h), 1; }); });
+  tasks.spawn([] { frame.append(rows); });
+  std::atexit([] {  // NOLINT(cert-err33-c)
+    const std::uint64_t rows_before = frame.size();
+    frame.append(rows);
+    if (app.numbers.size() == kPutsBeforeHandler && frame.size() == rows_before + rows.size() &&
+        cache.get_or_compute(1, [] { return 2; }) == 2) {
+      app.numbers.put(0, -1);
+    }
+  });
+  exit_with();
+});
+
 const VictimRole kBesideStuckThread("beside-stuck-thread", [](Progress&, std::uint64_t) {
   Heap heap = Heap::open("exit", {.timeout = 2s});
   static std::atomic<bool> is_stuck{false};
@@ -247,6 +274,17 @@ TEST_F(ExitHandlerTest, NeedsNoLockThatAWaitingTaskHas) {
     for (int key = 0; key <= kJobs; ++key) ASSERT_EQ(busy.cache.get(key), key);
     heap.destroy();
   }
+}
+
+TEST_F(ExitHandlerTest, CanRepeatTheCallsThatTasksWereIn) {
+  {
+    Heap earlier = Heap::open("exit");  // So the calls need the pool.
+    earlier.root<ExitNumbers>("numbers");
+    earlier.root<DataFrame>("frame").append(thousand_rows());
+  }
+  ASSERT_EQ(Victim(kRepeatingCalls, 0).wait(), 0);
+  Heap heap = Heap::open("exit");
+  expect_puts(heap, -1);
 }
 
 TEST_F(ExitHandlerTest, SavesEveryObjectThoughAnotherThreadHoldsUpAContainer) {

@@ -7,6 +7,7 @@
 #include "containers/frame/row_scan.hpp"
 #include "farheap/codec.hpp"
 #include "runtime/heap/lost_keys.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::frame {
 
@@ -23,7 +24,7 @@ struct AppendState final : SpaceAttachment {
   std::mutex readers_mutex;
   std::vector<std::weak_ptr<FrameReader>> readers;
   Mutex turn;
-  /// Whether this process has looked for what a crashed append left behind.
+  /// Whether nothing is left of an append that did not end. False while one runs.
   bool swept = false;
 };
 
@@ -54,7 +55,7 @@ std::string extend_tail(Header& header, agents::EncodedGroup& group) {
 }  // namespace
 
 Appender::Appender(const ObjectSpace& space, const Schema& schema)
-    : space_(space), state_(state_of(space)), turn_(state_->turn) {
+    : space_(space), state_(state_of(space)), turn_(runtime::AbandonedCalls::lock(state_->turn)) {
   check_schema(schema);
   const Source now = snapshot_table(space_, &header_);
   if (now.schema.empty()) {
@@ -65,13 +66,12 @@ Appender::Appender(const ObjectSpace& space, const Schema& schema)
         fmt::format("the frame's columns are {}, not {}", describe(now.schema), describe(schema)));
   }
   const std::uint64_t groups = header_.stored.objects;
-  if (!state_->swept) {
+  if (!std::exchange(state_->swept, false)) {
     if (ReadPin pin = space_.read(kReservationKey)) {
       const auto reserved = Stored<std::uint64_t>::load(pin.bytes());
       pin.reset();
       erase_leftovers(reserved);
     }
-    state_->swept = true;
   }
   page_number_ = groups / kPageGroups;
   page_ = read_index_page(space_, page_number_, groups);
@@ -86,8 +86,9 @@ Appender::~Appender() {
   if (committed_) return;
   try {
     erase_leftovers(writer_->stored().objects);
-  } catch (const std::exception&) {
-    state_->swept = false;  // No header counts them, so they can wait for the next append.
+    state_->swept = true;
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // No header counts them, so they can wait for the next append.
   }
 }
 
@@ -156,7 +157,7 @@ void Appender::commit() {
   Header header{.stored = writer_->stored(), .names = header_.names, .types = header_.types};
   const std::string tail = extend_tail(header, last);
   space_.put(kHeaderKey, protocol::encode(header) + encode_long_rows(header.stored) + tail);
-  committed_ = true;
+  committed_ = state_->swept = true;
   if (reserved_groups_ == 0) return;
   try {
     space_.erase_last(kReservationKey);
@@ -172,7 +173,7 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
   if (group.rows < rows.size()) return false;
 
   const std::shared_ptr<AppendState> state = state_of(space);
-  const std::scoped_lock turn(state->turn);
+  const auto turn = runtime::AbandonedCalls::lock(state->turn);
   WritePin pin = space.write(kHeaderKey);
   if (!pin.exists()) return false;
   const std::size_t old_bytes = pin.view().size();

@@ -11,6 +11,7 @@
 
 #include "farheap/task.hpp"
 #include "runtime/heap/counters.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::runtime {
 
@@ -19,17 +20,20 @@ class ChangeGate {
   /// While this lasts, no group is in the gate.
   class Closed {
    public:
-    explicit Closed(ChangeGate& gate) : gate_(gate), turn_(gate.closers_) {
-      ++gate_.closings_;
-      wait_until([this] { return gate_.passages_if_empty().has_value(); });
+    explicit Closed(ChangeGate& gate)
+        : turn_(AbandonedCalls::lock(gate.closers_)), reopen_(Reopen{&gate}) {
+      ++gate.closings_;
+      wait_until([&] { return gate.passages_if_empty().has_value(); });
     }
-    Closed(const Closed&) = delete;
-    Closed& operator=(const Closed&) = delete;
-    ~Closed() { ++gate_.closings_; }
 
    private:
-    ChangeGate& gate_;
-    const std::lock_guard<Mutex> turn_;
+    struct Reopen {
+      void operator()() const { ++gate->closings_; }
+      ChangeGate* gate;
+    };
+
+    const std::unique_lock<Mutex> turn_;
+    CallCleanup<Reopen> reopen_;
   };
 
   explicit ChangeGate(const SpaceCounters& counters) : counters_(counters) {}

@@ -1,7 +1,6 @@
 // How a space saves its objects, and its bookkeeping.
 #include "runtime/heap/space.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
@@ -16,6 +15,7 @@
 #include "runtime/heap/large_copies.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -167,15 +167,15 @@ void Space::save_all() {
   if (OpenGroup* group = Scheduler::pins().group()) return group->step_out([this] { save_all(); });
   const auto lock = heap_.lock_in_line(save_all_mutex_);
   if (writes_.exchange(Writes::kSaved) == Writes::kSaved) return;
-  absl::Cleanup undo = [this] {
+  CallCleanup undo([this] {
     dirty_keys_.give_up();
     mark_unsaved();
-  };
+  });
   std::optional<std::string> keys = dirty_keys_.take();
   // A held erasure must follow the whole heap's earlier writes.
   has_held_erasures() ? heap_.barrier().flush()
                       : heap_.barrier().flush_container(*this, std::move(keys));
-  std::move(undo).Cancel();
+  undo.cancel();
 }
 
 void Space::note_barrier_began() {

@@ -70,4 +70,26 @@ class OnAbandon {
   OnAbandon** link_ = &first;
 };
 
+/// Runs an action, which must not wait, at the end of its scope or if `exit` abandons that. Use it
+/// for whatever a call must put right if one of its waits fails.
+template <class Action>
+class CallCleanup {
+ public:
+  explicit CallCleanup(Action action) : action_(std::move(action)) {}
+  CallCleanup(const CallCleanup&) = delete;
+  CallCleanup& operator=(const CallCleanup&) = delete;
+  ~CallCleanup() { (*this)(); }
+
+  /// Runs it now, unless it has run or been cancelled.
+  void operator()() {
+    if (std::exchange(is_due_, false)) action_();
+  }
+  void cancel() { is_due_ = false; }
+
+ private:
+  Action action_;
+  bool is_due_ = true;
+  const OnAbandon on_exit_{*this};
+};
+
 }  // namespace farheap::runtime
