@@ -7,13 +7,16 @@
 **Cause.** The ID that their pointers hold was one record. If its shard was lost, the heap went on with its own ID.
 
 **Fix.** An import puts a spare copy in every shard, and an opening adds those that an older import lacks. The record of
-ID blocks had the same weakness, and without it no object could be made and no ordered map could split. It has eight spare copies.
+ID blocks had the same weakness, and without it no object could be made and no ordered map could split. It has spare copies too.
 New objects also take IDs in sound shards.
 
 **Test.** `LostSettings.AnImportedHeapKeepsItsPointersAndIssuesNewIds`.
 
 **Cost.** A heap holds 1.3 KB more in the pool, and an imported one 12 KB, besides the servers' tables for those. An owner's first ID
-reads and writes nine records, in three round trips instead of two. A heap that 0.3.0 imported, and that loses the record before a later
-release has opened it, cannot be helped.
+reads and writes nine records, in three round trips instead of two.
 
 **Tried and failed.** Spreading the eight copies over every ninth shard. Three servers take shards in turn, so all eight lay on one pair.
+
+A heap that 0.3.0 imported, and that loses the record before a later release has opened it, cannot be helped (`KnownBugOfLostSettings.*`).
+The ID is then only in stored pointers, which look just like pointers into other heaps: every heap numbers its objects from the same start.
+Two heaps can thus have equal sound shards and different IDs, and a guess would read one heap's object for another's.

@@ -52,6 +52,7 @@ void Replicator::write(WriteBatch batch, Done saved) {
 void Replicator::level(ShardIndex shard, WriteBatch levelling) {
   idle_since_[shard] = context_.record.epoch + 1;
   if (levelling.empty()) return;
+  levelling.is_meant_for_lost_shards = true;  // They are an earlier owner's writes.
   ++unsaved_batches_;
   streams_[shard].level(runs_of(
       std::move(levelling), [this](const std::exception_ptr&) { context_.routes_changed = true; }));
@@ -193,7 +194,8 @@ void Replicator::report_saved(ShardIndex shard) {
   streams_[shard].take_saved(just_saved_);
   if (!just_saved_.empty()) idle_since_[shard] = context_.record.epoch + 1;
   for (const Run& run : just_saved_) {
-    if (context_.record.shards[shard].lost && !run.batch->is_meant_for_lost_shards) {
+    if (context_.record.shards[shard].lost && !run.is_redundant &&
+        !run.batch->is_meant_for_lost_shards) {
       ++context_.runs_to_lost_shards;
     }
     credit_.settle(shard, run.charged_bytes);

@@ -176,7 +176,7 @@ TEST_F(RootTypeTest, MigratesOnceAndFreesTheOldContainer) {
   expect_noted(heap(), 200'000);
   EXPECT_THROW(heap().root<MapOf<Order>>("orders"), TypeMismatch);
   EXPECT_EQ(container(old_id).count(), 0);
-  EXPECT_EQ(container(3).count(), 0) << "garbage";
+  EXPECT_EQ(container(3).count(), 1) << "garbage, beside the mirrors";
 }
 
 TEST_F(RootTypeTest, StepsRunInOrderEvenWhereNoLayoutTellsThemApart) {
@@ -342,7 +342,7 @@ TEST_F(RootTypeTest, ACrashLeavesTheRootWhollyOldOrWhollyNew) {
     expect_noted(heap(), kCrashOrders);
     heap().remove_root("orders");
     close_heap();
-    EXPECT_EQ(container(3).count(), 0) << "garbage";
+    EXPECT_EQ(container(3).count(), 1) << "garbage, beside the mirrors";
     EXPECT_EQ(container(0).count(), 3) << "layouts, beside the format and the IDs' two records";
   }
 }

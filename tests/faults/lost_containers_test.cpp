@@ -55,7 +55,7 @@ TEST_F(LostContainers, AFlushSavesTheRestAndThrowsOnceIfTheChunkOfStagedElements
   reopen();
   int whole = 0;
   for_each_named<Longs>([&](const ObjectSpace& space) {
-    if (is_lost(space, "h") || is_lost(space, "u") || is_lost(space, number_key(0))) return;
+    if (is_lost(space, number_key(0))) return;
     const Longs vector(space);
     EXPECT_THAT(std::vector(vector.begin(), vector.end()), ::testing::ElementsAre(1, 2, 3));
     ++whole;
@@ -82,12 +82,10 @@ TEST_F(LostContainers, AVectorOpensAndIsNeverSortedIntoALostShard) {
   int refused = 0;
   for_each_named<Longs>([&](const ObjectSpace& space) {
     const bool copy_is_lost = is_lost(space, std::string(9, '\0'));
-    const bool cannot_tell = copy_is_lost || is_lost(space, '\1' + number_key(0));
-    if (is_lost(space, "h") || is_lost(space, number_key(0))) return;
-    if (is_lost(space, "u") && cannot_tell) return;
     Longs vector(space);
+    if (is_lost(space, number_key(0))) return;
     const bool threw = meets_loss([&] { vector.sort(); });
-    EXPECT_EQ(threw, copy_is_lost || is_lost(space, "u"));
+    EXPECT_EQ(threw, copy_is_lost);
     const auto expected = threw ? std::vector<std::int64_t>{3, 1, 2} : std::vector{1L, 2L, 3L};
     EXPECT_EQ(std::vector(vector.cbegin(), vector.cend()), expected);
     refused += threw ? 1 : 0;
@@ -107,7 +105,7 @@ TEST_F(LostContainers, AListOpensAndGrowsInSoundShards) {
     int whole = 0;
     for_each_named<IntList>([&](const ObjectSpace& space) {
       IntList list(space);
-      if (is_lost(space, number_key(0)) || is_lost(space, number_key(kFirstNode))) {
+      if (is_lost(space, number_key(kFirstNode))) {
         EXPECT_THROW(static_cast<void>(std::as_const(list).front()), DataLost);
         std::uint64_t size = 1;
         meets_loss([&] { size = list.size(); });

@@ -43,10 +43,12 @@ class LostShardsTest : public FaultTest {
 
   Heap& own_heap() { return *own_heap_; }
   /// As after a crash: nothing more is saved.
-  void reopen() {
+  void reopen() { take_over(); }
+  /// The same, and it returns the old owner.
+  std::optional<Heap> take_over() {
     std::optional<Heap> next;
     insist([&] { next = open_heap({.take_over = true}); });
-    own_heap_ = std::move(next);
+    return std::exchange(own_heap_, std::move(next));
   }
 
   /// Returns once the open heap knows of all of the loss, and the pool saves again.

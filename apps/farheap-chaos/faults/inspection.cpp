@@ -12,7 +12,6 @@
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
 #include "faults/scenarios.hpp"
-#include "runtime/heap/id_blocks.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "workload/value.hpp"
 
@@ -37,8 +36,22 @@ std::uint64_t bytes_of_spare_settings(const Heap& opened) {
   };
   runtime::OpenHeap& heap = unwrap(opened.objects()).heap();
   const bool is_imported = heap.catalog().pointer_id() != heap.id();
-  return (runtime::IdBlocks::kSpareCopies * each("id-block")) +
+  return (heap.shard_count() * each("id-block")) +
          (is_imported ? heap.shard_count() * each("pointer-id") : 0);
+}
+
+/// The same for the mirrors of its format, their marks, and their listing as garbage.
+std::uint64_t bytes_of_mirrored_settings(const Heap& opened) {
+  runtime::OpenHeap& heap = unwrap(opened.objects()).heap();
+  const runtime::MirrorFormat& format = heap.catalog().mirrors().format();
+  const runtime::MirrorFormat::Record record{0, "format", "4"};
+  const std::uint64_t mirror = protocol::footprint(format.keys_of(record).front().size(),
+                                                   runtime::MirrorFormat::encode(record)->size());
+  const std::uint64_t mark =
+      protocol::footprint(std::string_view("mark").size() + sizeof(std::uint64_t),
+                          format.count() * sizeof(protocol::ShardIndex));
+  return 2 * ((format.count() * mirror) + (heap.shard_count() * mark) +
+              protocol::footprint(sizeof(protocol::ContainerId), 0));
 }
 
 json ask(cluster::LocalCluster& pool, const std::string& call,
@@ -169,7 +182,8 @@ void inspect_closed_heaps(cluster::LocalCluster& pool, Report& report) {
 void empty_and_destroy(cluster::LocalCluster& pool, const std::string& heap, Report& report) {
   Heap opened = open_here(pool, heap, {.create = false});
   for (const std::string& root : opened.root_names()) opened.remove_root(root);
-  std::uint64_t allowed = kSettingsBytes + bytes_of_spare_settings(opened);
+  std::uint64_t allowed =
+      kSettingsBytes + bytes_of_spare_settings(opened) + bytes_of_mirrored_settings(opened);
   opened.for_each_object([&](ObjectId id, std::string_view bytes) {
     if (!is_value_in(Container::kPointers, bytes)) allowed += kMarkBytes;
     Ptr<char>(id).free();

@@ -37,7 +37,7 @@ bool migrate_container(const ObjectSpace& objects, const Migration& migration,
   const Catalog::Migration step = for_catalog(heap, migration, false);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, {});
   if (!old) return false;
-  runtime::Space& successor = heap.catalog().make_successor(step.name);
+  runtime::Space& successor = heap.catalog().make_successor(step);
   run_or_undo(
       [&] {
         fill(heap.handle(heap.space(*old, step.name)), heap.handle(successor));

@@ -13,6 +13,7 @@
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/id_blocks.hpp"
 #include "runtime/heap/lost_keys.hpp"
+#include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/spare_copies.hpp"
 #include "runtime/heap/unpaid_records.hpp"
@@ -28,7 +29,6 @@ constexpr protocol::ContainerId kGarbage = 3;
 // IDs below this one are kept for the library's own containers.
 constexpr protocol::ContainerId kFixedContainers = 16;
 
-constexpr std::string_view kFormatKey = "format";
 constexpr int kUsualFormat = 2;
 constexpr int kImportedFormat = 3;
 /// It may hold a journal of groups, which an open must finish.
@@ -54,12 +54,15 @@ Catalog::Catalog(OpenHeap& heap)
       settings_(borrowed(heap.space(kSettings, ""))),
       roots_(borrowed(heap.space(kRoots, ""))),
       garbage_(borrowed(heap.space(kGarbage, ""))),
-      layouts_(settings_),
+      mirrors_(heap, unwrap(settings_)),
+      layouts_(settings_, mirrors_),
       collector_(heap) {
   objects_.watch().enable();
+  unwrap(roots_).source().mirrored = &Mirrors::kOfRoots;
 }
 
 void Catalog::start() {
+  mirrors_.start();
   try {
     format_ = read_format();
     if (format_ == 0) return;
@@ -74,6 +77,9 @@ void Catalog::start() {
   if (format_ >= kGroupFormat) {
     groups_.recover();
     collector_.start_pass();
+  }
+  if (!mirrors_.are_complete() && !heap_.lost_shards().any()) {
+    spawn_chore([this] { mirror_everything(); });
   }
   spawn_chore([this] { free_leftovers(); });
 }
@@ -93,15 +99,13 @@ void Catalog::allow_format_3_records() { raise_format(kGroupFormat); }
 void Catalog::allow_latest_records() { raise_format(kLatestFormat); }
 
 void Catalog::add_latest_format(client::WriteBatch& batch) const {
-  const Space& settings = unwrap(settings_);
-  if (format_ >= kLatestFormat || is_in_lost_shard(settings, kFormatKey)) return;
-  batch.put(heap_.shard_of(settings.hash(kFormatKey)), kSettings, kFormatKey,
-            std::to_string(kLatestFormat), 0);
+  if (format_ >= kLatestFormat) return;
+  mirrors_.format().write_all(batch, {kSettings, kFormatKey, std::to_string(kLatestFormat)});
 }
 
 // A crash of the first owner may have saved its block of IDs, and not the format.
 int Catalog::read_format() const {
-  const ReadPin stored = settings_.read(kFormatKey);
+  const ReadPin stored = mirrors_.read(unwrap(settings_), kFormatKey);
   if (!stored) return IdBlocks(settings_).any_taken() ? 1 : 0;
   for (int format = 1; format <= kLatestFormat; ++format) {
     if (stored.bytes() == std::to_string(format)) return format;
@@ -137,12 +141,13 @@ void Catalog::adopt_pointers(std::uint64_t pointer_id) {
   SpareCopies(heap_, kPointerIdKey, kEveryShard).write(pointer_id);
   IdBlocks(settings_).leap();
   settings_.put(kFormatKey, std::to_string(std::max(format, kImportedFormat)));
+  mirror_everything();
 }
 
 std::vector<protocol::ContainerId> Catalog::lasting_containers() {
   std::vector<protocol::ContainerId> containers;
   for (protocol::ContainerId id = 0; id < kFixedContainers; ++id) {
-    if (id != kGarbage) containers.push_back(id);
+    if (id != kGarbage && id != MirrorFormat::kContainer) containers.push_back(id);
   }
   std::ranges::copy(root_ids().containers, std::back_inserter(containers));
   return containers;
@@ -150,8 +155,7 @@ std::vector<protocol::ContainerId> Catalog::lasting_containers() {
 
 Catalog::RootIds Catalog::root_ids() {
   RootIds ids;
-  for (ObjectScan scan = roots_.scan(); scan.next();) {
-    const Root root = decode_root(scan.value());
+  for (const auto& [name, root] : list_roots()) {
     (root.type.is_object ? ids.objects : ids.containers).push_back(root.id);
   }
   return ids;
@@ -159,8 +163,7 @@ Catalog::RootIds Catalog::root_ids() {
 
 std::vector<std::string> Catalog::root_codecs_that_hide_pointers() {
   std::vector<std::string> types;
-  for (ObjectScan scan = roots_.scan(); scan.next();) {
-    const Root root = decode_root(scan.value());
+  for (const auto& [name, root] : list_roots()) {
     std::ranges::copy(layouts_.codecs_that_hide_pointers(root.id, root.type),
                       std::back_inserter(types));
   }
@@ -186,8 +189,13 @@ void Catalog::reserve_ids(std::uint64_t spent_end) {
   if (ids_end_ != spent_end) return;
   collector_.record_program_codecs();
   const auto [begin, end] = IdBlocks(settings_).take(ids_taken_, pointer_id_ != heap_.id());
-  if (begin == IdBlocks::kFirstId) raise_format(kUsualFormat);
+  const bool is_new_heap = begin == IdBlocks::kFirstId;
+  if (is_new_heap) {
+    raise_format(kUsualFormat);
+    list_mirrors_as_garbage();
+  }
   heap_.save_queued();
+  if (is_new_heap) mirrors_.mark_complete();
   ids_taken_ += end - begin;
   first_own_id_ = std::min(first_own_id_.load(), begin);
   next_id_ = begin;
@@ -198,8 +206,12 @@ ObjectId Catalog::new_object_id() {
   objects_.check_open();
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const auto take_run = [this] { return new_ids(IdRuns::kRunIds); };
-  return {pointer_id_,
-          first_sound_id(objects_, [&] { return object_ids_.next(thread, take_run); })};
+  while (true) {
+    const ObjectId id{pointer_id_,
+                      first_sound_id(objects_, [&] { return object_ids_.next(thread, take_run); })};
+    // It may come to be shared.
+    if (!heap_.lost_shards().any() || !should_avoid(objects_, count_key(id))) return id;
+  }
 }
 
 ObjectId Catalog::make_object(std::string_view bytes) {
@@ -228,14 +240,13 @@ Catalog::NameLock Catalog::lock_name(std::string_view name) {
 
 std::optional<Catalog::Root> Catalog::find_root(std::string_view name) {
   if (name.empty()) throw InvalidArgument("a root needs a name");
-  const ReadPin pin = roots_.read(name);
+  const ReadPin pin = mirrors_.read(unwrap(roots_), name);
   if (!pin) return std::nullopt;
   return decode_root(pin.bytes());
 }
 
 std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
                                  std::string_view initial) {
-  const NameLock lock = lock_name(name);
   const std::optional<Root> root = find_root(name);
   if (!root) return make_root(name, type, initial, first_version(name, type));
   if (const auto difference = layouts_.admit(root->id, root->type, type)) {
@@ -259,27 +270,35 @@ std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
     layouts_.erase(id.number);
     throw;
   }
-  if (!type.is_object) unwrap(heap_.spaces().open(id.number, name)).note_empty();
+  if (!type.is_object) start_container(unwrap(heap_.spaces().open(id.number, name)), type);
   return id.number;
 }
 
+void Catalog::start_container(Space& space, const RootType& type) {
+  space.source().mirrored = Mirrors::of_container(type.name);
+  space.note_empty();
+}
+
 ObjectSpace Catalog::root_space(std::string_view name, std::string_view tag) {
-  return heap_.spaces().open(open_root(name, RootType::from_tag(tag, false), {}), name);
+  const RootType type = RootType::from_tag(tag, false);
+  const NameLock lock = lock_name(name);
+  return open_container(name, {open_root(name, type, {}), type});
 }
 
 ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
                               std::string_view initial) {
+  const NameLock lock = lock_name(name);
   return {pointer_id_, open_root(name, RootType::from_tag(tag, true), initial)};
 }
 
 std::vector<std::string> Catalog::root_names() {
   std::vector<std::string> names;
-  for (ObjectScan scan = roots_.scan(true); scan.next();) names.emplace_back(scan.key());
-  std::ranges::sort(names);
+  for (const auto& [name, root] : list_roots()) names.push_back(name);
   return names;
 }
 
 std::string Catalog::type_name_of(std::string_view root) {
+  const NameLock lock = lock_name(root);
   const std::optional<Root> found = find_root(root);
   return found ? found->type.name : "";
 }
@@ -296,7 +315,7 @@ void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
   }
   remember_version(name, *root);
   if (!root->type.is_object) {
-    return remove_container(name, unwrap(heap_.spaces().open(root->id, name)), [&] {
+    return remove_container(name, unwrap(open_container(name, *root)), [&] {
       roots_.erase(name);
       if (owned == OwnedObjects::kLeave) forget_owned(root->id);
       lock.held.unlock();  // The name can be used again while this one is emptied.
@@ -402,10 +421,10 @@ void Catalog::empty_temporary(Space& temporary) {
 }
 
 void Catalog::free_leftovers() {
-  if (garbage_.count() == 0) return;
+  if (garbage_.count() == (mirrors_.are_complete() ? 1 : 0)) return;
   for (ObjectScan scan = garbage_.scan(); scan.next();) {
     const std::uint64_t id = Number::load(scan.key());
-    if (id >= first_own_id_) continue;
+    if (id >= first_own_id_ || id == MirrorFormat::kContainer) continue;
     bool still_named = false;
     if (!scan.value().empty()) {
       const NameLock lock = lock_name(scan.value());
@@ -414,7 +433,12 @@ void Catalog::free_leftovers() {
       if (still_named) garbage_.erase(scan.key());
     }
     if (still_named) continue;
-    unwrap(heap_.spaces().open(id, "")).clear_for_good();
+    const ObjectSpace leftover = heap_.spaces().open(id, "");
+    if (!scan.value().empty()) {
+      heap_.save_queued();  // No mirror may still name it.
+      unwrap(leftover).source().mirrored = &Mirrors::kOfAnyContainer;
+    }
+    unwrap(leftover).clear_for_good();
     if (!scan.value().empty()) layouts_.erase(id);
     unmark(id);
   }

@@ -20,6 +20,7 @@
 #include "runtime/collector/collector.hpp"
 #include "runtime/groups/heap_groups.hpp"
 #include "runtime/heap/id_runs.hpp"
+#include "runtime/heap/mirrors.hpp"
 #include "runtime/heap/name_locks.hpp"
 #include "runtime/heap/pending_frees.hpp"
 #include "runtime/heap/recycler.hpp"
@@ -43,6 +44,7 @@ class Catalog {
   /// The same for writes that bypass the outbox. It never waits.
   void add_latest_format(client::WriteBatch& batch) const;
   HeapGroups& groups() { return groups_; }
+  const Mirrors& mirrors() const { return mirrors_; }
   Collector& collector() { return collector_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.
   void finish();
@@ -60,7 +62,8 @@ class Catalog {
   std::uint64_t pointer_id() const { return pointer_id_; }
   /// For a heap that has just been filled from an export. It takes effect at the next opening.
   void adopt_pointers(std::uint64_t pointer_id);
-  /// What an export copies: every container but temporaries, garbage and the list of those.
+  /// What an export copies: every container but mirrors, temporaries, garbage and the list of
+  /// those.
   std::vector<protocol::ContainerId> lasting_containers();
   struct RootIds {
     std::vector<protocol::ContainerId> containers;
@@ -106,13 +109,15 @@ class Catalog {
   std::optional<std::uint64_t> start_migration(const Migration& migration,
                                                std::string_view initial);
   /// A container that is garbage until it has the name.
-  Space& make_successor(std::string_view name);
+  Space& make_successor(const Migration& migration);
   /// Frees the old container or object. If it throws, that is still the root.
   void finish_migration(const Migration& migration, std::uint64_t old, std::uint64_t successor);
   /// Frees and closes a container that no root names. If it cannot, the next owner does.
   void free_container(Space& space);
 
  private:
+  static constexpr std::string_view kFormatKey = "format";
+
   struct Root {
     std::uint64_t id = 0;
     /// Without its layouts.
@@ -131,9 +136,12 @@ class Catalog {
   void raise_format(int format);
   void read_pointer_id();
   std::optional<Root> find_root(std::string_view name);
+  /// These two need the name's lock.
   std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
   std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
                           std::uint64_t version);
+  /// For a root's container that is new.
+  static void start_container(Space& space, const RootType& type);
   /// A root that is made again with the type that it had reached starts at that version, or the
   /// next start would convert it. Both need the name's lock.
   void remember_version(std::string_view name, const Root& root);
@@ -155,12 +163,20 @@ class Catalog {
   void free_owned(std::uint64_t id, Space& space);
   void forget_owned(std::uint64_t id);
 
+  // In catalog_mirrors.cpp.
+  /// Needs the name's lock. Whoever may write to a root's container must have it from here.
+  ObjectSpace open_container(std::string_view name, const Root& root);
+  std::map<std::string, Root> list_roots();
+  void list_mirrors_as_garbage();
+  void mirror_everything();
+
   OpenHeap& heap_;
   std::uint64_t pointer_id_;
   Space& objects_;
   const ObjectSpace settings_;
   const ObjectSpace roots_;
   const ObjectSpace garbage_;
+  Mirrors mirrors_;
   const RootLayouts layouts_;
 
   NameLocks name_locks_;

@@ -25,7 +25,11 @@ std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration
   RootLayouts::Record record = layouts_.read(root->id);
   if (record.version >= migration.version) return std::nullopt;
   const auto difference = record.find_difference(root->type, migration.from, Renaming::kAllowed);
-  if (!difference) return root->id;
+  if (!difference) {
+    if (root->type.is_object) return root->id;
+    const ObjectSpace container = open_container(migration.name, *root);
+    return heap_.space(root->id, migration.name).id();  // Held, for the caller to find it so.
+  }
   if (record.find_difference(root->type, migration.to, Renaming::kAllowed)) {
     throw TypeMismatch(fmt::format(
         "root \"{}\" of heap \"{}\" does not have the old type of its migration to version {}: {}",
@@ -53,11 +57,11 @@ std::uint64_t Catalog::first_version(std::string_view name, const RootType& type
   return layouts.find_difference(old_type, type, Renaming::kRefused) ? 0 : layouts.version;
 }
 
-Space& Catalog::make_successor(std::string_view name) {
+Space& Catalog::make_successor(const Migration& migration) {
   const std::uint64_t id = new_id();
-  mark_as_garbage(id, name);
-  Space& space = heap_.space(id, name);
-  space.note_empty();
+  mark_as_garbage(id, migration.name);
+  Space& space = heap_.space(id, migration.name);
+  start_container(space, migration.to);
   return space;
 }
 

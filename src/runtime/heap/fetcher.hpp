@@ -133,6 +133,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
 
   void start_sized_reads();
   void read_stream(const StreamRead& read);
+  void read_mirrors(const StreamRead& read, std::exception_ptr loss);
   void on_stream_reply(const StreamRead& read, std::optional<std::string_view> value);
   void end_stream_read(const StreamRead& read);
 

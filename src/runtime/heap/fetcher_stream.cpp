@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "base/units.hpp"
+#include "farheap/errors.hpp"
 #include "runtime/heap/fetcher.hpp"
 #include "runtime/heap/open_heap.hpp"
 
@@ -11,6 +12,14 @@ namespace {
 // A value arrives in a frame, and is copied aside if its entry must wait for room.
 constexpr std::size_t kCopiesInTransit = 2;
 constexpr std::size_t kSmallestWorthReserving = kMiB;
+
+bool is_data_lost(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const DataLost&) {
+  return true;
+} catch (...) {
+  return false;
+}
 
 }  // namespace
 
@@ -56,6 +65,9 @@ void Fetcher::start_sized_reads() {
 void Fetcher::read_stream(const StreamRead& read) {
   const auto reply = [this, read](std::exception_ptr error, std::optional<std::string_view> value) {
     if (!error) return on_stream_reply(read, value);
+    if (read.fetch->space->source().mirrors(read.fetch->key) && is_data_lost(error)) {
+      return engine_.background().spawn([this, read, error] { read_mirrors(read, error); });
+    }
     fail(*read.fetch, std::move(error));
     end_stream_read(read);
   };
@@ -64,6 +76,18 @@ void Fetcher::read_stream(const StreamRead& read) {
   } else {
     heap_.session().read(read.fetch->container, read.fetch->key, read.value_bytes, reply);
   }
+}
+
+void Fetcher::read_mirrors(const StreamRead& read, std::exception_ptr loss) {
+  std::optional<std::optional<std::string>> record;
+  try {
+    record = heap_.catalog().mirrors().recover(*read.fetch->space, read.fetch->key);
+  } catch (const Error&) {
+    loss = std::current_exception();
+  }
+  if (record) return on_stream_reply(read, *record);
+  fail(*read.fetch, std::move(loss));
+  end_stream_read(read);
 }
 
 void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_view> value) {

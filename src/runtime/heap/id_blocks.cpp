@@ -34,8 +34,11 @@ std::uint64_t random_start() {
   return kHalfBlock + (random_id() % kHalfBlock);
 }
 
-SpareCopies spare_copies(const ObjectSpace& settings) {
-  return {unwrap(settings).heap(), kIdBlockKey, IdBlocks::kSpareCopies};
+// Every shard has one, since any few may be lost together. They all agree on what has been used.
+constexpr std::uint32_t kCopiesToRead = 8;
+
+SpareCopies spare_copies(const ObjectSpace& settings, std::uint32_t most = UINT32_MAX) {
+  return {unwrap(settings).heap(), kIdBlockKey, most};
 }
 
 }  // namespace
@@ -96,7 +99,8 @@ IdBlocks::LastBlock IdBlocks::read_last() const {
     loss = std::current_exception();
   }
   const bool is_new = !loss && recorded == 0;
-  const std::uint64_t copied = is_new ? 0 : spare_copies(settings_).read_largest().value_or(0);
+  const std::uint64_t copied =
+      is_new ? 0 : spare_copies(settings_, kCopiesToRead).read_largest().value_or(0);
   if (loss && copied == 0) std::rethrow_exception(loss);
   return {loss || copied > recorded + kLeadOfCopies ? copied : recorded, loss != nullptr};
 }

@@ -16,7 +16,6 @@ class IdBlocks {
   static constexpr std::uint64_t kFirstId = (std::uint64_t{1} << kBlockBits) + 1;
   /// Every range ends at a multiple of this.
   static constexpr std::uint64_t kFewestIds = std::uint64_t{1} << 20;
-  static constexpr std::uint32_t kSpareCopies = 8;
 
   explicit IdBlocks(ObjectSpace settings) : settings_(std::move(settings)) {}
 

@@ -16,10 +16,16 @@ inline bool is_in_lost_shard(const Space& space, std::string_view key) {
   return heap.lost_shards().any() && heap.lost_shards().contains(heap.shard_of(space.hash(key)));
 }
 
+/// Whether a write of this key could not be read back, not even from a mirror.
+inline bool is_out_of_reach(const Space& space, std::string_view key) {
+  return is_in_lost_shard(space, key) &&
+         !(space.source().mirrors(key) && space.heap().catalog().mirrors().serve());
+}
+
 /// For a write that is about to replace sound data. `refusal` says what cannot be done.
 inline void require_sound_shard(const Space& space, std::string_view key,
                                 std::string_view refusal) {
-  if (!is_in_lost_shard(space, key)) return;
+  if (!is_out_of_reach(space, key)) return;
   throw DataLost(std::string(refusal) + " would lie in a shard that has lost every copy");
 }
 

@@ -1,8 +1,16 @@
-// Which of a heap's shards have lost every copy, as its owner last heard. One may come back.
+// Which of a heap's shards have lost every copy, as its owner last heard, and which would be lost
+// together. One may come back.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "client/read_routes.hpp"
@@ -14,11 +22,18 @@ namespace farheap::runtime {
 class LostShards {
  public:
   void follow(const client::ReadRoutes& routes) {
-    if (lost_.empty()) lost_ = std::vector<std::atomic<bool>>(routes.shards.size());
+    if (lost_.empty()) {
+      lost_ = std::vector<std::atomic<bool>>(routes.shards.size());
+      holders_ = std::vector<Holders>(routes.shards.size());
+    }
     std::size_t count = 0;
     for (std::size_t shard = 0; shard < lost_.size(); ++shard) {
       if (!lost_[shard].exchange(routes.shards[shard].lost) && lost_[shard]) ++losses_;
-      count += routes.shards[shard].lost ? 1 : 0;
+      const client::ShardRoute& route = routes.shards[shard];
+      count += route.lost ? 1 : 0;
+      for (std::size_t copy = 0; copy < route.servers.size(); ++copy) {
+        holders_[shard][copy] = copy < route.count ? routes.servers[route.servers[copy]].id : 0;
+      }
     }
     count_ = count;
   }
@@ -29,8 +44,55 @@ class LostShards {
   bool contains(protocol::ShardIndex shard) const { return lost_[shard]; }
   /// Whether a new object's key can be chosen so that it lies in a sound shard, and has to be.
   bool leave_a_choice() const { return any() && count_ < lost_.size(); }
+  /// The next shard with the most servers that this one lacks, unless none has any.
+  std::optional<protocol::ShardIndex> furthest_from(protocol::ShardIndex shard) const {
+    const Holders& own = holders_[shard];
+    const auto is_another = [&](protocol::ServerId server) {
+      return server != 0 && server != own[0] && server != own[1];
+    };
+    std::optional<protocol::ShardIndex> furthest;
+    std::ptrdiff_t most = 0;
+    for (std::size_t step = 1; step < holders_.size() && most < std::ssize(own); ++step) {
+      const std::size_t other = (shard + step) % holders_.size();
+      const std::ptrdiff_t others = std::ranges::count_if(holders_[other], is_another);
+      if (others > most) furthest = static_cast<protocol::ShardIndex>(other);
+      most = std::max(most, others);
+    }
+    return furthest;
+  }
+  /// How many servers have complete copies of these shards.
+  std::size_t count_servers(std::span<const protocol::ShardIndex> shards) const {
+    std::set<protocol::ServerId> servers;
+    for (const protocol::ShardIndex shard : shards) {
+      servers.insert(holders_[shard].begin(), holders_[shard].end());
+    }
+    return servers.size() - servers.count(0);
+  }
+  /// Up to `count` shards that are on as many servers as can be, and else on different pairs.
+  std::vector<protocol::ShardIndex> choose_scattered(std::size_t count) const {
+    std::vector<protocol::ShardIndex> chosen;
+    while (chosen.size() < std::min(count, holders_.size())) {
+      std::optional<std::pair<std::size_t, std::size_t>> best;
+      protocol::ShardIndex best_shard = 0;
+      for (protocol::ShardIndex shard = 0; shard < holders_.size(); ++shard) {
+        if (std::ranges::count(chosen, shard) != 0) continue;
+        std::size_t distance = 0;
+        for (const auto other : chosen) distance += count_servers(std::array{shard, other});
+        chosen.push_back(shard);
+        const std::pair worth(count_servers(chosen), distance);
+        chosen.pop_back();
+        if (worth > best) std::tie(best, best_shard) = std::pair(worth, shard);
+      }
+      chosen.push_back(best_shard);
+    }
+    return chosen;
+  }
 
  private:
+  /// The servers of a shard's complete copies, or zeros.
+  using Holders = std::array<std::atomic<protocol::ServerId>, 2>;
+
+  std::vector<Holders> holders_;
   std::vector<std::atomic<bool>> lost_;
   std::atomic<std::size_t> count_{0};
   std::atomic<std::uint64_t> losses_{0};

@@ -81,7 +81,10 @@ bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
   return true;
 }
 
+// A mirror may have to stand in as soon as the entry has gone.
 bool Space::is_saved(const Resident& resident) const {
+  if (source_.mirrors(resident.entry->key()))
+    return heap_.outbox().is_saved(resident.entry->ticket);
   return heap_.outbox().is_saved(resident.entry->ticket, resident.hash);
 }
 
@@ -156,10 +159,21 @@ void Space::evict(std::string_view key) {
     if (entry.has(State::kDirty)) wait_to_copy_large(heap_, entry);
     save(entry, lookup.hash, Saver::kCaller, true);
     pin.reset();
-    held ? heap_.barrier().flush() : heap_.save_queued(lookup.hash);
+    if (held) {
+      heap_.barrier().flush();
+    } else {
+      source_.mirrors(key) ? heap_.save_queued() : heap_.save_queued(lookup.hash);
+    }
   }
   // The key may be absent only by a `clear` that the pool has yet to hear of.
   if (drop_gate_.unsaved_drops() != 0) heap_.save_queued();
+}
+
+void Space::rewrite(std::string_view key) {
+  wait_for_outbox();
+  WritePin pin = write(key, Access::kNormal);
+  pin.mark_changed();
+  save_first(pin);
 }
 
 void Space::save_all() {

@@ -98,6 +98,8 @@ class Space final : public SavedContainer {
 
   bool is_local(std::string_view key);
   void evict(std::string_view key);
+  /// Saves it first as it is, even if it is absent or saved already.
+  void rewrite(std::string_view key);
   /// Returns once every write to this container that has ended is saved.
   void save_all();
   void mark_unsaved() override {
@@ -174,6 +176,8 @@ class Space final : public SavedContainer {
 
   OpenHeap& heap() const { return heap_; }
   protocol::ContainerId id() const { return id_; }
+  Outbox::Source& source() { return source_; }
+  const Outbox::Source& source() const { return source_; }
   PaidTables& paid_tables() { return paid_tables_; }
   std::uint64_t seed() const { return seed_; }
   SpaceIndex index() const override { return index_.load(std::memory_order_acquire); }

@@ -50,6 +50,7 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
   count_access(pins);
   const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
   const Queue queue = access == Access::kOnce ? Queue::kOnce : Queue::kProbation;
+  bool is_lost = false;
   for (Headroom headroom(*this, key, value ? value->size() : 0, queue);;) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     WritePin pin;
@@ -60,7 +61,8 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
     } else {
       headroom.release();
       const std::uint64_t cost = value ? protocol::footprint(key.size(), value->size()) : 0;
-      if (!value || heap_.try_charge(*this, lookup.hash, cost)) {
+      if (is_lost) heap_.charge(*this, lookup.hash, cost);
+      if (!value || is_lost || heap_.try_charge(*this, lookup.hash, cost)) {
         absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
         pin = insert_blind(pins, lookup, value,
                            value ? heap_.fetcher().queue_for(lookup.hash, access) : Queue::kOnce);
@@ -68,7 +70,12 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
         std::move(refund).Cancel();
         return pin;
       }
-      pin = write(key, access);  // With the old size known, an overwrite may need no credit at all.
+      try {
+        pin = write(key, access);  // With the old size known, an overwrite may need no credit.
+      } catch (const DataLost&) {
+        is_lost = true;
+        continue;
+      }
     }
     if (try_resize(pin, headroom, *value)) return pin;
     pin.reset();

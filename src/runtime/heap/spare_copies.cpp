@@ -9,11 +9,10 @@
 
 namespace farheap::runtime {
 
-// Shards are dealt out to servers in turn, so neighbours are the least likely to be lost together.
 SpareCopies::SpareCopies(OpenHeap& heap, std::string_view name, std::uint32_t most_copies)
     : space_(heap.space(kContainer, "")) {
   const std::uint32_t shards = heap.shard_count();
-  for (protocol::ShardIndex shard = 0; shard < std::min(most_copies, shards); ++shard) {
+  for (protocol::ShardIndex shard = 0; shard < shards && keys_.size() < most_copies; ++shard) {
     if (heap.lost_shards().contains(shard)) continue;
     keys_.push_back(key_in_shard(space_.seed(), name, shard, shards));
   }

@@ -6,6 +6,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/mirrors.hpp"
 #include "runtime/heap/unpaid_records.hpp"
 
 namespace farheap::runtime {
@@ -53,7 +54,7 @@ std::optional<std::string> RootLayouts::Record::find_difference(RootType stored,
 }
 
 RootLayouts::Record RootLayouts::read(std::uint64_t root) const {
-  const ReadPin pin = settings_.read(layout_key(root));
+  const ReadPin pin = mirrors_.read(unwrap(settings_), layout_key(root));
   return pin ? StoredLayouts::decode(pin.bytes()) : Record{};
 }
 
@@ -61,6 +62,8 @@ void RootLayouts::write(std::uint64_t root, const Record& record) const {
   if (record.version == 0 && record.first.empty()) return;
   settings_.put_first(layout_key(root), encode_layouts(record));
 }
+
+void RootLayouts::rewrite(std::uint64_t root) const { unwrap(settings_).rewrite(layout_key(root)); }
 
 bool RootLayouts::has_owners(std::uint64_t root) const {
   Record record;
@@ -101,13 +104,7 @@ void RootLayouts::erase(std::uint64_t root) const {
 std::optional<std::string> RootLayouts::admit(std::uint64_t root, const RootType& stored,
                                               const RootType& wanted) const {
   if (wanted.layouts.empty()) return find_difference(stored, wanted, Renaming::kRefused);
-  Record record;
-  try {
-    record = read(root);
-  } catch (const DataLost&) {
-    // What is in the other shards can still be read.
-    return find_difference(stored, wanted, Renaming::kRefused);
-  }
+  Record record = read(root);
   if (auto found = record.find_difference(stored, wanted, Renaming::kRefused)) return found;
   if (std::ranges::count(record.views(), wanted.layouts) != 0) return std::nullopt;
   (record.first.empty() ? record.first : record.later) += wanted.layouts;

@@ -14,6 +14,8 @@
 
 namespace farheap::runtime {
 
+class Mirrors;
+
 class RootLayouts {
  public:
   struct Record {
@@ -29,11 +31,14 @@ class RootLayouts {
                                                Renaming renaming) const;
   };
 
-  explicit RootLayouts(ObjectSpace settings) : settings_(std::move(settings)) {}
+  RootLayouts(ObjectSpace settings, const Mirrors& mirrors)
+      : settings_(std::move(settings)), mirrors_(mirrors) {}
 
   /// Each takes the ID of the root's container or object.
   Record read(std::uint64_t root) const;
   void write(std::uint64_t root, const Record& record) const;
+  /// As `Space::rewrite`.
+  void rewrite(std::uint64_t root) const;
   /// Whether its values have owning fields, as far as the record shows.
   bool has_owners(std::uint64_t root) const;
   /// The mangled names of the types in it whose codecs may hide a far pointer.
@@ -43,11 +48,13 @@ class RootLayouts {
   void erase(std::uint64_t root) const;
 
   /// Says why the root cannot be opened as `wanted`. If it can, that layout is remembered.
+  /// Throws `DataLost` if that takes a record which is lost with all its mirrors.
   std::optional<std::string> admit(std::uint64_t root, const RootType& stored,
                                    const RootType& wanted) const;
 
  private:
   const ObjectSpace settings_;
+  const Mirrors& mirrors_;
 };
 
 }  // namespace farheap::runtime

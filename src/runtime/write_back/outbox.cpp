@@ -42,6 +42,7 @@ Outbox::Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, 
       ports_(std::move(ports)),
       lanes_(shard_count),
       saved_by_shard_(shard_count),
+      collecting_(shard_count),
       unsaved_(shard_count) {}
 
 // A heap with nothing on its way has room for one batch, so one that is stuck cannot stop others.
@@ -85,10 +86,12 @@ void Outbox::save_first(Copy& copy) {
   {
     const std::lock_guard lock(lane.lock());
     // An older, ordinary copy in the same batch would arrive after this one.
-    if (entry.ticket == lane.part(Order::kOrdinary).ticket) close(entry.ticket);
+    const bool is_mirrored = copy.source->mirrors(entry.key());
+    if (entry.ticket == lane.part(Order::kOrdinary).ticket || is_mirrored) close(entry.ticket);
     const Ticket ticket = open_ticket();
     append(lane, copy, Saver::kCaller, Order::kFirst, ticket, counted);
-    lane.part(Order::kFirst).waits |= waits;
+    if (waits && is_mirrored) mirrored_->make_wait(ticket);
+    lane.part(Order::kFirst).waits |= waits && !is_mirrored;
     if (!is_dirty) raise(referable_, ticket);
   }
   count(counted);
@@ -110,11 +113,18 @@ Ticket Outbox::queue_drop(SendDrop send) {
 
 // With every lane locked, each copy is either in this ticket or an earlier one, or discarded.
 void Outbox::drop(Source& source, FunctionRef<void()> change_index, SendDrop send) {
+  WriteBackRoom::Bytes counted{};
   with_lanes_locked([&] {
+    if (const MirroredKeys* mirrored = source.mirrored) {
+      for (const std::string_view key : mirrored->keys) {
+        write_mirrored({.record = {source.container, key}, .ticket = open_ticket()}, counted);
+      }
+    }
     source.drop_ticket = queue_drop(std::move(send));
     raise(source.last_ticket, *source.drop_ticket);
     change_index();
   });
+  count(counted);
 }
 
 bool Outbox::try_share_last_drop(Source& source, FunctionRef<void()> change_index) {
@@ -139,6 +149,16 @@ void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order 
                                      .erased = is_erased,
                                      .key = entry.key(),
                                      .value = is_erased ? std::string_view() : entry.value()};
+  if (copy.source->mirrors(record.key)) [[unlikely]] {
+    const std::optional value = is_erased ? std::nullopt : std::optional(record.value);
+    return write_mirrored({{record.container, record.key, value},
+                           value && copy.source->mirrored.load()->is_mere_data(*value),
+                           ticket,
+                           order,
+                           saver,
+                           is_erased ? 0 : charged_bytes(entry)},
+                          counted);
+  }
   if (groups_.load(std::memory_order_relaxed) != nullptr &&
       try_write_grouped(lane, copy, record, order, ticket)) {
     return;
@@ -153,6 +173,15 @@ void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order 
   part.last_saver = saver;
   part.uncounted_bytes += static_cast<std::uint32_t>(record.encoded_bytes());
   if (part.uncounted_bytes >= kCountingStepBytes) part.count(counted);
+}
+
+void Outbox::write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted) {
+  const auto [order, bytes] = mirrored_->add(copy);
+  if (order != Order::kGrouped) {
+    counted.at(static_cast<std::size_t>(copy.saver)) += static_cast<std::int64_t>(bytes);
+  } else if (groups_.load()->room.take(bytes)) {
+    close(copy.ticket);
+  }
 }
 
 void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
@@ -250,11 +279,14 @@ void Outbox::collect() {
   wait_for_committing_groups();
   for (ShardLane& lane : lanes_) lane.prefetch(Order::kFirst);
   WriteBackRoom::Bytes counted{};
-  std::vector<QueuedRun> runs;
   for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
-    lanes_[shard].take([&](Ticket ticket) { return !is_after(ticket, newest); }, shard, runs,
-                       counted);
-    if (groups_ != nullptr) collect_grouped(shard, runs);
+    lanes_[shard].take([&](Ticket ticket) { return !is_after(ticket, newest); }, shard,
+                       collecting_[shard], counted);
+    if (groups_ != nullptr) collect_grouped(shard, collecting_[shard]);
+  }
+  if (mirrored_) collect_mirrored();
+  for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
+    std::vector<QueuedRun>& runs = collecting_[shard];
     const auto sending_order = [&](const QueuedRun& run) {
       return std::pair(run.ticket - saved_ticket(), run.order != Order::kFirst);
     };
@@ -267,6 +299,17 @@ void Outbox::collect() {
   }
   room_.take(counted);
   collect_drops();
+}
+
+void Outbox::collect_mirrored() {
+  for (QueuedRun& run :
+       mirrored_->take([this](Ticket each) { return !is_after(each, collected_); })) {
+    if (run.order == Order::kGrouped) {
+      const WriteBackRoom::Bytes bytes = std::exchange(run.bytes, {});
+      count_grouped(run.ticket, static_cast<std::size_t>(std::reduce(bytes.begin(), bytes.end())));
+    }
+    collecting_[run.records.shard].push_back(std::move(run));
+  }
 }
 
 void Outbox::collect_drops() {

@@ -20,6 +20,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -32,6 +33,8 @@
 #include "runtime/memory/write_back_room.hpp"
 #include "runtime/write_back/group_journal.hpp"
 #include "runtime/write_back/group_room.hpp"
+#include "runtime/write_back/mirrored_copies.hpp"
+#include "runtime/write_back/mirrored_keys.hpp"
 #include "runtime/write_back/shard_lane.hpp"
 
 namespace farheap::runtime {
@@ -54,9 +57,16 @@ class Outbox {
 
   /// A container that copies come from.
   struct Source {
+    bool mirrors(std::string_view key) const {
+      const MirroredKeys* keys = mirrored.load(std::memory_order_acquire);
+      return keys != nullptr && keys->contains(key);
+    }
+
     protocol::ContainerId container;
     /// If it is given, entries with another index are marked clean but not copied.
     const std::atomic<SpaceIndex>* index = nullptr;
+    /// It needs `allow_mirrors`.
+    std::atomic<const MirroredKeys*> mirrored{nullptr};
     std::atomic<Ticket> last_ticket{0};
     std::optional<Ticket> drop_ticket;  // Every lane's lock guards it.
   };
@@ -92,9 +102,12 @@ class Outbox {
   bool try_share_last_drop(Source& source, FunctionRef<void()> change_index);
   /// Calls `send` as it would a drop's, so while no group is partly in the pool.
   void send_between_groups(SendDrop send);
-  /// Has these writes saved before any copy or drop is sent, and only if one is. Call it at most
-  /// once.
+  /// Has these writes saved before any copy or drop is sent, and only if one is.
   void precede_all_with(client::WriteBatch writes);
+  /// Once, before any copy.
+  void allow_mirrors(const MirrorFormat& format, MirroredCopies::Ports ports) {
+    mirrored_.emplace(format, std::move(ports));
+  }
   /// Once, before the next two.
   void allow_groups(Arena& arena, const GroupJournal& journal);
   bool has_room_for_group() const { return groups_.load()->room.admits(); }
@@ -188,10 +201,12 @@ class Outbox {
               WriteBackRoom::Bytes& counted);
   void write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order, Ticket ticket,
                     WriteBackRoom::Bytes& counted);
+  void write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted);
   void count(const WriteBackRoom::Bytes& bytes);
 
   void close_if_due(Instant now);
   void collect();
+  void collect_mirrored();
   void collect_drops();
   void with_lanes_locked(FunctionRef<void()> action);
   /// Needs every lane's lock. It returns the ticket that it has closed.
@@ -211,6 +226,7 @@ class Outbox {
   bool try_write_grouped(ShardLane& lane, const Copy& copy, const protocol::WriteRecord& record,
                          Order order, Ticket ticket);
   void wait_for_committing_groups();
+  void count_grouped(Ticket ticket, std::size_t bytes);
   void collect_grouped(protocol::ShardIndex shard, std::vector<QueuedRun>& runs);
   bool send_preface();
   bool send_behind_journal(Batch& batch);
@@ -227,8 +243,10 @@ class Outbox {
   std::vector<Drop> drops_;  // The first lane's lock guards it.
   std::unique_ptr<Groups> own_groups_;
   std::atomic<Groups*> groups_{nullptr};
-  std::optional<client::WriteBatch> preface_;  // Empty once it is sent.
-  std::atomic<bool> has_unsaved_preface_{false};
+  std::optional<MirroredCopies> mirrored_;
+  std::mutex preface_mutex_;
+  std::vector<client::RecordRun> preface_;  // What has yet to be sent.
+  std::atomic<std::size_t> unsaved_preface_runs_{0};
   std::atomic<bool> failed_{false};
   std::exception_ptr failure_;
 
@@ -247,6 +265,8 @@ class Outbox {
   alignas(kCacheLineBytes) Ticket collected_ = 0;
   /// One for each ticket after `saved_`, up to `collected_`.
   std::deque<Batch> batches_;
+  /// By shard, the runs that are being collected.
+  std::vector<std::vector<QueuedRun>> collecting_;
   std::size_t fully_sent_ = 0;
   std::size_t grouped_batches_ = 0;
   std::uint64_t copied_bytes_ = 0;

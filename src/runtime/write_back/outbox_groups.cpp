@@ -14,18 +14,24 @@ void Outbox::allow_groups(Arena& arena, const GroupJournal& journal) {
 }
 
 void Outbox::precede_all_with(client::WriteBatch writes) {
-  preface_ = std::move(writes);
-  has_unsaved_preface_ = true;
+  const std::lock_guard lock(preface_mutex_);
+  for (client::RecordRun& run : writes.take_runs()) {
+    run.is_redundant = writes.is_meant_for_lost_shards;
+    preface_.push_back(std::move(run));
+    ++unsaved_preface_runs_;
+  }
 }
 
 // True once it is saved, or if there is none.
 bool Outbox::send_preface() {
-  if (!has_unsaved_preface_) return true;
-  if (std::optional<client::WriteBatch> writes = std::exchange(preface_, std::nullopt)) {
-    ports_.write(*std::move(writes), [this](const std::exception_ptr& error) {
-      if (error) return fail(error);
-      has_unsaved_preface_ = false;
-    });
+  if (unsaved_preface_runs_ == 0) return true;
+  const std::lock_guard lock(preface_mutex_);
+  if (const std::size_t runs = preface_.size()) {
+    ports_.write(client::WriteBatch(std::exchange(preface_, {})),
+                 [this, runs](const std::exception_ptr& error) {
+                   if (error) return fail(error);
+                   unsaved_preface_runs_ -= runs;
+                 });
   }
   return false;
 }
@@ -68,12 +74,16 @@ void Outbox::wait_for_committing_groups() {
   for (Groups::Gate& gate : groups->gates) const std::lock_guard passed(gate.lock);
 }
 
+void Outbox::count_grouped(Ticket ticket, std::size_t bytes) {
+  Batch& batch = batches_.at(ticket - saved_ticket() - 1);
+  if (batch.grouped_bytes == 0 && bytes != 0) ++grouped_batches_;
+  batch.grouped_bytes += bytes;
+}
+
 void Outbox::collect_grouped(protocol::ShardIndex shard, std::vector<QueuedRun>& runs) {
   const auto is_closed = [this](Ticket ticket) { return !is_after(ticket, collected_); };
   for (const GroupedCopies& grouped : lanes_[shard].take_grouped(is_closed)) {
-    Batch& batch = batches_.at(grouped.ticket() - saved_ticket() - 1);
-    if (batch.grouped_bytes == 0) ++grouped_batches_;
-    batch.grouped_bytes += grouped.counted_bytes();
+    count_grouped(grouped.ticket(), grouped.counted_bytes());
     for (client::RecordRun& run : grouped.to_runs(shard)) {
       runs.push_back(
           {.ticket = grouped.ticket(), .order = Order::kGrouped, .records = std::move(run)});

@@ -1,0 +1,36 @@
+# One lost record put a whole container out of reach
+
+**Found by** a model-run reading of the code.
+
+**How it showed.** After two of three servers died, a third of all roots threw `DataLost` when opened, and so did a third of the
+remaining sequences, frames, lists and trees, though their data was sound. `root_names()` always threw. A vector that had lost the keys of its
+undo record and first undo block did not open, though it had never been sorted.
+
+**Cause.** A root's record, a header and a first node each lay in one shard.
+
+**Fix.** Those records have [mirrors](../../docs/heap-format.md#mirrors) in four shards on different servers. The outbox writes them with the record, in the same order
+or journal, and a fetch that meets a loss reads them, so no container knows of them. An owner mends a record's mirrors before it relies
+on it. Their container is listed as garbage, so 0.3.0, which would leave them stale, frees them.
+
+The same work found four smaller faults:
+
+- A `put` to a lost key threw `DataLost` if the owner had no credit at hand, since it then fetched the old size.
+- A new owner's levelling of a lost shard made its first flush throw `DataLost`.
+- The eight spare copies of `id-block` could all lie on one pair of servers. Every shard now has one.
+- A new object's ID was chosen for a sound shard, but its count of owners could lie in a lost one.
+
+**Test.** `LostRecords.*`.
+
+**Cost.** A heap takes 20 KB more in the pool. A root takes about 1 KB more in the pool for each small record, and a frame's header or a tree's inner root is stored and sent five
+times. Mirrors are not prepaid. An opening takes one more round trip, and a root's first use one for each mirrored key of its container.
+`root_names()` scans the mirrors too. Saving a header waits for four more shards. The first opening after 0.3.0 rewrites every root's records in the background, and closing waits for that.
+
+**Tried and failed.** Keeping the mirrors in the first four shards. A new heap's first shards go to the emptiest servers, so on a real pool all four
+were lost together.
+
+Two gaps stay, both in heaps that 0.3.0 uses. They have tests in `KnownBugOfLostRecords.*`.
+
+- A heap that 0.3.0 opened last has no mirrors. What only a lost record knew is then gone, so no fix is possible.
+- 0.3.0 frees the mirrors in the background. If it finds a shard lost, or crashes in its first few round trips, they stay, and miss its changes until a later
+  release opens that root. Raising every heap to format 4 would close this, but would shut 0.3.0 out during an upgrade. Counting owners'
+  epochs would too, but then two restarts in a pool that cannot save would void the mirrors, just when they are needed.

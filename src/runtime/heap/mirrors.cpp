@@ -1,0 +1,206 @@
+#include "runtime/heap/mirrors.hpp"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <exception>
+
+#include "farheap/codec.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/lost_keys.hpp"
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/unpaid_records.hpp"
+#include "runtime/tasks/pending.hpp"
+#include "runtime/tasks/scheduler.hpp"
+#include "runtime/write_back/key_in_shard.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::string_view_literals;
+
+/// A silent shard holds up an open no longer than this, once another has answered.
+constexpr Duration kMirrorPatience = std::chrono::milliseconds(200);
+
+constexpr std::string_view kMirroredMark = "mark";
+constexpr std::array kMirroredSettings{"format"sv};
+/// A header, the record of an undo, and the first node of a list or a tree.
+constexpr std::array kEntryKeys{"h"sv, "u"sv, "\0\0\0\0\0\0\0\0"sv};
+constexpr std::span<const std::string_view> kEntries(kEntryKeys);
+
+constexpr MirroredKeys kOfSequence{kEntries.first(2)};
+constexpr MirroredKeys kOfFrame{kEntries.first(1)};
+constexpr MirroredKeys kOfList{kEntries.last(1)};
+/// A node starts with its level.
+constexpr MirroredKeys kOfTree{.keys = kEntries.last(1), .leads_nowhere = [](auto node) {
+                                 return node.starts_with("\0\0"sv);
+                               }};
+
+// A mirror's key is longer.
+bool is_mirrored_mark(std::string_view key) {
+  return key.size() == kMirroredMark.size() + sizeof(std::uint64_t);
+}
+
+}  // namespace
+
+constinit const MirroredKeys Mirrors::kOfSettings{kMirroredSettings, "layout"};
+constinit const MirroredKeys Mirrors::kOfRoots{.prefix = ""};
+constinit const MirroredKeys Mirrors::kOfAnyContainer{kEntries};
+
+const MirroredKeys* Mirrors::of_container(std::string_view type_name) {
+  if (type_name.starts_with("Vector<") || type_name.starts_with("Queue<")) return &kOfSequence;
+  if (type_name.starts_with("OrderedMap<")) return &kOfTree;
+  if (type_name.starts_with("List<")) return &kOfList;
+  return type_name == "DataFrame" ? &kOfFrame : nullptr;
+}
+
+Mirrors::Mirrors(OpenHeap& heap, Space& settings)
+    : heap_(heap),
+      space_(heap.space(MirrorFormat::kContainer, "")),
+      format_(heap.id(), heap.shard_count()) {
+  settings.source().mirrored = &kOfSettings;
+}
+
+std::vector<std::string> Mirrors::mark_keys() const {
+  std::vector<std::string> keys;
+  for (protocol::ShardIndex shard = 0; shard < heap_.shard_count(); ++shard) {
+    keys.push_back(key_in_shard(space_.seed(), kMirroredMark, shard, heap_.shard_count()));
+  }
+  return keys;
+}
+
+// Shards move between servers, and may have come to lie on the same two.
+bool Mirrors::should_move(const std::vector<protocol::ShardIndex>& shards) const {
+  const LostShards& places = heap_.lost_shards();
+  const auto has_both_copies = [&](auto shard) { return places.count_servers({&shard, 1}) == 2; };
+  return !places.any() && places.count_servers(shards) == 2 &&
+         std::ranges::all_of(shards, has_both_copies) && places.furthest_from(shards.front());
+}
+
+void Mirrors::start() {
+  const std::vector<std::string> keys = mark_keys();
+  const auto [marks, are_partial] = ask(keys);
+  std::vector<protocol::ShardIndex> shards;
+  if (!marks.empty() && marks[0] && std::ranges::count(marks, marks[0]) == std::ssize(marks)) {
+    shards = Stored<std::vector<protocol::ShardIndex>>::load(*marks[0]);
+  }
+  are_complete_ =
+      !shards.empty() && std::ranges::max(shards) < heap_.shard_count() && !should_move(shards);
+  if (!are_complete_) shards = heap_.lost_shards().choose_scattered(MirrorFormat::kMostMirrors);
+  format_ = MirrorFormat(heap_.id(), heap_.shard_count(), std::move(shards));
+  heap_.outbox().allow_mirrors(
+      format_, {.is_lost = [this](auto shard) { return heap_.lost_shards().contains(shard); },
+                .mirrors_serve = [this] { return serve(); }});
+  const auto is_there = [](const auto& mark) { return mark.has_value(); };
+  if (are_complete_ || (!are_partial && std::ranges::none_of(marks, is_there))) return;
+  // This owner's writes may not reach the shards that those marks name.
+  client::WriteBatch unmark = format_.new_batch();
+  unmark.is_meant_for_lost_shards = true;
+  for (protocol::ShardIndex shard = 0; shard < keys.size(); ++shard) {
+    unmark.erase(shard, space_.id(), keys[shard]);
+  }
+  heap_.outbox().precede_all_with(std::move(unmark));
+}
+
+bool Mirrors::serve() const {
+  return are_complete_ && !std::ranges::all_of(format_.shards(), [this](auto shard) {
+           return heap_.lost_shards().contains(shard);
+         });
+}
+
+void Mirrors::mark_complete() {
+  std::string scratch;
+  const auto mark = Stored<std::vector<protocol::ShardIndex>>::bytes(format_.shards(), scratch);
+  for (const std::string& key : mark_keys()) {
+    if (!is_in_lost_shard(space_, key)) put_first_unpaid(space_, key, mark);
+  }
+  are_complete_ = true;
+}
+
+bool Mirrors::is_current(std::string_view key) const {
+  return !is_mirrored_mark(key) &&
+         std::ranges::count(format_.shards(), heap_.shard_of(space_.hash(key))) != 0;
+}
+
+void Mirrors::erase_former() const {
+  const ObjectSpace all = space_.unowned_handle();
+  for (ObjectScan scan = all.scan(/*keys_only=*/true); scan.next();) {
+    if (!is_mirrored_mark(scan.key()) && !is_current(scan.key())) all.erase(scan.key());
+  }
+}
+
+// These reads leave nothing resident, which the outbox's writes would not reach.
+Mirrors::Answers Mirrors::ask(const std::vector<std::string>& keys) const {
+  using Mirror = std::optional<std::string>;
+  std::vector<Pending<Mirror>> asked;
+  for (const std::string& key : keys) {
+    heap_.session().read(MirrorFormat::kContainer, key, 0,
+                         [done = asked.emplace_back().callback()](
+                             std::exception_ptr error, std::optional<std::string_view> mirror) {
+                           done(std::move(error), Mirror(mirror));
+                         });
+  }
+  Answers answers;
+  std::exception_ptr failure;
+  const auto have_all = [&] {
+    std::erase_if(asked, [&](const Pending<Mirror>& each) {
+      if (!each.ready()) return false;
+      try {
+        answers.mirrors.push_back(each.take());
+      } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      } catch (const Error&) {
+        failure = std::current_exception();
+      }
+      return true;
+    });
+    return asked.empty();
+  };
+  wait_until([&] { return have_all() || !answers.mirrors.empty(); });
+  wait({.ready = have_all, .deadline = Clock::now() + kMirrorPatience});
+  if (failure && answers.mirrors.empty()) std::rethrow_exception(failure);
+  answers.are_partial = answers.mirrors.size() != keys.size();
+  return answers;
+}
+
+// If a crash has left them different, any of them is a state that it might have left in all.
+std::optional<std::optional<std::string>> Mirrors::recover(const Space& space,
+                                                           std::string_view key) const {
+  if (!are_complete_) return std::nullopt;
+  for (const std::optional<std::string>& mirror : ask(format_.keys_of({space.id(), key})).mirrors) {
+    if (!mirror) return std::optional<std::string>();
+    if (const auto record = MirrorFormat::decode(*mirror)) return std::string(*record->value);
+  }
+  return std::nullopt;
+}
+
+ReadPin Mirrors::read(Space& space, std::string_view key) const {
+  if (!space.is_local(key)) mend(space, key);
+  return space.read(key, Access::kNormal);
+}
+
+// A copy that cannot be seen may differ, and may come back. But it does no harm until this owner
+// writes, and one that only reads must work in a pool that cannot save.
+void Mirrors::mend(Space& space, std::string_view key) const {
+  if (!are_complete_) return;
+  space.prefetch({&key, 1}, Access::kNormal);
+  const Answers answers = ask(format_.keys_of({space.id(), key}));
+  std::optional<std::string> value;
+  if (const ReadPin pin = space.read(key, Access::kNormal)) value = pin.bytes();
+  const MirrorFormat::Record record{space.id(), key, value};
+  const bool is_own_lost = is_in_lost_shard(space, key);
+  const bool blank = value && !is_own_lost && space.source().mirrored.load()->is_mere_data(*value);
+  const std::optional<std::string> full = MirrorFormat::encode(record);
+  if (!std::ranges::all_of(answers.mirrors, [&](const auto& mirror) {
+        return mirror == full || (blank && mirror == MirrorFormat::kBlank);
+      })) {
+    return space.rewrite(key);
+  }
+  if (!answers.are_partial && !is_own_lost) return;
+  client::WriteBatch writes = format_.new_batch();
+  writes.is_meant_for_lost_shards = true;
+  format_.write_own(writes, record, 0);
+  format_.write_mirrors(writes, record, blank);
+  heap_.outbox().precede_all_with(std::move(writes));
+}
+
+}  // namespace farheap::runtime

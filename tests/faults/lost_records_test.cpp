@@ -1,0 +1,344 @@
+// The records that lead to a container's data outlast the shards that their keys lie in.
+#include <gtest/gtest-spi.h>
+
+#include <vector>
+
+#include "base/pause_point.hpp"
+#include "farheap/dataframe.hpp"
+#include "farheap/migrate.hpp"
+#include "faults/lost_shards_test.hpp"
+
+namespace farheap::faults::lost_records {
+
+struct Order {
+  std::int64_t id, cents;
+};
+struct Swapped {
+  std::int64_t cents, id;
+};
+
+namespace {
+
+using Longs = Vector<std::int64_t>;
+using Orders = HashMap<int, Order>;
+using runtime::MirrorFormat;
+
+/// The tag that a program has whose `Order` has become `Swapped`, under its old name.
+std::string tag_of_changed_orders() {
+  std::string tag = HashMap<int, Swapped>::type_tag();
+  for (std::size_t at = 0; (at = tag.find("7Swapped")) != std::string::npos;) {
+    tag.replace(at, 8, "5Order");
+  }
+  return tag;
+}
+
+class LostRecords : public LostShardsTest {
+ protected:
+  runtime::OpenHeap& inside() { return unwrap(own_heap().objects()).heap(); }
+  ObjectSpace settings() { return inside().spaces().open(0, ""); }
+  ObjectSpace roots() { return inside().spaces().open(2, ""); }
+  ObjectSpace mirrors() { return inside().spaces().open(MirrorFormat::kContainer, ""); }
+  static std::string layout_key(const ObjectSpace& root) {
+    return "layout" + number_key(unwrap(root).id());
+  }
+
+  static void for_each_name(FunctionRef<void(const std::string&)> visit) {
+    for (int i = 0; i < kContainers; ++i) visit(std::to_string(i));
+  }
+  void lose_shards_and_restart() {
+    own_heap().flush();
+    lose_shards();
+    reopen();
+  }
+  /// Writes a record in its own shard alone, as release 0.3 does and a crash may.
+  void write_own_only(const ObjectSpace& space, std::string_view key,
+                      std::optional<std::string_view> value) {
+    const MirrorFormat& format = inside().catalog().mirrors().format();
+    client::WriteBatch batch = format.new_batch();
+    format.write_own(batch, {unwrap(space).id(), key, value}, 0);
+    const runtime::Pending<> saved;
+    inside().session().write(std::move(batch), saved.callback());
+    saved.take();
+  }
+  void write_header_only(const std::string& name, ItemRange positions) {
+    write_own_only(space_of<Longs>(name), "h",
+                   number_key(positions.begin) + number_key(positions.end));
+  }
+  /// As release 0.3 does when it opens a heap.
+  void free_all_garbage() {
+    own_heap().flush();
+    const ObjectSpace garbage = inside().spaces().open(3, "");
+    for (ObjectScan scan = garbage.scan(); scan.next();) {
+      inside().spaces().open(Stored<std::uint64_t>::load(scan.key()), "").clear();
+      garbage.erase(scan.key());
+    }
+    own_heap().flush();
+  }
+  /// Each vector must have `size` elements, and only a lost chunk may keep one from being read.
+  void expect_vectors_of(std::uint64_t size) {
+    int lost_records = 0;
+    int lost_headers = 0;
+    for_each_name([&](const std::string& name) {
+      const Longs vector = own_heap().root<Longs>(name);
+      ASSERT_EQ(vector.size(), size);
+      EXPECT_EQ(meets_loss([&] { EXPECT_EQ(vector.at(1), std::stoi(name)); }),
+                is_lost(vector.space(), number_key(0)));
+      lost_records += is_lost(roots(), name) ? 1 : 0;
+      lost_headers += is_lost(vector.space(), "h") ? 1 : 0;
+    });
+    EXPECT_GT(lost_records, 0);
+    EXPECT_GT(lost_headers, 0);
+  }
+  void make_vectors() {
+    for_each_name([&](const std::string& name) {
+      own_heap().root<Longs>(name).append({0, std::stoi(name)});
+    });
+  }
+};
+
+TEST_F(LostRecords, EveryVectorIsListedOpenedAndGrown) {
+  make_vectors();
+  lose_shards_and_restart();
+  EXPECT_EQ(own_heap().root_names().size(), kContainers);
+  expect_vectors_of(2);
+  const auto grows = [](const Longs& vector) { return !is_lost(vector.space(), number_key(0)); };
+  for_each_name([&](const std::string& name) {
+    if (Longs vector = own_heap().root<Longs>(name); grows(vector)) vector.push_back(7);
+  });
+  own_heap().flush();
+  reopen();
+  for_each_name([&](const std::string& name) {
+    const Longs vector = own_heap().root<Longs>(name);
+    EXPECT_EQ(vector.size(), grows(vector) ? 3 : 2);
+  });
+}
+
+TEST_F(LostRecords, RootsAreMadeAndRemovedUnderAnyName) {
+  for_each_name([&](const std::string& name) { own_heap().root<int>("old" + name); });
+  lose_shards_and_restart();
+  for_each_name(
+      [&](const std::string& name) { own_heap().root<int>(name).store(std::stoi(name)); });
+  own_heap().flush();
+  for_each_name([&](const std::string& name) { own_heap().remove_root("old" + name); });
+  meets_loss([&] { own_heap().flush(); });  // Some of those objects are lost.
+  reopen();
+  EXPECT_EQ(own_heap().root_names().size(), kContainers);
+  for_each_name([&](const std::string& name) {
+    EXPECT_EQ(own_heap().root<int>(name).load(), std::stoi(name));
+  });
+}
+
+TEST_F(LostRecords, AListAndAFrameOutlastTheirFirstRecords) {
+  constexpr std::uint64_t kFirstNode = std::uint64_t{1} << 61;
+  const Schema schema{{"n", ColumnType::kInt64}};
+  Batch row(schema);
+  row.push_back({std::int64_t{7}});
+  for_each_name([&](const std::string& name) {
+    own_heap().root<List<int>>(name).push_back(7);
+    own_heap().root<DataFrame>("frame" + name, schema).append(row);
+  });
+  lose_shards_and_restart();
+  for_each_name([&](const std::string& name) {
+    const ObjectSpace list = space_of<List<int>>(name);
+    EXPECT_EQ(meets_loss([&] { EXPECT_EQ(*List<int>(list).cbegin(), 7); }),
+              is_lost(list, number_key(kFirstNode)));
+    EXPECT_EQ(own_heap().root<DataFrame>("frame" + name).head(1)["n"].ints.at(0), 7);
+  });
+}
+
+TEST_F(LostRecords, ATreeOutlastsItsRoot) {
+  using Texts = OrderedMap<int, std::string>;
+  constexpr int kEntries = 100;
+  const auto value = [](int key) { return "<" + std::to_string(key) + std::string(500, '>'); };
+  for_each_name([&](const std::string& name) {
+    Texts tree = own_heap().root<Texts>(name);
+    for (int key = 0; key < kEntries; ++key) tree.put(key, value(key));
+  });
+  lose_shards_and_restart();
+  int lost_roots = 0;
+  for_each_name([&](const std::string& name) {
+    const ObjectSpace space = space_of<Texts>(name);
+    if (!is_lost(space, number_key(0))) return;
+    ++lost_roots;
+    std::string sound;
+    meets_loss([&] {
+      for (ObjectScan scan = space.scan(); scan.next();) sound += scan.value();
+    });
+    Texts tree(space);
+    for (int key = 0; key < kEntries; ++key) {
+      const bool is_sound = sound.find(value(key)) != std::string::npos;
+      ASSERT_NE(meets_loss([&] { EXPECT_EQ(tree.get(key), value(key)); }), is_sound);
+      if (is_sound) tree.put(key, value(key) + value(key));  // So that leaves split.
+    }
+  });
+  EXPECT_GT(lost_roots, 0);
+  own_heap().flush();
+}
+
+TEST_F(LostRecords, AChangedTypeIsRefused) {
+  for_each_name([&](const std::string& name) { own_heap().root<Orders>(name); });
+  lose_shards_and_restart();
+  int lost_layouts = 0;
+  for_each_name([&](const std::string& name) {
+    EXPECT_THROW(own_heap().root_space(name, tag_of_changed_orders()), TypeMismatch);
+    lost_layouts += is_lost(settings(), layout_key(space_of<Orders>(name))) ? 1 : 0;
+  });
+  EXPECT_GT(lost_layouts, 0);
+}
+
+TEST_F(LostRecords, AMigrationKnowsThatItIsDone) {
+  using Ints = Vector<std::int32_t>;
+  const auto migrate = [&](const std::string& name) {
+    return migrate_root<Ints, Longs>(
+        own_heap(), name, 1, [&](Ints&, Longs& fresh) { fresh.append({0, std::stoi(name)}); });
+  };
+  for_each_name([&](const std::string& name) {
+    own_heap().root<Ints>(name);
+    EXPECT_TRUE(migrate(name));
+  });
+  lose_shards_and_restart();
+  for_each_name([&](const std::string& name) { EXPECT_FALSE(migrate(name)); });
+  expect_vectors_of(2);
+}
+
+TEST_F(LostRecords, RemovedRootsLeaveNoMirrors) {
+  own_heap().make<int>(0);
+  own_heap().flush();
+  const std::uint64_t before = mirrors().count();
+  for (const int elements : {1, 20'000}) {
+    auto texts = own_heap().root<Vector<std::string>>("texts");
+    auto tree = own_heap().root<OrderedMap<int, Order>>("tree");
+    for (int i = 0; i < elements; ++i) {
+      texts.push_back("text");
+      tree.put(i, {});
+    }
+    own_heap().flush();
+    EXPECT_GT(mirrors().count(), before);
+    for (const char* name : {"texts", "tree"}) own_heap().remove_root(name);
+    own_heap().flush();
+    EXPECT_EQ(mirrors().count(), before);
+  }
+}
+
+TEST_F(LostRecords, MirrorsThatACrashLeftBehindAreMendedByTheNextOwnerThatReads) {
+  make_vectors();
+  for_each_name([&](const std::string& name) { own_heap().root<int>("removed" + name); });
+  own_heap().flush();
+  for_each_name([&](const std::string& name) {
+    write_header_only(name, {0, 3});
+    write_own_only(roots(), "removed" + name, std::nullopt);
+  });
+  reopen();
+  EXPECT_EQ(own_heap().root_names().size(), kContainers);
+  for_each_name(
+      [&](const std::string& name) { EXPECT_EQ(own_heap().root<Longs>(name).size(), 3); });
+  lose_shards_and_restart();
+  EXPECT_EQ(own_heap().root_names().size(), kContainers);
+  expect_vectors_of(3);
+}
+
+TEST_F(LostRecords, ARecordThatComesBackHidesNoLaterWrite) {
+  using Numbers = HashMap<int, int>;
+  for_each_name([&](const std::string& name) { own_heap().root<Numbers>(name); });
+  own_heap().flush();
+  for_each_name([&](const std::string& name) { write_own_only(roots(), name, std::nullopt); });
+  forget_two_servers();
+  reopen();
+  std::vector<std::string> written;
+  for_each_name([&](const std::string& name) {
+    if (!is_lost(roots(), name)) return;
+    own_heap().root<Numbers>(name).put(1, 2);
+    written.push_back(name);
+  });
+  meets_loss([&] { own_heap().flush(); });
+  EXPECT_FALSE(written.empty());
+  stage().heal();
+  wait_until_whole();
+  reopen();
+  for (const std::string& name : written) EXPECT_EQ(own_heap().root<Numbers>(name).get(1), 2);
+}
+
+TEST_F(LostRecords, AHeapThatAnEarlierReleaseOpenedGetsItsMirrorsBack) {
+  make_vectors();
+  free_all_garbage();
+  ASSERT_EQ(mirrors().count(), 0);
+  reopen();
+  own_heap().close();
+  reopen();
+  lose_shards_and_restart();
+  expect_vectors_of(2);
+}
+
+TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreMoved) {
+  make_vectors();
+  own_heap().flush();
+  const std::uint64_t before = mirrors().count();
+  const protocol::ShardIndex only = inside().catalog().mirrors().format().shards().front();
+  for (ObjectScan scan = mirrors().scan(); scan.next();) {
+    if (!scan.key().starts_with("mark")) continue;
+    mirrors().put(scan.key(), {reinterpret_cast<const char*>(&only), sizeof only});
+  }
+  for (int opening = 0; opening < 2; ++opening) {
+    own_heap().close();
+    reopen();
+  }
+  EXPECT_EQ(inside().lost_shards().count_servers(inside().catalog().mirrors().format().shards()),
+            3);
+  EXPECT_EQ(mirrors().count(), before);
+  lose_shards_and_restart();
+  expect_vectors_of(2);
+}
+
+TEST_F(LostRecords, WithoutMirrorsALostRecordIsNeitherAbsentNorIgnored) {
+  for_each_name([&](const std::string& name) { own_heap().root<Orders>(name); });
+  free_all_garbage();
+  lose_shards_and_restart();
+  EXPECT_THROW(own_heap().root_names(), DataLost);
+  int refused = 0;
+  for_each_name([&](const std::string& name) {
+    try {
+      own_heap().root_space(name, tag_of_changed_orders());
+      ADD_FAILURE() << name;
+    } catch (const TypeMismatch&) {
+      ++refused;
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+    }
+  });
+  EXPECT_GT(refused, 0);
+}
+
+TEST_F(LostRecords, ANewSharedObjectCanBeCounted) {
+  own_heap().make<int>(0);
+  lose_shards_and_restart();
+  for (int i = 0; i < kContainers; ++i) {
+    const auto shared = make_shared<int>(own_heap(), i);
+    own_heap().flush();
+  }
+}
+
+// These show open bugs, and are expected to fail.
+using KnownBugOfLostRecords = LostRecords;
+
+TEST_F(KnownBugOfLostRecords, AHeapThatAnEarlierReleaseOpenedLastLosesRootsWithTheirRecords) {
+  make_vectors();
+  free_all_garbage();
+  lose_shards_and_restart();
+  const auto open_all = [&] {
+    for_each_name([&](const auto& name) { own_heap().root<Longs>(name); });
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(open_all()), "DataLost");
+}
+
+TEST_F(KnownBugOfLostRecords, MirrorsThatAnEarlierReleaseFailedToFreeAreBelieved) {
+  make_vectors();
+  own_heap().flush();
+  for_each_name([&](const std::string& name) { write_header_only(name, {0, 3}); });
+  lose_shards_and_restart();
+  int short_vectors = 0;
+  for_each_name(
+      [&](const auto& name) { short_vectors += own_heap().root<Longs>(name).size() < 3; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(short_vectors, 0), "short_vectors");
+}
+
+}  // namespace
+}  // namespace farheap::faults::lost_records
