@@ -13,5 +13,4 @@ on its way, it is written again before any copy is sent. Format 4 goes with it, 
 
 **Cost.** Opening a heap that has used groups and lost a shard takes a read for each shard.
 
-**Tried and failed.** Nothing. The journal has two copies like any object, so a group can still be torn if its owner crashes while
-saving it, and both of a piece's servers die before the next opening.
+**Tried and failed.** Nothing. [A loss after the crash](group-torn-by-loss-after-crash.md) is another bug.

@@ -1,4 +1,6 @@
 // A heap's own records outlast the shards that their keys lie in.
+#include <gtest/gtest-spi.h>
+
 #include <vector>
 
 #include "base/pause_point.hpp"
@@ -137,6 +139,42 @@ TEST_F(LostSettings, TheJournalOfGroupsKeepsOutOfLostShards) {
   meets_loss([&] { EXPECT_EQ(settings_of(*next).read("format").bytes(), "4"); });
 }
 
+TEST_F(LostSettings, AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCrash) {
+  using Texts = HashMap<std::uint64_t, std::string>;
+  constexpr std::uint64_t kEntries = 100;
+  const std::string value(30'000, 'v');  // About one piece for each.
+  Heap heap = open_numbered(0);
+  const ObjectSpace space = heap.root_space("texts", Texts::type_tag());
+  Texts texts(space);
+  const PauseGate journaled("groups.journaled");
+  heap.atomically([&](Group& group) {
+    for (std::uint64_t key = 0; key < kEntries; ++key) group.put(texts, key, value);
+  });
+  unwrap(space).start_flush();
+  ASSERT_TRUE(eventually([&] { return journaled.reached(); }));
+  lose_shards();
+
+  Heap next = open_heap({.take_over = true}, "0");
+  const ObjectSpace recovered = inside(next).spaces().open(unwrap(space).id(), "texts");
+  for (std::uint64_t key = 0; key < kEntries; ++key) {
+    if (is_lost(recovered, number_key(key))) continue;
+    ASSERT_TRUE(Texts(recovered).get(key) == value) << key;
+  }
+  meets_loss([&] { next.flush(); });
+}
+
+TEST_F(LostSettings, ALaterFormatIsRefusedThoughItsRecordIsLost) {
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    heap.make<int>(0);
+    settings_of(heap).put("format", "99");
+  }
+  lose_shards();
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    EXPECT_THROW(open_numbered(number), InvalidArgument);
+  }
+}
+
 // Every other heap is only opened meanwhile, so its journal is still to be finished.
 TEST_F(LostSettings, AJournalThatComesBackUndoesNoLaterWrite) {
   constexpr std::size_t kTwiceTheHeaps = 2 * kHeaps;
@@ -178,6 +216,24 @@ TEST_F(LostSettings, AJournalThatComesBackUndoesNoLaterWrite) {
     }
     heap.close();
   }
+}
+
+// It shows an open bug, and is expected to fail.
+using KnownBugOfLostSettings = LostSettings;
+
+TEST_F(KnownBugOfLostSettings, AnImportOfAnEarlierReleaseLosesItsPointersWithOneRecord) {
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    heap.make<int>(0);
+    settings_of(heap).put("pointer-id", number_key(number + 1));
+    settings_of(heap).put("format", "3");
+  }
+  lose_shards();
+  int without_pointers = 0;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    without_pointers += inside(open_numbered(number)).catalog().pointer_id() != number + 1 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(without_pointers, 0), "without_pointers");
 }
 
 }  // namespace

@@ -71,7 +71,8 @@ void HeapGroups::start() {
   const GroupJournal::Detours detours{
       .avoids = [&lost = heap_.lost_shards()](
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
-      .announce = [&catalog = heap_.catalog()](auto& batch) { catalog.add_latest_format(batch); }};
+      .announce = [&catalog = heap_.catalog()](auto& batch) { catalog.add_latest_format(batch); },
+      .twin_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
   heap_.outbox().allow_groups(heap_.engine().store().arena,
                               GroupJournal(heap_.id(), heap_.shard_count(), random_id(), detours));
   started_.store(true, std::memory_order_release);

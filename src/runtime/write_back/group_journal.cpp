@@ -43,20 +43,30 @@ std::string GroupJournal::key_of(std::uint64_t piece, std::uint32_t step) const 
 client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) {
   std::size_t record_bytes = 0;
   for (const client::RecordRun& run : runs) record_bytes += run.bytes;
-  last_pieces_ = (record_bytes + kPieceRecordBytes - 1) / kPieceRecordBytes;
+  const std::uint64_t pieces = (record_bytes + kPieceRecordBytes - 1) / kPieceRecordBytes;
 
   client::WriteBatch batch(heap_, shard_count_);
+  batch.is_meant_for_lost_shards = true;  // It would be written again.
+  last_keys_ = 0;
   std::string piece(kPieceHeaderBytes, '\0');
-  protocol::store(protocol::store(piece.data(), next_serial_++), std::uint64_t{last_pieces_});
+  protocol::store(protocol::store(piece.data(), next_serial_++), pieces);
   std::uint64_t index = 0;
   bool takes_detour = false;
+  const auto put_piece = [&](std::uint32_t step) {
+    const std::string& key = written_keys_.emplace_back(key_of(index, step));
+    batch.put(shard_of(kContainer, key), kContainer, key, piece, 0);
+    ++last_keys_;
+  };
   const auto end_piece = [&] {
     const protocol::ShardIndex own_shard = shard_of(kContainer, piece_key(index));
     std::uint32_t step = 0;
     while (step + 1 < shard_count_ && avoids((own_shard + step) % shard_count_)) ++step;
     takes_detour = takes_detour || step != 0;
-    const std::string& key = written_keys_.emplace_back(key_of(index++, step));
-    batch.put(shard_of(kContainer, key), kContainer, key, piece, 0);
+    put_piece(step);
+    const auto twin =
+        detours_.twin_of ? detours_.twin_of((own_shard + step) % shard_count_) : std::nullopt;
+    if (twin && !avoids(*twin)) put_piece((*twin + shard_count_ - own_shard) % shard_count_);
+    ++index;
     piece.resize(kPieceHeaderBytes);
   };
   for (const client::RecordRun& run : runs) {
@@ -70,22 +80,23 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
       }
     }
   }
-  if (index < last_pieces_) end_piece();
+  if (index < pieces) end_piece();
   if (takes_detour) detours_.announce(batch);
   return batch;
 }
 
 bool GroupJournal::must_write_again() const {
-  return std::ranges::any_of(std::span(written_keys_).last(last_pieces_),
+  return std::ranges::any_of(std::span(written_keys_).last(last_keys_),
                              [this](const auto& key) { return avoids(shard_of(kContainer, key)); });
 }
 
 client::WriteBatch GroupJournal::erase() {
   client::WriteBatch batch(heap_, shard_count_);
+  batch.is_meant_for_lost_shards = true;
   for (const std::string& key : std::exchange(written_keys_, {})) {
     batch.erase(shard_of(kContainer, key), kContainer, key);
   }
-  last_pieces_ = 0;
+  last_keys_ = 0;
   return batch;
 }
 

@@ -4,6 +4,7 @@
 // restart finds all of it, nothing in the pool is newer, and writing the copies again is right. If
 // it finds only a part, either none of the copies was sent or all were saved.
 //
+// Each piece has a twin on other servers, so that it outlasts the loss of its shard.
 // A piece whose own key lies in a lost shard takes a detour to a sound one. A lost shard may come
 // back, so an owner that could not look in one must `cancel_all` before it saves anything.
 #pragma once
@@ -32,6 +33,8 @@ class GroupJournal {
     std::function<bool(protocol::ShardIndex)> avoids;
     /// Adds what must go with a journal that takes a detour.
     std::function<void(client::WriteBatch&)> announce;
+    /// Where the twin of a piece in that shard goes, if anywhere.
+    std::function<std::optional<protocol::ShardIndex>(protocol::ShardIndex)> twin_of;
   };
 
   /// No earlier owner may have used serial numbers near `first_serial`.
@@ -70,7 +73,8 @@ class GroupJournal {
   std::uint64_t next_serial_;
   Detours detours_;
   std::vector<std::string> written_keys_;
-  std::size_t last_pieces_ = 0;
+  /// How many of those are the last journal's.
+  std::size_t last_keys_ = 0;
 };
 
 }  // namespace farheap::runtime
