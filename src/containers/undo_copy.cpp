@@ -7,11 +7,13 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "base/random_id.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/write_back/key_in_shard.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -21,6 +23,7 @@ using containers::bytes_of;
 using PartLength = std::uint32_t;
 
 constexpr std::size_t kBlocksAhead = 16;
+constexpr std::uint32_t kNoTwin = UINT32_MAX;
 
 // Longer than a chunk's key.
 struct BlockKey {
@@ -126,9 +129,7 @@ void UndoCopy::Reader::append_block() {
     const std::uint64_t end = std::min(unread_.begin + 1 + blocks_ahead_, unread_.end);
     copy_->prefetch(area_, {std::exchange(prefetched_end_, end), end});
   }
-  const ReadPin block = unread_.empty()
-                            ? ReadPin()
-                            : copy_->space_.read(BlockKey(area_, unread_.begin), Access::kOnce);
+  const ReadPin block = unread_.empty() ? ReadPin() : copy_->read_block(area_, unread_.begin);
   if (!block)
     throw DataLost("a sequence has lost part of the copy that it made to rearrange itself");
   buffer_.erase(0, std::exchange(taken_bytes_, 0)).append(block.bytes());
@@ -185,6 +186,58 @@ void UndoCopy::put(Area area, std::string_view block) {
   space_.put_first(BlockKey(area, number), block, Access::kOnce);
 }
 
+std::string UndoCopy::twin_key(std::uint64_t block, std::uint32_t shard) const {
+  const runtime::Space& space = unwrap(space_);
+  const std::uint64_t serial = record_.twin_serial;
+  return runtime::key_in_shard(space.seed(), std::string(bytes_of(block)).append(bytes_of(serial)),
+                               shard, space.heap().shard_count());
+}
+
+void UndoCopy::make_twins() {
+  const runtime::OpenHeap& heap = unwrap(space_).heap();
+  const auto area = static_cast<Area>(record_.area);
+  record_.twin_serial = (random_id() >> 8) | 1;
+  for (std::uint64_t block = 0; block < blocks_in_[area]; ++block) {
+    if (block % kBlocksAhead == 0) {
+      prefetch(area, {block, std::min(block + (2 * kBlocksAhead), blocks_in_[area])});
+    }
+    const auto shard =
+        heap.lost_shards().furthest_from(heap.shard_of(unwrap(space_).hash(BlockKey(area, block))));
+    twin_shards_.push_back(shard.value_or(kNoTwin));
+    if (!shard) continue;
+    const std::string bytes(read_block(area, block).bytes());
+    space_.put_first(twin_key(block, *shard), bytes, Access::kOnce);
+  }
+}
+
+void UndoCopy::erase_twins() {
+  for (; !twin_shards_.empty(); twin_shards_.pop_back()) {
+    if (twin_shards_.back() == kNoTwin) continue;
+    space_.erase(twin_key(twin_shards_.size() - 1, twin_shards_.back()));
+  }
+}
+
+// Nothing says where the twin is, but it is seldom far.
+ReadPin UndoCopy::read_block(Area area, std::uint64_t block) const {
+  const BlockKey key(area, block);
+  std::exception_ptr loss;
+  try {
+    return space_.read(key, Access::kOnce);
+  } catch (const DataLost&) {
+    loss = std::current_exception();
+  }
+  const runtime::OpenHeap& heap = unwrap(space_).heap();
+  const std::uint32_t own = heap.shard_of(unwrap(space_).hash(key));
+  for (std::uint32_t step = 1; record_.twin_serial != 0 && step < heap.shard_count(); ++step) {
+    try {
+      const std::string twin = twin_key(block, (own + step) % heap.shard_count());
+      if (ReadPin pin = space_.read(twin, Access::kOnce)) return pin;
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+  std::rethrow_exception(loss);
+}
+
 void UndoCopy::prefetch(Area area, ItemRange blocks) const {
   std::array<BlockKey, kBlocksAhead> keys;
   std::array<std::string_view, kBlocksAhead> views;
@@ -225,7 +278,21 @@ void UndoCopy::arm(Area area) {
   require_sound_shards(area);
   record_.area = area;
   record_.stream_blocks = streamed_ ? blocks_in_[area] : 0;
-  if (unwrap(space_).is_flushed()) save_record();  // No restart ever sees a temporary.
+  // No restart ever sees a temporary.
+  const auto guard = [this] {
+    if (unwrap(space_).is_flushed()) save_record();
+  };
+  bool has_room = true;
+  try {
+    make_twins();
+    guard();
+  } catch (const PoolFull&) {
+    has_room = false;
+  }
+  if (!has_room) {
+    erase_twins();
+    guard();
+  }
   pause_point("undo.recorded");
   require_sound_shards(area);  // The wait may have ended because a shard was lost.
   armed_ = true;
@@ -278,6 +345,35 @@ void UndoCopy::for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> 
   }
 }
 
+// A lost chunk is written too, and at one stroke, for its shard may come back.
+void UndoCopy::write_back_packed() {
+  const Packing& packing = sequence_.packing_;
+  std::string chunk(packing.chunk_bytes(), '\0');
+  ItemRange filled{record_.positions.begin, record_.positions.begin};
+  const auto write_chunk = [&] {
+    const std::size_t bytes = filled.size() * packing.element_bytes;
+    try {
+      return sequence_.overwrite(filled, {&chunk[packing.chunk_offset(filled.begin)], bytes});
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // The copy has all the elements, so the rest of the chunk holds none.
+    }
+    space_.put(bytes_of(packing.chunk_of(filled.begin)), chunk);
+  };
+  for_each_part([&](std::uint64_t, std::string_view part) {
+    while (!part.empty()) {
+      const std::uint64_t room = packing.rest_of_chunk(filled.end);
+      const std::size_t bytes =
+          part.copy(&chunk[packing.chunk_offset(filled.end)], room * packing.element_bytes);
+      part.remove_prefix(bytes);
+      filled.end += packing.count(bytes);
+      if (packing.count(bytes) != room && filled.end != record_.positions.end) continue;
+      write_chunk();
+      pause_point("undo.written");
+      filled.begin = filled.end;
+    }
+  });
+}
+
 // Elements that vary in size can take more room halfway than at the start or the end. Once they are
 // all erased, the copy needs only the room that they had, though not on the same servers.
 void UndoCopy::write_back_to_full_pool() {
@@ -297,7 +393,9 @@ void UndoCopy::secure_record() {
 void UndoCopy::write_back() {
   secure_record();
   try {
-    for_each_part([this](auto part, auto bytes) { write_elements(part, bytes); });
+    sequence_.packing_.packed()
+        ? write_back_packed()
+        : for_each_part([this](auto part, auto bytes) { write_elements(part, bytes); });
   } catch (const PoolFull&) {
     if (sequence_.packing_.packed()) throw;
     write_back_to_full_pool();
@@ -310,6 +408,7 @@ void UndoCopy::finish() {
     sequence_.save_first(record_.positions);
     erase_record();
   }
+  erase_twins();
   for (const Area area : {0, 1}) {
     for (std::uint64_t& made = blocks_made_[area]; made != 0; --made) erase(area, {made - 1, made});
   }

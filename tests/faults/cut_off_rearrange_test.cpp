@@ -1,4 +1,6 @@
 // A rearrangement whose pool fails it.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "base/pause_point.hpp"
@@ -75,6 +77,72 @@ TEST_F(SortBesideLoss, ItOverwritesNothingIfShardsAreLostAsItsCopyIsSaved) {
     if (is_lost(ints.space(), number_key(at / Ints::kChunkElements))) continue;
     EXPECT_EQ(ints.at(at), model[at]);
   }
+}
+
+/// Loses shards halfway through a rearrangement, which then fails or crashes.
+class LossInRearrange : public LostShardsTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  template <class Sequence, class Element>
+  void expect_only_lost_chunks_gone(const std::vector<Element>& model, std::uint64_t origin,
+                                    std::size_t popped) {
+    auto far = own_heap().root<Sequence>("sequence");
+    for (const Element& element : model) far.push_back(element);
+    if constexpr (requires { far.pop_front(); }) {
+      for (std::size_t i = 0; i < popped; ++i) far.pop_front();
+    }
+    const bool crashes = GetParam();
+    std::optional<Heap> crashed;
+    const auto change = [&] {
+      std::ranges::reverse(far);
+      own_heap().flush();
+      lose_shards();
+      if (crashes) crashed = take_over();
+      throw UsageError("cut short");
+    };
+    EXPECT_THROW(far.rearrange(change), Error);
+
+    const auto after = own_heap().template root<Sequence>("sequence");
+    ASSERT_EQ(after.size(), model.size() - popped);
+    const std::uint64_t in_chunk = detail::kPackingOf<Element>.chunk_elements();
+    for (std::uint64_t at = popped; at < model.size(); at += 1 + (in_chunk / 3)) {
+      if (is_lost(after.space(), number_key((origin + at) / in_chunk))) continue;
+      ASSERT_EQ(after.at(at - popped), model[at]);
+    }
+  }
+};
+
+TEST_P(LossInRearrange, TakesOnlyTheLostChunksOfPackedElements) {
+  std::vector<int> model((60 * Ints::kChunkElements) + 5);
+  std::iota(model.begin(), model.end(), 0);
+  expect_only_lost_chunks_gone<Queue<int>>(model, std::uint64_t{1} << 62, 3);
+}
+
+TEST_P(LossInRearrange, TakesOnlyTheLostElementsOfOtherKinds) {
+  std::vector<std::string> model;
+  for (int i = 0; i < 200; ++i) model.push_back(std::to_string(i) + std::string(10'000, '.'));
+  expect_only_lost_chunks_gone<Vector<std::string>>(model, 0, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithACrash, LossInRearrange, ::testing::Bool());
+
+// It shows an open bug, and is expected to fail.
+using KnownBugOfRearrange = LostShardsTest;
+
+TEST_F(KnownBugOfRearrange, ABlockThatIsLostWithNoTwinKeepsTheSequenceFromOpening) {
+  constexpr std::size_t kTwinKeyBytes = 24;
+  auto ints = own_heap().root<Ints>("ints");
+  ints.resize(60 * Ints::kChunkElements);
+  std::optional<Heap> crashed;
+  const auto change = [&] {
+    for (ObjectScan scan = ints.space().scan(/*keys_only=*/true); scan.next();) {
+      if (scan.key().size() == kTwinKeyBytes) ints.space().erase(scan.key());
+    }
+    own_heap().flush();
+    lose_shards();
+    crashed = take_over();
+  };
+  EXPECT_THROW(ints.rearrange(change), Fenced);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(own_heap().root<Ints>("ints")), "DataLost");
 }
 
 }  // namespace

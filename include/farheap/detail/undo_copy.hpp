@@ -6,6 +6,9 @@
 //
 // A record that names an area is saved after its blocks and before any element changes, and is
 // erased after every change is saved. Whoever finds the record writes the copy back.
+//
+// The blocks of that area have twins on other servers, if the pool has room. So the copy outlasts a
+// lost shard, which then takes only the elements of its own chunks.
 // Not thread-safe.
 #pragma once
 
@@ -15,6 +18,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "farheap/detail/chunked_sequence.hpp"
 
@@ -95,7 +99,9 @@ class UndoCopy {
  private:
   struct Record {
     ItemRange positions;
-    std::uint64_t area = 0;
+    std::uint64_t area : 8 = 0;
+    /// Tells this copy's twins from any that a crash left. Zero if it has none.
+    std::uint64_t twin_serial : 56 = 0;
     /// Zero, and not stored, if each part is a block.
     std::uint64_t stream_blocks = 0;
   };
@@ -106,8 +112,13 @@ class UndoCopy {
   void save_record();
   void erase_record();
   void put(Area area, std::string_view block);
+  std::string twin_key(std::uint64_t block, std::uint32_t shard) const;
+  void make_twins();
+  void erase_twins();
+  ReadPin read_block(Area area, std::uint64_t block) const;
   void prefetch(Area area, ItemRange blocks) const;
   void for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit);
+  void write_back_packed();
   void write_back_to_full_pool();
 
   ChunkedSequence& sequence_;
@@ -123,6 +134,8 @@ class UndoCopy {
   /// For each area: the blocks that its last writer made, and the most that any has made.
   std::array<std::uint64_t, 2> blocks_in_{};
   std::array<std::uint64_t, 2> blocks_made_{};
+  /// The shard of each block's twin.
+  std::vector<std::uint32_t> twin_shards_;
   std::string buffer_;
 };
 
