@@ -1,9 +1,12 @@
 #include "containers/carried_claims.hpp"
 
+#include <utility>
+
 #include "containers/bytes_of.hpp"
 #include "containers/owner_marks.hpp"
 #include "farheap/codec.hpp"
-#include "runtime/heap/space.hpp"
+#include "farheap/ptr.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -22,9 +25,38 @@ void CarriedClaims::start(const ObjectSpace& objects, const runtime::Space* succ
 }
 
 void CarriedClaims::end(const runtime::Space* successor) {
+  const std::lock_guard extending(extending_mutex_);
+  const auto attempt = [](FunctionRef<void()> step) {
+    try {
+      step();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+      // What is left can only leak.
+    }
+  };
+  // The old root's claims on them end in their own heap's background.
+  for (const auto& other : std::exchange(extended_to_, {})) {
+    attempt(
+        [&] { unwrap(detail::objects_of(other.first)).heap().catalog().await_pending_frees(); });
+    attempt([&] { OwnerMarks::of_heap(other.first).carried().end_here(other.second); });
+  }
+  end_here(successor);
+}
+
+void CarriedClaims::end_here(const runtime::Space* successor) {
   const std::lock_guard lock(mutex_);
   successors_.erase(successors_.find(successor));
   if (--migrations_ == 0) settle_list();
+}
+
+void CarriedClaims::extend_to(std::uint64_t heap) {
+  if (!is_migrating()) return;
+  const std::lock_guard extending(extending_mutex_);
+  std::unique_lock lock(mutex_);
+  if (successors_.empty() || extended_to_.contains(heap)) return;
+  const runtime::Space* const successor = *successors_.begin();
+  lock.unlock();
+  OwnerMarks::of_heap(heap).carried().start(detail::objects_of(heap), successor);
+  extended_to_.emplace(heap, successor);
 }
 
 // An object is in doubt before its entry or its mark goes.

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -29,6 +30,9 @@ class CarriedClaims {
   /// migration has ended all the same, and the list stays in force until the next one starts.
   void end(const runtime::Space* successor);
 
+  /// If this heap is migrating, so is that one from now on, since its objects have owners here.
+  void extend_to(std::uint64_t heap);
+
   bool is_migrating() const { return migrations_ != 0; }
   /// False if the object is listed already, or nothing is being migrated.
   bool try_add(ObjectId id);
@@ -44,6 +48,7 @@ class CarriedClaims {
   void mark_if_exposed(ObjectId id, const runtime::Space* holder);
   bool outlasts_crash(const runtime::Space* holder);
   void settle_list();
+  void end_here(const runtime::Space* successor);
 
   OwnerMarks& marks_;
   std::atomic<int> migrations_{0};
@@ -52,6 +57,10 @@ class CarriedClaims {
   /// An entry's value is its mark's number, or empty.
   std::optional<ObjectSpace> list_;
   std::multiset<const runtime::Space*> successors_;
+  /// Taken before any heap's `mutex_`.
+  Mutex extending_mutex_;
+  /// The other heaps, each with the successor that it was started with.
+  std::map<std::uint64_t, const runtime::Space*> extended_to_;
 };
 
 }  // namespace farheap::containers

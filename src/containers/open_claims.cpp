@@ -111,6 +111,12 @@ bool OpenClaims::has_holder_outside(std::uint64_t heap) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) { return holder.heap != heap; });
 }
 
+void OpenClaims::extend_migrations_to(ObjectId id) {
+  for (const Holder& holder : holders_) {
+    if (holder.heap != id.heap) OwnerMarks::of_heap(holder.heap).carried().extend_to(id.heap);
+  }
+}
+
 void OpenClaims::save_for_other_heaps(ObjectId id) {
   if (has_holder_outside(id.heap)) heap_with_id(id.heap).save_queued();
 }

@@ -53,6 +53,8 @@ class OpenClaims {
 
   /// The caller is changing a value in this heap.
   void note_holder(runtime::OpenHeap& heap);
+  /// If one of those heaps is being migrated, the object's heap takes part.
+  void extend_migrations_to(ObjectId id);
   /// Call it before a value gets a claim. If that value may be in another heap, it waits until the
   /// object and its mark are saved.
   void save_for_other_heaps(ObjectId id);

@@ -66,7 +66,11 @@ bool UnsettledClaims::has(std::uint64_t object) {
 
 bool UnsettledClaims::Object::try_absorb(const detail::Claim& claim) {
   if (open_moves == 0 && extras == 0) return false;
-  open_moves != 0 ? waiting.push_back(claim) : void(--extras);
+  if (open_moves != 0) {
+    waiting.push_back(claim);
+  } else if (!has_unique_extra || claim.sharing != detail::Sharing::kShared) {
+    --extras;
+  }
   return true;
 }
 

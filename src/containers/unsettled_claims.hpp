@@ -4,7 +4,8 @@
 //   back, and its saved copy still has it. So the end of an object's last claim waits here.
 // - An *extra* owner is a field that has no claim of its own. The next last claim to end takes its
 //   place, and frees nothing. A unique field never reads its object's count, so if the object has
-//   been shared too, each unique field must have an extra owner to stand for it.
+//   been shared too, each unique field must have an extra owner to stand for it. No shared claim
+//   takes that away, since a copy could still add to the count.
 // - A free may wait for the pool. Once it has begun, its object gets no new owner.
 //
 // This is local memory, so such objects must be marked as well (owner_marks.hpp). Thread-safe, and

@@ -191,6 +191,7 @@ bool try_carry_over(OwnerMarks& marks, ObjectId id) {
 // Finds a claim for a copy, if it is one that may be stored.
 bool try_claim_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
+  OpenClaims::find_or_add().extend_migrations_to(id);
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_migrating = marks.carried().is_migrating();
   if (field.claim.sharing == Sharing::kUnique) return is_migrating && try_carry_over(marks, id);

@@ -219,6 +219,18 @@ TEST_F(SharedFromUniqueTest, AnOldCopyCannotTakeTheSharedFieldsPlace) {
   EXPECT_TRUE(readers().get(0)->style.exists());
 }
 
+TEST_F(SharedFromUniqueTest, GuardedCopiesOfBothKindsEachKeepTheObject) {
+  const Job as_unique{jobs().get(1)->payload, {}};
+  jobs().update(1, [](Job& job) { job.style.reset(job.payload.exchange(nullptr)); });
+  const Job as_shared = *jobs().get(1);
+  for (const int key : {2, 3}) jobs().put(key, Job{});
+  *jobs().find_for_write(2) = as_unique;
+  jobs().erase(1);
+  *jobs().find_for_write(3) = as_shared;
+  jobs().erase(2);
+  EXPECT_TRUE(jobs().get(3)->style.exists());
+}
+
 TEST_F(LentClaimsTest, AGuardedCopyOfAnObjectThatIsBeingFreedBecomesNull) {
   const Job copy{jobs().get(1)->payload, {}};
   jobs().put(2, Job{});
@@ -294,6 +306,25 @@ TEST_F(OtherHeapTest, AnObjectLastsUntilItsHoldersHeapIsSaved) {
     run_and_kill(kTwoHeaps, way);
     EXPECT_TRUE(TwoHeaps().has_none_dangling()) << way;
   }
+}
+
+TEST_F(OtherHeapTest, AMigrationCarriesTheirFieldsOver) {
+  Heap bodies = open_small_heap("bodies");
+  for (const int key : {1, 2}) heap().root<Jobs>("jobs").put(key, make_job(bodies));
+  const auto keep_first = [](Jobs& old, Jobs& fresh) { fresh.put(1, *old.get(1)); };
+  const auto refused = [&](Jobs& old, Jobs& fresh) {
+    keep_first(old, fresh);
+    throw std::runtime_error("undone");
+  };
+  EXPECT_THROW((migrate_root<Jobs, Jobs>(heap(), "jobs", 1, refused)), std::runtime_error);
+  EXPECT_EQ(objects_in(bodies), 4U);
+  migrate_root<Jobs, Jobs>(heap(), "jobs", 1, keep_first);
+  auto jobs = heap().root<Jobs>("jobs");
+  EXPECT_EQ(objects_in(bodies), 2U);
+  EXPECT_TRUE(is_whole(*jobs.get(1)));
+  EXPECT_THROW(jobs.put(2, *jobs.get(1)), UsageError);
+  jobs.erase(1);
+  EXPECT_EQ(objects_in(bodies), 0U);
 }
 
 TEST_F(OtherHeapTest, ObjectsAreFreedWhicheverHeapClosesFirst) {

@@ -1,8 +1,4 @@
 // A swap of two elements happens whole or not at all.
-#include <gmock/gmock.h>
-
-#include <future>
-
 #include "base/pause_point.hpp"
 #include "farheap/list.hpp"
 #include "farheap/unique_ptr.hpp"
@@ -110,29 +106,26 @@ TEST_F(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
   auto pushed = heap().root<Vector<int>>("pushed");
   auto stored = heap().root<Vector<int>>("stored");
   for (Vector<int> each : {pushed, stored}) each.append({5, 5});
-  heap().flush();
+  // A barrier would move the element into its chunk, so this one holds up any other.
+  PauseGate last_barrier("flush.saved");
+  std::jthread flusher([&] { heap().flush(); });
+  last_barrier.wait_until_reached();
   pushed[0] = 0;
   stored[0] = 0;
+  pushed.push_back(5);  // The first after a barrier goes straight to its chunk.
   pushed.push_back(1);
   PauseGate holds_chunk("swap.pinned");
-  std::jthread swapper([&] { swap(pushed[2], stored[1]); });
+  std::jthread swapper([&] { swap(pushed[3], stored[1]); });
   holds_chunk.wait_until_reached();
-  std::promise<void> has_element;
-  const std::future<void> reached = has_element.get_future();
-  std::jthread updater([&] {
-    pushed[2].update([&](int& number) {
-      has_element.set_value();
-      stored[0] = 7;
-      ++number;
-    });
+  pushed[3].update([&](int& number) {
+    holds_chunk.release();
+    stored[0] = 7;
+    ++number;
   });
-  // If a background flush has moved the element into its chunk, the swap holds it, and goes first.
-  const bool updates_first = reached.wait_for(std::chrono::seconds(2)) == std::future_status::ready;
-  holds_chunk.release();
   swapper.join();
-  updater.join();
-  EXPECT_EQ(pushed.at(2) + stored.at(1), 7);
-  EXPECT_THAT(pushed.at(2), ::testing::AnyOf(5, updates_first ? 5 : 6));
+  last_barrier.release();
+  EXPECT_EQ(pushed.at(3), 5);
+  EXPECT_EQ(stored.at(1), 2);
 }
 
 using LargeSwapTest = SmallHeapTest;
