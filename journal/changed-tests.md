@@ -10,7 +10,7 @@ An independent, model-run review compared the changed tests, checkers and simula
 | `Spans.AServerThatComesAndGoesDoesNotSwellTheRecord` | It required that spans be thrown away, which [lost a copy](bugs/rejoining-server-loses-a-span.md). It now requires that none is. | The same bound of 16 is checked on the whole pool, by `LastCopy.StaysOnRecordHoweverOftenItsServerLeavesAndRejoins`. Not reviewed. |
 | `HalfRepaired.EveryCoordinatorDies` | The dead server's copy must now stay on record, since no coordinator has proof of its death. The test forgets that server before its last checks. | Those checks are the same. Not reviewed. |
 | `ExitUnderGuardTest` (added since 0.3.0) | Under ASan, the one case that exits from a task checks for leaks before the heap opens, in place of the check at exit. | **Looser in that case only**, where the checker cannot see the thread's own stack. The checks of data and status are the same. |
-| `SwapBesideUpdateTest.HoldsNothingWhileItWaitsForANewestElement` (added since 0.3.0) | If the update has not begun within 2 s, the swap may go first. | **Looser.** Nothing confirms that a background flush was the cause, so a swap that always holds the element passes without reaching the case. A deadlock in the first order still fails it. |
+| `SwapBesideUpdateTest.HoldsNothingWhileItWaitsForANewestElement` (added since 0.3.0) | For a time the swap could go first, and it always did: the first push after a flush is not staged. It now pushes twice, and holds up barriers. | Restored since the review. The assertions are exact again, and it hangs if the swap waits with its chunk pinned. |
 | `WrongSecret.InAProgramIsDeniedThoughACoordinatorIsDown` (added since 0.3.0) | The timeout rose from 2 s to 5 s. | Restored. |
 | Simulator: `Rollback.OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice` | The owner's record need not equal the store's at once. It must be past the lost epoch, be one that the store held, be of the same lineage, and catch up. | As strict about epochs. It allows only a newer record that is on its way. |
 | `Fencing.ReachesAnOldOwnerThatHearsOnlyTheServers` | The new owner takes over, after the coordinator restarts. | As strict. The restarted leader has no link to wait on, so only servers can fence the old owner in time. A plain open is now refused, which `IdleOwner.KeepsItsHeapWhileOnlyTheServersCanHearIt` checks. |
