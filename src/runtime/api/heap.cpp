@@ -143,6 +143,7 @@ void Heap::close() {
     throw;
   }
   const std::shared_ptr<OpenHeap> closed = heap_;
+  closed->catalog().end_live_temporaries();
   end(heap_, OpenHeap::Ending::kKeep);
   closed->catalog().pending_frees().report_failures(closed->name());
 }

@@ -137,6 +137,7 @@ void OpenGroup::step_out(FunctionRef<void()> step) {
 OpenGroup::UsedSpace& OpenGroup::note_use_of(Space& space) {
   auto* const known = std::ranges::find(used_spaces_, &space, &UsedSpace::space);
   if (known != used_spaces_.end()) return *known;
+  if (auto handle = space.temporary_handle()) temporaries_.push_back(std::move(handle));
   return used_spaces_.emplace_back(UsedSpace{&space, space.drop_gate().stamp()});
 }
 

@@ -19,6 +19,7 @@
 #include <exception>
 #include <forward_list>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -142,6 +143,8 @@ class OpenGroup {
 
   OpenHeap& heap_;
   PinTable& pins_;
+  /// The body may end the last of the program's handles, and the group's changes come later.
+  std::vector<std::shared_ptr<Space>> temporaries_;
   Members members_;
   absl::InlinedVector<UsedSpace, 4> used_spaces_;
   std::vector<HeldFree> held_frees_;

@@ -1,6 +1,5 @@
 #include "runtime/heap/catalog.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -10,7 +9,6 @@
 #include "base/pause_point.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/id_blocks.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/object_keys.hpp"
@@ -81,7 +79,7 @@ void Catalog::start() {
   if (!mirrors_.are_complete() && !heap_.lost_shards().any()) {
     spawn_chore([this] { mirror_everything(); });
   }
-  spawn_chore([this] { free_leftovers(); });
+  spawn_chore([this] { outlast_outages([this] { free_leftovers(); }); });
 }
 
 // A record that is lost may come back, and must not then be lower than it was.
@@ -342,46 +340,7 @@ void Catalog::remove_container(std::string_view name, Space& space, FunctionRef<
   unname();             // The last step that may fail.
   pause_point("root.unnamed");
   free_container(space);
-}
-
-void Catalog::free_container(Space& space) {
-  const absl::Cleanup close = [&] {
-    space.detach();
-    space.close();
-  };
-  try {
-    const ErrorsUnheard by_the_caller;
-    heap_.barrier().flush();
-    pause_point("root.freeing");
-    free_owned(space.id(), space);
-    space.detach();
-    space.clear_for_good();
-    layouts_.erase(space.id());
-    unmark(space.id());
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // Its name is gone, as the next flush makes sure. The next owner frees what is left of it.
-  }
-}
-
-void Catalog::before_freeing(std::uint64_t id, FreeOwned free_owned) {
-  const std::lock_guard lock(mutex_);
-  owned_freers_.insert_or_assign(id, std::move(free_owned));
-}
-
-Catalog::FreeOwned Catalog::owned_freer(std::uint64_t id) {
-  const std::lock_guard lock(mutex_);
-  const auto found = owned_freers_.find(id);
-  return found == owned_freers_.end() ? nullptr : found->second;
-}
-
-void Catalog::free_owned(std::uint64_t id, Space& space) {
-  if (const auto free = owned_freer(id)) free(borrowed(space));
-  forget_owned(id);
-}
-
-void Catalog::forget_owned(std::uint64_t id) {
-  const std::lock_guard lock(mutex_);
-  owned_freers_.erase(id);
+  if (owned_freer(space.id())) leak_owned(space.id(), "the pool was out of reach");
 }
 
 void Catalog::mark_as_garbage(std::uint64_t container, std::string_view name) {
@@ -389,36 +348,6 @@ void Catalog::mark_as_garbage(std::uint64_t container, std::string_view name) {
 }
 
 void Catalog::unmark(std::uint64_t container) { garbage_.erase_last(bytes_of(container)); }
-
-ObjectSpace Catalog::make_temporary() {
-  objects_.check_open();
-  Space* space = recycler_.take();
-  if (space == nullptr) {
-    const std::uint64_t id = garbage_.new_id();
-    mark_as_garbage(id, "");
-    space = &heap_.space(id, "(temporary)", true);
-  }
-  space->note_empty();
-  return ObjectSpace({space, [heap = heap_.shared_from_this()](Space* released) {
-                        heap->catalog().recycle(*released);
-                      }});
-}
-
-void Catalog::recycle(Space& temporary) {
-  if (stopped_) return;
-  if (owned_freer(temporary.id())) pending_frees_.add_temporary(temporary);
-  recycler_.add(temporary);
-}
-
-void Catalog::empty_temporary(Space& temporary) {
-  {
-    const absl::Cleanup counted = [&] { pending_frees_.remove_temporary(temporary); };
-    free_owned(temporary.id(), temporary);
-  }
-  temporary.detach();
-  temporary.clear_abandoned();
-  temporary.save_all();
-}
 
 void Catalog::free_leftovers() {
   if (garbage_.count() == (mirrors_.are_complete() ? 1 : 0)) return;
@@ -444,19 +373,6 @@ void Catalog::free_leftovers() {
   }
 }
 
-void Catalog::finish() {
-  collector_.stop_pass();
-  heap_.wait_for_pool([this] { return is_idle(); });
-  // The next owner frees the temporaries that are still in use, but does not know their types.
-  for (const std::shared_ptr<Space>& space : heap_.spaces().all()) {
-    if (space->is_flushed() || !owned_freer(space->id())) continue;
-    heap_.barrier().flush();  // If the pool is out of reach, the heap stays open, and whole.
-    free_owned(space->id(), *space);
-    heap_.wait_for_pool([this] { return is_idle(); });
-  }
-  for (const Space* space : recycler_.take_all()) garbage_.erase(bytes_of(space->id()));
-}
-
 void Catalog::spawn_chore(std::function<void()> chore) {
   ++chores_;
   if (stopped_) {
@@ -466,8 +382,8 @@ void Catalog::spawn_chore(std::function<void()> chore) {
   heap_.engine().background().spawn([this, chore = std::move(chore)] {
     try {
       chore();
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-      // The container stays marked as garbage, and the next owner frees it.
+    } catch (...) {  // NOLINT(bugprone-empty-catch)
+      // What it has left only takes up space, and the next owner frees what is marked as garbage.
     }
     --chores_;
   });

@@ -48,6 +48,9 @@ class Catalog {
   Collector& collector() { return collector_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.
   void finish();
+  /// Frees what the temporaries that are still in use own, and saves that. It empties them, so the
+  /// heap must close next, whatever happens.
+  void end_live_temporaries() noexcept;
   /// Starts nothing more.
   void stop() { stopped_ = true; }
   bool is_stopped() const { return stopped_; }
@@ -113,7 +116,7 @@ class Catalog {
   /// Frees the old container or object. If it throws, that is still the root.
   void finish_migration(const Migration& migration, std::uint64_t old, std::uint64_t successor);
   /// Frees and closes a container that no root names. If it cannot, the next owner does.
-  void free_container(Space& space);
+  void free_container(Space& space) noexcept;
 
  private:
   static constexpr std::string_view kFormatKey = "format";
@@ -158,10 +161,17 @@ class Catalog {
   void free_leftovers();
   void recycle(Space& temporary);
   void empty_temporary(Space& temporary);
+  std::vector<std::shared_ptr<Space>> live_owning_temporaries();
   /// Null unless the container or object has owning fields and has been opened.
   FreeOwned owned_freer(std::uint64_t id);
   void free_owned(std::uint64_t id, Space& space);
+  /// The same, but it throws only `Unavailable`, or once the catalog has stopped.
+  void free_owned_or_leak(std::uint64_t id, Space& space);
+  /// Leaves the objects in the pool, and has the next flush say so.
+  void leak_owned(std::uint64_t id, std::string_view cause);
   void forget_owned(std::uint64_t id);
+  /// Repeats background work for as long as it throws `Unavailable`, and the heap is open.
+  void outlast_outages(FunctionRef<void()> work) const;
 
   // In catalog_mirrors.cpp.
   /// Needs the name's lock. Whoever may write to a root's container must have it from here.

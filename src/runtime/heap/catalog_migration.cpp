@@ -92,10 +92,10 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
     const ErrorsUnheard by_the_caller;
     if (!root->type.is_object) return unmark(successor);
     heap_.save_queued();
-    free_owned(old, objects_);
+    free_owned_or_leak(old, objects_);
     heap_.handle(objects_).erase_last(ObjectId{heap_.id(), old}.key());
     layouts_.erase(old);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+  } catch (...) {  // NOLINT(bugprone-empty-catch)
     // The migration is done. What is left only takes up space.
   }
 }

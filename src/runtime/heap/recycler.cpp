@@ -2,7 +2,6 @@
 
 #include <chrono>
 
-#include "farheap/errors.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -66,7 +65,7 @@ void Recycler::work() {
       empty_(*space);
       const std::lock_guard lock(mutex_);
       emptied_.push_back(space);
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    } catch (...) {  // NOLINT(bugprone-empty-catch)
       // It stays marked as garbage.
     }
     if (backlog_ != 0) yield();

@@ -19,7 +19,7 @@ class Space;
 class Recycler {
  public:
   using Spawn = std::function<void(std::function<void()>)>;
-  /// It may throw `Error`, and the temporary is then left to the next owner.
+  /// If it throws, the temporary is left to the next owner.
   using Empty = std::function<void(Space&)>;
 
   Recycler(Spawn spawn, Empty empty) : spawn_(std::move(spawn)), empty_(std::move(empty)) {}

@@ -162,6 +162,16 @@ class Space final : public SavedContainer {
   std::shared_ptr<SpaceAttachment> attachment(FunctionRef<std::shared_ptr<SpaceAttachment>()> make);
   std::shared_ptr<SpaceAttachment> attachment();
   void detach();
+  /// One more of a temporary's handles. Null if the last has gone, and for any other container.
+  std::shared_ptr<Space> temporary_handle() {
+    if (!temporary_) return nullptr;
+    const std::lock_guard lock(attachment_lock_);
+    return temporary_handle_.lock();
+  }
+  void note_temporary_handle(const std::shared_ptr<Space>& handle) {
+    const std::lock_guard lock(attachment_lock_);
+    temporary_handle_ = handle;
+  }
   /// Makes every later call throw.
   void close();
   /// The same, with the heap's own error, while other threads may be in calls.
@@ -285,6 +295,7 @@ class Space final : public SavedContainer {
   Mutex making_attachment_mutex_;
   SpinLock attachment_lock_;
   std::shared_ptr<SpaceAttachment> attachment_;
+  std::weak_ptr<Space> temporary_handle_;
   const std::string name_;
   HashRoster roster_{store_};
 };

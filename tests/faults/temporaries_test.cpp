@@ -1,0 +1,84 @@
+// An outage while the library frees what a temporary or a root owns.
+#include "base/pause_point.hpp"
+#include "faults/fault_test.hpp"
+
+namespace farheap::faults::temporaries {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+struct Job {
+  UniqueField<std::int64_t> payload;
+  std::array<char, 2000> notes{};
+};
+using Jobs = HashMap<int, Job>;
+
+/// More than the budget holds.
+constexpr int kJobs = 6000;
+
+class FreeingInOutage : public FaultTest {
+ protected:
+  void SetUp() override {
+    start(2);
+    open({.timeout = kShortDeadline});
+  }
+  Jobs filled(Jobs jobs) {
+    for (int key = 0; key < kJobs; ++key)
+      jobs.put(key, Job{make_unique<std::int64_t>(heap(), key)});
+    heap().flush();
+    return jobs;
+  }
+  void cut_off() { network().block(kMe, "server-*"); }
+  int objects() {
+    int count = 0;
+    heap().for_each_object([&](ObjectId, std::string_view) { ++count; });
+    return count;
+  }
+};
+
+TEST_F(FreeingInOutage, ATemporaryIsFreedAfterwards) {
+  {
+    const Jobs jobs = filled(heap().temporary<Jobs>());
+    cut_off();
+  }
+  std::this_thread::sleep_for(2 * kShortDeadline);
+  network().heal();
+  insist([&] { heap().flush(); });
+  EXPECT_EQ(objects(), 0);
+}
+
+TEST_F(FreeingInOutage, ACloseThatFailsLeavesALiveTemporaryWhole) {
+  const Jobs jobs = filled(heap().temporary<Jobs>());
+  cut_off();
+  EXPECT_THROW(heap().close(), Unavailable);
+  network().heal();
+  insist([&] { EXPECT_EQ(jobs.size(), kJobs); });
+}
+
+TEST_F(FreeingInOutage, ACloseThatHasBegunToEmptyALiveTemporaryEndsTheHeap) {
+  const Jobs jobs = filled(heap().temporary<Jobs>());
+  heap().root<HashMap<int, int>>("saved").put(1, 2);
+  {
+    const PauseAction outage("temporary.freeing", [&] { cut_off(); });
+    EXPECT_THAT([&] { heap().close(); }, ThrowsMessage<Error>(HasSubstr("could not free")));
+  }
+  network().heal();
+  EXPECT_THROW(jobs.size(), UsageError);
+  EXPECT_EQ((open_heap().root<HashMap<int, int>>("saved").get(1)), 2);
+}
+
+TEST_F(FreeingInOutage, AFlushTellsOfWhatARemovedRootHasLeft) {
+  filled(heap().root<Jobs>("jobs"));
+  {
+    const PauseAction outage("root.freeing", [&] { cut_off(); });
+    heap().remove_root("jobs");
+  }
+  network().heal();
+  EXPECT_THAT([&] { insist([&] { heap().flush(); }); },
+              ThrowsMessage<Error>(HasSubstr("could not free")));
+  heap().flush();
+}
+
+}  // namespace
+}  // namespace farheap::faults::temporaries
