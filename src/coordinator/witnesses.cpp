@@ -73,7 +73,9 @@ ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint
     for (const auto& [id, server] : roster.servers()) {
       const bool serving = lists(present, id);
       const bool fit = serving ? server.up() : server.audible && server.shown_roll.term == term;
-      if (!fit || serving == newcomer) continue;
+      const bool may_end =
+          server.assigned.let_go || (server.assigned.draining && server.assigned.copies == 0);
+      if (!fit || may_end || serving == newcomer) continue;
       chosen.push_back({in_domain[server.about.failure_domain]++, newcomer, &server});
     }
   }
@@ -95,7 +97,8 @@ Poll::Poll(Roster& roster, const ServerList& group,
     const Server& server = roster.at(named.server);
     if (agrees(server)) {
       ++agreed;
-    } else if (server.given_up()) {
+    } else if (server.given_up() ||
+               (server.assigned.let_go && server.liveness == Liveness::kGone)) {
       ++gone;
     } else {
       silent.push_back(named);

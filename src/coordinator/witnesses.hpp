@@ -26,14 +26,14 @@ struct Witnesses {
   protocol::Roll roll() const;
 };
 
-/// What the witnesses should become. `present` ones stay while they are up, and others are taken
-/// from the servers that follow `term`, evenly over the failure domains.
+/// What the witnesses should become. `present` ones stay while they are up and not about to end,
+/// and others are taken from the servers that follow `term`, evenly over the failure domains.
 ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint64_t term);
 
 /// How a group of witnesses has answered.
 struct Poll {
   std::size_t agreed = 0;
-  std::size_t gone = 0;  // By proof, or by an operator's word. A firewall refuses connections too.
+  std::size_t gone = 0;  // Given up, or let go. A refusal alone could be a firewall's.
   ServerList silent;
 
   /// Every server must be on the roster.

@@ -52,6 +52,41 @@ TEST_F(Witness, ANewLeaderDoesNotWaitForTheDead) {
   EXPECT_TRUE(record(heap).shards[0].lost);
 }
 
+/// Three servers of five end together, behind proxies that leave no proof of it.
+class UnprovedEnds : public Witness {
+ protected:
+  void SetUp() override {
+    start(5);
+    open("a");
+  }
+
+  void end_three() {
+    for (const ServerId id : {1, 2, 3}) {
+      kill(id);
+      leader().told.erase(id);
+    }
+    run_for(1s);
+  }
+};
+
+TEST_F(UnprovedEnds, OfDrainedServersHoldNothingUp) {
+  for (const char* name : {"server-1", "server-2", "server-3"})
+    call("server.drain", {{"server", name}});
+  run_for(10s);
+  end_three();
+  elect_anew();
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+}
+
+TEST_F(UnprovedEnds, OfServersThatWereLetGoHoldNothingUp) {
+  ASSERT_EQ(ask(CloseHeap{.owner = owner(open("a")), .destroy = true}).verdict, Verdict::kOk);
+  for (const char* name : {"server-1", "server-2", "server-3"}) {
+    ASSERT_EQ(call("server.stop", {{"server", name}}).verdict, Verdict::kOk);
+  }
+  end_three();
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+}
+
 TEST_F(Witness, APoolOfTwoReplacesASilentServer) {
   start(2);
   const HeapId heap = open("a");
