@@ -43,8 +43,8 @@ bool Network::blocked(const std::string& from, const std::string& to) const {
 }
 
 Duration Network::hop() {
-  return 5us + world_.up_to(weather_.latency) +
-         (world_.one_in(100) ? world_.up_to(weather_.spike) : 0us);
+  const Duration spike = world_.one_in(100) ? world_.up_to(weather_.spike) : 0us;
+  return 5us + world_.up_to(weather_.latency) + spike;
 }
 
 Socket Network::dial(const Process& from, const std::string& to) {
@@ -86,7 +86,8 @@ void Network::push(Socket to, Segment::Kind kind, std::string frame) {
 void Network::retry_deliveries() {
   for (const auto& [socket, end] : ends_) {
     if (end.incoming.empty()) continue;
-    world_.after(hop() + world_.up_to(2ms), [this, to = socket] { deliver(to); });
+    const Duration pause = world_.up_to(2ms);
+    world_.after(hop() + pause, [this, to = socket] { deliver(to); });
   }
 }
 

@@ -28,7 +28,8 @@ class World {
   bool run_until(const std::function<bool()>& condition, Duration limit);
   void run_for(Duration duration);
 
-  // The standard distributions differ between libraries, so they would not replay.
+  // The standard distributions differ between libraries, so they would not replay. Nor would two
+  // draws among the arguments of one call or operator, whose order differs between compilers.
   std::uint64_t below(std::uint64_t bound) { return random_() % bound; }
   std::uint64_t id() { return random_() | 1; }
   bool one_in(std::uint64_t odds) { return below(odds) == 0; }
