@@ -11,6 +11,7 @@
 #include "coordinator/json_names.hpp"
 #include "coordinator/operator_json.hpp"
 #include "coordinator/ownership.hpp"
+#include "coordinator/space.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::coordinator {
@@ -265,6 +266,12 @@ class OperatorDesk::Call {
     if (draining && !server.assigned.draining && !pool_can_spare(pool_, server)) {
       throw Refusal(Verdict::kPoolFull,
                     "the other servers cannot hold two copies of everything; add a server first");
+    }
+    if (draining && !server.assigned.draining && server.assigned.copies > 0 &&
+        pool_.spans_domains && measure_space(pool_.roster, &server).staying_domains < 2) {
+      throw Refusal(Verdict::kPoolFull,
+                    "the other servers are all in one failure domain; add a server in another "
+                    "first, or stop this one to accept that");
     }
     if (!draining && server.stop_asked_at) {
       throw Refusal(Verdict::kInUse, "the server has been asked to stop, which cannot be undone");

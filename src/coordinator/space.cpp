@@ -101,6 +101,7 @@ std::vector<const Server*> counted_servers(Roster& roster) {
 Space measure_space(Roster& roster, const Server* leaver) {
   Space space;
   std::uint64_t largest = 0;
+  std::uint64_t second_largest = 0;
   std::map<std::string_view, std::uint64_t> by_domain;
   for (const Server* server : counted_servers(roster)) {
     space.used_bytes += server->latest.used_bytes;
@@ -108,9 +109,11 @@ Space measure_space(Roster& roster, const Server* leaver) {
     if (server->assigned.draining || server == leaver) continue;
     ++space.staying_servers;
     space.capacity_bytes += server->about.capacity_bytes;
+    second_largest = std::max(second_largest, std::min(largest, server->about.capacity_bytes));
     largest = std::max(largest, server->about.capacity_bytes);
     by_domain[server->about.failure_domain] += server->about.capacity_bytes;
   }
+  space.staying_domains = by_domain.size();
   // No shard has both copies in the largest domain, or on the largest server if that is the only.
   std::uint64_t largest_domain = largest;
   for (const auto& [domain, bytes] : by_domain) {
@@ -121,12 +124,19 @@ Space measure_space(Roster& roster, const Server* leaver) {
   // whole, and never next to their other copy, so an exact fit would leave the last ones stranded.
   // Two servers have nowhere to repair to, but must not fill past what three would be allowed.
   space.headroom_bytes = (space.staying_servers >= 3 ? largest : 0) + (largest / 8);
+  if (space.staying_servers >= 3) {
+    // The survivors must also pair up, and the largest of them holds only one copy of each shard.
+    const std::uint64_t pairable = 2 * (space.capacity_bytes - largest - second_largest);
+    const std::uint64_t limit = pairable - (std::min(largest, pairable) / 8);
+    space.headroom_bytes = std::max(space.headroom_bytes, excess(space.capacity_bytes, limit));
+  }
   return space;
 }
 
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
   const auto is_whole = [&](const protocol::Member& member) {
-    return member.complete() && pool.roster.at(member.server).up();
+    return member.complete() && pool.roster.at(member.server).up() &&
+           !heap.had_trouble_with(member.server, kComplaintsFreshFor, pool.now);
   };
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];

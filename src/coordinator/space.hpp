@@ -17,6 +17,7 @@ struct Space {
   /// The part of the capacity that can hold pairs of copies in different failure domains.
   std::uint64_t paired_bytes = 0;
   std::size_t staying_servers = 0;
+  std::size_t staying_domains = 0;
 
   std::uint64_t limit_bytes() const { return excess(capacity_bytes, headroom_bytes); }
 };

@@ -17,6 +17,15 @@ TEST_F(Drain, IsRefusedIfItsFailureDomainCannotHoldItsCopies) {
   EXPECT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kOk);
 }
 
+TEST_F(Drain, IsRefusedIfItWouldLeaveOneFailureDomain) {
+  for (const char* rack : {"a", "a", "b"}) add_server(rack);
+  start(0);
+  open("a", kMiB);
+  run_for(1s);
+  EXPECT_EQ(call("server.drain", {{"server", "server-3"}}).verdict, Verdict::kPoolFull);
+  EXPECT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kOk);
+}
+
 TEST_F(Drain, TakesNothingFromAQuotaWithItsThirdCopies) {
   start(3);
   call("tenant.quota", {{"tenant", "default"}, {"bytes", 150 * kMiB}});

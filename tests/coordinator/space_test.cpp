@@ -117,6 +117,19 @@ TEST_F(Spaces, OneFullServerInAPoolWithRoomShedsShards) {
   EXPECT_LT(server(full).used_bytes(sizes) + 4096, server(full).allowance.limit_bytes);
 }
 
+TEST_F(Spaces, TheHeadroomLetsUnequalSurvivorsPairUp) {
+  for (const std::uint64_t mib : {64, 64, 32}) add_server("", mib * kMiB);
+  start(0);
+  const PoolStatus empty = status();
+  const std::uint64_t limit_bytes = empty.capacity_bytes - empty.headroom_bytes;
+  EXPECT_EQ(limit_bytes, 56 * kMiB);
+  const HeapId heap = open("a", limit_bytes / 2 / policy.shard_count);
+  run_for(5s);
+  kill(1);
+  run_for(10s);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{2, 3}));
+}
+
 TEST_F(Spaces, AQuotaCountsTheCopiesThatARepairHasYetToMake) {
   start(3);
   call("tenant.quota", {{"tenant", "default"}, {"bytes", 128 * kMiB}});

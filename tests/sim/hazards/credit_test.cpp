@@ -346,6 +346,23 @@ TEST_F(Credit, ASteadyLoadSoonStopsWaitingEvenInASmallPool) {
   EXPECT_EQ(owner->credit_waits(), waits_at_first);
 }
 
+TEST_F(Credit, AQuotaCountsWhatAMemberThatIsOutOfReachHasYetToTake) {
+  start({.servers = 2, .shards = 64, .page_bytes = 64 * kKiB});
+  set_quota(16 * kMiB);
+  world.run_for(2s);
+  sim.network.block(owner->address(), server_address(1));
+  for (bool paid = true; paid;) {
+    const Ticket write = owner->write({{next++, kValueBytes}}, 15s);
+    world.run_until([&] { return write->paid || write->outcome != Outcome::kPending; }, 20s);
+    paid = write->paid;
+    world.run_for(1ms);
+  }
+  heal();
+  ASSERT_TRUE(eventually([&] { return owner->pending_calls() == 0; }));
+  EXPECT_LE(sim.balance().used_bytes, 18 * kMiB);
+  EXPECT_GT(sim.balance().used_bytes, 14 * kMiB);
+}
+
 TEST_F(Credit, OverchargesComeBack) {
   start({.capacity_bytes = kMiB});
   for (int round = 0; round < 200; ++round) {
