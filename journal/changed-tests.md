@@ -9,6 +9,7 @@ An independent, model-run review compared the changed tests, checkers and simula
 | Simulator: `can_restore`, the menu of faults | Rejecting firewalls are a new fault. | The review found that etcd never went back after one. The two now mix freely, in either order. Not reviewed again. |
 | `Spans.AServerThatComesAndGoesDoesNotSwellTheRecord` | It required that spans be thrown away, which [lost a copy](bugs/rejoining-server-loses-a-span.md). It now requires that none is. | The same bound of 16 is checked on the whole pool, by `LastCopy.StaysOnRecordHoweverOftenItsServerLeavesAndRejoins`. Not reviewed. |
 | `HalfRepaired.EveryCoordinatorDies` | The dead server's copy must now stay on record, since no coordinator has proof of its death. The test forgets that server before its last checks. | Those checks are the same. Not reviewed. |
+| `LifelineTest` | Its server answers the lifeline's greeting before each case. | The assertions are the same. Not reviewed. |
 | `ExitUnderGuardTest` (added since 0.3.0) | Under ASan, the one case that exits from a task checks for leaks before the heap opens, in place of the check at exit. | **Looser in that case only**, where the checker cannot see the thread's own stack. The checks of data and status are the same. |
 | `SwapBesideUpdateTest.HoldsNothingWhileItWaitsForANewestElement` (added since 0.3.0) | For a time the swap could go first, and it always did: the first push after a flush is not staged. It now pushes twice, and holds up barriers. | Restored since the review. The assertions are exact again, and it hangs if the swap waits with its chunk pinned. |
 | `WrongSecret.InAProgramIsDeniedThoughACoordinatorIsDown` (added since 0.3.0) | The timeout rose from 2 s to 5 s. | Restored. |

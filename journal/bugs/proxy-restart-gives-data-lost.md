@@ -9,15 +9,18 @@ was called lost, and reads threw `DataLost` until the servers were heard again.
 that the process has ended. A proxy gives both as it ends.
 
 **Fix.** A server says in its heartbeats when its advertised address is not its own socket. Its lifeline then
-proves nothing.
+proves nothing. That left out transparent proxies, and any in front of a server of 0.3. So a lifeline now greets the server,
+and counts only if the answer names the port that it really came from. The server's own link must have closed too.
 
 **Test.** `ServerTest.SaysWhetherItsAdvertisedAddressIsItsOwnSocket`,
-`SharedAddress.TheEndOfALifelineIsNoProofThroughAProxy`.
+`ServerTest.TellsAPeerOfThePoolWhichPortItCameFrom`, `SharedAddress.TheEndOfALifelineIsNoProof*`, `LifelineTest.TheyAreNot*`.
 
-**Cost.** If both of a shard's servers die behind a proxy or a NAT, reads throw `Unavailable` until they are
+**Cost.** If both of a shard's servers die behind a proxy or a NAT, or are of 0.3, reads throw `Unavailable` until they are
 restarted or forgotten.
 
-**Left open.** A transparent proxy, which takes over the server's own address, is not recognised. Nor is any
-proxy in front of a server of 0.3.
+**Left open.** A proxy that carries the server's connections in both directions, and keeps their addresses and source ports, is not
+recognised. Neither end's sockets show anything that a direct path would not. `LifelineTest.KnownBugTakesTheEndOfAProxyThatKeepsPortsForProof`
+is expected to fail.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Doing without lifelines was ruled out on reading: the loss of two killed servers would be `Unavailable` until
+an operator acted, where 0.3.0 documents `DataLost`.

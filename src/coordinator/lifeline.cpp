@@ -11,10 +11,11 @@ constexpr Duration kLifelineRedialPause = std::chrono::seconds(1);
 
 }  // namespace
 
-Lifeline::Lifeline(transport::EventLoop& loop, const transport::Endpoint& address,
-                   const transport::Credentials& secret, std::function<bool()> is_wanted,
-                   std::function<void()> on_ended)
+Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
+                   const transport::Endpoint& address, const transport::Credentials& secret,
+                   std::function<bool()> is_wanted, std::function<void()> on_ended)
     : loop_(loop),
+      server_(server),
       address_(address),
       secret_(secret),
       is_wanted_(std::move(is_wanted)),
@@ -26,12 +27,27 @@ Lifeline::Lifeline(transport::EventLoop& loop, const transport::Endpoint& addres
 void Lifeline::dial() {
   connection_ = transport::Connection::connect(
       loop_, address_, secret_,
-      {.on_open = [this] { open_ = true; },
+      {.on_open =
+           [this] {
+             open_ = true;
+             connection_->send(
+                 protocol::encode(protocol::DataRequest{0, protocol::Hello{.server = server_}}));
+           },
+       .on_frame = [this](std::string_view frame) { greeted(frame); },
        .on_close = [this](const transport::CloseReason& reason) { closed(reason); }});
 }
 
+void Lifeline::greeted(std::string_view frame) {
+  const auto reply = protocol::decode<protocol::DataReply>(frame);
+  const auto* welcome = reply ? std::get_if<protocol::Welcome>(&reply->body) : nullptr;
+  direct_ = welcome != nullptr && !welcome->channels.empty() &&
+            welcome->channels.front().port == connection_->local_port();
+}
+
 void Lifeline::closed(const transport::CloseReason& reason) {
-  if (std::exchange(open_, false)) tries_left_ = reason.orderly ? kTriesAfterAClose : 0;
+  if (std::exchange(open_, false)) {
+    tries_left_ = std::exchange(direct_, false) && reason.orderly ? kTriesAfterAClose : 0;
+  }
   if (tries_left_ > 0 && reason.kind == transport::CloseReason::Kind::kUnreachable) {
     finished_ = true;
     on_ended_();

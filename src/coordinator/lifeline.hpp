@@ -1,14 +1,16 @@
 // Proves that a server's process has ended, which a refused connection alone does not: a firewall
 // refuses them too.
 //
-// It holds a connection to the server on which nothing is ever sent. The kernel closes such a
-// connection in good order when the process ends, while a firewall can only reset it. The proof is
-// an orderly close, after which no new connection can be made.
+// It holds a connection to the server on which nothing follows the greeting. The kernel closes such
+// a connection in good order when the process ends, while a firewall can only reset it. The proof
+// is an orderly close, after which no new connection can be made. A proxy's end gives both, so the
+// server must also have seen the connection come from its real port.
 #pragma once
 
 #include <functional>
 #include <memory>
 
+#include "protocol/data_messages.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::coordinator {
@@ -16,17 +18,21 @@ namespace farheap::coordinator {
 class Lifeline {
  public:
   /// `secret` must outlive it. A broken connection is made again while `is_wanted()`.
-  Lifeline(transport::EventLoop& loop, const transport::Endpoint& address,
-           const transport::Credentials& secret, std::function<bool()> is_wanted,
-           std::function<void()> on_ended);
+  Lifeline(transport::EventLoop& loop, protocol::ServerId server,
+           const transport::Endpoint& address, const transport::Credentials& secret,
+           std::function<bool()> is_wanted, std::function<void()> on_ended);
 
+  /// Whether the server has answered, with no proxy between.
+  bool is_direct() const { return direct_; }
   bool finished() const { return finished_; }
 
  private:
   void dial();
+  void greeted(std::string_view frame);
   void closed(const transport::CloseReason& reason);
 
   transport::EventLoop& loop_;
+  const protocol::ServerId server_;
   const transport::Endpoint address_;
   const transport::Credentials& secret_;
   const std::function<bool()> is_wanted_;
@@ -34,6 +40,7 @@ class Lifeline {
   transport::Timer redial_;
   std::unique_ptr<transport::Connection> connection_;
   bool open_ = false;
+  bool direct_ = false;
   int tries_left_ = 0;  // After an orderly close.
   bool finished_ = false;
 };

@@ -121,6 +121,7 @@ void Roster::disconnect(Server& server, Instant now) {
   server.link = 0;
   server.audible = false;
   server.probe_at = now;
+  if (server.ended_at) changes_.push_back(server.id());
   judge(server, now);
 }
 

@@ -77,7 +77,7 @@ struct Server {
   /// A lost shard's erasures have since waited for its return, and it was then forgotten again.
   bool holds_up_erasures = false;
   bool written_off = false;
-  std::optional<Instant> ended_at;  // Its host has shown that the process is no more.
+  std::optional<Instant> ended_at;  // Its lifeline has. That is proof once its link has too.
   Instant joined_at;
   Instant heard_at;
   Instant audible_since;
@@ -99,7 +99,7 @@ struct Server {
   ServerId id() const { return about.server; }
   bool up() const { return liveness == Liveness::kUp; }
   /// Whether its memory is certainly gone, and whether that or an operator's word says so.
-  bool dead() const { return liveness == Liveness::kGone && (ended_at || outlived); }
+  bool dead() const { return liveness == Liveness::kGone && ((ended_at && link == 0) || outlived); }
   bool given_up() const { return dead() || forgotten; }
   bool takes_shards() const { return audible && !assigned.draining; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }

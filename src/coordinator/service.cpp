@@ -168,7 +168,7 @@ class Service::Driver {
     if (std::exchange(watched.server, join.server) == join.server && watched.lifeline) return;
     try {
       watched.lifeline.emplace(
-          loop_, Endpoint::parse(join.address), secret_,
+          loop_, join.server, Endpoint::parse(join.address), secret_,
           [this, &watched] { return links_.contains(watched.link); },
           [this, id = join.server] {
             machine_.server_ended(id, Clock::now());

@@ -77,6 +77,8 @@ const std::string& Connection::client_name() const { return stream_->tls().clien
 
 const Endpoint& Connection::peer() const { return stream_->peer(); }
 
+std::uint16_t Connection::local_port() const { return stream_->local_port(); }
+
 void Connection::export_secret(std::string_view context, std::span<unsigned char> secret) const {
   stream_->tls().export_secret(context, secret);
 }

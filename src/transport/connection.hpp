@@ -121,6 +121,8 @@ class Connection {
   /// What the connecting process calls itself. Unproven: for logs and fault rules only.
   const std::string& client_name() const;
   const Endpoint& peer() const;
+  /// Zero unless it is open.
+  std::uint16_t local_port() const;
   /// Fills `secret` with bytes that only the two ends can derive. The connection must have opened.
   void export_secret(std::string_view context, std::span<unsigned char> secret) const;
 

@@ -128,6 +128,13 @@ std::size_t Wire::unacknowledged_bytes() const {
   return ::ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? static_cast<std::size_t>(bytes) : 0;
 }
 
+std::uint16_t Wire::local_port() const {
+  sockaddr_in6 storage{};
+  auto* local = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t length = sizeof storage;
+  return ::getsockname(socket_.get(), local, &length) == 0 ? Endpoint(local, length).port() : 0;
+}
+
 bool Wire::has_room() const { return !kernel_full_ && outbound_.bytes < kMaxDelayedBytes; }
 
 void Wire::await(bool reading) {

@@ -1,6 +1,7 @@
 // What passes for proof that a server has ended, on real sockets.
 #include "coordinator/lifeline.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
@@ -17,11 +18,32 @@ using namespace std::chrono_literals;
 class LifelineTest : public ::testing::Test {
  protected:
   void SetUp() override {
-    listener.emplace(loop, transport::Endpoint::parse("127.0.0.1:0"), secret,
-                     [this](auto connection) { accepted = std::move(connection); });
+    listener.emplace(
+        loop, transport::Endpoint::parse("127.0.0.1:0"), secret, [this](auto connection) {
+          accepted = std::move(connection);
+          accepted->set_handlers({.on_frame = [this](std::string_view) { greeted = true; }});
+        });
     lifeline.emplace(
-        loop, listener->endpoint(), secret, [] { return false; }, [this] { ended = true; });
-    ASSERT_TRUE(run_until([&] { return accepted != nullptr; }));
+        loop, 1, listener->endpoint(), secret, [] { return false; }, [this] { ended = true; });
+    ASSERT_TRUE(run_until([&] { return greeted; }));
+  }
+
+  void welcome(std::vector<protocol::ChannelOffer> seen) {
+    accepted->send(protocol::encode(protocol::DataReply{0, protocol::Welcome{std::move(seen)}}));
+    ASSERT_TRUE(run_until([&] { return accepted->queued_bytes() == 0; }));
+  }
+
+  void welcome_directly() {
+    welcome({{.port = accepted->peer().port()}});
+    ASSERT_TRUE(run_until([&] { return lifeline->is_direct(); }));
+  }
+
+  /// Returns whether the lifeline took that for proof.
+  bool close_connection_and_port() {
+    accepted.reset();
+    listener.reset();
+    EXPECT_TRUE(run_until([&] { return lifeline->finished(); }));
+    return ended;
   }
 
   bool run_until(const std::function<bool()>& reached) {
@@ -45,24 +67,41 @@ class LifelineTest : public ::testing::Test {
   std::unique_ptr<transport::Connection> accepted;
   std::optional<transport::Listener> listener;
   std::optional<Lifeline> lifeline;
+  bool greeted = false;
   bool ended = false;
 };
 
 TEST_F(LifelineTest, AnOrderlyCloseAndAClosedPortAreProof) {
-  accepted.reset();
-  listener.reset();
-  EXPECT_TRUE(run_until([&] { return ended; }));
+  welcome_directly();
+  EXPECT_TRUE(close_connection_and_port());
+}
+
+TEST_F(LifelineTest, TheyAreNotIfTheServerSawAProxysPort) {
+  welcome({{.port = listener->endpoint().port()}});
+  EXPECT_FALSE(close_connection_and_port());
+}
+
+TEST_F(LifelineTest, TheyAreNotIfTheServerIsTooOldToSayWhatItSaw) {
+  welcome({});
+  EXPECT_FALSE(close_connection_and_port());
+}
+
+// Expected to fail: journal/bugs/proxy-restart-gives-data-lost.md. To the coordinator, the listener
+// here is just what such a proxy would be.
+TEST_F(LifelineTest, KnownBugTakesTheEndOfAProxyThatKeepsPortsForProof) {
+  welcome_directly();
+  const bool proved = close_connection_and_port();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(proved), "proved");
 }
 
 TEST_F(LifelineTest, AResetAndAClosedPortAreNotSinceAFirewallGivesBoth) {
+  welcome_directly();
   reset_on_close();
-  accepted.reset();
-  listener.reset();
-  ASSERT_TRUE(run_until([&] { return lifeline->finished(); }));
-  EXPECT_FALSE(ended);
+  EXPECT_FALSE(close_connection_and_port());
 }
 
 TEST_F(LifelineTest, AServerThatHangsUpAndLivesIsDialledAgain) {
+  welcome_directly();
   accepted.reset();
   ASSERT_TRUE(run_until([&] { return accepted != nullptr; }));
   EXPECT_FALSE(ended);

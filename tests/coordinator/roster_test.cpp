@@ -28,6 +28,8 @@ class SharedAddress : public ::testing::Test {
   }
   Liveness liveness(ServerId id) { return roster_.at(id).liveness; }
   void refuse(ServerId id) { roster_.declare_gone(roster_.at(id), "its port is closed"); }
+  void end_link(ServerId id) { roster_.disconnect(roster_.at(id), now_); }
+  void end_lifeline_alone(ServerId id) { roster_.note_ended(roster_.at(id), now_); }
   void end_lifeline(ServerId id, protocol::Heartbeat last) {
     roster_.heartbeat(roster_.at(id), std::move(last), now_);
     roster_.disconnect(roster_.at(id), now_);
@@ -60,6 +62,13 @@ TEST_F(SharedAddress, TheEndOfALifelineIsNoProofThroughAProxy) {
   end_lifeline(kDead, {.fills = {protocol::FillReport::forwarded()}});
   EXPECT_EQ(liveness(kDead), Liveness::kGone);
   EXPECT_FALSE(dead(kDead));
+}
+
+TEST_F(SharedAddress, TheEndOfALifelineIsNoProofWhileTheServersOwnLinkLasts) {
+  end_lifeline_alone(kBystander);
+  EXPECT_FALSE(dead(kBystander));
+  end_link(kBystander);
+  EXPECT_TRUE(dead(kBystander));
 }
 
 TEST_F(SharedAddress, OneWhoseJoinArrivesAfterItsSuccessorsIsGoneAllTheSame) {

@@ -73,6 +73,26 @@ TEST_F(ServerTest, RefusesAnAddressThatAnotherServerListensAt) {
   EXPECT_THROW(const Server second(options), InvalidArgument);
 }
 
+TEST_F(ServerTest, TellsAPeerOfThePoolWhichPortItCameFrom) {
+  const Server server(options);
+  transport::EventLoop loop;
+  std::vector<protocol::ChannelOffer> seen;
+  const auto link = transport::Connection::connect(
+      loop, transport::Endpoint::parse(server.address()), secret,
+      {.on_frame =
+           [&](std::string_view frame) {
+             seen = std::get<protocol::Welcome>(
+                        protocol::decode<protocol::DataReply>(frame).value().body)
+                        .channels;
+             loop.stop();
+           },
+       .on_close = [&](const auto&) { loop.stop(); }});
+  link->send(protocol::encode(protocol::DataRequest{0, protocol::Hello{.server = server.id()}}));
+  loop.run();
+  ASSERT_EQ(seen.size(), 1U);
+  EXPECT_EQ(seen[0].port, link->local_port());
+}
+
 TEST_F(ServerTest, SaysWhetherItsAdvertisedAddressIsItsOwnSocket) {
   const auto says_forwarded = [&](std::string listen, std::string advertise) {
     transport::EventLoop loop;

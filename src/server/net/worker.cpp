@@ -218,7 +218,7 @@ transport::ListenerOptions Worker::listener_options() {
 void Worker::accept(std::unique_ptr<transport::Connection> connection) {
   const ConnectionId id = ++last_connection_;
   connection->set_handlers(handlers_for(id));
-  replica_.on_accept(id, connection->identity());
+  replica_.on_accept(id, connection->identity(), connection->peer().port());
   add_link(id, std::move(connection));
 }
 
