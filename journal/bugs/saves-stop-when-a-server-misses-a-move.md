@@ -1,0 +1,13 @@
+# Saves stop when a server misses a move
+
+**Found by** an independent, model-run test of the core.
+
+**How it shows.** A move begins while the coordinator's link to one server is out, and the coordinator then dies. No flush
+ends until a coordinator leads again. Nothing is lost.
+
+**Cause.** A server that is behind asks only coordinators for the record.
+
+**Fix.** None yet, and none has been tried. The owner has the record, but a server cannot take one on a tenant's word. Servers
+would have to pass records to each other, which needs a new request, and the rule that a deposed leader's records are ignored.
+
+**Test.** `tests/known_bugs/saves-stop-when-a-server-misses-a-move`, which is expected to fail.
