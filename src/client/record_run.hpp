@@ -27,7 +27,8 @@ struct RecordRun {
   /// The credit that was spent on these objects since each was last in a run.
   std::uint64_t charged_bytes = 0;
   absl::InlinedVector<transport::SharedBytes, 2> pieces;
-  /// Other shards get the same, so it does not count among `runs_to_lost_shards`.
+  /// Other shards get the same, or it has none of the program's writes. So it does not count among
+  /// `runs_to_lost_shards`.
   bool is_redundant = false;
 };
 

@@ -200,7 +200,8 @@ class OpenCache final : public CacheCore, public SharedState {
   }
   void store(std::string_view key, const Value& value, Replacement* replacement,
              FunctionRef<bool()> proceed) {
-    pending_.settle(key);
+    // Once a part of the line is lost, an older put that came after this one could drop it at once.
+    unwrap(space()).heap().lost_shards().any() ? pending_.settle_all() : pending_.settle(key);
     runtime::Headroom headroom(unwrap(space()), key, sizeof(EntryHeader) + value.bytes.size());
     entries_.store(key, headroom, {proceed, [&] { return value; }, replacement});
   }

@@ -43,8 +43,11 @@ Checkpoint::Change::Change(Checkpoint& checkpoint) : checkpoint_(checkpoint) {
   }
 }
 
-Checkpoint::Checkpoint(ObjectSpace space, std::size_t summary_bytes)
-    : space_(std::move(space)), summary_bytes_(summary_bytes) {}
+Checkpoint::Checkpoint(ObjectSpace space, std::size_t summary_bytes,
+                       runtime::IsOwnWrite is_own_write)
+    : space_(std::move(space)), summary_bytes_(summary_bytes) {
+  unwrap(space_).source().tell_own_writes_by(is_own_write);
+}
 
 // Frees must work in a full pool, and must not wait for one that is down.
 WritePin Checkpoint::put_without_credit(std::string_view key, std::size_t zero_bytes) const {

@@ -16,6 +16,7 @@
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
+#include "runtime/write_back/own_writes.hpp"
 
 namespace farheap::containers {
 
@@ -33,10 +34,16 @@ class Checkpoint {
     Checkpoint& checkpoint_;
   };
 
-  Checkpoint(ObjectSpace space, std::size_t summary_bytes);
+  Checkpoint(ObjectSpace space, std::size_t summary_bytes,
+             runtime::IsOwnWrite is_own_write = is_own_or_erased);
 
   /// The checkpoint's own keys are one byte long.
   static bool owns(std::string_view key) { return key.size() == 1; }
+
+  /// For a container of nodes, which erases only those that no other links to.
+  static bool is_own_or_erased(const protocol::WriteRecord& record) {
+    return owns(record.key) || record.erased;
+  }
 
   enum class State : std::uint8_t {
     /// The container has never been changed.

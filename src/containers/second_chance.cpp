@@ -15,6 +15,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
@@ -54,7 +55,8 @@ std::string_view value_in(const WritePin& entry) {
   return entry.view().substr(sizeof(EntryHeader));
 }
 
-void mark_used(WritePin& entry, std::uint64_t ticket) {
+void mark_used(WritePin& entry, std::string_view key, std::uint64_t ticket) {
+  if (runtime::is_in_lost_shard(unwrap(entry), key)) return;  // A flush would report the write.
   if (entry.exists() && EntryHeader::of(entry.view()).ticket == ticket) {
     EntryHeader::in(entry).used = 1;
   }
@@ -73,7 +75,8 @@ void fill_entry(WritePin& entry, const SecondChance::Value& value, bool added) {
 SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_claims)
     : space_(space),
       list_claims_(list_claims),
-      checkpoint_(space, kShortSummaryBytes),
+      checkpoint_(space, kShortSummaryBytes,
+                  [](const auto& record) { return !EntryKey::is_entry(record.key); }),
       recount_(space, last_ticket_),
       relisting_(space, last_ticket_),
       shards_with_unread_(unwrap(space).heap().shard_count()),
@@ -208,7 +211,8 @@ std::uint64_t SecondChance::used_bytes() {
 }
 
 void SecondChance::note_use(std::string_view key, std::uint64_t ticket) {
-  if (std::optional<WritePin> entry = space_.write_if_local(key)) return mark_used(*entry, ticket);
+  if (std::optional<WritePin> entry = space_.write_if_local(key))
+    return mark_used(*entry, key, ticket);
   unrecorded_uses_.add(ticket, key);
 }
 
@@ -218,7 +222,7 @@ void SecondChance::record_uses() {
     if (!use) return;
     try {
       WritePin entry = space_.write(use->key);
-      mark_used(entry, use->ticket);
+      mark_used(entry, use->key, use->ticket);
     } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
       // The next read of that key reports it.
     }
@@ -467,6 +471,11 @@ bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
   if (!entry.exists()) return false;
   const EntryHeader header = EntryHeader::of(entry.view());
   if (header.ticket != record.ticket) return false;
+  // It counts as lost though it is still resident, or a flush would report what happens to it here.
+  if (!is_cleared(header.ticket) && runtime::is_in_lost_shard(unwrap(space_), record.key)) {
+    has_lost_victims_ = true;
+    return false;
+  }
   if (what == Sweep::kAny || (what == Sweep::kUnused && header.used == 0) ||
       is_cleared(header.ticket) || header.expired()) {
     drop(record.key, entry);

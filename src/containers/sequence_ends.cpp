@@ -39,6 +39,10 @@ ChunkedSequence::ChunkedSequence(const ObjectSpace& space, Packing packing, std:
       pop_prefetcher_(packing.chunk_elements(), packing.chunk_bytes()) {
   for (std::atomic<std::uint64_t>& version : versions_)
     version.store(id_, std::memory_order_relaxed);
+  // Only dead chunks are erased, and the longer keys are those of undo copies.
+  unwrap(space).source().tell_own_writes_by([](const protocol::WriteRecord& record) {
+    return record.erased || record.key.size() > sizeof(std::uint64_t);
+  });
 }
 
 ChunkedSequence::~ChunkedSequence() = default;

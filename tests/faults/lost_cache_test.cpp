@@ -1,4 +1,6 @@
 // A cache goes on working in the sound shards of a heap that has lost others.
+#include <gtest/gtest-spi.h>
+
 #include <vector>
 
 #include "containers/cache_entry.hpp"
@@ -40,6 +42,7 @@ class LostCache : public LostShardsTest {
     space_ = unwrap(own_heap().objects()).heap().spaces().open(id_, "cache");
   }
   TextCache cache() { return {space_, kCapacityEntries * kEntryBytes}; }
+  const ObjectSpace& objects() const { return space_; }
   std::uint64_t count_objects() const { return space_.count(); }
   bool is_lost_entry(int number) { return is_lost(space_, containers::EntryKey(key(number))); }
 
@@ -79,6 +82,43 @@ TEST_F(LostCache, StepsOverLostEntriesAndLostPartsOfItsLine) {
   EXPECT_THAT(
       count_sound_entries(kCapacityEntries, kEnd),
       ::testing::AllOf(::testing::Gt(kCapacityEntries / 4), ::testing::Le(kCapacityEntries)));
+}
+
+TEST_F(LostCache, ReadingAndDroppingResidentEntriesFailsNoFlush) {
+  fill();
+  ASSERT_EQ(count_sound_entries(0, kCapacityEntries), kCapacityEntries);  // It fetches them.
+  lose_shards();
+  for (int number = 0; number < kCapacityEntries; ++number) cache().get(key(number));
+  EXPECT_NO_THROW(own_heap().flush());
+  for (int number = kCapacityEntries; number < 3 * kCapacityEntries; ++number) {
+    if (!is_lost_entry(number)) cache().put(key(number), number);
+  }
+  EXPECT_NO_THROW(own_heap().flush());
+}
+
+// It shows an open bug, and is expected to fail.
+using KnownBugOfLostCache = LostCache;
+
+TEST_F(KnownBugOfLostCache, AReadJustBeforeTheLossFailsTheNextFlush) {
+  fill();
+  for (int number = 0; number < kCapacityEntries; ++number) cache().get(key(number));
+  lose_shards();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(own_heap().flush()), "DataLost");
+}
+
+TEST_F(LostCache, AWaitingPutIsStoredBeforeALaterOneThatIsMadeAtOnce) {
+  fill_and_lose_shards();
+  std::vector<int> sound;
+  for (int number = kCapacityEntries; sound.size() < 2; ++number) {
+    if (!is_lost_entry(number)) sound.push_back(number);
+  }
+  cache().put(key(sound[0]), 0);
+  cache().get_or_compute(key(sound[1]), [] { return 1; });
+  const auto ticket_of = [&](int number) {
+    const ReadPin entry = objects().read(containers::EntryKey(key(number)));
+    return entry ? containers::EntryHeader::of(entry.bytes()).ticket : UINT64_MAX;
+  };
+  EXPECT_LT(ticket_of(sound[0]), ticket_of(sound[1]));
 }
 
 TEST_F(LostCache, ThreadsStoreFlushAndSweepWhileTheLineIsMended) {

@@ -39,6 +39,9 @@ constexpr std::size_t kMaxHeaderBytes = 2 * kMaxChunkBytes;
 constexpr std::size_t kMaxTailAppendRows = 256;
 
 std::shared_ptr<AppendState> state_of(const ObjectSpace& space) {
+  unwrap(space).source().tell_own_writes_by([](const protocol::WriteRecord& record) {
+    return record.erased || record.key == kReservationKey;
+  });
   return std::static_pointer_cast<AppendState>(
       space.attachment([] { return std::make_shared<AppendState>(); }));
 }

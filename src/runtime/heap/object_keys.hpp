@@ -14,6 +14,9 @@ inline constexpr protocol::ContainerId kNotesContainer = 6;
 /// Its keys name the codecs that may hide a pointer, of each program that has made anything.
 inline constexpr protocol::ContainerId kCodecsContainer = 7;
 
+/// Whether it is one of the library's containers, other than those of the objects and the roots.
+constexpr bool is_bookkeeping(protocol::ContainerId id) { return id == 0 || (id >= 3 && id < 16); }
+
 /// Of the count of a shared object's owners, which lies among the objects.
 inline std::string count_key(ObjectId id) { return std::string(id.key()) + 'c'; }
 

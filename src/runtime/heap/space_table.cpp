@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/fork.hpp"
+#include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::runtime {
@@ -32,6 +33,8 @@ Space& SpaceTable::hold(protocol::ContainerId id, std::string_view name, bool te
   if (row == rows_.end()) {
     row = rows_.emplace(id, Row{std::make_shared<Space>(heap_, id, std::string(name), temporary)})
               .first;
+    if (temporary || is_bookkeeping(id))
+      row->second.space->source().tell_own_writes_by(is_any_write);
     heap_.engine().store().arena.charge(kBytesPerSpace);
     if (refusing_) row->second.space->refuse_calls();
   }

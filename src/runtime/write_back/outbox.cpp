@@ -168,6 +168,8 @@ void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order 
     lane.finish(order, shard_of(copy.hash), counted);
   }
   part.ticket = ticket;
+  const IsOwnWrite is_own = copy.source->is_own_write.load(std::memory_order_relaxed);
+  if (is_own == nullptr || !is_own(record)) part.has_programs_write = true;
   part.writer.add(record, is_erased ? 0 : charged_bytes(entry));
   part.end.store(part.writer.cursor(), std::memory_order_relaxed);
   part.last_saver = saver;

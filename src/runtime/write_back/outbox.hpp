@@ -35,6 +35,7 @@
 #include "runtime/write_back/group_room.hpp"
 #include "runtime/write_back/mirrored_copies.hpp"
 #include "runtime/write_back/mirrored_keys.hpp"
+#include "runtime/write_back/own_writes.hpp"
 #include "runtime/write_back/shard_lane.hpp"
 
 namespace farheap::runtime {
@@ -62,11 +63,18 @@ class Outbox {
       return keys != nullptr && keys->contains(key);
     }
 
+    /// The first to be given stays.
+    void tell_own_writes_by(IsOwnWrite test) {
+      IsOwnWrite none = nullptr;
+      if (is_own_write == nullptr) is_own_write.compare_exchange_strong(none, test);
+    }
+
     protocol::ContainerId container;
     /// If it is given, entries with another index are marked clean but not copied.
     const std::atomic<SpaceIndex>* index = nullptr;
     /// It needs `allow_mirrors`.
     std::atomic<const MirroredKeys*> mirrored{nullptr};
+    std::atomic<IsOwnWrite> is_own_write{nullptr};
     std::atomic<Ticket> last_ticket{0};
     std::optional<Ticket> drop_ticket;  // Every lane's lock guards it.
   };

@@ -53,6 +53,7 @@ class ShardLane {
     /// The ordinary part's lock guards the whole lane. It is here to share the part's first line.
     SpinLock lock;
     bool waits = false;
+    bool has_programs_write = false;
     Saver last_saver{};
     Ticket ticket = 0;
     /// What the room has been told of, by saver, and what it has not.
@@ -83,6 +84,7 @@ class ShardLane {
     open.count(counted);
     QueuedRun& run = finished_.emplace_back(QueuedRun{
         open.ticket, order, std::exchange(open.waits, false), {}, open.writer.finish(shard)});
+    run.records.is_redundant = !std::exchange(open.has_programs_write, false);
     std::ranges::copy(std::exchange(open.bytes, {}), run.bytes.begin());
   }
 
