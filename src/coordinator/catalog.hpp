@@ -67,6 +67,7 @@ struct Heap {
   // The rest is lost with the leader, and learnt again.
   std::vector<std::uint64_t> deposed_tokens;  // Of the last few owners.
   LinkId owner_link = 0;
+  Epoch owner_link_epoch = 0;   // The owner's, whose link that is.
   Epoch leaver_changed_in = 0;  // The last in which a move was told to drop another member.
   Streak contest;               // Someone keeps asking for the heap.
   bool owner_answered = false;

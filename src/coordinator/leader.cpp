@@ -130,8 +130,11 @@ void Leader::settle() {
   allowances_.run();
 }
 
+// Links are numbered in order, so a request on an earlier one is from before the owner redialled.
 void Leader::attach_owner(Heap& heap, LinkId link) {
-  heap.owner_link = link;
+  const bool is_same_owner =
+      std::exchange(heap.owner_link_epoch, heap.record.owner_epoch) == heap.record.owner_epoch;
+  heap.owner_link = is_same_owner ? std::max(heap.owner_link, link) : link;
   heap.owner_seen_through = std::max(heap.owner_seen_through, heap.seen_through);
   heaps_by_link_[link].insert(heap.id());
 }

@@ -30,6 +30,17 @@ TEST_F(Ownerships, AnOwnerThatAnswersKeepsTheHeap) {
   EXPECT_EQ(call("heap.remove", {{"heap", "a"}}).verdict, Verdict::kInUse);
 }
 
+TEST_F(Ownerships, ALateRequestOnAnOldLinkDoesNotHideTheOwnersNewOne) {
+  ask(Watch{.owner = first}, kThird);
+  ask(Watch{.owner = first}, kClient);
+  nodes[0].machine->link_closed(kClient, now);
+  inboxes[kThird].clear();
+  EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
+  ASSERT_FALSE(inboxes[kThird].empty());
+  send(std::get<OwnerPing>(inboxes[kThird].back()), kThird);
+  EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kInUse);
+}
+
 TEST_F(Ownerships, AnOwnerThatOnlyTheServersHearKeepsTheHeap) {
   nodes[0].machine->link_closed(kClient, now);
   for (ModelServer& model : servers) model.hears_owners = true;
