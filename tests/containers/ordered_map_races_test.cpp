@@ -105,6 +105,19 @@ TEST_F(OrderedMapRaceTest, AGroupThatAClearOvertakesStartsAgain) {
   EXPECT_EQ(walked(map), kAdded + 1);
 }
 
+// No later write shows the group that it has been overtaken.
+TEST_F(OrderedMapRaceTest, AGroupThatAClearAloneOvertakesStartsAgain) {
+  Numbers map = filled(heap(), 300);
+  int runs = 0;
+  heap().atomically([&](Group& group) {
+    group.put(map, 0, 7);
+    if (++runs == 1) std::jthread([&] { map.clear(); }).join();
+  });
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(map.get(0), 7U);
+  EXPECT_EQ(map.size(), 1U);
+}
+
 TEST_F(OrderedMapRaceTest, SizeSeesAllOfAGroupOrNone) {
   auto map = heap().root<Numbers>("map");
   map.put(0, 0);
