@@ -19,6 +19,7 @@ struct NotStandard {};
 template <>
 struct farheap::Codec<farheap::testing::freeing_codecs::Record> {
   using Record = testing::freeing_codecs::Record;
+  static constexpr bool kShowsPointers = true;
   static void encode(const Record& record, std::string& out) {
     FieldCodec<Record>::encode(record, out);
   }
