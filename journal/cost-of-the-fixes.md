@@ -14,5 +14,20 @@ was checked, but not every key at the end.
 
 So the main job shows no cost. The flat-out rate rose through the runs for both, so that row is no evidence of a gain.
 
-Not measured: `failover --held-gb 30`, where repairs now check every value; groups, sequences and owning fields, which each take
-another lock or atomic step; and large values, whose copies are now mapped.
+## A server's death
+
+`failover --held-gb 30`, in the same way, with the fixes up to b879cab. The server held 38 GB, and no answer was wrong.
+
+| Figure | 0.3.0 | With the fixes |
+|---|---|---|
+| Repair, s | 29.8, 23.6, 26.6 | 27.5, 32.3, 28.7 |
+| Saves resumed, ms | 168, 143, 150 | 153, 168, 192 |
+| Longest query, ms | 2.4, 3.0, 6.9 | 2.4, 4.1, 2.4 |
+| Seconds over the query budget | 4, 0, 1 | 4, 4, 0 |
+| Load and warm-up, s | 105, 89, 94 | 107, 110, 116 |
+
+The median repair is 8% longer, within the spread of either; a repair now checks every value. The load is 16% longer, and
+every run of it was slower than every run of 0.3.0. Which fix costs that was not looked for.
+
+Not measured: groups, sequences and owning fields, which each take another lock or atomic step; large values, whose copies are
+now mapped; opens, which read the mirrors; and plug-ins, which run in a process of their own.
