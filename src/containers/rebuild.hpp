@@ -2,6 +2,8 @@
 // again when the summary is next needed after a lost shard has returned. Thread-safe.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <cstddef>
 #include <functional>
@@ -27,10 +29,14 @@ class Rebuild {
   bool is_complete() {
     if (is_due_ && may_succeed()) [[unlikely]] {
       const auto lock = lock_with_deadline(space_, mutex_);
+      is_running_ = true;
+      const absl::Cleanup ended = [this] { is_running_ = false; };
       if (is_due_ && may_succeed()) attempt();
     }
     return !is_due_;
   }
+  /// Whether a later attempt is under way.
+  bool is_running() const { return is_running_; }
   /// For a change that would make a running attempt start again.
   void give_way() {
     if (is_due_ && may_succeed()) static_cast<void>(lock_with_deadline(space_, mutex_));
@@ -67,6 +73,7 @@ class Rebuild {
   std::function<void()> work_;
   Mutex mutex_;
   std::atomic<bool> is_due_{false};
+  std::atomic<bool> is_running_{false};
   /// How many shards were lost when the last attempt began.
   std::atomic<std::size_t> lost_before_{0};
 };

@@ -1,6 +1,7 @@
 // The records that lead to a container's data outlast the shards that their keys lie in.
 #include <gtest/gtest-spi.h>
 
+#include <set>
 #include <vector>
 
 #include "base/pause_point.hpp"
@@ -21,7 +22,15 @@ namespace {
 
 using Longs = Vector<std::int64_t>;
 using Orders = HashMap<int, Order>;
+using Tall = OrderedMap<std::string, std::string>;
 using runtime::MirrorFormat;
+
+constexpr int kTallEntries = 3000;
+
+std::string tall_key(int number) { return std::to_string(10'000 + number) + std::string(500, 'k'); }
+std::string tall_value(int number) {
+  return ("<value " + std::to_string(number) + "        ").substr(0, 15);
+}
 
 /// The tag that a program has whose `Order` has become `Swapped`, under its old name.
 std::string tag_of_changed_orders() {
@@ -88,6 +97,14 @@ class LostRecords : public LostShardsTest {
     });
     EXPECT_GT(lost_records, 0);
     EXPECT_GT(lost_headers, 0);
+  }
+  /// Its long keys give it many inner nodes.
+  Tall make_tall_tree_and_lose_shards() {
+    for (int number = 0; number < kTallEntries; ++number) {
+      own_heap().root<Tall>("tree").put(tall_key(number), tall_value(number));
+    }
+    lose_shards_and_restart();
+    return own_heap().root<Tall>("tree");
   }
   void make_vectors() {
     for_each_name([&](const std::string& name) {
@@ -173,6 +190,31 @@ TEST_F(LostRecords, ATreeOutlastsItsRoot) {
   });
   EXPECT_GT(lost_roots, 0);
   own_heap().flush();
+}
+
+TEST_F(LostRecords, LeavesBelowALostInnerNodeAreReadAndWritten) {
+  Tall tree = make_tall_tree_and_lose_shards();
+  std::set<int> sound;
+  meets_loss([&] {
+    for (ObjectScan scan = space_of<Tall>("tree").scan(); scan.next();) {
+      const std::string_view node = scan.value();
+      for (std::size_t at = 0; (at = node.find("<value ", at)) != std::string::npos;) {
+        sound.insert(std::stoi(std::string(node.substr(at += 7, 8))));
+      }
+    }
+  });
+  for (int number = 0; number < kTallEntries; ++number) {
+    const std::string key = tall_key(number);
+    ASSERT_EQ(meets_loss([&] { EXPECT_EQ(tree.get(key), tall_value(number)); }),
+              !sound.contains(number));
+    if (!sound.contains(number)) continue;
+    EXPECT_EQ(tree.range().through(key).back()->first, key);
+    tree.put(key, tall_value(number + 1));
+  }
+  own_heap().flush();
+  reopen();
+  tree = own_heap().root<Tall>("tree");
+  for (const int number : sound) ASSERT_EQ(tree.get(tall_key(number)), tall_value(number + 1));
 }
 
 TEST_F(LostRecords, AChangedTypeIsRefused) {
@@ -327,6 +369,28 @@ TEST_F(KnownBugOfLostRecords, AHeapThatAnEarlierReleaseOpenedLastLosesRootsWithT
     for_each_name([&](const auto& name) { own_heap().root<Longs>(name); });
   };
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(open_all()), "DataLost");
+}
+
+TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeCannotSplit) {
+  Tall tree = make_tall_tree_and_lose_shards();
+  int refused = 0;
+  for (int number = 0; number < kTallEntries; number += 10) {
+    if (meets_loss([&] { static_cast<void>(tree.get(tall_key(number))); })) continue;
+    refused += meets_loss([&] { tree.put(tall_key(number), std::string(5000, 'v')); });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
+TEST_F(KnownBugOfLostRecords, AListEndsAtItsFirstLostNode) {
+  constexpr int kElements = 300;
+  for (int i = 0; i < kElements; ++i) own_heap().root<List<int>>("list").push_back(i);
+  lose_shards_and_restart();
+  const auto list = own_heap().root<List<int>>("list");
+  int reached = 0;
+  meets_loss([&] {
+    for (auto at = list.cbegin(); at != list.cend(); ++at) ++reached;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reached, kElements / 2), "reached");
 }
 
 TEST_F(KnownBugOfLostRecords, MirrorsThatAnEarlierReleaseFailedToFreeAreBelieved) {

@@ -61,6 +61,26 @@ TEST_F(ReturnedShards, AnOrderedMapIsCountedWhileItChanges) {
   EXPECT_EQ(tree.size(), 2 * kEntries);
 }
 
+TEST_F(ReturnedShards, AnOrderedMapIsCountedWhileGroupsChangeIt) {
+  constexpr int kMany = 50'000;  // Over the budget, so that a count takes many misses.
+  using Texts = OrderedMap<int, std::string>;
+  const std::string value(500, 'v');
+  const ObjectSpace before = space_of<Texts>("tree");
+  for (int key = 0; key < kMany; ++key) Texts(before).put(key, value);
+  Texts tree(crash_and_lose_shards(before));
+  bring_back();
+  std::atomic<int> moved = 0;
+  const std::jthread mover = repeat_in_background([&] {
+    own_heap().atomically([&](Group& group) {
+      group.erase(tree, moved % 2 == 0 ? 0 : -1);
+      group.put(tree, moved % 2 == 0 ? -1 : 0, value);
+    });
+    ++moved;
+  });
+  ASSERT_TRUE(eventually([&] { return moved != 0; }));
+  EXPECT_EQ(tree.size(), kMany);
+}
+
 TEST_F(ReturnedShards, ACacheIsCountedWhileItChanges) {
   const ObjectSpace before = space_of<Numbers>("cache");
   for (int key = 0; key < kEntries; ++key) Numbers(before, kMiB).put(key, key);

@@ -68,7 +68,7 @@ bool LeafWalk::copy_leaf(bool fetches_ahead) {
       visit(bytes);
     });
   };
-  return descend(shape_, place, 0, look, [&](NodeId id) {
+  return finder_.find(place, look, [&](NodeId id) {
     // Before the pin, which does not keep a clear out.
     version_ = &versions_.of(id);
     copied_version_ = *version_;

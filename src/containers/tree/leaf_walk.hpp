@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <string>
 
+#include "containers/tree/leaf_finder.hpp"
 #include "containers/tree/leaf_versions.hpp"
 #include "containers/tree/node.hpp"
 
@@ -15,9 +16,13 @@ namespace farheap::containers {
 
 class LeafWalk final : public detail::TreeCursor {
  public:
-  LeafWalk(const ObjectSpace& space, const detail::TreeShape& shape, LeafVersions& versions,
-           detail::TreeRange range)
-      : space_(space), shape_(shape), versions_(versions), rest_(std::move(range)) {
+  LeafWalk(const ObjectSpace& space, const detail::TreeShape& shape, LeafFinder& finder,
+           LeafVersions& versions, detail::TreeRange range)
+      : space_(space),
+        shape_(shape),
+        finder_(finder),
+        versions_(versions),
+        rest_(std::move(range)) {
     versions_.add_watcher();
   }
   ~LeafWalk() override { versions_.remove_watcher(); }
@@ -36,6 +41,7 @@ class LeafWalk final : public detail::TreeCursor {
 
   const ObjectSpace& space_;
   const detail::TreeShape& shape_;
+  LeafFinder& finder_;
   LeafVersions& versions_;
   /// The part of the range that lies beyond `leaf_`.
   detail::TreeRange rest_;

@@ -142,6 +142,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     require_open();
     const bool puts = edit.kind == TreeEdit::Kind::kPut;
     if (puts) check_entry({key, edit.value});
+    if (recount_.is_running()) unwrap(group).step_out([this] { recount_.give_way(); });
     try {
       note_changes_if_committed(group);
       TreeEditor editor(group, space(), shape_);
@@ -170,11 +171,11 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   std::unique_ptr<detail::TreeCursor> scan(detail::TreeRange range) const override {
     require_open();
-    return std::make_unique<LeafWalk>(space(), shape_, versions_, std::move(range));
+    return std::make_unique<LeafWalk>(space(), shape_, finder_, versions_, std::move(range));
   }
 
   // A level at a time, so that remote inner nodes share packets too.
-  void prefetch(std::span<const std::string_view> keys, Access access) const override {
+  void prefetch(std::span<const std::string_view> keys, Access access) const override try {
     require_open();
     std::vector<NodeId> ids(keys.size(), kRootNode);
     std::vector<std::string_view> children;
@@ -192,6 +193,8 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
       }
       space().prefetch(children, level == 1 ? access : Access::kNormal);
     }
+  } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+    // The reads that follow find what is sound.
   }
 
   bool is_local(std::string_view key) const override {
@@ -232,7 +235,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   template <class Use>
   bool find_leaf(TreePlace place, Use use) const {
     require_open();
-    return descend(shape_, place, 0, look_in(space()), use);
+    return finder_.find(place, look_in(space()), use);
   }
 
   // It must not fetch the leaf, so a second search checks that the key has not moved meanwhile.
@@ -396,7 +399,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   std::int64_t count_by_walk() const {
     std::int64_t count = 0;
-    LeafWalk walk(space(), shape_, versions_, {});
+    LeafWalk walk(space(), shape_, finder_, versions_, {});
     for (std::string_view key, value; walk.next(key, value);) ++count;
     return count;
   }
@@ -417,6 +420,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   mutable Rebuild recount_;
   bool was_counted_ = false;
   const bool was_rootless_;
+  mutable LeafFinder finder_{space(), shape_};
   mutable LeafVersions versions_;
 };
 

@@ -1,0 +1,20 @@
+# A lost inner node hid the sound leaves below it
+
+**Found by** a model-run reading of the code.
+
+**How it showed.** With a third of the shards lost, most keys of a tall `OrderedMap` threw `DataLost`, though their leaves were sound.
+
+**Cause.** The only way to a leaf was down from the root.
+
+**Fix.** A descent that meets a loss scans the sound shards for the leaves that no descent reaches. Each leaf names its own range, so those can be
+searched, read and changed in place. This needs no record, so it also helps a tree whose root has no mirrors.
+
+**Test.** `LostRecords.LeavesBelowALostInnerNodeAreReadAndWritten`.
+
+**Cost.** The first such call reads the whole map, and about 100 B of the budget stay taken for each leaf that it finds.
+
+**Tried and failed.** Two gaps stay, with tests in `KnownBugOfLostRecords.*`.
+
+- Such a leaf cannot split or join a group, nor be found first under a write guard. Making its parent anew would cut off the lost leaves if their servers returned.
+  Mirroring every inner node would make a `clear` and an upgrade read the whole tree.
+- A `List` cannot be followed past a lost node. The order of what lies between two lost nodes and the rest was only in their links.
