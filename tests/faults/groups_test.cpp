@@ -1,6 +1,10 @@
 // Atomic groups and ordered maps in a pool that is paused, full or losing a server.
+#include <future>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
 #include "farheap/ordered_map.hpp"
-#include "faults/fault_test.hpp"
+#include "faults/lost_shards_test.hpp"
 
 namespace farheap::faults::groups {
 namespace {
@@ -54,6 +58,44 @@ TEST_F(Groups, OnLocalObjectsGoOnWhileThePoolIsPaused) {
   }
   set_pool_paused(false);
   expect_after_reopening(-kTransfers);
+}
+
+TEST_F(Groups, ACountThatWaitsForASilentShardHoldsUpNoOthersSaves) {
+  start(8);
+  open();
+  auto map = balances(1000);
+  transfer(map, 0, 1);
+  heap().flush();
+  const ObjectSpace other = heap().root_space("other", "custom");
+  for (std::uint64_t key = 0; key < 1000; ++key) other.put(number_key(key), "old");
+  heap().flush();
+  heap().root_space("balances", Balances::type_tag()).evict(number_key(0));
+  const auto shards =
+      nlohmann::json::parse(pool().call("heap.show", R"({"heap": "test"})")).at("shards");
+  const auto holds = [&](std::size_t shard, const std::string& address) {
+    return std::ranges::any_of(shards[shard].at("copies"),
+                               [&](const auto& copy) { return copy.at("address") == address; });
+  };
+  const auto shard_of = [&](std::uint64_t key) {
+    return unwrap(other).heap().shard_of(unwrap(other).hash(number_key(key)));
+  };
+  std::vector<std::uint64_t> sound(1000);
+  std::iota(sound.begin(), sound.end(), 0);
+  stage().pause(kCoordinator);
+  for (std::size_t index = 0; index < 8; ++index) {
+    const std::string address = pool().address(NodeKind::kServer, index);
+    if (!holds(0, address)) continue;
+    stage().pause(server(index));
+    std::erase_if(sound, [&](std::uint64_t key) { return holds(shard_of(key), address); });
+  }
+
+  auto size = std::async(std::launch::async, [&] { return map.size(); });
+  EXPECT_EQ(size.wait_for(200ms), std::future_status::timeout);
+  other.put(number_key(sound.at(0)), "new");
+  EXPECT_NO_THROW(other.evict(number_key(sound.at(0))));
+  EXPECT_EQ(size.wait_for(0s), std::future_status::timeout);
+  stage().heal();
+  EXPECT_EQ(size.get(), 1000);
 }
 
 TEST_F(Groups, ThatOutrunAPausedPoolWaitWithNothingHeldOrLost) {

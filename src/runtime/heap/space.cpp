@@ -263,13 +263,15 @@ std::uint64_t Space::count() {
   }
 }
 
+// A count between groups holds up all saving, so it is tried only once every shard has answered.
 std::uint64_t Space::count_in_pool() {
   save_all();
+  const std::uint64_t steps = heap_.outbox().group_steps();
+  const Pending<std::uint64_t> unguarded;
+  heap_.session().count(id_, unguarded.callback());
+  const std::uint64_t objects_seen = unguarded.take();
+  if (steps % 2 == 0 && heap_.outbox().group_steps() == steps) return objects_seen;
   const Pending<std::uint64_t> count;
-  if (!heap_.catalog().groups().is_started()) {
-    heap_.session().count(id_, count.callback());
-    return count.take();
-  }
   heap_.outbox().send_between_groups(
       [&session = heap_.session(), id = id_, answer = count.callback()](client::Done done) {
         session.count(id, [answer, done = std::move(done)](const std::exception_ptr& error,

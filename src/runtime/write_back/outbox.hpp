@@ -108,6 +108,8 @@ class Outbox {
   /// Only calls `change_index`, if the container has had no copy since a drop that is still
   /// unsaved.
   bool try_share_last_drop(Source& source, FunctionRef<void()> change_index);
+  /// It rises as a batch of groups begins to reach the pool, and again once all of it has.
+  std::uint64_t group_steps() const { return group_steps_; }
   /// Calls `send` as it would a drop's, so while no group is partly in the pool.
   void send_between_groups(SendDrop send);
   /// Has these writes saved before any copy or drop is sent, and only if one is.
@@ -251,6 +253,7 @@ class Outbox {
   std::vector<Drop> drops_;  // The first lane's lock guards it.
   std::unique_ptr<Groups> own_groups_;
   std::atomic<Groups*> groups_{nullptr};
+  std::atomic<std::uint64_t> group_steps_{0};
   std::optional<MirroredCopies> mirrored_;
   std::mutex preface_mutex_;
   std::vector<client::RecordRun> preface_;  // What has yet to be sent.

@@ -108,12 +108,14 @@ bool Outbox::send_behind_journal(Batch& batch) {
         return false;
       }
       pause_point("groups.journaled");
+      ++group_steps_;
       std::ranges::move(std::exchange(batch.grouped, {}), std::back_inserter(batch.ordinary));
       write(batch.ordinary);
       groups.stage = Groups::Stage::kCopied;
       return false;
     case Groups::Stage::kCopied:
       if (batch.unsaved_runs != batch.drops.size()) return false;
+      ++group_steps_;
       pause_point("groups.copied");
       write_journal(groups.journal.erase());
       groups.stage = Groups::Stage::kErased;
