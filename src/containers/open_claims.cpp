@@ -121,6 +121,12 @@ void OpenClaims::save_for_other_heaps(ObjectId id) {
   if (has_holder_outside(id.heap)) heap_with_id(id.heap).save_queued();
 }
 
+void OpenClaims::save_to_move(ObjectId id) {
+  if (!must_save_to_move(id)) return;
+  save_for_other_heaps(id);
+  saved_to_move_.insert(id);
+}
+
 bool OpenClaims::defer_if_moving(const detail::Claim& claim) {
   OpenClaims* const open = find();
   if (open == nullptr || !open->has_moves_) return false;
@@ -169,6 +175,7 @@ void OpenClaims::finish() noexcept {
   detail::give_up_quietly(releases_);
   close_marks(marked_for_extras_, releases_);
   holders_.clear();
+  saved_to_move_.clear();
   doubled_.clear();
   releases_.clear();
   finishing_ = false;

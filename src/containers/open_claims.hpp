@@ -8,6 +8,7 @@
 // that waits too until the value's heap has been flushed.
 #pragma once
 
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -58,6 +59,11 @@ class OpenClaims {
   /// Call it before a value gets a claim. If that value may be in another heap, it waits until the
   /// object and its mark are saved.
   void save_for_other_heaps(ObjectId id);
+  /// The same ahead of a move, once the object is marked, so that the move need not wait.
+  void save_to_move(ObjectId id);
+  bool must_save_to_move(ObjectId id) const {
+    return has_holder_outside(id.heap) && !saved_to_move_.contains(id);
+  }
 
   /// Gives the claim up when the caller's writes end.
   void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
@@ -96,6 +102,7 @@ class OpenClaims {
   std::vector<OpenValue*> values_;
   std::vector<Holder> holders_;
   std::vector<Marked> marked_;
+  std::set<ObjectId> saved_to_move_;
   /// These stay open until the releases have been made, since those may end the extra owners.
   std::vector<Marked> marked_for_extras_;
   std::vector<detail::Claim> doubled_;

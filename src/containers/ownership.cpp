@@ -251,14 +251,20 @@ void free_with_owned(ObjectId id, ListClaims list_held) {
 
 void start_move(ObjectId id) {
   OpenClaims::mark(id, OpenClaims::Change::kMove);
-  if (OpenClaims* open = OpenClaims::find()) open->save_for_other_heaps(id);
+  OpenClaims* const open = OpenClaims::find();
+  if (open != nullptr && open->must_save_to_move(id)) open->save_for_other_heaps(id);
 }
 
 bool can_start_move_at_once(ObjectId id) {
+  const OpenClaims* const open = OpenClaims::find();
+  if (open != nullptr && open->must_save_to_move(id)) return false;
   return OwnerMarks::of_heap(id.heap).can_mark_at_once(id.number);
 }
 
-void prepare_move(ObjectId id) { OpenClaims::mark(id, OpenClaims::Change::kCount); }
+void prepare_move(ObjectId id) {
+  OpenClaims::mark(id, OpenClaims::Change::kCount);
+  if (OpenClaims* open = OpenClaims::find()) open->save_to_move(id);
+}
 
 }  // namespace farheap::detail
 

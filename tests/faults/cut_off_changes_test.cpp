@@ -1,6 +1,8 @@
 // A call on many elements whose pool fails it does all of its work, or throws and does none.
 #include <gtest/gtest-spi.h>
 
+#include <future>
+
 #include "base/pause_point.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
@@ -86,6 +88,23 @@ TEST_F(CutOffChange, AWriteThatCannotFetchItsLastChunkChangesNoOther) {
   EXPECT_THROW(numbers.write(0, std::vector(kSize, 2)), Unavailable);
   heal();
   EXPECT_EQ(std::ranges::count(numbers.scan(), 1), kSize);
+}
+
+using CutOffPop = CutOffChange;
+
+TEST_F(CutOffPop, OfAnotherHeapsObjectHoldsUpNoWriteOfALocalElement) {
+  Heap bodies = Heap::open("bodies", {.timeout = 1h});
+  auto fields = heap().root<Vector<Field>>("fields");
+  fields.push_back(Field());
+  fields.push_back(Field(make_unique<int>(bodies, 1)));
+  for (int i = 0; i < 2000; ++i) bodies.make<int>(i);  // So that a mark finds credit at hand.
+  bodies.flush();
+  cut_off();
+  std::jthread popper([&] { EXPECT_TRUE(fields.pop_back()); });
+  std::this_thread::sleep_for(200ms);
+  auto writer = std::async(std::launch::async, [&] { fields[0] = Field(); });
+  EXPECT_EQ(writer.wait_for(10s), std::future_status::ready);
+  stage().heal();
 }
 
 // Expected to fail: journal/bugs/outage-leaves-owning-map-part-cleared.md.
