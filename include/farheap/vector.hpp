@@ -35,7 +35,7 @@ class Vector : public detail::Indexed<T> {
 
   /// If it throws, the vector is as it was.
   void resize(std::uint64_t size, const T& value = T{}) {
-    this->truncate(size);
+    if (this->truncate(size)) return;
     detail::OwningChange<T> claims(this->space());
     std::string run;
     std::string scratch;

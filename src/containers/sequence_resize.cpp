@@ -153,21 +153,24 @@ bool ChunkedSequence::try_cut(std::uint64_t size, FunctionRef<void(std::uint64_t
   }
 }
 
-void ChunkedSequence::truncate(std::uint64_t size) {
-  if (try_cut(size, [](std::uint64_t /*first*/) {})) trim_after_resizing();
+bool ChunkedSequence::truncate(std::uint64_t size) {
+  if (!try_cut(size, [](std::uint64_t /*first*/) {})) return false;
+  trim_after_resizing();
+  return true;
 }
 
-void ChunkedSequence::truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list) {
+bool ChunkedSequence::truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list) {
   require_open();
   auto cut =
       std::make_shared<CutElements>(handle, list, of<ChunkedSequence>(handle, packing_, origin_));
-  if (!try_cut(size, [&](std::uint64_t first) { cut->take(first); })) return;
+  if (!try_cut(size, [&](std::uint64_t first) { cut->take(first); })) return false;
   {
     const auto let_go = [abandoned = cut.get()] { abandoned->let_go(); };
     const runtime::OnAbandon on_exit(let_go);
     containers::Remains::free(std::move(cut));
   }
   trim_after_resizing();
+  return true;
 }
 
 void ChunkedSequence::trim_after_resizing() try {

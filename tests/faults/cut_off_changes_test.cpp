@@ -69,6 +69,15 @@ TEST_F(CutOffChange, AVectorOfOwnersIsClearedWholeAndFreedLater) {
   EXPECT_EQ(vector.size(), 1U);
 }
 
+TEST_F(CutOffChange, AVectorOfOwnersThatHasShrunkDoesNotThrow) {
+  auto vector = filled<Vector<Field>>(Vector<Field>::kChunkElements + 10);
+  vector[0].evict();
+  cut_off();
+  vector.resize(5);
+  EXPECT_EQ(vector.size(), 5U);
+  heal();
+}
+
 TEST_F(CutOffChange, AVectorThatCannotGrowKeepsItsSize) {
   auto numbers = heap().root<Vector<int>>("numbers");
   numbers.resize(3, 1);

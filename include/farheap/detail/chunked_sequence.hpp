@@ -251,11 +251,11 @@ class ChunkedSequence final : public SharedState {
   void push_front(std::string_view element);
   /// Returns false if there are no elements.
   bool pop(End side, Take take);
-  /// Keeps the first `size` elements.
-  void truncate(std::uint64_t size);
+  /// Keeps the first `size` elements. False if there are no others.
+  bool truncate(std::uint64_t size);
   /// The same for elements with claims, which `list` finds in a chunk's part. The background may
   /// finish ending them, and keeps `handle` meanwhile.
-  void truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list);
+  bool truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list);
   /// Adds elements until there are `size`. `next(count)` gives that many, at most a chunk's.
   void grow(std::uint64_t size, FunctionRef<std::string_view(std::uint64_t)> next);
 

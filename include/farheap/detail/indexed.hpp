@@ -146,12 +146,13 @@ class Indexed {
   }
 
   ChunkedSequence& sequence() const { return *sequence_; }
-  void truncate(size_type new_size) {
+  /// False if there was nothing to remove.
+  bool truncate(size_type new_size) {
     if constexpr (HoldsClaims<T>) {
       using Part = std::conditional_t<Packed<T>, std::span<T>, T>;
-      sequence_->truncate(new_size, space_, &list_claims<Part>);
+      return sequence_->truncate(new_size, space_, &list_claims<Part>);
     } else {
-      sequence_->truncate(new_size);
+      return sequence_->truncate(new_size);
     }
   }
   /// For a container that is about to go, so nothing may be left to the background.
