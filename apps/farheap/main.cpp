@@ -13,6 +13,7 @@
 #include "commands.hpp"
 #include "farheap/errors.hpp"
 #include "settings_file.hpp"
+#include "server/plugins/plugins.hpp"
 
 namespace farheap::cli {
 namespace {
@@ -60,6 +61,7 @@ class Program {
     app_.require_subcommand(1);
     add_cluster(group("cluster", "Start or stop a whole pool on this machine"));
     add_server();
+    add_plugin_process();
     add_coordinator();
     add_status();
     add_heap(group("heap", "List, inspect, remove, export or import heaps"));
@@ -271,6 +273,16 @@ class Program {
   void add_verify() {
     add_heap_name(operator_command(app_, "verify", "Compare the copies of a heap",
                                    [this] { return verify_heap(access_, heap_); }));
+  }
+
+  /// Only servers run it, so the help leaves it out.
+  void add_plugin_process() {
+    server_.plugin_command = {"farheap", "serve-plugins", "--"};
+    const auto serve = [this] {
+      server::serve_plugins(server_.plugins);
+      return kExitOk;
+    };
+    command(app_, "serve-plugins", "", serve).group("")->add_option("library", server_.plugins);
   }
 
   void add_key(CLI::App& parent) {

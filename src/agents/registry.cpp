@@ -68,6 +68,7 @@ std::unique_ptr<Agent> Registry::start(std::string_view name, std::string_view a
                     name.substr(0, 100), fmt::join(names(), ", ")));
   }
   check_arguments(arguments);
+  if (launcher_ && !is_built_in(name)) return launcher_(name, arguments);
   std::unique_ptr<Agent> agent = found->second(arguments);
   if (!agent) throw InvalidArgument(fmt::format("the agent {:?} refused its arguments", name));
   return agent;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <exception>
 #include <functional>
 #include <map>
 #include <memory>
@@ -23,8 +24,10 @@ inline constexpr std::size_t kResultFramingBytes = 64;
 
 /// Throws `InvalidArgument` if no server would take them.
 void check_arguments(std::string_view arguments);
-/// Whether its instances are `SelectiveAgent`s. A plug-in may have no type information to ask.
 bool is_built_in(std::string_view name);
+
+/// The instance has been lost through no fault of its call, which may be sent again.
+class Interrupted : public std::exception {};
 
 class Registry final : public AgentRegistrar {
  public:
@@ -35,6 +38,12 @@ class Registry final : public AgentRegistrar {
   /// Throws `InvalidArgument`, naming the file and the cause.
   void load_plugin(const std::string& path);
 
+  /// From now on that starts the plug-ins' instances, which must be `SelectiveAgent`s.
+  using Launcher = std::function<std::unique_ptr<Agent>(std::string_view name, std::string_view arguments)>;
+  void launch_plugins_with(Launcher launcher) { launcher_ = std::move(launcher); }
+  /// Whether its instances are `SelectiveAgent`s. A plug-in may have no type information to ask.
+  bool is_selective(std::string_view name) const { return launcher_ || is_built_in(name); }
+
   /// Throws `InvalidArgument` for an unknown name or bad arguments. A plug-in's factory
   /// and its instances may throw anything, which fails that one call.
   std::unique_ptr<Agent> start(std::string_view name, std::string_view arguments) const;
@@ -42,6 +51,7 @@ class Registry final : public AgentRegistrar {
 
  private:
   std::map<std::string, AgentFactory, std::less<>> factories_;
+  Launcher launcher_;
 };
 
 }  // namespace farheap::agents

@@ -62,11 +62,15 @@ std::string_view StoredValue::whole() {
   return value;
 }
 
-void StoredValue::append_to(std::string& out, ByteRange range) const {
+std::span<const std::string_view> StoredValue::stretches() const {
   std::uint32_t checksum = protocol::object_checksum(hash_, {});
   for (const std::string_view stretch : stretches_) checksum = crc32c(stretch, checksum);
   if (checksum != checksum_) throw CorruptValue();
-  for_each_overlap(stretches_, range, [&](std::string_view stretch, ByteRange part) {
+  return stretches_;
+}
+
+void StoredValue::append_to(std::string& out, ByteRange range) const {
+  for_each_overlap(stretches(), range, [&](std::string_view stretch, ByteRange part) {
     out += stretch.substr(part.offset, part.bytes);
   });
 }

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <exception>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,8 @@ class StoredValue {
   std::string_view unverified(ByteRange range);
   /// Throws `CorruptValue`.
   std::string_view whole();
+  /// All of the value, where it lies. Throws `CorruptValue`.
+  std::span<const std::string_view> stretches() const;
   /// Verifies all of the value where it lies, and appends the range. Throws `CorruptValue`.
   void append_to(std::string& out, ByteRange range) const;
   /// Whether the object's checksum is right, given the value's first and last bytes and the
@@ -57,7 +60,7 @@ class StoredValue {
 /// Whether an agent may hold this much memory in all. Once it may, it always may.
 using MayUse = FunctionRef<bool(std::size_t bytes)>;
 
-/// A built-in agent. It verifies what it reads, so that a server need not read whole objects for
+/// A built-in agent, or one that stands for a plug-in. It verifies what it reads, so that a server need not read whole objects for
 /// it, and asks before it takes memory, for `finish` too.
 class SelectiveAgent : public Agent {
  public:

@@ -13,6 +13,7 @@
 #include "server/net/control_link.hpp"
 #include "server/net/metrics.hpp"
 #include "server/net/worker.hpp"
+#include "server/plugins/plugins.hpp"
 #include "transport/socket.hpp"
 
 namespace farheap::server {
@@ -113,6 +114,12 @@ struct Server::Parts {
     tune_allocator();
     const auto coordinators = transport::Address::parse_list(options.coordinators);
     for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
+    if (std::vector<std::string> command = options.plugin_command; !command.empty()) {
+      command.insert(command.end(), options.plugins.begin(), options.plugins.end());
+      agents.launch_plugins_with([command](std::string_view name, std::string_view arguments) {
+        return start_apart(command, name, arguments);
+      });
+    }
     Endpoint listening = unused_address(options, group.secret);
     for (std::size_t index = 0; index < options.workers; ++index) {
       group.workers.push_back(

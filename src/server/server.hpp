@@ -24,6 +24,9 @@ struct ServerOptions {
   std::string faults;          // Rules for the transport. Empty: the environment's.
   std::string metrics_listen;  // Where Prometheus scrapes it. Empty: nowhere.
   std::vector<std::string> plugins;
+  /// Makes this program call `serve_plugins` with the libraries that are added to it.
+  /// Empty: plug-ins run inside the server.
+  std::vector<std::string> plugin_command;
 };
 
 /// Serves from construction to destruction, on threads of its own.

@@ -1,6 +1,8 @@
 // Agent calls on a real pool that end a server, give large results, or have odd inputs.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <future>
 #include <numeric>
 
 #include "farheap/remote.hpp"
@@ -67,22 +69,53 @@ TEST_F(AgentCallTest, ACallThatOnlyServersCanRunWaitsForTheRepairAndIsRepeatedOn
   expect_all_stored(keys);
 }
 
+TEST_F(AgentCallTest, APlugInThatCrashesEndsNoServerAndFailsNoOtherCall) {
+  const std::vector<std::string> keys = store(1);
+  const auto space = map().space();
+  auto others = std::async(std::launch::async, [&] {
+    for (int i = 0; i < 5; ++i) {
+      std::size_t bytes = 0;
+      call_agent(space, {"echo", ""}, [&](std::string_view result) { bytes += result.size(); });
+      EXPECT_EQ(bytes, keys.size());
+    }
+  });
+  for (const char* where : {"start", "feed", "finish"}) {
+    EXPECT_THAT([&] { call_agent(space, {"crash", where}, [](std::string_view) {}); },
+                ::testing::ThrowsMessage<InvalidArgument>(::testing::HasSubstr("crashed")));
+  }
+  others.get();
+  EXPECT_EQ(total(call("echo", keys)), keys.size());
+  expect_dead_servers(0);
+}
+
 class AgentCallOnSmallServersTest : public AgentCallTest {
+ protected:
+  static constexpr std::size_t kLargeBytes = 60U << 20;
+
   cluster::ClusterOptions pool_options() const override {
     return {.servers = 2,
             .server = {.capacity_bytes = 128U << 20, .flags = {"--plugin=" FARHEAP_UNRULY_PLUGIN}}};
   }
+  static HashMap<std::string, std::string> fill(Heap& roomy) {
+    auto values = roomy.root<HashMap<std::string, std::string>>("values");
+    values.put("large", std::string(kLargeBytes, 'v'));
+    for (int key = 0; key < 400; ++key) values.put(std::to_string(key), std::string(100'000, 'v'));
+    roomy.flush();
+    values.space().evict("large");
+    return values;
+  }
 };
 
-TEST_F(AgentCallOnSmallServersTest, AValueThatNoServerHasRoomToFeedIsNotWaitedFor) {
-  constexpr std::size_t kLargeBytes = 60U << 20;
+TEST_F(AgentCallOnSmallServersTest, KnownBugACallWithNoKeysNeedsRoomForItsLargestValue) {
   Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
-  auto values = roomy.root<HashMap<std::string, std::string>>("values");
-  values.put("large", std::string(kLargeBytes, 'v'));
-  for (int key = 0; key < 400; ++key) values.put(std::to_string(key), std::string(100'000, 'v'));
-  roomy.flush();
-  values.space().evict("large");
+  const auto values = fill(roomy);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NO_THROW(call_agent(values.space(), {"echo", ""}, [](std::string_view) {})), "PoolFull");
+}
 
+TEST_F(AgentCallOnSmallServersTest, AValueThatNoServerHasRoomToFeedIsNotWaitedFor) {
+  Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
+  const auto values = fill(roomy);
   EXPECT_THROW(call_agent(values.space(), {"echo", ""}, [](std::string_view) {}), PoolFull);
   std::size_t bytes = 0;
   call_agent(values.space(), {"echo", ""}, std::vector<std::string>{"large"}, EchoAgent::start,

@@ -1,4 +1,6 @@
-// Agents that give too much, or take their server down.
+// Agents that give too much, crash, or take their server down.
+#include <unistd.h>
+
 #include <csignal>
 
 #include "echo_agent.hpp"
@@ -10,10 +12,30 @@ using farheap::testing::EchoAgent;
 class FatalAgent final : public EchoAgent {
  public:
   void feed(std::string_view key, std::string_view value) override {
-    if (key == "fatal") static_cast<void>(std::raise(SIGKILL));
+    if (key == "fatal") ::kill(::getppid(), SIGKILL);
     EchoAgent::feed(key, value);
   }
 };
+
+/// Its arguments name the call in which it crashes.
+class CrashingAgent final : public EchoAgent {
+ public:
+  explicit CrashingAgent(std::string_view where) : where_(where) { reach("start"); }
+  void feed(std::string_view /*key*/, std::string_view /*value*/) override { reach("feed"); }
+  std::string finish() override { return reach("finish"); }
+
+ private:
+  std::string reach(std::string_view call) const {
+    if (call == where_) static_cast<void>(std::raise(SIGKILL));
+    return {};
+  }
+
+  std::string where_;
+};
+
+std::unique_ptr<farheap::Agent> start_crashing(std::string_view where) {
+  return std::make_unique<CrashingAgent>(where);
+}
 
 std::unique_ptr<farheap::Agent> start_fatal(std::string_view /*arguments*/) {
   return std::make_unique<FatalAgent>();
@@ -24,4 +46,5 @@ std::unique_ptr<farheap::Agent> start_fatal(std::string_view /*arguments*/) {
 void farheap_register_agents_v1(farheap::AgentRegistrar& registrar) {
   registrar.add("echo", EchoAgent::start);
   registrar.add("fatal", start_fatal);
+  registrar.add("crash", start_crashing);
 }

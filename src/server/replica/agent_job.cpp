@@ -101,6 +101,8 @@ class AgentJob final : public Job {
       if (finished()) return finish();
       keys_.empty() ? feed_scanned(table) : feed_named(table);
       return std::nullopt;
+    } catch (const agents::Interrupted&) {
+      return encode_refusal(id_, DataStatus::kNoSpace);
     } catch (const std::exception& error) {
       return encode_refusal(id_, DataStatus::kBadRequest,
                             std::string_view(error.what()).substr(0, kMaxReasonBytes));
@@ -120,7 +122,7 @@ class AgentJob final : public Job {
     if (short_of_memory_) return;
     agent_ = agents_.start(name_, arguments_);
     // NOLINTNEXTLINE(*-static-cast-downcast): a plug-in may have no type information.
-    if (built_in) selective_ = static_cast<agents::SelectiveAgent*>(agent_.get());
+    if (agents_.is_selective(name_)) selective_ = static_cast<agents::SelectiveAgent*>(agent_.get());
   }
 
   /// Whether the agent may hold so much in all. What has been charged stays so, even if not.
