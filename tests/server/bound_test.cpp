@@ -132,6 +132,22 @@ TEST_F(Bound, ADestroyedHeapLeavesOnlyItsRecord) {
   EXPECT_LT(budget().held_bytes(), before + (4 * kKiB));
 }
 
+TEST_F(Bound, OpeningHeapsAddsNothingToWhatAServerCountsAsUsed) {
+  constexpr protocol::HeapId kHeaps = 30;
+  const MemoryBudget::Charge others =
+      budget().charge_lasting(((budget().plan().held_bytes - kCapacityBytes) / 2) + kMiB);
+  for (record.heap = kHeap + 1; record.heap < kHeap + kHeaps; ++record.heap) publish();
+  const std::uint64_t closed_bytes = used_bytes(1);
+
+  std::vector<MemoryBudget::Charge> connections;
+  for (record.heap = kHeap; record.heap < kHeap + kHeaps; ++record.heap) {
+    connections.push_back(budget().charge_lasting(kConnectionBytes));
+    owner_at(1);
+  }
+  EXPECT_GT(closed_bytes, 0U);
+  EXPECT_EQ(used_bytes(1), closed_bytes);
+}
+
 TEST_F(Bound, CreditThatIsSpentStaysWithinTheAllowanceBesideOverhead) {
   constexpr std::uint64_t kLimit = kCapacityBytes * 7 / 8;
   server(1).replica.on_control(protocol::Allowance{kLimit});

@@ -19,9 +19,6 @@ namespace farheap::server {
 
 class LinkMemory {
  public:
-  /// What a connection costs besides its frames: TLS, a slice each way, and datagram channels.
-  static constexpr std::size_t kConnectionBytes = 96 * kKiB;
-
   /// `hang_up` closes a connection, and removes it from here.
   LinkMemory(transport::EventLoop& loop, MemoryBudget& budget, WorkerCounts& counts,
              std::function<void(ConnectionId)> hang_up);

@@ -202,7 +202,7 @@ transport::ListenerOptions Worker::listener_options() {
       .share_port = group_.holdings.worker_count() > 1,
       .faults = &group_.faults,
       .reserve_handshake = [&budget = group_.holdings.store().budget()]() -> std::shared_ptr<void> {
-        auto charge = budget.try_charge(LinkMemory::kConnectionBytes);
+        auto charge = budget.try_charge(kConnectionBytes);
         return charge ? std::make_shared<MemoryBudget::Charge>(std::move(*charge)) : nullptr;
       },
       .on_refused =

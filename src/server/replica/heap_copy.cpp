@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -51,6 +52,7 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
   }
   ledger_.adjust(account_, growth_bytes);
   record_ = std::move(adopted);
+  reserve_for_owner();
   changed_ = true;
 }
 
@@ -82,6 +84,7 @@ DataStatus HeapCopy::connect_owner(const protocol::Hello& hello) {
     return DataStatus::kFenced;
   }
   ++owner_connections_;
+  reserve_for_owner();
   changed_ = true;
   return DataStatus::kOk;
 }
@@ -92,11 +95,17 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   if (!is_owner(owner_epoch)) return false;
   FARHEAP_CHECK(owner_connections_ > 0);
   if (--owner_connections_ > 0) return false;
+  reserve_for_owner();
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index)
     shard(index).forget_refusal();
   ledger_.cancel_credit(account_);
   changed_ = true;
   return true;
+}
+
+void HeapCopy::reserve_for_owner() {
+  const std::int64_t bytes = owner_connections_ == 0 && holds_any() ? kConnectionBytes : 0;
+  ledger_.reserve(bytes - std::exchange(reserved_bytes_, bytes));
 }
 
 bool HeapCopy::has_deposed_owner() const {

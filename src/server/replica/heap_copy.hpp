@@ -86,6 +86,9 @@ class HeapCopy {
   static constexpr std::uint64_t kObjectNs = 120;
   static constexpr std::uint64_t kBytesPerNs = 3;
 
+  /// A full pool must let an owner in to free space, so its connection is counted in advance.
+  void reserve_for_owner();
+
   const protocol::HeapId id_;
   std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.
   mutable std::vector<std::optional<ShardCopy>> shards_;  // All set. In place, to spare a miss.
@@ -101,6 +104,7 @@ class HeapCopy {
   std::shared_ptr<const protocol::HeapRecord> record_;
   protocol::SaveNotice save_notice_;
   std::size_t owner_connections_ = 0;
+  std::int64_t reserved_bytes_ = 0;
   protocol::Epoch deposed_epoch_ = 0;
   std::size_t deposed_connections_ = 0;
 };

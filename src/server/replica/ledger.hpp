@@ -19,6 +19,9 @@
 
 namespace farheap::server {
 
+/// What a connection costs besides its frames: TLS, a slice each way, and datagram channels.
+inline constexpr std::size_t kConnectionBytes = std::size_t{96} << 10;
+
 class Ledger {
  public:
   /// Signed, because a drop can be booked before the write that it dropped.
@@ -52,6 +55,9 @@ class Ledger {
 
   /// A large value is in the store before it is booked. Meanwhile it is no overhead.
   void expect(std::int64_t change_bytes) { expected_bytes_ += change_bytes; }
+
+  /// Counts memory that is not held yet, but could not be refused.
+  void reserve(std::int64_t change_bytes) { expected_bytes_ -= change_bytes; }
 
   /// The growth of writes that were refused and will be sent again. It counts as used, so that
   /// repairs leave the room, and the pool moves shards to make it.
