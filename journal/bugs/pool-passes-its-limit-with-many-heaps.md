@@ -17,6 +17,6 @@ makes none while overhead has it past its limit.
 
 **Cost.** Overhead shows as used a little earlier.
 
-**Left.** A full pool still lets programs open the heaps that it has, so that they can free space. Their connections count as used.
+**Left.** Nothing since [the fix for opening heaps](opening-heaps-passes-the-limit.md).
 
 **Tried and failed.** Nothing.

@@ -110,13 +110,15 @@ TEST_F(AgentCallOnSmallServersTest, KnownBugACallWithNoKeysNeedsRoomForItsLarges
   Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
   const auto values = fill(roomy);
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_NO_THROW(call_agent(values.space(), {"echo", ""}, [](std::string_view) {})), "PoolFull");
+      EXPECT_NO_THROW(call_agent(values.space(), {"ignore", ""}, [](std::string_view) {})), "PoolFull");
 }
 
 TEST_F(AgentCallOnSmallServersTest, AValueThatNoServerHasRoomToFeedIsNotWaitedFor) {
   Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
   const auto values = fill(roomy);
-  EXPECT_THROW(call_agent(values.space(), {"echo", ""}, [](std::string_view) {}), PoolFull);
+  for (const char* agent : {"echo", "ignore"}) {
+    EXPECT_THROW(call_agent(values.space(), {agent, ""}, [](std::string_view) {}), PoolFull);
+  }
   std::size_t bytes = 0;
   call_agent(values.space(), {"echo", ""}, std::vector<std::string>{"large"}, EchoAgent::start,
              [&](std::string_view result) { bytes += result.size(); });

@@ -47,4 +47,5 @@ void farheap_register_agents_v1(farheap::AgentRegistrar& registrar) {
   registrar.add("echo", EchoAgent::start);
   registrar.add("fatal", start_fatal);
   registrar.add("crash", start_crashing);
+  registrar.add("ignore", [](std::string_view) { return start_crashing("nowhere"); });
 }

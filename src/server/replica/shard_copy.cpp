@@ -358,7 +358,8 @@ void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Ta
   entry.same_size = made.footprint_bytes == 0;
   if (made.old != nullptr) {
     if (write.version > saved_) {
-      entry.replaced = keep_replaced(lane, write.hash, *made.old, merging);
+      // Keeping what was erased takes no more memory than before.
+      entry.replaced = write.erased && !merging.is_fill ? made.old : keep_replaced(lane, write.hash, *made.old, merging);
     } else {
       made.old->retire(lane, entry.same_size);
     }

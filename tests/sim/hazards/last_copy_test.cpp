@@ -1,6 +1,8 @@
 // The pool keeps every copy that could turn out to be the last, and uses it when it does.
 #include "sim/hazards/last_copy_test.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/units.hpp"
 
 namespace farheap::sim {
@@ -373,12 +375,12 @@ TEST_F(UnevenCopies, LeaveEqualMembersThoughOneDiesInTheRepair) {
 /// A large value is overwritten on one server alone, which then sleeps through a reattach.
 class LargeUnsavedWrite : public LastCopy {
  protected:
-  void overwrite_and_reattach(std::size_t large_values) {
+  void overwrite_and_reattach(std::size_t large_values, std::optional<std::size_t> new_bytes = 10) {
     start({.shards = 1, .capacity_bytes = 64 * kMiB, .page_bytes = 65536});
     std::vector<Change> shrinks;
     for (Key key = kKeys; key < kKeys + large_values; ++key) {
       ASSERT_EQ(await(owner->write({{key, 13 * kMiB}})), Outcome::kOk);
-      shrinks.push_back({key, 10, false});
+      shrinks.push_back({key, new_bytes, false});
     }
     world.run_for(1s);
     sleeper = member(0);
@@ -413,6 +415,23 @@ TEST_F(LargeUnsavedWrite, OnAFullServerCostsNoOtherKey) {
   read_all();
   sim.model.excuse_loss(kKeys + 3);
   EXPECT_EQ(await(owner->read_by_stream(kKeys + 3)), Outcome::kDataLost);
+}
+
+TEST_F(LargeUnsavedWrite, KnownBugOnAFullServerCostsItsKeyIfTheSurvivorDies) {
+  overwrite_and_reattach(4);
+  sim.start_server(survivor);
+  heal();
+  sim.model.excuse_loss(kKeys + 3);
+  const Outcome outcome = await(owner->read_by_stream(kKeys + 3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+}
+
+TEST_F(LargeUnsavedWrite, ThatErasesIsTakenBackEvenByAFullServer) {
+  overwrite_and_reattach(4, std::nullopt);
+  sim.start_server(survivor);
+  heal();
+  EXPECT_EQ(await(owner->read_by_stream(kKeys + 3)), Outcome::kOk);
+  expect_everything_back();
 }
 
 TEST_F(LargeUnsavedWrite, OnAFullServerCostsNothingWhileTheSurvivorIsOnlySilent) {
