@@ -12,8 +12,8 @@
 #include "base/units.hpp"
 #include "commands.hpp"
 #include "farheap/errors.hpp"
-#include "settings_file.hpp"
 #include "server/plugins/plugins.hpp"
+#include "settings_file.hpp"
 
 namespace farheap::cli {
 namespace {

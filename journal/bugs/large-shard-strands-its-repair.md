@@ -12,7 +12,11 @@ and the balancer made only moves that even servers out.
 **Fix.** When a repair is stranded and nothing is moving, the leader picks a server, and moves just enough other shards
 off it.
 
-**Test.** `Failure.RoomIsGatheredForAShardThatFitsOnNoServer`. The fault test is unchanged.
+The test then still failed twice in about 200 repeats on crowded cores. In the one with a status, two servers were within 3 KB of each other, and
+passed nearly empty shards back and forth a thousand times, so something was always moving. Evening out could also undo the
+clearing before the repair had used it. Now no shard moves across a gap of under 128 KiB, or a 1,024th of a small server, and nothing is evened out while room is being cleared.
+
+**Test.** `StrandedRepair.*`. The fault test is unchanged.
 
 **Cost.** A search each quarter of a second while a repair is stranded. A shard can still fit nowhere if no single round
 of moves makes room.

@@ -39,7 +39,8 @@ class Registry final : public AgentRegistrar {
   void load_plugin(const std::string& path);
 
   /// From now on that starts the plug-ins' instances, which must be `SelectiveAgent`s.
-  using Launcher = std::function<std::unique_ptr<Agent>(std::string_view name, std::string_view arguments)>;
+  using Launcher =
+      std::function<std::unique_ptr<Agent>(std::string_view name, std::string_view arguments)>;
   void launch_plugins_with(Launcher launcher) { launcher_ = std::move(launcher); }
   /// Whether its instances are `SelectiveAgent`s. A plug-in may have no type information to ask.
   bool is_selective(std::string_view name) const { return launcher_ || is_built_in(name); }

@@ -60,8 +60,8 @@ class StoredValue {
 /// Whether an agent may hold this much memory in all. Once it may, it always may.
 using MayUse = FunctionRef<bool(std::size_t bytes)>;
 
-/// A built-in agent, or one that stands for a plug-in. It verifies what it reads, so that a server need not read whole objects for
-/// it, and asks before it takes memory, for `finish` too.
+/// A built-in agent, or one that stands for a plug-in. It verifies what it reads, so that a server
+/// need not read whole objects for it, and asks before it takes memory, for `finish` too.
 class SelectiveAgent : public Agent {
  public:
   /// No larger value is ever copied into one piece for it.

@@ -20,11 +20,15 @@ constexpr Duration kReportLag = 300ms;
 constexpr Duration kMoveForLoadStandsFor = 1h;
 constexpr double kTolerance = PoolFullness::kTolerance;
 constexpr double kLeastGapBytes = 128 << 10;
+constexpr double kLeastGapShare = 1.0 / 1024;
+constexpr Duration kLongestClearing = 1min;
 constexpr std::size_t kSourcesInOneRound = 32;
 
 bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) {
   const auto amount = static_cast<double>(bytes);
-  return bytes > 0 && !busy_moving(target) &&
+  // Reports lag, so small shards would go back and forth for ever across a smaller gap.
+  const double least_gap = std::min(kLeastGapBytes / source.capacity(), kLeastGapShare);
+  return bytes > 0 && !busy_moving(target) && fullness(source) - fullness(target) >= least_gap &&
          fullness(target, amount) <= fullness(source, -amount / 2);
 }
 
@@ -77,7 +81,10 @@ void Balancer::leave_out_unsteady() {
 void Balancer::tick() {
   if (pool_.now < due_at_) return;
   due_at_ = pool_.now + kBalanceInterval;
-  if (pool_.stranded.within(2 * kBalanceInterval, pool_.now)) make_room_for_repair();
+  if (pool_.stranded.within(2 * kBalanceInterval, pool_.now)) {
+    make_room_for_repair();
+    if (pool_.now < clearing_until_) return;
+  }
   if (!pool_.policy.rebalance) return;
   widener_.tick();
   survey();
@@ -123,14 +130,22 @@ void Balancer::even_out() {
 // The only room left may be on the server that holds a shard's other copy. A difference that is
 // too small to rebalance is then what stops the repair.
 void Balancer::make_room_for_repair() {
+  // Room that is being cleared makes the pool uneven, and must last until the repair has taken it.
+  if (pool_.now < clearing_until_ && !is_steady()) return;
+  clearing_until_ = {};
   survey();
   for (Server* source : std::views::reverse(ranked_)) {
     if (fullness(*source) > PoolFullness::kLeastCrowded && source->assigned.outgoing_bytes == 0)
       unload(*source, true);
   }
+  if (is_steady() && clear_room_for_a_repair(pool_)) clearing_until_ = pool_.now + kLongestClearing;
+}
+
+bool Balancer::is_steady() {
+  survey();
   const std::size_t staying = ranked_.size();
   leave_out_unsteady();
-  if (ranked_.size() == staying) clear_room_for_a_repair(pool_);
+  return ranked_.size() == staying;
 }
 
 bool Balancer::relieve(Server& server) {

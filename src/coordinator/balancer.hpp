@@ -42,6 +42,8 @@ class Balancer {
   double goal_of(Pass pass, bool urgent) const;
   bool has_vacant_server() const;
   void make_room_for_repair();
+  /// Whether no server has had a transfer lately.
+  bool is_steady();
   void survey();
   void leave_out_unsteady();
 
@@ -49,6 +51,7 @@ class Balancer {
   Gatherer gatherer_{pool_};
   Widener widener_{pool_};
   Instant due_at_;
+  Instant clearing_until_;
   std::map<ServerId, Streak> overloaded_;
   /// From the last survey. The servers that take shards, emptiest first.
   std::vector<Server*> ranked_;

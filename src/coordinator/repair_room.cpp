@@ -66,7 +66,7 @@ bool try_clear_room(Pool& pool, const protocol::Shard& shard, std::uint64_t byte
 
 }  // namespace
 
-void clear_room_for_a_repair(Pool& pool) {
+bool clear_room_for_a_repair(Pool& pool) {
   // A search is long, and one that fails for these would probably fail for the rest.
   int searches_left = 8;
   for (const HeapId id : std::vector(pool.unsettled.begin(), pool.unsettled.end())) {
@@ -74,10 +74,11 @@ void clear_room_for_a_repair(Pool& pool) {
     for (ShardIndex index = 0; heap != nullptr && index < heap->record.shards.size(); ++index) {
       const protocol::Shard& shard = heap->record.shards[index];
       if (!awaits_repair(pool, shard)) continue;
-      if (try_clear_room(pool, shard, pool.shard_bytes(*heap, index)) || --searches_left == 0)
-        return;
+      if (try_clear_room(pool, shard, pool.shard_bytes(*heap, index))) return true;
+      if (--searches_left == 0) return false;
     }
   }
+  return false;
 }
 
 }  // namespace farheap::coordinator

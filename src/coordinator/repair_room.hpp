@@ -7,6 +7,7 @@ namespace farheap::coordinator {
 
 /// Moves other shards off one server until a stranded shard would fit there, if that can be done.
 /// Call it only while no transfer is under way, since it trusts the servers' reports.
-void clear_room_for_a_repair(Pool& pool);
+/// Returns whether it began any move.
+bool clear_room_for_a_repair(Pool& pool);
 
 }  // namespace farheap::coordinator

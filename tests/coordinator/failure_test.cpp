@@ -330,28 +330,49 @@ TEST_F(Failure, ForgettingServersAgainWhileErasuresWaitForThemGivesUpTheirCopies
   EXPECT_TRUE(shard().ousted.empty());
 }
 
-TEST_F(Failure, RoomIsGatheredForAShardThatFitsOnNoServer) {
-  policy.shard_count = 1;
-  policy.rebalance = false;
-  start(0);
-  for (int i = 0; i < 4; ++i) add_server("", 256 * kMiB);
-  run_for(1s);
-  // Only server 3 has 60 MiB free, and it has the other copies. No move would even anything out.
-  std::multimap<std::set<ServerId>, std::uint64_t> mebibytes{
-      {{1, 3}, 60}, {{1, 3}, 60}, {{2, 3}, 14}, {{3, 4}, 14}, {{2, 4}, 94}, {{2, 4}, 95}};
-  ShardSizes placed;
-  for (int number = 0; !mebibytes.empty() && number < 500; ++number) {
-    const HeapId made = open(std::to_string(number));
-    const auto wanted = mebibytes.extract(members(made));
-    if (!wanted.empty()) placed[made] = wanted.mapped() * kMiB;
+class StrandedRepair : public Failure {
+ protected:
+  using Layout = std::multimap<std::set<ServerId>, std::uint64_t>;
+
+  /// Places shards of these sizes on four servers of 256 MiB, and kills the first.
+  void expect_repair(Layout layout, Duration within) {
+    policy.shard_count = 1;
+    policy.rebalance = false;
+    start(0);
+    for (int i = 0; i < 4; ++i) add_server("", 256 * kMiB);
+    run_for(1s);
+    ShardSizes placed;
+    for (int number = 0; !layout.empty() && number < 500; ++number) {
+      const HeapId made = open(std::to_string(number));
+      const auto wanted = layout.extract(members(made));
+      if (!wanted.empty()) placed[made] = wanted.mapped();
+    }
+    ASSERT_TRUE(layout.empty());
+    sizes = placed;
+    run_for(1s);
+    kill(1);
+    run_for(within);
+    const auto is_stranded = [&](const auto& each) { return members(each.first).contains(1); };
+    EXPECT_EQ(std::ranges::count_if(placed, is_stranded), 0);
   }
-  ASSERT_TRUE(mebibytes.empty());
-  sizes = placed;
-  run_for(1s);
-  kill(1);
-  run_for(10s);
-  const auto is_stranded = [&](const auto& each) { return members(each.first).contains(1); };
-  EXPECT_EQ(std::ranges::count_if(placed, is_stranded), 0);
+  static Layout in_mebibytes(Layout layout) {
+    for (auto& [servers, size] : layout) size *= kMiB;
+    return layout;
+  }
+};
+
+TEST_F(StrandedRepair, RoomIsGatheredForAShardThatFitsOnNoServer) {
+  // Only server 3 has 60 MiB free, and it has the other copies. No move would even anything out.
+  expect_repair(
+      in_mebibytes(
+          {{{1, 3}, 60}, {{1, 3}, 60}, {{2, 3}, 14}, {{3, 4}, 14}, {{2, 4}, 94}, {{2, 4}, 95}}),
+      10s);
+}
+
+TEST_F(StrandedRepair, RoomThatIsGatheredIsNotEvenedOutAgain) {
+  Layout layout = in_mebibytes({{{1, 3}, 64}, {{2, 3}, 16}, {{3, 4}, 16}, {{2, 4}, 189}});
+  for (int i = 0; i < 8; ++i) layout.insert({{{2, 3}, 500}, {{3, 4}, 300}});
+  expect_repair(layout, 10s);
 }
 
 TEST_F(Failure, OnlyShardsWithBothCopiesGoneAreLostAndTheyNeverBecomeComplete) {

@@ -110,7 +110,8 @@ TEST_F(AgentCallOnSmallServersTest, KnownBugACallWithNoKeysNeedsRoomForItsLarges
   Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
   const auto values = fill(roomy);
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_NO_THROW(call_agent(values.space(), {"ignore", ""}, [](std::string_view) {})), "PoolFull");
+      EXPECT_NO_THROW(call_agent(values.space(), {"ignore", ""}, [](std::string_view) {})),
+      "PoolFull");
 }
 
 TEST_F(AgentCallOnSmallServersTest, AValueThatNoServerHasRoomToFeedIsNotWaitedFor) {

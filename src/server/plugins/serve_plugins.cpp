@@ -22,7 +22,8 @@ class Instances {
   /// Returns the answer's text.
   std::string obey(const PluginOrder& order, std::string_view texts, PluginAnswer& answer) {
     try {
-      return run(order, texts.substr(0, order.first_bytes), texts.substr(order.first_bytes), answer);
+      return run(order, texts.substr(0, order.first_bytes), texts.substr(order.first_bytes),
+                 answer);
     } catch (const std::exception& error) {
       answer.failed = 1;
       return error.what();
@@ -69,7 +70,8 @@ void serve_plugins(const std::vector<std::string>& libraries) {
     PluginAnswer answer;
     const std::string text = instances.obey(order, texts, answer);
     answer.text_bytes = text.size();
-    if (!send_all(kPluginSocket, std::array{bytes_of_message(answer), std::string_view(text)})) return;
+    if (!send_all(kPluginSocket, std::array{bytes_of_message(answer), std::string_view(text)}))
+      return;
   }
 }
 

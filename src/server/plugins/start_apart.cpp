@@ -41,7 +41,8 @@ class PluginProcess {
     posix_spawn_file_actions_adddup2(&actions, theirs.get(), kPluginSocket);
     posix_spawn_file_actions_addclosefrom_np(&actions, kPluginSocket + 1);
     // That is the program that is running, even if an upgrade has replaced its file.
-    const int error = posix_spawn(&pid_, "/proc/self/exe", &actions, nullptr, words.data(), environ);
+    const int error =
+        posix_spawn(&pid_, "/proc/self/exe", &actions, nullptr, words.data(), environ);
     posix_spawn_file_actions_destroy(&actions);
     if (error != 0) throw_errno("cannot start a process for plug-ins", error);
   }
@@ -94,8 +95,10 @@ class PluginProcess {
     const int status = end();
     const std::string problem =
         WIFSIGNALED(status)
-            ? fmt::format("the plug-in crashed or hung, and its process ended with signal {}", WTERMSIG(status))
-            : fmt::format("the plug-in's process exited with status {}; see the server's log", WEXITSTATUS(status));
+            ? fmt::format("the plug-in crashed or hung, and its process ended with signal {}",
+                          WTERMSIG(status))
+            : fmt::format("the plug-in's process exited with status {}; see the server's log",
+                          WEXITSTATUS(status));
     spdlog::warn("{}", problem);
     throw InvalidArgument(problem);
   }
@@ -129,7 +132,8 @@ class AgentApart final : public agents::SelectiveAgent {
     ask(Kind::kFeed, key, {&value, 1});
   }
   /// The process holds the value and may keep a copy. The result is held on both sides.
-  bool feed_stored(std::string_view key, agents::StoredValue& value, agents::MayUse may_use) override {
+  bool feed_stored(std::string_view key, agents::StoredValue& value,
+                   agents::MayUse may_use) override {
     if (!may_use(2 * (value.size() + result_bytes()))) return false;
     ask(Kind::kFeed, key, value.stretches());
     return result_bytes() > transport::kMaxFrameBytes || may_use(2 * result_bytes());

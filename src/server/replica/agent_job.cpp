@@ -122,7 +122,8 @@ class AgentJob final : public Job {
     if (short_of_memory_) return;
     agent_ = agents_.start(name_, arguments_);
     // NOLINTNEXTLINE(*-static-cast-downcast): a plug-in may have no type information.
-    if (agents_.is_selective(name_)) selective_ = static_cast<agents::SelectiveAgent*>(agent_.get());
+    if (agents_.is_selective(name_))
+      selective_ = static_cast<agents::SelectiveAgent*>(agent_.get());
   }
 
   /// Whether the agent may hold so much in all. What has been charged stays so, even if not.

@@ -359,7 +359,9 @@ void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Ta
   if (made.old != nullptr) {
     if (write.version > saved_) {
       // Keeping what was erased takes no more memory than before.
-      entry.replaced = write.erased && !merging.is_fill ? made.old : keep_replaced(lane, write.hash, *made.old, merging);
+      entry.replaced = write.erased && !merging.is_fill
+                           ? made.old
+                           : keep_replaced(lane, write.hash, *made.old, merging);
     } else {
       made.old->retire(lane, entry.same_size);
     }
