@@ -17,9 +17,7 @@ equal. An owner that could not level a shard reads nothing from it until every m
 **Cost.** A repair with no complete member fills its two members in turn. Reads of a returned shard wait for
 both. While such a shard is lost, a close does not spare the next open its levelling.
 
-**Left open**, known from reading alone. The members can still differ if the pulling member itself fails in
-that repair and later rejoins with what it pulled. An owner that opens in the middle of the repair reads from
-the first complete member, and can see older values if that dies too.
+[A second fix](returned-copies-differ-after-a-failure.md) covers a failure or a new owner in that repair.
 
 **Tried and failed.** Setting the old copies aside was ruled out on reading: empty members have no watermark,
 and any other cutoff could take back saved writes.

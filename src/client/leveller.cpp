@@ -5,6 +5,7 @@
 
 #include "client/soundness.hpp"
 #include "protocol/container_drop.hpp"
+#include "protocol/returned_copy.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
@@ -95,7 +96,10 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
   replicator_.level(shard, rewrite(shard, *survey));
   survey->objects.clear();
   if (survey->provisional) return false;
-  if (has_doubtful_copy(shard)) replicator_.note_uneven(shard);
+  const bool is_filling = !std::ranges::all_of(copies.members, &protocol::Member::complete);
+  if (has_doubtful_copy(shard) || (is_filling && has_returned_copies(copies))) {
+    replicator_.note_uneven(shard);
+  }
   replicator_.start(shard);
   return true;
 }

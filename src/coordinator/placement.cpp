@@ -9,6 +9,7 @@
 
 #include "coordinator/ration.hpp"
 #include "coordinator/spans.hpp"
+#include "protocol/returned_copy.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -195,11 +196,16 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
   const Role role = role_of(shard, leaver);
   const auto group_bytes =
       static_cast<double>(bytes * pool_.roster.at(leaver).assigned.copies_by_heap.at(heap_.id()));
+  // The other member would never get the unsaved writes that an ousted copy brought along.
+  const bool must_be_empty =
+      may_be_uneven(shard) && std::ranges::any_of(shard.members, [&](const Member& member) {
+        return member.server != leaver && !pool_.roster.at(member.server).dead();
+      });
   Server* best = nullptr;
   std::optional<std::tuple<bool, bool, bool, bool, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (!server.audible || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
-        !has_room(server, bytes, false) ||
+        !has_room(server, bytes, false) || (must_be_empty && shard.holds(id)) ||
         (has_too_many_spans(shard, id) && !pool_.roster.at(leaver).given_up())) {
       continue;
     }

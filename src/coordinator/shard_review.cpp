@@ -11,6 +11,7 @@
 #include "coordinator/repair.hpp"
 #include "coordinator/spans.hpp"
 #include "protocol/handed_record.hpp"
+#include "protocol/returned_copy.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -121,6 +122,8 @@ class Review {
       pool_.actions.events.push_back(fmt::format("shard {} of heap {} has lost every complete copy",
                                                  index, hex_id(heap_.id())));
     }
+    if (lost && !may_be_uneven(shard)) put_eldest_first(shard);
+    if (!lost && before.lost && may_be_uneven(before)) mark_returned_copies(shard);
     shard.lost = lost;
     store();
   }
@@ -243,6 +246,15 @@ class Review {
   /// Ousted copies may differ in writes that were never saved. So with no complete member, only the
   /// one that has been filling longest pulls from them, and the others from it. Zero: any may.
   ServerId first_to_fill(const Shard& shard) const {
+    // What it has pulled would stay with it alone, so it keeps that task for as long as it stays.
+    if (may_be_uneven(shard)) {
+      const Member* first = nullptr;
+      for (const Member& member : shard.members) {
+        if (server(member.server).dead()) continue;
+        if (first == nullptr || (member.complete() && !first->complete())) first = &member;
+      }
+      if (first != nullptr) return first->server;
+    }
     const Member& eldest = *std::ranges::min_element(
         shard.members, {}, [&](const Member& member) { return held_since(shard, member); });
     const bool any_complete = std::ranges::any_of(shard.members, &Member::complete);

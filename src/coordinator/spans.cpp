@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
-#include "protocol/released_copy.hpp"
+#include "protocol/returned_copy.hpp"
 
 namespace farheap::coordinator {
 
@@ -96,6 +96,22 @@ void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
     return;
   }
   *member = {replacement, shard.reach(epoch, [&](ServerId id) { return id == replacement; })};
+  if (may_be_uneven(shard)) std::rotate(member, member + 1, shard.members.end());
+}
+
+void put_eldest_first(Shard& shard) {
+  if (shard.members.size() == 2 &&
+      held_since(shard, shard.members[1]) < held_since(shard, shard.members[0])) {
+    std::swap(shard.members[0], shard.members[1]);
+  }
+}
+
+void mark_returned_copies(Shard& shard) {
+  for (OustedCopy& copy : shard.ousted) {
+    if (copy.state == OustedCopy::State::kSetAside) continue;
+    copy.state = OustedCopy::State::kRolledBack;
+    copy.cutoff = protocol::kReturnedCutoff;
+  }
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {

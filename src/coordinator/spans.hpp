@@ -50,6 +50,12 @@ void finish_fill(protocol::Shard& shard, protocol::ServerId server, protocol::Ep
 void oust(protocol::Shard& shard, protocol::ServerId server, protocol::ServerId replacement,
           protocol::Epoch epoch);
 
+/// For a shard that has just been lost. From then on `oust` keeps its members in order of arrival.
+void put_eldest_first(protocol::Shard& shard);
+
+/// For a shard that is no longer lost. protocol/returned_copy.hpp says what follows.
+void mark_returned_copies(protocol::Shard& shard);
+
 /// Starts a planned move. The leaver goes in the middle of the three members, which is how any
 /// coordinator knows whom to drop, and the newcomer on the side that it is to end up on.
 void begin_move(protocol::Shard& shard, protocol::ServerId from, protocol::ServerId to,
