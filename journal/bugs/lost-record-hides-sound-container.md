@@ -22,11 +22,12 @@ The same work found four smaller faults:
 **Test.** `LostRecords.*`.
 
 **Cost.** A heap takes 20 KB more in the pool. A root takes about 1 KB more in the pool for each small record, and a frame's header or a tree's inner root is stored and sent five
-times. Mirrors are not prepaid. An opening takes one more round trip, and a root's first use one for each mirrored key of its container.
+times. Only those of frames' headers are prepaid. An opening takes one more round trip, and a root's first use one for each mirrored key of its container.
 `root_names()` scans the mirrors too. Saving a header waits for four more shards. The first opening after 0.3.0 rewrites every root's records in the background, and closing waits for that.
 
 **Tried and failed.** Keeping the mirrors in the first four shards. A new heap's first shards go to the emptiest servers, so on a real pool all four
-were lost together.
+were lost together. Paying for no mirror: small frames then filled a pool to 160% of its limit, where it could not save
+(`FullPool.IsNotOverfilledByTheMirrorsOfFrames`).
 
 Two gaps stay, both in heaps that 0.3.0 uses. They have tests in `KnownBugOfLostRecords.*`.
 

@@ -1,4 +1,7 @@
 // A pool with no room left, and room that comes back.
+#include <random>
+
+#include "farheap/dataframe.hpp"
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
 #include "faults/server_memory.hpp"
@@ -33,6 +36,22 @@ class FullPool : public FaultTest {
  private:
   Keys keys_;
 };
+
+TEST_F(FullPool, IsNotOverfilledByTheMirrorsOfFrames) {
+  start(3, kCapacity);
+  Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 64 * kMiB})});
+  const Schema schema{{"n", ColumnType::kInt64}};
+  Batch rows(schema);
+  std::mt19937_64 random(1);
+  while (rows.size() < 3000) rows.push_back({static_cast<std::int64_t>(random())});
+  const auto fill = [&] {
+    for (int i = 0;; ++i) roomy.root<DataFrame>(std::to_string(i), schema).append(rows);
+  };
+  EXPECT_THROW(fill(), PoolFull);
+  roomy.close();
+  std::this_thread::sleep_for(500ms);  // The pool's figures lag.
+  EXPECT_LE(pool().status().used_bytes, 2 * kCapacity);
+}
 
 TEST_F(FullPool, RefusesNewObjectsAndStillDoesEverythingElse) {
   start_full();

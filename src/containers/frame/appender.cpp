@@ -10,6 +10,14 @@
 #include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::frame {
+namespace {
+
+void pay_for_mirrors(const ObjectSpace& frame, FunctionRef<std::size_t(std::size_t)> header_bytes) {
+  runtime::Space& space = unwrap(frame);
+  space.heap().catalog().mirrors().pay(space, kHeaderKey, header_bytes);
+}
+
+}  // namespace
 
 struct AppendState final : SpaceAttachment {
   void before_removal() override {
@@ -159,7 +167,9 @@ void Appender::commit() {
 
   Header header{.stored = writer_->stored(), .names = header_.names, .types = header_.types};
   const std::string tail = extend_tail(header, last);
-  space_.put(kHeaderKey, protocol::encode(header) + encode_long_rows(header.stored) + tail);
+  const std::string bytes = protocol::encode(header) + encode_long_rows(header.stored) + tail;
+  pay_for_mirrors(space_, [&](std::size_t) { return bytes.size(); });
+  space_.put(kHeaderKey, bytes);
   committed_ = state_->swept = true;
   if (reserved_groups_ == 0) return;
   try {
@@ -177,6 +187,7 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
 
   const std::shared_ptr<AppendState> state = state_of(space);
   const auto turn = runtime::AbandonedCalls::lock(state->turn);
+  pay_for_mirrors(space, [&](std::size_t bytes) { return bytes + group.bytes.size(); });
   WritePin pin = space.write(kHeaderKey);
   if (!pin.exists()) return false;
   const std::size_t old_bytes = pin.view().size();

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <exception>
+#include <functional>
 #include <map>
 
 #include "farheap/errors.hpp"
@@ -14,6 +15,9 @@
 
 namespace farheap::runtime {
 namespace {
+
+// A guess at what a root's small records take, each with its key.
+constexpr std::size_t kRootMirrorBytes = 512;
 
 // Returns the loss that it met, if any.
 std::exception_ptr scan_sound(const ObjectSpace& space,
@@ -82,7 +86,8 @@ void Catalog::list_mirrors_as_garbage() {
   put_first_unpaid(unwrap(garbage_), {reinterpret_cast<const char*>(&kId), sizeof kId});
 }
 
-// What the program writes meanwhile has mirrors anyway.
+// What the program writes meanwhile has mirrors anyway. A full pool ends it, until the next
+// opening.
 void Catalog::mirror_everything() {
   list_mirrors_as_garbage();
   mirrors_.erase_former();
@@ -91,12 +96,16 @@ void Catalog::mirror_everything() {
     const NameLock lock = lock_name(name);
     const std::optional<Root> root = find_root(name);
     if (!root) continue;
+    mirrors_.pay(unwrap(roots_), name, [](auto bytes) { return bytes + kRootMirrorBytes; });
     unwrap(roots_).rewrite(name);
     layouts_.rewrite(root->id);
     const MirroredKeys* mirrored = Mirrors::of_container(root->type.name);
     if (root->type.is_object || mirrored == nullptr) continue;
     const ObjectSpace container = open_container(name, *root);
-    for (const std::string_view key : mirrored->keys) unwrap(container).rewrite(key);
+    for (const std::string_view key : mirrored->keys) {
+      mirrors_.pay(unwrap(container), key, std::identity());
+      unwrap(container).rewrite(key);
+    }
   }
   heap_.save_queued();
   mirrors_.mark_complete();

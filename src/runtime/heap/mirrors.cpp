@@ -173,6 +173,23 @@ std::optional<std::optional<std::string>> Mirrors::recover(const Space& space,
   return std::nullopt;
 }
 
+// No batch names the payment, so the next barrier settles it.
+void Mirrors::pay(Space& space, std::string_view key,
+                  FunctionRef<std::size_t(std::size_t)> new_size) const {
+  if (!space.source().mirrors(key)) return;
+  const std::size_t old_bytes = space.read(key, Access::kNormal).bytes().size();
+  const std::size_t new_bytes = new_size(old_bytes);
+  const std::size_t paid_bytes = are_complete_ ? old_bytes : 0;
+  if (new_bytes <= paid_bytes) return;
+  const std::uint64_t cost = protocol::footprint(0, new_bytes) - protocol::footprint(0, paid_bytes);
+  for (const std::string& mirror_key : format_.keys_of({space.id(), key})) {
+    const std::uint64_t hash = space_.hash(mirror_key);
+    heap_.charge(space_, hash, cost);
+    heap_.table_deposits().add(heap_.shard_of(hash), cost);
+    heap_.expect_credit_back();
+  }
+}
+
 ReadPin Mirrors::read(Space& space, std::string_view key) const {
   if (!space.is_local(key)) mend(space, key);
   return space.read(key, Access::kNormal);

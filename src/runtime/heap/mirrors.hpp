@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "client/write_batch.hpp"
+#include "farheap/function_ref.hpp"
 #include "farheap/pin.hpp"
 #include "runtime/write_back/mirror_format.hpp"
 #include "runtime/write_back/mirrored_keys.hpp"
@@ -49,6 +50,10 @@ class Mirrors {
 
   /// What the mirrors say of a record. Nothing if they cannot tell.
   std::optional<std::optional<std::string>> recover(const Space& space, std::string_view key) const;
+  /// The outbox spends no credit on mirrors. So whoever is about to write a record that may be
+  /// large calls this with its new size, given the old. Throws `PoolFull`.
+  void pay(Space& space, std::string_view key,
+           FunctionRef<std::size_t(std::size_t)> new_size) const;
   /// Reads a record, and mends it unless it was resident. Nobody may write it meanwhile.
   ReadPin read(Space& space, std::string_view key) const;
   /// Makes the record and its mirrors agree with what the caller reads, before any later write.
