@@ -149,9 +149,14 @@ bool Leveller::settle_doubts(ShardIndex shard, const std::shared_ptr<Survey>& su
     const auto other = std::ranges::find_if(
         readable, [&](protocol::ServerId server) { return !doubt.corrupt_at.contains(server); });
     const auto known = survey->objects.find(name);
-    const bool is_rewritten = known != survey->objects.end() &&
-                              protocol::needs_levelling(known->second.version, survey->saved);
-    if (is_rewritten || copies.lost || other == readable.end()) {
+    const bool is_known = known != survey->objects.end();
+    if (copies.lost || (is_known && known->second.version >= doubt.version)) {
+      survey->doubts.erase(entry);
+    } else if (other == readable.end()) {
+      // An ousted copy may have it sound, and would take it back if it were set aside.
+      if (survey->provisional && protocol::needs_levelling(doubt.version, survey->saved)) continue;
+      // It may have been saved, so no older version may replace it.
+      if (is_known) survey->objects.erase(known);
       survey->doubts.erase(entry);
     } else if (links_.ready(*other) && context_.due(doubt.ask_at)) {
       doubt.asked = true;

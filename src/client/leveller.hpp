@@ -3,7 +3,7 @@
 // A crashed owner may have left a write on some members only. Every such write is in that member's
 // tail. So this reads all the members' tails within one shard epoch, and starts the new stream by
 // rewriting the newest state of each object named. One that is only there corrupt gets the state
-// that another member has.
+// that another member has. If none has it sound, no copy is set aside, and the repair is awaited.
 //
 // An ousted copy cannot be fenced or levelled, yet a repair may fall back on it. Unless a save
 // notice shows that it can hold nothing unsaved, the members are first levelled without it, and the
