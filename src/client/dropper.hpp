@@ -1,8 +1,12 @@
 // Writes the records that empty a container, one in each shard's stream.
 //
 // A drop names the last write before it, so it waits until every stream has its numbers.
+// A member keeps what it has dropped until a watermark passes the drop, and a crashed owner sends
+// none. So a drop counts as saved only once every member has that watermark.
 #pragma once
 
+#include <cstdint>
+#include <deque>
 #include <vector>
 
 #include "client/replicator.hpp"
@@ -24,9 +28,21 @@ class Dropper {
     Done saved;
   };
 
+  struct Written {
+    /// The drop's number in each shard.
+    std::vector<std::uint64_t> numbers;
+    Done saved;
+    bool has_sent_watermarks = false;
+  };
+
+  void write(protocol::ContainerId container, Done saved);
+  bool is_known(const Written& drop) const;
+  void report_known();
+
   SessionContext& context_;
   Replicator& replicator_;
   std::vector<Waiting> waiting_;
+  std::deque<Written> written_;
 };
 
 }  // namespace farheap::client

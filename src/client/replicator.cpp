@@ -144,7 +144,7 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
       bytes += run->bytes;
       passed = 0;
     }
-    sent.push_back({shard, copy->attempt, copy->sent});
+    sent.push_back({shard, copy->attempt, copy->sent, saved.number});
   }
   if (plan.empty()) return false;
 
@@ -172,6 +172,7 @@ void Replicator::on_written(ServerId server, const std::vector<SentSection>& sec
         written == nullptr ? DataStatus::kBadRequest : written->sections[index];
     if (status == DataStatus::kOk) {
       copy->acknowledged = section.position;
+      copy->knows_saved = std::max(copy->knows_saved, section.watermark);
       copy->backoff = {};
       report_saved(section.shard);
     } else {

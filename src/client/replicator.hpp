@@ -45,6 +45,7 @@ class Replicator {
     protocol::ShardIndex shard = 0;
     std::uint64_t attempt = 0;
     std::uint64_t position = 0;  // What the member will have acknowledged.
+    std::uint64_t watermark = 0;
   };
 
   struct Target {

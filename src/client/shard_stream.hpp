@@ -8,6 +8,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -42,6 +43,8 @@ class ShardStream {
     /// Changes at each rewind, so that answers to what was sent before are ignored.
     std::uint64_t attempt = 0;
     std::uint64_t told_saved = 0;
+    /// The highest watermark that it has acknowledged.
+    std::uint64_t knows_saved = 0;
     Instant resume_at;
     Duration backoff{};
   };
@@ -64,6 +67,10 @@ class ShardStream {
   protocol::Epoch epoch() const { return epoch_; }
   std::uint64_t saved_number() const { return saved_number_; }
   std::uint64_t next_number() const { return next_number_; }
+  bool members_know_saved(std::uint64_t number) const {
+    return std::ranges::all_of(copies_,
+                               [&](const Copy& copy) { return copy.knows_saved >= number; });
+  }
 
   /// Null unless the server is a member.
   Copy* find_copy(protocol::ServerId server);

@@ -128,7 +128,8 @@ TEST_F(Drop, DuringARepairKeepsOutWhatTheSourceHadBefore) {
   target.write(kObjects + 1, {drop_through(kObjects)}, kObjects);
   run_for(5s);
   EXPECT_EQ(fill_state(3), protocol::FillState::kDone);
-  EXPECT_EQ(used_bytes(3), protocol::footprint(4, 1));
+  // The drop is unsaved, so what it has dropped is kept.
+  EXPECT_EQ(used_bytes(3) - server(3).holdings.store().kept_bytes(), protocol::footprint(4, 1));
 }
 
 TEST_F(Drop, ReachesACopyThatMissedItAndWasAdmittedAgain) {

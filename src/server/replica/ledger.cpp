@@ -103,7 +103,8 @@ protocol::Balance Ledger::balance(const Account& account) {
 
 protocol::Balance Ledger::server_balance() {
   const std::lock_guard hold(lock_);
-  return balance_of({totals_.used_bytes + overhead() + refused_bytes_, totals_.credit_bytes});
+  return balance_of({totals_.used_bytes + store_.kept_bytes() + overhead() + refused_bytes_,
+                     totals_.credit_bytes});
 }
 
 bool Ledger::has_room_to_repair() {

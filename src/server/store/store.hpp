@@ -32,7 +32,12 @@ class Store {
   /// The footprint of discarded tables whose memory is not free yet.
   std::uint64_t discarded_bytes() const { return discarded_bytes_.load(std::memory_order_relaxed); }
   /// For a table that is out of use, but kept for now.
-  void count_as_discarded(std::int64_t bytes) { discarded_bytes_ += bytes; }
+  void count_as_discarded(std::int64_t bytes) {
+    discarded_bytes_ += bytes;
+    kept_bytes_ += bytes;
+  }
+  /// The part of `discarded_bytes` that is kept, and so is not about to be free.
+  std::int64_t kept_bytes() const { return kept_bytes_.load(std::memory_order_relaxed); }
 
  private:
   friend class Lane;
@@ -51,6 +56,7 @@ class Store {
   std::deque<TableId> free_ids_;
   MemoryBudget::Charge ids_charge_;
   std::atomic<std::uint64_t> discarded_bytes_{0};
+  std::atomic<std::int64_t> kept_bytes_{0};
   std::vector<std::unique_ptr<Lane>> lanes_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> epoch_{1};
 };

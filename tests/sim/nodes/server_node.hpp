@@ -41,6 +41,7 @@ class ServerNode final : public Process, private server::Outputs {
   bool holds(protocol::HeapId heap, protocol::ShardIndex shard);
   std::uint64_t shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard);
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
+  std::uint64_t discarded_bytes() { return holdings_.store().discarded_bytes(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;
   void on_frame(Socket socket, std::string_view frame) override;
