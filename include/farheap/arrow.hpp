@@ -49,12 +49,14 @@ struct ArrowArray {
 namespace farheap {
 
 /// Fills both structures, which the receiver then owns and releases. Numbers and text are handed
-/// over without a copy, as int64, float64, large_utf8, timestamp[us] and bool.
+/// over without a copy, as int64, float64, large_utf8, timestamp[us] and bool. A column in which
+/// this batch has a string that is not UTF-8 goes as large_binary.
 void export_arrow(Batch batch, ArrowSchema* schema, ArrowArray* array);
 
 /// Copies the rows, and releases both structures even if it throws. It takes integers and floating
-/// point of any width, bool, utf8, large_utf8, timestamps, dates, null, and dictionaries of these.
-/// Any other type, or a value that would change, throws `InvalidArgument` with the column's name.
+/// point of any width, bool, utf8, large_utf8, binary, large_binary, timestamps, dates, null, and
+/// dictionaries of these. Any other type, or a value that would change, throws `InvalidArgument`
+/// with the column's name.
 Batch import_arrow(ArrowSchema* schema, ArrowArray* array);
 
 }  // namespace farheap

@@ -50,6 +50,21 @@ struct Foreign {
   ArrowArray outer_array{};
 };
 
+TEST(ArrowTest, ExportsStringsThatAreNotUtf8AsBinary) {
+  const auto format_of = [](const std::string& first, const std::string& second) {
+    ArrowSchema schema{};
+    ArrowArray array{};
+    const Table rows{{Cell(first)}, {Cell(second)}};
+    export_arrow(batch_of({{"text", ColumnType::kString}}, rows), &schema, &array);
+    std::string format = schema.children[0]->format;
+    EXPECT_TRUE(same_rows(table_of(import_arrow(&schema, &array)), rows));
+    return format;
+  };
+  EXPECT_EQ(format_of("a", "\xFF"), "Z");
+  EXPECT_EQ(format_of("\xC3", "\xA9"), "Z");
+  EXPECT_EQ(format_of("\xC3\xA9", std::string(1, '\0')), "U");
+}
+
 TEST(ArrowTest, ExportsTheStandardLayoutAndImportsItAgain) {
   for (const std::int64_t count : {0, 1, 1000}) {
     const Table rows = sample_table(9, 0, count);

@@ -7,6 +7,7 @@
 
 #include "agents/columns.hpp"
 #include "containers/frame/check_batch.hpp"
+#include "containers/frame/csv/text_input.hpp"
 #include "farheap/arrow.hpp"
 #include "farheap/errors.hpp"
 
@@ -14,6 +15,7 @@ namespace farheap {
 namespace {
 
 constexpr std::array<const char*, 5> kFormats = {"l", "g", "U", "tsu:", "b"};
+constexpr const char* kLargeBinary = "Z";
 
 /// Owns child structures, and releases those that the receiver has not taken.
 template <class Structure>
@@ -90,6 +92,22 @@ ArrowArray make_array(std::unique_ptr<ArrayMemory> memory, std::size_t rows, int
           .private_data = memory.release()};
 }
 
+// A receiver may rely on a large_utf8 column being that, without looking. Each string must be whole
+// by itself.
+bool has_only_utf8(const Column& column) {
+  const std::string_view chars(column.chars.data(), column.chars.size());
+  if (column.type != ColumnType::kString || frame::is_ascii(chars)) return true;
+  std::size_t begin = 0;
+  for (std::size_t row = 0; row < column.size(); ++row) {
+    const auto end = static_cast<std::size_t>(column.ints[row]);
+    const std::string_view text = chars.substr(begin, end - begin);
+    begin = end;
+    const bool is_null = !column.valid.empty() && column.valid[row] == 0;
+    if (!is_null && frame::sound_text_bytes(text) != text.size()) return false;
+  }
+  return true;
+}
+
 ArrowArray export_column(Column from) {
   auto memory = std::make_unique<ArrayMemory>(0);
   Column& column = memory->column = std::move(from);
@@ -126,6 +144,7 @@ void export_arrow(Batch batch, ArrowSchema* schema, ArrowArray* array) {
     auto field = std::make_unique<SchemaMemory>(0);
     field->name = batch.schema[i].name;
     const char* format = kFormats[static_cast<std::size_t>(batch.schema[i].type)];
+    if (!has_only_utf8(batch.columns[i])) format = kLargeBinary;
     *fields->children.data()[i] = make_schema(std::move(field), format, 0);
     *arrays->children.data()[i] = export_column(std::move(batch.columns[i]));
   }

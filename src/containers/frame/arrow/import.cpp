@@ -125,8 +125,8 @@ Column import_values(std::string_view format, const Slice& slice) {
   if (format == "e") return import_halves(slice);
   if (format == "f") return import_numbers<float>(slice);
   if (format == "g") return import_numbers<double>(slice);
-  if (format == "u") return import_strings<std::int32_t>(slice);
-  if (format == "U") return import_strings<std::int64_t>(slice);
+  if (format == "u" || format == "z") return import_strings<std::int32_t>(slice);
+  if (format == "U" || format == "Z") return import_strings<std::int64_t>(slice);
   if (format == "tdD") return import_times<std::int32_t>(slice, 86'400'000'000);
   // A time zone may follow, but the values are in UTC whatever it is.
   if (format.starts_with("tss:")) return import_times<std::int64_t>(slice, 1'000'000);
