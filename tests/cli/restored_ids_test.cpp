@@ -8,6 +8,7 @@
 #include "farheap/ptr.hpp"
 #include "runtime/heap/id_blocks.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/spare_copies.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -31,6 +32,20 @@ TEST_F(RestoredIds, APointerFromAnotherLifeOfTheHeapIsNotFound) {
     open_small_heap().destroy();
     ASSERT_EQ(farheap({"heap", "import", path}).status, 0);
   }
+}
+
+TEST_F(RestoredIds, AnImportStartsAboveBlocksThatOnlyTheSpareCopiesKnowOf) {
+  constexpr std::uint64_t kTakenWhileLost = 1000;
+  const cluster::ScratchFolder folder;
+  const std::string path = folder.path() / "export";
+  heap().make<int>(0);
+  runtime::SpareCopies(unwrap(heap().objects()).heap(), "id-block", UINT32_MAX)
+      .write(kTakenWhileLost);
+  close_heap();
+  ASSERT_EQ(farheap({"heap", "export", "test", path}).status, 0);
+  open_small_heap().destroy();
+  ASSERT_EQ(farheap({"heap", "import", path}).status, 0);
+  EXPECT_GT(heap().make<int>(0).id().number >> runtime::IdBlocks::kBlockBits, kTakenWhileLost);
 }
 
 TEST_F(RestoredIds, ImportsAndOpeningsLeaveTicketsRoomForTheirSerialNumbers) {

@@ -135,6 +135,7 @@ void Catalog::adopt_pointers(std::uint64_t pointer_id) {
   const int format = read_format();
   if (format == 0) return;  // It has no pointers.
   settings_.put(kPointerIdKey, bytes_of(pointer_id));
+  IdBlocks(settings_).adopt_copies();
   heap_.space(SpareCopies::kContainer, "").clear();
   SpareCopies(heap_, kPointerIdKey, kEveryShard).write(pointer_id);
   IdBlocks(settings_).leap();

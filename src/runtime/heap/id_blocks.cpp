@@ -67,6 +67,14 @@ IdBlocks::Range IdBlocks::take(std::uint64_t has_taken, bool is_imported) const 
   return {begin, rest.first_id};
 }
 
+void IdBlocks::adopt_copies() const {
+  const SpareCopies copies = spare_copies(settings_);
+  const std::optional<std::uint64_t> copied = copies.read_largest_imported();
+  if (!copied) return;
+  copies.write(*copied);
+  write_last(read_last());
+}
+
 void IdBlocks::leap() const {
   LastBlock block = read_last();
   const std::uint64_t room = kRoomyBlocks - std::min(block.number, kRoomyBlocks);

@@ -27,6 +27,8 @@ class IdBlocks {
   /// Unused IDs, whose record is saved before any later write. An owner that `has_taken` many gets
   /// more. A block that another may have used, after an import or a loss, starts at a random place.
   Range take(std::uint64_t has_taken, bool is_imported) const;
+  /// For an import, before its spare copies are cleared: they may know of later blocks.
+  void adopt_copies() const;
   /// For an import: leaves the blocks that follow to the export's original and its other copies.
   void leap() const;
 

@@ -10,7 +10,7 @@
 namespace farheap::runtime {
 
 SpareCopies::SpareCopies(OpenHeap& heap, std::string_view name, std::uint32_t most_copies)
-    : space_(heap.space(kContainer, "")) {
+    : space_(heap.space(kContainer, "")), name_(name) {
   const std::uint32_t shards = heap.shard_count();
   for (protocol::ShardIndex shard = 0; shard < shards && keys_.size() < most_copies; ++shard) {
     if (heap.lost_shards().contains(shard)) continue;
@@ -33,6 +33,15 @@ std::optional<std::uint64_t> SpareCopies::read_largest() const {
   prefetch();
   std::optional<std::uint64_t> largest;
   for (const std::string& key : keys_) largest = std::max(largest, read(key));
+  return largest;
+}
+
+std::optional<std::uint64_t> SpareCopies::read_largest_imported() const {
+  std::optional<std::uint64_t> largest;
+  for (ObjectScan scan = space_.unowned_handle().scan(); scan.next();) {
+    if (!scan.key().starts_with(name_)) continue;
+    largest = std::max(largest, std::optional(Stored<std::uint64_t>::load(scan.value())));
+  }
   return largest;
 }
 

@@ -23,6 +23,8 @@ class SpareCopies {
 
   /// The largest of those that exist and are not lost.
   std::optional<std::uint64_t> read_largest() const;
+  /// The same for those that an import has brought, whose keys suit another heap.
+  std::optional<std::uint64_t> read_largest_imported() const;
   /// Whether each sound shard has its copy.
   bool are_complete() const;
   /// Saves them before any later write. It spends no credit.
@@ -33,6 +35,7 @@ class SpareCopies {
   std::optional<std::uint64_t> read(std::string_view key) const;
 
   Space& space_;
+  std::string name_;
   /// They leave out the shards that were lost when this was made.
   std::vector<std::string> keys_;
 };
