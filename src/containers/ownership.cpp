@@ -39,6 +39,17 @@ void release_foreign(const ObjectSpace& holder, std::uint64_t heap, std::vector<
   open.finish_unless_open();
 }
 
+// It runs the program's `Codec`, and those who free in the background need a cause to report.
+void list_with_standard_errors(ListClaims list, std::string_view value, std::vector<Claim>& held) {
+  try {
+    list(value, held);
+  } catch (const std::exception&) {
+    throw;
+  } catch (...) {
+    throw Error("its Codec threw " + runtime::what_is_thrown());
+  }
+}
+
 // Adds the claims that the object held to `held`, unless it throws.
 void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   const ObjectSpace objects = objects_of(id.heap);
@@ -49,7 +60,7 @@ void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
   if (!pin.exists()) return;
   const std::size_t held_before = held.size();
   try {
-    list_held(pin.view(), held);
+    list_with_standard_errors(list_held, pin.view(), held);
     pin.erase_last();
   } catch (...) {
     held.resize(held_before);

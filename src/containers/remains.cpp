@@ -1,6 +1,5 @@
 #include "containers/remains.hpp"
 
-#include <exception>
 #include <optional>
 #include <string>
 #include <utility>
@@ -16,7 +15,7 @@ void Remains::free(std::shared_ptr<Remains> remains) {
   try {
     const runtime::ErrorsUnheard by_the_caller;
     return remains->free_all();
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the background meets it too.
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the background meets it too.
   }
   const runtime::Space& space = unwrap(remains->holder_);
   runtime::Catalog& catalog = space.heap().catalog();
@@ -48,12 +47,13 @@ void Remains::free_patiently() {
     try {
       free_all();
     } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch)
-    } catch (const std::exception& error) {
+    } catch (...) {
       skip_next();  // A leak is the safe way to fail.
       if (list_ == nullptr) continue;
       catalog.pending_frees().note_failure(
           {catalog.pointer_id(), space.id()},
-          std::string("it is a container whose old elements cannot be read: ") + error.what());
+          std::string("it is a container whose old elements cannot be read: ") +
+              runtime::what_is_thrown());
     }
   }
 }

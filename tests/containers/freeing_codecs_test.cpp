@@ -4,6 +4,7 @@
 #include "farheap/hash_map.hpp"
 #include "farheap/migrate.hpp"
 #include "farheap/unique_ptr.hpp"
+#include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::freeing_codecs {
@@ -80,6 +81,20 @@ TEST_P(FreeingCodecTest, ARootIsRemoved) {
 
 TEST_P(FreeingCodecTest, ATemporaryEnds) {
   fill(heap().temporary<Records>());
+  expect_one_report();
+}
+
+TEST_P(FreeingCodecTest, AnOwnedObjectIsFreed) {
+  auto owners = heap().root<HashMap<int, UniqueField<Record>>>("owners");
+  owners.put(1, make_unique<Record>(heap(), Record{{}, GetParam()}));
+  owners.erase(1);
+  expect_one_report();
+}
+
+TEST_P(FreeingCodecTest, AVectorIsCleared) {
+  auto records = heap().root<Vector<Record>>("records");
+  records.push_back(Record{make_unique<std::int64_t>(heap(), 1), GetParam()});
+  EXPECT_NO_THROW(records.clear());
   expect_one_report();
 }
 
