@@ -160,6 +160,7 @@ class Catalog {
   void unmark(std::uint64_t container);
   void free_leftovers();
   void recycle(Space& temporary);
+  void disown_temporary(Space& temporary);
   void empty_temporary(Space& temporary);
   std::vector<std::shared_ptr<Space>> live_owning_temporaries();
   /// Null unless the container or object has owning fields and has been opened.
@@ -212,6 +213,7 @@ class Catalog {
   std::atomic<bool> stopped_{false};
   HeapGroups groups_{heap_};
   Recycler recycler_{[this](std::function<void()> work) { spawn_chore(std::move(work)); },
+                     [this](Space& temporary) { disown_temporary(temporary); },
                      [this](Space& temporary) { empty_temporary(temporary); }};
   PendingFrees pending_frees_{*this};
   Collector collector_;

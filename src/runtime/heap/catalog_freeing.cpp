@@ -110,15 +110,21 @@ ObjectSpace Catalog::make_temporary() {
 
 void Catalog::recycle(Space& temporary) {
   if (stopped_) return;
-  if (owned_freer(temporary.id())) pending_frees_.add_temporary(temporary);
-  recycler_.add(temporary);
+  const bool owns_objects = owned_freer(temporary.id()) != nullptr;
+  if (owns_objects) pending_frees_.add_temporary(temporary);
+  recycler_.add(temporary, owns_objects);
+}
+
+void Catalog::disown_temporary(Space& temporary) {
+  temporary.scan_only_used_shards(true);
+  const absl::Cleanup counted = [&] {
+    temporary.scan_only_used_shards(false);
+    pending_frees_.remove_temporary(temporary);
+  };
+  outlast_outages([&] { free_owned_or_leak(temporary.id(), temporary); });
 }
 
 void Catalog::empty_temporary(Space& temporary) {
-  {
-    const absl::Cleanup counted = [&] { pending_frees_.remove_temporary(temporary); };
-    outlast_outages([&] { free_owned_or_leak(temporary.id(), temporary); });
-  }
   temporary.detach();
   outlast_outages([&] {
     temporary.clear_abandoned();

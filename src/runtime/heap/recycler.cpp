@@ -14,10 +14,10 @@ constexpr Duration kLongestRecyclingWait = std::chrono::milliseconds(20);
 
 }  // namespace
 
-void Recycler::add(Space& dropped) {
+void Recycler::add(Space& dropped, bool owns_objects) {
   {
     const std::lock_guard lock(mutex_);
-    dropped_.push_back(&dropped);
+    (owns_objects ? owning_ : dropped_).push_back(&dropped);
     ++backlog_;
     if (workers_ == kMostRecyclingTasks) return;
     ++workers_;
@@ -47,24 +47,31 @@ std::vector<Space*> Recycler::take_all() {
   return std::exchange(emptied_, {});
 }
 
-Space* Recycler::next_dropped() {
+Recycler::Dropped Recycler::next_dropped() {
   const std::lock_guard lock(mutex_);
-  if (dropped_.empty()) {
+  const bool owns_objects = !owning_.empty();
+  std::deque<Space*>& queue = owns_objects ? owning_ : dropped_;
+  if (queue.empty()) {
     --workers_;
-    return nullptr;
+    return {};
   }
-  Space* space = dropped_.front();
-  dropped_.pop_front();
+  Space* space = queue.front();
+  queue.pop_front();
   --backlog_;
-  return space;
+  return {space, owns_objects};
 }
 
 void Recycler::work() {
-  while (Space* space = next_dropped()) {
+  for (Dropped next; (next = next_dropped()).space != nullptr;) {
     try {
-      empty_(*space);
+      (next.owns_objects ? disown_ : empty_)(*next.space);
       const std::lock_guard lock(mutex_);
-      emptied_.push_back(space);
+      if (next.owns_objects) {
+        dropped_.push_back(next.space);
+        ++backlog_;
+      } else {
+        emptied_.push_back(next.space);
+      }
     } catch (...) {  // NOLINT(bugprone-empty-catch)
       // It stays marked as garbage.
     }

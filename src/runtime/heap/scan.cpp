@@ -74,7 +74,8 @@ void Scan::ask(client::ScanRequest request) {
 
 bool Scan::turn_page() {
   while (asked_.size() < kPagesAhead && next_shard_ < space_.heap().shard_count()) {
-    ask({.container = space_.id(), .shard = next_shard_++});
+    const protocol::ShardIndex shard = next_shard_++;
+    if (!space_.may_skip_in_scan(shard)) ask({.container = space_.id(), .shard = shard});
   }
   if (asked_.empty()) return false;
   Asked asked = std::move(asked_.front());

@@ -132,6 +132,12 @@ class Space final : public SavedContainer {
   /// For an entry that has begun to exist, while it or its slot is locked.
   void count_resident(Counters& lane, const Entry& entry) const {
     lane.objects_added.add_one(entry.space(), index_);
+    if (temporary_) note_shard_of(entry);
+  }
+  /// For a temporary whose objects were all made in this process, as those that own others are.
+  void scan_only_used_shards(bool only) { scans_only_used_shards_ = only; }
+  bool may_skip_in_scan(protocol::ShardIndex shard) const {
+    return scans_only_used_shards_ && ((used_shards_ >> (shard % 64)) & 1) == 0;
   }
   /// The container has no object, here or in the pool, and no caller.
   void note_empty();
@@ -168,9 +174,11 @@ class Space final : public SavedContainer {
     const std::lock_guard lock(attachment_lock_);
     return temporary_handle_.lock();
   }
+  /// For a temporary that is empty, and begins a new life.
   void note_temporary_handle(const std::shared_ptr<Space>& handle) {
     const std::lock_guard lock(attachment_lock_);
     temporary_handle_ = handle;
+    used_shards_ = 0;
   }
   /// Makes every later call throw.
   void close();
@@ -266,6 +274,7 @@ class Space final : public SavedContainer {
   // In space_clear.cpp.
   bool try_erase_few();
   bool is_worth_a_sweep();
+  void note_shard_of(const Entry& entry) const;
   void erase_each();
   void erase_unsaved();
   /// For a protected entry that the caller is not writing. A write removes it, if it can.
@@ -296,6 +305,9 @@ class Space final : public SavedContainer {
   SpinLock attachment_lock_;
   std::shared_ptr<SpaceAttachment> attachment_;
   std::weak_ptr<Space> temporary_handle_;
+  /// A temporary's objects have been in no shards but those with these numbers, modulo 64.
+  mutable std::atomic<std::uint64_t> used_shards_{0};
+  std::atomic<bool> scans_only_used_shards_{false};
   const std::string name_;
   HashRoster roster_{store_};
 };

@@ -8,6 +8,8 @@
 // A key has one slot at most, so a writer must first lock a stale entry and remove it. Guards thus
 // go on excluding each other across a drop. Only a guard on a stale entry still sees it, and so do
 // the reads of one who is writing it.
+#include <algorithm>
+#include <bit>
 #include <string>
 #include <vector>
 
@@ -82,6 +84,13 @@ bool Space::is_worth_a_sweep() {
   const Pending<std::uint64_t> saved_objects;
   heap_.session().count(id_, saved_objects.callback());
   return entries + saved_objects.take() >= enough;
+}
+
+void Space::note_shard_of(const Entry& entry) const {
+  const std::uint64_t used = used_shards_.load(std::memory_order_relaxed);
+  if (static_cast<std::uint32_t>(std::countr_one(used)) >= std::min(heap_.shard_count(), 64U))
+    return;
+  used_shards_ |= std::uint64_t{1} << (heap_.shard_of(hash(entry.key())) % 64);
 }
 
 void Space::erase_each() {
