@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <cstdlib>
 #include <functional>
 #include <iostream>
@@ -333,6 +334,11 @@ void occupy_closed_streams() {
   }
 }
 
+/// A short answer is still in the buffer, and `exit` would drop it in silence.
+void finish_output() {
+  if (std::fflush(stdout) != 0) throw_errno("cannot write to standard output");
+}
+
 /// A node has a socket for each client, and the usual soft limit is 1,024.
 void raise_file_limit() {
   rlimit limit{};
@@ -348,7 +354,9 @@ int main(int argc, char** argv) {
   try {
     farheap::cli::occupy_closed_streams();
     farheap::cli::raise_file_limit();
-    return farheap::cli::Program().run(argc, argv);
+    const int status = farheap::cli::Program().run(argc, argv);
+    farheap::cli::finish_output();
+    return status;
   } catch (const std::exception& error) {
     std::cerr << "farheap: " << error.what() << '\n';
     return farheap::cli::kExitFailed;

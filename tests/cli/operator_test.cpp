@@ -151,5 +151,18 @@ TEST_F(Operator, OnlyThePoolsSecretGivesAnyAnswer) {
   }
 }
 
+using FullOutput = ShellTest;
+
+TEST_F(FullOutput, ACommandWhoseAnswerCannotBeWrittenFails) {
+  for (const char* command : {"status --json", "heap list --json", "status"}) {
+    const Outcome outcome =
+        run({"/bin/sh", "-c", std::string("exec \"$0\" ") + command + " >/dev/full",
+             cluster::sibling_program("farheap")},
+            {"FARHEAP_POOL=" + pool().pool(), "FARHEAP_SECRET_FILE=" + pool().secret_file()});
+    EXPECT_EQ(outcome.status, 3) << command;
+    EXPECT_THAT(outcome.output, HasSubstr("No space left"));
+  }
+}
+
 }  // namespace
 }  // namespace farheap::testing
