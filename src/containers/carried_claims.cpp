@@ -14,6 +14,12 @@ using MarkNumber = Stored<std::uint64_t>;
 }  // namespace
 
 void CarriedClaims::start(const ObjectSpace& objects, const runtime::Space* successor) {
+  const std::lock_guard extending(extending_mutex_);
+  start_here(objects, successor);
+  own_successors_.insert(successor);
+}
+
+void CarriedClaims::start_here(const ObjectSpace& objects, const runtime::Space* successor) {
   const std::lock_guard lock(mutex_);
   if (migrations_ == 0) {
     if (list_) settle_list();
@@ -26,6 +32,7 @@ void CarriedClaims::start(const ObjectSpace& objects, const runtime::Space* succ
 
 void CarriedClaims::end(const runtime::Space* successor) {
   const std::lock_guard extending(extending_mutex_);
+  own_successors_.erase(own_successors_.find(successor));
   const auto attempt = [](FunctionRef<void()> step) {
     try {
       step();
@@ -51,11 +58,9 @@ void CarriedClaims::end_here(const runtime::Space* successor) {
 void CarriedClaims::extend_to(std::uint64_t heap) {
   if (!is_migrating()) return;
   const std::lock_guard extending(extending_mutex_);
-  std::unique_lock lock(mutex_);
-  if (successors_.empty() || extended_to_.contains(heap)) return;
-  const runtime::Space* const successor = *successors_.begin();
-  lock.unlock();
-  OwnerMarks::of_heap(heap).carried().start(detail::objects_of(heap), successor);
+  if (own_successors_.empty() || extended_to_.contains(heap)) return;
+  const runtime::Space* const successor = *own_successors_.begin();
+  OwnerMarks::of_heap(heap).carried().start_here(detail::objects_of(heap), successor);
   extended_to_.emplace(heap, successor);
 }
 

@@ -30,7 +30,7 @@ class CarriedClaims {
   /// migration has ended all the same, and the list stays in force until the next one starts.
   void end(const runtime::Space* successor);
 
-  /// If this heap is migrating, so is that one from now on, since its objects have owners here.
+  /// If a root of this heap is being migrated, that heap takes part until it ends.
   void extend_to(std::uint64_t heap);
 
   bool is_migrating() const { return migrations_ != 0; }
@@ -48,6 +48,7 @@ class CarriedClaims {
   void mark_if_exposed(ObjectId id, const runtime::Space* holder);
   bool outlasts_crash(const runtime::Space* holder);
   void settle_list();
+  void start_here(const ObjectSpace& objects, const runtime::Space* successor);
   void end_here(const runtime::Space* successor);
 
   OwnerMarks& marks_;
@@ -59,6 +60,8 @@ class CarriedClaims {
   std::multiset<const runtime::Space*> successors_;
   /// Taken before any heap's `mutex_`.
   Mutex extending_mutex_;
+  /// Without those of other heaps' migrations, which draw in no further heap.
+  std::multiset<const runtime::Space*> own_successors_;
   /// The other heaps, each with the successor that it was started with.
   std::map<std::uint64_t, const runtime::Space*> extended_to_;
 };

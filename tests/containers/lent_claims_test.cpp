@@ -327,6 +327,19 @@ TEST_F(OtherHeapTest, AMigrationCarriesTheirFieldsOver) {
   EXPECT_EQ(objects_in(bodies), 0U);
 }
 
+TEST_F(OtherHeapTest, AMigrationThatStoresCopiesInBothHeapsEnds) {
+  Heap other = open_small_heap("other");
+  heap().root<Jobs>("jobs").put(1, make_job(other));
+  heap().root<Jobs>("jobs").put(2, make_job(heap()));
+  migrate_root<Jobs, Jobs>(heap(), "jobs", 1, [&](Jobs& old, Jobs& fresh) {
+    fresh.put(1, *old.get(1));
+    other.root<Jobs>("jobs").put(2, *old.get(2));
+  });
+  auto jobs = heap().root<Jobs>("jobs");
+  jobs.put(3, make_job(heap()));
+  EXPECT_THROW(jobs.put(4, *jobs.get(3)), UsageError);
+}
+
 TEST_F(OtherHeapTest, ObjectsAreFreedWhicheverHeapClosesFirst) {
   for (const bool holders_first : {false, true}) {
     {
