@@ -8,7 +8,12 @@ then cannot be read until saving resumes: `get()` throws `Unavailable` at the ti
 **Cause.** Unsaved objects cannot be dropped. A miss and its two buffers may pass the budget by an eighth, or 4 MiB,
 since more could kill a process at its limit.
 
-**Fix.** None yet. It needs a bound on the dirty share of the budget, which follows the heap's largest value. A heap
-does not record that.
+**Fix.** None. Three ways were weighed, and none was built.
+
+| Way | Why not |
+|---|---|
+| Go further past the budget | At a limit that the runtime cannot see, that kills the process, and loses all the unsaved writes. |
+| Keep room for the heap's largest value | No heap records it, so a reopened one would still fail. |
+| Keep room for any value | That is 192 MiB, or nearly all of a small budget. Writes in place would then have to wait for the pool. |
 
 **Test.** `tests/known_bugs/huge-miss-fails-while-saving-stalls`, which is expected to fail.

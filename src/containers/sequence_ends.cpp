@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/chunk_ledger.hpp"
 #include "containers/deadlines.hpp"
@@ -26,6 +27,28 @@ namespace {
 std::string_view empty_chunk(Packing packing) {
   static constinit std::array<char, kMaxChunkBytes> zeros{};
   return {zeros.data(), packing.chunk_bytes()};
+}
+
+// Takes a sequence's lock, but waits without it for the chunk that the caller will need, if any. So
+// a miss at one end holds up no call at the other.
+std::unique_lock<Mutex> lock_with_chunk(const ObjectSpace& space,
+                                        FunctionRef<std::unique_lock<Mutex>()> take_lock,
+                                        FunctionRef<std::optional<std::uint64_t>()> needed_chunk) {
+  for (std::optional<std::uint64_t> fetched;;) {
+    std::unique_lock lock = take_lock();
+    const std::optional<std::uint64_t> chunk = needed_chunk();
+    if (!chunk || chunk == fetched ||
+        containers::is_resident(unwrap(space), containers::bytes_of(*chunk))) {
+      return lock;
+    }
+    lock.unlock();
+    fetched = chunk;
+    try {
+      space.read(containers::bytes_of(*chunk));
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // The caller meets it again, if it still needs that chunk.
+    }
+  }
 }
 
 }  // namespace
@@ -234,8 +257,18 @@ bool ChunkedSequence::try_stage(std::string_view elements) {
 
 void ChunkedSequence::append(std::string_view elements) {
   require_outside_group();
+  const auto take_lock = [this] { return lock_to_move_ends(); };
+  const auto last_chunk = [&]() -> std::optional<std::uint64_t> {
+    if (!packing_.packed() || elements.empty() ||
+        end() + packing_.count(elements.size()) <= stage_limit_) {
+      return std::nullopt;
+    }
+    const std::uint64_t chunk = packing_.chunk_of(stored_end());
+    const bool is_begun = packing_.chunk_offset(stored_end()) != 0 || stored_end() != end();
+    return is_begun && ledger_->holds(chunk) ? std::optional(chunk) : std::nullopt;
+  };
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = lock_to_move_ends();
+    const auto lock = lock_with_chunk(space(), take_lock, last_chunk);
     if (packing_.packed() && (elements.empty() || try_stage(elements))) return;
     if (try_cover(deposit, end(), elements)) return append_covered(deposit, elements);
   }
@@ -260,8 +293,14 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
 
 void ChunkedSequence::push_front(std::string_view element) {
   require_outside_group();
+  const auto take_lock = [this] { return lock_to_move_ends(); };
+  const auto first_chunk = [this]() -> std::optional<std::uint64_t> {
+    const std::uint64_t chunk = packing_.chunk_of(begin() - 1);
+    const bool is_stored = packing_.packed() && begin() <= stored_end() && ledger_->holds(chunk);
+    return is_stored ? std::optional(chunk) : std::nullopt;
+  };
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = lock_to_move_ends();
+    const auto lock = lock_with_chunk(space(), take_lock, first_chunk);
     const std::uint64_t position = begin() - 1;
     for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
       intact->begin = std::max(intact->begin, begin());
@@ -279,11 +318,17 @@ void ChunkedSequence::push_front(std::string_view element) {
 
 bool ChunkedSequence::pop(End side, Take take) {
   require_outside_group();
+  const auto take_lock = [this] { return lock_to_move_ends(); };
+  const auto outermost = [&] { return side == End::kFront ? begin() : end() - 1; };
+  const auto its_chunk = [&]() -> std::optional<std::uint64_t> {
+    if (begin() == end() || outermost() >= stored_end()) return std::nullopt;
+    return packing_.chunk_of(outermost());
+  };
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
-    const auto lock = lock_to_move_ends();
+    const auto lock = lock_with_chunk(space(), take_lock, its_chunk);
     if (begin() == end()) return false;
     trim_if_much_is_dead();
-    const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
+    const std::uint64_t position = outermost();
     const bool is_staged = position >= stored_end();
     bool removed = false;
     const auto take_and_remove = [&](std::string_view element) {

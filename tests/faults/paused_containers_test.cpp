@@ -1,5 +1,7 @@
 // With the pool paused, sequences, lists and caches answer from what the process holds, and every
 // other call ends at the deadline.
+#include <gtest/gtest-spi.h>
+
 #include <future>
 #include <numeric>
 
@@ -85,6 +87,62 @@ TEST_F(PausedPool, CallersInLineForASequenceEndAtTheDeadline) {
   }
   for (auto& pop : pops) EXPECT_THROW(pop.get(), Unavailable);
   EXPECT_LT(std::chrono::steady_clock::now() - start, 4 * kShortDeadline);
+  stage().heal();
+}
+
+TEST_F(PausedPool, ALocalElementIsPoppedBesideAPopThatMisses) {
+  auto words = heap().root<Queue<std::string>>("words");
+  for (const char* word : {"remote", "local"}) words.push_back(word);
+  words[0].evict();
+  pause_the_pool();
+  TaskGroup tasks;
+  tasks.spawn([&] { EXPECT_THROW(words.pop_front(), Unavailable); });
+  EXPECT_EQ(words.pop_back(), "local");
+  EXPECT_EQ(tasks.running(), 1U);
+  tasks.wait();
+  stage().heal();
+}
+
+TEST_F(PausedPool, AGroupOfManyObjectsKeepsNoReaderWaitingThroughItsMiss) {
+  constexpr int kCounts = 100;
+  open({.timeout = 1h});  // So a read that waited for the pool would hang the test.
+  auto counts = heap().root<HashMap<int, int>>("counts");
+  for (int key = 0; key < kCounts; ++key) counts.put(key, 0);
+  counts.ref(kCounts - 1).evict();
+  pause_the_pool();
+  TaskGroup tasks;
+  tasks.spawn([&] {
+    heap().atomically([&](Group& group) {
+      for (int key = 0; key < kCounts; ++key)
+        group.update(counts, key, [](int& count) { ++count; });
+    });
+  });
+  EXPECT_EQ(counts.get(0), 0);
+  counts.put(1, 10);
+  stage().heal();
+  tasks.wait();
+  EXPECT_EQ(counts.get(0), 1);
+  EXPECT_EQ(counts.get(1), 11);
+}
+
+// It shows an open bug, and is expected to fail.
+using KnownBugOfPausedPool = PausedPool;
+
+TEST_F(KnownBugOfPausedPool, AListsLocalEndWaitsBehindAMissAtTheOther) {
+  auto list = heap().root<List<int>>("list");
+  const auto first = list.push_back(0);
+  for (int i = 1; i < 5; ++i) list.push_back(i);
+  (*first).evict();
+  pause_the_pool();
+  TaskGroup tasks;
+  tasks.spawn([&] { EXPECT_THROW(list.pop_front(), Unavailable); });
+  bool went_first = false;
+  try {
+    went_first = list.pop_back() == 4 && tasks.running() == 1;
+  } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch)
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(went_first), "went_first");
+  tasks.wait();
   stage().heal();
 }
 

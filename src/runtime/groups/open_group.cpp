@@ -24,6 +24,10 @@ struct Overtaken {};
 constexpr std::size_t kMostJuniorMembers = 64;
 constexpr int kMostJuniorRestarts = 8;
 
+// A senior keeps its objects through a miss only this long, since others may want to read them.
+constexpr Duration kLongestHeldMiss = std::chrono::milliseconds(20);
+// Or else eviction could take its objects as fast as a slow link brings them.
+constexpr int kMostReleasesForSlowMisses = 8;
 constexpr Duration kPlainReadPatience = std::chrono::microseconds(200);
 
 }  // namespace
@@ -238,6 +242,7 @@ bool OpenGroup::peek(Space& space, std::string_view key,
       if (const ReadPin found = space.read(key, Access::kNormal)) bytes = copy = found.bytes();
     };
     if (become_senior_if_due()) {
+      let_go_if_miss_is_slow(space, key);
       read_waiting();
       pin_all();
     } else {
@@ -321,23 +326,37 @@ void OpenGroup::release_all() {
   pause_point("group.released");
 }
 
+bool OpenGroup::let_go_if_miss_is_slow(Space& space, std::string_view key) {
+  if (space.is_local(key)) return false;
+  std::optional<Patience> patience;
+  heap_.fetcher().await(space, key, space.hash(key), Access::kNormal, patience,
+                        Clock::now() + kLongestHeldMiss);
+  if (space.is_local(key)) return false;
+  release_all();
+  return true;
+}
+
 // A junior waits for one object with no other pinned, and then tries the rest without waiting.
 void OpenGroup::pin_all() {
   const OutsideBody outside(*this);
   become_senior_if_due();
   std::size_t waits = 0;
+  int slow_misses = 0;
   for (Member* member = members_.begin(); member != members_.end();) {
     if (member->pin.is_held() || member->is_new) {
       ++member;
       continue;
     }
     member->pin = member->space->try_write(member->key);
-    const bool lets_go = !member->pin.is_held() && !seniority_;
+    bool lets_go = !member->pin.is_held() && !seniority_;
     if (lets_go) {
       give_way_if_body_holds_pins();
       release_all();
       if (++waits > members_.size()) ++restarts_;
       become_senior_if_due();
+    } else if (!member->pin.is_held() && slow_misses < kMostReleasesForSlowMisses) {
+      lets_go = let_go_if_miss_is_slow(*member->space, member->key);
+      if (lets_go) ++slow_misses;
     }
     if (!member->pin.is_held()) member->pin = member->space->write(member->key, Access::kNormal);
     if (member->was_released && member->digest() != member->seen) restart();

@@ -129,6 +129,8 @@ class OpenGroup {
   void wait_unpinned(FunctionRef<void()> step);
   bool become_senior_if_due();
   void release_all();
+  /// For a senior that is about to wait for this object. True if it has released its members.
+  bool let_go_if_miss_is_slow(Space& space, std::string_view key);
   void pin_all();
 
   void commit();

@@ -56,7 +56,7 @@ void Fetcher::note_miss(Space& space, std::uint64_t hash, Instant now) {
 }
 
 void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
-                    std::optional<Patience>& patience) {
+                    std::optional<Patience>& patience, Instant latest) {
   const Instant now = Clock::now();
   if (!patience) {
     note_miss(space, hash, now);
@@ -67,7 +67,7 @@ void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Acce
     engine_.throw_if_pinned();
     heap_.throw_unavailable();
   }
-  const Instant deadline = patience->next_look();
+  const Instant deadline = std::min(patience->next_look(), latest);
   const std::uint64_t failures_before = failure_serial_.load();
 
   std::uint64_t content = store_.index.peek(hash);

@@ -42,7 +42,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
   /// `patience` starts empty, and lasts for one access.
   void await(Space& space, std::string_view key, std::uint64_t hash, Access access,
-             std::optional<Patience>& patience);
+             std::optional<Patience>& patience, Instant latest = Instant::max());
   /// Waits a little for what the caller's last prefetch started, and loads it into this core's
   /// cache.
   void await_prefetched();
