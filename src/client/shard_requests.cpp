@@ -8,6 +8,7 @@
 #include "farheap/errors.hpp"
 #include "protocol/corrupt_key.hpp"
 #include "protocol/no_room.hpp"
+#include "protocol/released_copy.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
@@ -28,6 +29,12 @@ constexpr Duration kAgentPatience = 1s;
 
 bool contains(const ServerSet& servers, ServerId server) {
   return std::ranges::find(servers, server) != servers.end();
+}
+
+/// Whether the leader keeps an ousted copy from which a member may yet mend its corrupt objects.
+bool may_be_mended(const protocol::Shard& shard) {
+  return !shard.lost && std::ranges::all_of(shard.members, &protocol::Member::complete) &&
+         !std::ranges::all_of(shard.ousted, protocol::is_released);
 }
 
 bool is_long(const protocol::DataRequest::Body& request) {
@@ -71,6 +78,12 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   }
 
   const protocol::Shard& shard = record.shards[request.shard];
+  if (progress->awaits_mend) {
+    if (may_be_mended(shard)) return;
+    progress->awaits_mend = false;
+    progress->request.shunned.clear();
+    if (request.forgive) request.forgive();
+  }
   std::vector<ServerId> copies = protocol::readable_members(shard);
   const auto is_shunned = [&](ServerId copy) { return contains(request.shunned, copy); };
   const bool shunned = std::erase_if(copies, is_shunned) > 0 ||
@@ -82,6 +95,8 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     };
     if (!shard.lost && !shard.ousted.empty() && std::ranges::any_of(shard.members, may_get_it))
       return;
+    progress->awaits_mend = may_be_mended(shard);
+    if (progress->awaits_mend) return;
     fail(*progress,
          make_error<DataLost>(fmt::format(
              "every copy of {} shard {} of heap '{}' is {}; the rest of the heap is unaffected",

@@ -42,6 +42,8 @@ struct ShardRequest {
   std::function<void()> hand_back;
   /// The agent call has already outlived a server.
   bool awaits_repair = false;
+  /// Called when the shunned servers are to be asked again, since they may have been mended.
+  std::function<void()> forgive;
 };
 
 class ShardRequests {
@@ -59,6 +61,7 @@ class ShardRequests {
   struct Progress {
     ShardRequest request;
     bool ended = false;
+    bool awaits_mend = false;
     ServerSet asked;         // These owe an answer.
     ServerSet relaying;      // So do these filling members.
     ServerSet refused;       // These are not asked again before `retry_at`.

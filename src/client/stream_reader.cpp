@@ -83,10 +83,15 @@ void StreamReader::fetch(const std::shared_ptr<ObjectRead>& read) {
     }
     read->reply(nullptr, object.erased ? std::nullopt : std::optional(object.value));
   };
-  requests_.submit({shard, protocol::Read{shard, read->container, read->key}, read->deadline,
-                    read->corrupt, expecting<protocol::ReadResult>(std::move(on_result)),
-                    [read](std::exception_ptr error) { read->reply(std::move(error), {}); },
-                    read->expected_bytes});
+  ShardRequest request{shard,
+                       protocol::Read{shard, read->container, read->key},
+                       read->deadline,
+                       read->corrupt,
+                       expecting<protocol::ReadResult>(std::move(on_result)),
+                       [read](std::exception_ptr error) { read->reply(std::move(error), {}); },
+                       read->expected_bytes};
+  request.forgive = [read] { read->corrupt.clear(); };
+  requests_.submit(std::move(request));
 }
 
 template <class Result>

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/spans.hpp"
+#include "protocol/damage_note.hpp"
 #include "protocol/idle_note.hpp"
 #include "protocol/released_copy.hpp"
 
@@ -88,6 +89,12 @@ bool KeptCopies::may_be_whole(const OustedCopy& copy) const {
           !std::ranges::all_of(shard_.members, has_spoken));
 }
 
+bool KeptCopies::awaits_mend() const {
+  return std::ranges::any_of(shard_.members, [&](const Member& member) {
+    return report_from(member.server, protocol::kDamageNoteSource) != nullptr;
+  });
+}
+
 void KeptCopies::hear_members() {
   const Epoch ownerless_since = heap_.ownerless_since();
   bool worth_asking = false;
@@ -146,7 +153,7 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
     if (kept && (no_owner_since || is_last_resort(copy.server))) {
       mark(copy.server, OustedCopy::State::kAsOusted, {});
     }
-  } else if (std::ranges::count_if(shard_.members, serves) < 2) {
+  } else if (std::ranges::count_if(shard_.members, serves) < 2 || awaits_mend()) {
     mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
     shard_.epoch = heap_.next_epoch();
   } else if (std::ranges::all_of(shard_.members, heard)) {
@@ -165,6 +172,11 @@ void KeptCopies::drop_needless() {
   if (!std::ranges::all_of(shard_.members, &Member::complete)) {
     drop_covered_spans();
     return give_up_for_good();
+  }
+  if (awaits_mend()) {
+    std::erase_if(shard_.ousted,
+                  [&](const OustedCopy& copy) { return server(copy.server).given_up(); });
+    return;
   }
   protocol::OustedCopies kept;
   for (const OustedCopy& copy : shard_.ousted) {

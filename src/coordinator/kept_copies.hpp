@@ -41,6 +41,8 @@ class KeptCopies {
   bool is_vouched_for(const protocol::OustedCopy& copy) const;
   /// Whether the copy may exist, and have missed no write.
   bool may_be_whole(const protocol::OustedCopy& copy) const;
+  /// Whether a member has corrupt objects that an ousted copy may have sound.
+  bool awaits_mend() const;
   const protocol::FillReport* report_from(ServerId id, ServerId source) const;
   const protocol::FillReport* rollback_of(ServerId id) const { return report_from(id, id); }
   void hear_set_aside(const protocol::OustedCopy& copy);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/damage_note.hpp"
+
 namespace farheap::server {
 
 bool FillBoard::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record,
@@ -10,17 +12,24 @@ bool FillBoard::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::He
   bool began = false;
   for (protocol::ShardIndex index = 0; index < heap->shard_count(); ++index) {
     const std::uint64_t generation = heap->shard(index).progress().generation;
+    std::deque<Damage> put_off;
     if (const auto running = fills_.find({record.heap, index}); running != fills_.end()) {
       if (running->second->generation == generation) continue;
       running->second->ended = true;
+      // No worker claims a fill that is done.
+      if (running->second->state == protocol::FillState::kDone) put_off = running->second->put_off;
       fills_.erase(running);
     }
     const protocol::Member* member =
         record.removed ? nullptr : record.shards[index].find_member(self);
-    if (member == nullptr || member->complete()) continue;
+    if (member == nullptr) continue;
     const std::string* address = record.address_of(member->source);
-    if (address == nullptr) continue;
-    waiting_.emplace_back(new Fill{heap, index, *member, *address, generation});
+    if (member->complete() ? put_off.empty() : address == nullptr) continue;
+    Fill& fill = *waiting_.emplace_back(
+        new Fill{heap, index, *member, address != nullptr ? *address : "", generation});
+    fill.only_mends = fill.pulled_all = member->complete();
+    fill.has_put_off = !put_off.empty();
+    fill.put_off = std::move(put_off);
     fills_[{record.heap, index}] = waiting_.back();
     began = true;
   }
@@ -69,9 +78,11 @@ std::vector<protocol::FillReport> FillBoard::reports() const {
   const std::lock_guard hold(mutex_);
   reports.reserve(fills_.size());
   for (const auto& [name, fill] : fills_) {
-    if (fill->only_mends) continue;
-    reports.push_back(
-        {name.first, name.second, fill->member.since, fill->member.source, fill->state});
+    if (!fill->only_mends) {
+      reports.push_back(
+          {name.first, name.second, fill->member.since, fill->member.source, fill->state});
+    }
+    if (fill->has_put_off) reports.push_back(protocol::damage_note(name.first, name.second));
   }
   return reports;
 }

@@ -53,6 +53,9 @@ struct Fill {
   std::vector<Twin> twins;  // Still to be asked about the first, the next one last.
   std::optional<std::uint64_t> twin_next_hash;
   std::set<protocol::ServerId> silent_twins;
+  /// What only they could mend. It is asked for again once the copy is complete.
+  std::deque<Damage> put_off;
+  std::atomic<bool> has_put_off{false};
 
   protocol::ServerId next_server() const {
     return damage.empty() ? member.source : twins.back().server;

@@ -56,6 +56,20 @@ std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
   return twins;
 }
 
+/// For the first damage, which every twin that answers has failed to mend.
+void put_off_or_drop(Fill& fill) {
+  const auto record = fill.heap->record();
+  const auto is_on_record = [&](protocol::ServerId twin) {
+    return !record->removed && record->shards[fill.shard].holds(twin);
+  };
+  if (std::ranges::any_of(fill.silent_twins, is_on_record) &&
+      fill.heap->shard(fill.shard).holds_corrupt(fill.damage.front())) {
+    fill.put_off.push_back(fill.damage.front());
+    fill.has_put_off = true;
+  }
+  fill.damage.pop_front();
+}
+
 }  // namespace
 
 Filler::Filler(Holdings& holdings, Outputs& outputs, PageMerger& merger)
@@ -112,6 +126,10 @@ bool Filler::pull_next() {
     return waiting.not_before <= now_ && pages_from(waiting.next_server()) < kMaxPagesFromOneSource;
   });
   if (!fill) return false;
+  if (fill->only_mends && fill->damage.empty()) {
+    go_on(std::move(fill));
+    return true;
+  }
   if (!fill->unanswered_since) fill->unanswered_since = now_;
   if (!fill->only_mends && !ledger_.has_room_to_repair()) {
     retry_later(std::move(fill));
@@ -213,18 +231,23 @@ void Filler::choose_twins(Fill& fill) const {
   if (fill.damage.empty()) return;
   fill.twin_next_hash.reset();
   fill.twins = twins_of(fill, self_);
-  if (fill.twins.empty()) fill.damage.clear();
+  while (fill.twins.empty() && !fill.damage.empty()) put_off_or_drop(fill);
 }
 
 void Filler::next_twin(Fill& fill) const {
   fill.twin_next_hash.reset();
   fill.twins.pop_back();
   if (!fill.twins.empty()) return;
-  fill.damage.pop_front();
+  put_off_or_drop(fill);
   choose_twins(fill);
 }
 
 void Filler::go_on(std::shared_ptr<Fill> fill) {
+  if (fill->only_mends && fill->damage.empty()) {
+    fill->damage = std::exchange(fill->put_off, {});
+    fill->silent_twins.clear();
+    choose_twins(*fill);
+  }
   if (fill->pulled_all && fill->damage.empty()) {
     if (fill->only_mends) return board_.remove(*fill);
     fill->state = FillState::kDone;

@@ -47,6 +47,38 @@ TEST_F(CorruptCopy, IsNoLossWhileTheSoundOneIsPausedAndOusted) {
   EXPECT_EQ(await(read), Outcome::kOk);
 }
 
+/// The repair ends with a corrupt value on both members, while the sound one's server is paused.
+class SoundCopyAsleep : public CorruptCopy {
+ protected:
+  void SetUp() override {
+    start({.shards = 1});
+    sound = holder(0, 1);
+    corrupt(holder(0, 0), 0);
+    sim.servers[sound]->pause();
+    put(1);
+    world.run_for(15s);
+    ASSERT_TRUE(std::ranges::all_of(shard(0).members, &protocol::Member::complete));
+  }
+
+  std::size_t sound = 0;
+};
+
+TEST_F(SoundCopyAsleep, IsKeptAndMendsTheMembersWhenItWakes) {
+  const Ticket read = owner->read_by_stream(0);
+  EXPECT_EQ(await(read, 5s), Outcome::kPending);
+  sim.servers[sound]->resume();
+  EXPECT_EQ(await(read), Outcome::kOk);
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  read_all();
+}
+
+TEST_F(SoundCopyAsleep, HoldsNothingUpOnceItIsDead) {
+  sim.start_server(sound);
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
 TEST_F(CorruptCopy, OfAnUnsavedWriteIsLevelledFromTheOtherCopy) {
   start({.shards = 1});
   const std::size_t ahead = holder(0, 0);

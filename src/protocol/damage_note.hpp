@@ -1,0 +1,18 @@
+// A member's word that it holds corrupt objects which a silent ousted copy may have sound.
+//
+// It lists this among its fills, and goes on asking for them. Meanwhile the leader keeps the
+// shard's ousted copies. No server has the source that it names, so a coordinator of 0.3 ignores
+// it.
+#pragma once
+
+#include "protocol/server_control.hpp"
+
+namespace farheap::protocol {
+
+inline constexpr ServerId kDamageNoteSource = UINT64_MAX - 1;
+
+inline FillReport damage_note(HeapId heap, ShardIndex shard) {
+  return {heap, shard, 0, kDamageNoteSource, FillState::kDone};
+}
+
+}  // namespace farheap::protocol
