@@ -1,6 +1,7 @@
 // What `operator[]` and a mutable iterator give: a stand-in for `T&` that holds no pin.
 #pragma once
 
+#include <atomic>
 #include <compare>
 #include <concepts>
 #include <memory>
@@ -229,10 +230,7 @@ class ElementRef : public ElementRefBase {
       return update_by(std::forward<U>(operand).load(), change);
     }
   }
-  // It writes nothing to a stand-in that threads may share.
-  void forget_moved() const {
-    if (moved_) moved_ = false;
-  }
+  void forget_moved() const { moved_.store(false, std::memory_order_relaxed); }
   // Returns the old value, with its claims.
   T exchange(const T& value) const {
     [[maybe_unused]] const OwningChange<T> keeps_moves_open;
@@ -262,7 +260,7 @@ class ElementRef : public ElementRefBase {
   std::optional<typename Place::FromEnd> asked_;
   mutable std::optional<T> copy_;
   /// `copy_` is the value that was moved here.
-  mutable bool moved_ = false;
+  mutable std::atomic<bool> moved_{false};
 };
 
 /// What an iterator gives, always as a constant. So one that is not constant was declared as
