@@ -11,4 +11,4 @@ element beside it then waited for the pool too.
 
 **Test.** `CutOffPop.OfAnotherHeapsObjectHoldsUpNoWriteOfALocalElement`.
 
-**Cost.** Such a pop reads its element twice.
+**Cost.** Such a pop reads its element twice. After [four restarts](pop-of-foreign-owners-starves.md) it waits with the element held.

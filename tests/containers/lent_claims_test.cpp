@@ -340,6 +340,18 @@ TEST_F(OtherHeapTest, AMigrationThatStoresCopiesInBothHeapsEnds) {
   EXPECT_THROW(jobs.put(4, *jobs.get(3)), UsageError);
 }
 
+TEST_F(OtherHeapTest, ARemovalThatKeepsFindingNewElementsEnds) {
+  Heap bodies = open_small_heap("bodies");
+  const detail::ValueChange change(heap().objects());
+  std::vector<UniquePtr<int>> seen;
+  std::optional<UniqueField<int>> value;
+  detail::start_moves(value, [&](auto take) {
+    ASSERT_LT(seen.size(), 100U);
+    const ObjectId newest = seen.emplace_back(make_unique<int>(bodies, 1)).id();
+    take({reinterpret_cast<const char*>(&newest), sizeof newest});
+  });
+}
+
 TEST_F(OtherHeapTest, ObjectsAreFreedWhicheverHeapClosesFirst) {
   for (const bool holders_first : {false, true}) {
     {

@@ -121,18 +121,21 @@ void erase_each_owner(const ObjectSpace& space, ListClaims list);
 
 /// Calls `lend(take)`, and starts to move the claims of each value whose bytes that passes to
 /// `take`. The last is left in `value`. `lend` holds what others may want to read, so it is left,
-/// and called again, for any wait for the pool. The caller has a `ValueChange` open.
+/// and called again, for a wait for the pool, unless it keeps finding other values. The caller has
+/// a `ValueChange` open.
 template <class T, class Lend>
 void start_moves(std::optional<T>& value, Lend lend) {
   struct MustWait : std::exception {};
-  while (true) {
+  constexpr int kMostRestarts = 4;
+  for (int restarts = 0;; ++restarts) {
     try {
       return lend([&](std::string_view bytes) {
-        for_each_owning_field(value.emplace(Stored<T>::load(bytes)),
-                              [](const AnyOwningField& field) {
-                                if (!can_start_move_at_once(field.claim.id)) throw MustWait();
-                                start_move(field.claim.id);
-                              });
+        for_each_owning_field(
+            value.emplace(Stored<T>::load(bytes)), [&](const AnyOwningField& field) {
+              if (restarts < kMostRestarts && !can_start_move_at_once(field.claim.id))
+                throw MustWait();
+              start_move(field.claim.id);
+            });
       });
     } catch (const MustWait&) {  // NOLINT(bugprone-empty-catch): the wait follows.
     }
