@@ -18,22 +18,16 @@ Prefaulter::~Prefaulter() {
     is_stopping_ = true;
   }
   woken_.notify_one();
-  join();
-}
-
-void Prefaulter::join() {
   if (thread_) pthread_join(*thread_, nullptr);
-  thread_.reset();
 }
 
 bool Prefaulter::wake() {
   const std::lock_guard lock(mutex_);
   has_work_ = true;
-  if (is_running_) {
+  if (thread_) {
     woken_.notify_one();
     return true;
   }
-  join();
   const auto main = [](void* self) -> void* {
     static_cast<Prefaulter*>(self)->run();
     return nullptr;
@@ -42,10 +36,9 @@ bool Prefaulter::wake() {
   pthread_attr_init(&attributes);
   pthread_attr_setstacksize(&attributes, kPrefaulterStackBytes);
   pthread_t thread{};
-  is_running_ = pthread_create(&thread, &attributes, main, this) == 0;
+  if (pthread_create(&thread, &attributes, main, this) == 0) thread_ = thread;
   pthread_attr_destroy(&attributes);
-  if (is_running_) thread_ = thread;
-  return is_running_;
+  return thread_.has_value();
 }
 
 void Prefaulter::run() {
@@ -59,7 +52,10 @@ void Prefaulter::run() {
     lock.lock();
     has_work_ = has_work_ || worked;
   }
-  is_running_ = false;
+  if (is_stopping_) return;
+  // Nobody may come to join it, as when the process exits with its runtime alive.
+  pthread_detach(pthread_self());
+  thread_.reset();
 }
 
 }  // namespace farheap::runtime

@@ -27,15 +27,14 @@ class Prefaulter {
   bool step() const { return step_(); }
 
  private:
-  void join();
   void run();
 
   const std::function<bool()> step_;
   std::mutex mutex_;
   std::condition_variable woken_;
   bool has_work_ = false;
-  bool is_running_ = false;
   bool is_stopping_ = false;
+  /// While it runs.
   std::optional<pthread_t> thread_;
 };
 
