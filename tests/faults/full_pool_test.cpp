@@ -53,6 +53,19 @@ TEST_F(FullPool, IsNotOverfilledByTheMirrorsOfFrames) {
   EXPECT_LE(pool().status().used_bytes, 2 * kCapacity);
 }
 
+TEST_F(FullPool, IsNotOverfilledByTheMirrorsOfRoots) {
+  start(3, kCapacity);
+  Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 256 * kMiB})});
+  const std::string prefix(500, 'n');
+  const auto fill = [&] {
+    for (int i = 0;; ++i) roomy.root<Queue<int>>(prefix + std::to_string(i));
+  };
+  EXPECT_THROW(fill(), PoolFull);
+  roomy.close();
+  std::this_thread::sleep_for(500ms);  // The pool's figures lag.
+  EXPECT_LE(pool().status().used_bytes, 2 * kCapacity);
+}
+
 TEST_F(FullPool, RefusesNewObjectsAndStillDoesEverythingElse) {
   start_full();
   EXPECT_EQ(table().read(keys().end), kAbsent);

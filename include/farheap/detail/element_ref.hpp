@@ -59,7 +59,7 @@ class ElementRef : public ElementRefBase {
 
   T load() const& { return place_.load(); }
   T load() const&& {
-    if (moved_) return copy_of<T>(*copy_);
+    if (moved_ && copy_) return copy_of<T>(*copy_);
     return asked_ ? place_.load_or_find(*asked_) : place_.load();
   }
   void store(const T& value) const {

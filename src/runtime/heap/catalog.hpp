@@ -180,6 +180,8 @@ class Catalog {
   std::map<std::string, Root> list_roots();
   void list_mirrors_as_garbage();
   void mirror_everything();
+  /// For a new root. Throws `PoolFull`.
+  void pay_for_root_mirrors(std::string_view name, const RootType& type);
 
   OpenHeap& heap_;
   std::uint64_t pointer_id_;

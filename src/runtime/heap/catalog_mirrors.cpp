@@ -86,6 +86,11 @@ void Catalog::list_mirrors_as_garbage() {
   put_first_unpaid(unwrap(garbage_), {reinterpret_cast<const char*>(&kId), sizeof kId});
 }
 
+void Catalog::pay_for_root_mirrors(std::string_view name, const RootType& type) {
+  const std::size_t bytes = name.size() + type.name.size() + type.layouts.size() + kRootMirrorBytes;
+  mirrors_.pay(unwrap(roots_), name, [&](std::size_t /*old_bytes*/) { return bytes; });
+}
+
 // What the program writes meanwhile has mirrors anyway. A full pool ends it, until the next
 // opening.
 void Catalog::mirror_everything() {
