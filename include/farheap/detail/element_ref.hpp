@@ -54,12 +54,12 @@ class ElementRef : public ElementRefBase {
   /// `auto kept = std::move(*it)` means to keep the value, so `std::move(kept)` gives that later.
   // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
   ElementRef(const ElementRef&& other)
-      : place_(other.place_), copy_(std::move(other).load()), moved_(true) {}
+      : place_(other.place_), moved_(std::make_unique<const T>(std::move(other).load())) {}
   ~ElementRef() = default;
 
   T load() const& { return place_.load(); }
   T load() const&& {
-    if (moved_ && copy_) return copy_of<T>(*copy_);
+    if (moved_ && !is_written_) return copy_of<T>(*moved_);
     return asked_ ? place_.load_or_find(*asked_) : place_.load();
   }
   void store(const T& value) const {
@@ -86,10 +86,7 @@ class ElementRef : public ElementRefBase {
   operator T() const& { return load(); }
   operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
-  const T& operator*() const& {
-    forget_moved();
-    return copy_.emplace(load());
-  }
+  const T& operator*() const& { return copy_.emplace(load()); }
   const T& operator*() const&& { return copy_.emplace(std::move(*this).load()); }
   const T* operator->() const& { return std::addressof(**this); }
   const T* operator->() const&& { return std::addressof(*std::move(*this)); }
@@ -230,7 +227,9 @@ class ElementRef : public ElementRefBase {
       return update_by(std::forward<U>(operand).load(), change);
     }
   }
-  void forget_moved() const { moved_.store(false, std::memory_order_relaxed); }
+  void forget_moved() const {
+    if (moved_) is_written_ = true;
+  }
   // Returns the old value, with its claims.
   T exchange(const T& value) const {
     [[maybe_unused]] const OwningChange<T> keeps_moves_open;
@@ -259,8 +258,9 @@ class ElementRef : public ElementRefBase {
   Place place_;
   std::optional<typename Place::FromEnd> asked_;
   mutable std::optional<T> copy_;
-  /// `copy_` is the value that was moved here.
-  mutable std::atomic<bool> moved_{false};
+  /// The value that was moved here, which counts until a write through this stand-in.
+  std::unique_ptr<const T> moved_;
+  mutable std::atomic<bool> is_written_{false};
 };
 
 /// What an iterator gives, always as a constant. So one that is not constant was declared as
