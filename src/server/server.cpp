@@ -114,11 +114,13 @@ struct Server::Parts {
     tune_allocator();
     const auto coordinators = transport::Address::parse_list(options.coordinators);
     for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
-    if (std::vector<std::string> command = options.plugin_command; !command.empty()) {
-      command.insert(command.end(), options.plugins.begin(), options.plugins.end());
-      agents.launch_plugins_with([command](std::string_view name, std::string_view arguments) {
-        return start_apart(command, name, arguments);
-      });
+    if (const std::vector<std::string>& command = options.plugin_command; !command.empty()) {
+      const auto files =
+          std::make_shared<std::vector<PluginFile>>(options.plugins.begin(), options.plugins.end());
+      agents.launch_plugins_with(
+          [command, files](std::string_view name, std::string_view arguments) {
+            return start_apart(command, *files, name, arguments);
+          });
     }
     Endpoint listening = unused_address(options, group.secret);
     for (std::size_t index = 0; index < options.workers; ++index) {

@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <filesystem>
 #include <future>
 #include <numeric>
 
+#include "base/random_id.hpp"
 #include "farheap/remote.hpp"
 #include "frame/model.hpp"
 #include "support/small_heap.hpp"
@@ -86,6 +88,26 @@ TEST_F(AgentCallTest, APlugInThatCrashesEndsNoServerAndFailsNoOtherCall) {
   others.get();
   EXPECT_EQ(total(call("echo", keys)), keys.size());
   expect_dead_servers(0);
+}
+
+class CopiedPlugInTest : public AgentCallTest {
+ protected:
+  CopiedPlugInTest() { std::filesystem::copy_file(FARHEAP_UNRULY_PLUGIN, copy_); }
+  cluster::ClusterOptions pool_options() const override {
+    return {.server = {.flags = {"--plugin=" + copy_.string()}}};
+  }
+  void remove_copy() const { std::filesystem::remove(copy_); }
+
+ private:
+  std::filesystem::path copy_ = ::testing::TempDir() + "plug-in-" + std::to_string(random_id());
+};
+
+TEST_F(CopiedPlugInTest, StillRunsOnceItsFileHasGone) {
+  const std::vector<std::string> keys = store(1);
+  remove_copy();
+  std::size_t bytes = 0;
+  call_agent(map().space(), {"echo", ""}, [&](std::string_view result) { bytes += result.size(); });
+  EXPECT_EQ(bytes, keys.size());
 }
 
 class AgentCallOnSmallServersTest : public AgentCallTest {

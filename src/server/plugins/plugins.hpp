@@ -5,16 +5,20 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "agents/stored_value.hpp"
+#include "server/plugins/plugin_file.hpp"
 
 namespace farheap::server {
 
-/// Starts an instance in this thread's process, which is this program run with `command`.
+/// Starts an instance in this thread's process, which is this program run with `command`, and
+/// then the paths of `files`.
 std::unique_ptr<agents::SelectiveAgent> start_apart(const std::vector<std::string>& command,
+                                                    std::span<const PluginFile> files,
                                                     std::string_view name,
                                                     std::string_view arguments);
 

@@ -156,10 +156,15 @@ class AgentApart final : public agents::SelectiveAgent {
 }  // namespace
 
 std::unique_ptr<agents::SelectiveAgent> start_apart(const std::vector<std::string>& command,
+                                                    std::span<const PluginFile> files,
                                                     std::string_view name,
                                                     std::string_view arguments) {
   thread_local std::shared_ptr<PluginProcess> process;
-  if (!process || !process->is_running()) process = std::make_shared<PluginProcess>(command);
+  if (!process || !process->is_running()) {
+    std::vector<std::string> words = command;
+    for (const PluginFile& file : files) words.push_back(file.path());
+    process = std::make_shared<PluginProcess>(std::move(words));
+  }
   auto agent = std::make_unique<AgentApart>(process);
   agent->start(name, arguments);
   return agent;
