@@ -52,6 +52,11 @@ TEST_F(ElementRefTest, ACompoundAssignmentConvertsOnlyItsResult) {
   EXPECT_THAT(values_of(cents), ElementsAre(900, 2000, -2, 2, 25));
   cents[0] += cents[0];
   EXPECT_EQ(cents.at(0), 1800);
+  struct {
+    unsigned count : 3;
+  } packed{5};
+  cents[0] += packed.count;
+  EXPECT_EQ(cents.at(0), 1805);
 }
 
 TEST_F(ElementRefTest, AnElementThatIsMovedIntoAutoKeepsItsValue) {

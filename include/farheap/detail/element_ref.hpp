@@ -114,20 +114,20 @@ class ElementRef : public ElementRefBase {
   }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
   template <class U = T>
-  T operator+=(U&& x) const {
-    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value += by; });
+  T operator+=(U x) const {
+    return update_by(std::move(x), [](T& value, const auto& by) { return value += by; });
   }
   template <class U = T>
-  T operator-=(U&& x) const {
-    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value -= by; });
+  T operator-=(U x) const {
+    return update_by(std::move(x), [](T& value, const auto& by) { return value -= by; });
   }
   template <class U = T>
-  T operator*=(U&& x) const {
-    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value *= by; });
+  T operator*=(U x) const {
+    return update_by(std::move(x), [](T& value, const auto& by) { return value *= by; });
   }
   template <class U = T>
-  T operator/=(U&& x) const {
-    return update_by(std::forward<U>(x), [](T& value, const auto& by) { return value /= by; });
+  T operator/=(U x) const {
+    return update_by(std::move(x), [](T& value, const auto& by) { return value /= by; });
   }
   T operator++() const {
     return update([](T& value) { return ++value; });
