@@ -4,7 +4,7 @@ An independent, model-run review compared the changed tests, checkers and simula
 
 | Test | What changed | Verdict |
 | --- | --- | --- |
-| Simulator: `asleep()`, used by the audit and `Credit.AnIdleHeapHoldsLittleAndACrashedOneNone` | "No timer" became "no timer but the heartbeat's has woken the session for five heartbeats". The credit test runs 5 s longer to see them. | The review found a looser form, which saw only the earliest timer at one moment. Restored since, and not reviewed again. |
+| Simulator: `asleep()`, used by the audit and `Credit.AnIdleHeapHoldsLittleAndACrashedOneNone` | "No timer" became "no timer but the heartbeat's has woken the session for five heartbeats". The credit test runs 5 s longer to see them. | The review found a looser form, which saw only the earliest timer at one moment. Restored since. |
 | Simulator: the excuse for `DataLost` | One excuse for the whole heap became one for each shard in doubt, and every record is checked for a last copy given up. | The review found that the excuse outlasted the doubt. It now needs a doubt that still stands, a record that calls that shard lost, and a later owner than the one who knew. A corrupt key excuses only the scans that read it. Not reviewed again. |
 | Simulator: `can_restore`, the menu of faults | Rejecting firewalls are a new fault. | The review found that etcd never went back after one. The two now mix freely, in either order. Not reviewed again. |
 | `Spans.AServerThatComesAndGoesDoesNotSwellTheRecord` | It required that spans be thrown away, which [lost a copy](bugs/rejoining-server-loses-a-span.md). It now requires that none is. | The same bound of 16 is checked on the whole pool, by `LastCopy.StaysOnRecordHoweverOftenItsServerLeavesAndRejoins`. Not reviewed. |
@@ -22,7 +22,7 @@ An independent, model-run review compared the changed tests, checkers and simula
 | Probes in the simulator and `ModelPool` | A refusal by a server that had joined is reported as its end. Restarted model coordinators recall their servers, and model servers erase released copies. | As strict. They follow the protocol, and no assertion changed. |
 | `Bound.LongRequestsAreRefusedWhileThereIsNoMemoryForThem` | 6 MiB more is taken before the call that must be refused. | As strict. The call now needs about 11 MiB, which fits in the 15 MiB that were free. With 9 MiB it is refused only if its result is charged. |
 | `StoredGroupTest`, the agents' fuzzer | `feed_stored` is granted any memory, and must return true. | Stricter by that assertion. |
-| `farheap-chaos`: the leak check in `inspection.cpp` | An empty heap may also hold its settings' spare copies: 1,280 B, and 164 B a shard if imported. | As strict. That is their exact footprint with eight or more shards (the default is 64), and the 1 KiB of slack is the same. |
+| `farheap-chaos`: the leak check in `inspection.cpp` | An empty heap may also hold its settings' spare copies, the mirrors' marks and the format's mirrors. | As strict. The allowance is computed from what the format says, and the 1 KiB of slack is the same. |
 | `LayoutTest.TheTextIsFixed` | A codec's row says `hides` in place of `-`. | As strict. The match is exact, and `OthersCodecsTest` reads the old form. |
 | `RootTypeTest`: `store_as_released`, `ACrashLeavesTheRootWhollyOldOrWhollyNew` | The first erases the new `id-rest` record, and the second counts 3 records in place of 2. | As strict. Both counts are exact, so a leaked layout still fails. |
 | `OrderedMapModelTest.AgreesWithStdMap` | `clear()` must leave 0 objects in place of 2. | Stricter. |
@@ -36,3 +36,20 @@ An independent, model-run review compared the changed tests, checkers and simula
 | `ExportFile.NeverTakesThePlaceOfAClosedStandardStream` (added since 0.3.0) | It pauses the coordinator in place of the servers. | As strict. Descriptor 2 must be `/dev/null`, and the file must import. |
 | `LastCopy.OutlastsTheRejectionOfItsReplacementsToo` (added since 0.3.0) | Four members are rejected one by one with repairs held, and its writes are not awaited. | As strict about last copies: the same reads and audit follow. |
 | `OthersCodecsTest`, `LostSettings`, `SequenceRaceTest` (added since 0.3.0) | Old `parts` rows must be refused, `make` may not report a loss, and mutable ends are read too. | Stricter. |
+
+## The changes after `7fb9289`
+
+Two more independent, model-run reviews read the tests that changed up to `00d4ac7` in the pool, and up to `250a59d` in the library.
+They confirmed the restored checks above, and [those eased before 0.3.0](eased-tests.md) that were restored. They found every
+other change as strict or stricter, except these:
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `HalfRepaired.EveryCoordinatorDies` | It forgets the dead server before its last checks. | **Looser, by design.** The pool now keeps a copy whose server is not proved gone, so it does not settle by itself. The test asserts that exactly one is kept. |
+| Simulator: the excuse for `DataLost` | It needs a standing doubt, a record that says lost, and a later owner. | Stricter than before, but wider than the promise: it excuses a loss that a living member could have vouched against. Only `IdleCopy.*` checks that. |
+| Simulator: `asleep()` | It needs five quiet heartbeats. | As near to "no timer" as a heartbeat allows. A timer with a period of over 5 s can pass. |
+| `Drop`'s `repair_and_take_back` | A fill may take 60 simulated seconds, not 5. | As strict about results. |
+| `CacheRecountTest` | The twentieth for stores is checked only after the late crash. | As strict in each limit. |
+
+Not reviewed: `GroupCrashTest.OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut` expects format 4 in place of 3, a flush in
+`LostSettings.AGroupIsFinishedThough...` may no longer throw, and `tests/upgrade/run` matches an example's output across lines, as CTest does.

@@ -160,7 +160,7 @@ TEST_F(LostSettings, AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCra
     if (is_lost(recovered, number_key(key))) continue;
     ASSERT_TRUE(Texts(recovered).get(key) == value) << key;
   }
-  meets_loss([&] { next.flush(); });
+  EXPECT_NO_THROW(next.flush()) << "the writes that it finished are not this owner's";
 }
 
 TEST_F(LostSettings, ALaterFormatIsRefusedThoughItsRecordIsLost) {

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace farheap::server {
 namespace {
 
@@ -86,6 +88,22 @@ TEST_F(PacerTest, OnlySteadyReadsCountAsReaders) {
   for (int i = 0; i < 64; ++i) read_for(100us);
   EXPECT_TRUE(pacer.has_readers(now + 500ms));
   EXPECT_FALSE(pacer.has_readers(now + 2s));
+}
+
+TEST(PacerOfPlugIns, AWaitForTheirProcessIsNoLostTime) {
+  const auto starved_ns = [](Duration delegated) {
+    WorkerCounts counts;
+    std::jthread([&] {
+      Pacer pacer(counts);
+      const Instant start = Clock::now();
+      pacer.woke(start);
+      Pacer::note_delegated(delegated);
+      pacer.worked(start + std::chrono::seconds(100));
+    }).join();
+    return counts.starved_ns.get();
+  };
+  EXPECT_GT(starved_ns({}), 90'000'000'000U);
+  EXPECT_LT(starved_ns(std::chrono::seconds(100)), 10'000'000'000U);
 }
 
 }  // namespace

@@ -48,6 +48,7 @@ void HeapGroups::redo_journal() {
   client::WriteBatch writes = journal.redo(read_piece);
   if (!writes.empty()) {
     const Pending<> saved;
+    writes.is_meant_for_lost_shards = true;  // They are an earlier owner's writes.
     heap_.session().write(std::move(writes), saved.callback());
     heap_.wait_for_pool([&] { return saved.ready(); });
     saved.take();
@@ -67,11 +68,10 @@ void HeapGroups::redo_journal() {
 void HeapGroups::start() {
   const auto lock = heap_.lock_in_line(start_mutex_);
   if (is_started()) return;
-  heap_.catalog().allow_format_3_records();
+  heap_.catalog().allow_latest_records();
   const GroupJournal::Detours detours{
       .avoids = [&lost = heap_.lost_shards()](
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
-      .announce = [&catalog = heap_.catalog()](auto& batch) { catalog.add_latest_format(batch); },
       .twin_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
   heap_.outbox().allow_groups(heap_.engine().store().arena,
                               GroupJournal(heap_.id(), heap_.shard_count(), random_id(), detours));

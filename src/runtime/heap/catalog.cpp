@@ -96,11 +96,6 @@ void Catalog::allow_format_3_records() { raise_format(kGroupFormat); }
 
 void Catalog::allow_latest_records() { raise_format(kLatestFormat); }
 
-void Catalog::add_latest_format(client::WriteBatch& batch) const {
-  if (format_ >= kLatestFormat) return;
-  mirrors_.format().write_all(batch, {kSettings, kFormatKey, std::to_string(kLatestFormat)});
-}
-
 // A crash of the first owner may have saved its block of IDs, and not the format.
 int Catalog::read_format() const {
   const ReadPin stored = mirrors_.read(unwrap(settings_), kFormatKey);

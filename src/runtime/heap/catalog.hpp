@@ -41,8 +41,6 @@ class Catalog {
   void allow_format_3_records();
   /// The same for records that release 0.3 would misread, which then refuses the heap.
   void allow_latest_records();
-  /// The same for writes that bypass the outbox. It never waits.
-  void add_latest_format(client::WriteBatch& batch) const;
   HeapGroups& groups() { return groups_; }
   const Mirrors& mirrors() const { return mirrors_; }
   Collector& collector() { return collector_; }

@@ -51,7 +51,6 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
   std::string piece(kPieceHeaderBytes, '\0');
   protocol::store(protocol::store(piece.data(), next_serial_++), pieces);
   std::uint64_t index = 0;
-  bool takes_detour = false;
   const auto put_piece = [&](std::uint32_t step) {
     const std::string& key = written_keys_.emplace_back(key_of(index, step));
     batch.put(shard_of(kContainer, key), kContainer, key, piece, 0);
@@ -61,7 +60,6 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
     const protocol::ShardIndex own_shard = shard_of(kContainer, piece_key(index));
     std::uint32_t step = 0;
     while (step + 1 < shard_count_ && avoids((own_shard + step) % shard_count_)) ++step;
-    takes_detour = takes_detour || step != 0;
     put_piece(step);
     const auto twin =
         detours_.twin_of ? detours_.twin_of((own_shard + step) % shard_count_) : std::nullopt;
@@ -81,7 +79,6 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
     }
   }
   if (index < pieces) end_piece();
-  if (takes_detour) detours_.announce(batch);
   return batch;
 }
 

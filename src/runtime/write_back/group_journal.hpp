@@ -31,8 +31,6 @@ class GroupJournal {
   struct Detours {
     /// It must be false for some shard.
     std::function<bool(protocol::ShardIndex)> avoids;
-    /// Adds what must go with a journal that takes a detour.
-    std::function<void(client::WriteBatch&)> announce;
     /// Where the twin of a piece in that shard goes, if anywhere.
     std::function<std::optional<protocol::ShardIndex>(protocol::ShardIndex)> twin_of;
   };

@@ -125,7 +125,8 @@ void Pacer::check_for_contention() {
     }
   }
   counts_.awake_ns.add(nanoseconds_in(awake_));
-  counts_.starved_ns.add(nanoseconds_in(std::max(awake_ - (cpu_time - cpu_time_), Duration{})));
+  const Duration working = cpu_time - cpu_time_ + std::exchange(delegated_, {});
+  counts_.starved_ns.add(nanoseconds_in(std::max(awake_ - working, Duration{})));
   cpu_time_ = cpu_time;
   preemptions_ = usage.ru_nivcsw;
   awake_ = {};

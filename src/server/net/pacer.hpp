@@ -23,6 +23,9 @@ class Pacer {
   void looked_for_reads(Instant now, bool found);
   void worked(Instant now);
 
+  /// The calling worker has waited this long for its plug-in process, which is no lost time.
+  static void note_delegated(Duration time) { delegated_ += time; }
+
   /// Over about the last 10 ms.
   std::uint8_t busy_percent() const { return static_cast<std::uint8_t>(busy_share_ * 100); }
   /// The work between these two calls is a repair's.
@@ -80,6 +83,7 @@ class Pacer {
   void revise_busy_share();
   void check_for_contention();
 
+  static inline thread_local Duration delegated_{};
   WorkerCounts& counts_;
   Instant now_;
   Instant last_look_;

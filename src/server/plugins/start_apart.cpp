@@ -1,4 +1,5 @@
 // The worker's side: its plug-in process, and the agents that stand for instances there.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
@@ -11,6 +12,7 @@
 #include "agents/registry.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/system_error.hpp"
+#include "server/net/pacer.hpp"
 #include "server/plugins/plugin_channel.hpp"
 #include "server/plugins/plugins.hpp"
 #include "transport/connection.hpp"
@@ -59,6 +61,9 @@ class PluginProcess {
   std::string ask(PluginOrder order, std::string_view first,
                   std::span<const std::string_view> second, PluginAnswer& answer) {
     if (!is_running()) throw agents::Interrupted();
+    const absl::Cleanup account = [start = Clock::now()] {
+      Pacer::note_delegated(Clock::now() - start);
+    };
     std::vector parts{bytes_of_message(order), first};
     parts.insert(parts.end(), second.begin(), second.end());
     order.first_bytes = first.size();
