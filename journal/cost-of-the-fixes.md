@@ -14,6 +14,22 @@ was checked, but not every key at the end.
 
 So the main job shows no cost. The flat-out rate rose through the runs for both, so that row is no evidence of a gain.
 
+## With the later fixes
+
+The same comparison at 0f98121, with the flat-out and overloaded runs 12 s long.
+
+| Job | Figure | 0.3.0 | With the fixes |
+|---|---|---|---|
+| `--rate 7e6`, 60 s | Held | 3 of 3 | 3 of 3 |
+| | p99, µs | 155, 137, 147 | 150, 146, 139 |
+| `--rate max` | M accesses a second | 13.9, 13.3, 13.0 | 12.1, 13.2, 12.7 |
+| | Longest flush, ms | 751, 796, 1074 | 1623, 848, 849 |
+| `--rate 18e6` | M accesses a second | 13.6, 12.4, 13.0 | 12.3, 13.1, 12.2 |
+| | Servers taken for slow | 0, 0, 0 | 0, 0, 0 |
+
+Flat out, the median is 5% lower, and the ranges overlap. The last rows retest [an overload](slow-and-hot-servers.md) that once got a
+healthy server replaced, in five runs of six at 11 M/s offered. It did not recur.
+
 ## A server's death
 
 `failover --held-gb 30`, in the same way, with the fixes up to b879cab. The server held 38 GB, and no answer was wrong.

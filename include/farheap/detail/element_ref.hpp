@@ -113,6 +113,7 @@ class ElementRef : public ElementRefBase {
     return *this;
   }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
+  // NOLINTBEGIN(performance-unnecessary-value-param): a forwarding reference takes no bit-field.
   template <class U = T>
   T operator+=(U x) const {
     return update_by(std::move(x), [](T& value, const auto& by) { return value += by; });
@@ -129,6 +130,7 @@ class ElementRef : public ElementRefBase {
   T operator/=(U x) const {
     return update_by(std::move(x), [](T& value, const auto& by) { return value /= by; });
   }
+  // NOLINTEND(performance-unnecessary-value-param)
   T operator++() const {
     return update([](T& value) { return ++value; });
   }
