@@ -7,10 +7,12 @@ redid the journal over 67 of 331 flushed writes.
 
 **Cause.** 0.3.0 knows nothing of twins, so it saw no journal and erased none.
 
-**Fix.** A heap becomes format 4 before its first journal, and 0.3.0 refuses it.
+**Fix, in part.** A heap becomes format 4 before its first journal, which is meant to make 0.3.0 refuse it.
 
 **Test.** `GroupCrashTest.OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut`.
 
 **Cost.** A heap that has used a group, as an `OrderedMap`'s split does, cannot go back to 0.3.0.
 
-**Tried and failed.** Nothing.
+**Still open.** That was not enough: the script then undid 18 of 126 flushed writes, in 2 heaps. 0.3.0 knows no mirrors, so it
+probably opens a heap whose format record is in a lost shard; this is not confirmed. `tests/known_bugs/journal-twin-undoes-writes-of-old-release`
+is expected to fail, and needs `PREV_PREFIX`.
