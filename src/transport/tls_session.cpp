@@ -112,6 +112,7 @@ struct TlsSession::Callbacks {
   static SSL_CTX* make_context() {
     SSL_CTX* context = SSL_CTX_new_ex(library_context(), kPreferGcmProvider, TLS_method());
     if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+        SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
         SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
         SSL_CTX_set1_groups_list(context, "X25519") != 1) {
       throw Error("OpenSSL offers no TLS 1.3 with X25519 and AES-128-GCM: check its configuration");

@@ -1,9 +1,12 @@
 // Whatever a program does with OpenSSL for itself, its heaps work, to the very end.
+#include <openssl/conf.h>
 #include <openssl/provider.h>
 #include <openssl/sha.h>
+#include <openssl/ssl.h>
 
 #include <array>
 #include <cstdlib>
+#include <string_view>
 
 #include "farheap/farheap.hpp"
 #include "support/pool_test.hpp"
@@ -28,6 +31,18 @@ const VictimRole kChoosing("choosing", [](Progress& /*progress*/, std::uint64_t 
   std::_Exit(OSSL_PROVIDER_available(nullptr, "default"));
 });
 
+const VictimRole kLimited("limited", [](Progress& /*progress*/, std::uint64_t /*argument*/) {
+  constexpr std::string_view kSettings =
+      "openssl_conf = all\n[all]\nssl_conf = tls\n[tls]\nsystem_default = limits\n"
+      "[limits]\nMaxProtocol = TLSv1.2\n";
+  CONF* settings = NCONF_new(nullptr);
+  NCONF_load_bio(settings, BIO_new_mem_buf(kSettings.data(), kSettings.size()), nullptr);
+  OPENSSL_init_ssl(0, nullptr);
+  if (CONF_modules_load(settings, nullptr, 0) != 1) std::abort();
+  dial_and_write();
+  std::_Exit(0);
+});
+
 class OwnOpenSslTest : public PoolTest {
  protected:
   static void expect_write_from(const VictimRole& role) {
@@ -41,6 +56,8 @@ TEST_F(OwnOpenSslTest, AProgramThatUsedItFirstCanStillDialAsItExits) {
 }
 
 TEST_F(OwnOpenSslTest, TheDefaultContextMayHaveNoAlgorithms) { expect_write_from(kChoosing); }
+
+TEST_F(OwnOpenSslTest, ItsSettingsMayStopAtAnOlderTls) { expect_write_from(kLimited); }
 
 }  // namespace
 }  // namespace farheap::testing
