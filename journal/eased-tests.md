@@ -28,5 +28,5 @@ by a model that had not made the change.
 
 It excused every `DataLost` in a heap that had lost a shard. The fault log now lists the lost shards, and the
 history the shard of a hash map's key that threw. Three runs with `--lose-two` had 51,585 such errors and no
-violation. With one shard struck from a log, the check reported 77. Caches, and calls that use several objects,
-are still excused. A flush that outlasts the timeout is now a violation, where the limit had been a minute.
+violation. With one shard struck from a log, the check reported 77. A cache's keys are judged in the same way.
+Calls that use several objects are still excused. A flush that outlasts the timeout is now a violation, where the limit had been a minute.

@@ -2,7 +2,9 @@
 // that drops entries all the time: there, finding nothing is no evidence, but a value still is.
 #include <string>
 #include "base/units.hpp"
+#include "containers/cache_entry.hpp"
 #include "farheap/cache.hpp"
+#include "farheap/detail/map_parts.hpp"
 #include "workload/subject.hpp"
 #include "workload/value.hpp"
 
@@ -11,16 +13,31 @@ namespace {
 
 constexpr std::uint32_t kKeys = 6000;
 
+/// A cache that can say where its entries lie.
+class Entries : public Cache<std::uint32_t, std::string> {
+ public:
+  Entries(const ObjectSpace& space, std::uint64_t capacity_bytes)
+      : Cache(space, capacity_bytes), objects_(space) {}
+
+  std::uint32_t shard_of(std::uint32_t key) const {
+    return shard_holding(objects_, containers::EntryKey(detail::KeyBytes<std::uint32_t>(key)));
+  }
+
+ private:
+  ObjectSpace objects_;
+};
+
 class CacheSubject final : public Subject {
  public:
   CacheSubject(Heap& heap, Recorder& recorder)
       : Subject(recorder, Container::kCache, kKeys),
         roomy_(heap.root<Entries>("roomy cache", kGiB)),
-        tight_(heap.root<Entries>("tight cache", 512 * kKiB)) {}
+        tight_(heap.root<Entries>("tight cache", 512 * kKiB)) {
+    recorder.locate(Container::kCache,
+                    [this](Key key) { return cache_of(key).shard_of(key.index); });
+  }
 
  private:
-  using Entries = Cache<std::uint32_t, std::string>;
-
   static bool may_drop(Key key) { return key.index % 2 == 1; }
   Entries& cache_of(Key key) { return may_drop(key) ? tight_ : roomy_; }
 

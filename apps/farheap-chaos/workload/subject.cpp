@@ -26,8 +26,7 @@ void Subject::audit(Instant until) {
 void Subject::lies_in(const ObjectSpace& space) {
   recorder_.locate(container_, [&space](Key key) {
     const std::uint32_t index = key.index;
-    const runtime::Space& objects = unwrap(space);
-    return objects.heap().shard_of(objects.hash(detail::KeyBytes<std::uint32_t>(index)));
+    return shard_holding(space, detail::KeyBytes<std::uint32_t>(index));
   });
 }
 
@@ -53,6 +52,11 @@ void Subject::scan(FunctionRef<void(FunctionRef<void(Key, Token)>)> body) {
       if (found[index] == kAbsent) recorder_.scanned(token, key_at(index), kAbsent);
     }
   });
+}
+
+std::uint32_t shard_holding(const ObjectSpace& space, std::string_view key) {
+  const runtime::Space& objects = unwrap(space);
+  return objects.heap().shard_of(objects.hash(key));
 }
 
 Token follow(Key key, Ptr<std::string> pointer) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/clock.hpp"
 #include "farheap/heap.hpp"
@@ -64,6 +65,8 @@ class Subject {
   Container container_;
   std::uint32_t keys_;
 };
+
+std::uint32_t shard_holding(const ObjectSpace& space, std::string_view key);
 
 /// The token of the value that `pointer` leads to, `kAbsent` if it is null, or `kDangling`.
 Token follow(Key key, Ptr<std::string> pointer);
