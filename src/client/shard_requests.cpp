@@ -33,8 +33,7 @@ bool contains(const ServerSet& servers, ServerId server) {
 
 /// Whether the leader keeps an ousted copy from which a member may yet mend its corrupt objects.
 bool may_be_mended(const protocol::Shard& shard) {
-  return !shard.lost && std::ranges::all_of(shard.members, &protocol::Member::complete) &&
-         !std::ranges::all_of(shard.ousted, protocol::is_released);
+  return !shard.lost && !std::ranges::all_of(shard.ousted, protocol::is_released);
 }
 
 bool is_long(const protocol::DataRequest::Body& request) {
@@ -78,14 +77,17 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   }
 
   const protocol::Shard& shard = record.shards[request.shard];
+  const auto is_shunned = [&](ServerId copy) { return contains(request.shunned, copy); };
   if (progress->awaits_mend) {
-    if (may_be_mended(shard)) return;
+    if (may_be_mended(shard) &&
+        std::ranges::all_of(shard.members, is_shunned, &protocol::Member::server)) {
+      return;
+    }
     progress->awaits_mend = false;
     progress->request.shunned.clear();
     if (request.forgive) request.forgive();
   }
   std::vector<ServerId> copies = protocol::readable_members(shard);
-  const auto is_shunned = [&](ServerId copy) { return contains(request.shunned, copy); };
   const bool shunned = std::erase_if(copies, is_shunned) > 0 ||
                        std::ranges::any_of(shard.members, is_shunned, &protocol::Member::server);
   if (shard.lost || (shunned && copies.empty())) {

@@ -47,6 +47,21 @@ TEST_F(CorruptCopy, IsNoLossWhileTheSoundOneIsPausedAndOusted) {
   EXPECT_EQ(await(read), Outcome::kOk);
 }
 
+TEST_F(CorruptCopy, IsNoLossWhileItIsDrainedAndTheSoundOneIsPaused) {
+  start({.shards = 1});
+  const std::size_t sound = holder(0, 0);
+  const std::size_t leaver = holder(0, 1);
+  corrupt(leaver, 0);
+  sim.servers[sound]->pause();
+  sim.drain(leaver, true);
+  ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 3; }));
+  const Ticket read = owner->read_by_stream(0);
+  ASSERT_TRUE(eventually([&] { return !shard(0).ousted.empty(); }));
+  world.run_for(1s);
+  sim.servers[sound]->resume();
+  EXPECT_EQ(await(read), Outcome::kOk);
+}
+
 /// The repair ends with a corrupt value on both members, while the sound one's server is paused.
 class SoundCopyAsleep : public CorruptCopy {
  protected:
