@@ -15,10 +15,14 @@ owner has a link to it or to a server that it hears. When an owner comes back in
 
 **Cost.** One bit of a record's random ID.
 
-**Left open.** An owner that had no connection to any node when the record was made, and returns only after the last
-coordinator has died, still waits for a leader. `MissedRepair.KnownBugStopsTheSavesOfAnOwnerThatNobodySaw` is expected
-to fail.
+**Tried and failed.** Handing over every record was ruled out on reading, for the reason below.
 
-**Tried and failed.** Handing over every record was ruled out on reading. That owner looks just like one that has crashed.
-Either it may save without a leader, or the leader may conclude that it saved nothing, and the second is what
-saves the shard if both members die. So it would trade a stall for a loss.
+## Why it stays open
+
+An owner that had no connection to any node when the record was made, and returns only after the last coordinator has died, still
+waits for a leader. Nothing is lost. `MissedRepair.KnownBugStopsTheSavesOfAnOwnerThatNobodySaw` is expected to fail.
+
+To the leader, that owner looks just like one that has crashed. Either it may save without a leader, or the leader may conclude that it
+has saved nothing, and both together would pass a stale copy off as whole. That conclusion is what saves a crashed owner's shard if both
+members die before they have vouched for the ousted copy. So ending the stall would widen
+[a loss](whole-copy-is-not-used-after-its-owner-ends.md#why-it-stays-open).

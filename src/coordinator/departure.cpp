@@ -46,15 +46,6 @@ bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
          server.steadily_heard_since(std::max(*leaver.stop_asked_at, server.shown_roll.term_since));
 }
 
-Epoch earliest_held(const protocol::Shard& shard, ServerId id) {
-  const protocol::Member* member = shard.find_member(id);
-  Epoch since = member != nullptr ? member->since : std::numeric_limits<Epoch>::max();
-  for (const protocol::OustedCopy& copy : shard.ousted) {
-    if (copy.server == id) since = std::min(since, copy.since);
-  }
-  return since;
-}
-
 /// The shards that keep the leaver from going. A lost one does too, unless its gap is beyond doubt.
 std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suffices) {
   const auto has_twin = [&](const protocol::Shard& shard) {

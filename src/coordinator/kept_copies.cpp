@@ -9,6 +9,7 @@
 #include "coordinator/spans.hpp"
 #include "protocol/damage_note.hpp"
 #include "protocol/idle_note.hpp"
+#include "protocol/release_note.hpp"
 #include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
@@ -75,6 +76,17 @@ const protocol::FillReport* KeptCopies::report_from(ServerId id, ServerId source
   return found == fills.end() ? nullptr : &*found;
 }
 
+bool KeptCopies::is_listed_by(ServerId id) const {
+  const protocol::HeapReport* report = server(id).report_on(heap_.id());
+  return report != nullptr &&
+         std::ranges::count(report->shards, index_, &protocol::ShardUsage::shard) > 0;
+}
+
+bool KeptCopies::keeps_its_copy(ServerId id) const {
+  return is_current(id) && is_listed_by(id) &&
+         report_from(id, protocol::kReleaseNoteSource) == nullptr;
+}
+
 bool KeptCopies::is_vouched_for(const OustedCopy& copy) const {
   return std::ranges::any_of(shard_.members, [&](const Member& member) {
     const protocol::FillReport* note = report_from(member.server, protocol::kIdleNoteSource);
@@ -136,15 +148,10 @@ void KeptCopies::hear_set_aside(const OustedCopy& copy) {
 
 void KeptCopies::hear_released(const OustedCopy& copy) {
   const Server& holder = server(copy.server);
-  const bool current = is_current(copy.server);
-  const protocol::HeapReport* report = holder.report_on(heap_.id());
-  const bool listed = report != nullptr &&
-                      std::ranges::count(report->shards, index_, &protocol::ShardUsage::shard) > 0;
   const auto serves = [&](const Member& one) { return one.complete() && server(one.server).up(); };
   const auto heard = [&](const Member& one) { return server(one.server).audible; };
-  // A server of release 0.3 reports a rollback, and never erases a copy that the record names.
-  const bool kept = current && rollback_of(copy.server) != nullptr;
-  if (holder.audible && holder.reported && !listed) {
+  const bool kept = keeps_its_copy(copy.server);
+  if (holder.audible && holder.reported && !is_listed_by(copy.server)) {
     erase(copy.server);
   } else if (!is_released(copy)) {
     // An owner may have levelled the members without it. Admitted again, it would bring back the
@@ -157,7 +164,8 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
     mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
     shard_.epoch = heap_.next_epoch();
   } else if (std::ranges::all_of(shard_.members, heard)) {
-    const bool overdue = current && pool_.now - heap_.released_at >= kReleaseEndsAfter;
+    const bool overdue =
+        is_current(copy.server) && pool_.now - heap_.released_at >= kReleaseEndsAfter;
     // Not in the same record as the release, which may wait for etcd while the members die.
     const bool silent = !holder.up() && heap_.seen_through >= shard_.epoch;
     if (kept || ((overdue || silent) && !may_be_whole(copy))) erase(copy.server);
@@ -258,21 +266,33 @@ void KeptCopies::give_up_for_good() {
   shard_.ousted.clear();
 }
 
-void KeptCopies::make_way() {
+// Servers that die together are not missed together.
+bool KeptCopies::outlives(ServerId id, ServerId leaver) const {
+  return server(id).steadily_heard_since(server(leaver).audible ? Instant{}
+                                                                : server(leaver).heard_at);
+}
+
+void KeptCopies::make_way(ServerId leaver) {
+  const auto suffices = [&](const Member& member) {
+    return member.complete() && is_current(member.server) && outlives(member.server, leaver);
+  };
+  if (std::ranges::none_of(shard_.members, suffices)) return;
   for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
+    if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible) continue;
     const protocol::FillReport* rollback = rollback_of(copy.server);
-    if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible ||
-        rollback == nullptr) {
-      continue;
-    }
+    const bool lacks_values = rollback != nullptr && rollback->state != protocol::FillState::kDone;
     const bool stays_recalled =
-        may_be_erased(copy) && is_current(copy.server) && server(copy.server).takes_shards();
-    if (rollback->state == protocol::FillState::kDone && !stays_recalled) continue;
-    const auto suffices = [&](const Member& member) {
-      return member.complete() && server(member.server).audible;
-    };
-    if (std::ranges::any_of(shard_.members, suffices)) erase(copy.server);
+        may_be_erased(copy) && keeps_its_copy(copy.server) && server(copy.server).takes_shards();
+    if (lacks_values || stays_recalled) erase(copy.server);
   }
+}
+
+bool KeptCopies::can_do_without(ServerId holder, ServerId leaver, bool counting_ousted) const {
+  const auto counts = [&](ServerId id) {
+    return id != holder && id != leaver && outlives(id, leaver) && !shard_.is_set_aside(id) &&
+           (counting_ousted || shard_.find_member(id) != nullptr);
+  };
+  return !awaits_mend() && held_between(shard_, counts) <= earliest_held(shard_, holder);
 }
 
 void KeptCopies::mark(ServerId id, OustedCopy::State state, protocol::Version cutoff) {

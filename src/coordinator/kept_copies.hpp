@@ -27,8 +27,11 @@ class KeptCopies {
   /// Acts on what the servers of copies that are set aside, released or recalled have said.
   void hear_holders();
   void drop_needless();
-  /// Frees the server of a copy that has not taken back every write, so that it can join anew.
-  void make_way();
+  /// Frees the server of a copy that has not taken back every write, so that it can join anew in
+  /// place of `leaver`.
+  void make_way(ServerId leaver);
+  /// Whether servers that have outlived `leaver` hold all that `holder` does.
+  bool can_do_without(ServerId holder, ServerId leaver, bool counting_ousted) const;
 
  private:
   const Server& server(ServerId id) const { return pool_.roster.at(id); }
@@ -37,6 +40,10 @@ class KeptCopies {
   bool is_last_resort(ServerId holder) const;
   /// Whether the server has reported since it adopted the shard's present epoch.
   bool is_current(ServerId id) const;
+  bool is_listed_by(ServerId id) const;
+  /// Whether the server has its copy, and will not erase it while the record names it.
+  bool keeps_its_copy(ServerId id) const;
+  bool outlives(ServerId id, ServerId leaver) const;
   /// Whether a member has taken no write since the copy's span ended, as far as it has said.
   bool is_vouched_for(const protocol::OustedCopy& copy) const;
   /// Whether the copy may exist, and have missed no write.

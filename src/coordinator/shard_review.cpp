@@ -8,6 +8,7 @@
 
 #include "coordinator/kept_copies.hpp"
 #include "coordinator/placement.hpp"
+#include "coordinator/ration.hpp"
 #include "coordinator/repair.hpp"
 #include "coordinator/spans.hpp"
 #include "protocol/handed_record.hpp"
@@ -192,14 +193,37 @@ class Review {
     Server* target = placer().choose(shard, leaver, bytes, need_to_leave(leaver));
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) {
+      if (readmit_empty(shard, index, leaver)) return;
       if (!slow(leaver)) pool_.stranded.extend(pool_.now);
       if (!server(leaver).up()) pool_.repair_stranded.extend(pool_.now);
-      KeptCopies(pool_, heap_, index, shard).make_way();
+      KeptCopies(pool_, heap_, index, shard).make_way(leaver);
       return;
     }
     placer().book(leaver, *target, role_of(shard, leaver), bytes);
     oust(shard, leaver, target->id(), heap_.next_epoch());
     if (never_written_) std::ranges::find(shard.members, target->id(), &Member::server)->since = 0;
+  }
+
+  /// No server joins an uneven shard with what it held. So when none is spare, one gives that up.
+  bool readmit_empty(Shard& shard, ShardIndex index, ServerId leaver) {
+    const Need need = need_to_leave(leaver);
+    if (!may_be_uneven(shard) || need == Need::kPlanned) return false;
+    // The other member should have it all first, but pulls nothing while that is the leaver's task.
+    const bool cannot_wait = first_to_fill(shard) == leaver && server(leaver).given_up();
+    const KeptCopies kept(pool_, heap_, index, shard);
+    for (const protocol::OustedCopy& copy : shard.ousted) {
+      const ServerId holder = copy.server;
+      if (!kept.can_do_without(holder, leaver, cannot_wait)) continue;
+      Shard without = shard;
+      std::erase_if(without.ousted, [&](const auto& span) { return span.server == holder; });
+      const std::uint64_t growth =
+          excess(pool_.shard_bytes(heap_, index), server(holder).bytes_in(heap_.id(), index));
+      if (placer().choose(without, leaver, growth, need) != &server(holder)) continue;
+      placer().book(leaver, server(holder), role_of(shard, leaver), growth);
+      admit_empty(shard, leaver, holder, heap_.next_epoch());
+      return true;
+    }
+    return false;
   }
 
   /// A lost shard has no whole copy to move, but what its members hold may yet complete one that

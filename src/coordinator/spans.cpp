@@ -14,12 +14,25 @@ using protocol::OustedCopy;
 using protocol::ServerId;
 using protocol::Shard;
 
-bool covered(const Shard& shard, const ServerTest& usable, Epoch unused) {
+Epoch held_between(const Shard& shard, const ServerTest& usable, Epoch unused) {
   Epoch since = unused;
   for (const Member& member : shard.members) {
     if (usable(member.server)) since = std::min(since, member.since);
   }
-  return shard.reach(since, usable) == 0;
+  return shard.reach(since, usable);
+}
+
+bool covered(const Shard& shard, const ServerTest& usable, Epoch unused) {
+  return held_between(shard, usable, unused) == 0;
+}
+
+Epoch earliest_held(const Shard& shard, ServerId id) {
+  const Member* member = shard.find_member(id);
+  Epoch since = member != nullptr ? member->since : std::numeric_limits<Epoch>::max();
+  for (const OustedCopy& copy : shard.ousted) {
+    if (copy.server == id) since = std::min(since, copy.since);
+  }
+  return since;
 }
 
 Epoch held_since(const Shard& shard, const Member& member) {
@@ -112,6 +125,14 @@ void mark_returned_copies(Shard& shard) {
     copy.state = OustedCopy::State::kRolledBack;
     copy.cutoff = protocol::kReturnedCutoff;
   }
+}
+
+void admit_empty(Shard& shard, ServerId leaver, ServerId holder, Epoch epoch) {
+  oust(shard, leaver, holder, epoch);
+  std::erase_if(shard.ousted, [&](const OustedCopy& copy) { return copy.server == holder; });
+  std::ranges::find(shard.members, holder, &Member::server)->since = epoch;
+  // That may have been the last copy with the mark.
+  if (!shard.lost) mark_returned_copies(shard);
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {

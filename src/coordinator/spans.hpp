@@ -14,13 +14,19 @@ using protocol::ServerTest;
 /// ever. So with this many it is admitted again only in place of a member that is given up.
 inline constexpr std::size_t kMostSpansOfAServer = 8;
 
-/// Whether the copies on servers that pass `usable` hold, between them, every saved write.
-/// Nothing has been saved in the epoch `unused`, or later.
+/// The first epoch from which the copies on servers that pass `usable` hold, between them, every
+/// saved write. Nothing has been saved in the epoch `unused`, or later.
+protocol::Epoch held_between(const protocol::Shard& shard, const ServerTest& usable,
+                             protocol::Epoch unused = std::numeric_limits<protocol::Epoch>::max());
+/// Whether they hold them all.
 bool covered(const protocol::Shard& shard, const ServerTest& usable,
              protocol::Epoch unused = std::numeric_limits<protocol::Epoch>::max());
 
 /// The first epoch from which the member's own server holds every saved write.
 protocol::Epoch held_since(const protocol::Shard& shard, const protocol::Member& member);
+
+/// The first epoch of any span on the server.
+protocol::Epoch earliest_held(const protocol::Shard& shard, protocol::ServerId id);
 
 /// Nothing was saved in the epochs [since, until), so a span that reaches them covers them too.
 /// Returns whether any has grown.
@@ -55,6 +61,10 @@ void put_eldest_first(protocol::Shard& shard);
 
 /// For a shard that is no longer lost. protocol/returned_copy.hpp says what follows.
 void mark_returned_copies(protocol::Shard& shard);
+
+/// Like `oust`, for a shard that may be uneven. `holder` erases its ousted copy as it joins.
+void admit_empty(protocol::Shard& shard, protocol::ServerId leaver, protocol::ServerId holder,
+                 protocol::Epoch epoch);
 
 /// Starts a planned move. The leaver goes in the middle of the three members, which is how any
 /// coordinator knows whom to drop, and the newcomer on the side that it is to end up on.

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "protocol/idle_note.hpp"
+#include "protocol/release_note.hpp"
+#include "protocol/released_copy.hpp"
 
 namespace farheap::server {
 namespace {
@@ -11,6 +13,12 @@ namespace {
 constexpr std::uint32_t kLeastReportedMillicores = 100;
 constexpr Duration kActiveFor = std::chrono::seconds(1);
 constexpr Duration kShortestMeasurement = std::chrono::milliseconds(100);
+
+bool has_released_copy(const protocol::HeapRecord& record, protocol::ShardIndex shard,
+                       protocol::ServerId self) {
+  const auto* own = record.removed ? nullptr : record.shards[shard].find_ousted(self);
+  return own != nullptr && is_released(*own);
+}
 
 }  // namespace
 
@@ -34,6 +42,7 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
       reported_.erase(heap->id());
     } else {
       last.shard_notes.clear();
+      const auto record = heap->record();
       for (const protocol::ShardUsage& usage : report.shards) {
         if (heap->shard(usage.shard).is_choked()) {
           last.shard_notes.push_back(
@@ -41,6 +50,9 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
         }
         if (const protocol::Epoch since = heap->shard(usage.shard).idle_since(); since != 0) {
           last.shard_notes.push_back(protocol::idle_note(heap->id(), usage.shard, since));
+        }
+        if (has_released_copy(*record, usage.shard, holdings_.self())) {
+          last.shard_notes.push_back(protocol::release_note(heap->id(), usage.shard));
         }
         const Rollback rollback = heap->shard(usage.shard).rollback();
         if (rollback == Rollback::kNone) continue;

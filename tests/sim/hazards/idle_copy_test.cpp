@@ -1,6 +1,7 @@
 // A former member's copy that has missed no write stays on record, and is known to be whole.
 #include <gtest/gtest-spi.h>
 
+#include "protocol/released_copy.hpp"
 #include "sim/hazards/last_copy_test.hpp"
 
 namespace farheap::sim {
@@ -121,6 +122,24 @@ TEST_P(IdleCopy, OnALeaverGoesOnceThatReachesTheMembers) {
 
 INSTANTIATE_TEST_SUITE_P(Owners, IdleCopy,
                          ::testing::Values(Ending::kNone, Ending::kClose, Ending::kCrash));
+
+TEST_F(LastCopy, ThatIsRecalledDoesNotMakeWayOnTheWordOfAMemberThatHasDiedToo) {
+  start({.servers = 3, .shards = 1});
+  const std::size_t leaver = member(0);
+  for (const auto& other : sim.servers) sim.network.block(server_address(leaver), other->address());
+  sim.drain(leaver, true);
+  world.run_for(10s);
+  sim.drain(leaver, false);
+  for (int witness = 0; witness < 2; ++witness) sim.add_server(1024);  // Too small for the shard.
+  world.run_for(1s);
+  const auto [first, second] = members();
+  sim.servers[first]->pause();
+  ASSERT_TRUE(eventually([&] { return !is_released(only_shard().ousted.at(0)); }));
+  sim.servers[second]->pause();
+  world.run_for(5s);
+  for (const std::size_t server : {first, second}) sim.start_server(server);
+  expect_everything_back();
+}
 
 // Expected to fail: journal/bugs/whole-copy-is-not-used-after-its-owner-ends.md.
 TEST_F(LastCopy, KnownBugIsNotUsedIfTheOwnerDiesWithBothMembers) {

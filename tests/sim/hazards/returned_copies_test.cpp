@@ -66,6 +66,47 @@ TEST_F(ReturnedCopies, RejoinAtOnceIfNoOwnerCanHaveOpenedTheShardWithoutThem) {
   read_all();
 }
 
+/// A lost shard's servers return to a pool of four, in which one of its new members is gone.
+class ReturnedCopiesWithNoSpare : public ReturnedCopies,
+                                  public ::testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override {
+    lose_uneven_shard(4);
+    heal();
+  }
+
+  void expect_saves_on(std::initializer_list<std::size_t> returning) {
+    world.run_for(1s);
+    for (const std::size_t server : returning) sim.servers[server]->resume();
+    ASSERT_TRUE(eventually([&] { return !only_shard().lost; }));
+    put(kKeys);
+    read_all();
+  }
+};
+
+TEST_P(ReturnedCopiesWithNoSpare, MakeWayForADeadMember) {
+  sim.servers[member(GetParam())] = nullptr;
+  expect_saves_on({ahead, behind});
+  audit(sim);
+}
+
+TEST_P(ReturnedCopiesWithNoSpare, MakeWayThoughOnlyOneIsBack) {
+  sim.servers[member(GetParam())] = nullptr;
+  expect_saves_on({ahead});
+}
+
+TEST_P(ReturnedCopiesWithNoSpare, MakeWayForAForgottenMember) {
+  ServerNode& silent = *sim.servers[member(GetParam())];
+  silent.pause();
+  world.run_for(5s);
+  sim.forget(silent.id());
+  expect_saves_on({ahead, behind});
+  silent.resume();
+  audit(sim);
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, ReturnedCopiesWithNoSpare, ::testing::Values(0, 1));
+
 /// Servers pause, restart and are forgotten, links open, and owners write and crash, all at random.
 class ReturnedCopiesAtRandom : public ReturnedCopies, public ::testing::WithParamInterface<int> {
  protected:
