@@ -11,16 +11,15 @@ that the process has ended. A proxy gives both as it ends.
 **Fix.** A server says in its heartbeats when its advertised address is not its own socket. Its lifeline then
 proves nothing. That left out transparent proxies, and any in front of a server of 0.3. So a lifeline now greets the server,
 and counts only if the answer names the port that it really came from. The server's own link must have closed too.
+A proxy can keep ports, so the lifeline also asks for a TCP segment size of 877 bytes, and the answer must name the size that its own
+socket has. That is settled in each connection's handshake, which a NAT passes on and a proxy ends. Only a proxy that was made to copy
+it could pass, as it could copy anything else that a socket shows.
 
 **Test.** `ServerTest.SaysWhetherItsAdvertisedAddressIsItsOwnSocket`,
 `ServerTest.TellsAPeerOfThePoolWhichPortItCameFrom`, `SharedAddress.TheEndOfALifelineIsNoProof*`, `LifelineTest.TheyAreNot*`.
 
-**Cost.** If both of a shard's servers die behind a proxy or a NAT, or are of 0.3, reads throw `Unavailable` until they are
+**Cost.** If both of a shard's servers die behind a proxy, a NAT or a firewall that answers handshakes itself, or are of 0.3, reads throw `Unavailable` until they are
 restarted or forgotten.
-
-**Left open.** A proxy that carries the server's connections in both directions, and keeps their addresses and source ports, is not
-recognised. Neither end's sockets show anything that a direct path would not. `LifelineTest.KnownBugTakesTheEndOfAProxyThatKeepsPortsForProof`
-is expected to fail.
 
 **Tried and failed.** Doing without lifelines was ruled out on reading: the loss of two killed servers would be `Unavailable` until
 an operator acted, where 0.3.0 documents `DataLost`.

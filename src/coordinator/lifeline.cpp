@@ -8,6 +8,8 @@ namespace {
 /// A dying process may close its connections a moment before its port, which then resets them.
 constexpr int kTriesAfterAClose = 8;
 constexpr Duration kLifelineRedialPause = std::chrono::seconds(1);
+/// No link has this size, and every link can carry it.
+constexpr int kOddSegmentBytes = 877;
 
 }  // namespace
 
@@ -34,13 +36,16 @@ void Lifeline::dial() {
                  protocol::encode(protocol::DataRequest{0, protocol::Hello{.server = server_}}));
            },
        .on_frame = [this](std::string_view frame) { greeted(frame); },
-       .on_close = [this](const transport::CloseReason& reason) { closed(reason); }});
+       .on_close = [this](const transport::CloseReason& reason) { closed(reason); }},
+      {.segment_bytes = kOddSegmentBytes});
 }
 
 void Lifeline::greeted(std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   const auto* welcome = reply ? std::get_if<protocol::Welcome>(&reply->body) : nullptr;
-  direct_ = welcome != nullptr && !welcome->channels.empty() &&
+  const std::uint32_t segment_bytes = connection_->segment_bytes();
+  direct_ = welcome != nullptr && !welcome->channels.empty() && segment_bytes > 0 &&
+            segment_bytes <= kOddSegmentBytes && welcome->channels.front().id == segment_bytes &&
             welcome->channels.front().port == connection_->local_port();
 }
 

@@ -4,7 +4,8 @@
 // It holds a connection to the server on which nothing follows the greeting. The kernel closes such
 // a connection in good order when the process ends, while a firewall can only reset it. The proof
 // is an orderly close, after which no new connection can be made. A proxy's end gives both, so the
-// server must also have seen the connection come from its real port.
+// server must also have seen the connection come from its real port, and with the odd segment
+// size that it asked for. Each TCP connection settles its own, and a proxy makes a second one.
 #pragma once
 
 #include <functional>

@@ -79,6 +79,8 @@ const Endpoint& Connection::peer() const { return stream_->peer(); }
 
 std::uint16_t Connection::local_port() const { return stream_->local_port(); }
 
+std::uint32_t Connection::segment_bytes() const { return stream_->segment_bytes(); }
+
 void Connection::export_secret(std::string_view context, std::span<unsigned char> secret) const {
   stream_->tls().export_secret(context, secret);
 }

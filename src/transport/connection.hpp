@@ -32,6 +32,8 @@ struct StreamOptions {
   /// For the end that connects: how long the peer's host may leave output unacknowledged. Zero
   /// leaves that to the kernel, which takes a quarter of an hour.
   Duration acknowledgement_timeout{};
+  /// For the end that connects: the TCP segment size that it asks for, unless zero.
+  int segment_bytes = 0;
   std::size_t max_frame_bytes = kMaxFrameBytes;
   /// An accepted connection delivers no frame while more than this waits to be sent, so a peer
   /// that asks and never reads costs bounded memory. The end that connects always reads.
@@ -123,6 +125,8 @@ class Connection {
   const Endpoint& peer() const;
   /// Zero unless it is open.
   std::uint16_t local_port() const;
+  /// What its TCP segments can carry, or zero. It makes a system call.
+  std::uint32_t segment_bytes() const;
   /// Fills `secret` with bytes that only the two ends can derive. The connection must have opened.
   void export_secret(std::string_view context, std::span<unsigned char> secret) const;
 

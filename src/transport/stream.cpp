@@ -40,6 +40,9 @@ Stream::Stream(EventLoop& loop, const Endpoint& peer, TlsSession::Role role,
 
 void Stream::connect() {
   FileDescriptor socket = open_socket(peer_, SOCK_STREAM);
+  if (socket && options_.segment_bytes != 0) {
+    set_option(socket, IPPROTO_TCP, TCP_MAXSEG, options_.segment_bytes);
+  }
   if (!socket || (::connect(socket.get(), peer_.address(), peer_.address_length()) != 0 &&
                   errno != EINPROGRESS)) {
     failure_ = {Kind::kUnreachable, "cannot be reached: " + errno_text()};

@@ -46,6 +46,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   const TlsSession& tls() const { return tls_; }
   const Endpoint& peer() const { return peer_; }
   std::uint16_t local_port() const { return wire_ ? wire_->local_port() : 0; }
+  std::uint32_t segment_bytes() const { return wire_ ? wire_->segment_bytes() : 0; }
 
  private:
   /// Counts the checks in a row at which one direction had work but had not moved.

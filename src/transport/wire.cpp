@@ -135,6 +135,12 @@ std::uint16_t Wire::local_port() const {
   return ::getsockname(socket_.get(), local, &length) == 0 ? Endpoint(local, length).port() : 0;
 }
 
+std::uint32_t Wire::segment_bytes() const {
+  std::uint32_t bytes = 0;
+  socklen_t length = sizeof bytes;
+  return ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &length) == 0 ? bytes : 0;
+}
+
 bool Wire::has_room() const { return !kernel_full_ && outbound_.bytes < kMaxDelayedBytes; }
 
 void Wire::await(bool reading) {

@@ -39,6 +39,7 @@ class Wire {
   /// Of those sent, what the peer's host has yet to acknowledge. It asks the kernel.
   std::size_t unacknowledged_bytes() const;
   std::uint16_t local_port() const;
+  std::uint32_t segment_bytes() const;
   std::uint64_t bytes_sent() const { return bytes_sent_; }
   std::uint64_t bytes_received() const { return bytes_received_; }
   /// Once all input has been read: the errno that ended the connection, or 0 for a plain close.

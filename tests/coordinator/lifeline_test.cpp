@@ -1,7 +1,6 @@
 // What passes for proof that a server has ended, on real sockets.
 #include "coordinator/lifeline.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
@@ -34,7 +33,7 @@ class LifelineTest : public ::testing::Test {
   }
 
   void welcome_directly() {
-    welcome({{.port = accepted->peer().port()}});
+    welcome({{accepted->segment_bytes(), accepted->peer().port()}});
     ASSERT_TRUE(run_until([&] { return lifeline->is_direct(); }));
   }
 
@@ -77,7 +76,7 @@ TEST_F(LifelineTest, AnOrderlyCloseAndAClosedPortAreProof) {
 }
 
 TEST_F(LifelineTest, TheyAreNotIfTheServerSawAProxysPort) {
-  welcome({{.port = listener->endpoint().port()}});
+  welcome({{accepted->segment_bytes(), listener->endpoint().port()}});
   EXPECT_FALSE(close_connection_and_port());
 }
 
@@ -86,12 +85,14 @@ TEST_F(LifelineTest, TheyAreNotIfTheServerIsTooOldToSayWhatItSaw) {
   EXPECT_FALSE(close_connection_and_port());
 }
 
-// Expected to fail: journal/bugs/proxy-restart-gives-data-lost.md. To the coordinator, the listener
-// here is just what such a proxy would be.
-TEST_F(LifelineTest, KnownBugTakesTheEndOfAProxyThatKeepsPortsForProof) {
-  welcome_directly();
-  const bool proved = close_connection_and_port();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(proved), "proved");
+// The first connection ends at the proxy, and the second is the one that a server would see.
+TEST_F(LifelineTest, TheyAreNotIfAProxyHasKeptThePort) {
+  const auto onward = transport::Connection::connect(loop, listener->endpoint(), secret, {});
+  auto first = std::exchange(accepted, nullptr);
+  ASSERT_TRUE(run_until([&] { return accepted != nullptr; }));
+  const std::uint32_t seen_bytes = std::exchange(accepted, std::move(first))->segment_bytes();
+  welcome({{seen_bytes, accepted->peer().port()}});
+  EXPECT_FALSE(close_connection_and_port());
 }
 
 TEST_F(LifelineTest, AResetAndAClosedPortAreNotSinceAFirewallGivesBoth) {

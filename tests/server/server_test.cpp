@@ -86,11 +86,14 @@ TEST_F(ServerTest, TellsAPeerOfThePoolWhichPortItCameFrom) {
                         .channels;
              loop.stop();
            },
-       .on_close = [&](const auto&) { loop.stop(); }});
+       .on_close = [&](const auto&) { loop.stop(); }},
+      {.segment_bytes = 1000});
   link->send(protocol::encode(protocol::DataRequest{0, protocol::Hello{.server = server.id()}}));
   loop.run();
   ASSERT_EQ(seen.size(), 1U);
   EXPECT_EQ(seen[0].port, link->local_port());
+  EXPECT_EQ(seen[0].id, link->segment_bytes());
+  EXPECT_LE(seen[0].id, 1000U);
 }
 
 TEST_F(ServerTest, SaysWhetherItsAdvertisedAddressIsItsOwnSocket) {

@@ -218,7 +218,8 @@ transport::ListenerOptions Worker::listener_options() {
 void Worker::accept(std::unique_ptr<transport::Connection> connection) {
   const ConnectionId id = ++last_connection_;
   connection->set_handlers(handlers_for(id));
-  replica_.on_accept(id, connection->identity(), connection->peer().port());
+  replica_.on_accept(id, connection->identity(),
+                     {.id = connection->segment_bytes(), .port = connection->peer().port()});
   add_link(id, std::move(connection));
 }
 

@@ -31,8 +31,9 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
   lane_.enter();
 }
 
-void Replica::on_accept(ConnectionId connection, transport::Identity identity, std::uint16_t port) {
-  peers_[connection] = {.identity = std::move(identity), .port = port};
+void Replica::on_accept(ConnectionId connection, transport::Identity identity,
+                        protocol::ChannelOffer seen) {
+  peers_[connection] = {.identity = std::move(identity), .seen = seen};
 }
 
 void Replica::on_close(ConnectionId connection) {

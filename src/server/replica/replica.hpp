@@ -26,7 +26,9 @@ class Replica {
           std::size_t page_bytes = protocol::kPageBytes);
 
   /// For accepted connections only. The others report both dialled and accepted ones.
-  void on_accept(ConnectionId connection, transport::Identity identity, std::uint16_t port = 0);
+  /// `seen` has the connection's segment size, as its ID, and the peer's port.
+  void on_accept(ConnectionId connection, transport::Identity identity,
+                 protocol::ChannelOffer seen = {});
   void on_frame(ConnectionId connection, std::string_view frame);
   void on_close(ConnectionId connection);
   /// All control messages go to the same worker.
@@ -47,7 +49,7 @@ class Replica {
  private:
   struct Peer {
     transport::Identity identity;
-    std::uint16_t port = 0;
+    protocol::ChannelOffer seen;
     Owner owner;             // Set by an owner's greeting.
     bool is_server = false;  // Set by another server's.
     bool told_fenced = false;

@@ -166,8 +166,8 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
     refuse(call, DataStatus::kBadRequest, "the connection has been greeted already");
   } else if (hello.owner_epoch == 0) {
     call.peer.is_server = call.peer.identity.is_pool();
-    // The port shows a coordinator whether a proxy stands between them.
-    const protocol::Welcome answer{.channels = {{.port = call.peer.port}}};
+    // This shows a coordinator whether a proxy stands between them.
+    const protocol::Welcome answer{.channels = {call.peer.seen}};
     call.peer.is_server ? reply(call, answer) : refuse(call, DataStatus::kDenied);
   } else if (const DataStatus status = greet_owner(call.peer, hello); status != DataStatus::kOk) {
     if (status == DataStatus::kBehind) want_record(hello.heap);
