@@ -198,9 +198,7 @@ WriteBatch Leveller::rewrite(ShardIndex shard, const Survey& survey) const {
     }
   }
   for (const auto& [name, newest] : survey.objects) {
-    // A member with a saved drop in its tail keeps the table until a watermark follows some write.
-    const bool is_drop = name.first == protocol::kDropsContainer;
-    if (!is_drop && !protocol::needs_levelling(newest.version, survey.saved)) continue;
+    if (!protocol::needs_levelling(newest.version, survey.saved)) continue;
     if (newest.version <= dropped_through[name.first]) continue;
     if (newest.erased) {
       batch.erase(shard, name.first, name.second);

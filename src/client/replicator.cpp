@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/write_frame.hpp"
+#include "protocol/seen_note.hpp"
 
 namespace farheap::client {
 namespace {
@@ -60,6 +61,7 @@ void Replicator::level(ShardIndex shard, WriteBatch levelling) {
 
 void Replicator::start(ShardIndex shard) {
   streams_[shard].start();
+  plan_watermarks();
   context_.routes_changed = true;
 }
 
@@ -127,7 +129,9 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
     if (copy == nullptr) continue;
     const Run* run = stream.next_run(*copy);
     const protocol::Version saved = watermark(shard);
-    if (run == nullptr && !(with_bare_watermarks && copy->told_saved < saved.number)) continue;
+    // Even before any write, it frees what the members keep for the last owner.
+    const bool is_news = copy->told_saved < saved && (saved.number > 0 || stream.levelled());
+    if (run == nullptr && !(with_bare_watermarks && is_news)) continue;
     if (!context_.due(copy->resume_at)) {
       if (with_bare_watermarks) plan_watermarks();
       continue;
@@ -136,15 +140,20 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
       plan.reserve(target.shards.size());
       sent.reserve(target.shards.size());
     }
+    if (run != nullptr && std::exchange(copy->is_owed_note, false)) {
+      plan.push_back({{shard, stream.epoch(), saved, protocol::seen_note(stream.seen_by_all())}});
+      sent.push_back({shard, copy->attempt, copy->sent, saved.number});
+    }
     const auto first_number = run == nullptr ? stream.next_number() : run->first_number;
     plan.push_back({{shard, stream.epoch(), saved, first_number}, run});
-    copy->told_saved = saved.number;
+    copy->told_saved = saved;
     if (run != nullptr) {
       ++copy->sent;
       bytes += run->bytes;
       passed = 0;
     }
-    sent.push_back({shard, copy->attempt, copy->sent, saved.number});
+    sent.push_back(
+        {shard, copy->attempt, copy->sent, saved.number, run != nullptr ? run->last_number() : 0});
   }
   if (plan.empty()) return false;
 
@@ -170,8 +179,8 @@ void Replicator::on_written(ServerId server, const std::vector<SentSection>& sec
     if (copy == nullptr || copy->attempt != section.attempt) continue;
     const DataStatus status =
         written == nullptr ? DataStatus::kBadRequest : written->sections[index];
-    if (status == DataStatus::kOk) {
-      copy->acknowledged = section.position;
+    if (status == DataStatus::kOk || status == DataStatus::kHeld || status == DataStatus::kKept) {
+      streams_[section.shard].note_answer(*copy, status, section.position, section.last_number);
       copy->knows_saved = std::max(copy->knows_saved, section.watermark);
       copy->backoff = {};
       report_saved(section.shard);
@@ -194,28 +203,46 @@ void Replicator::on_refused(ShardIndex shard, ShardStream::Copy& copy, DataStatu
 void Replicator::report_saved(ShardIndex shard) {
   streams_[shard].take_saved(just_saved_);
   if (!just_saved_.empty()) idle_since_[shard] = context_.record.epoch + 1;
-  for (const Run& run : just_saved_) {
+  for (Run& run : just_saved_) {
     if (context_.record.shards[shard].lost && !run.is_redundant &&
         !run.batch->is_meant_for_lost_shards) {
       ++context_.runs_to_lost_shards;
     }
     credit_.settle(shard, run.charged_bytes);
     plan_watermarks();
-    if (run.batch->on_run_saved) run.batch->on_run_saved(shard);
-    if (--run.batch->unsaved_runs > 0) continue;
-    --unsaved_batches_;
-    std::exchange(run.batch->saved, nullptr)(nullptr);
+    if (run.awaits_watermark) watermarks_at_ = context_.now;
+    if (run.awaits_watermark || unreported_.contains(shard)) {
+      unreported_[shard].push_back(std::move(run));
+    } else {
+      report(run);
+    }
   }
   just_saved_.clear();
+  const auto waiting = unreported_.find(shard);
+  if (waiting == unreported_.end()) return;
+  for (std::deque<Run>& runs = waiting->second; !runs.empty(); runs.pop_front()) {
+    const Run& run = runs.front();
+    if (run.awaits_watermark && !streams_[shard].members_know_saved(run.last_number())) return;
+    report(run);
+  }
+  unreported_.erase(waiting);
+}
+
+void Replicator::report(const Run& run) {
+  if (run.batch->on_run_saved) run.batch->on_run_saved(run.shard);
+  if (--run.batch->unsaved_runs > 0) return;
+  --unsaved_batches_;
+  std::exchange(run.batch->saved, nullptr)(nullptr);
 }
 
 void Replicator::fail_all(const std::exception_ptr& error) {
   unsaved_batches_ = 0;
-  for (ShardStream& stream : streams_) {
-    for (const Run& run : stream.take_all()) {
-      if (run.batch->saved) std::exchange(run.batch->saved, nullptr)(error);
-    }
-  }
+  const auto fail = [&](const Run& run) {
+    if (run.batch->saved) std::exchange(run.batch->saved, nullptr)(error);
+  };
+  for (const auto& [shard, runs] : std::exchange(unreported_, {}))
+    std::ranges::for_each(runs, fail);
+  for (ShardStream& stream : streams_) std::ranges::for_each(stream.take_all(), fail);
 }
 
 }  // namespace farheap::client

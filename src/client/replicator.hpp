@@ -4,6 +4,7 @@
 // back only the saves that need it. Frames refer to their records, and keep them alive.
 #pragma once
 
+#include <deque>
 #include <exception>
 #include <map>
 #include <vector>
@@ -46,6 +47,7 @@ class Replicator {
     std::uint64_t attempt = 0;
     std::uint64_t position = 0;  // What the member will have acknowledged.
     std::uint64_t watermark = 0;
+    std::uint64_t last_number = 0;  // Zero if it has no records.
   };
 
   struct Target {
@@ -59,6 +61,7 @@ class Replicator {
                   const protocol::DataReply::Body* reply);
   void on_refused(protocol::ShardIndex shard, ShardStream::Copy& copy, protocol::DataStatus status);
   void report_saved(protocol::ShardIndex shard);
+  void report(const Run& run);
   void plan_watermarks();
 
   SessionContext& context_;
@@ -70,6 +73,8 @@ class Replicator {
   std::size_t unsaved_batches_ = 0;
   Duration round_trip_{};  // Of the last frame answered.
   Instant watermarks_at_ = Instant::max();
+  /// Each shard's saved runs, from the first that awaits its watermark.
+  std::map<protocol::ShardIndex, std::deque<Run>> unreported_;
   std::vector<Run> just_saved_;  // Kept for its capacity.
 };
 

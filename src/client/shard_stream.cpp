@@ -50,13 +50,35 @@ ShardStream::Copy* ShardStream::find_copy(protocol::ServerId server) {
 
 const Run* ShardStream::next_run(const Copy& copy) const {
   const std::size_t index = spent_ + (copy.sent - saved_runs_);
-  return index < runs_.size() ? &runs_[index] : nullptr;
+  if (index >= runs_.size()) return nullptr;
+  const Run& run = runs_[index];
+  return copy.holds_through == 0 || run.first_number <= copy.holds_through ? &run : nullptr;
 }
 
 void ShardStream::rewind(Copy& copy) {
   copy.sent = std::max(copy.acknowledged, saved_runs_);
-  copy.told_saved = 0;
+  copy.told_saved = {};
+  copy.is_owed_note = true;
+  copy.holds_through = 0;
   copy.attempt = ++last_attempt_;
+}
+
+void ShardStream::note_answer(Copy& copy, protocol::DataStatus status, std::uint64_t position,
+                              std::uint64_t number) {
+  copy.seen = std::max(copy.seen, number);
+  if (status == protocol::DataStatus::kHeld && copy.holds_through == 0)
+    copy.holds_through = next_number_ - 1;
+  if (copy.holds_through == 0) copy.acknowledged = position;
+  // No watermark is sent before the stream flows.
+  if (status == protocol::DataStatus::kKept && position > saved_runs_ && flowing())
+    runs_[spent_ + (position - saved_runs_) - 1].awaits_watermark = true;
+  for (Copy& each : copies_) {
+    if (each.holds_through != 0 && each.holds_through <= seen_by_all()) rewind(each);
+  }
+}
+
+std::uint64_t ShardStream::seen_by_all() const {
+  return std::ranges::min_element(copies_, {}, &Copy::seen)->seen;
 }
 
 void ShardStream::take_saved(std::vector<Run>& saved) {

@@ -3,7 +3,8 @@
 // The stream is a queue of runs, each a few of one batch's records. A run is saved, and leaves the
 // queue, once every member has acknowledged it and all before it within one shard epoch. A refusal,
 // a broken link or a new epoch only rewinds a member, because servers ignore what they already
-// have.
+// have. A member that holds a run (protocol/seen_note.hpp) is sent the rest of the stream as it
+// then stands, and is rewound once every member has seen that much.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -31,6 +32,11 @@ struct PendingBatch {
 struct Run : RecordRun {
   std::shared_ptr<PendingBatch> batch;
   std::uint64_t first_number = 0;
+  /// A member keeps much that this replaced, and a crashed owner would send no watermark to free
+  /// it.
+  bool awaits_watermark = false;
+
+  std::uint64_t last_number() const { return first_number + record_count - 1; }
 };
 
 class ShardStream {
@@ -42,7 +48,12 @@ class ShardStream {
     std::uint64_t acknowledged = 0;
     /// Changes at each rewind, so that answers to what was sent before are ignored.
     std::uint64_t attempt = 0;
-    std::uint64_t told_saved = 0;
+    protocol::Version told_saved;
+    bool is_owed_note = true;
+    /// It has applied or holds every write up to this number.
+    std::uint64_t seen = 0;
+    /// Zero unless it has held a run in this attempt.
+    std::uint64_t holds_through = 0;
     /// The highest watermark that it has acknowledged.
     std::uint64_t knows_saved = 0;
     Instant resume_at;
@@ -77,6 +88,10 @@ class ShardStream {
   /// Null if the member has been sent all there is.
   const Run* next_run(const Copy& copy) const;
   void rewind(Copy& copy);
+  /// The member has answered for the runs up to `position`, which end at `number`.
+  void note_answer(Copy& copy, protocol::DataStatus status, std::uint64_t position,
+                   std::uint64_t number);
+  std::uint64_t seen_by_all() const;
   /// Moves the runs that are now saved to the end of `saved`.
   void take_saved(std::vector<Run>& saved);
   std::vector<Run> take_all();

@@ -41,7 +41,10 @@ enum class DataStatus : std::uint8_t {
   kDenied,       // The key does not open this heap, or allow this request.
   kBadRequest,   // Repeating it will not help: an unknown agent, say.
   kBadVersion,
-  kLast = kBadVersion,
+  // Only for a section, and only to an owner that has sent a note: see protocol/seen_note.hpp.
+  kHeld,  // Send it again once every member has seen it.
+  kKept,  // Taken. Much of what it replaced is kept until a watermark passes it.
+  kLast = kKept,
 };
 
 /// The answer to any request that fails as a whole.

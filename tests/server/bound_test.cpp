@@ -186,7 +186,7 @@ TEST_F(Bound, ARefusedWriteCountsAsUsedUntilItIsTakenOrItsOwnerGoes) {
   EXPECT_EQ(owner.write(3, {{"a", std::nullopt}}), DataStatus::kOk);
   EXPECT_EQ(owner.write(2, {{"b", patterned(2, 5 * kMiB)}}), DataStatus::kOk);
   EXPECT_EQ(used_bytes(1), each);
-  EXPECT_EQ(owner.write(4, {{"c", patterned(3, 5 * kMiB)}}), DataStatus::kNoSpace);
+  EXPECT_EQ(owner.write(4, {{"c", patterned(3, 5 * kMiB)}}, 3), DataStatus::kNoSpace);
   owner.hang_up();
   EXPECT_EQ(used_bytes(1), each);
 }

@@ -97,7 +97,7 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   if (--owner_connections_ > 0) return false;
   reserve_for_owner();
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index)
-    shard(index).forget_refusal();
+    shard(index).note_owner_gone();
   ledger_.cancel_credit(account_);
   changed_ = true;
   return true;

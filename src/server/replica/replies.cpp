@@ -46,11 +46,10 @@ std::string head_of(std::uint64_t id) {
 
 /// A `StoredObject` up to its value's bytes.
 void put_stored_head(std::string& out, protocol::ContainerId container, std::string_view key,
-                     const Object& object, std::uint64_t mark = 0) {
+                     const Object& object, protocol::Version version) {
   std::array<char, 33> fixed{};
   char* at = protocol::store(fixed.data(), container);
-  at = protocol::store(protocol::store(at, object.version().owner_epoch | mark),
-                       object.version().number);
+  at = protocol::store(protocol::store(at, version.owner_epoch), version.number);
   at = protocol::store(protocol::store(at, object.checksum()), object.erased());
   protocol::store(at, static_cast<std::uint32_t>(key.size()));
   out.append(fixed.data(), fixed.size()).append(key);
@@ -76,7 +75,7 @@ ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const
                         PagePool& pool) {
   ReplyFrame frame = head_of<protocol::ReadResult>(id);
   WireWriter(frame.bytes()).put(true);
-  put_stored_head(frame.bytes(), container, object.key(), object);
+  put_stored_head(frame.bytes(), container, object.key(), object, object.version());
   frame.bytes().reserve(frame.size() + std::min<std::size_t>(object.value_bytes(), kPageBytes));
   frame.append_value(pool, object);
   return frame;
@@ -100,7 +99,14 @@ PageEncoder PageEncoder::scan_result(PagePool& pool, std::uint64_t id) {
 void PageEncoder::add_stored(protocol::ContainerId container, std::string_view key,
                              const Object& object) {
   count_item();
-  put_stored_head(frame_.bytes(), container, key, object);
+  put_stored_head(frame_.bytes(), container, key, object, object.version());
+  frame_.append_value(pool_, object);
+}
+
+void PageEncoder::add_stored(protocol::ContainerId container, const Object& object,
+                             protocol::Version version) {
+  count_item();
+  put_stored_head(frame_.bytes(), container, object.key(), object, version);
   frame_.append_value(pool_, object);
 }
 
@@ -112,7 +118,9 @@ void PageEncoder::add_stored(const protocol::StoredObject& object) {
 void PageEncoder::add_stray(protocol::ContainerId container, const Object& object,
                             std::uint32_t cell) {
   count_item();
-  put_stored_head(frame_.bytes(), container, object.key(), object, protocol::stray_mark(cell));
+  put_stored_head(
+      frame_.bytes(), container, object.key(), object,
+      {object.version().owner_epoch | protocol::stray_mark(cell), object.version().number});
   frame_.append_value(pool_, object);
 }
 

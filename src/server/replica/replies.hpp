@@ -32,6 +32,7 @@ class PageEncoder {
     add_stored(container, object.key(), object);
   }
   void add_stored(protocol::ContainerId container, std::string_view key, const Object& object);
+  void add_stored(protocol::ContainerId container, const Object& object, protocol::Version version);
   void add_stored(const protocol::StoredObject& object);
   /// For an object whose key is corrupt.
   void add_stray(protocol::ContainerId container, const Object& object, std::uint32_t cell);

@@ -325,13 +325,13 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
   PageEncoder page =
       PageEncoder::object_page(holdings_.store().pages(), call.id, shard.progress().saved);
   std::optional<std::uint64_t> cursor = request.cursor;
-  const DataStatus status =
-      shard.read_tail(lane_, {owner.epoch, request.shard_epoch}, cursor,
-                      [&](protocol::ContainerId container, const Object& object) {
-                        if (page.holds(page_bytes_)) return false;
-                        page.add_stored(container, object);
-                        return true;
-                      });
+  const DataStatus status = shard.read_tail(
+      lane_, {owner.epoch, request.shard_epoch}, cursor,
+      [&](protocol::ContainerId container, const Object& object, protocol::Version version) {
+        if (page.holds(page_bytes_)) return false;
+        page.add_stored(container, object, version);
+        return true;
+      });
   if (status == DataStatus::kBehind) want_record(owner.heap->id());
   if (status != DataStatus::kOk) {
     refuse(call, status);

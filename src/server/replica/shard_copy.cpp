@@ -44,7 +44,8 @@ ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, pro
       tail_(store.metadata()),
       saved_tombstones_(store.metadata()),
       dropped_through_(&store.metadata()),
-      kept_by_fills_(&store.metadata()) {}
+      kept_by_fills_(&store.metadata()),
+      held_writes_(&store.metadata()) {}
 
 std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
                               protocol::Epoch previous, protocol::ServerId self) {
@@ -73,6 +74,8 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
   if (record.owner_epoch != epochs_.owner) usual_log_bytes_ = kUsualLogBytes + (2 * tail_.bytes());
+  if (record.owner_epoch != epochs_.owner) set_has_owner(false);
+  if (shard.epoch != epochs_.shard) seen_by_all_.number = 0;
   epochs_ = {.owner = record.removed ? 0 : record.owner_epoch, .shard = shard.epoch};
   settled_ = member && (shard.settled() || is_lost_for_good(shard));
   lost_ = shard.lost;
@@ -133,23 +136,32 @@ DataStatus ShardCopy::check(Epochs epochs) const {
 }
 
 Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
-                         std::span<const ContainerWrite> writes, const Room& room) {
+                         std::span<const ContainerWrite> writes, const Room& room,
+                         bool is_holding) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return {status};
   if (!writes.empty()) idle_since_ = 0;
   raise_watermark(lane, saved);
-  const bool closed =
-      !room.for_any ||
-      (!room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_);
+  set_has_owner(true);
+  const bool has_long_logs =
+      !room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_;
   const bool keeps_many_tombstones = !settled_ && saved_tombstones_.bytes() > kUsualLogBytes;
   // A new owner must be able to level the shard, or the heap could not be opened.
   const bool closed_to_erasures =
       keeps_many_tombstones && !room.for_tombstones && saved_.owner_epoch == epochs_.owner;
   Merging merging{room.undo_bytes};
   Applied& applied = merging.applied;
+  applied.owner_sends_notes = seen_by_all_.owner_epoch == epochs_.owner;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
     if (change.write.version <= saved_) continue;
+    if (is_holding) {
+      hold_write(change);
+      continue;
+    }
+    // What is held leaves the tail only once it is saved.
+    const bool is_awaited = !held_writes_.empty() && change.write.version <= *held_writes_.rbegin();
+    const bool closed = !room.for_any || (has_long_logs && !is_awaited);
     const std::int64_t unmet = unmet_growth(change, room);
     if (unmet != 0 || change.write.version == refused_) note_refusal(change.write.version, unmet);
     if (closed || unmet != 0 || (closed_to_erasures && change.write.erased)) {
@@ -157,12 +169,18 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
       applied.status = DataStatus::kNoSpace;
       break;
     }
+    if (applied.owner_sends_notes && must_hold(change, merging)) {
+      hold_write(change);
+      is_holding = true;
+      continue;
+    }
     merge(lane, change, merging);
     if (change.container == protocol::kDropsContainer && !sweeps_.empty()) {
       applied.status = DataStatus::kNoSpace;
       break;
     }
   }
+  if (is_holding && applied.status == DataStatus::kOk) applied.status = DataStatus::kHeld;
   tail_.free_if_empty();
   return applied;
 }
@@ -204,7 +222,7 @@ Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Versi
 }
 
 DataStatus ShardCopy::read_tail(Lane& lane, Epochs epochs, std::optional<std::uint64_t>& cursor,
-                                TakeObject take) {
+                                TakeVersion take) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return status;
   idle_since_ = 0;
@@ -215,8 +233,12 @@ DataStatus ShardCopy::read_tail(Lane& lane, Epochs epochs, std::optional<std::ui
     table->restore_key(lane, hash, entry.key, entry.version);
     // An object that was written again has a later entry of its own.
     const Object* object = table->find(hash, entry.key);
-    return object == nullptr || object->version() != entry.version ||
-           take(entry.container, *object);
+    if (object == nullptr) return true;
+    // A filling member's object may be older than a saved one.
+    const bool is_held = object->version() < entry.version && readable() != nullptr &&
+                         held_writes_.contains(entry.version);
+    return (object->version() != entry.version && !is_held) ||
+           take(entry.container, *object, entry.version);
   });
   return DataStatus::kOk;
 }
@@ -313,8 +335,9 @@ void ShardCopy::note_refusal(protocol::Version version, std::int64_t bytes) {
   if (bytes != refused_bytes_) all_refused_bytes_ += bytes - std::exchange(refused_bytes_, bytes);
 }
 
-void ShardCopy::forget_refusal() {
+void ShardCopy::note_owner_gone() {
   const std::lock_guard hold(lock_);
+  set_has_owner(false);
   note_refusal({}, 0);
 }
 
@@ -362,6 +385,7 @@ void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Ta
       entry.replaced = write.erased && !merging.is_fill
                            ? made.old
                            : keep_replaced(lane, write.hash, *made.old, merging);
+      count_kept(*entry.replaced, 1);
     } else {
       made.old->retire(lane, entry.same_size);
     }
@@ -377,6 +401,7 @@ void ShardCopy::raise_watermark(Lane& lane, protocol::Version saved) {
   if (saved <= saved_) return;
   saved_ = saved;
   if (refused_ <= saved_) note_refusal({}, 0);
+  held_writes_.erase(held_writes_.begin(), held_writes_.upper_bound(saved_));
   tail_.prefetch_ends();
   while (!tail_.empty() && tail_.front().version <= saved_) {
     // Fetching a few replaced objects before retiring any lets their cache misses overlap.
@@ -392,6 +417,7 @@ void ShardCopy::raise_watermark(Lane& lane, protocol::Version saved) {
     }
     for (const auto& [object, same_size] : replaced) {
       if (!kept_by_fills_.empty()) kept_by_fills_.erase(object->version());
+      count_kept(*object, -1);
       object->retire(lane, same_size);
     }
   }

@@ -39,6 +39,8 @@ struct Applied {
   protocol::DataStatus status = protocol::DataStatus::kOk;
   std::int64_t growth_bytes = 0;
   std::int64_t kept_bytes = 0;  // Out of `Room::undo_bytes`.
+  /// Whether the owner knows `kHeld` and `kKept`.
+  bool owner_sends_notes = false;
 };
 
 /// What the server can take just now.
@@ -108,11 +110,14 @@ class ShardCopy {
   bool is_choked() const { return choked_; }
 
   void prefetch_for_writing() const { prefetch_bytes(this, sizeof *this); }
-  /// Applies part of the owner's stream. It stops at a write that there is no room for.
+  /// Applies part of the owner's stream. It stops at a write that there is no room for. From one
+  /// that it could not take back, or from the start if it `is_holding`, it only holds them.
   Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
-                std::span<const ContainerWrite> writes, const Room& room);
-  /// For when the write that was refused will not come again.
-  void forget_refusal();
+                std::span<const ContainerWrite> writes, const Room& room, bool is_holding = false);
+  /// For protocol/seen_note.hpp.
+  void note_seen(Epochs epochs, std::uint64_t number);
+  /// No refused write will come again, and no watermark will free what is kept.
+  void note_owner_gone();
   /// Merges what a fill has pulled, unless the generation has changed since the fill began.
   /// `kBehind` means that a drop is still being applied, so the page must be pulled again.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
@@ -134,14 +139,17 @@ class ShardCopy {
   Applied remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
 
   /// Offers the tail's objects from `cursor` on until `take` returns false, and updates the cursor.
-  using TakeObject = absl::FunctionRef<bool(protocol::ContainerId, const Object&)>;
+  /// One whose overwrite is held has that write's version, so that it is levelled.
+  using TakeVersion =
+      absl::FunctionRef<bool(protocol::ContainerId, const Object&, protocol::Version)>;
   protocol::DataStatus read_tail(Lane& lane, Epochs epochs, std::optional<std::uint64_t>& cursor,
-                                 TakeObject take);
+                                 TakeVersion take);
 
   /// Offers what is kept of these objects' older versions, if none is missing or a stand-in, and
   /// their keys are within `most_bytes`. Returns whether it did.
   using Names =
       std::map<protocol::ContainerId, std::map<std::string, protocol::Version, std::less<>>>;
+  using TakeObject = absl::FunctionRef<bool(protocol::ContainerId, const Object&)>;
   bool read_replaced(const Names& names, std::size_t most_bytes, TakeObject take);
   /// Offers all that is kept, from `cursor` on until `take` returns false, and updates the cursor.
   /// False if some unsaved write has left nothing, not even a stand-in.
@@ -235,6 +243,12 @@ class ShardCopy {
   // In shard_undo.cpp.
   /// Whether there is room to keep such an object until the write that replaced it is saved.
   static bool may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging);
+  /// Whether the write would leave a stand-in, and some member may not have seen it.
+  bool must_hold(const ContainerWrite& change, const Merging& merging);
+  void hold_write(const ContainerWrite& change);
+  /// For an object that enters (1) or leaves (-1) the tail's entries.
+  void count_kept(const Object& object, std::int64_t sign);
+  void set_has_owner(bool has_owner);
   /// Returns the object, or retires it and returns its stand-in.
   Object* keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging);
   /// For a write that has arrived after a newer one that is not saved.
@@ -288,6 +302,13 @@ class ShardCopy {
   std::vector<DroppedTable> dropped_tables_;
   /// The versions that fills have put in the tail's entries, so that none is kept twice.
   std::pmr::set<protocol::Version> kept_by_fills_;
+  /// The footprint of the objects in the tail's entries. With no owner, it counts as used.
+  std::int64_t kept_bytes_ = 0;
+  bool has_owner_ = false;
+  /// The writes whose keys were put in the tail before they were applied.
+  std::pmr::set<protocol::Version> held_writes_;
+  /// Its owner epoch is that of the last owner that sent a note.
+  protocol::Version seen_by_all_;
   /// The newest write that cannot be taken back.
   protocol::Version no_undo_through_;
   /// The newest that a fill has brought unsaved, without what it replaced.

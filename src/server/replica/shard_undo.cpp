@@ -4,9 +4,9 @@
 // reads past them, so they must go before the copy can be a source again. Until a write is saved,
 // the copy therefore keeps what it replaced: an object in the write's tail entry, and a dropped
 // table in `dropped_tables_`. A fill waits for room to keep them. An owner's overwrite that has no
-// such room leaves a stand-in, so that only its own key is in doubt. Where a drop comes after a
-// newer write, it has no way back past it. That costs nothing, since an owner writes to a container
-// again only once its drop is saved.
+// such room is held (protocol/seen_note.hpp), and then leaves a stand-in. Where a drop comes after
+// a newer write, it has no way back past it. That costs nothing, since an owner writes to a
+// container again only once its drop is saved.
 #include <algorithm>
 #include <mutex>
 #include <string>
@@ -41,6 +41,44 @@ bool ShardCopy::may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging
   return true;
 }
 
+bool ShardCopy::must_hold(const ContainerWrite& change, const Merging& merging) {
+  if (std::cmp_greater_equal(merging.undo_bytes,
+                             protocol::footprint(protocol::kMaxKeyBytes, protocol::kMaxValueBytes)))
+    return false;
+  const Write& write = change.write;
+  const Object* rival = find_rival(change);
+  if (rival == nullptr || rival->version() == write.version) return false;
+  const bool is_late = rival->version() > write.version;
+  const std::size_t value_bytes =
+      is_late || write.erased ? write.value.size() : rival->value_bytes();
+  Merging trial{merging.undo_bytes};
+  return !may_keep(write.key.size(), value_bytes, trial) &&
+         std::max(write.version, rival->version()) > seen_by_all_;
+}
+
+void ShardCopy::hold_write(const ContainerWrite& change) {
+  if (held_writes_.insert(change.write.version).second)
+    tail_.push({change.write.version, change.container, false, change.write.key});
+}
+
+void ShardCopy::note_seen(Epochs epochs, std::uint64_t number) {
+  const std::lock_guard hold(lock_);
+  seen_by_all_ = std::max<protocol::Version>(
+      seen_by_all_, {epochs.owner, epochs.shard == epochs_.shard ? number : 0});
+}
+
+void ShardCopy::count_kept(const Object& object, std::int64_t sign) {
+  const std::int64_t bytes = sign * static_cast<std::int64_t>(object.footprint());
+  kept_bytes_ += bytes;
+  if (!has_owner_) store_.count_as_discarded(bytes);
+}
+
+// It then lasts until the heap is opened, and a repair must have room for it.
+void ShardCopy::set_has_owner(bool has_owner) {
+  if (std::exchange(has_owner_, has_owner) == has_owner) return;
+  store_.count_as_discarded(has_owner ? -kept_bytes_ : kept_bytes_);
+}
+
 Object* ShardCopy::keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging) {
   if (merging.is_fill && is_sound(hash, old)) kept_by_fills_.insert(old.version());
   if (may_keep(old.key().size(), old.value_bytes(), merging)) return &old;
@@ -57,6 +95,7 @@ void ShardCopy::keep_late_write(Lane& lane, const ContainerWrite& change, protoc
   Object* kept = may_keep(write.key.size(), write.value.size(), merging)
                      ? Object::make(lane, 0, write)
                      : make_stand_in(lane, write.hash, write.key, write.version);
+  count_kept(*kept, 1);
   tail_.push({winner, change.container, false, write.key, kept});
 }
 
@@ -126,11 +165,14 @@ void ShardCopy::free_dropped_tables(Lane& lane, protocol::Version through) {
 
 void ShardCopy::free_all_kept(Lane& lane) {
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
-    if (entry.replaced != nullptr) entry.replaced->retire(lane);
+    if (entry.replaced == nullptr) return true;
+    count_kept(*entry.replaced, -1);
+    entry.replaced->retire(lane);
     return true;
   });
   free_dropped_tables(lane, {UINT64_MAX, UINT64_MAX});
   kept_by_fills_.clear();
+  held_writes_.clear();
   no_undo_through_ = pulled_unsaved_through_ = {};
   restored_stand_ins_ = false;
 }

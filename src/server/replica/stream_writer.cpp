@@ -1,5 +1,9 @@
 #include "server/replica/stream_writer.hpp"
 
+#include <algorithm>
+#include <utility>
+
+#include "protocol/seen_note.hpp"
 #include "protocol/write_record.hpp"
 
 namespace farheap::server {
@@ -10,6 +14,8 @@ using protocol::DataStatus;
 // A long frame has left the nearest caches by the time that it is whole, and only a record's header
 // says where the next one starts.
 constexpr std::size_t kAheadBytes = 2048;
+/// Freeing less is not worth a round trip.
+constexpr std::size_t kLeastKeptBytes = 4096;
 
 }  // namespace
 
@@ -29,11 +35,18 @@ protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write&
               .undo_bytes = strain.undo_bytes,
               .for_tombstones = strain.has_room_for_tombstones};
   growth_bytes_ = 0;
+  freed_bytes_.assign(write.sections.size(), 0);
   for (std::size_t section = 0; section < write.sections.size(); ++section) {
     const DataStatus status = gather(owner, write, section);
     if (status != DataStatus::kOk) written_.sections[section] = status;
   }
   apply_run(owner, write);
+  for (std::size_t section = 0; section < write.sections.size(); ++section) {
+    const std::size_t least = std::max(write.sections[section].records.size(), kLeastKeptBytes);
+    DataStatus& status = written_.sections[section];
+    if (status == DataStatus::kOk && std::cmp_greater(freed_bytes_[section], least))
+      status = DataStatus::kKept;
+  }
   written_.balance = owner.heap->book_writes(owner.epoch, growth_bytes_);
   return std::move(written_);
 }
@@ -47,12 +60,15 @@ DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write
   }
   if (stretches_.size() == kMaxStretches) end_slice(owner, write);
   owner.heap->shard(part.shard).prefetch_for_writing();
+  if (const auto seen = protocol::seen_through(part))
+    owner.heap->shard(part.shard).note_seen({owner.epoch, part.shard_epoch}, *seen);
   stretches_.push_back({section, run_.size()});
   std::uint64_t number = part.first_number;
   for (std::string_view rest = part.records; !rest.empty(); ++number) {
     if (run_.full()) {
       end_slice(owner, write);
-      if (written_.sections[section] != DataStatus::kOk) break;
+      const DataStatus status = written_.sections[section];
+      if (status != DataStatus::kOk && status != DataStatus::kHeld) break;
       stretches_.push_back({section, 0});
     }
     protocol::WriteRecord record;
@@ -85,7 +101,9 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     const protocol::WriteSection& part = write.sections[section];
     const Applied applied = owner.heap->shard(part.shard)
                                 .write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
-                                       writes.subspan(first, end - first), room);
+                                       writes.subspan(first, end - first), room,
+                                       written_.sections[section] == DataStatus::kHeld);
+    if (applied.owner_sends_notes) freed_bytes_[section] -= applied.growth_bytes;
     growth_bytes_ += applied.growth_bytes;
     room.undo_bytes -= applied.kept_bytes;
     allowed_.undo_bytes -= applied.kept_bytes;

@@ -1,4 +1,4 @@
-// The space that a drop frees, when its owner crashes.
+// The space that a drop, an erasure or a smaller value frees, when its owner crashes.
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -43,6 +43,44 @@ TEST_F(DropSpace, CountsAsUsedWhileTheDropIsUnsaved) {
   crash_owner();
   ASSERT_GT(dropping.discarded_bytes(), 0U);
   EXPECT_GE(dropping.balance().used_bytes, before);
+}
+
+class FreedSpace : public Hazard {
+ protected:
+  static constexpr std::size_t kLargeBytes = 1U << 20;
+
+  void SetUp() override {
+    start({.shards = 1});
+    ASSERT_EQ(await(owner->write({{0, kLargeBytes}})), Outcome::kOk);
+    world.run_for(1s);
+  }
+  std::uint64_t used_after_crash(std::size_t place) {
+    const std::size_t server = holder(0, place);
+    crash_owner();
+    world.run_for(1s);
+    return sim.servers[server]->balance().used_bytes;
+  }
+};
+
+TEST_F(FreedSpace, IsFreeThoughTheOwnerCrashesAsSoonAsTheErasureIsSaved) {
+  ASSERT_EQ(await(owner->write({{0, std::nullopt, false}})), Outcome::kOk);
+  EXPECT_LT(used_after_crash(0), kLargeBytes);
+}
+
+TEST_F(FreedSpace, IsFreeThoughTheOwnerCrashesAsSoonAsTheSmallerValueIsSaved) {
+  ASSERT_EQ(await(owner->write({{0, 10, false}})), Outcome::kOk);
+  EXPECT_LT(used_after_crash(1), kLargeBytes);
+}
+
+TEST_F(FreedSpace, CountsAsUsedFromACrashBeforeItIsSavedUntilTheNextOpen) {
+  sim.network.block(owner->address(), server_address(holder(0, 1)));
+  ASSERT_EQ(await(owner->write({{0, std::nullopt, false}}), 10ms), Outcome::kPending);
+  ASSERT_FALSE(stored(holder(0, 0), 0));
+  EXPECT_GT(used_after_crash(0), kLargeBytes);
+  heal();
+  reopen({.take_over = true});
+  world.run_for(1s);
+  EXPECT_LT(used_after_crash(0), kLargeBytes);
 }
 
 }  // namespace

@@ -1,8 +1,6 @@
 // The pool keeps every copy that could turn out to be the last, and uses it when it does.
 #include "sim/hazards/last_copy_test.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/units.hpp"
 
 namespace farheap::sim {
@@ -385,8 +383,15 @@ class LargeUnsavedWrite : public LastCopy {
     world.run_for(1s);
     sleeper = member(0);
     survivor = member(1);
-    sim.network.block(owner->address(), server_address(survivor));
+    sim.network.block(owner->address(), server_address(survivor_sees_it ? sleeper : survivor));
     ASSERT_EQ(await(owner->write(shrinks), 10ms), Outcome::kPending);
+    if (survivor_sees_it) {
+      sim.network.block(owner->address(), server_address(survivor));
+      sim.network.unblock(owner->address(), server_address(sleeper));
+      world.run_for(100ms);
+      const Key last = shrinks.back().key;
+      ASSERT_TRUE(stored(sleeper, last) != stored(survivor, last));
+    }
     hold_repairs();
     sim.servers[sleeper]->pause();
     crash_owner();
@@ -395,6 +400,7 @@ class LargeUnsavedWrite : public LastCopy {
     world.run_for(1s);
   }
 
+  bool survivor_sees_it = false;
   std::size_t sleeper = 0;
   std::size_t survivor = 0;
 };
@@ -408,22 +414,23 @@ TEST_F(LargeUnsavedWrite, IsTakenBackByAServerThatHasRoom) {
   expect_everything_back();
 }
 
-TEST_F(LargeUnsavedWrite, OnAFullServerCostsNoOtherKey) {
+TEST_F(LargeUnsavedWrite, IsNotAppliedByAFullServerUntilTheOtherHasSeenIt) {
   overwrite_and_reattach(4);
+  const Value saved = get(kKeys + 3);
   sim.start_server(survivor);
   heal();
-  read_all();
-  sim.model.excuse_loss(kKeys + 3);
-  EXPECT_EQ(await(owner->read_by_stream(kKeys + 3)), Outcome::kDataLost);
+  EXPECT_TRUE(get(kKeys + 3) == saved);
+  expect_everything_back();
 }
 
-TEST_F(LargeUnsavedWrite, KnownBugOnAFullServerCostsItsKeyIfTheSurvivorDies) {
+TEST_F(LargeUnsavedWrite, ThatAFullServerHasAppliedCostsNothingIfTheSurvivorDies) {
+  survivor_sees_it = true;
   overwrite_and_reattach(4);
+  const Value saved = get(kKeys + 3);
   sim.start_server(survivor);
   heal();
-  sim.model.excuse_loss(kKeys + 3);
-  const Outcome outcome = await(owner->read_by_stream(kKeys + 3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+  EXPECT_TRUE(get(kKeys + 3) == saved);
+  expect_everything_back();
 }
 
 TEST_F(LargeUnsavedWrite, ThatErasesIsTakenBackEvenByAFullServer) {
@@ -435,6 +442,7 @@ TEST_F(LargeUnsavedWrite, ThatErasesIsTakenBackEvenByAFullServer) {
 }
 
 TEST_F(LargeUnsavedWrite, OnAFullServerCostsNothingWhileTheSurvivorIsOnlySilent) {
+  survivor_sees_it = true;
   overwrite_and_reattach(4);
   sim.servers[survivor]->pause();
   heal();
