@@ -102,6 +102,7 @@ void CreditBook::tally() {
     account.reserve = 0;
     account.awaited = 0;
     account.first_awaited = 0;
+    account.set_aside = 0;
   }
   for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
     const Budget& budget = budgets_[shard];
@@ -254,7 +255,8 @@ void CreditBook::ask_if_needed(ServerId server, Account& account) {
   // A server that cannot meet the need gives little, so waiters make their case one at a time.
   const std::uint64_t needed =
       account.issued - std::min(account.issued, account.in_purse) + account.first_awaited;
-  const std::uint64_t wanted = account.issued + account.awaited + account.reserve;
+  const std::uint64_t wanted = account.issued + account.awaited + account.reserve +
+                               std::min(account.set_aside, account.spare());
   const bool awaited = account.awaited > 0 && context_.due(account.plead_at);
   // Only a heap that is spending is woken to ask again. An idle one, which its heartbeat wakes
   // anyway, soon gives up.

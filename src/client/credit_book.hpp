@@ -77,6 +77,7 @@ class CreditBook {
     std::uint64_t reserve = 0;  // The sum of its shards' targets.
     std::uint64_t awaited = 0;
     std::uint64_t first_awaited = 0;  // By the oldest waiter.
+    std::uint64_t set_aside = 0;      // For waiters that lack only another member's credit.
 
     std::uint64_t spare() const { return balance > issued && !overclaimed ? balance - issued : 0; }
   };

@@ -135,7 +135,11 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
   }
   if (waiter.done && refusal_stands(waiter) && !refuse_again(waiter)) return true;
   for (const auto& [server, account] : budgets_[waiter.shard].accounts) {
-    if (account->waived || account->spare() >= waiter.bytes) continue;
+    if (account->waived) continue;
+    if (account->spare() >= waiter.bytes) {
+      account->set_aside += waiter.bytes;
+      continue;
+    }
     if (account->awaited == 0) account->first_awaited = waiter.bytes;
     account->awaited += waiter.bytes;
     if (account->refused_ask < waiter.fresh_from) continue;

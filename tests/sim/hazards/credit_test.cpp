@@ -1,4 +1,6 @@
 // Prepaid space, and pools that run out of it. Hazard 14.
+#include <gtest/gtest-spi.h>
+
 #include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -57,6 +59,26 @@ TEST_F(Credit, AFullPoolKeepsItsLimitThoughServersRestartAtOnce) {
   }
   sim.servers[0] = nullptr;
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
+// Expected to fail: journal/bugs/whole-shards-do-not-fit-the-repair-headroom.md.
+TEST_F(Credit, KnownBugAFullPoolOfLargeShardsHasNoRoomToRepair) {
+  start({.servers = 4, .shards = 4, .capacity_bytes = kMiB, .rebalance = true});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  sim.servers[0] = nullptr;
+  const bool repaired = eventually([&] { return sim.healthy(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
+}
+
+TEST_F(Credit, ThatOneMemberHasGrantedIsKeptUntilTheOtherHas) {
+  start({.shards = 64, .capacity_bytes = 256 * kMiB});
+  sim.network.set_weather({.latency = 10ms});
+  for (int round = 0; round < 8; ++round) {
+    const Ticket write = owner->write({{next++, 4 * kMiB}});
+    EXPECT_TRUE(world.run_until([&] { return write->paid; }, 200ms));
+    ASSERT_EQ(await(write), Outcome::kOk);
+    world.run_for(1s);
+  }
 }
 
 TEST_F(Credit, ADeposedLeadersAllowanceIsIgnored) {
@@ -120,6 +142,24 @@ TEST_F(DirtyCredit, FollowsAShardThatMoves) {
   world.run_for(2s);
   sim.drain(0, false);
   flush_and_expect_the_limit(flush_at);
+}
+
+// Expected to fail: journal/bugs/claimed-credit-passes-the-limit.md.
+TEST_F(DirtyCredit, KnownBugIsSoldAgainWhileItsOwnerIsCutOff) {
+  start({.servers = 2, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  const Instant flush_at = world.now() + 20s;
+  for (; next < kKeys + 20; ++next) owner->write({{next, kValueBytes}}, flush_at - world.now());
+  world.run_for(1s);
+  sim.network.block("*", owner->address());
+  for (const auto& server : sim.servers) sim.network.reset_streams(server->address());
+  world.run_for(10ms);
+  sim.network.block(owner->address(), "*");
+  start_rival();
+  world.run_for(10s);
+  heal();
+  world.run_for(flush_at + 1s - world.now());
+  ASSERT_EQ(owner->pending_calls(), 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sim.balance().used_bytes, sim.limit_bytes()), "limit_bytes");
 }
 
 TEST_F(DirtyCredit, FollowsAShardThatIsRepaired) {
