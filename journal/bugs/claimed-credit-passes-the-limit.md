@@ -7,10 +7,16 @@
 **Cause.** A write that was paid for must be saved, so a server grants a claim whatever its allowance. The claim may be for credit that
 lapsed while the owner was cut off, and was sold again, or that was spent on one member while the other was out of reach.
 
-**Test.** `DirtyCredit.KnownBugIsSoldAgainWhileItsOwnerIsCutOff`, which is expected to fail. The random simulation allows a 64th of a server.
+**Fix**, in part. While a member is out of reach and no leader has answered a report of that, the owner holds that member's share of the credit
+on the other. That leaves about one seed in 600.
 
-**Tried and failed.** While a member was out of reach, the owner paid twice on the other. That left about one seed in 5,000, but the leader
-counts the missing copy too, so `PoolFull` came at half of a quota. Paying twice only until a leader had answered left one in 600.
+**Test.** `Credit.ForAMemberThatIsOutOfReachIsHeldOnTheOtherWhileNoLeaderCountsIt`. `DirtyCredit.KnownBugIsSoldAgainWhileItsOwnerIsCutOff` is
+expected to fail, and the random simulation allows a 64th of a server.
+
+**Cost.** With a member and every coordinator out of reach, a heap can grow by half as much.
+
+**Tried and failed.** Paying twice under a leader too left one seed in 5,000. But the leader counts the missing copy itself, so `PoolFull` came
+at half of a quota.
 
 ## Why it stays open
 

@@ -96,6 +96,7 @@ void CreditBook::tally() {
   for (auto& [server, account] : accounts_) {
     // Its writes will go to its replacement, which the pool's repair headroom pays for.
     account.waived = links_.unreachable(server);
+    account.uncounted = account.waived && !links_.leader_knows_of(server);
     account.issued = 0;
     account.in_purse = 0;
     account.shards = 0;
@@ -105,10 +106,18 @@ void CreditBook::tally() {
     account.set_aside = 0;
   }
   for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
-    const Budget& budget = budgets_[shard];
+    Budget& budget = budgets_[shard];
+    const auto is_owed = [](const auto& entry) {
+      return entry.second->claim_due || entry.second->claiming;
+    };
+    if (budget.unbacked > 0) {
+      budget.unbacked = std::ranges::any_of(budget.accounts, is_owed)
+                            ? std::min(budget.unbacked, budget.issued)
+                            : 0;
+    }
     const std::uint64_t in_purse = purse_->balance(shard);
     for (const auto& [server, account] : budget.accounts) {
-      account->issued += budget.issued;
+      account->issued += budget.issued + budget.unbacked;
       account->in_purse += in_purse;
       ++account->shards;
       account->reserve += budget.target;
@@ -123,19 +132,26 @@ void CreditBook::tally() {
   }
 }
 
+std::uint64_t CreditBook::price(const Budget& budget, std::uint64_t bytes) {
+  const auto is_uncounted = [](const auto& entry) { return entry.second->uncounted; };
+  return std::ranges::any_of(budget.accounts, is_uncounted) ? 2 * bytes : bytes;
+}
+
 std::uint64_t CreditBook::available(const Budget& budget) {
   constexpr auto kUnbacked = std::numeric_limits<std::uint64_t>::max();
   std::uint64_t least = kUnbacked;
   for (const auto& [server, account] : budget.accounts) {
     if (!account->waived) least = std::min(least, account->spare());
   }
-  return least == kUnbacked ? 0 : least;
+  return least == kUnbacked ? 0 : least / price(budget, 1);
 }
 
 void CreditBook::issue(Budget& budget, std::uint64_t bytes) {
+  const std::uint64_t cost = price(budget, bytes);
   budget.issued += bytes;
+  budget.unbacked += cost - bytes;
   for (const auto& [server, account] : budget.accounts) {
-    account->issued += bytes;
+    account->issued += cost;
     account->claim_due = account->claim_due || account->waived;
   }
 }

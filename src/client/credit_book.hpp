@@ -71,6 +71,7 @@ class CreditBook {
 
     // Worked out afresh in each `advance()`.
     bool waived = false;
+    bool uncounted = false;  // It is waived, and no leader is counting what it has yet to take.
     std::uint64_t issued = 0;
     std::uint64_t in_purse = 0;
     std::uint64_t shards = 0;
@@ -84,6 +85,8 @@ class CreditBook {
 
   struct Budget {
     std::uint64_t issued = 0;
+    /// Of that, what was issued for an uncounted member. The others hold its share of the credit.
+    std::uint64_t unbacked = 0;
     std::uint64_t target = 0;  // What the purse is filled to. It follows the rate of spending.
     bool filled = false;
     bool reporting = false;
@@ -107,6 +110,11 @@ class CreditBook {
   };
 
   void tally();
+  /// The credit that it takes on each member within reach to issue so many bytes.
+  static std::uint64_t price(const Budget& budget, std::uint64_t bytes);
+  std::uint64_t price(const Waiter& waiter) const {
+    return price(budgets_[waiter.shard], waiter.bytes);
+  }
   static std::uint64_t available(const Budget& budget);
   static void issue(Budget& budget, std::uint64_t bytes);
   void reclaim(protocol::ShardIndex shard);

@@ -38,7 +38,7 @@ bool CreditBook::try_cover(const Waiter& waiter) {
   if (available(budget) < waiter.bytes) reclaim(waiter.shard);
   // Other shards keep their purses unless a server has no more to give.
   for (const auto& [server, account] : budget.accounts) {
-    if (account->spare() >= waiter.bytes || !account->scarce) continue;
+    if (account->spare() >= price(waiter) || !account->scarce) continue;
     for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
       if (context_.record.shards[shard].find_member(server) != nullptr) reclaim(shard);
     }
@@ -54,7 +54,7 @@ bool CreditBook::refusal_stands(const Waiter& waiter) const {
   return std::ranges::any_of(budgets_[waiter.shard].accounts, [&](const auto& entry) {
     const Account& account = *entry.second;
     return context_.now < account.full_until && waiter.bytes >= account.full_for_bytes &&
-           !account.waived && account.spare() < waiter.bytes;
+           !account.waived && account.spare() < price(waiter);
   });
 }
 
@@ -62,7 +62,7 @@ bool CreditBook::refusal_stands(const Waiter& waiter) const {
 bool CreditBook::refuse_again(Waiter& waiter) {
   const auto& accounts = budgets_[waiter.shard].accounts;
   const bool stays = std::ranges::any_of(accounts, [&](const auto& entry) {
-    return entry.second->awaited == 0 && entry.second->spare() < waiter.bytes;
+    return entry.second->awaited == 0 && entry.second->spare() < price(waiter);
   });
   waiter.refusal = full_because_;
   std::exchange(waiter.done, nullptr)(explain(waiter));
@@ -73,7 +73,7 @@ void CreditBook::refuse(const Waiter& waiter) {
   const bool in_a_row = context_.now < std::exchange(last_refusal_, context_.now) + kFullFor;
   refusals_in_a_row_ = std::min(in_a_row ? refusals_in_a_row_ + 1 : 1, kRefusalsBeforeRepeating);
   for (const auto& [server, account] : budgets_[waiter.shard].accounts) {
-    if (account->spare() >= waiter.bytes || account->refused_ask < waiter.since) continue;
+    if (account->spare() >= price(waiter) || account->refused_ask < waiter.since) continue;
     const bool stands = context_.now < account->full_until;
     account->full_for_bytes = std::min(waiter.bytes, stands ? account->full_for_bytes : UINT64_MAX);
     account->full_until = context_.now + kRefusalStandsFor;
@@ -98,7 +98,7 @@ bool CreditBook::overdraw_or_refuse(Waiter& waiter) {
                             std::ranges::any_of(
                                 budgets_[waiter.shard].accounts,
                                 [&](const auto& entry) {
-                                  return entry.second->spare() < waiter.bytes &&
+                                  return entry.second->spare() < price(waiter) &&
                                          entry.second->refused_ask >= waiter.since;
                                 });
   if (was_full && !is_confirmed && !context_.due(waiter.since + kTimeToConfirm)) return false;
@@ -136,12 +136,12 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
   if (waiter.done && refusal_stands(waiter) && !refuse_again(waiter)) return true;
   for (const auto& [server, account] : budgets_[waiter.shard].accounts) {
     if (account->waived) continue;
-    if (account->spare() >= waiter.bytes) {
-      account->set_aside += waiter.bytes;
+    if (account->spare() >= price(waiter)) {
+      account->set_aside += price(waiter);
       continue;
     }
-    if (account->awaited == 0) account->first_awaited = waiter.bytes;
-    account->awaited += waiter.bytes;
+    if (account->awaited == 0) account->first_awaited = price(waiter);
+    account->awaited += price(waiter);
     if (account->refused_ask < waiter.fresh_from) continue;
     if (waiter.refusal.empty()) waiter.refusal = "a server is full, and no coordinator answers";
     if (settled || context_.due(waiter.since + kSettlingTime)) {

@@ -73,6 +73,11 @@ bool ServerLinks::unreachable(ServerId server) const {
   return peer != nullptr && owes(*peer) && overdue_at(*peer, kReportAfter) <= context_.now;
 }
 
+bool ServerLinks::leader_knows_of(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && context_.now < peer->known_until;
+}
+
 std::size_t ServerLinks::unanswered_requests(ServerId server) const {
   return peers_.at(server).pending.size();
 }
@@ -386,6 +391,7 @@ void ServerLinks::report(ServerId server, Peer& peer) {
                      const auto found = peers_.find(server);
                      if (found == peers_.end()) return;
                      found->second.report_pending = false;
+                     found->second.known_until = context_.now + kReportAfter + kReportAfterWhenBusy;
                      if (reply.verdict != protocol::Verdict::kRetry) return;
                      found->second.report_at = asked + kReportAfterWhenBusy;
                    });

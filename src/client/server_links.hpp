@@ -35,6 +35,8 @@ class ServerLinks {
   bool responsive(protocol::ServerId server) const;
   /// Out of reach for long enough to be reported.
   bool unreachable(protocol::ServerId server) const;
+  /// Whether a leader has just answered a report of that.
+  bool leader_knows_of(protocol::ServerId server) const;
   std::size_t unanswered_requests(protocol::ServerId server) const;
   std::size_t unanswered_bytes(protocol::ServerId server) const;
 
@@ -104,6 +106,7 @@ class ServerLinks {
     Instant behind_since;
     Instant last_behind;
     Instant report_at;
+    Instant known_until;
     bool report_pending = false;
     Instant timed_from;
     Instant report_slow_at;

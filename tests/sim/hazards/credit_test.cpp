@@ -81,6 +81,17 @@ TEST_F(Credit, ThatOneMemberHasGrantedIsKeptUntilTheOtherHas) {
   }
 }
 
+TEST_F(Credit, ForAMemberThatIsOutOfReachIsHeldOnTheOtherWhileNoLeaderCountsIt) {
+  start({.servers = 2, .shards = 1, .capacity_bytes = 4 * kMiB});
+  world.run_for(2s);
+  sim.coordinators[0] = nullptr;
+  sim.servers[1]->pause();
+  constexpr std::size_t kLargeBytes = 200'000;
+  const Ticket write = owner->write({{kKeys, kLargeBytes}}, 5s);
+  ASSERT_TRUE(eventually([&] { return write->paid; }));
+  EXPECT_GE(sim.servers[0]->balance().credit_bytes, 2 * kLargeBytes);
+}
+
 TEST_F(Credit, ADeposedLeadersAllowanceIsIgnored) {
   start({.servers = 4, .coordinators = 2, .shards = 64, .page_bytes = 64 * kKiB});
   const std::size_t first = sim.coordinators[0]->leads() ? 0 : 1;
