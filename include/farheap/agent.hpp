@@ -22,7 +22,7 @@ class Agent {
   Agent& operator=(const Agent&) = delete;
   virtual ~Agent() = default;
 
-  /// Takes in one object. The views have any alignment and end with the call. A server's reads
+  /// Takes in one object. The views have any alignment and end with the call. Other calls
   /// wait meanwhile, so take time in proportion to the value and no more. The bytes are a tenant's:
   /// check them, and throw `InvalidArgument` if they are not what the agent expects.
   virtual void feed(std::string_view key, std::string_view value) = 0;

@@ -1,11 +1,17 @@
-# A hung plug-in stalls every heap
+# A hung plug-in stalled every heap
 
 **Found by** an independent, model-run test of the plug-ins' process.
 
-**How it shows.** A plug-in that hangs blocks its worker for 10 s at a time, and other heaps' misses wait for that.
+**How it showed.** A plug-in that hung blocked its worker for 10 s at a time, and other heaps' misses waited for that.
 
-**Cause.** A worker, which also serves reads, waits up to 10 s for each answer of its plug-in process.
+**Cause.** A worker, which also serves reads, waited up to 10 s for each answer of its plug-in process.
 
-**Fix.** None has been tried yet.
+**Fix.** A job waits 0.2 ms for an answer, and then gives way. Each instance has a process to itself, and plug-in jobs have a queue of their
+own, so scans and other heaps' calls go on. After a hang, the heap's requests that were waiting are refused, so that those of the failed
+call end at their deadline.
 
-**Test.** `tests/known_bugs/hung-plug-in-stalls-every-heap`, which is expected to fail.
+**Test.** `AgentCallTest.APlugInThatHangsHoldsUpNoOtherRequest`.
+
+**Cost.** One more system call for each object, and up to four processes for each worker, each with its own global state.
+
+**Tried and failed.** Nothing.

@@ -1,11 +1,15 @@
-# A hung plug-in takes two servers out
+# A hung plug-in took two servers out
 
 **Found by** an independent, model-run test of the plug-ins' process.
 
-**How it shows.** A plug-in that hangs on one value gets two servers replaced, and its call throws `Unavailable`, not `InvalidArgument`.
+**How it showed.** A plug-in that hung on one value got two servers replaced, and its call threw `Unavailable`, not `InvalidArgument`.
 
-**Cause.** The worker waits 10 s for the plug-in, but a server that an owner cannot reach is replaced after 2 s.
+**Cause.** The worker waited 10 s for the plug-in, but a server that an owner cannot reach is replaced after 2 s.
 
-**Fix.** None has been tried yet.
+**Fix.** The worker [goes on serving](hung-plug-in-stalls-every-heap.md), so it answers pings.
 
-**Test.** `tests/known_bugs/hung-plug-in-takes-two-servers-out`, which is expected to fail.
+**Test.** `AgentCallTest.APlugInThatHangsHoldsUpNoOtherRequest`. The limit of 10 s itself was checked only with the script that found this.
+
+**Cost.** None of its own.
+
+**Tried and failed.** Nothing.

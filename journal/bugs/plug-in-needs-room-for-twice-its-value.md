@@ -1,15 +1,16 @@
-# A plug-in call with no keys needs room for twice its largest value
+# A plug-in call with no keys needed room for twice its largest value
 
 **Found by** an independent, model-run test of the core, as [a call that waited for ever](plug-in-never-gets-a-large-value.md).
 
-**How it shows.** On servers of 128 MiB that hold 100 MiB, `call_agent` with no keys throws `PoolFull` at a value of 60 MiB. Nothing is lost.
+**How it showed.** On servers of 128 MiB that held 100 MiB, `call_agent` with no keys threw `PoolFull` at a value of 60 MiB.
 
-**Cause.** `Agent::feed` takes a value in one stretch, and the store holds it in pieces, so feeding it takes a copy. The plug-in may keep another.
+**Cause.** `Agent::feed` takes a value in one stretch, so feeding it takes a copy. The server also charged for another that the plug-in might keep.
 
-**Why it is open.** This form of the call has no agent in the caller, so only a server can run the object, and a server with
-no room for the copy could do so only by passing its bound. Charging for one copy would let a plug-in that keeps the value pass it too.
-A call with keys has no such limit.
+**Fix.** With room for only one copy, which even a full server has, the plug-in's process is fed under an `RLIMIT_DATA` that leaves no room for
+a second. So only a plug-in that does keep such a value gets `PoolFull`, and the server stays within its bound.
 
-**Test.** `AgentCallOnSmallServersTest.KnownBugACallWithNoKeysNeedsRoomForItsLargestValue`.
+**Test.** `AgentCallOnSmallServersTest.APlugInThatKeepsNoCopyNeedsNoRoomForOne`.
+
+**Cost.** Any failure of a plug-in during such a feed is taken for a lack of memory. A build with a sanitizer sets no limit.
 
 **Tried and failed.** Nothing.

@@ -28,6 +28,11 @@ bool is_built_in(std::string_view name);
 
 /// The instance has been lost through no fault of its call, which may be sent again.
 class Interrupted : public std::exception {};
+/// The instance was ended for taking too long.
+class Hung : public InvalidArgument {
+ public:
+  using InvalidArgument::InvalidArgument;
+};
 
 class Registry final : public AgentRegistrar {
  public:
@@ -42,6 +47,7 @@ class Registry final : public AgentRegistrar {
   using Launcher =
       std::function<std::unique_ptr<Agent>(std::string_view name, std::string_view arguments)>;
   void launch_plugins_with(Launcher launcher) { launcher_ = std::move(launcher); }
+  bool is_launched(std::string_view name) const { return launcher_ && !is_built_in(name); }
   /// Whether its instances are `SelectiveAgent`s. A plug-in may have no type information to ask.
   bool is_selective(std::string_view name) const { return launcher_ || is_built_in(name); }
 

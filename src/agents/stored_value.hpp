@@ -72,6 +72,13 @@ class SelectiveAgent : public Agent {
                                          MayUse may_use) = 0;
   /// Starts loading what it will probably read of an object that it is soon to be fed.
   virtual void prefetch(StoredValue& value) = 0;
+
+  /// One that runs in another process takes time over its start, each feed and `begin_finish`.
+  /// Call this until it is ready. It throws what that step would have.
+  enum class Readiness : std::uint8_t { kReady, kBusy, kShortOfMemory };
+  virtual Readiness wait(MayUse /*may_use*/) { return Readiness::kReady; }
+  /// Comes before `finish`.
+  virtual void begin_finish() {}
 };
 
 }  // namespace farheap::agents

@@ -3,7 +3,7 @@ find_program(FARHEAP_PYTHON python3 PATHS /usr/bin NO_DEFAULT_PATH DOC "A Python
 
 farheap_test(frame_test farheap_test_support farheap_bench nlohmann_json::nlohmann_json)
 target_include_directories(frame_test PRIVATE ${PROJECT_SOURCE_DIR}/examples)
-add_dependencies(frame_test unruly-agents grep-agent example-agent-plugin)
+add_dependencies(frame_test unruly-agents agent-with-helper grep-agent example-agent-plugin)
 target_compile_definitions(
   frame_test
   PRIVATE FARHEAP_PYTHON="${FARHEAP_PYTHON}"
@@ -11,4 +11,6 @@ target_compile_definitions(
           FARHEAP_RELEASED_FRAME="${CMAKE_CURRENT_SOURCE_DIR}/frame-0.1.0.bin"
           FARHEAP_GREP_PLUGIN="$<TARGET_FILE:grep-agent>"
           FARHEAP_UNRULY_PLUGIN="$<TARGET_FILE:unruly-agents>"
+          FARHEAP_PLUGIN_WITH_HELPER="$<TARGET_FILE:agent-with-helper>"
+          FARHEAP_PLUGIN_HELPER="$<TARGET_FILE:agent-helper>"
           FARHEAP_GREP_EXAMPLE="$<TARGET_FILE:example-agent-plugin>")

@@ -1,10 +1,11 @@
 // Agent calls on a real pool that end a server, give large results, or have odd inputs.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <sys/resource.h>
 
 #include <filesystem>
 #include <future>
 #include <numeric>
+#include <set>
 
 #include "base/random_id.hpp"
 #include "farheap/remote.hpp"
@@ -40,6 +41,11 @@ class AgentCallTest : public SmallHeapTest {
     call_agent(map().space(), {agent, ""}, keys, EchoAgent::start,
                [&](std::string_view result) { sizes.push_back(result.size()); });
     return sizes;
+  }
+  static std::size_t size_of_results(const ObjectSpace& space, const AgentCall& call) {
+    std::size_t bytes = 0;
+    call_agent(space, call, [&](std::string_view result) { bytes += result.size(); });
+    return bytes;
   }
   static std::size_t total(const std::vector<std::size_t>& sizes) {
     return std::accumulate(sizes.begin(), sizes.end(), std::size_t{0});
@@ -90,24 +96,70 @@ TEST_F(AgentCallTest, APlugInThatCrashesEndsNoServerAndFailsNoOtherCall) {
   expect_dead_servers(0);
 }
 
+TEST_F(AgentCallTest, APlugInThatHangsHoldsUpNoOtherRequest) {
+  start_pool({.servers = 2, .server = {.flags = {"--plugin=" FARHEAP_UNRULY_PLUGIN}}});
+  const std::vector<std::string> keys = store(1);
+  Heap other = Heap::open("other");
+  const ObjectSpace others = other.temporary_space();
+  for (const std::string& key : keys) others.put(key, "v");
+  other.flush();
+
+  const std::string file = ::testing::TempDir() + "hung-" + std::to_string(random_id());
+  const ObjectSpace space = map().space();
+  auto hung =
+      std::async(std::launch::async, [&] { return size_of_results(space, {"hang", file}); });
+  while (!std::filesystem::exists(file)) {
+    ASSERT_EQ(hung.wait_for(std::chrono::milliseconds(1)), std::future_status::timeout);
+  }
+  EXPECT_EQ(read_part(space, "fatal", 0, 1), "v");
+  EXPECT_EQ(size_of_results(others, {"echo", ""}), keys.size());
+  map().put("new", "");
+  heap().flush();
+  std::filesystem::remove(file);
+  EXPECT_EQ(hung.get(), keys.size());
+}
+
+TEST_F(AgentCallTest, APlugInsProcessIsTheFirstToBeEndedForMemory) {
+  store(1);
+  std::set<std::string> scores;
+  call_agent(map().space(), {"oom-score", ""},
+             [&](std::string_view score) { scores.emplace(score); });
+  EXPECT_THAT(scores, ::testing::ElementsAre("1000"));
+}
+
+TEST_F(AgentCallTest, AServerThatCannotStartAPlugInLeavesItToTheOtherCopy) {
+  const std::vector<std::string> keys = store(1);
+  const ObjectSpace space = map().space();
+  const rlimit none{};
+  ASSERT_EQ(::prlimit(pool().pid(cluster::NodeKind::kServer, 0), RLIMIT_NOFILE, &none, nullptr), 0);
+  EXPECT_EQ(size_of_results(space, {"echo", ""}), keys.size());
+}
+
 class CopiedPlugInTest : public AgentCallTest {
  protected:
-  CopiedPlugInTest() { std::filesystem::copy_file(FARHEAP_UNRULY_PLUGIN, copy_); }
+  CopiedPlugInTest() {
+    std::filesystem::create_directory(folder_);
+    std::filesystem::copy(FARHEAP_PLUGIN_HELPER, folder_);
+    std::filesystem::copy_file(FARHEAP_PLUGIN_WITH_HELPER, copy_);
+  }
+  void TearDown() override {
+    AgentCallTest::TearDown();
+    std::filesystem::remove_all(folder_);
+  }
   cluster::ClusterOptions pool_options() const override {
     return {.server = {.flags = {"--plugin=" + copy_.string()}}};
   }
   void remove_copy() const { std::filesystem::remove(copy_); }
 
  private:
-  std::filesystem::path copy_ = ::testing::TempDir() + "plug-in-" + std::to_string(random_id());
+  std::filesystem::path folder_ = ::testing::TempDir() + "plug-in-" + std::to_string(random_id());
+  std::filesystem::path copy_ = folder_ / "agent.so";
 };
 
 TEST_F(CopiedPlugInTest, StillRunsOnceItsFileHasGone) {
   const std::vector<std::string> keys = store(1);
   remove_copy();
-  std::size_t bytes = 0;
-  call_agent(map().space(), {"echo", ""}, [&](std::string_view result) { bytes += result.size(); });
-  EXPECT_EQ(bytes, keys.size());
+  EXPECT_EQ(size_of_results(map().space(), {"echo", ""}), keys.size());
 }
 
 class AgentCallOnSmallServersTest : public AgentCallTest {
@@ -128,20 +180,15 @@ class AgentCallOnSmallServersTest : public AgentCallTest {
   }
 };
 
-TEST_F(AgentCallOnSmallServersTest, KnownBugACallWithNoKeysNeedsRoomForItsLargestValue) {
+TEST_F(AgentCallOnSmallServersTest, APlugInThatKeepsNoCopyNeedsNoRoomForOne) {
   Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
-  const auto values = fill(roomy);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_NO_THROW(call_agent(values.space(), {"ignore", ""}, [](std::string_view) {})),
-      "PoolFull");
+  EXPECT_EQ(size_of_results(fill(roomy).space(), {"ignore", ""}), 0U);
 }
 
 TEST_F(AgentCallOnSmallServersTest, AValueThatNoServerHasRoomToFeedIsNotWaitedFor) {
   Heap roomy = Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 512U << 20})});
   const auto values = fill(roomy);
-  for (const char* agent : {"echo", "ignore"}) {
-    EXPECT_THROW(call_agent(values.space(), {agent, ""}, [](std::string_view) {}), PoolFull);
-  }
+  EXPECT_THROW(size_of_results(values.space(), {"echo", ""}), PoolFull);
   std::size_t bytes = 0;
   call_agent(values.space(), {"echo", ""}, std::vector<std::string>{"large"}, EchoAgent::start,
              [&](std::string_view result) { bytes += result.size(); });

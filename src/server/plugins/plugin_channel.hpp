@@ -1,5 +1,6 @@
 // What a worker and its plug-in process say to each other, over a blocking socket. Both run the
-// same program, so the structs travel as they are. Each order has one answer.
+// same program, so the structs travel as they are. Each order has one answer, and so has the
+// start of the process. It runs one instance at a time.
 #pragma once
 
 #include <cstdint>
@@ -13,10 +14,10 @@ inline constexpr int kPluginSocket = 3;
 
 /// Two texts follow: an agent's name and its arguments, or a key and its value.
 struct PluginOrder {
-  enum class Kind : std::uint64_t { kStart, kFeed, kFinish, kDrop };
+  /// `kShow` is a feed during which the process has no memory for a copy of the value.
+  enum class Kind : std::uint64_t { kStart, kFeed, kShow, kFinish, kDrop };
 
   Kind kind = Kind::kDrop;
-  std::uint64_t instance = 0;
   std::uint64_t first_bytes = 0;
   std::uint64_t second_bytes = 0;
 };

@@ -1,7 +1,7 @@
 // Runs plug-ins apart from the server, so that one that crashes or hangs fails only its call.
 //
-// Each worker starts a process when it first needs one, and again after that has ended. It waits
-// for each answer, as it would for a function.
+// Each instance has a process to itself, from among a few that its worker starts as it needs them.
+// The worker goes on serving while it awaits an answer.
 #pragma once
 
 #include <memory>
@@ -15,8 +15,8 @@
 
 namespace farheap::server {
 
-/// Starts an instance in this thread's process, which is this program run with `command`, and
-/// then the paths of `files`.
+/// Starts an instance in one of this thread's processes, which are this program run with `command`,
+/// and then the paths of `files`. All four arguments must outlive the instance.
 std::unique_ptr<agents::SelectiveAgent> start_apart(const std::vector<std::string>& command,
                                                     std::span<const PluginFile> files,
                                                     std::string_view name,

@@ -1,9 +1,16 @@
 // The plug-in process's side: it obeys one order at a time.
+#include <absl/base/config.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <cerrno>
 #include <csignal>
-#include <map>
+#include <cstdlib>
+#include <fstream>
+#include <new>
 
 #include "agents/registry.hpp"
 #include "server/plugins/plugin_channel.hpp"
@@ -13,9 +20,37 @@
 namespace farheap::server {
 namespace {
 
-class Instances {
+/// While it lives, the process can take only so much more memory. If `new` wants more, the process
+/// ends, since a plug-in that caught the exception might skip the object.
+class GrowthLimit {
  public:
-  explicit Instances(const std::vector<std::string>& libraries) {
+  explicit GrowthLimit([[maybe_unused]] std::size_t bytes) {
+    ::getrlimit(RLIMIT_DATA, &usual_);
+    // A sanitizer cannot outlive a failed allocation.
+#if !defined(ABSL_HAVE_ADDRESS_SANITIZER) && !defined(ABSL_HAVE_THREAD_SANITIZER)
+    std::ifstream sizes("/proc/self/statm");
+    std::array<rlim_t, 6> pages{};  // The last is of the data.
+    for (rlim_t& each : pages) sizes >> each;
+    const rlim_t most = (pages.back() * ::getpagesize()) + bytes;
+    const rlimit limit{std::min(most, usual_.rlim_cur), usual_.rlim_max};
+    if (sizes) ::setrlimit(RLIMIT_DATA, &limit);
+#endif
+  }
+  GrowthLimit(const GrowthLimit&) = delete;
+  GrowthLimit& operator=(const GrowthLimit&) = delete;
+  ~GrowthLimit() {
+    ::setrlimit(RLIMIT_DATA, &usual_);
+    std::set_new_handler(usual_handler_);
+  }
+
+ private:
+  rlimit usual_{};
+  std::new_handler usual_handler_ = std::set_new_handler([] { std::_Exit(ENOMEM); });
+};
+
+class Instance {
+ public:
+  explicit Instance(const std::vector<std::string>& libraries) {
     for (const std::string& library : libraries) registry_.load_plugin(library);
   }
 
@@ -38,23 +73,28 @@ class Instances {
                   PluginAnswer& answer) {
     switch (order.kind) {
       case PluginOrder::Kind::kStart:
-        running_[order.instance] = registry_.start(first, second);
+        running_ = registry_.start(first, second);
         break;
       case PluginOrder::Kind::kFeed:
-        running_.at(order.instance)->feed(first, second);
+        running_->feed(first, second);
         break;
+      case PluginOrder::Kind::kShow: {
+        const GrowthLimit limit(running_->result_bytes() + kLargeBufferBytes);
+        running_->feed(first, second);
+        break;
+      }
       case PluginOrder::Kind::kFinish:
-        return running_.at(order.instance)->finish();
+        return running_->finish();
       case PluginOrder::Kind::kDrop:
-        running_.erase(order.instance);
+        running_ = nullptr;
         return {};
     }
-    answer.result_bytes = running_.at(order.instance)->result_bytes();
+    answer.result_bytes = running_->result_bytes();
     return {};
   }
 
   agents::Registry registry_;
-  std::map<std::uint64_t, std::unique_ptr<Agent>> running_;
+  std::unique_ptr<Agent> running_;
 };
 
 }  // namespace
@@ -62,13 +102,17 @@ class Instances {
 void serve_plugins(const std::vector<std::string>& libraries) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A plug-in that hangs would never see the socket close.
   prctl(PR_SET_NAME, "farheap-plugins");
+  // If memory runs out, the kernel ends this process and not the server, however large that is.
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
   tune_allocator();
-  Instances instances(libraries);
+  Instance instance(libraries);
+  const PluginAnswer loaded;
+  if (!send_all(kPluginSocket, std::array{bytes_of_message(loaded)})) return;
   for (PluginOrder order; receive_all(kPluginSocket, &order, sizeof order);) {
     std::string texts(order.first_bytes + order.second_bytes, '\0');
     if (!receive_all(kPluginSocket, texts.data(), texts.size())) return;
     PluginAnswer answer;
-    const std::string text = instances.obey(order, texts, answer);
+    const std::string text = instance.obey(order, texts, answer);
     answer.text_bytes = text.size();
     if (!send_all(kPluginSocket, std::array{bytes_of_message(answer), std::string_view(text)}))
       return;

@@ -1,161 +1,148 @@
-// The worker's side: its plug-in process, and the agents that stand for instances there.
-#include <absl/cleanup/cleanup.h>
-#include <fmt/format.h>
-#include <spawn.h>
+// The worker's side: its plug-in processes, and the agents that stand for instances there.
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
-#include <sys/wait.h>
-
-#include <array>
-#include <csignal>
 
 #include "agents/registry.hpp"
-#include "base/file_descriptor.hpp"
-#include "base/system_error.hpp"
-#include "server/net/pacer.hpp"
-#include "server/plugins/plugin_channel.hpp"
+#include "server/plugins/plugin_process.hpp"
 #include "server/plugins/plugins.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::server {
 namespace {
 
-constexpr timeval kLongestAnswer{.tv_sec = 10};
+constexpr std::size_t kMostProcesses = 4;
+constexpr Duration kRestartPause = std::chrono::seconds(1);
 
-class PluginProcess {
+/// One worker's. Each is lent to one instance at a time.
+class PluginProcesses {
  public:
-  explicit PluginProcess(std::vector<std::string> command) {
-    std::array<int, 2> ends{};
-    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-      throw_errno("cannot start a process for plug-ins");
+  /// Null while all are lent. The process may still be busy with its start, or its last instance.
+  std::unique_ptr<PluginProcess> lend(const std::vector<std::string>& command,
+                                      std::span<const PluginFile> files) {
+    if (lent_ == kMostProcesses) return nullptr;
+    std::unique_ptr<PluginProcess> process;
+    if (idle_.empty()) {
+      process = start(command, files);
+    } else {
+      process = std::move(idle_.back());
+      idle_.pop_back();
     }
-    socket_.reset(ends[0]);
-    const FileDescriptor theirs(ends[1]);
-    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-      ::setsockopt(socket_.get(), SOL_SOCKET, option, &kLongestAnswer, sizeof kLongestAnswer);
-    }
-    std::vector<char*> words;
-    words.reserve(command.size() + 1);
-    for (std::string& word : command) words.push_back(word.data());
-    words.push_back(nullptr);
-    posix_spawn_file_actions_t actions;
-    posix_spawn_file_actions_init(&actions);
-    posix_spawn_file_actions_adddup2(&actions, theirs.get(), kPluginSocket);
-    posix_spawn_file_actions_addclosefrom_np(&actions, kPluginSocket + 1);
-    // That is the program that is running, even if an upgrade has replaced its file.
-    const int error =
-        posix_spawn(&pid_, "/proc/self/exe", &actions, nullptr, words.data(), environ);
-    posix_spawn_file_actions_destroy(&actions);
-    if (error != 0) throw_errno("cannot start a process for plug-ins", error);
-  }
-  PluginProcess(const PluginProcess&) = delete;
-  PluginProcess& operator=(const PluginProcess&) = delete;
-  ~PluginProcess() {
-    if (is_running()) end();
+    ++lent_;
+    return process;
   }
 
-  bool is_running() const { return static_cast<bool>(socket_); }
-  std::uint64_t new_instance() { return ++instances_; }
-
-  /// Returns the answer's text. Throws `Interrupted` if the process had ended before this order.
-  std::string ask(PluginOrder order, std::string_view first,
-                  std::span<const std::string_view> second, PluginAnswer& answer) {
-    if (!is_running()) throw agents::Interrupted();
-    const absl::Cleanup account = [start = Clock::now()] {
-      Pacer::note_delegated(Clock::now() - start);
-    };
-    std::vector parts{bytes_of_message(order), first};
-    parts.insert(parts.end(), second.begin(), second.end());
-    order.first_bytes = first.size();
-    for (const std::string_view part : second) order.second_bytes += part.size();
-    if (!send_all(socket_.get(), parts) && has_answered_) {
-      end();
-      throw agents::Interrupted();
-    }
-    if (!receive_all(socket_.get(), &answer, sizeof answer)) fail();
-    has_answered_ = true;
-    if (answer.text_bytes > transport::kMaxFrameBytes) {
-      end();
-      throw InvalidArgument("the agent's result is over 64 MiB: name fewer objects in one call");
-    }
-    std::string text;
-    if (answer.text_bytes > 0) text.reserve(answer.text_bytes + agents::kResultFramingBytes);
-    text.resize(answer.text_bytes);
-    if (!receive_all(socket_.get(), text.data(), text.size())) fail();
-    if (answer.failed != 0) throw InvalidArgument(text);
-    return text;
+  /// Null if it is of no more use.
+  void take_back(std::unique_ptr<PluginProcess> process) {
+    --lent_;
+    if (process) idle_.push_back(std::move(process));
   }
+
+  /// Callers ask again every few milliseconds.
+  void pause_starts() { next_start_ = Clock::now() + kRestartPause; }
 
  private:
-  /// Returns its status.
-  int end() {
-    socket_.reset();
-    ::kill(pid_, SIGKILL);
-    int status = 0;
-    TEMP_FAILURE_RETRY(::waitpid(pid_, &status, 0));
-    return status;
+  std::unique_ptr<PluginProcess> start(const std::vector<std::string>& command,
+                                       std::span<const PluginFile> files) {
+    if (Clock::now() < next_start_) throw agents::Interrupted();
+    try {
+      return std::make_unique<PluginProcess>(command, files);
+    } catch (const std::exception& error) {
+      spdlog::warn("{}", error.what());
+      pause_starts();
+      throw agents::Interrupted();
+    }
   }
 
-  [[noreturn]] void fail() {
-    const int status = end();
-    const std::string problem =
-        WIFSIGNALED(status)
-            ? fmt::format("the plug-in crashed or hung, and its process ended with signal {}",
-                          WTERMSIG(status))
-            : fmt::format("the plug-in's process exited with status {}; see the server's log",
-                          WEXITSTATUS(status));
-    spdlog::warn("{}", problem);
-    throw InvalidArgument(problem);
-  }
-
-  FileDescriptor socket_;
-  pid_t pid_ = 0;
-  bool has_answered_ = false;
-  std::uint64_t instances_ = 0;
+  std::vector<std::unique_ptr<PluginProcess>> idle_;
+  std::size_t lent_ = 0;
+  Instant next_start_;
 };
 
 class AgentApart final : public agents::SelectiveAgent {
  public:
   using Kind = PluginOrder::Kind;
+  using State = PluginProcess::State;
 
-  explicit AgentApart(std::shared_ptr<PluginProcess> process)
-      : process_(std::move(process)), instance_(process_->new_instance()) {}
+  AgentApart(std::shared_ptr<PluginProcesses> processes, const std::vector<std::string>& command,
+             std::span<const PluginFile> files, std::string_view name, std::string_view arguments)
+      : processes_(std::move(processes)),
+        command_(command),
+        files_(files),
+        name_(name),
+        arguments_(arguments) {}
   AgentApart(const AgentApart&) = delete;
   AgentApart& operator=(const AgentApart&) = delete;
   ~AgentApart() override {
-    try {
-      ask(Kind::kDrop);
-    } catch (const std::exception&) {
-      return;  // The instance has gone with its process.
-    }
+    if (!process_) return;
+    const bool is_usable = process_->state() == State::kIdle && process_->send({Kind::kDrop});
+    processes_->take_back(is_usable ? std::move(process_) : nullptr);
   }
 
-  void start(std::string_view name, std::string_view arguments) {
-    ask(Kind::kStart, name, {&arguments, 1});
+  Readiness wait(agents::MayUse may_use) override {
+    if (!has_started_ && !start()) return Readiness::kBusy;
+    if (process_->state() == State::kIdle) return Readiness::kReady;
+    const State state = process_->wait();
+    if (state == State::kBusy) return Readiness::kBusy;
+    if (state == State::kHung) throw agents::Hung(process_->take_text());
+    if (state == State::kCrashed || process_->answer().failed != 0) {
+      if (denied_bytes_ == 0) throw InvalidArgument(process_->take_text());
+      may_use(denied_bytes_);  // So that the refusal says how much it wants.
+      return Readiness::kShortOfMemory;
+    }
+    denied_bytes_ = 0;
+    return result_bytes() > transport::kMaxFrameBytes || may_use(2 * result_bytes())
+               ? Readiness::kReady
+               : Readiness::kShortOfMemory;
   }
+
   void feed(std::string_view key, std::string_view value) override {
-    ask(Kind::kFeed, key, {&value, 1});
+    send({Kind::kFeed}, key, {&value, 1});
   }
-  /// The process holds the value and may keep a copy. The result is held on both sides.
+  /// The process holds the value, and may keep a copy if there is room. The result is held on both
+  /// sides.
   bool feed_stored(std::string_view key, agents::StoredValue& value,
                    agents::MayUse may_use) override {
-    if (!may_use(2 * (value.size() + result_bytes()))) return false;
-    ask(Kind::kFeed, key, value.stretches());
-    return result_bytes() > transport::kMaxFrameBytes || may_use(2 * result_bytes());
+    const std::size_t bytes = 2 * (value.size() + result_bytes());
+    denied_bytes_ = may_use(bytes) ? 0 : bytes;
+    if (denied_bytes_ != 0 && !may_use(bytes - value.size())) return false;
+    send({denied_bytes_ == 0 ? Kind::kFeed : Kind::kShow}, key, value.stretches());
+    return true;
   }
   void prefetch(agents::StoredValue& /*value*/) override {}
-  std::size_t result_bytes() const override { return answer_.result_bytes; }
-  std::string finish() override { return ask(Kind::kFinish); }
+  std::size_t result_bytes() const override {
+    return has_started_ ? process_->answer().result_bytes : 0;
+  }
+  void begin_finish() override { send({Kind::kFinish}); }
+  std::string finish() override { return process_->take_text(); }
 
  private:
-  std::string ask(Kind kind, std::string_view first = {},
-                  std::span<const std::string_view> second = {}) {
-    return process_->ask({kind, instance_}, first, second, answer_);
+  /// Returns whether the order has been sent. Whatever goes wrong before that is not the call's
+  /// fault.
+  bool start() {
+    if (!process_) process_ = processes_->lend(command_, files_);
+    const State state = process_ ? process_->wait() : State::kBusy;
+    if (state == State::kBusy) return false;
+    if (state != State::kIdle) {
+      if (!process_->has_answered()) processes_->pause_starts();
+      throw agents::Interrupted();
+    }
+    send({Kind::kStart}, name_, {&arguments_, 1});
+    has_started_ = true;
+    return true;
   }
 
-  std::shared_ptr<PluginProcess> process_;
-  std::uint64_t instance_;
-  PluginAnswer answer_;
+  void send(PluginOrder order, std::string_view first = {},
+            std::span<const std::string_view> second = {}) {
+    if (!process_->send(order, first, second)) throw agents::Interrupted();
+  }
+
+  std::shared_ptr<PluginProcesses> processes_;
+  const std::vector<std::string>& command_;
+  std::span<const PluginFile> files_;
+  std::string_view name_;
+  std::string_view arguments_;
+  std::unique_ptr<PluginProcess> process_;
+  bool has_started_ = false;
+  std::size_t denied_bytes_ = 0;  // What it would have needed to keep the value that it is shown.
 };
 
 }  // namespace
@@ -164,15 +151,8 @@ std::unique_ptr<agents::SelectiveAgent> start_apart(const std::vector<std::strin
                                                     std::span<const PluginFile> files,
                                                     std::string_view name,
                                                     std::string_view arguments) {
-  thread_local std::shared_ptr<PluginProcess> process;
-  if (!process || !process->is_running()) {
-    std::vector<std::string> words = command;
-    for (const PluginFile& file : files) words.push_back(file.path());
-    process = std::make_shared<PluginProcess>(std::move(words));
-  }
-  auto agent = std::make_unique<AgentApart>(process);
-  agent->start(name, arguments);
-  return agent;
+  thread_local const auto processes = std::make_shared<PluginProcesses>();
+  return std::make_unique<AgentApart>(processes, command, files, name, arguments);
 }
 
 }  // namespace farheap::server

@@ -86,6 +86,7 @@ class AgentJob final : public Job {
         keys_(request.keys.begin(), request.keys.end()),
         key_page_bytes_(request.from_hash),
         pulled_(pulled),
+        earlier_hangs_(owner_.heap->hung_plug_ins()),
         walk_(lane, request.from_hash, pulled ? pulled->until_hash : std::nullopt) {}
 
   std::optional<ReplyFrame> step() override {
@@ -93,16 +94,21 @@ class AgentJob final : public Job {
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     try {
       if (!agent_) start();
+      if (!short_of_memory_ && is_busy()) return std::nullopt;
       if (short_of_memory_) return no_space();
+      if (is_finishing_) return finish();
       if (met_stray_) return encode_corrupt_key_refusal(id_);
       if (corrupt_key_)
         return encode_reply(id_, protocol::AgentResult{.corrupt_key = corrupt_key_});
       if (agent_->result_bytes() > kMaxResultBytes) return too_large();
-      if (finished()) return finish();
+      if (finished()) return begin_finish();
       keys_.empty() ? feed_scanned(table) : feed_named(table);
       return std::nullopt;
     } catch (const agents::Interrupted&) {
       return encode_refusal(id_, DataStatus::kNoSpace);
+    } catch (const agents::Hung& error) {
+      owner_.heap->note_hung_plug_in();
+      return encode_refusal(id_, DataStatus::kBadRequest, error.what());
     } catch (const std::exception& error) {
       return encode_refusal(id_, DataStatus::kBadRequest,
                             std::string_view(error.what()).substr(0, kMaxReasonBytes));
@@ -116,6 +122,8 @@ class AgentJob final : public Job {
   void start() {
     agents::check_arguments(arguments_);
     const bool built_in = agents::is_built_in(name_);
+    // It may be part of the call that has failed. If not, the owner sends it again.
+    if (!built_in && owner_.heap->hung_plug_ins() != earlier_hangs_) throw agents::Interrupted();
     start_bytes_ = kAgentBytes + (built_in ? agents::query_start_bytes(arguments_.size())
                                            : arguments_.size() * kDecoding);
     short_of_memory_ = !may_hold(0);
@@ -124,6 +132,16 @@ class AgentJob final : public Job {
     // NOLINTNEXTLINE(*-static-cast-downcast): a plug-in may have no type information.
     if (agents_.is_selective(name_))
       selective_ = static_cast<agents::SelectiveAgent*>(agent_.get());
+  }
+
+  /// It may find the agent short of memory.
+  bool is_busy() {
+    using Readiness = agents::SelectiveAgent::Readiness;
+    if (selective_ == nullptr) return false;
+    const Readiness readiness =
+        selective_->wait([this](std::size_t bytes) { return may_hold(bytes); });
+    short_of_memory_ = readiness == Readiness::kShortOfMemory;
+    return readiness == Readiness::kBusy;
   }
 
   /// Whether the agent may hold so much in all. What has been charged stays so, even if not.
@@ -163,6 +181,13 @@ class AgentJob final : public Job {
   std::optional<std::uint64_t> cursor() const {
     if (keys_.empty()) return walk_.cursor();
     return next_key_ < keys_.size() ? std::optional(next_key_) : std::nullopt;
+  }
+
+  std::optional<ReplyFrame> begin_finish() {
+    is_finishing_ = true;
+    if (selective_ != nullptr) selective_->begin_finish();
+    if (is_busy()) return std::nullopt;
+    return short_of_memory_ ? ReplyFrame(no_space()) : finish();
   }
 
   ReplyFrame finish() {
@@ -264,6 +289,7 @@ class AgentJob final : public Job {
       return false;
     }
     fed_bytes_ += value_.size() + kBytesPerObject;
+    if (short_of_memory_ || is_busy()) return false;
     return !short_of_memory_;
   }
 
@@ -292,6 +318,7 @@ class AgentJob final : public Job {
   std::vector<std::string> keys_;
   std::uint64_t key_page_bytes_;  // If not zero, a call with keys ends at a result this large.
   std::optional<Pulled> pulled_;
+  std::uint32_t earlier_hangs_;
   Walk walk_;
 
   std::vector<MemoryBudget::Charge> charges_;
@@ -306,6 +333,7 @@ class AgentJob final : public Job {
   agents::StoredValue value_;
   std::size_t joined_bytes_ = 0;  // `value_` may keep a copy of that size.
   bool short_of_memory_ = false;
+  bool is_finishing_ = false;
   bool met_stray_ = false;
   std::optional<std::string> corrupt_key_;
 };

@@ -72,6 +72,9 @@ class HeapCopy {
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);
 
+  void note_hung_plug_in() { ++hung_plug_ins_; }
+  std::uint32_t hung_plug_ins() const { return hung_plug_ins_; }
+
   void note_change() { changed_ = true; }
   /// Whether `report()` may differ since the last call.
   bool take_changed() { return changed_.exchange(false); }
@@ -100,6 +103,7 @@ class HeapCopy {
   const MemoryBudget::Charge charge_;
   Ledger::Account account_;
   std::atomic<bool> changed_{true};
+  std::atomic<std::uint32_t> hung_plug_ins_{0};
   mutable SpinLock lock_;
   std::shared_ptr<const protocol::HeapRecord> record_;
   protocol::SaveNotice save_notice_;

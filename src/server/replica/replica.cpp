@@ -42,6 +42,7 @@ void Replica::on_close(ConnectionId connection) {
   const auto peer = peers_.extract(connection);
   if (peer.empty()) return;
   jobs_.drop(connection);
+  plug_in_jobs_.drop(connection);
   pulls_.drop(connection);
   read_through_.drop(connection);
   const Owner& owner = peer.mapped().owner;
@@ -87,6 +88,7 @@ bool Replica::work(bool streams_idle, bool with_jobs) {
   lane_.quiesce();
   note(lane_.tidy([this] { outputs_.serve_reads(); }));
   if (with_jobs) note(run_job(jobs_, worked));
+  if (with_jobs) note(run_job(plug_in_jobs_, worked));
   return worked;
 }
 
@@ -144,8 +146,10 @@ void Replica::hand_over_record(const Call& call, protocol::DataStatus status) {
   outputs_.send(call.connection, encode_refusal(0, DataStatus::kStale, protocol::encode(*record)));
 }
 
-void Replica::enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes) {
-  if (!(call.peer.is_server ? pulls_ : jobs_)
+void Replica::enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes,
+                      bool is_plug_in) {
+  JobQueue& own_jobs = is_plug_in ? plug_in_jobs_ : jobs_;
+  if (!(call.peer.is_server ? pulls_ : own_jobs)
            .add(call.connection, call.frame.size() + more_bytes, std::move(job))) {
     refuse(call, protocol::DataStatus::kNoSpace, "too many long requests are waiting");
   }

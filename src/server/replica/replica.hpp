@@ -44,7 +44,7 @@ class Replica {
   /// Repairs give way unless the streams have nothing waiting.
   /// Scans and agents wait unless `with_jobs`.
   bool work(bool streams_idle = true, bool with_jobs = true);
-  bool has_jobs() const { return !jobs_.empty(); }
+  bool has_jobs() const { return !jobs_.empty() || !plug_in_jobs_.empty(); }
 
  private:
   struct Peer {
@@ -100,7 +100,8 @@ class Replica {
 
   void reply(const Call& call, protocol::DataReply::Body body);
   void refuse(const Call& call, protocol::DataStatus status, std::string_view reason = {});
-  void enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes = 0);
+  void enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes = 0,
+               bool is_plug_in = false);
   /// Sends the record, if the status says that the owner has missed it.
   void hand_over_record(const Call& call, protocol::DataStatus status);
   void expel(ConnectionId connection);
@@ -126,6 +127,7 @@ class Replica {
   ReadThrough read_through_;
   Releaser releaser_{holdings_, lane_, outputs_};
   JobQueue jobs_{budget_};
+  JobQueue plug_in_jobs_{budget_};  // Apart, so that one that hangs holds up no scan or query.
   JobQueue pulls_{budget_};
   std::uint32_t turns_without_pulls_ = 0;
   std::uint64_t depositions_seen_ = 0;

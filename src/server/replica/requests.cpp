@@ -312,7 +312,7 @@ void Replica::serve(const Call& call, const protocol::CallAgent& request) {
     return;
   }
   enqueue(call, make_agent_job(lane_, call.id, call.peer.owner, request, call.pulled, agents_),
-          key_bytes);
+          key_bytes, agents_.is_launched(request.agent));
 }
 
 void Replica::serve(const Call& call, const protocol::ReadTail& request) {
