@@ -4,6 +4,8 @@
 #include <exception>
 #include <string>
 
+#include "runtime/tasks/unheard_scopes.hpp"
+
 namespace farheap::runtime {
 
 /// For a `catch (...)` around the program's own code.
@@ -17,18 +19,16 @@ inline std::string what_is_thrown() {
   }
 }
 
-/// While one exists, the errors of this thread's calls are swallowed before the program sees them.
+/// While one exists, the errors of its caller's calls are swallowed before the program sees them.
+/// It covers the tasks that the caller spawns meanwhile, and none of its thread's others.
 class ErrorsUnheard {
  public:
-  ErrorsUnheard() { ++count; }
+  ErrorsUnheard() { ++unheard_scopes; }
   ErrorsUnheard(const ErrorsUnheard&) = delete;
   ErrorsUnheard& operator=(const ErrorsUnheard&) = delete;
-  ~ErrorsUnheard() { --count; }
+  ~ErrorsUnheard() { --unheard_scopes; }
 
-  static bool on_this_thread() { return count != 0; }
-
- private:
-  static constinit inline thread_local int count = 0;
+  static bool on_this_thread() { return unheard_scopes != 0; }
 };
 
 }  // namespace farheap::runtime

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "farheap/hash_map.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -105,6 +106,24 @@ TEST(Tasks, EachKeepsItsOwnExceptionWhenItYieldsInsideCatch) {
       }
     });
   }
+  tasks.wait();
+}
+
+TEST(Tasks, OneThatSwallowsErrorsHidesNoneFromTheOthers) {
+  using runtime::ErrorsUnheard;
+  TaskGroup tasks;
+  tasks.spawn([] {
+    const ErrorsUnheard by_the_caller;
+    TaskGroup().spawn([] { EXPECT_TRUE(ErrorsUnheard::on_this_thread()); });
+    yield();
+    EXPECT_TRUE(ErrorsUnheard::on_this_thread());
+  });
+  EXPECT_FALSE(ErrorsUnheard::on_this_thread());
+  tasks.spawn([] {
+    yield();
+    EXPECT_FALSE(ErrorsUnheard::on_this_thread());
+  });
+  const ErrorsUnheard by_the_caller;
   tasks.wait();
 }
 

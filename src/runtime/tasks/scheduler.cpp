@@ -18,6 +18,7 @@
 #include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/core_waiter.hpp"
 #include "runtime/tasks/stack_room.hpp"
+#include "runtime/tasks/unheard_scopes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -169,6 +170,7 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
     task = std::make_unique<Task>(*this, group.stack_bytes_);
   }
   task->group = &group;
+  task->unheard_scopes = unheard_scopes;
   task->body = std::move(body);
   ++group.running_;
   run(*task);
@@ -182,7 +184,9 @@ void Scheduler::run(Task& task) {
   load_.note_work();
   task.outer = std::exchange(running_, &task);
   PinTable* const outer_pins = std::exchange(running_pins, &task.pins);
+  std::swap(unheard_scopes, task.unheard_scopes);
   task.fiber.resume();
+  std::swap(unheard_scopes, task.unheard_scopes);
   running_ = task.outer;
   running_pins = outer_pins;
 }

@@ -101,6 +101,7 @@ class Scheduler {
     Fiber fiber;
     PinTable pins;
     TaskGroup* group = nullptr;
+    int unheard_scopes = 0;
     /// While it runs: the task that spawned it, if that is running too.
     Task* outer = nullptr;
     std::function<void()> body;
