@@ -112,6 +112,7 @@ class WriteGuard {
     requires Sequence<T>
   {
     constexpr std::size_t kElementBytes = sizeof(typename T::value_type);
+    elements < pin_.view().size() / kElementBytes ? pin_.keep_old_value() : pin_.keep_old_size();
     pin_.resize(elements > SIZE_MAX / kElementBytes ? SIZE_MAX : elements * kElementBytes);
   }
   /// It creates the object if that does not exist.
@@ -119,6 +120,7 @@ class WriteGuard {
     requires Appendable<T>
   {
     std::string scratch;
+    pin_.keep_old_size();
     detail::append_pinned(pin_, Stored<T>::bytes(elements, scratch));
   }
 

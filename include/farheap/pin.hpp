@@ -36,6 +36,9 @@ struct ReadPinState {
 };
 
 struct WritePinState {
+  /// How much of the old value has been asked for.
+  enum class Kept : std::uint8_t { kNothing, kSize, kAll };
+
   /// Null in an empty pin.
   runtime::PinTable* table_ = nullptr;
   runtime::Space* space_ = nullptr;
@@ -43,6 +46,7 @@ struct WritePinState {
   std::uint32_t slot_ = 0;
   bool changed_ = false;
   bool exists_ = false;
+  Kept kept_ = Kept::kNothing;
 };
 
 }  // namespace detail
@@ -99,8 +103,10 @@ class WritePin : detail::WritePinState {
   }
   /// Call it before a change that the program may cut short with `exit`, so that it can be undone.
   void keep_old_value() {
-    if (exists_ && !changed_) copy_old_value();
+    if (kept_ != Kept::kAll) copy_old_value();
   }
+  /// The same, without a copy, for a change that only adds to the value's end.
+  void keep_old_size();
 
   /// Each creates the object if it does not exist. `resize` keeps the prefix and zeroes the rest.
   void assign(std::string_view value);

@@ -9,8 +9,8 @@ is 74.
 (include/farheap/guards.hpp, operator*; include/farheap/pin.hpp:97). The guide may be the thing to correct.
 
 **Fix.** A write guard copies a value of up to 4 KiB before it first gives it out or assigns to it, and the exit restores
-that. So the earlier put is saved, even if the guard has changed the value. A larger value
-[still has the bug](exit-under-guard-on-large-value-loses-put.md).
+that. So the earlier put is saved, even if the guard has changed the value. Larger values were
+[fixed later](exit-under-guard-on-large-value-loses-put.md).
 
 **Test.** `ExitUnderGuardTest.SavesEveryFinishedWriteAndNoOther`, with a guard that is read through, changed and assigned.
 

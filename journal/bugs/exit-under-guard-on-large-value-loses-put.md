@@ -1,14 +1,21 @@
-# An exit under a guard on a large value loses its put
+# An exit under a guard on a large value lost its put
 
 **Found by** the model that fixed [the same for small values](exit-after-reading-through-write-guard-loses-put.md).
 
 **How it showed.** A program puts 8 KiB, takes a write guard on it, uses `*guard`, and calls `exit(0)`. The put is lost, a
 message says so, and the status is 74. All else is saved.
 
-**Cause.** The value may be half written, and its earlier bytes exist nowhere else. The same goes for a guard that has
-changed the value's size, or whose holder had 16 others.
+**Cause.** The value may be half written, and its earlier bytes existed nowhere else. The same went for a guard that had
+changed the value's size or created it, or whose holder had 16 others.
 
-**Fix.** None. To know or restore the earlier bytes takes a copy or a checksum of the whole value for each guard, and a
-guard exists so that a part of a large value can change at no such cost. To save the value as it stands could tear it.
+**Fix.** Every write guard keeps the old value before it first gives it out or replaces it, and the exit restores that, with
+its size. A guard that only appends keeps only the size. Copies of over 4 KiB, or beyond the sixteenth, come from the budget,
+and may take a quarter of it. With no room there, an unsaved value goes to the outbox instead.
+[A gap](exit-under-guard-with-no-room-loses-put.md) is left when that is full too.
 
-**Test.** `tests/known_bugs/exit-under-guard-on-large-value-loses-put`, which is expected to fail.
+**Test.** `ExitUnderGuardTest.UndoesAnyNumberOfChangesOfAnySize` and `SavesAValueThatIsTooLargeToCopyBeforeItChanges`.
+
+**Cost.** `*guard` copies the whole value, once for each guard, as `update` does. So changing a few bytes of a large value
+takes time in proportion to its size. `append`, and `WritePin::bytes()`, still copy nothing.
+
+**Tried and failed.** Nothing.

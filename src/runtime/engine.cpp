@@ -1,5 +1,6 @@
 #include "runtime/engine.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -31,6 +32,8 @@ constexpr int kEvictionStepsToHelp = 256;
 constexpr Duration kLongestHelp = 5ms;
 constexpr int kEvictionStepsPerTurn = 8;
 constexpr int kBorrowAttempts = 4;
+// `malloc` may never give a larger buffer back.
+constexpr std::size_t kMostBytesToLendFromMalloc = 32 * kKiB;
 
 std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(); }
 
@@ -316,6 +319,49 @@ std::shared_ptr<void> Engine::reserve_for_read(std::size_t bytes, std::size_t ob
   const Instant since = found_pinned_at_.load() > asked_at ? asked_at : Clock::now();
   wait({.ready = is_over, .deadline = since + std::min(kPinnedTime, timeout)});
   return held;
+}
+
+std::shared_ptr<char> Engine::try_lend(std::size_t bytes) {
+  if (is_inherited()) return nullptr;
+  Arena& arena = store_.arena;
+  const std::size_t lent_bytes = lent_bytes_ += bytes;
+  absl::Cleanup refuse = [&] { lent_bytes_ -= bytes; };
+  if (lent_bytes > arena.limit_bytes() / 4) return nullptr;
+  evict_for(bytes);
+  // Read misses keep the other half of their margin.
+  const std::int64_t keep_bytes = store_.log.reserve_bytes(Urgency::kLateReadMiss) / 2;
+  const auto amount = static_cast<std::int64_t>(bytes);
+  if (arena.room() - amount < keep_bytes) return nullptr;
+  if (bytes <= kMostBytesToLendFromMalloc) {
+    char* const memory = std::allocator<char>().allocate(bytes);
+    std::move(refuse).Cancel();
+    arena.charge(amount);
+    return {memory, [this, bytes, amount](char* lent) {
+              std::allocator<char>().deallocate(lent, bytes);
+              if (!is_inherited()) store_.arena.charge(-amount);
+              lent_bytes_ -= bytes;
+            }};
+  }
+  const std::optional<Block> block = arena.take_large(bytes, keep_bytes);
+  if (!block) return nullptr;
+  std::move(refuse).Cancel();
+  return {block->begin, [this, bytes, lent = *block](char*) {
+            if (!is_inherited()) store_.arena.give_back(lent);
+            lent_bytes_ -= bytes;
+          }};
+}
+
+void Engine::evict_for(std::size_t bytes) {
+  const auto is_short = [&] {
+    return std::cmp_less(store_.arena.room() - store_.log.reserve_bytes(Urgency::kNormal), bytes);
+  };
+  if (!is_short()) return;
+  evictor_.expect_large_object(bytes);
+  const Instant end = Clock::now() + (kLongestHelp * (1 + (bytes / kMiB)));
+  for (Instant now = Clock::now(); now < end && is_short(); now = Clock::now()) {
+    if (!evictor_.step(now, thread_number())) break;
+  }
+  background_.keep_awake(*this);
 }
 
 std::shared_ptr<void> Engine::charge(std::size_t bytes) {

@@ -57,6 +57,9 @@ class Engine final : public Backlog, private Job {
   /// The same for a miss's buffers, but only as much as still lets its object in.
   std::shared_ptr<void> reserve_for_read(std::size_t bytes, std::size_t object_bytes,
                                          Duration timeout, Instant asked_at);
+  /// Memory from the budget, or null. It evicts if it must, and never waits. All that is lent may
+  /// take a quarter of the budget.
+  std::shared_ptr<char> try_lend(std::size_t bytes);
   /// Sends or evicts a little, if the pressure calls for this helper. True if it did.
   /// `flush_pressure` is that of the heap that the helper is using.
   bool help(Instant now, Helper helper, Pressure flush_pressure);
@@ -93,6 +96,7 @@ class Engine final : public Backlog, private Job {
   void follow_memory_limit();
   void repay_overdraft();
   std::size_t evictable_bytes() const;
+  void evict_for(std::size_t bytes);
   std::shared_ptr<void> charge(std::size_t bytes);
   [[noreturn]] void throw_pinned() const;
 
@@ -109,6 +113,7 @@ class Engine final : public Backlog, private Job {
   std::atomic<Pressure> sending_pressure_{0};
   alignas(kCacheLineBytes) FetchPool fetches_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> overdrawn_bytes_{0};
+  std::atomic<std::size_t> lent_bytes_{0};
   /// When an allocation last found no room with nothing left to save, and when one gave up so.
   std::atomic<Instant> blamed_guards_at_{};
   std::atomic<Instant> found_pinned_at_{};

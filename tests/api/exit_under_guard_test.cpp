@@ -3,9 +3,14 @@
 #include <absl/base/config.h>
 #include <sysexits.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdlib>
+#include <functional>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "farheap/farheap.hpp"
 #include "support/pool_test.hpp"
@@ -35,7 +40,6 @@ enum class ExitPlace : std::uint8_t {
   kHalfWritten,
 };
 constexpr int kKeysBeforeExit = 100;
-constexpr std::size_t kTooLargeToUndo = 8192;
 
 [[noreturn]] void exit_in_success() { std::exit(0); }  // NOLINT(concurrency-mt-unsafe)
 
@@ -102,15 +106,101 @@ const VictimRole kExiting("exiting", [](Progress& /*progress*/, std::uint64_t pl
       exit_in_success();
     case ExitPlace::kHalfWritten: {
       auto texts = heap.root<HashMap<int, std::string>>("texts");
-      texts.put(5, std::string(kTooLargeToUndo, 'a'));
-      auto guard = texts.find_for_write(5);
-      (*guard)[0] = 'b';
+      texts.put(5, "aaaa");
+      const int key = 5;
+      WritePin pin = texts.space().write({reinterpret_cast<const char*>(&key), sizeof key});
+      pin.bytes()[0] = 'b';  // With no `keep_old_value`.
       exit_in_success();
     }
   }
 });
 
+using Texts = HashMap<int, std::string>;
+using TextGuard = WriteGuard<std::string>;
+
+const std::vector<std::function<void(TextGuard&)>> kGuardedChanges = {
+    [](TextGuard& guard) { std::ranges::fill(*guard, '!'); },
+    [](TextGuard& guard) { guard.append("!"); },
+    [](TextGuard& guard) { guard.append(std::string(5000, '!')); },
+    [](TextGuard& guard) { guard.assign("!"); },
+    [](TextGuard& guard) { guard.resize(1); },
+    [](TextGuard& guard) {
+      guard.resize(200'000);
+      std::ranges::fill(*guard, '!');
+    },
+    [](TextGuard& guard) {
+      guard.resize(0);
+      guard.append(std::string(200'000, '!'));
+    },
+};
+// Zero stands for a key that is erased.
+constexpr std::array<std::size_t, 4> kGuardedSizes = {0, 100, 8192, 100'000};
+const int kGuardedKeys = static_cast<int>(kGuardedChanges.size() * kGuardedSizes.size());
+
+std::optional<std::string> text_before_guard(int key) {
+  const std::size_t bytes = kGuardedSizes[key % kGuardedSizes.size()];
+  if (bytes == 0) return std::nullopt;
+  return std::string(bytes, static_cast<char>('A' + key));
+}
+
+const VictimRole kExitingUnderMany("exiting-under-many", [](Progress&, std::uint64_t in_task) {
+  Heap heap = Heap::open("exit");
+  auto texts = heap.root<Texts>("texts");
+  for (int key = 0; key < kGuardedKeys; ++key) texts.put(key, "flushed");
+  heap.flush();
+  for (int key = 0; key < kGuardedKeys; ++key) {
+    const std::optional<std::string> text = text_before_guard(key);
+    text ? texts.put(key, *text) : void(texts.erase(key));
+  }
+  std::vector<TextGuard> guards;
+  const auto change_all = [&] {
+    for (int key = 0; key < kGuardedKeys; ++key) {
+      guards.push_back(texts.find_for_write(key));
+      kGuardedChanges[key / kGuardedSizes.size()](guards.back());
+    }
+  };
+  TaskGroup tasks;
+  if (in_task == 0) {
+    change_all();
+  } else {
+    tasks.spawn([&] {
+      change_all();
+      sleep_for(std::chrono::hours(1));
+    });
+    while (std::ssize(guards) != kGuardedKeys) yield();
+  }
+  exit_in_success();
+});
+
+constexpr std::size_t kTooLargeToCopyBytes = 5 << 20;
+
+const VictimRole kExitingUnderHuge("exiting-under-huge", [](Progress&, std::uint64_t) {
+  Heap heap = Heap::open("exit", {.runtime = Runtime({.budget_bytes = 16 << 20})});
+  auto texts = heap.root<Texts>("texts");
+  texts.put(1, std::string(kTooLargeToCopyBytes, 'a'));
+  auto guard = texts.find_for_write(1);
+  (*guard)[0] = 'b';
+  exit_in_success();
+});
+
 using ExitUnderGuardTest = PoolTest;
+
+TEST_F(ExitUnderGuardTest, UndoesAnyNumberOfChangesOfAnySize) {
+  for (const std::uint64_t in_task : {0, 1}) {
+    ASSERT_EQ(Victim(kExitingUnderMany, in_task).wait(), 0);
+    Heap heap = Heap::open("exit");
+    for (int key = 0; key < kGuardedKeys; ++key) {
+      EXPECT_TRUE(heap.root<Texts>("texts").get(key) == text_before_guard(key)) << key;
+    }
+    heap.destroy();
+  }
+}
+
+TEST_F(ExitUnderGuardTest, SavesAValueThatIsTooLargeToCopyBeforeItChanges) {
+  ASSERT_EQ(Victim(kExitingUnderHuge, 0).wait(), 0);
+  EXPECT_TRUE(Heap::open("exit").root<Texts>("texts").get(1) ==
+              std::string(kTooLargeToCopyBytes, 'a'));
+}
 
 TEST_F(ExitUnderGuardTest, SavesEveryFinishedWriteAndNoOther) {
   for (std::uint64_t place = 0; static_cast<ExitPlace>(place) != ExitPlace::kHalfWritten; ++place) {

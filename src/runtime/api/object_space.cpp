@@ -40,7 +40,13 @@ void WritePin::check_not_revoked() const {
 void WritePin::copy_old_value() {
   if (table_ == nullptr) return;
   check_not_revoked();
-  table_->keep_old_value(slot_, view());
+  space_->keep_old_value(*this);
+}
+
+void WritePin::keep_old_size() {
+  if (table_ == nullptr || kept_ != Kept::kNothing) return;
+  check_not_revoked();
+  space_->keep_old_size(*this);
 }
 
 void WritePin::begin_change() {

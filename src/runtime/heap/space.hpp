@@ -87,6 +87,9 @@ class Space final : public SavedContainer {
   void erase_last(WritePin& pin);
   void save_first(WritePin& pin);
   void end_write(WritePin& pin) noexcept;
+  /// These never wait.
+  void keep_old_size(WritePin& pin);
+  void keep_old_value(WritePin& pin);
   /// Paces those who copy objects out themselves.
   void wait_for_outbox();
   /// Then a write that needs new room, or that must be saved first, may have to wait.
@@ -258,6 +261,13 @@ class Space final : public SavedContainer {
   /// Waits briefly if a barrier's lists are long.
   void wait_to_list();
   void cancel_hold(Entry& entry);
+  /// `fresh` is null if the new size fits in place.
+  void apply_resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, Entry* fresh,
+                    bool is_charged);
+  void mark_dirty(const PinTable& pins, Entry& entry);
+  bool try_copy_old_value(const WritePin& pin, OldValue& old);
+  static void forget_old_value(WritePin& pin);
+  bool try_restore(PinTable& pins, PinTable::Pin slot);
   void count_new_object(const PinTable& pins, const Resident& resident);
   /// Nothing if the number keeps changing.
   std::optional<std::uint64_t> resident_objects() const;

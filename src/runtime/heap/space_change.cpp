@@ -31,6 +31,13 @@ bool looks_like_append(const Entry& entry, std::size_t value_bytes, const Arena&
          value_bytes <= arena.limit_bytes() / kLargestBudgetShare;
 }
 
+void fill_value(Entry& target, std::size_t value_bytes, std::string_view prefix) {
+  if (!prefix.empty() && prefix.data() != target.value_data()) {
+    std::memmove(target.value_data(), prefix.data(), prefix.size());
+  }
+  std::memset(target.value_data() + prefix.size(), 0, value_bytes - prefix.size());
+}
+
 }  // namespace
 
 void Space::check_no_reader(const WritePin& pin) {
@@ -239,33 +246,32 @@ bool Space::try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid) {
 
 bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix, bool unpaid) {
   const std::size_t value_bytes = headroom.value_bytes();
-  Entry* entry = &pin.table_->entry(pin.slot_);
-  const auto fill = [&](Entry& target) {
-    if (!prefix.empty() && prefix.data() != target.value_data()) {
-      std::memmove(target.value_data(), prefix.data(), prefix.size());
-    }
-    std::memset(target.value_data() + prefix.size(), 0, value_bytes - prefix.size());
-  };
-  if (pin.exists_ && value_bytes == entry->value_bytes()) {
-    fill(*entry);
+  Entry& entry = pin.table_->entry(pin.slot_);
+  if (pin.exists_ && value_bytes == entry.value_bytes()) {
+    fill_value(entry, value_bytes, prefix);
     pin.mark_changed();
     return true;
   }
   if (!try_prepare_resize(pin, headroom, unpaid)) return false;
-  const std::uint64_t hash = this->hash(entry->key());
-  const bool fits = entry->bytes_with(value_bytes) <= entry->bytes();
-  const std::uint64_t paid = charged_bytes(*entry);
-  const std::uint64_t cost = unpaid ? 0 : cost_to_resize(*entry, value_bytes);
-  heap_.refund(hash, paid + headroom.take_credit() - cost);
+  const bool fits = entry.bytes_with(value_bytes) <= entry.bytes();
+  const std::uint64_t cost = unpaid ? 0 : cost_to_resize(entry, value_bytes);
+  heap_.refund(hash(entry.key()), charged_bytes(entry) + headroom.take_credit() - cost);
+  apply_resize(pin, value_bytes, prefix, fits ? nullptr : &headroom.take_entry(), cost != 0);
+  return true;
+}
 
+void Space::apply_resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix,
+                         Entry* fresh, bool is_charged) {
+  Entry* entry = &pin.table_->entry(pin.slot_);
+  const std::uint64_t hash = this->hash(entry->key());
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
-  if (fits) {
-    fill(*entry);
+  if (fresh == nullptr) {
+    fill_value(*entry, value_bytes, prefix);
     store_.log.note_waste(*entry, entry->bytes() - entry->bytes_with(value_bytes));
     entry->resize_in_place(value_bytes);
   } else {
-    entry = &headroom.take_entry();
-    fill(*entry);
+    entry = fresh;
+    fill_value(*entry, value_bytes, prefix);
     move_to(pin, *entry, hash);
   }
   pin.exists_ ? heap_.expect_credit_back() : count_new_object(*pin.table_, {entry, hash});
@@ -273,11 +279,10 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
     count_dirty(*pin.table_, static_cast<std::int64_t>(value_bytes) - old_bytes);
   }
   cancel_hold(*entry);
-  entry->change_locked(cost != 0 ? State::kCharged : 0, State::kAbsent);
+  entry->change_locked(is_charged ? State::kCharged : 0, State::kAbsent);
   pin.bytes_ = {entry->value_data(), value_bytes};
   pin.exists_ = true;
   pin.mark_changed();
-  return true;
 }
 
 void Space::cancel_hold(Entry& entry) {
@@ -316,6 +321,7 @@ void Space::erase_last(WritePin& pin) {
   save(entry, hash(entry.key()), Saver::kCaller, true);
   erase(pin);
   pin.changed_ = false;
+  forget_old_value(pin);
   count_references(1);
   ++counters(*pin.table_).erasures_held;
   entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);
@@ -333,22 +339,26 @@ void Space::save_first(WritePin& pin) {
   heap_.outbox().save_first(copy);
   count_copies({&copy, 1});
   pin.changed_ = false;
+  forget_old_value(pin);
   mark_unsaved();
 }
 
+void Space::mark_dirty(const PinTable& pins, Entry& entry) {
+  // In this order, whoever clears the mark starts a barrier that waits for this entry.
+  entry.change_locked(State::kDirty, 0);
+  store_.dirty.set(entry);
+  dirty_keys_.add(entry.key());
+  mark_unsaved();
+  heap_.barrier().note_plain_write();
+  pause_point("write.marked");
+  count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
+}
+
 void Space::end_write(WritePin& pin) noexcept {
+  if (pin.kept_ != WritePin::Kept::kNothing) forget_old_value(pin);
   PinTable& pins = *std::exchange(pin.table_, nullptr);
   Entry& entry = pins.entry(pin.slot_);
-  if (pin.changed_ && !entry.has(State::kDirty)) {
-    // In this order, whoever clears the mark starts a barrier that waits for this entry.
-    entry.change_locked(State::kDirty, 0);
-    store_.dirty.set(entry);
-    dirty_keys_.add(entry.key());
-    mark_unsaved();
-    heap_.barrier().note_plain_write();
-    pause_point("write.marked");
-    count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
-  }
+  if (pin.changed_ && !entry.has(State::kDirty)) mark_dirty(pins, entry);
   entry.change_locked(0, State::kWriter);
   pins.end_write(pin.slot_);
 }

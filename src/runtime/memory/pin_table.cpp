@@ -115,24 +115,10 @@ std::size_t PinTable::read_pins() const {
   return pins;
 }
 
-void PinTable::keep_old_value(Pin pin, std::string_view value) {
-  // The copy must cost little beside the guard itself, and lies outside the budget.
-  constexpr std::size_t kMostBytes = 4096;
-  constexpr Pin kMostPins = 16;
-  if (value.size() > kMostBytes || pin >= kMostPins || is_abandoned_) return;
-  if (old_values_.size() <= pin) old_values_.resize(pin + 1);
-  old_values_[pin].assign(value);
-  held_[pin].has_old_value = true;
-}
-
 bool PinTable::try_undo(Pin pin) {
-  const Held& held = held_[pin];
-  if (!held.changed) return true;
-  if (!held.has_old_value || held.entry->has(State::kAbsent) ||
-      held.entry->value_bytes() != old_values_[pin].size()) {
-    return false;
-  }
-  std::ranges::copy(old_values_[pin], held.entry->value_data());
+  OldValue* const old = old_value(pin);
+  if (held_[pin].changed && (old == nullptr || !old->try_restore())) return false;
+  if (old != nullptr) old->clear();
   return true;
 }
 

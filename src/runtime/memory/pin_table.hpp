@@ -8,8 +8,6 @@
 #include <cstdint>
 #include <functional>
 #include <span>
-#include <string>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -17,6 +15,7 @@
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
 #include "runtime/memory/lookahead.hpp"
+#include "runtime/memory/old_value.hpp"
 #include "runtime/patience.hpp"
 
 namespace farheap::runtime {
@@ -73,8 +72,14 @@ class PinTable {
   }
   void move_write(Pin pin, Entry& entry) { held_[pin].entry = &entry; }
   void note_change(Pin pin) { held_[pin].changed = true; }
-  /// Copies a small value before its first change, for `revoke_writes`.
-  void keep_old_value(Pin pin, std::string_view value);
+  /// For `revoke_writes`. The caller fills it in, and clears it before the pin ends.
+  OldValue& make_old_value(Pin pin) {
+    if (old_values_.size() <= pin) old_values_.resize(pin + 1);
+    return old_values_[pin];
+  }
+  OldValue* old_value(Pin pin) {
+    return pin < old_values_.size() && old_values_[pin].try_restore ? &old_values_[pin] : nullptr;
+  }
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
     forget(pin);
@@ -117,7 +122,6 @@ class PinTable {
     Entry* entry;
     bool write;
     bool changed = false;
-    bool has_old_value = false;
     /// Only in an abandoned table.
     Fate fate = Fate::kOpen;
   };
@@ -152,8 +156,8 @@ class PinTable {
   OpenGroup* group_ = nullptr;
   const Entry* upgrading_ = nullptr;
   bool is_abandoned_ = false;
-  /// By pin. They keep their buffers.
-  std::vector<std::string> old_values_;
+  /// By pin.
+  std::vector<OldValue> old_values_;
   std::vector<std::function<void()>> after_writes_;
   std::vector<std::function<void()>> last_after_writes_;
   Lookahead lookahead_;

@@ -1,0 +1,95 @@
+// How a space undoes the change of a write guard that `exit` has cut short.
+#include <absl/cleanup/cleanup.h>
+
+#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/space.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+// These copies lie outside the budget, and keep their buffers.
+constexpr std::size_t kMostSpareValueBytes = 4096;
+constexpr PinTable::Pin kMostSpareValues = 16;
+
+}  // namespace
+
+void Space::keep_old_size(WritePin& pin) {
+  pin.kept_ = WritePin::Kept::kSize;
+  PinTable& pins = *pin.table_;
+  if (pin.changed_ || pins.is_abandoned()) return;
+  OldValue& old = pins.make_old_value(pin.slot_);
+  old.exists = pin.exists_;
+  old.size_bytes = pin.bytes_.size();
+  old.try_restore = [this, &pins, slot = pin.slot_] { return try_restore(pins, slot); };
+}
+
+void Space::keep_old_value(WritePin& pin) {
+  if (pin.kept_ == WritePin::Kept::kNothing) keep_old_size(pin);
+  OldValue* const old = pin.table_->old_value(pin.slot_);
+  if (old != nullptr && old->exists && !try_copy_old_value(pin, *old)) {
+    old->clear();
+    // With no room for a copy here, the pool can keep the earlier write.
+    Entry& entry = pin.table_->entry(pin.slot_);
+    if (!pin.changed_ && !temporary_ && heap_.outbox().has_room(Saver::kCaller)) {
+      save(entry, hash(entry.key()), Saver::kCaller, true);
+    }
+  }
+  pin.kept_ = WritePin::Kept::kAll;
+}
+
+bool Space::try_copy_old_value(const WritePin& pin, OldValue& old) {
+  const std::string_view value = pin.view().substr(0, old.size_bytes);
+  if (value.size() != old.size_bytes) return false;
+  if (value.size() <= kMostSpareValueBytes && pin.slot_ < kMostSpareValues) {
+    old.spare.assign(value);
+  } else {
+    old.lent = engine_.try_lend(value.size());
+    if (!old.lent) return false;
+    value.copy(old.lent.get(), value.size());
+  }
+  return old.has_bytes = true;
+}
+
+void Space::forget_old_value(WritePin& pin) {
+  if (pin.kept_ == WritePin::Kept::kNothing) return;
+  pin.kept_ = WritePin::Kept::kNothing;
+  if (OldValue* old = pin.table_->old_value(pin.slot_)) old->clear();
+}
+
+// It cannot wait, so it takes what room and credit it needs, whether or not they are to be had.
+bool Space::try_restore(PinTable& pins, PinTable::Pin slot) {
+  const OldValue& old = *pins.old_value(slot);
+  Entry& entry = pins.entry(slot);
+  WritePin pin = make_write_pin(pins, {&entry, slot});
+  const absl::Cleanup leave_locked = [&] { pin.table_ = nullptr; };
+  const std::string_view value = old.has_bytes ? old.bytes() : pin.view().substr(0, old.size_bytes);
+  if (value.size() != old.size_bytes) return false;
+  if (old.exists == pin.exists_ && value.size() == pin.view().size()) {
+    if (old.has_bytes) value.copy(entry.value_data(), value.size());
+    return true;
+  }
+  pins.revoke_reads([&](const Entry& read) { return &read == &entry; });
+  if (!old.exists) {
+    erase(pin);
+    if (!entry.has(State::kDirty))
+      mark_dirty(pins, entry);  // It may have cancelled a held erasure.
+    return true;
+  }
+  Entry* fresh = nullptr;
+  if (entry.bytes_with(value.size()) > entry.bytes()) {
+    fresh =
+        store_.log.try_allocate(Queue::kProbation, Urgency::kOverdraft,
+                                pins.thread().thread_number(), index(), entry.key(), value.size());
+    if (fresh == nullptr) return false;
+  }
+  const std::uint64_t hash = this->hash(entry.key());
+  heap_.refund(hash, charged_bytes(entry));
+  entry.change_locked(0, State::kCharged);
+  const bool is_charged =
+      entry.has(State::kDirty) &&
+      heap_.try_charge(*this, hash, protocol::footprint(entry.key().size(), value.size()));
+  apply_resize(pin, value.size(), value, fresh, is_charged);
+  return true;
+}
+
+}  // namespace farheap::runtime

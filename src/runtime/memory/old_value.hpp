@@ -1,0 +1,32 @@
+// What an object was before a write guard changed it, so that `exit` can undo the change.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace farheap::runtime {
+
+struct OldValue {
+  /// Keeps `spare`'s buffer.
+  void clear() {
+    try_restore = nullptr;
+    lent.reset();
+    has_bytes = false;
+  }
+  std::string_view bytes() const { return {lent ? lent.get() : spare.data(), size_bytes}; }
+
+  /// Empty unless this is in use. It never waits.
+  std::function<bool()> try_restore;
+  bool exists = false;
+  /// If not, the object has only grown, and still starts with them.
+  bool has_bytes = false;
+  std::size_t size_bytes = 0;
+  /// The bytes lie in memory that the budget has lent, or else in `spare`.
+  std::shared_ptr<char> lent;
+  std::string spare;
+};
+
+}  // namespace farheap::runtime
