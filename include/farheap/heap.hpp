@@ -38,9 +38,8 @@ struct HeapOptions {
   bool create = true;
   /// Whether to fence an owner that still answers, or throw `HeapInUse`.
   bool take_over = false;
-  /// How long a call waits for the pool before it throws `Unavailable`. It bounds the whole
-  /// of a `flush()`. Closing, and a call that saves on its way, such as `size()` or a sort, count
-  /// from the last save that the pool confirmed.
+  /// How long a call waits for the pool before it throws `Unavailable`. A call that waits for
+  /// saves, such as a large flush, counts from the last one that the pool confirmed.
   std::chrono::milliseconds timeout = std::chrono::seconds(30);
   std::optional<Runtime> runtime;
 };

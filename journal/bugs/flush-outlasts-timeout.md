@@ -2,21 +2,22 @@
 
 **Found by** chaos runs, and a model's comparison of the headers with the docs.
 
-**How it showed.** `HeapOptions::timeout` was to bound a call's wait for the pool. Behind a slow link, or in a failover, a
-flush went on past it without an error.
+**How it showed.** Behind a slow link, or in a failover, a flush went on past `HeapOptions::timeout` without an error. In 0.3.0
+the header said that the timeout is how long a call waits for the pool. The page of promises said that a flush can succeed after it.
 
-**Cause.** Every wait for saves began its timeout anew at each save that the pool confirmed.
+**Cause.** Every wait for saves begins its timeout anew at each save that the pool confirms.
 
-**Fix.** All the waits of one `Heap::flush()` share one timeout, which progress does not renew. The barrier belongs to the
-background thread and goes on, so nothing is lost, and a repeated call has that much less to wait for. `close()`, the
-destructor, the exit and the backup commands still go on while saves do, since they have no caller who could repeat them,
-or would lose writes by giving up.
+**Fix.** None in the code. The page of promises was right, and the header now agrees with it: a flush throws once nothing has been
+saved for the timeout. So the time of a flush has no bound, as in 0.3.0.
 
-**Test.** `Waits.AFlushEndsAtTheTimeoutThoughSavesGoOnAndACloseDoesNot`.
+**Test.** `Waits.AFlushAndACloseGoOnForAsLongAsSavesDo`.
 
-**Cost.** A flush of more than the link carries in one timeout now throws, on a healthy pool too. If other threads keep
-dirtying that much, every repeat throws, and the timeout has to be raised. No fix avoids that: a flush must cover every
-write before it, a write in place never waits, and so the work cannot be made to fit the time. For the same reason, calls
-that save on their way, such as `size()`, a query or a sort, keep the old rule, which the header states.
+**Tried and failed.** One timeout for the whole of a `flush()` was built, and undone after a second model's review, since it was
+worse than what it cured:
 
-**Tried and failed.** Nothing.
+- A flush of more than the link carries in one timeout threw on a healthy pool. At 10 Gb/s and the default of 30 s, that is
+  about 18 GB with two copies, and the design is for 48 GB of RAM.
+- A program that followed 0.3.0's promises, and took `Unavailable` for an outage, would die of it and lose the writes.
+- While other threads kept dirtying that much, every repeat threw too, so no barrier could ever complete.
+
+No flush can both cover every earlier write and end in a fixed time, since a write in place never waits.

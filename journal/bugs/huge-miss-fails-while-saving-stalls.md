@@ -17,3 +17,10 @@ since more could kill a process at its limit.
 | Keep room for any value | That is 192 MiB, or nearly all of a small budget. Writes in place would then have to wait for the pool. |
 
 **Test.** `tests/known_bugs/huge-miss-fails-while-saving-stalls`, which is expected to fail.
+
+## Why it stays open
+
+A write to a local object never waits, so a program can dirty all that is resident. With one server of two dead, none of that can be
+saved or dropped. A miss then has only memory that was kept free beforehand, or lies past the budget. A value may be nearly as large
+as the budget, so keeping room for any would leave nothing resident, and going that far past the budget is the kill that a budget
+exists to prevent. Fewer buffers would move the bound, and not remove it. From a budget of 1.5 GiB, every value is within it.

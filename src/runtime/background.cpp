@@ -8,6 +8,7 @@
 #include <csignal>
 #include <utility>
 
+#include "base/fork.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -23,11 +24,25 @@ constexpr Duration kDozeTime = 20ms;
 constexpr int kPollingPerWork = 4;
 constexpr Duration kMaxPolling = 20ms;
 
+struct BackgroundThreads {
+  std::atomic<int> begun{0};
+  std::atomic<int> ended{0};
+};
+
 }  // namespace
+
+Background::Census Background::census() {
+  const auto& threads = per_process<BackgroundThreads>();
+  return {.begun = threads.begun, .ended = threads.ended};
+}
 
 Background::Background() {
   make_room_for_descriptors();  // It is free while this may be the only thread.
-  thread_ = std::thread([this] { run(); });
+  thread_ = std::thread([this, &threads = per_process<BackgroundThreads>()] {
+    ++threads.begun;
+    run();
+    ++threads.ended;
+  });
 }
 
 void Background::stop() {

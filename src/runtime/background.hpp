@@ -33,6 +33,16 @@ class Job {
 
 class Background {
  public:
+  /// Of this process's background threads. One that has begun and not ended surely exists.
+  struct Census {
+    int begun = 0;
+    int ended = 0;
+
+    int running() const { return begun - ended; }
+    bool operator==(const Census&) const = default;
+  };
+  static Census census();
+
   Background();
   Background(const Background&) = delete;
   Background& operator=(const Background&) = delete;

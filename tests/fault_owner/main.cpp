@@ -9,6 +9,10 @@
 //   push BEGIN END              onto the vector "numbers"
 //   close     exit     return   the last two with status 0, and only `return` destroys the `Heap`
 //   static                      moves the `Heap` into a static variable
+//   leave BEGIN END VERSION     the first thread ends, and then another writes and ends
+//   exit-half-written           in the midst of a change that cannot be undone
+#include <pthread.h>
+
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
@@ -23,6 +27,24 @@ namespace {
 
 std::optional<Heap> static_heap;
 
+[[noreturn]] void leave_to_writer(Heap& heap, Keys keys, Version version) {
+  static_heap = std::move(heap);
+  std::thread([=, first = pthread_self()] {
+    pthread_join(first, nullptr);
+    Table(*static_heap).write(keys, version);  // NOLINT(bugprone-unchecked-optional-access)
+  }).detach();
+  pthread_exit(nullptr);
+}
+
+[[noreturn]] void exit_half_written(Heap& heap) {
+  const auto raw = heap.root<HashMap<std::string, std::string>>("raw");
+  const ObjectSpace& space = raw.space();
+  space.put("key", "old");
+  WritePin pin = space.write("key");
+  pin.bytes()[0] = '!';
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+}
+
 void obey(const std::string& line, Heap& heap, Table& table) {
   std::string verb;
   Keys keys;
@@ -34,6 +56,8 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "count") table.map().size();
   if (verb == "close") heap.close();
   if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  if (verb == "leave") leave_to_writer(heap, keys, version);
+  if (verb == "exit-half-written") exit_half_written(heap);
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {
     if (verb == "evict") table.map().ref(key).evict();
     if (verb == "read") table.map().get(key);

@@ -34,6 +34,24 @@ class Exit : public FaultTest {
   std::optional<OtherOwner> owner_;
 };
 
+TEST_F(Exit, ComesWithTheProgramsLastThread) {
+#ifdef FARHEAP_SANITIZED
+  GTEST_SKIP() << "a sanitizer may have a thread of its own, which never ends";
+#endif
+  expect_success_from("leave 0 2000 2");
+  open();
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+}
+
+TEST_F(Exit, BesideAHalfWrittenObjectSavesAllElseHoweverLongThatTakes) {
+  constexpr Keys kMany{0, 8000};
+  owner().run({"write 0 8000 2", "flush", "write 0 8000 3"});
+  network().delay("client-other", "server-*", 300ms);
+  expect_failure_from("exit-half-written");
+  open();
+  EXPECT_EQ(table().tally(kMany), all(kMany, 3));
+}
+
 /// The heap ends with its scope, as a static, or never.
 class AnyExit : public Exit, public ::testing::WithParamInterface<std::string> {
  protected:

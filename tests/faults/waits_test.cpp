@@ -60,7 +60,7 @@ TEST_P(CallersInLine, DoNotAddUpTheirTimeouts) {
 }
 
 // The outbox of this budget holds 1 MiB, so each MiB takes a slow round trip.
-TEST_F(Waits, AFlushEndsAtTheTimeoutThoughSavesGoOnAndACloseDoesNot) {
+TEST_F(Waits, AFlushAndACloseGoOnForAsLongAsSavesDo) {
   constexpr int kValues = 30'000;
   start(2);
   const Runtime runtime({.budget_bytes = 64 * kMiB});
@@ -70,11 +70,27 @@ TEST_F(Waits, AFlushEndsAtTheTimeoutThoughSavesGoOnAndACloseDoesNot) {
   for (int key = 0; key < kValues; ++key) texts.put(key, value);
 
   network().delay(kMe, "server-*", 150ms);
-  EXPECT_THROW(large.flush(), Unavailable);
+  const Instant started = Clock::now();
+  large.flush();
+  EXPECT_GT(Clock::now() - started, kShortDeadline);
+  for (int key = 0; key < kValues; ++key) texts.put(key, value);
   large.close();
   network().heal();
   open();
   EXPECT_EQ((heap().root<HashMap<int, std::string>>("texts").size()), kValues);
+}
+
+TEST_F(Waits, AFlushThatWaitsForFreesSendsItsWritesAllTheSame) {
+  start(2);
+  open({.timeout = 500ms});
+  Counts counts = heap().root<Counts>("counts");
+  counts.put(1, 1);
+  runtime::Space& space = unwrap(counts.space());
+  runtime::PendingFrees& frees = space.heap().catalog().pending_frees();
+  frees.add_temporary(space);
+  EXPECT_THROW(heap().flush(), Unavailable);
+  EXPECT_TRUE(eventually([&] { return space.dirty_bytes() == 0; }));
+  frees.remove_temporary(space);
 }
 
 TEST_F(Waits, AnOpenRootIsHadWhileAnotherIsBeingFetched) {

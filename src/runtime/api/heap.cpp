@@ -24,8 +24,16 @@ struct DefaultRuntime {
   std::weak_ptr<runtime::Engine> engine;
 };
 
+// Frees may be waiting for something that saves do not need, so the writes are sent all the same.
+void await_frees(OpenHeap& heap, void (runtime::Catalog::*await)()) try {
+  (heap.catalog().*await)();
+} catch (const Unavailable&) {
+  heap.barrier().flush_unguarded(Duration::zero());
+  throw;
+}
+
 void save_writes_and_frees(OpenHeap& heap) {
-  heap.catalog().await_pending_frees();
+  await_frees(heap, &runtime::Catalog::await_pending_frees);
   heap.check_owned();
   heap.flush();
 }
@@ -109,8 +117,7 @@ void Heap::close_quietly() noexcept {
     const runtime::ErrorsUnheard by_the_caller;
     try {
       // A flush would wait for the caller's own write guard.
-      if (was_guarded) return heap_->barrier().flush_unguarded(heap_->timeout());
-      if (guarded && writing) return heap_->barrier().flush_unguarded(heap_->timeout());
+      if (was_guarded || (guarded && writing)) return runtime::flush_unguarded(*heap_);
       if (guarded) return save_writes_and_frees(owned());
       if (runtime::flush_or_report(*heap_)) close();
     } catch (...) {  // NOLINT(bugprone-empty-catch)
@@ -133,7 +140,7 @@ void Heap::close() {
   check_no_guards(opened());
   runtime::Barrier::check_may_flush();
   try {
-    owned().catalog().finish();
+    await_frees(owned(), &runtime::Catalog::finish);
     save_writes_and_frees(owned());
   } catch (const Fenced&) {
     end(heap_, OpenHeap::Ending::kKeep);
@@ -165,11 +172,7 @@ OpenHeap& Heap::owned() const {
 }
 
 void Heap::flush() {
-  runtime::Patience patience(owned().timeout(), Clock::now());
-  runtime::Patience*& whole_call = runtime::Scheduler::pins().whole_call();
-  whole_call = &patience;
-  const absl::Cleanup end_call = [&] { whole_call = nullptr; };
-  save_writes_and_frees(*heap_);
+  save_writes_and_frees(owned());
   heap_->catalog().pending_frees().report_failures(heap_->name());
 }
 

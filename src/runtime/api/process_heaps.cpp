@@ -14,6 +14,7 @@
 #include "base/check.hpp"
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/api/last_thread.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
@@ -87,6 +88,7 @@ void settle_at_exit(int status, void* /*argument*/) {
                                [] { advise_guarded_pages(MADV_WIPEONFORK); },
                                disown_parents_heaps) == 0);
   FARHEAP_CHECK(on_exit(settle_at_exit, nullptr) == 0);
+  exit_with_last_thread();
 }
 
 bool has_unfinished_write(OpenHeap& heap) {
@@ -120,12 +122,19 @@ void unlist_open_heap(const OpenHeap& heap) {
   std::erase_if(*open_heaps, [&](const auto& listed) { return listed.get() == &heap; });
 }
 
+void flush_unguarded(OpenHeap& heap) {
+  heap.barrier().flush_unguarded([&](FunctionRef<bool()> is_done) {
+    heap.wait_for_pool(is_done);
+    return true;
+  });
+}
+
 bool flush_or_report(OpenHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   const bool heard = heap.has_told_of_loss();
   try {
     if (has_unfinished_write(heap)) {
-      heap.barrier().flush_unguarded(heap.timeout());
+      flush_unguarded(heap);
       report_loss(heap, "the program exited while it was changing an object under a write guard");
       return false;
     }

@@ -17,5 +17,7 @@ void unlist_open_heap(const OpenHeap& heap);
 /// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
 /// that the program has not heard of, it says so on standard error, and fails the process's exit.
 bool flush_or_report(OpenHeap& heap) noexcept;
+/// Saves all that no write guard holds, for as long as the pool keeps saving.
+void flush_unguarded(OpenHeap& heap);
 
 }  // namespace farheap::runtime

@@ -147,7 +147,10 @@ void Catalog::await_pending_frees() {
   if (pending_frees_.ended() >= added || heap_.is_guarded_by_caller()) return;
   // They may be waiting for a flush of the heap that the caller is writing.
   if (Scheduler::pins().write_pins() != 0 && pending_frees_.has_awaited()) return;
-  heap_.wait_for_pool([&] { return pending_frees_.ended() >= added; });
+  // Frees may go on for long with nothing to save.
+  for (std::uint64_t ended = 0; (ended = pending_frees_.ended()) < added;) {
+    heap_.wait_for_pool([&] { return pending_frees_.ended() != ended; });
+  }
 }
 
 }  // namespace farheap::runtime

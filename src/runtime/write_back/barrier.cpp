@@ -103,10 +103,15 @@ void Barrier::await(const Round& round) {
 
 void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
   const Instant deadline = Clock::now() + patience;
+  flush_unguarded([&](FunctionRef<bool()> is_done) {
+    wait({.ready = [&] { return is_done() || give_up(); }, .deadline = deadline});
+    return !give_up() && Clock::now() < deadline;
+  });
+}
+
+void Barrier::flush_unguarded(FunctionRef<bool(FunctionRef<bool()>)> wait_for) {
   const std::shared_ptr<Round> round = request();
-  wait({.ready = [&] { return round->done || waiting_for_guard_ || give_up(); },
-        .deadline = deadline});
-  if (!round->done && !give_up() && Clock::now() < deadline) {
+  if (wait_for([&] { return round->done || waiting_for_guard_; }) && !round->done) {
     // The round that waits may be an earlier one, which has not seen the latest writes.
     const auto unguarded = std::make_shared<Round>(listed_);
     unguarded->skips_guarded = true;
@@ -114,10 +119,10 @@ void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
       const std::lock_guard lock(lock_);
       enqueue_locked(unguarded);
     }
-    wait({.ready = [&] { return unguarded->done || give_up(); }, .deadline = deadline});
+    wait_for([&] { return unguarded->done.load(); });
   }
   const Ticket ticket = outbox_.seal();
-  wait({.ready = [&] { return outbox_.is_saved(ticket) || give_up(); }, .deadline = deadline});
+  wait_for([&] { return outbox_.is_saved(ticket); });
 }
 
 void Barrier::run_rounds() {

@@ -53,8 +53,10 @@ class Barrier {
   /// The same for one container's writes, but not its held erasures. `keys`, if given, are all its
   /// dirty ones, as `DirtyKeys` lists them.
   void flush_container(SavedContainer& container, std::optional<std::string> keys);
-  /// Waits a while for whatever a barrier can save without waiting for a write pin, such as the
-  /// caller's.
+  /// Saves whatever a barrier can without waiting for a write pin, such as the caller's. `wait_for`
+  /// does each wait, and returns false to give up.
+  void flush_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
+  /// The same, for a while.
   void flush_unguarded(Duration patience, FunctionRef<bool()> give_up = [] { return false; });
   /// After a flush has timed out: saves the objects that no guard holds, though a container's
   /// attachment may be stuck. False if it is the pool that is stuck.
