@@ -7,7 +7,7 @@
 **Cause.** The journal's pieces had fixed keys. One in a lost shard was written, and could never be read back.
 
 **Fix.** Such a piece goes to the next sound shard, and recovery looks there. If a shard turns out to be lost while the journal is
-on its way, it is written again before any copy is sent. Format 4 goes with it, so that 0.3.0 cannot overlook it.
+on its way, it is written again before any copy is sent. 0.3.0 overlooks it, so it [is void](journal-twin-undoes-writes-of-old-release.md) once that has opened the heap.
 
 **Test.** `LostSettings.TheJournalOfGroupsKeepsOutOfLostShards`.
 

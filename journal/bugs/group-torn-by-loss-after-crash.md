@@ -8,10 +8,24 @@
 
 **Fix.** Each piece has a twin in a shard on other servers: on two others where the heap has four. Recovery already looked in every shard.
 
-**Test.** `LostSettings.AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCrash` and `GroupJournalTest.*`.
+Three or four deaths could still take a piece with its twin. So once the journal is saved, each shard also gets its own share of it, with
+the list of shards that get one. If every sound shard on that list has its share, they are all finished. If one lacks it, no copy was sent.
 
-**Cost.** A group's bytes are sent three times instead of twice, and the journal takes twice the room.
+**Test.** `LostSettings.AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCrash`, `GroupJournalTest.*` and
+`OutboxGroupsTest.AGroupIsWholeInTheSoundShardsWhicheverAreLost`.
 
-**Tried and failed.** The loss of all three or four servers of a piece and its twin still tears the group (`KnownBugOfGroupJournal.*`).
-Keeping each shard's part of the journal in that shard would survive any loss, but tears the group when forgotten servers return. Only a copy
-on every pair of servers survives both, which would send a group up to 17 times.
+**Cost.** A group's bytes are sent four times instead of twice, in four round trips instead of three. The journal takes three times the room,
+which stalled groups of 4 MB in a full pool of 32 MiB servers. So a batch now ends before a group that would take it past 4 MiB
+(`FullPool.TakesTheLargestGroupsOneAfterAnother`).
+
+**Tried and failed.** Sending the shares with the journal, to save the round trip, was rejected. A crash could then leave all the sound shares
+and no whole journal, and two forgotten servers would return without their part.
+
+## Why it stays open
+
+The sound shards are always whole. The gap is in lost shards that come back: three or more servers were forgotten, a piece was lost
+with its twin, and the next owner has written or is still running. Their part of the group may be missing (`KnownBugOfGroupJournal.*`).
+
+That owner can write to a lost shard, but the values were only on the forgotten servers. It cannot leave their shares in force
+either, since those would undo its own later writes there. So it would have to refuse to open until they return, which they may never do, or
+every pair of servers would need the whole journal, which sends a group up to 17 times.

@@ -7,12 +7,19 @@ redid the journal over 67 of 331 flushed writes.
 
 **Cause.** 0.3.0 knows nothing of twins, so it saw no journal and erased none.
 
-**Fix, in part.** A heap becomes format 4 before its first journal, which is meant to make 0.3.0 refuse it.
+**Fix.** The pool's record of a heap says since when every owner has been of a later release (`protocol/owner_label.hpp`). A journal's
+serial number holds its owner's epoch. Twins, detours and shares count only if no owner of 0.3.0 has come since. Mirrors
+[follow the same rule](stale-mirrors-are-believed.md).
 
-**Test.** `GroupCrashTest.OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut`.
+**Test.** `LostSettings.AJournalUndoesNoWriteOfAnEarlierRelease`, `GroupJournalTest.AfterAnOwnerOfAnEarlierReleaseOnlyWhatItCouldSeeCounts`
+and `Ownerships.TheRecordSaysSinceWhenEveryOwnerHasBeenAKeeper`. None needs an old release.
 
-**Cost.** A heap that has used a group, as an `OrderedMap`'s split does, cannot go back to 0.3.0.
+**Cost.** A group that 0.3.0 could not finish stays as 0.3.0 saw it. While a coordinator of 0.3.0 leads, only the next owner after the crash
+trusts a twin, and `heap list` shows ` +` after a newer program's name.
 
-**Still open.** That was not enough: the script then undid 18 of 126 flushed writes, in 2 heaps. 0.3.0 knows no mirrors, so it
-probably opens a heap whose format record is in a lost shard; this is not confirmed. `tests/known_bugs/journal-twin-undoes-writes-of-old-release`
-is expected to fail, and needs `PREV_PREFIX`.
+**Tried and failed.**
+
+- Making a heap format 4 before its first journal. 0.3.0 opens a heap whose format record is lost, so the script still undid 18 of
+  126 writes. Heaps with groups are format 3 again, and can go back to 0.3.0.
+- Trusting a twin only in the very next owner epoch was rejected. An open that times out while the pool cannot save takes an epoch too,
+  so a program that tried again would tear the group.

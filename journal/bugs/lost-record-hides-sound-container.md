@@ -29,9 +29,17 @@ times. Those of frames' headers and of new roots are prepaid. An opening takes o
 were lost together. Paying for no mirror: small frames then filled a pool to 160% of its limit, where it could not save
 (`FullPool.IsNotOverfilledByTheMirrorsOfFrames`).
 
-Two gaps stay, both in heaps that 0.3.0 uses. They have tests in `KnownBugOfLostRecords.*`.
+## Why it stays open
 
-- A heap that 0.3.0 opened last has no mirrors. What only a lost record knew is then gone, so no fix is possible.
-- 0.3.0 frees the mirrors in the background. If it finds a shard lost, or crashes in its first few round trips, they stay, and miss its changes until a later
-  release opens that root. Raising every heap to format 4 would close this, but would shut 0.3.0 out during an upgrade. Counting owners'
-  epochs would too, but then two restarts in a pool that cannot save would void the mirrors, just when they are needed.
+A heap that 0.3.0 opened or imported last has no mirrors and no spare `pointer-id`. Both gaps have expected failures, in
+`KnownBugOfLostRecords.*` and `KnownBugOfLostSettings.*`. No later release can help once the shard is lost, because two heaps that need
+different answers then have the same bytes in every sound shard.
+
+| Lost record | Two such heaps |
+|---|---|
+| A root's | Roots `a` and `b`, both in the lost shard, name containers 1 and 2 in one heap, and 2 and 1 in the other. |
+| A layout | The same bytes were stored as `{id, cents}` in one, and as `{cents, id}` in the other. |
+| A header | A vector's last chunk is the same after a `pop_back` as before it. |
+| `pointer-id` | Both hold pointers with heap IDs X and Y. One was imported from X and points into Y, and the other the reverse. A guess would read another heap's pointer as one of its own objects. |
+
+Opening the heap once with a later release, before any loss, closes both gaps.

@@ -10,6 +10,7 @@
 #include "base/random_id.hpp"
 #include "client/session_driver.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::client {
 namespace {
@@ -24,7 +25,9 @@ class PostingSession final : public HeapSession {
       : driver_(std::move(driver)),
         purse_(driver_->core().purse()),
         heap_(driver_->core().record().heap),
-        shard_count_(static_cast<std::uint32_t>(driver_->core().record().shards.size())) {}
+        shard_count_(static_cast<std::uint32_t>(driver_->core().record().shards.size())),
+        succession_{driver_->core().record().owner_epoch,
+                    protocol::kept_since(driver_->core().record())} {}
   PostingSession(const PostingSession&) = delete;
   PostingSession& operator=(const PostingSession&) = delete;
   ~PostingSession() override {
@@ -33,6 +36,7 @@ class PostingSession final : public HeapSession {
 
   protocol::HeapId heap_id() const override { return heap_; }
   std::uint32_t shard_count() const override { return shard_count_; }
+  Succession succession() const override { return succession_; }
 
   bool try_charge(ShardIndex shard, std::uint64_t bytes) override {
     return purse_.try_spend(shard, bytes);
@@ -108,6 +112,7 @@ class PostingSession final : public HeapSession {
   Purse& purse_;
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
+  Succession succession_;
 };
 
 std::string owner_label() {
@@ -125,12 +130,13 @@ CoreOptions to_core_options(const SessionOptions& options) {
   if (options.heap_name.empty() || options.heap_name.size() > protocol::kMaxNameBytes) {
     throw InvalidArgument("a heap's name must have 1 to 255 bytes");
   }
-  CoreOptions core{.open = {.name = options.heap_name,
-                            .create = options.create,
-                            .take_over = options.take_over,
-                            .token = random_id(),
-                            .label = owner_label()},
-                   .timeout = options.timeout};
+  CoreOptions core{
+      .open = {.name = options.heap_name,
+               .create = options.create,
+               .take_over = options.take_over,
+               .token = random_id(),
+               .label = options.is_keeper ? protocol::keepers_label(owner_label()) : owner_label()},
+      .timeout = options.timeout};
   for (const transport::Address& address : transport::Address::parse_list(options.pool)) {
     core.coordinators.push_back(address.text());
   }

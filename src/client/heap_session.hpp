@@ -41,6 +41,8 @@ struct SessionOptions {
   std::string heap_name;
   bool create = true;
   bool take_over = false;
+  /// The caller is a keeper: see protocol/owner_label.hpp.
+  bool is_keeper = false;
   Duration timeout = std::chrono::seconds(30);
   /// Called before the open completes, and whenever the copies to read from change.
   std::function<void(const ReadRoutes&)> on_routes;
@@ -95,6 +97,16 @@ struct SessionStats {
   std::uint64_t runs_to_lost_shards = 0;
 };
 
+/// This owner's place among all that the heap has had.
+struct Succession {
+  std::uint64_t own_epoch = 0;
+  /// Every owner from this one on has been a keeper.
+  std::uint64_t kept_since = 0;
+
+  /// Whether only keepers have had the heap after the owner with that epoch.
+  bool is_kept_after(std::uint64_t epoch) const { return epoch + 1 >= kept_since; }
+};
+
 class HeapSession {
  public:
   /// Attaches: takes ownership, then fences and levels the copies.
@@ -105,6 +117,7 @@ class HeapSession {
 
   virtual protocol::HeapId heap_id() const = 0;
   virtual std::uint32_t shard_count() const = 0;
+  virtual Succession succession() const = 0;
 
   /// Spends prepaid credit on every copy of the shard, without waiting. The charge is settled when
   /// the batch that names it is saved.

@@ -13,6 +13,7 @@
 #include "coordinator/ownership.hpp"
 #include "coordinator/space.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -170,14 +171,15 @@ class OperatorDesk::Call {
       throw Refusal(Verdict::kRetry, "the heap's owner is being given time to answer");
     }
     if (owner == OwnerState::kAnswering) {
-      throw Refusal(Verdict::kInUse, fmt::format("heap '{}' is open in {}; stop that process first",
-                                                 heap.record.name, heap.record.owner_label));
+      throw Refusal(Verdict::kInUse,
+                    fmt::format("heap '{}' is open in {}; stop that process first",
+                                heap.record.name, protocol::owner_name(heap.record)));
     }
     if (owner == OwnerState::kOutOfReach) {
       throw Refusal(Verdict::kInUse,
                     fmt::format("heap '{}' is open in {}, which is silent but still connected to "
                                 "its servers; stop that process first, or use --force",
-                                heap.record.name, heap.record.owner_label));
+                                heap.record.name, protocol::owner_name(heap.record)));
     }
     const Json body = heap_json(pool_, heap);
     pool_.catalog.remove(heap);

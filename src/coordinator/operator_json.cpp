@@ -5,6 +5,7 @@
 
 #include "coordinator/json_names.hpp"
 
+#include "protocol/owner_label.hpp"
 #include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
@@ -77,7 +78,7 @@ Json heap_json(Pool& pool, const Heap& heap) {
   Json json{{"id", hex_id(record.heap)},
             {"tenant", record.tenant},
             {"name", record.name},
-            {"owner", record.owner_token != 0 ? Json(record.owner_label) : Json()},
+            {"owner", record.owner_token != 0 ? Json(protocol::owner_name(record)) : Json()},
             {"owner_connected", heap.owner_link != 0},
             {"owner_epoch", record.owner_epoch},
             {"epoch", record.epoch},

@@ -9,6 +9,7 @@
 #include "coordinator/imports.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/space.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -72,7 +73,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
   if (request.take_over && std::ranges::count(heap.deposed_tokens, request.token) > 0) {
     return refusal(Verdict::kFenced,
                    fmt::format("heap '{}' was taken over by {} while it was opening", request.name,
-                               heap.record.owner_label));
+                               protocol::owner_name(heap.record)));
   }
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty()) {
     return refusal(Verdict::kRetry, std::move(doubt));
@@ -84,7 +85,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
     case OwnerState::kAnswering:
       return refusal(Verdict::kInUse,
                      fmt::format("heap '{}' is open in {}; close it there, or ask to take it over",
-                                 request.name, heap.record.owner_label));
+                                 request.name, protocol::owner_name(heap.record)));
     case OwnerState::kNotYetKnown:
       break;
   }
@@ -111,12 +112,14 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
 
 void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   HeapRecord& record = pool.catalog.edit(heap);
+  const Epoch kept_since = protocol::kept_since(record);
   ++record.owner_epoch;
   std::vector<std::uint64_t>& deposed = heap.deposed_tokens;
   if (deposed.size() == kDeposedOwnersKept) deposed.erase(deposed.begin());
   deposed.push_back(record.owner_token);
   record.owner_token = request.token;
   record.owner_label = valid_name(request.label) ? request.label : "an unnamed process";
+  protocol::set_kept_since(record, kept_since);
   heap.contest = heap.refusals = {};
   heap.complaints.clear();
 }
@@ -213,8 +216,8 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
     return refusal(Verdict::kFenced, fmt::format("heap '{}' was removed", record.name));
   }
   if (record.owner_epoch > owner.owner_epoch) {
-    return refusal(Verdict::kFenced,
-                   fmt::format("heap '{}' was taken over by {}", record.name, record.owner_label));
+    return refusal(Verdict::kFenced, fmt::format("heap '{}' was taken over by {}", record.name,
+                                                 protocol::owner_name(record)));
   }
   if (heap->record.removed || heap->record.owner_epoch != owner.owner_epoch) {
     return refusal(Verdict::kRetry, "the heap is changing hands");

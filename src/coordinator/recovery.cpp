@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coordinator/witnesses.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -49,6 +50,8 @@ HeapRecord join_histories(Pool& pool, const HeapRecord& ours, const HeapRecord& 
     joined.owner_epoch = loser.owner_epoch + 1;
     joined.owner_token = 0;
   }
+  protocol::set_kept_since(joined,
+                           std::max(protocol::kept_since(ours), protocol::kept_since(theirs)));
   return joined;
 }
 

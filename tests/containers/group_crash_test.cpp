@@ -294,7 +294,7 @@ TEST_F(GroupCrashTest, OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut) {
   EXPECT_EQ(format(), "2");
   heap().atomically([&](Group& group) { group.write(number) = 1; });
   close_heap();
-  EXPECT_EQ(format(), "4");
+  EXPECT_EQ(format(), "3");
   EXPECT_EQ(number.load(), 1);
 }
 

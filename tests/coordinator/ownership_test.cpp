@@ -1,5 +1,6 @@
 // Who may open a heap, and when.
 #include "coordinator/model_pool.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -28,6 +29,25 @@ TEST_F(Ownerships, AnOwnerThatAnswersKeepsTheHeap) {
   EXPECT_EQ(call("heap.remove", {{"heap", "a"}}).verdict, Verdict::kRetry);
   send(std::get<OwnerPing>(inboxes[kClient].back()));
   EXPECT_EQ(call("heap.remove", {{"heap", "a"}}).verdict, Verdict::kInUse);
+}
+
+TEST_F(Ownerships, TheRecordSaysSinceWhenEveryOwnerHasBeenAKeeper) {
+  std::uint64_t token = 1000;
+  const auto open_as = [&](const std::string& label) {
+    const HeapRecord record =
+        insist(OpenHeap{.name = "a", .take_over = true, .token = ++token, .label = label})
+            .record.value();
+    EXPECT_EQ(owner_name(record), "host:12");
+    ask(CloseHeap{.owner = {heap, record.owner_epoch}});
+    return kept_since(record);
+  };
+  const std::string keeper = keepers_label("host:12");
+  EXPECT_EQ(open_as(keeper), 2);
+  EXPECT_EQ(open_as(keeper), 2);
+  EXPECT_EQ(open_as("host:12"), 5);
+  EXPECT_EQ(open_as(keeper), 5);
+  // As a leader of release 0.3 leaves it.
+  EXPECT_EQ(kept_since({.owner_epoch = 9, .owner_label = keeper}), 9);
 }
 
 TEST_F(Ownerships, ALateRequestOnAnOldLinkDoesNotHideTheOwnersNewOne) {

@@ -1,4 +1,6 @@
 // A pool with no room left, and room that comes back.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "farheap/dataframe.hpp"
@@ -21,6 +23,29 @@ class FullPool : public FaultTest {
   }
   Keys keys() const { return keys_; }
 
+  void overwrite_in_large_groups(std::uint64_t capacity_bytes, std::chrono::milliseconds timeout) {
+    constexpr int kInGroup = 400;
+    start(3, capacity_bytes);
+    roomy_ =
+        Heap::open("test", {.timeout = timeout, .runtime = Runtime({.budget_bytes = 512 * kMiB})});
+    auto texts = roomy_->root<HashMap<int, std::string>>("texts");
+    const auto fill = [&] {
+      for (int key = 0;; ++key) texts.put(key, std::string(10'000, 'a'));
+    };
+    EXPECT_THROW(insist(fill), PoolFull);
+    insist([&] { roomy_->flush(); });
+    for (int first = 0; first < 3 * kInGroup; first += kInGroup) {
+      roomy_->atomically([&](Group& group) {
+        for (int i = 0; i < kInGroup; ++i) group.put(texts, first + i, std::string(10'000, 'b'));
+      });
+    }
+    roomy_->flush();
+  }
+  void TearDown() override {
+    roomy_.reset();
+    FaultTest::TearDown();
+  }
+
   /// Frees reach the pool, and their credit comes back, in the background.
   static bool fits_eventually(Table& table, Keys keys) {
     return eventually([&] {
@@ -35,6 +60,7 @@ class FullPool : public FaultTest {
 
  private:
   Keys keys_;
+  std::optional<Heap> roomy_;
 };
 
 TEST_F(FullPool, IsNotOverfilledByTheMirrorsOfFrames) {
@@ -64,6 +90,17 @@ TEST_F(FullPool, IsNotOverfilledByTheMirrorsOfRoots) {
   roomy.close();
   std::this_thread::sleep_for(500ms);  // The pool's figures lag.
   EXPECT_LE(pool().status().used_bytes, 2 * kCapacity);
+}
+
+TEST_F(FullPool, TakesTheLargestGroupsOneAfterAnother) {
+  overwrite_in_large_groups(kCapacity, 30s);
+}
+
+// It shows an open bug, and is expected to fail.
+TEST_F(FullPool, KnownBugTakesTheLargestGroupsOnTheSmallestServers) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(overwrite_in_large_groups(16 * kMiB, kShortDeadline)),
+                          "Unavailable");
+  pool().add_server();  // So that the heap can close.
 }
 
 TEST_F(FullPool, RefusesNewObjectsAndStillDoesEverythingElse) {

@@ -8,6 +8,7 @@
 #include "farheap/dataframe.hpp"
 #include "farheap/migrate.hpp"
 #include "faults/lost_shards_test.hpp"
+#include "protocol/wire.hpp"
 
 namespace farheap::faults::lost_records {
 
@@ -311,6 +312,39 @@ TEST_F(LostRecords, AHeapThatAnEarlierReleaseOpenedGetsItsMirrorsBack) {
   expect_vectors_of(2);
 }
 
+TEST_F(LostRecords, MirrorsThatAnEarlierReleaseFailedToFreeAreNotBelieved) {
+  make_vectors();
+  own_heap().flush();
+  const MirrorFormat format = inside().catalog().mirrors().format();
+  std::vector<protocol::ContainerId> vectors;
+  for_each_name([&](const auto& name) { vectors.push_back(unwrap(space_of<Longs>(name)).id()); });
+  lose_shards();
+  write_as_earlier_release(inside().name(), [&](client::WriteBatch& batch) {
+    for (const auto id : vectors)
+      format.write_own(batch, {id, "h", number_key(0) + number_key(3)}, 0);
+  });
+  reopen();
+  reopen();
+  int read = 0;
+  for_each_name([&](const auto& name) {
+    read += meets_loss([&] { EXPECT_EQ(own_heap().root<Longs>(name).size(), 3); }) ? 0 : 1;
+  });
+  EXPECT_GT(read, 0);
+}
+
+TEST_F(LostRecords, MirrorsThatAnEarlierReleaseFailedToFreeAreMadeAgain) {
+  make_vectors();
+  own_heap().flush();
+  for_each_name([&](const std::string& name) { write_header_only(name, {0, 3}); });
+  write_as_earlier_release(inside().name(), [](client::WriteBatch&) {});
+  reopen();
+  own_heap().close();
+  reopen();
+  lose_shards_and_restart();
+  reopen();
+  expect_vectors_of(3);
+}
+
 TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreMoved) {
   make_vectors();
   own_heap().flush();
@@ -318,7 +352,8 @@ TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreMoved) {
   const protocol::ShardIndex only = inside().catalog().mirrors().format().shards().front();
   for (ObjectScan scan = mirrors().scan(); scan.next();) {
     if (!scan.key().starts_with("mark")) continue;
-    mirrors().put(scan.key(), {reinterpret_cast<const char*>(&only), sizeof only});
+    mirrors().put(scan.key(), number_key(inside().session().succession().own_epoch) +
+                                  protocol::encode(std::vector{only}));
   }
   for (int opening = 0; opening < 2; ++opening) {
     own_heap().close();
@@ -391,17 +426,6 @@ TEST_F(KnownBugOfLostRecords, AListEndsAtItsFirstLostNode) {
     for (auto at = list.cbegin(); at != list.cend(); ++at) ++reached;
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(reached, kElements / 2), "reached");
-}
-
-TEST_F(KnownBugOfLostRecords, MirrorsThatAnEarlierReleaseFailedToFreeAreBelieved) {
-  make_vectors();
-  own_heap().flush();
-  for_each_name([&](const std::string& name) { write_header_only(name, {0, 3}); });
-  lose_shards_and_restart();
-  int short_vectors = 0;
-  for_each_name(
-      [&](const auto& name) { short_vectors += own_heap().root<Longs>(name).size() < 3; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(short_vectors, 0), "short_vectors");
 }
 
 }  // namespace

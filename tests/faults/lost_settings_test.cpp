@@ -1,6 +1,7 @@
 // A heap's own records outlast the shards that their keys lie in.
 #include <gtest/gtest-spi.h>
 
+#include <map>
 #include <vector>
 
 #include "base/pause_point.hpp"
@@ -26,18 +27,30 @@ class LostSettings : public LostShardsTest {
   static constexpr std::uint64_t kValueKeys = 8;
   static ObjectSpace values_of(const Heap& heap) { return inside(heap).spaces().open(kValues, ""); }
 
+  static protocol::ShardIndex shard_of_value(const Heap& heap, std::uint64_t key) {
+    return inside(heap).shard_of(unwrap(values_of(heap)).hash(number_key(key)));
+  }
+
   /// As a crash does that comes before any copy is sent.
-  static void leave_journal(const Heap& heap, std::string_view value) {
+  static void leave_journal(const Heap& heap, std::string_view value, bool with_twins = false) {
     runtime::OpenHeap& open = inside(heap);
     open.catalog().allow_format_3_records();
     client::WriteBatch copies(open.id(), open.shard_count());
     for (std::uint64_t key = 0; key < kValueKeys; ++key)
-      copies.put(0, kValues, number_key(key), value, 0);
-    const runtime::Pending<> saved;
-    open.session().write(
-        runtime::GroupJournal(open.id(), open.shard_count(), 1).write(copies.take_runs()),
-        saved.callback());
-    saved.take();
+      copies.put(shard_of_value(heap, key), kValues, number_key(key), value, 0);
+    const std::vector<client::RecordRun> runs = copies.take_runs();
+    const auto save = [&](client::WriteBatch batch) {
+      const runtime::Pending<> saved;
+      open.session().write(std::move(batch), saved.callback());
+      saved.take();
+    };
+    const auto twin_of = [&](auto shard) { return open.lost_shards().furthest_from(shard); };
+    runtime::GroupJournal journal(open.id(), open.shard_count(),
+                                  open.session().succession().own_epoch,
+                                  with_twins ? runtime::GroupJournal::Detours{.twin_of = twin_of}
+                                             : runtime::GroupJournal::Detours{});
+    save(journal.write(runs));
+    if (with_twins) save(journal.write_shares(runs));
   }
 
  private:
@@ -136,7 +149,6 @@ TEST_F(LostSettings, TheJournalOfGroupsKeepsOutOfLostShards) {
   }
   const Texts recovered(inside(*next).spaces().open(id, "texts"));
   for (const std::uint64_t key : sound) ASSERT_EQ(recovered.get(key), value);
-  meets_loss([&] { EXPECT_EQ(settings_of(*next).read("format").bytes(), "4"); });
 }
 
 TEST_F(LostSettings, AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCrash) {
@@ -216,6 +228,39 @@ TEST_F(LostSettings, AJournalThatComesBackUndoesNoLaterWrite) {
     }
     heap.close();
   }
+}
+
+// Release 0.3 finishes and erases a journal that it can see, so only the other heaps are tried.
+TEST_F(LostSettings, AJournalUndoesNoWriteOfAnEarlierRelease) {
+  std::vector<Heap> heaps;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    leave_journal(heaps.emplace_back(open_numbered(number)), "journaled", /*with_twins=*/true);
+    heaps.back().flush();
+  }
+  lose_shards();
+  int tried = 0;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    const Heap& crashed = heaps[number];
+    learn_of_loss(crashed);
+    if (!is_lost(inside(crashed).spaces().open(runtime::GroupJournal::kContainer, ""),
+                 number_key(0)))
+      continue;
+    std::map<std::string, protocol::ShardIndex> sound;
+    for (std::uint64_t key = 0; key < kValueKeys; ++key) {
+      if (!is_lost(values_of(crashed), number_key(key)))
+        sound[number_key(key)] = shard_of_value(crashed, key);
+    }
+    write_as_earlier_release(std::to_string(number), [&](client::WriteBatch& batch) {
+      for (const auto& [key, shard] : sound) batch.put(shard, kValues, key, "flushed", 0);
+    });
+    for (int opening = 0; opening < 2; ++opening) {
+      const Heap heap = open_numbered(number);
+      for (const auto& [key, shard] : sound)
+        ASSERT_EQ(values_of(heap).read(key).bytes(), "flushed");
+    }
+    ++tried;
+  }
+  EXPECT_GT(tried, 0);
 }
 
 // It shows an open bug, and is expected to fail.

@@ -84,6 +84,24 @@ class LostShardsTest : public FaultTest {
     }
   }
 
+  /// Takes a heap over as release 0.3 does, saves what `write` adds to the batch, and lets it go.
+  void write_as_earlier_release(const std::string& name,
+                                FunctionRef<void(client::WriteBatch&)> write) {
+    const runtime::Pending<std::shared_ptr<client::HeapSession>> opened;
+    client::HeapSession::open(unwrap(own_heap().objects()).heap().engine().background().loop(),
+                              {.pool = pool().pool(), .heap_name = name, .take_over = true},
+                              opened.callback());
+    const std::shared_ptr<client::HeapSession> session = opened.take();
+    client::WriteBatch batch(session->heap_id(), session->shard_count());
+    write(batch);
+    const runtime::Pending<> saved;
+    session->write(std::move(batch), saved.callback());
+    saved.take();
+    const runtime::Pending<> closed;
+    session->close(closed.callback());
+    closed.take();
+  }
+
   /// The objects of a root. It is looked up by name, so this throws if its record is lost.
   template <class Container>
   ObjectSpace space_of(const std::string& name) {

@@ -13,35 +13,72 @@ namespace {
 constexpr protocol::HeapId kHeap = 9;
 constexpr std::uint32_t kShards = 4;
 
-bool is_finished_without(const std::set<protocol::ShardIndex>& lost) {
+constexpr std::uint64_t kOwner = 7;
+constexpr int kKeys = 20;
+
+protocol::ShardIndex shard_of_key(const std::string& key) {
+  return protocol::shard_of(protocol::key_hash(protocol::container_seed(kHeap, 1), key), kShards);
+}
+
+using Shards = std::set<protocol::ShardIndex>;
+
+/// The shards that a restart writes to. Owners after `kOwner` are keepers from `kept_since` on.
+Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1) {
   client::WriteBatch copies(kHeap, kShards);
-  for (const char* key : {"a", "b", "c"}) copies.put(0, 1, key, std::string(100'000, 'v'), 0);
-  GroupJournal journal(kHeap, kShards, 1, {.twin_of = [](auto shard) { return shard ^ 1U; }});
-  std::map<std::string, std::string, std::less<>> pieces;
-  for (const client::RecordRun& run : journal.write(copies.take_runs()).take_runs()) {
-    if (lost.contains(run.shard)) continue;
-    std::string bytes;
-    for (const transport::SharedBytes& part : run.pieces) bytes += part.bytes;
-    protocol::WriteRecord record;
-    for (std::string_view rest = bytes; record.decode_from(rest);) {
-      pieces.emplace(record.key, record.value);
-    }
+  for (int number = 0; number < kKeys; ++number) {
+    const std::string key = std::to_string(number);
+    copies.put(shard_of_key(key), 1, key, std::string(20'000, 'v'), 0);
   }
+  const std::vector<client::RecordRun> runs = copies.take_runs();
+  GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto shard) { return shard ^ 1U; }});
+  std::map<std::string, std::string, std::less<>> pieces;
+  const auto store = [&](client::WriteBatch batch) {
+    for (const client::RecordRun& run : batch.take_runs()) {
+      if (lost.contains(run.shard)) continue;
+      std::string bytes;
+      for (const transport::SharedBytes& part : run.pieces) bytes += part.bytes;
+      protocol::WriteRecord record;
+      for (std::string_view rest = bytes; record.decode_from(rest);) {
+        pieces.emplace(record.key, record.value);
+      }
+    }
+  };
+  store(journal.write(runs));
+  store(journal.write_shares(runs));
   const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
     const auto found = pieces.find(key);
     return found == pieces.end() ? std::nullopt : std::optional(found->second);
   };
-  return !journal.redo(read_piece).empty();
+  client::WriteBatch redone =
+      journal.redo({read_piece, [&](protocol::ShardIndex shard) { return lost.contains(shard); },
+                    [&](std::uint64_t owner) { return owner + 1 >= kept_since; }});
+  Shards finished;
+  for (const client::RecordRun& run : redone.take_runs()) finished.insert(run.shard);
+  return finished;
 }
 
 TEST(GroupJournalTest, EitherTwinOfEachPieceWillDo) {
-  EXPECT_TRUE(is_finished_without({0, 2}));
-  EXPECT_TRUE(is_finished_without({1, 3}));
+  EXPECT_EQ(finished_without({0, 2}).size(), kShards);
+  EXPECT_EQ(finished_without({1, 3}).size(), kShards);
 }
 
-// It shows an open bug, and is expected to fail.
-TEST(KnownBugOfGroupJournal, APieceThatIsLostWithItsTwinLeavesTheGroupUnfinished) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_finished_without({0, 1})), "is_finished_without");
+TEST(GroupJournalTest, TheSoundShardsAreFinishedThoughAPieceIsLostWithItsTwin) {
+  EXPECT_EQ(finished_without({0, 1}), (Shards{2, 3}));
+  EXPECT_EQ(finished_without({0, 1, 2}), Shards{3});
+}
+
+TEST(GroupJournalTest, AfterAnOwnerOfAnEarlierReleaseOnlyWhatItCouldSeeCounts) {
+  EXPECT_EQ(finished_without({}, kOwner + 2).size(), kShards);
+  for (protocol::ShardIndex lost = 0; lost < kShards; ++lost) {
+    EXPECT_EQ(finished_without({lost}, kOwner + 1).size(), kShards);
+    EXPECT_EQ(finished_without({lost}, kOwner + 2).size(), 0);
+  }
+}
+
+// It shows an open bug, and is expected to fail. What is not written to a lost shard now is
+// missing if that shard returns.
+TEST(KnownBugOfGroupJournal, LostShardsAreLeftUnfinishedIfAPieceIsLostWithItsTwin) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished_without({0, 1}).size(), kShards), "finished_without");
 }
 
 }  // namespace

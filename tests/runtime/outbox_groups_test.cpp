@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/units.hpp"
 #include "runtime/write_back/outbox.hpp"
@@ -22,6 +23,11 @@ constexpr std::uint64_t kKeys = 16;
 using Contents = std::map<std::pair<protocol::ContainerId, std::string>, std::string>;
 /// For each key, the number of a write. Writes are numbered in order, and a group's share a number.
 using Numbers = std::array<std::uint64_t, kKeys>;
+
+protocol::ShardIndex shard_of(protocol::ContainerId container, std::string_view key) {
+  return protocol::shard_of(protocol::key_hash(protocol::container_seed(kHeap, container), key),
+                            kShards);
+}
 
 std::string records_of(const client::RecordRun& run) {
   std::string records;
@@ -80,14 +86,20 @@ class ModelPool {
   std::array<std::deque<Run>, kShards> in_flight_;
 };
 
-/// With `is_cut_short`, only some of the journal's writes are made.
-void recover(Contents& contents, bool is_cut_short, std::mt19937_64& random) {
+/// With `is_cut_short`, only some of the journal's writes are made. `lost` has a bit for each
+/// shard.
+void recover(Contents& contents, bool is_cut_short, std::mt19937_64& random, unsigned lost = 0) {
+  const auto is_lost = [&](protocol::ShardIndex shard) { return (lost >> shard & 1) != 0; };
   const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
     const auto found = contents.find({GroupJournal::kContainer, std::string(key)});
-    return found == contents.end() ? std::nullopt : std::optional(found->second);
+    if (found == contents.end() || is_lost(shard_of(GroupJournal::kContainer, key)))
+      return std::nullopt;
+    return found->second;
   };
   for (const client::RecordRun& run :
-       GroupJournal(kHeap, kShards, 0).redo(read_piece).take_runs()) {
+       GroupJournal(kHeap, kShards, 0)
+           .redo({read_piece, is_lost, [](std::uint64_t) { return true; }})
+           .take_runs()) {
     if (!is_cut_short || random() % 2 == 0) apply_records(records_of(run), contents);
   }
 }
@@ -197,6 +209,23 @@ class OutboxGroupsTest : public ::testing::Test {
       ASSERT_TRUE(!is_due || shows(found, number)) << "write " << number << " is missing or torn";
     }
   }
+  void check_crash_and_loss(std::mt19937_64& random) {
+    const unsigned lost = random() % (1U << kShards);
+    Contents contents = pool.after_crash(random);
+    recover(contents, true, random, lost);
+    recover(contents, false, random, lost);
+    const Numbers found = numbers_in(contents);
+    const Numbers saved = numbers_in(pool.saved());
+    for (std::uint64_t number = checked; number < writes.size(); ++number) {
+      std::set<bool> shown;
+      for (const std::uint64_t key : writes[number].keys) {
+        if ((lost >> protocol::shard_of(objects[key].hash, kShards) & 1) != 0) continue;
+        ASSERT_GE(found[key], saved[key]) << "recovery made key " << key << " older";
+        shown.insert(found[key] >= number);
+      }
+      ASSERT_LE(shown.size(), 1) << "group " << number << " is torn";
+    }
+  }
   void drain() {
     const Ticket ticket = outbox.seal();
     for (int turn = 0; turn < 100'000 && !outbox.is_saved(ticket); ++turn) {
@@ -234,6 +263,19 @@ TEST_F(OutboxGroupsTest, EveryCrashKeepsWholeGroupsInOrderAndUndoesNoSave) {
     for (int steps = 0; steps < 300; ++steps) {
       step(random, 9 + (seed % 12));  // So that the pool keeps up more or less well.
       ASSERT_NO_FATAL_FAILURE(check_crash(random));
+    }
+    ASSERT_NO_FATAL_FAILURE(drain());
+    checked = writes.size();
+  }
+}
+
+TEST_F(OutboxGroupsTest, AGroupIsWholeInTheSoundShardsWhicheverAreLost) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    for (int steps = 0; steps < 300; ++steps) {
+      step(random, 9 + (seed % 12));
+      ASSERT_NO_FATAL_FAILURE(check_crash_and_loss(random));
     }
     ASSERT_NO_FATAL_FAILURE(drain());
     checked = writes.size();

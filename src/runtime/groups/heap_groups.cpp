@@ -2,10 +2,10 @@
 
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/pause_point.hpp"
-#include "base/random_id.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/write_back/group_journal.hpp"
@@ -35,17 +35,19 @@ void HeapGroups::redo_journal() {
   const ObjectSpace pieces = heap_.spaces().open(GroupJournal::kContainer, "");
   const std::optional<std::uint64_t> count = count_pieces(pieces);
   if (count == 0) return;
-  bool has_met_loss = !count;
+  std::set<protocol::ShardIndex> lost;
   const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
     try {
       if (const ReadPin pin = pieces.read(key, Access::kOnce)) return std::string(pin.bytes());
     } catch (const DataLost&) {
-      has_met_loss = true;  // The piece may have taken a detour.
+      lost.insert(heap_.shard_of(unwrap(pieces).hash(key)));
     }
     return std::nullopt;
   };
   const GroupJournal journal(heap_.id(), heap_.shard_count(), 0);
-  client::WriteBatch writes = journal.redo(read_piece);
+  client::WriteBatch writes = journal.redo(
+      {read_piece, [&](protocol::ShardIndex shard) { return lost.contains(shard); },
+       [&](std::uint64_t owner) { return heap_.session().succession().is_kept_after(owner); }});
   if (!writes.empty()) {
     const Pending<> saved;
     writes.is_meant_for_lost_shards = true;  // They are an earlier owner's writes.
@@ -56,7 +58,7 @@ void HeapGroups::redo_journal() {
   }
   // Until this owner saves something, a journal that comes back is still right to finish.
   heap_.outbox().precede_all_with(journal.cancel_all());
-  if (has_met_loss) return;
+  if (!count || !lost.empty()) return;
   try {
     pieces.clear();
   } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
@@ -68,13 +70,14 @@ void HeapGroups::redo_journal() {
 void HeapGroups::start() {
   const auto lock = heap_.lock_in_line(start_mutex_);
   if (is_started()) return;
-  heap_.catalog().allow_latest_records();
+  heap_.catalog().allow_format_3_records();
   const GroupJournal::Detours detours{
       .avoids = [&lost = heap_.lost_shards()](
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
       .twin_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
+  const std::uint64_t owner = heap_.session().succession().own_epoch;
   heap_.outbox().allow_groups(heap_.engine().store().arena,
-                              GroupJournal(heap_.id(), heap_.shard_count(), random_id(), detours));
+                              GroupJournal(heap_.id(), heap_.shard_count(), owner, detours));
   started_.store(true, std::memory_order_release);
 }
 

@@ -158,6 +158,7 @@ Catalog::RootIds Catalog::root_ids() {
 std::vector<std::string> Catalog::root_codecs_that_hide_pointers() {
   std::vector<std::string> types;
   for (const auto& [name, root] : list_roots()) {
+    const NameLock lock = lock_name(name);  // The read may mend the record.
     std::ranges::copy(layouts_.codecs_that_hide_pointers(root.id, root.type),
                       std::back_inserter(types));
   }

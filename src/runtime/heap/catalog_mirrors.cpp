@@ -1,7 +1,8 @@
 // Which of a heap's records have mirrors, and how a heap comes to have them all.
 //
-// Release 0.3 changes records and not their mirrors. So the mirrors' container is always listed as
-// garbage: that release frees it whenever it opens the heap, and a later one makes it again.
+// Release 0.3 changes records and not their mirrors. They are void once it has opened the heap, so
+// their container is always listed as garbage: that release frees it, and a later one makes it
+// again.
 #include <absl/cleanup/cleanup.h>
 
 #include <exception>
@@ -101,7 +102,7 @@ void Catalog::mirror_everything() {
     const NameLock lock = lock_name(name);
     const std::optional<Root> root = find_root(name);
     if (!root) continue;
-    mirrors_.pay(unwrap(roots_), name, [](auto bytes) { return bytes + kRootMirrorBytes; });
+    pay_for_root_mirrors(name, root->type);
     unwrap(roots_).rewrite(name);
     layouts_.rewrite(root->id);
     const MirroredKeys* mirrored = Mirrors::of_container(root->type.name);

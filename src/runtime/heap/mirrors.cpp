@@ -5,8 +5,8 @@
 #include <chrono>
 #include <exception>
 
-#include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/wire.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/unpaid_records.hpp"
@@ -35,6 +35,13 @@ constexpr MirroredKeys kOfList{kEntries.last(1)};
 constexpr MirroredKeys kOfTree{.keys = kEntries.last(1), .leads_nowhere = [](auto node) {
                                  return node.starts_with("\0\0"sv);
                                }};
+
+struct MirroredMark {
+  /// The epoch of the owner that made them all.
+  std::uint64_t owner = 0;
+  std::vector<protocol::ShardIndex> shards;
+  FARHEAP_FIELDS(owner, shards)
+};
 
 // A mirror's key is longer.
 bool is_mirrored_mark(std::string_view key) {
@@ -82,7 +89,8 @@ void Mirrors::start() {
   const auto [marks, are_partial] = ask(keys);
   std::vector<protocol::ShardIndex> shards;
   if (!marks.empty() && marks[0] && std::ranges::count(marks, marks[0]) == std::ssize(marks)) {
-    shards = Stored<std::vector<protocol::ShardIndex>>::load(*marks[0]);
+    const std::optional<MirroredMark> mark = protocol::decode<MirroredMark>(*marks[0]);
+    if (mark && heap_.session().succession().is_kept_after(mark->owner)) shards = mark->shards;
   }
   are_complete_ =
       !shards.empty() && std::ranges::max(shards) < heap_.shard_count() && !should_move(shards);
@@ -109,8 +117,8 @@ bool Mirrors::serve() const {
 }
 
 void Mirrors::mark_complete() {
-  std::string scratch;
-  const auto mark = Stored<std::vector<protocol::ShardIndex>>::bytes(format_.shards(), scratch);
+  const std::string mark =
+      protocol::encode(MirroredMark{heap_.session().succession().own_epoch, format_.shards()});
   for (const std::string& key : mark_keys()) {
     if (!is_in_lost_shard(space_, key)) put_first_unpaid(space_, key, mark);
   }

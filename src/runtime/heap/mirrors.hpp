@@ -3,7 +3,8 @@
 // The outbox writes them with the record, but a crash may keep any of those writes. So an owner
 // *mends* a record before it relies on it. Mirrors count only in a heap that is marked as having
 // them all: then a record that has none is absent. The mark is in every shard, and says which
-// shards have the mirrors. Thread-safe once started.
+// shards have the mirrors. It is void once an owner of an earlier release has opened the heap.
+// Thread-safe once started.
 #pragma once
 
 #include <atomic>

@@ -66,6 +66,7 @@ std::shared_ptr<client::HeapSession> OpenHeap::attach(const HeapOptions& options
                              .heap_name = name_,
                              .create = options.create,
                              .take_over = options.take_over,
+                             .is_keeper = true,
                              .timeout = timeout_,
                              .on_routes =
                                  [this](const client::ReadRoutes& routes) {

@@ -1,6 +1,7 @@
 #include "runtime/write_back/group_journal.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
@@ -11,14 +12,78 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kPieceRecordBytes = 32 * kKiB;
-/// The journal's serial number, and how many pieces it has.
+/// The journal's serial number, and how many pieces it or the share has.
 constexpr std::size_t kPieceHeaderBytes = 2 * sizeof(std::uint64_t);
+/// The rest of a serial number is its owner's epoch.
+constexpr unsigned kJournalCountBits = 32;
+
+using RunList = std::vector<const client::RecordRun*>;
 
 std::string piece_key(std::uint64_t index) {
   std::string key(sizeof index, '\0');
   protocol::store(key.data(), index);
   return key;
 }
+
+std::string_view serial_in(std::string_view piece) {
+  return piece.substr(0, sizeof(std::uint64_t));
+}
+
+std::uint64_t owner_in(std::string_view piece) {
+  return protocol::load<std::uint64_t>(piece.data()) >> kJournalCountBits;
+}
+
+/// The pieces hold `preamble`, and then the records.
+void cut_into_pieces(std::uint64_t serial, std::string_view preamble, const RunList& runs,
+                     FunctionRef<void(std::uint64_t index, std::string_view piece)> take) {
+  std::size_t bytes = preamble.size();
+  for (const client::RecordRun* run : runs) bytes += run->bytes;
+  const std::uint64_t pieces = (bytes + kPieceRecordBytes - 1) / kPieceRecordBytes;
+  std::string piece(kPieceHeaderBytes, '\0');
+  protocol::store(protocol::store(piece.data(), serial), pieces);
+  std::uint64_t index = 0;
+  const auto append = [&](std::string_view rest) {
+    while (!rest.empty()) {
+      const std::string_view some =
+          rest.substr(0, kPieceHeaderBytes + kPieceRecordBytes - piece.size());
+      piece.append(some);
+      rest.remove_prefix(some.size());
+      if (piece.size() != kPieceHeaderBytes + kPieceRecordBytes) continue;
+      take(index++, piece);
+      piece.resize(kPieceHeaderBytes);
+    }
+  };
+  append(preamble);
+  for (const client::RecordRun* run : runs) {
+    for (const transport::SharedBytes& part : run->pieces) append(part.bytes);
+  }
+  if (index < pieces) take(index, piece);
+}
+
+/// What `first` and the other pieces hold, if `find` gives each of those with the same header.
+std::optional<std::string> join_pieces(
+    std::string_view first,
+    FunctionRef<std::optional<std::string>(std::uint64_t index, std::string_view header)> find) {
+  const std::string_view header = first.substr(0, kPieceHeaderBytes);
+  const auto pieces = protocol::load<std::uint64_t>(header.data() + sizeof(std::uint64_t));
+  std::string joined(first.substr(kPieceHeaderBytes));
+  for (std::uint64_t index = 1; index < pieces; ++index) {
+    const std::optional<std::string> piece = find(index, header);
+    if (!piece) return std::nullopt;
+    joined.append(*piece, kPieceHeaderBytes);
+  }
+  return joined;
+}
+
+std::optional<std::string> read_matching(const GroupJournal::Remains& remains, std::string_view key,
+                                         std::string_view prefix = {}) {
+  std::optional<std::string> piece = remains.read_piece(key);
+  if (piece && (piece->size() < kPieceHeaderBytes || !piece->starts_with(prefix))) piece.reset();
+  return piece;
+}
+
+/// A share starts with a bit for each shard.
+std::size_t shard_bits_bytes(std::uint32_t shard_count) { return (shard_count + 7) / 8; }
 
 }  // namespace
 
@@ -39,24 +104,27 @@ std::string GroupJournal::key_of(std::uint64_t piece, std::uint32_t step) const 
                       (shard_of(kContainer, own) + step) % shard_count_, shard_count_);
 }
 
+std::string GroupJournal::share_key(std::uint64_t piece, protocol::ShardIndex shard) const {
+  return key_in_shard(protocol::container_seed(heap_, kContainer), "s" + piece_key(piece), shard,
+                      shard_count_);
+}
+
+std::uint64_t GroupJournal::serial() const { return owner_ << kJournalCountBits | journals_; }
+
 // It spends no credit, so that a full pool still takes overwrites and frees.
 client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) {
-  std::size_t record_bytes = 0;
-  for (const client::RecordRun& run : runs) record_bytes += run.bytes;
-  const std::uint64_t pieces = (record_bytes + kPieceRecordBytes - 1) / kPieceRecordBytes;
-
   client::WriteBatch batch(heap_, shard_count_);
   batch.is_meant_for_lost_shards = true;  // It would be written again.
   last_keys_ = 0;
-  std::string piece(kPieceHeaderBytes, '\0');
-  protocol::store(protocol::store(piece.data(), next_serial_++), pieces);
-  std::uint64_t index = 0;
-  const auto put_piece = [&](std::uint32_t step) {
-    const std::string& key = written_keys_.emplace_back(key_of(index, step));
-    batch.put(shard_of(kContainer, key), kContainer, key, piece, 0);
-    ++last_keys_;
-  };
-  const auto end_piece = [&] {
+  ++journals_;
+  RunList all;
+  for (const client::RecordRun& run : runs) all.push_back(&run);
+  cut_into_pieces(serial(), {}, all, [&](std::uint64_t index, std::string_view piece) {
+    const auto put_piece = [&](std::uint32_t step) {
+      const std::string& key = written_keys_.emplace_back(key_of(index, step));
+      batch.put(shard_of(kContainer, key), kContainer, key, piece, 0);
+      ++last_keys_;
+    };
     const protocol::ShardIndex own_shard = shard_of(kContainer, piece_key(index));
     std::uint32_t step = 0;
     while (step + 1 < shard_count_ && avoids((own_shard + step) % shard_count_)) ++step;
@@ -64,21 +132,25 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
     const auto twin =
         detours_.twin_of ? detours_.twin_of((own_shard + step) % shard_count_) : std::nullopt;
     if (twin && !avoids(*twin)) put_piece((*twin + shard_count_ - own_shard) % shard_count_);
-    ++index;
-    piece.resize(kPieceHeaderBytes);
-  };
+  });
+  return batch;
+}
+
+client::WriteBatch GroupJournal::write_shares(std::span<const client::RecordRun> runs) {
+  std::map<protocol::ShardIndex, RunList> shares;
+  std::string shard_bits(shard_bits_bytes(shard_count_), '\0');
   for (const client::RecordRun& run : runs) {
-    for (const transport::SharedBytes& part : run.pieces) {
-      for (std::string_view rest = part.bytes; !rest.empty();) {
-        const std::string_view some =
-            rest.substr(0, kPieceHeaderBytes + kPieceRecordBytes - piece.size());
-        piece.append(some);
-        rest.remove_prefix(some.size());
-        if (piece.size() == kPieceHeaderBytes + kPieceRecordBytes) end_piece();
-      }
-    }
+    shares[run.shard].push_back(&run);
+    shard_bits[run.shard / 8] = static_cast<char>(shard_bits[run.shard / 8] | 1 << run.shard % 8);
   }
-  if (index < pieces) end_piece();
+  client::WriteBatch batch(heap_, shard_count_);
+  batch.is_meant_for_lost_shards = true;
+  for (const auto& [shard, share] : shares) {
+    cut_into_pieces(serial(), shard_bits, share, [&](std::uint64_t index, std::string_view piece) {
+      batch.put(shard, kContainer, written_keys_.emplace_back(share_key(index, shard)), piece, 0);
+    });
+  }
+  last_keys_ = 0;
   return batch;
 }
 
@@ -101,40 +173,69 @@ client::WriteBatch GroupJournal::cancel_all() const {
   client::WriteBatch batch(heap_, shard_count_);
   batch.is_meant_for_lost_shards = true;
   for (std::uint32_t step = 0; step < shard_count_; ++step) {
-    const std::string key = key_of(0, step);
-    batch.erase(shard_of(kContainer, key), kContainer, key);
+    for (const std::string& key : {key_of(0, step), share_key(0, step)}) {
+      batch.erase(shard_of(kContainer, key), kContainer, key);
+    }
   }
   return batch;
 }
 
-std::optional<std::string> GroupJournal::find_piece(ReadPiece read_piece, std::uint64_t piece,
-                                                    std::string_view header) const {
-  for (std::uint32_t step = 0; step < shard_count_; ++step) {
-    std::optional<std::string> found = read_piece(key_of(piece, step));
-    if (found && found->starts_with(header)) return found;
+// A journal that had to be written again may have left a first piece in another place.
+std::optional<std::string> GroupJournal::read_journal(const Remains& remains) const {
+  for (std::uint32_t first_step = 0; first_step < shard_count_; ++first_step) {
+    const std::optional<std::string> first = read_matching(remains, key_of(0, first_step));
+    if (!first) continue;
+    const std::uint32_t steps = remains.is_kept_after(owner_in(*first)) ? shard_count_ : 1;
+    if (first_step >= steps) continue;
+    const auto find = [&](std::uint64_t index, std::string_view header) {
+      std::optional<std::string> piece;
+      for (std::uint32_t step = 0; step < steps && !piece; ++step) {
+        piece = read_matching(remains, key_of(index, step), header);
+      }
+      return piece;
+    };
+    if (std::optional<std::string> records = join_pieces(*first, find)) return records;
   }
   return std::nullopt;
 }
 
-// A journal that had to be written again may have left a first piece in another place.
-std::optional<std::string> GroupJournal::read_records(ReadPiece read_piece) const {
-  for (std::uint32_t step = 0; step < shard_count_; ++step) {
-    std::optional<std::string> piece = read_piece(key_of(0, step));
-    if (!piece || piece->size() < kPieceHeaderBytes) continue;
-    const std::string header = piece->substr(0, kPieceHeaderBytes);
-    const auto pieces = protocol::load<std::uint64_t>(header.data() + sizeof(std::uint64_t));
-    std::string records;
-    for (std::uint64_t index = 1; piece; piece = find_piece(read_piece, index++, header)) {
-      records.append(*piece, kPieceHeaderBytes);
-      if (index >= pieces) return records;
+std::optional<std::string> GroupJournal::read_share(const Remains& remains,
+                                                    protocol::ShardIndex shard,
+                                                    std::string_view serial) const {
+  const std::optional<std::string> first = read_matching(remains, share_key(0, shard), serial);
+  if (!first) return std::nullopt;
+  return join_pieces(*first, [&](std::uint64_t index, std::string_view header) {
+    return read_matching(remains, share_key(index, shard), header);
+  });
+}
+
+// If a sound shard lacks its share, either no copy was sent or all were saved.
+std::optional<std::string> GroupJournal::read_shares(const Remains& remains) const {
+  const std::size_t bits_bytes = shard_bits_bytes(shard_count_);
+  std::optional<std::string> any;
+  for (protocol::ShardIndex shard = 0; shard < shard_count_ && !any; ++shard) {
+    any = read_matching(remains, share_key(0, shard));
+    if (any &&
+        (any->size() < kPieceHeaderBytes + bits_bytes || !remains.is_kept_after(owner_in(*any)))) {
+      any.reset();
     }
   }
-  return std::nullopt;
+  if (!any) return std::nullopt;
+  std::string records;
+  for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
+    if (((*any)[kPieceHeaderBytes + (shard / 8)] >> shard % 8 & 1) == 0) continue;
+    const std::optional<std::string> share = read_share(remains, shard, serial_in(*any));
+    if (!share && !remains.is_lost(shard)) return std::nullopt;
+    if (share) records.append(*share, bits_bytes);
+  }
+  return records;
 }
 
-client::WriteBatch GroupJournal::redo(ReadPiece read_piece) const {
+client::WriteBatch GroupJournal::redo(const Remains& remains) const {
   client::WriteBatch batch(heap_, shard_count_);
-  const std::string records = read_records(read_piece).value_or("");
+  std::optional<std::string> found = read_journal(remains);
+  if (!found) found = read_shares(remains);
+  const std::string records = std::move(found).value_or("");
   for (std::string_view rest = records; !rest.empty();) {
     protocol::WriteRecord record;
     if (!record.decode_from(rest))

@@ -7,6 +7,10 @@
 // Each piece has a twin on other servers, so that it outlasts the loss of its shard.
 // A piece whose own key lies in a lost shard takes a detour to a sound one. A lost shard may come
 // back, so an owner that could not look in one must `cancel_all` before it saves anything.
+//
+// Once that is saved, each shard that the batch writes to gets its *share*: its own copies, and the
+// list of those shards. So however many are lost, the rest can be finished. An owner of release 0.3
+// sees and cancels only the pieces' own keys, so nothing else counts once it has opened the heap.
 #pragma once
 
 #include <cstdint>
@@ -35,40 +39,51 @@ class GroupJournal {
     std::function<std::optional<protocol::ShardIndex>(protocol::ShardIndex)> twin_of;
   };
 
-  /// No earlier owner may have used serial numbers near `first_serial`.
-  GroupJournal(protocol::HeapId heap, std::uint32_t shard_count, std::uint64_t first_serial,
+  /// `owner` is the epoch of the one that writes.
+  GroupJournal(protocol::HeapId heap, std::uint32_t shard_count, std::uint64_t owner,
                Detours detours = {})
-      : heap_(heap),
-        shard_count_(shard_count),
-        next_serial_(first_serial),
-        detours_(std::move(detours)) {}
+      : heap_(heap), shard_count_(shard_count), owner_(owner), detours_(std::move(detours)) {}
 
   /// The writes that store a journal of these runs.
   client::WriteBatch write(std::span<const client::RecordRun> runs);
   /// Whether a piece of the last one has turned out to be in a lost shard.
   bool must_write_again() const;
+  /// The writes that store each shard's share of the same runs.
+  client::WriteBatch write_shares(std::span<const client::RecordRun> runs);
   /// The writes that erase all that have been written.
   client::WriteBatch erase();
   /// The writes after which no earlier journal is whole, wherever it lies.
   client::WriteBatch cancel_all() const;
 
-  /// Gives a piece's bytes, or nothing if it does not exist.
-  using ReadPiece = FunctionRef<std::optional<std::string>(std::string_view key)>;
-  /// The writes that the stored journal holds. Empty unless all of it is there.
-  client::WriteBatch redo(ReadPiece read_piece) const;
+  /// What a restart finds.
+  struct Remains {
+    /// Gives a piece's bytes, or nothing if it does not exist or is lost.
+    FunctionRef<std::optional<std::string>(std::string_view key)> read_piece;
+    /// Whether a read has met a loss there.
+    FunctionRef<bool(protocol::ShardIndex)> is_lost;
+    /// Whether every later owner than this one would have cancelled its journal before saving.
+    FunctionRef<bool(std::uint64_t owner)> is_kept_after;
+  };
+  /// The writes that the stored journal holds, or else its shares in the sound shards. Empty unless
+  /// all of either is there.
+  client::WriteBatch redo(const Remains& remains) const;
 
  private:
   protocol::ShardIndex shard_of(protocol::ContainerId container, std::string_view key) const;
   bool avoids(protocol::ShardIndex shard) const;
   /// Step 0 is the piece's own key, and each further one lies in the next shard.
   std::string key_of(std::uint64_t piece, std::uint32_t step) const;
-  std::optional<std::string> find_piece(ReadPiece read_piece, std::uint64_t piece,
-                                        std::string_view header) const;
-  std::optional<std::string> read_records(ReadPiece read_piece) const;
+  std::string share_key(std::uint64_t piece, protocol::ShardIndex shard) const;
+  std::uint64_t serial() const;
+  std::optional<std::string> read_journal(const Remains& remains) const;
+  std::optional<std::string> read_share(const Remains& remains, protocol::ShardIndex shard,
+                                        std::string_view serial) const;
+  std::optional<std::string> read_shares(const Remains& remains) const;
 
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
-  std::uint64_t next_serial_;
+  std::uint64_t owner_;
+  std::uint32_t journals_ = 0;
   Detours detours_;
   std::vector<std::string> written_keys_;
   /// How many of those are the last journal's.

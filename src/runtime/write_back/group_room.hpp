@@ -32,6 +32,11 @@ class GroupRoom {
     charge_budget(before, before + bytes);
     return (open_bytes_ += bytes) >= std::min(limit_bytes_ / 2, kMostJournalBytes);
   }
+  /// Whether a group with this many new bytes should start the next batch.
+  bool would_overfill(std::size_t bytes) const {
+    const std::size_t open = open_bytes_.load(std::memory_order_relaxed);
+    return open != 0 && open + bytes > kMostJournalBytes;
+  }
   bool has_open_copies() const { return open_bytes_.load(std::memory_order_relaxed) != 0; }
   void start_batch() { open_bytes_ = 0; }
   void give_back(std::size_t bytes) {

@@ -261,7 +261,7 @@ void Outbox::close_if_due(Instant now) {
   }
   open_since_ = std::min(open_since_, now);
   if (grouped_batches_ != 0) return;  // It could not be sent yet, and groups may as well join it.
-  // A batch of groups costs three sends, and the longer it is open, the more of them share a copy.
+  // A batch of groups costs four sends, and the longer it is open, the more of them share a copy.
   const Groups* groups = groups_;
   const bool is_dear = batches_.size() >= kSmallBatchesInFlight ||
                        (groups != nullptr && groups->room.has_open_copies());

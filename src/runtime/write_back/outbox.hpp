@@ -184,7 +184,7 @@ class Outbox {
       SpinLock lock;
     };
     /// How far the oldest batch with grouped copies has come.
-    enum class Stage : std::uint8_t { kIdle, kJournaled, kCopied, kErased };
+    enum class Stage : std::uint8_t { kIdle, kJournaled, kShared, kCopied, kErased };
 
     Groups(Arena& arena, const GroupJournal& heaps_journal) : room(arena), journal(heaps_journal) {}
 

@@ -40,6 +40,10 @@ void Outbox::save_together(std::span<Copy> copies, std::uint32_t thread) {
   Groups& groups = *groups_.load(std::memory_order_acquire);
   for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch_grouped();
   for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].grouped_hint().prefetch(copy.hash);
+  const Ticket open = open_ticket();
+  std::size_t new_bytes = 0;
+  for (const Copy& copy : copies) new_bytes += copy.entry->ticket != open ? copy.entry->bytes() : 0;
+  if (groups.room.would_overfill(new_bytes)) close(open);
   WriteBackRoom::Bytes none{};
   const std::lock_guard committing(groups.gates[thread % groups.gates.size()].lock);
   const Ticket ticket = open_ticket();
@@ -107,6 +111,10 @@ bool Outbox::send_behind_journal(Batch& batch) {
         write_journal(groups.journal.write(batch.grouped));
         return false;
       }
+      write_journal(groups.journal.write_shares(batch.grouped));
+      groups.stage = Groups::Stage::kShared;
+      return false;
+    case Groups::Stage::kShared:
       pause_point("groups.journaled");
       ++group_steps_;
       std::ranges::move(std::exchange(batch.grouped, {}), std::back_inserter(batch.ordinary));
