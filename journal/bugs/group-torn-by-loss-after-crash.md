@@ -29,3 +29,6 @@ with its twin, and the next owner has written or is still running. Their part of
 That owner can write to a lost shard, but the values were only on the forgotten servers. It cannot leave their shares in force
 either, since those would undo its own later writes there. So it would have to refuse to open until they return, which they may never do, or
 every pair of servers would need the whole journal, which sends a group up to 17 times.
+
+The copies also need up to 24 MiB of the repair headroom, where 0.3.0 needed 16. A full pool of smaller servers stalls on the largest groups
+(`FullPool.KnownBugTakesTheLargestGroupsOnTheSmallestServers`). Leaving the copies out there would bring the loss back.
