@@ -52,6 +52,7 @@ struct Fill {
   std::deque<Damage> damage;
   std::vector<Twin> twins;  // Still to be asked about the first, the next one last.
   std::optional<std::uint64_t> twin_next_hash;
+  protocol::Epoch asked_in = 0;  // The shard epoch of the last request.
   std::set<protocol::ServerId> silent_twins;
   /// What only they could mend. It is asked for again once the copy is complete.
   std::deque<Damage> put_off;

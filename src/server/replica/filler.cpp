@@ -29,7 +29,7 @@ constexpr int kMaxDoublings = 5;
 protocol::DataRequest::Body next_request(const Fill& fill) {
   protocol::Pull pull{.heap = fill.heap->id(),
                       .shard = fill.shard,
-                      .shard_epoch = fill.heap->shard(fill.shard).progress().epoch,
+                      .shard_epoch = fill.asked_in,
                       .from_container = fill.next_container,
                       .from_hash = fill.next_hash};
   if (fill.damage.empty()) return pull;
@@ -135,6 +135,7 @@ bool Filler::pull_next() {
     retry_later(std::move(fill));
     return true;
   }
+  fill->asked_in = fill->heap->shard(fill->shard).progress().epoch;
   const protocol::DataRequest request{kPullId, next_request(*fill)};
   Puller& puller = free_puller_for(*fill);
   puller.fill = std::move(fill);

@@ -4,10 +4,23 @@
 #include <vector>
 
 #include "protocol/corrupt_key.hpp"
+#include "protocol/returned_copy.hpp"
 
 namespace farheap::server {
 
 using protocol::DataStatus;
+
+namespace {
+
+/// Whether the twin holds every write that was saved before that epoch.
+bool is_whole_before(const protocol::Shard& shard, const Twin& twin, protocol::Epoch epoch) {
+  const protocol::Member* member = shard.find_member(twin.server);
+  if (member != nullptr && member->complete()) return twin.complete;
+  return !may_be_uneven(shard) && !shard.is_set_aside(twin.server) &&
+         shard.reach(epoch, [&](protocol::ServerId id) { return id == twin.server; }) == 0;
+}
+
+}  // namespace
 
 ConnectionId dial_source(Outputs& outputs, protocol::ServerId source, const std::string& address) {
   const ConnectionId connection = outputs.dial(source, address);
@@ -99,13 +112,15 @@ DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
   const Damage& damage = fill.damage.front();
   ShardCopy& copy = fill.heap->shard(fill.shard);
   PageDecoder whole = page;
-  bool decides = !fill.only_mends && fill.twins.back().complete && !fill.twin_next_hash;
+  bool decides = !fill.twin_next_hash;
+  std::optional<protocol::StoredObject> newest;
   while (page.has_objects()) {
     protocol::StoredObject object;
     if (!page.next(object)) return DataStatus::kBadRequest;
     if (object.version == protocol::Version{}) continue;
     const bool sound = run_.add(*fill.heap, fill.shard, write_of(object)) && is_sound(run_.last());
     decides = decides && sound;
+    if (!newest || object.version > newest->version) newest = object;
     DataStatus status = DataStatus::kOk;
     if (sound && object.version == damage.version) {
       const ContainerWrite& write = run_.prepare().front();
@@ -121,10 +136,36 @@ DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
   if (!page.finish(next_hash, next_container)) return DataStatus::kBadRequest;
   if (next_hash > damage.hashes.last) next_hash.reset();
   if (!decides || next_hash) return DataStatus::kOk;
+  if (fill.only_mends || !fill.twins.back().complete) return give_up_if_unsaved(fill, newest);
   book(fill.heap, fill.shard, copy.remove_corrupt(lane_, fill.generation, damage));
   Shortfall shortfall;
   const DataStatus status = merge(fill.heap, fill.shard, fill.generation, whole, &shortfall);
   copy.note_pulled_without_undo(shortfall.without_undo);
+  return status;
+}
+
+// A member that has taken no write since some epoch knows that nothing has been saved since, and
+// that nothing will be unless it is sent here again. So a write that a twin lacks, which was whole
+// then, is unsaved.
+DataStatus PageMerger::give_up_if_unsaved(const Fill& fill,
+                                          const std::optional<protocol::StoredObject>& theirs) {
+  ShardCopy& copy = fill.heap->shard(fill.shard);
+  const Damage& damage = fill.damage.front();
+  const protocol::Epoch idle_epoch = copy.unwritten_since();
+  const auto record = fill.heap->record();
+  if (idle_epoch == 0 || record->removed || !copy.holds_corrupt(damage)) return DataStatus::kOk;
+  const protocol::Shard& shard = record->shards[fill.shard];
+  if (shard.epoch != fill.asked_in) return DataStatus::kStale;
+  if (!is_whole_before(shard, fill.twins.back(), idle_epoch)) return DataStatus::kOk;
+  if (theirs && !run_.add(*fill.heap, fill.shard, write_of(*theirs)))
+    return DataStatus::kBadRequest;
+  const std::span<const ContainerWrite> writes = run_.prepare();
+  const DataStatus status =
+      run_.room().for_any ? book(fill.heap, fill.shard,
+                                 copy.give_up_corrupt(lane_, fill.generation, damage, idle_epoch,
+                                                      writes.empty() ? nullptr : writes.data()))
+                          : DataStatus::kNoSpace;
+  run_.clear();
   return status;
 }
 

@@ -37,6 +37,8 @@ class PageMerger {
                             std::optional<std::uint64_t>& next_hash);
 
  private:
+  protocol::DataStatus give_up_if_unsaved(const Fill& fill,
+                                          const std::optional<protocol::StoredObject>& theirs);
   Room allowed() const;
   protocol::DataStatus apply_run(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                                  std::uint64_t generation, protocol::Version saved, Room& allowed);

@@ -69,7 +69,9 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   if (member != member_) ++generation_;
   // In records that never arrived, it may have been out of the shard while writes were saved.
   const bool stayed = member_ && member && member->since <= previous;
-  if (shard.epoch != epochs_.shard && (idle_since_ == 0 || !stayed)) idle_since_ = shard.epoch;
+  for (protocol::Epoch* since : {&idle_since_, &unwritten_since_}) {
+    if (shard.epoch != epochs_.shard && (*since == 0 || !stayed)) *since = shard.epoch;
+  }
   member_ = member;
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
@@ -140,7 +142,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
                          bool is_holding) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return {status};
-  if (!writes.empty()) idle_since_ = 0;
+  if (!writes.empty()) idle_since_ = unwritten_since_ = 0;
   raise_watermark(lane, saved);
   set_has_owner(true);
   const bool has_long_logs =

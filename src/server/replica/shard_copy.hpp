@@ -138,6 +138,13 @@ class ShardCopy {
   /// Removes that version, if it is corrupt, to make way for a complete member's state.
   Applied remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
 
+  /// The shard epoch since which this member has taken no write, or zero.
+  protocol::Epoch unwritten_since();
+  /// For a corrupt write that a copy with every saved one lacks. Takes that copy's object of the
+  /// hash instead, or none, unless a write has come since `idle_epoch`.
+  Applied give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
+                          protocol::Epoch idle_epoch, const ContainerWrite* theirs);
+
   /// Offers the tail's objects from `cursor` on until `take` returns false, and updates the cursor.
   /// One whose overwrite is held has that write's version, so that it is levelled.
   using TakeVersion =
@@ -232,6 +239,7 @@ class ShardCopy {
   // In shard_damage.cpp.
   std::vector<HashedObject> list_objects(protocol::ContainerId container, HashRange hashes) const;
   std::optional<HashedObject> find_corrupt(const Damage& damage) const;
+  Applied remove_object(Lane& lane, protocol::ContainerId container, const HashedObject& found);
 
   // In shard_drops.cpp.
   bool was_dropped(const ContainerWrite& change) const;
@@ -286,6 +294,7 @@ class ShardCopy {
   Epochs epochs_;
   std::optional<protocol::Member> member_;
   protocol::Epoch idle_since_ = 0;  // Zero if the owner has used it under the present shard epoch.
+  protocol::Epoch unwritten_since_ = 0;  // The same, for writes alone.
   std::uint64_t generation_ = 0;
   std::unique_ptr<TableMap> tables_;
   std::atomic<std::uint64_t> bytes_{0};

@@ -1,7 +1,7 @@
 // How a shard's copy takes what a fill has pulled corrupt.
 //
 // It keeps such an object as it came, so that the key reads as lost and not as absent, until
-// another copy gives a sound one.
+// another copy gives a sound one, or shows that the write was never saved.
 #include <algorithm>
 #include <mutex>
 
@@ -52,14 +52,37 @@ Applied ShardCopy::replace_corrupt(Lane& lane, std::uint64_t generation, const D
 Applied ShardCopy::remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};
+  const std::optional<HashedObject> found = find_corrupt(damage);
+  return found ? remove_object(lane, damage.container, *found) : Applied{};
+}
+
+Applied ShardCopy::remove_object(Lane& lane, protocol::ContainerId container,
+                                 const HashedObject& found) {
   Applied applied;
-  if (const std::optional<HashedObject> found = find_corrupt(damage)) {
-    Table& table = *tables_->find(damage.container);
-    count_growth(-static_cast<std::int64_t>(found->object->footprint()), applied);
-    table.remove(lane, found->hash, found->object->key());
-    if (table.empty()) lane.discard(take_table(lane, damage.container, applied));
-  }
+  Table& table = *tables_->find(container);
+  count_growth(-static_cast<std::int64_t>(found.object->footprint()), applied);
+  table.remove(lane, found.hash, found.object->key());
+  if (table.empty()) lane.discard(take_table(lane, container, applied));
   return applied;
+}
+
+protocol::Epoch ShardCopy::unwritten_since() {
+  const std::lock_guard hold(lock_);
+  return member_ ? unwritten_since_ : 0;
+}
+
+Applied ShardCopy::give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
+                                   protocol::Epoch idle_epoch, const ContainerWrite* theirs) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_ || idle_epoch != unwritten_since_) return {DataStatus::kStale};
+  const std::optional<HashedObject> found = find_corrupt(damage);
+  if (!found || found->stray) return {};
+  if (theirs == nullptr) return remove_object(lane, damage.container, *found);
+  if (theirs->write.key != found->object->key()) return {};
+  Merging merging{.force = true};
+  merge(lane, *theirs, merging);
+  offer_upkeep();
+  return merging.applied;
 }
 
 Applied ShardCopy::fill_stray(Lane& lane, std::uint64_t generation, ContainerWrite stray,

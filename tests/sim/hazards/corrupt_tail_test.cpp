@@ -1,4 +1,4 @@
-// A saved write that is still in the tails, and corrupt on the member that a new owner hears.
+// A crashed owner's write that is still in a tail, and corrupt there.
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -17,6 +17,66 @@ TEST_F(Hazard, ACopyIsNotSetAsideWhileItMayHaveTheOnlySoundVersionOfAWrite) {
   reopen();
   world.run_for(5s);
   EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kOk);
+}
+
+/// One member has an overwrite and a new key that were never saved, and both are corrupt.
+class CorruptTail : public Hazard {
+ protected:
+  void strike() {
+    ahead = holder(0, 0);
+    behind = holder(0, 1);
+    sim.network.block(owner->address(), server_address(behind));
+    ASSERT_EQ(await(owner->write({{0, 100}, {kKeys, 100}}), 10ms), Outcome::kPending);
+    crash_owner();
+    for (const Key key : {Key{0}, kKeys}) {
+      ASSERT_TRUE(sim.servers[ahead]->corrupt(sim.record().heap, key));
+    }
+  }
+
+  void expect_the_saved_values() {
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    if (owner == nullptr) reopen();
+    read_all();
+    EXPECT_EQ(get(kKeys), std::nullopt);
+  }
+
+  std::size_t ahead = 0;
+  std::size_t behind = 0;
+};
+
+TEST_F(CorruptTail, GivesWayToAnOustedCopyThatWakesDuringTheRepair) {
+  start({.shards = 1});
+  strike();
+  sim.servers[behind]->pause();
+  ASSERT_TRUE(eventually([&] { return !sim.record().shards[0].ousted.empty(); }));
+  sim.servers[behind]->resume();
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTail, GivesWayToAnOustedCopyThatWakesAfterIt) {
+  start({.shards = 1});
+  strike();
+  sim.servers[behind]->pause();
+  world.run_for(15s);
+  sim.servers[behind]->resume();
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTail, GivesWayToAnOustedCopyThatANewOwnerWaitsFor) {
+  start({.shards = 1});
+  strike();
+  world.after(8s, sim.servers[behind]->pause());
+  reopen();
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTail, HoldsUpNoStopOfTheOtherServer) {
+  start({.servers = 2, .shards = 1});
+  strike();
+  sim.stop_server(behind);
+  ASSERT_TRUE(eventually([&] { return sim.servers[behind] == nullptr; }));
+  sim.start_server(behind);
+  expect_the_saved_values();
 }
 
 }  // namespace
