@@ -10,7 +10,7 @@ the header said that the timeout is how long a call waits for the pool. The page
 **Fix.** None in the code. The page of promises was right, and the header now agrees with it: a flush throws once nothing has been
 saved for the timeout. So the time of a flush has no bound, as in 0.3.0.
 
-**Test.** `Waits.AFlushAndACloseGoOnForAsLongAsSavesDo`.
+**Test.** `Waits.AFlushGoesOnForAsLongAsSavesDo`.
 
 **Tried and failed.** One timeout for the whole of a `flush()` was built, and undone after a second model's review, since it was
 worse than what it cured:

@@ -95,6 +95,8 @@ struct SessionStats {
   std::uint64_t pool_bytes = 0;  // The footprint of all copies, as last reported.
   /// Rises before a batch counts as saved, if part of it can never be read back.
   std::uint64_t runs_to_lost_shards = 0;
+  /// Rises while writes are getting through to every server that they wait for.
+  std::uint64_t upload_progress = 0;
 };
 
 /// This owner's place among all that the heap has had.

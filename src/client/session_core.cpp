@@ -146,6 +146,7 @@ void SessionCore::work() {
     leveller_.advance();
     dropper_.advance();
     replicator_.advance();
+    upload_watch_.advance();
     save_notifier_.advance();
     idle_witness_.advance();
     credit_.advance(replicator_.idle());

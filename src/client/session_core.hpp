@@ -14,6 +14,7 @@
 #include "client/leveller.hpp"
 #include "client/save_notifier.hpp"
 #include "client/stream_reader.hpp"
+#include "client/upload_watch.hpp"
 
 namespace farheap::client {
 
@@ -43,6 +44,7 @@ class SessionCore {
   bool can_drop() const { return context_.can_drop; }
   Purse& purse() { return credit_.purse(); }
   std::uint64_t pool_bytes() const { return credit_.pool_bytes(); }
+  std::uint64_t upload_progress() const { return upload_watch_.progress(); }
   std::uint64_t runs_to_lost_shards() const { return context_.runs_to_lost_shards; }
 
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
@@ -89,6 +91,7 @@ class SessionCore {
   ServerLinks links_;
   CreditBook credit_;
   Replicator replicator_;
+  UploadWatch upload_watch_{context_, links_, replicator_};
   Leveller leveller_;
   Dropper dropper_{context_, replicator_};
   SaveNotifier save_notifier_;

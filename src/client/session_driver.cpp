@@ -172,7 +172,8 @@ SessionStats SessionDriver::stats() const {
           .bytes_received = bytes_received_.load(std::memory_order_relaxed),
           .sends = sends_.load(std::memory_order_relaxed),
           .pool_bytes = core_->pool_bytes(),
-          .runs_to_lost_shards = core_->runs_to_lost_shards()};
+          .runs_to_lost_shards = core_->runs_to_lost_shards(),
+          .upload_progress = core_->upload_progress()};
 }
 
 }  // namespace farheap::client

@@ -55,6 +55,16 @@ const Run* ShardStream::next_run(const Copy& copy) const {
   return copy.holds_through == 0 || run.first_number <= copy.holds_through ? &run : nullptr;
 }
 
+bool ShardStream::awaits_only(FunctionRef<bool(protocol::ServerId)> matches) const {
+  const auto is_awaited = [this](const Copy& copy) { return copy.acknowledged <= saved_runs_; };
+  const auto is_in_the_way = [&](const Copy& copy) {
+    return is_awaited(copy) &&
+           (copy.backoff != Duration::zero() || copy.holds_through != 0 || !matches(copy.server));
+  };
+  return spent_ != runs_.size() && copies_.size() > 1 && std::ranges::any_of(copies_, is_awaited) &&
+         std::ranges::none_of(copies_, is_in_the_way);
+}
+
 void ShardStream::rewind(Copy& copy) {
   copy.sent = std::max(copy.acknowledged, saved_runs_);
   copy.told_saved = {};

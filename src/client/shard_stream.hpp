@@ -17,6 +17,7 @@
 
 #include "client/heap_session.hpp"
 #include "client/record_run.hpp"
+#include "farheap/function_ref.hpp"
 #include "protocol/heap_record.hpp"
 
 namespace farheap::client {
@@ -74,6 +75,9 @@ class ShardStream {
   bool flowing() const { return started_ && levelling_saved(); }
   bool levelled() const { return flowing() && !uneven_; }
   bool all_saved() const { return levelled() && spent_ == runs_.size(); }
+  bool has_unsaved() const { return spent_ != runs_.size() || !held_back_.empty(); }
+  /// Whether the first unsaved run needs only answers from such servers, and none has put it off.
+  bool awaits_only(FunctionRef<bool(protocol::ServerId)> matches) const;
   bool earlier_epochs_saved() const { return levelled() && saved_runs_ >= earlier_epochs_runs_; }
   protocol::Epoch epoch() const { return epoch_; }
   std::uint64_t saved_number() const { return saved_number_; }

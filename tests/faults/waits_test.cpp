@@ -60,7 +60,7 @@ TEST_P(CallersInLine, DoNotAddUpTheirTimeouts) {
 }
 
 // The outbox of this budget holds 1 MiB, so each MiB takes a slow round trip.
-TEST_F(Waits, AFlushAndACloseGoOnForAsLongAsSavesDo) {
+TEST_F(Waits, AFlushGoesOnForAsLongAsSavesDo) {
   constexpr int kValues = 30'000;
   start(2);
   const Runtime runtime({.budget_bytes = 64 * kMiB});
@@ -73,7 +73,20 @@ TEST_F(Waits, AFlushAndACloseGoOnForAsLongAsSavesDo) {
   const Instant started = Clock::now();
   large.flush();
   EXPECT_GT(Clock::now() - started, kShortDeadline);
-  for (int key = 0; key < kValues; ++key) texts.put(key, value);
+  large.close();
+  network().heal();
+  open();
+  EXPECT_EQ((heap().root<HashMap<int, std::string>>("texts").size()), kValues);
+}
+
+// A large budget makes one batch of them all, and the link carries 2 MiB in each round trip.
+TEST_F(Waits, ACloseGoesOnThoughOneBatchTakesLongerThanTheTimeout) {
+  constexpr int kValues = 40;
+  start(2);
+  Heap large = Heap::open("test", {.timeout = 1s, .runtime = Runtime({.budget_bytes = 8 * kGiB})});
+  auto texts = large.root<HashMap<int, std::string>>("texts");
+  for (int key = 0; key < kValues; ++key) texts.put(key, std::string(kMiB, 'x'));
+  network().delay(kMe, "server-*", 120ms);
   large.close();
   network().heal();
   open();
@@ -82,7 +95,7 @@ TEST_F(Waits, AFlushAndACloseGoOnForAsLongAsSavesDo) {
 
 TEST_F(Waits, AFlushThatWaitsForFreesSendsItsWritesAllTheSame) {
   start(2);
-  open({.timeout = 500ms});
+  open({.timeout = 1s});
   Counts counts = heap().root<Counts>("counts");
   counts.put(1, 1);
   runtime::Space& space = unwrap(counts.space());

@@ -304,17 +304,19 @@ Patience OpenHeap::patience(Instant now) const {
   return {timeout_, now, std::exchange(Scheduler::pins().time_in_line(), {})};
 }
 
+std::uint64_t OpenHeap::saving_progress() const {
+  return outbox_.saved_ticket() + (outbox_.has_failed() ? 0 : session_->stats().upload_progress);
+}
+
 Duration OpenHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
-  Patience own = patience(Clock::now());
-  Patience* const whole_call = Scheduler::pins().whole_call();
-  for (Patience& left = whole_call != nullptr ? *whole_call : own;;) {
-    const Ticket saved = outbox_.saved_ticket();
+  for (Patience left = patience(Clock::now());;) {
+    const std::uint64_t progress = saving_progress();
     bool done = false;
     wait({.ready = [&] { return (done = ready()) || outbox_.has_failed(); },
           .deadline = left.next_look(),
           .backlog = backlog});
     left.look(Clock::now());
-    if (whole_call == nullptr && outbox_.saved_ticket() != saved) left.note_progress();
+    if (saving_progress() != progress) left.note_progress();
     if (done) return left.waited();
     check_owned();
     if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());

@@ -145,6 +145,8 @@ class OpenHeap final : public Job,
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   /// Returns how long the pool had saved nothing by then.
+  /// It changes while the pool is taking or saving writes.
+  std::uint64_t saving_progress() const;
   Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
   void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
 

@@ -35,8 +35,6 @@ class PinTable {
   ThreadHazards& thread() const { return thread_; }
   Lookahead& lookahead() { return lookahead_; }
   TimeInLine& time_in_line() { return time_in_line_; }
-  /// Set while a call runs that the timeout bounds as a whole, though saves go on.
-  Patience*& whole_call() { return whole_call_; }
   HazardSlot& lookup_slot() const { return thread_.slots[ThreadHazards::kLookupSlot]; }
   /// An empty hazard slot that can become a pin, or null.
   HazardSlot* free_slot() const {
@@ -162,7 +160,6 @@ class PinTable {
   std::vector<std::function<void()>> last_after_writes_;
   Lookahead lookahead_;
   TimeInLine time_in_line_;
-  Patience* whole_call_ = nullptr;
 };
 
 /// Locks an entry for the runtime's own use, if no one at all holds it.
