@@ -7,7 +7,9 @@
 
 #include <cstdio>
 #include <fstream>
+#include <optional>
 #include <span>
+#include <system_error>
 #include <utility>
 
 #include "base/file_descriptor.hpp"
@@ -16,16 +18,17 @@
 #include "farheap/errors.hpp"
 
 namespace farheap::coordinator {
+namespace {
 
-ServerMemo::ServerMemo(const std::filesystem::path& folder, const transport::Credentials& secret,
-                       const std::string& etcd_prefix) {
-  const transport::Credentials::Key pool = secret.derive("server memo " + etcd_prefix);
-  file_ = folder / fmt::format("farheap-{:02x}.servers", fmt::join(std::span(pool).first(8), ""));
+constexpr const char* kMemoExtension = ".servers";
+
+std::string short_name(const transport::Credentials::Key& key) {
+  return fmt::format("{:02x}", fmt::join(std::span(key).first(8), ""));
 }
 
-ServerList ServerMemo::load() const {
-  std::ifstream input(file_);
-  if (!input && errno == ENOENT) return {};
+std::optional<ServerList> read_memo(const std::filesystem::path& file) {
+  std::ifstream input(file);
+  if (!input && errno == ENOENT) return std::nullopt;
   ServerList servers;
   for (protocol::ServerAddress named; input >> std::hex >> named.server >> named.address;) {
     servers.push_back(named);
@@ -33,7 +36,29 @@ ServerList ServerMemo::load() const {
   if (!input.eof()) {
     throw InvalidArgument(
         fmt::format("cannot read the list of servers in {}; remove it, or set another `state_dir`",
-                    file_.string()));
+                    file.string()));
+  }
+  return servers;
+}
+
+}  // namespace
+
+ServerMemo::ServerMemo(const std::filesystem::path& folder, const transport::Credentials& secret,
+                       const std::string& etcd_prefix, const std::string& listen)
+    : stem_("farheap-" + short_name(secret.derive("server memo " + etcd_prefix))),
+      file_((folder.empty() ? "." : folder) /
+            (stem_ + "-" + short_name(secret.derive("coordinator " + listen)) + kMemoExtension)) {}
+
+ServerList ServerMemo::load() const {
+  if (std::optional<ServerList> own = read_memo(file_)) return *std::move(own);
+  ServerList servers;
+  std::error_code no_folder;
+  for (const auto& entry : std::filesystem::directory_iterator(file_.parent_path(), no_folder)) {
+    const std::filesystem::path& file = entry.path();
+    if (file.extension() != kMemoExtension || !file.stem().string().starts_with(stem_)) continue;
+    for (const protocol::ServerAddress& named : read_memo(file).value_or(ServerList{})) {
+      if (!lists(servers, named.server)) servers.push_back(named);
+    }
   }
   return servers;
 }

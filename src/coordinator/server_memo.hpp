@@ -14,16 +14,18 @@ namespace farheap::coordinator {
 
 class ServerMemo {
  public:
-  /// Pools with another secret or etcd prefix, and other coordinators, may share the folder.
+  /// Other pools and coordinators may share the folder. `listen` is what tells this one from them.
   ServerMemo(const std::filesystem::path& folder, const transport::Credentials& secret,
-             const std::string& etcd_prefix);
+             const std::string& etcd_prefix, const std::string& listen);
 
-  /// Empty if there is no note. Throws `InvalidArgument` if it cannot be read.
+  /// With no note of its own, it may have moved, so it takes all those of its secret and prefix.
+  /// Throws `InvalidArgument` if one cannot be read.
   ServerList load() const;
   /// Replaces the note as a whole. Throws `Error` if it cannot.
   void save(const ServerList& servers) const;
 
  private:
+  std::string stem_;
   std::filesystem::path file_;
 };
 

@@ -63,7 +63,7 @@ class Service::Driver {
         secret_(transport::Credentials::load(options.secret_file)),
         memo_(options.state_dir.empty() ? std::filesystem::path(options.secret_file).parent_path()
                                         : std::filesystem::path(options.state_dir),
-              secret_, options.etcd.prefix),
+              secret_, options.etcd.prefix, options.listen),
         listener_(loop_, Endpoint::parse(options.listen), secret_,
                   [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
                   {.stream = {.max_frame_bytes = kMaxMessageBytes},

@@ -173,17 +173,33 @@ TEST_F(LostStore, KeepsItsHeapsThoughAQuotaWasSetWhileItPassedForANewPool) {
   EXPECT_EQ(open("a"), heap);
 }
 
+TEST(ServerMemoTest, IsNotReplacedByAnotherPoolsAndFollowsACoordinatorThatMoves) {
+  const auto folder = std::filesystem::temp_directory_path() / hex_id(random_id());
+  std::filesystem::create_directory(folder);
+  const auto secret = transport::Credentials::generate_pool_secret();
+  const auto memo_at = [&](const char* listen) { return ServerMemo(folder, secret, "/", listen); };
+  const ServerList first{{1, "10.0.0.1:7500"}};
+  const ServerList second{{2, "10.0.0.2:7500"}};
+  memo_at(":7400").save(first);
+  memo_at(":7401").save(second);
+  EXPECT_EQ(memo_at(":7400").load(), first);
+  EXPECT_EQ(memo_at(":7401").load(), second);
+  EXPECT_TRUE(
+      std::ranges::is_permutation(memo_at(":7402").load(), ServerList{first[0], second[0]}));
+  std::filesystem::remove_all(folder);
+}
+
 TEST(ServerMemoTest, KeepsOneListForEachPoolAndRefusesADamagedOne) {
   const auto folder = std::filesystem::temp_directory_path() / hex_id(random_id());
   const auto secret = transport::Credentials::generate_pool_secret();
-  const ServerMemo memo(folder, secret, "/farheap/");
+  const ServerMemo memo(folder, secret, "/farheap/", ":7400");
   const ServerList servers{{1, "10.0.0.1:7500"}, {UINT64_MAX, "[::1]:7500"}};
   EXPECT_THROW(memo.save(servers), Error);
   std::filesystem::create_directory(folder);
   EXPECT_EQ(memo.load(), ServerList{});
   memo.save(servers);
   EXPECT_EQ(memo.load(), servers);
-  EXPECT_EQ(ServerMemo(folder, secret, "/another/").load(), ServerList{});
+  EXPECT_EQ(ServerMemo(folder, secret, "/another/", ":7400").load(), ServerList{});
   std::ofstream(std::filesystem::directory_iterator(folder)->path()) << "not a list\n";
   EXPECT_THROW(memo.load(), InvalidArgument);
   std::filesystem::remove_all(folder);
