@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/memory/state_room.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -11,8 +13,14 @@ namespace {
 // Handles hold the state but not this, so its destructor marks the end of the container.
 class Attachment : public SpaceAttachment {
  public:
-  explicit Attachment(std::shared_ptr<SharedState> state) : state_(std::move(state)) {}
-  ~Attachment() override { state_->close(); }
+  Attachment(std::shared_ptr<SharedState> state, std::size_t bytes)
+      : state_(std::move(state)), bytes_(bytes) {
+    room_.take(bytes_);
+  }
+  ~Attachment() override {
+    state_->close();
+    room_.give_back(bytes_);
+  }
 
   void before_flush() override { state_->before_flush(); }
   void refuse_calls() noexcept override { state_->refuse_calls(); }
@@ -20,16 +28,31 @@ class Attachment : public SpaceAttachment {
 
  private:
   std::shared_ptr<SharedState> state_;
+  std::size_t bytes_;
+  runtime::StateRoom& room_ = runtime::StateRoom::of_this_process();
 };
+
+// The state of a heap's own objects is never refused.
+void require_room_for_state(runtime::Space& space, std::size_t bytes) {
+  if (runtime::StateRoom::of_this_process().has_room_for(bytes)) return;
+  if (&space == &space.heap().catalog().objects()) return;
+  throw BudgetExceeded(
+      "the process's memory limit has no room for another open container, and each keeps some "
+      "memory until its heap closes; use fewer, larger ones, open the heap anew, or raise the "
+      "limit");
+}
 
 }  // namespace
 
 SharedState::SharedState(const ObjectSpace& space) : space_(unwrap(space).unowned_handle()) {}
 
-std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space,
+std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space, std::size_t bytes,
                                                  FunctionRef<std::shared_ptr<SharedState>()> make) {
-  const std::shared_ptr<SpaceAttachment> attachment = unwrap(space).attachment(
-      [&]() -> std::shared_ptr<SpaceAttachment> { return std::make_shared<Attachment>(make()); });
+  const std::shared_ptr<SpaceAttachment> attachment =
+      unwrap(space).attachment([&]() -> std::shared_ptr<SpaceAttachment> {
+        require_room_for_state(unwrap(space), bytes);
+        return std::make_shared<Attachment>(make(), bytes);
+      });
   return dynamic_cast<const Attachment&>(*attachment).state();
 }
 

@@ -10,6 +10,7 @@
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/memory/state_room.hpp"
 #include "runtime/patience.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -59,7 +60,9 @@ Engine::Engine(const RuntimeOptions& options)
 
 Engine::~Engine() {
   background_.stop();
-  if (limit_.follows_cgroup()) StackRoom::of_this_process().lift();
+  if (!limit_.follows_cgroup()) return;
+  StackRoom::of_this_process().lift();
+  StateRoom::of_this_process().lift();
 }
 
 Job::Progress Engine::step(Instant now) {
@@ -162,6 +165,12 @@ void Engine::follow_memory_limit() {
     background_.keep_awake(*this);
   }
   stacks.revise(limit_.room().at_once_bytes, limit_.room().in_all_bytes);
+  // A budget that the program has set will not give way, and may yet fill.
+  const std::size_t unfilled_bytes =
+      limit_.is_default() ? 0
+                          : arena.limit_bytes() - std::min(committed_bytes, arena.limit_bytes());
+  const std::size_t spare_bytes = limit_.room().in_all_bytes;
+  StateRoom::of_this_process().revise(spare_bytes - std::min(spare_bytes, unfilled_bytes));
   if (reads_limits && limit_.is_default()) growth_.note_look(committed_bytes);
   const bool is_near_limit =
       !stacks.has_room() || (has_new_stacks && limit_.room().at_once_bytes != SIZE_MAX) ||

@@ -25,6 +25,7 @@ namespace {
 
 using Blobs = HashMap<std::uint64_t, std::string>;
 constexpr std::uint64_t kManyTasks = 6000;
+constexpr std::uint64_t kManyRoots = 3000;
 
 std::uint64_t anonymous_bytes() { return bench::process_memory_bytes(getpid(), "RssAnon"); }
 
@@ -85,6 +86,21 @@ const VictimRole kSpawningDeep("spawning-deep", [](Progress& progress, std::uint
   tasks.wait();
   progress.flushed = 1;
   pause();
+});
+
+// Reports how many it made in `started`.
+const VictimRole kMakingRoots("making-roots", [](Progress& progress, std::uint64_t) {
+  const bench::MemoryCap cap(48 * kMiB);
+  cap.enter();
+  Heap heap = Heap::open("roots", {.runtime = Runtime({.budget_bytes = 16 * kMiB})});
+  try {
+    for (; progress.started < kManyRoots; ++progress.started) {
+      heap.root<Cache<int, int>>(std::to_string(progress.started), 1000).put(1, 1);
+    }
+  } catch (const BudgetExceeded&) {  // NOLINT(bugprone-empty-catch)
+  }
+  heap.close();
+  progress.flushed = 1;
 });
 
 // Reports its peak in `started`.
@@ -152,6 +168,16 @@ TEST_F(BudgetTest, SpawnWaitsForAStackOrThrowsAtTheLimit) {
   EXPECT_EQ(run(kSpawning, 1), kManyTasks);
   EXPECT_LT(run(kSpawning, 0), kManyTasks);
   EXPECT_EQ(run(kSpawningDeep, 0), 1000);
+}
+
+TEST_F(BudgetTest, KnownBugRootsWithNoHandleFillTheLimitThoughTheyKillNothing) {
+  if (bench::MemoryCap(48 * kMiB).report().json().find("cgroup") == std::string::npos) {
+    GTEST_SKIP() << "this user may make no memory cgroup";
+  }
+  const std::uint64_t made = run(kMakingRoots, 0);
+  EXPECT_LT(made, kManyRoots);
+  Heap heap = Heap::open("roots");
+  EXPECT_EQ((heap.root<Cache<int, int>>(std::to_string(made - 1), 1000).get(1)), 1);
 }
 
 TEST_F(BudgetTest, ADefaultBudgetTakesLittleMemoryBetweenTwoLooksAtItsLimit) {

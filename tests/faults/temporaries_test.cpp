@@ -68,7 +68,7 @@ TEST_F(FreeingInOutage, ACloseThatHasBegunToEmptyALiveTemporaryEndsTheHeap) {
   EXPECT_EQ((open_heap().root<HashMap<int, int>>("saved").get(1)), 2);
 }
 
-TEST_F(FreeingInOutage, AFlushTellsOfWhatARemovedRootHasLeft) {
+TEST_F(FreeingInOutage, KnownBugARemovedRootLeavesWhatItOwnsAndAFlushSaysSo) {
   filled(heap().root<Jobs>("jobs"));
   {
     const PauseAction outage("root.freeing", [&] { cut_off(); });

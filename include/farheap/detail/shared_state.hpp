@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstddef>
 #include <memory>
 
 #include "farheap/function_ref.hpp"
@@ -20,9 +21,10 @@ class SharedState {
   /// The space's state, which the first call constructs from `space` and `arguments`.
   template <class State, class... Arguments>
   static std::shared_ptr<State> of(const ObjectSpace& space, const Arguments&... arguments) {
-    return std::static_pointer_cast<State>(attach(space, [&]() -> std::shared_ptr<SharedState> {
-      return std::make_shared<State>(space, arguments...);
-    }));
+    return std::static_pointer_cast<State>(
+        attach(space, sizeof(State), [&]() -> std::shared_ptr<SharedState> {
+          return std::make_shared<State>(space, arguments...);
+        }));
   }
 
   virtual void before_flush() = 0;
@@ -41,7 +43,7 @@ class SharedState {
   }
 
  private:
-  static std::shared_ptr<SharedState> attach(const ObjectSpace& space,
+  static std::shared_ptr<SharedState> attach(const ObjectSpace& space, std::size_t bytes,
                                              FunctionRef<std::shared_ptr<SharedState>()> make);
   [[noreturn]] void throw_closed() const;
 
