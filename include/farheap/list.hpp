@@ -19,6 +19,7 @@
 #include "farheap/detail/element_ref.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/linked_nodes.hpp"
+#include "farheap/detail/member_views.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap {
@@ -35,8 +36,9 @@ class List {
     Nodes::Id id = Nodes::kEnd;
     Access access = Access::kNormal;
 
+    void read(Nodes::Take take) const { nodes->read(id, access, take); }
     T load() const {
-      return detail::load<T>([&](Nodes::Take take) { nodes->read(id, access, take); });
+      return detail::load<T>([&](Nodes::Take take) { read(take); });
     }
     static T find(const Nodes& in, Side side) {
       return detail::load<T>([&](Nodes::Take take) { in.read_outermost(side, take); });
@@ -79,7 +81,7 @@ class List {
   using difference_type = std::int64_t;
   using iterator = Iterator<true>;
   using const_iterator = Iterator<false>;
-  using reference = detail::ElementRef<T, Place>;
+  using reference = const detail::ElementRef<T, Place>;
   using const_reference = T;
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;
@@ -92,8 +94,7 @@ class List {
     List list(space);
     list.nodes_->wait_for_clears();
     const auto pop = [&](Nodes::Take take) { return list.nodes_->pop(Side::kNext, take); };
-    while (detail::drop<T>(space, pop)) {
-    }
+    detail::drop_each<T>(space, pop);
   }
   static std::string type_tag() { return "List<" + farheap::type_tag<T>() + ">"; }
 
@@ -203,7 +204,8 @@ class List<T>::Iterator {
   using value_type = T;
   using difference_type = std::int64_t;
   using pointer = detail::ElementRef<T, Place>;
-  using reference = std::conditional_t<kMutable, const detail::IteratedRef<T, Place>, T>;
+  using reference = std::conditional_t<kMutable, const pointer, T>;
+  using GivesTemporaries = void;
 
   Iterator() = default;
   explicit Iterator(Place place) : place_(place) {}
@@ -213,7 +215,7 @@ class List<T>::Iterator {
     return Iterator<false>(place_);
   }
 
-  reference operator*() const { return detail::IteratedRef<T, Place>(place_); }
+  reference operator*() const { return pointer(place_); }
   pointer operator->() const { return pointer(place_); }
   Iterator& operator++() { return step(Side::kNext); }
   Iterator& operator--() { return step(Side::kPrevious); }

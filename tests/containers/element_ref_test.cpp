@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <ranges>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "farheap/hash_map.hpp"
@@ -13,6 +16,12 @@ namespace farheap::testing::element_refs {
 namespace {
 
 using ::testing::ElementsAre;
+
+struct Order {
+  std::string name;
+  std::vector<std::int64_t> items;
+  std::int64_t total = 0;
+};
 
 class ElementRefTest : public SmallHeapTest {
  protected:
@@ -65,8 +74,8 @@ TEST_F(ElementRefTest, AnElementThatIsMovedIntoAutoKeepsItsValue) {
   EXPECT_THAT(values_of(numbers), ElementsAre(1, 9, 4, 3));
   std::ranges::rotate(numbers, numbers.end() - 1);
   EXPECT_THAT(values_of(numbers), ElementsAre(3, 1, 9, 4));
-  auto first = numbers[0];
-  auto second = numbers[1];
+  auto&& first = numbers[0];
+  auto&& second = numbers[1];
   std::swap(first, second);
   EXPECT_THAT(values_of(numbers), ElementsAre(1, 3, 9, 4));
 }
@@ -75,12 +84,56 @@ TEST_F(ElementRefTest, LoopsAndAlgorithmsStillWriteThroughIterators) {
   const auto change = [](auto numbers) {
     for (auto&& number : numbers) number = number + 1;
     std::ranges::for_each(numbers, [](auto&& number) { number *= 2; });
+    std::ranges::for_each(numbers, [](auto&& number) { number = +number; });
     std::ranges::reverse(numbers);
     EXPECT_THAT(values_of(numbers), ElementsAre(20, 4, 8));
     EXPECT_EQ(std::ranges::max(std::as_const(numbers)), 20);
   };
   change(holding({3, 1, 9}));
   change(holding<List<std::int64_t>>({3, 1, 9}));
+}
+
+TEST_F(ElementRefTest, AnExchangeGivesTheOldValue) {
+  auto numbers = holding({3});
+  const auto old = std::exchange(numbers[0], 4);
+  EXPECT_EQ(old.load(), 3);
+  EXPECT_EQ(numbers.at(0), 4);
+  const std::optional<Vector<std::int64_t>::reference> kept(numbers[0]);
+  numbers[0] = 5;
+  EXPECT_EQ(kept->load(), 5);
+}
+
+TEST_F(ElementRefTest, WhatAnArrowGaveOutlastsTheNextArrow) {
+  const auto add_up = [](auto orders) {
+    auto&& order = *orders.begin();
+    const std::int64_t* const first = order->items.data();
+    ASSERT_EQ(order->items.data(), first);
+    for (const std::int64_t& item : order->items) {
+      const std::int64_t total = order->total + item;
+      order.update([&](Order& stored) { stored.total = total; });
+    }
+    EXPECT_EQ(order->total, 10);
+  };
+  add_up(holding<Vector<Order>>({{"first", {1, 2, 3, 4}}}));
+  add_up(holding<List<Order>>({{"first", {1, 2, 3, 4}}}));
+}
+
+TEST_F(ElementRefTest, AViewOfAMemberGivesValues) {
+  const std::string name(40, 'a');
+  const auto expect_name = [&](auto&& orders) {
+    auto names = std::forward<decltype(orders)>(orders) | std::views::transform(&Order::name);
+    EXPECT_FALSE(std::is_reference_v<decltype(*names.begin())>);
+    EXPECT_EQ(std::ranges::count(std::move(names) | std::views::take(5), name), 1);
+  };
+  auto orders = holding<Vector<Order>>({{name, {}, 2}, {"", {}, 1}});
+  expect_name(orders);
+  expect_name(std::as_const(orders));
+  expect_name(orders.scan());
+  expect_name(std::ranges::subrange(orders.rbegin(), orders.rend()));
+  expect_name(orders | std::views::filter([](const Order& order) { return order.total == 2; }));
+  expect_name(holding<List<Order>>({{name, {}}}) | std::views::reverse);
+  std::ranges::sort(orders, {}, &Order::total);
+  EXPECT_EQ(orders.at(1).name, name);
 }
 
 }  // namespace

@@ -139,7 +139,7 @@ TEST_F(SequenceRaceTest, AWriteThatAPopOvertakesThrows) {
     far.push_back(slot(1));
     far.push_back(slot(2));
     far.front().evict();
-    auto reference = element(far);
+    const auto reference = element(far);
     const std::uint64_t expected = reference->value.load();
     std::future<void> write;
     const PauseAction overtake("sequence.popping",

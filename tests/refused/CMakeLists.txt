@@ -2,7 +2,7 @@
 function(farheap_refuses advice)
   foreach(case ${ARGN})
     add_test(NAME Refused.${case}
-             COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -D${case}
+             COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -S -o /dev/null -D${case}
                      -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/refused.cpp)
     set_tests_properties(Refused.${case} PROPERTIES TIMEOUT 600
                          PASS_REGULAR_EXPRESSION "error.*${advice}")
@@ -11,4 +11,5 @@ endfunction()
 
 farheap_refuses("needs a (farheap::)?Codec" MAP_KEY MAP_VALUE PADDED_KEY CACHE_KEY VECTOR LIST MAKE
                 ROOT NESTED)
-farheap_refuses("is no copy" ASSIGNED_VECTOR_COPY ASSIGNED_LIST_COPY)
+farheap_refuses("is no copy" ASSIGNED_VECTOR_COPY ASSIGNED_LIST_COPY SCALED_COPY
+                DECREMENTED_COPY SWAPPED_COPY ACCUMULATED_INTO MAX_OF_INDEXED)

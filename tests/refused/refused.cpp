@@ -1,6 +1,9 @@
 // Code that must not compile. CMakeLists.txt compiles each by itself.
+#include <algorithm>
 #include <farheap/farheap.hpp>
 #include <memory>
+#include <numeric>
+#include <ranges>
 #include <span>
 
 struct Named {
@@ -44,6 +47,24 @@ void use(farheap::Heap& heap) {
   auto numbers = heap.temporary<farheap::List<int>>();
   auto sum = *numbers.begin();
   sum = sum + 1;
+#elif defined(SCALED_COPY)
+  for (auto number : heap.temporary<farheap::Vector<int>>()) number *= 100;
+#elif defined(DECREMENTED_COPY)
+  auto left = heap.temporary<farheap::List<int>>().front();
+  left--;
+#elif defined(SWAPPED_COPY)
+  auto numbers = heap.temporary<farheap::Queue<int>>();
+  auto held = numbers[0];
+  swap(held, numbers[1]);
+#elif defined(ACCUMULATED_INTO)
+  auto numbers = heap.temporary<farheap::Vector<int>>();
+  std::accumulate(numbers.begin() + 1, numbers.end(), numbers[0]);
+#elif defined(MAX_OF_INDEXED)
+  auto numbers = heap.temporary<farheap::Vector<int>>();
+  // What libstdc++ 12's std::ranges::max does with this view.
+  auto view = std::views::iota(0, 3) | std::views::transform([&](int i) { return numbers[i]; });
+  auto largest = *view.begin();
+  largest = view[1];
 #elif defined(NESTED)
   heap.root<farheap::HashMap<int, std::optional<Owning>>>("a");
 #endif

@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/lent_copies.hpp"
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/errors.hpp"
 
@@ -36,6 +37,15 @@ template <class T, class U>
 concept ClassOrderedWith =
     std::is_class_v<T> && requires(const T& a, const U& b) { three_way(a, b); };
 
+/// It has no definition. A `static_assert` would also stop `std::ranges::for_each`, whose
+/// constraints try a generic lambda with a copy that it is never given.
+[[noreturn, gnu::error("`auto x = v[i]` or `auto x = *it` is no copy, nor is an element that is "
+                       "passed to a template "
+                       "by value: changing x would change the element. To write, use `auto&& x`. "
+                       "To read, use `T x`, "
+                       "at(), or std::as_const(container)")]] void
+refuse_copy() noexcept;
+
 struct ElementRefBase {};
 
 template <class U>
@@ -43,6 +53,10 @@ concept NotElementRef = !std::derived_from<U, ElementRefBase>;
 
 /// Converts to `T`, and takes assignments, each of which is atomic. It lasts while a handle to its
 /// container does. `Place` names the element, and does the work.
+///
+/// Containers and iterators give it as a constant. So a variable that is not constant was declared
+/// with `auto` or passed by value, by code that takes it for a value of its own. An operator that
+/// would change the element through such a one does not compile.
 template <class T, class Place>
 class ElementRef : public ElementRefBase {
  public:
@@ -50,26 +64,29 @@ class ElementRef : public ElementRefBase {
   /// For an element that was asked for by its distance from an end. Another thread may remove it
   /// before the caller's expression has read it, and the temporary then reads its successor there.
   ElementRef(Place place, typename Place::FromEnd asked) : place_(place), asked_(asked) {}
-  ElementRef(const ElementRef& other) : place_(other.place_) {}
+  ElementRef(const ElementRef& other) : place_(other.place_), moved_(other.if_replaced()) {}
   /// `auto kept = std::move(*it)` means to keep the value, so `std::move(kept)` gives that later.
   // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
-  ElementRef(const ElementRef&& other)
-      : place_(other.place_), moved_(std::make_unique<const T>(std::move(other).load())) {}
+  ElementRef(const ElementRef&& other) : place_(other.place_), moved_(other.if_replaced()) {
+    if (moved_) return;
+    std::shared_ptr<Moved>& link = other.moved_to_;
+    link = moved_ = std::make_shared<Moved>(std::move(other).load());
+  }
   ~ElementRef() = default;
 
-  T load() const& { return place_.load(); }
+  T load() const& { return is_replaced() ? copy_of<T>(moved_->value) : place_.load(); }
   T load() const&& {
-    if (moved_ && !is_written_) return copy_of<T>(*moved_);
+    if (moved_ && !is_written_) return copy_of<T>(moved_->value);
     return asked_ ? place_.load_or_find(*asked_) : place_.load();
   }
   void store(const T& value) const {
     place_.store(value);
-    forget_moved();
+    note_write();
   }
   /// Calls `change(T&)` atomically, and returns its result. `change` must not use the container.
   template <class Change>
   auto update(Change change) const {
-    forget_moved();
+    note_write();
     if constexpr (std::is_void_v<std::invoke_result_t<Change&, T&>>) {
       place_.update(change);
     } else {
@@ -86,63 +103,99 @@ class ElementRef : public ElementRefBase {
   operator T() const& { return load(); }
   operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
-  const T& operator*() const& { return copy_.emplace(load()); }
-  const T& operator*() const&& { return copy_.emplace(std::move(*this).load()); }
+  const T& operator*() const& { return is_replaced() ? moved_->value : copies_.lend_from(place_); }
+  const T& operator*() const&& { return copies_.lend(std::move(*this).load()); }
   const T* operator->() const& { return std::addressof(**this); }
   const T* operator->() const&& { return std::addressof(*std::move(*this)); }
 
   // Ranges need a stand-in to be assignable when it is const.
   // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
-  const ElementRef& operator=(const T& value) const {
+  const ElementRef& operator=(const T& value) const& {
     store(value);
     return *this;
   }
-  const ElementRef& operator=(T&& value) const
+  const ElementRef& operator=(T&& value) const&
     requires HoldsClaims<T>
   {
     store(*Expiring(value));
     return *this;
   }
-  const ElementRef& operator=(const ElementRef& other) const {
+  const ElementRef& operator=(const ElementRef& other) const& {
     store(other.load());
     return *this;
   }
   // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
-  const ElementRef& operator=(const ElementRef&& other) const {
+  const ElementRef& operator=(const ElementRef&& other) const& {
     store(std::move(other).load());
     return *this;
   }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
   // NOLINTBEGIN(performance-unnecessary-value-param): a forwarding reference takes no bit-field.
   template <class U = T>
-  T operator+=(U x) const {
+  T operator+=(U x) const& {
     return update_by(std::move(x), [](T& value, const auto& by) { return value += by; });
   }
   template <class U = T>
-  T operator-=(U x) const {
+  T operator-=(U x) const& {
     return update_by(std::move(x), [](T& value, const auto& by) { return value -= by; });
   }
   template <class U = T>
-  T operator*=(U x) const {
+  T operator*=(U x) const& {
     return update_by(std::move(x), [](T& value, const auto& by) { return value *= by; });
   }
   template <class U = T>
-  T operator/=(U x) const {
+  T operator/=(U x) const& {
     return update_by(std::move(x), [](T& value, const auto& by) { return value /= by; });
   }
   // NOLINTEND(performance-unnecessary-value-param)
-  T operator++() const {
+  T operator++() const& {
     return update([](T& value) { return ++value; });
   }
-  T operator--() const {
+  T operator--() const& {
     return update([](T& value) { return --value; });
   }
-  T operator++(int) const {
+  T operator++(int) const& {
     return update([](T& value) { return value++; });
   }
-  T operator--(int) const {
+  T operator--(int) const& {
     return update([](T& value) { return value--; });
   }
+
+  // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-missing-std-forward,*-noexcept-swap)
+  template <class U = T>
+  [[gnu::always_inline]] void operator=(U&& /*value*/) & {
+    refuse_copy();
+  }
+  template <class U = T>
+  [[gnu::always_inline]] T operator+=(U /*x*/) & {
+    refuse_copy();
+  }
+  template <class U = T>
+  [[gnu::always_inline]] T operator-=(U /*x*/) & {
+    refuse_copy();
+  }
+  template <class U = T>
+  [[gnu::always_inline]] T operator*=(U /*x*/) & {
+    refuse_copy();
+  }
+  template <class U = T>
+  [[gnu::always_inline]] T operator/=(U /*x*/) & {
+    refuse_copy();
+  }
+  [[gnu::always_inline]] T operator++() & { refuse_copy(); }
+  [[gnu::always_inline]] T operator--() & { refuse_copy(); }
+  [[gnu::always_inline]] T operator++(int) & { refuse_copy(); }
+  [[gnu::always_inline]] T operator--(int) & { refuse_copy(); }
+  [[gnu::always_inline]] friend void swap(ElementRef& /*a*/, ElementRef& /*b*/) { refuse_copy(); }
+  template <class U>
+  [[gnu::always_inline]] friend void swap(ElementRef& /*a*/, U&& /*b*/) {
+    refuse_copy();
+  }
+  template <class U>
+  [[gnu::always_inline]] friend void swap(U&& /*a*/, ElementRef& /*b*/) {
+    refuse_copy();
+  }
+  // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-missing-std-forward,*-noexcept-swap)
 
   // Each swap is atomic, and changes nothing if it throws.
   // NOLINTBEGIN(*-noexcept-swap,bugprone-exception-escape): a swap may fetch.
@@ -220,6 +273,14 @@ class ElementRef : public ElementRefBase {
   }
 
  private:
+  struct Moved {
+    explicit Moved(T moved) : value(std::move(moved)) {}
+
+    const T value;
+    /// Its source has been written since, as by `std::exchange`, so only this is the old value.
+    std::atomic<bool> is_replaced{false};
+  };
+
   // The operand keeps its own type, as it would beside a `T&`. An element is read beforehand.
   template <class U, class Change>
   T update_by(U&& operand, Change change) const {
@@ -229,9 +290,12 @@ class ElementRef : public ElementRefBase {
       return update_by(std::forward<U>(operand).load(), change);
     }
   }
-  void forget_moved() const {
+  void note_write() const {
     if (moved_) is_written_ = true;
+    if (moved_to_) moved_to_->is_replaced = true;
   }
+  bool is_replaced() const { return moved_ && !is_written_ && moved_->is_replaced; }
+  std::shared_ptr<Moved> if_replaced() const { return is_replaced() ? moved_ : nullptr; }
   // Returns the old value, with its claims.
   T exchange(const T& value) const {
     [[maybe_unused]] const OwningChange<T> keeps_moves_open;
@@ -259,45 +323,11 @@ class ElementRef : public ElementRefBase {
 
   Place place_;
   std::optional<typename Place::FromEnd> asked_;
-  mutable std::optional<T> copy_;
+  mutable LentCopies<T> copies_;
   /// The value that was moved here, which counts until a write through this stand-in.
-  std::unique_ptr<const T> moved_;
+  std::shared_ptr<Moved> moved_;
+  mutable std::shared_ptr<Moved> moved_to_;
   mutable std::atomic<bool> is_written_{false};
-};
-
-/// What an iterator gives, always as a constant. So one that is not constant was declared as
-/// `auto x = *it`, which some of the standard library's algorithms take for a value of their own.
-/// Assigning to it would overwrite the element, and does not compile.
-template <class T, class Place>
-class IteratedRef : public ElementRef<T, Place> {
- public:
-  using ElementRef<T, Place>::ElementRef;
-  using ElementRef<T, Place>::operator=;
-  IteratedRef(const IteratedRef& other) = default;
-  // NOLINTBEGIN(*-noexcept-move-*,bugprone-exception-escape,misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
-  IteratedRef(const IteratedRef&& other) : ElementRef<T, Place>(std::move(other)) {}
-  ~IteratedRef() = default;
-
-  const IteratedRef& operator=(const IteratedRef& other) const {
-    this->store(other.load());
-    return *this;
-  }
-  const IteratedRef& operator=(const IteratedRef&& other) const {
-    this->store(std::move(other).load());
-    return *this;
-  }
-  template <class U = T>
-  void operator=(U&& /*value*/) & {  // NOLINT(*-missing-std-forward)
-    static_assert(
-        sizeof(U) == 0,
-        "`auto x = *it` is no copy: assigning to x would overwrite the element. To write, "
-        "use `auto&& x`. To read, as std::ranges::max does, pass std::as_const(container)");
-  }
-  friend void swap(const IteratedRef& a, const IteratedRef& b) {  // NOLINT(*-noexcept-swap)
-    using Base = const ElementRef<T, Place>;
-    swap(static_cast<Base&>(a), static_cast<Base&>(b));
-  }
-  // NOLINTEND(*-noexcept-move-*,bugprone-exception-escape,misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
 };
 
 }  // namespace farheap::detail

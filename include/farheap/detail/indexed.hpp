@@ -32,7 +32,7 @@ class Indexed {
   using difference_type = std::int64_t;
   using iterator = SequenceIterator<T, true>;
   using const_iterator = SequenceIterator<T, false>;
-  using reference = typename iterator::pointer;
+  using reference = typename iterator::reference;
   using const_reference = T;
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;
@@ -113,9 +113,10 @@ class Indexed {
   void clear() { truncate(0); }
 
   /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
-  /// though either may leave them in any order. It borrows an eighth of the local budget. It needs
-  /// room in the pool for a copy, and without that throws `PoolFull` and changes nothing.
-  /// Other threads' writes, pushes and pops wait for it. The result is saved when it returns.
+  /// though either may leave them in any order. It borrows an eighth of the local budget, or less
+  /// beside other sorts. It needs room in the pool for a copy, and without that throws `PoolFull`
+  /// and changes nothing. Other threads' writes, pushes and pops wait for it. The result is saved
+  /// when it returns.
   template <class Compare = std::less<>>
   void sort(Compare less = {}) {
     sequence_->rearrange(
@@ -155,13 +156,8 @@ class Indexed {
       return sequence_->truncate(new_size);
     }
   }
-  /// For a container that is about to go, so nothing may be left to the background.
   void drop_each() {
-    const auto remove_last = [&](auto take) { return sequence_->pop(End::kBack, take); };
-    do {
-      const ValueChange frees_come_together;
-      for (size_type i = 0; i < kDropsPerBatch && drop<T>(space_, remove_last);) ++i;
-    } while (!empty());
+    detail::drop_each<T>(space_, [&](auto take) { return sequence_->pop(End::kBack, take); });
   }
   T nth(End side, size_type index) const {
     return SequencePlace<T>::find(*sequence_, {side, index});

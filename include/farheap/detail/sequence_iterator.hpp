@@ -15,6 +15,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/element_ref.hpp"
+#include "farheap/detail/member_views.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap::detail {
@@ -55,6 +56,7 @@ struct SequencePlace {
       return load_slowly(sequence, position, access);
     }
   }
+  void read(ChunkedSequence::Take take) const { sequence->read(position, access, take); }
   /// The element that is there at one instant, however other threads move the ends.
   static T find(ChunkedSequence& in, FromEnd asked) {
     if constexpr (Packed<T>) {
@@ -110,8 +112,9 @@ class SequenceIterator {
   using iterator_category = std::random_access_iterator_tag;
   using value_type = T;
   using difference_type = std::int64_t;
-  using reference = std::conditional_t<kMutable, const IteratedRef<T, SequencePlace<T>>, T>;
+  using reference = std::conditional_t<kMutable, const ElementRef<T, SequencePlace<T>>, T>;
   using pointer = ElementRef<T, SequencePlace<T>>;
+  using GivesTemporaries = void;
 
   SequenceIterator() = default;
   explicit SequenceIterator(SequencePlace<T> place) : place_(place) {}

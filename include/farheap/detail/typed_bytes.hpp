@@ -45,6 +45,16 @@ auto drop(const ObjectSpace& holder, Lend lend) {
   return result;
 }
 
+/// Drops values until `lend` returns false. It is for a container that is about to go, so nothing
+/// may be left to the background.
+template <class T, class Lend>
+void drop_each(const ObjectSpace& holder, Lend lend) {
+  for (bool more = true; more;) {
+    const ValueChange frees_come_together;
+    for (std::size_t i = 0; i < kDropsPerBatch && more; ++i) more = drop<T>(holder, lend);
+  }
+}
+
 /// The value from a `lend` that passes bytes or throws.
 template <class T, class Lend>
 T load(Lend lend) {
