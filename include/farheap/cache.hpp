@@ -46,7 +46,7 @@ class Cache {
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<V>
   {
-    Cache(space, UINT64_MAX).clear();
+    Cache(space, UINT64_MAX).core_->drop_all();
   }
   static std::string type_tag() {
     return "Cache<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
@@ -134,9 +134,10 @@ class Cache {
     std::string scratch;
     return core_->erase(detail::bytes_of_key<K>(key, scratch));
   }
-  /// These two visit every entry. `clear` drops those that were stored before it began.
+  /// These two visit every entry. `clear` drops those that were stored before it began, at one
+  /// instant. If the pool is out of reach it frees them later, and the totals wait for that.
   void erase_expired() { core_->erase_expired(); }
-  void clear() { core_->clear(); }
+  void clear() { core_->clear(space_); }
 
   /// An expired entry counts until its turn comes, or `erase_expired()`.
   bool empty() const { return core_->empty(); }

@@ -43,24 +43,24 @@ class HashMap {
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<V>
   {
-    HashMap(space).clear();
+    detail::erase_each_owner(space, &detail::list_claims<V>);
   }
   static std::string type_tag() {
     return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
 
   std::optional<V> get(Key key, Access access = Access::kNormal) const {
-    const ReadPin pin = space_.read(KeyBytes(key), access);
+    const ReadPin pin = space().read(KeyBytes(key), access);
     if (!pin) return std::nullopt;
     return Stored<V>::load(pin.bytes());
   }
-  bool contains(Key key) const { return static_cast<bool>(space_.read(KeyBytes(key))); }
+  bool contains(Key key) const { return static_cast<bool>(space().read(KeyBytes(key))); }
   /// Guards on the value in place. Each is false if the key is absent.
   ReadGuard<V> find(Key key, Access access = Access::kNormal) const {
-    return ReadGuard<V>([&] { return space_.read(KeyBytes(key), access); });
+    return ReadGuard<V>([&] { return space().read(KeyBytes(key), access); });
   }
   auto find_for_write(Key key, Access access = Access::kNormal) {
-    return WriteGuard<V>([&] { return space_.write(KeyBytes(key), access); });
+    return WriteGuard<V>([&] { return space().write(KeyBytes(key), access); });
   }
   /// A reference with the interface of a `Ptr`, including `is_local()` and `evict()`.
   Ref<V> ref(Key key) const { return Ref<V>(space_, KeyBytes(key)); }
@@ -69,23 +69,23 @@ class HashMap {
   /// values have owning fields.
   void put(Key key, Value value, Access access = Access::kNormal) {
     if constexpr (kValuesOwn) {
-      WritePin pin = space_.write(KeyBytes(key), access);
+      WritePin pin = space().write(KeyBytes(key), access);
       detail::assign_pinned<V>(pin, value);
     } else {
       std::string scratch;
-      space_.put(KeyBytes(key), Stored<V>::bytes(value, scratch), access);
+      space().put(KeyBytes(key), Stored<V>::bytes(value, scratch), access);
     }
   }
   /// Returns false, and changes nothing, if the key is present.
   bool insert(Key key, Value value) {
     if constexpr (kValuesOwn) {
-      WritePin pin = space_.write(KeyBytes(key));
+      WritePin pin = space().write(KeyBytes(key));
       if (pin.exists()) return false;
       detail::assign_pinned<V>(pin, value);
       return true;
     } else {
       std::string scratch;
-      return space_.insert(KeyBytes(key), Stored<V>::bytes(value, scratch));
+      return space().insert(KeyBytes(key), Stored<V>::bytes(value, scratch));
     }
   }
   /// If a temporary is not stored, these free what it owns.
@@ -106,7 +106,7 @@ class HashMap {
   template <class Change>
   auto update(Key key, Change&& change) {
     static_assert(std::is_default_constructible_v<V>, "use ref(key).update() for this type");
-    WritePin pin = space_.write(KeyBytes(key));
+    WritePin pin = space().write(KeyBytes(key));
     return detail::update_pinned<V>(pin, std::forward<Change>(change));
   }
   /// Adds to the end of a string or vector, which starts empty, without copying it.
@@ -117,7 +117,7 @@ class HashMap {
   }
   /// Returns whether the key was present.
   bool erase(Key key) {
-    WritePin pin = space_.write(KeyBytes(key));
+    WritePin pin = space().write(KeyBytes(key));
     if (!pin.exists()) return false;
     detail::erase_pinned<V>(pin);
     return true;
@@ -127,13 +127,13 @@ class HashMap {
     if constexpr (kValuesOwn) {
       erase(key);
     } else {
-      space_.erase(KeyBytes(key));
+      space().erase(KeyBytes(key));
     }
   }
   /// Erases the entry, and returns its value with whatever that owns.
   Taken<V> take(Key key) {
     return detail::try_take<V>(space_, [&](auto take_value) {
-      WritePin pin = space_.write(KeyBytes(key));
+      WritePin pin = space().write(KeyBytes(key));
       if (!pin.exists()) return;
       take_value(pin.view());
       pin.erase();
@@ -179,21 +179,23 @@ class HashMap {
   }
 
   /// These save the map's writes and ask the pool, unless what is resident gives the answer.
-  std::uint64_t size() const { return space_.count(); }
-  bool empty() const { return space_.empty(); }
+  std::uint64_t size() const { return space().count(); }
+  bool empty() const { return space().empty(); }
+  /// If it throws, it has erased nothing. If it fails half way through values
+  /// with owning fields, it ends in the background, and the map's other calls wait for that.
   void clear() {
     if constexpr (kValuesOwn) {
-      detail::erase_each_owner(space_, &detail::list_claims<V>);
+      detail::clear_owners(space(), &detail::list_claims<V>);
     } else {
-      space_.clear();
+      space().clear();
     }
   }
   /// Gives a copy of each entry that exists throughout, once, in no order. It holds no guard, so
   /// the loop may change the map.
-  iterator begin() const { return iterator(space_.scan()); }
+  iterator begin() const { return iterator(space().scan()); }
   std::default_sentinel_t end() const { return {}; }
 
-  const ObjectSpace& space() const { return space_; }
+  const ObjectSpace& space() const { return detail::once_cleared<V>(space_); }
 
  private:
   using KeyBytes = detail::KeyBytes<K>;

@@ -93,9 +93,9 @@ class Ref : public Reference<Ref<T>, T> {
  public:
   Ref(ObjectSpace space, std::string_view key) : space_(std::move(space)), key_(key) {}
 
-  const ObjectSpace& space() const { return space_; }
+  const ObjectSpace& space() const { return detail::once_cleared<T>(space_); }
   std::string_view key() const { return key_; }
-  ReadPin pin(Access access) const { return space_.read(key_, access); }
+  ReadPin pin(Access access) const { return space().read(key_, access); }
 
  private:
   ObjectSpace space_;

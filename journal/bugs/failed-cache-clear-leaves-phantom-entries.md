@@ -11,7 +11,7 @@ sweep that the error had cut short would have removed them.
 **Fix.** To store such a put is to erase its key, under the same pin, so no one sees or saves the entry. `empty` applies
 those puts before it answers.
 
-**Test.** `CacheLimitsTest.AClearThatFailsLeavesNoTraceOfThePutsThatWaited`.
+**Test.** `CacheLimitsTest.AClearThatIsCutOffLeavesNoTraceOfThePutsThatWaited`.
 
 **Cost.** After a failed `clear`, `empty` may wait for the pool.
 

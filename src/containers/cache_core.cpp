@@ -31,7 +31,9 @@ bool has_expired(const PendingPuts::Put& put) {
   return EntryHeader{.expires_ms = put.expires_ms}.expired();
 }
 
-class OpenCache final : public CacheCore, public SharedState {
+class OpenCache final : public CacheCore,
+                        public SharedState,
+                        public std::enable_shared_from_this<OpenCache> {
  public:
   OpenCache(const ObjectSpace& space, ListClaims list_claims)
       : SharedState(space),
@@ -58,7 +60,7 @@ class OpenCache final : public CacheCore, public SharedState {
     bool live = false;
     if (pending_.find(key, [&](PendingPuts::Put& put) { live = !has_expired(put); })) return live;
     const ReadPin entry = space().read(key);
-    return entry && !EntryHeader::of(entry.bytes()).expired();
+    return entry && entries_.is_live(EntryHeader::of(entry.bytes()));
   }
   void get_or_compute(std::string_view user_key, FunctionRef<std::string()> compute,
                       TimeToLive lifetime, Take take, Replacement* replacement) override {
@@ -71,8 +73,13 @@ class OpenCache final : public CacheCore, public SharedState {
       if (look_up(key, [&](std::string_view bytes) { value = bytes; })) return value;
       value = compute();
       admit(user_key, key, value);
-      store(key, {value, EntryHeader::expiry_after(lifetime)}, replacement,
-            [&] { return !superseded; });
+      const std::int64_t expires_ms = EntryHeader::expiry_after(lifetime);
+      // A clear takes no pin, so it may come between these two.
+      const auto proceed = [&] { return !superseded; };
+      const auto take_value = [&] {
+        return Value{value, superseded ? EntryHeader::kCleared : expires_ms};
+      };
+      store(key, value.size(), {proceed, take_value, replacement});
       return value;
     }));
   }
@@ -98,10 +105,11 @@ class OpenCache final : public CacheCore, public SharedState {
     admit(user_key, key, bytes);
     // What a value owns depends on the one that it replaces, so such a put is never left pending.
     if (replacement == nullptr && try_put_at_once(key, value)) return;
-    store(key, value, replacement, [&] {
+    const auto proceed = [&] {
       flights_.supersede(key);
       return true;
-    });
+    };
+    store(key, bytes.size(), {proceed, [&] { return value; }, replacement});
   }
   bool erase(std::string_view user_key) override {
     require_outside_group();
@@ -111,18 +119,22 @@ class OpenCache final : public CacheCore, public SharedState {
     return entries_.erase(key, [&] { flights_.supersede(key); });
   }
   void erase_expired() override { settled().erase_expired(); }
-  void clear() override {
-    require_outside_group();
-    recovered();
-    // None of these waits, so what is stored while the rest runs is kept.
-    flights_.supersede_all();
-    pending_.clear_all();
-    entries_.cut_off();
-    settled().drop_cut_off();
+  void clear(const ObjectSpace& handle) override {
+    cut_off();
+    try {
+      return drop_cut_off();
+    } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): no read finds them meanwhile.
+    }
+    unfinished_clears().add(handle, [self = shared_from_this()] { self->drop_cut_off(); }, [] {});
+  }
+  void drop_all() override {
+    cut_off();
+    drop_cut_off();
   }
 
   bool empty() override {
     recovered();
+    await_clear();
     pending_.settle_cleared();
     // In this order, because a put is counted before it stops being pending.
     return pending_.empty() && entries_.empty();
@@ -141,8 +153,42 @@ class OpenCache final : public CacheCore, public SharedState {
   }
   SecondChance& settled() {
     recovered();
+    await_clear();
     pending_.settle_all();
     return entries_;
+  }
+
+  runtime::UnfinishedClears& unfinished_clears() const {
+    return unwrap(space()).heap().catalog().unfinished_clears();
+  }
+  // Entries that a clear could not reach must leave the totals once their shard is back.
+  void await_clear() {
+    runtime::Space& objects = unwrap(space());
+    unfinished_clears().await(objects);
+    if (!clear_met_loss_ || objects.heap().lost_shards().any()) return;
+    try {
+      drop_cut_off();
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch): what is lost goes on counting.
+    }
+    clear_met_loss_ = false;
+  }
+  void cut_off() {
+    require_outside_group();
+    recovered();
+    // None of these waits, so what is stored while the rest runs is kept.
+    flights_.supersede_all();
+    pending_.clear_all();
+    entries_.cut_off();
+  }
+  void drop_cut_off() {
+    recovered();
+    pending_.settle_all();
+    try {
+      entries_.drop_cut_off();
+    } catch (const DataLost&) {
+      clear_met_loss_ = true;
+      throw;
+    }
   }
 
   // Readies the cache for a store of this entry, or throws.
@@ -168,7 +214,7 @@ class OpenCache final : public CacheCore, public SharedState {
     ReadPin entry = space().read(key);
     if (!entry) return false;
     const EntryHeader header = EntryHeader::of(entry.bytes());
-    if (header.expired()) return false;
+    if (!entries_.is_live(header)) return false;
     take(entry.bytes().substr(sizeof header));
     entry.reset();
     if (header.used == 0) entries_.note_use(key, header.ticket);
@@ -198,12 +244,11 @@ class OpenCache final : public CacheCore, public SharedState {
     return !entries_.line_needs_upkeep() && !runtime::is_in_lost_shard(unwrap(space()), key) &&
            pending_.try_add(key, value.bytes, value.expires_ms, supersede);
   }
-  void store(std::string_view key, const Value& value, Replacement* replacement,
-             FunctionRef<bool()> proceed) {
+  void store(std::string_view key, std::size_t value_bytes, const SecondChance::Store& how) {
     // Once a part of the line is lost, an older put that came after this one could drop it at once.
     unwrap(space()).heap().lost_shards().any() ? pending_.settle_all() : pending_.settle(key);
-    runtime::Headroom headroom(unwrap(space()), key, sizeof(EntryHeader) + value.bytes.size());
-    entries_.store(key, headroom, {proceed, [&] { return value; }, replacement});
+    runtime::Headroom headroom(unwrap(space()), key, sizeof(EntryHeader) + value_bytes);
+    entries_.store(key, headroom, how);
   }
   // A lost shard may come back, with the value that the put has replaced.
   void apply(std::string_view key, runtime::Headroom& headroom) {
@@ -233,6 +278,7 @@ class OpenCache final : public CacheCore, public SharedState {
   SecondChance entries_;
   containers::Flights flights_;
   mutable PendingPuts pending_;
+  std::atomic<bool> clear_met_loss_{false};
 };
 
 }  // namespace

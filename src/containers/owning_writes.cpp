@@ -1,11 +1,48 @@
 #include "farheap/detail/owning_writes.hpp"
 
+#include <exception>
 #include <string>
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::detail {
+namespace {
+
+// Each value is read again under its pin, since another thread may have changed it since the scan.
+// It throws `DataLost` only when all that can be read has gone.
+void erase_each(const ObjectSpace& space, ListClaims list, bool& has_erased) {
+  std::exception_ptr loss;
+  const auto unless_lost = [&](FunctionRef<bool()> step) {
+    try {
+      return step();
+    } catch (const DataLost&) {
+      loss = std::current_exception();
+      return false;
+    }
+  };
+  ObjectScan scan = space.scan(/*keys_only=*/true);
+  for (bool more = true; more;) {
+    std::vector<std::string> keys;
+    while (keys.size() < kDropsPerBatch && (more = unless_lost([&] { return scan.next(); })))
+      keys.emplace_back(scan.key());
+    space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
+    const ValueChange frees_come_together;
+    for (const std::string& key : keys) {
+      has_erased |= unless_lost([&] {
+        WritePin pin = space.write(key, Access::kOnce);
+        if (!pin.exists()) return false;
+        erase_owner(pin, pin.view(), list);
+        return true;
+      });
+    }
+    pause_point("owners.cleared_batch");
+  }
+  if (loss) std::rethrow_exception(loss);
+}
+
+}  // namespace
 
 void erase_owner(WritePin& pin, std::string_view value, ListClaims list) {
   ValueChange change(pin);
@@ -14,20 +51,31 @@ void erase_owner(WritePin& pin, std::string_view value, ListClaims list) {
   change.commit();
 }
 
-// Each value is read again under its pin, since another thread may have changed it since the scan.
 void erase_each_owner(const ObjectSpace& space, ListClaims list) {
-  ObjectScan scan = space.scan(/*keys_only=*/true);
-  for (bool more = true; more;) {
-    std::vector<std::string> keys;
-    while (keys.size() < kDropsPerBatch && (more = scan.next())) keys.emplace_back(scan.key());
-    space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
-    const ValueChange frees_come_together;
-    for (const std::string& key : keys) {
-      WritePin pin = space.write(key, Access::kOnce);
-      if (pin.exists()) erase_owner(pin, pin.view(), list);
-    }
-    pause_point("owners.cleared_batch");
+  bool has_erased = false;
+  erase_each(space, list, has_erased);
+}
+
+void clear_owners(const ObjectSpace& space, ListClaims list) {
+  bool has_erased = false;
+  try {
+    return erase_each(space, list, has_erased);
+  } catch (const Error&) {
+    if (!has_erased || !unwrap(space).is_open()) throw;
   }
+  const ObjectSpace unowned = unwrap(space).unowned_handle();
+  unwrap(space).heap().catalog().unfinished_clears().add(
+      space,
+      [=] {
+        pause_point("owners.finishing_clear");
+        erase_each_owner(unowned, list);
+      },
+      [=] { unowned.clear(); });
+}
+
+void await_clear_of_owners(const ObjectSpace& space) {
+  const runtime::Space& objects = unwrap(space);
+  objects.heap().catalog().unfinished_clears().await(objects);
 }
 
 }  // namespace farheap::detail

@@ -353,6 +353,7 @@ void SecondChance::drop_until_room_for(std::uint64_t bytes) {
 // False if `headroom` has to wait.
 bool SecondChance::try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
                             const Store& store) {
+  pause_point("cache.filling");
   const bool added = !entry.exists();
   if (store.replacement != nullptr) {
     store.replacement->begin(added ? std::nullopt : std::optional(value_in(entry)));
@@ -379,7 +380,7 @@ bool SecondChance::erase(std::string_view key, FunctionRef<void()> pinned) {
   WritePin entry = space_.write(key);
   pinned();
   if (!entry.exists()) return false;
-  const bool live = !EntryHeader::of(entry.view()).expired();
+  const bool live = is_live(EntryHeader::of(entry.view()));
   drop(key, entry);
   return live;
 }

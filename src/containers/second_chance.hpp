@@ -57,12 +57,16 @@ class SecondChance {
   /// If so, the next store that is not `accepted` has work to do, and may throw `PoolFull`.
   bool line_needs_upkeep() const { return log_.needs_room() || line_has_gap(); }
 
+  /// Whether the entry has neither expired nor been cut off by a clear.
+  bool is_live(const EntryHeader& header) const {
+    return !header.expired() && !is_cleared(header.ticket);
+  }
   /// These two never wait. The second does nothing, and returns false, if the sizes differ.
   void note_use(std::string_view key, std::uint64_t ticket);
   bool try_overwrite(WritePin& entry, const Value& value) const;
   /// `headroom` has the size of the value with its header.
   void store(std::string_view key, runtime::Headroom& headroom, const Store& store);
-  /// Returns whether there was an entry that had not expired. `pinned` runs under its write pin.
+  /// Returns whether there was a live entry. `pinned` runs under its write pin.
   bool erase(std::string_view key, FunctionRef<void()> pinned);
   /// For an entry that is lost, and may come back. Nobody knows what it adds to the totals.
   void erase_unread(std::string_view key);

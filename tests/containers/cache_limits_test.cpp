@@ -66,7 +66,7 @@ TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {
   EXPECT_EQ(cache.size(), 1);
 }
 
-TEST_F(CacheLimitsTest, AClearThatFailsLeavesNoTraceOfThePutsThatWaited) {
+TEST_F(CacheLimitsTest, AClearThatIsCutOffLeavesNoTraceOfThePutsThatWaited) {
   auto cache = filled(2U << 20);
   int key = kEntries;
   // A put waits for its lookup only if its shard has credit at hand.
@@ -74,12 +74,15 @@ TEST_F(CacheLimitsTest, AClearThatFailsLeavesNoTraceOfThePutsThatWaited) {
     while (key < 2 * kEntries) {
       cache.clear();
       cache.put(++key, "waiting");
-      const PauseAction outage("cache.applying", [] { throw Unavailable("the pool is away"); });
-      try {
-        cache.clear();
-      } catch (const Unavailable&) {
-        return true;
-      }
+      const auto has_failed = std::make_shared<std::atomic<bool>>(false);
+      const PauseAction outage("cache.applying", [has_failed] {
+        *has_failed = true;
+        throw Unavailable("the pool is away");
+      });
+      cache.clear();
+      if (!*has_failed) continue;
+      EXPECT_FALSE(cache.contains(key));
+      return true;
     }
     return false;
   };

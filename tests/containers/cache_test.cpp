@@ -195,6 +195,20 @@ TEST_F(CacheTest, ClearingDropsAnEntryThatAnotherThreadIsJudging) {
   EXPECT_FALSE(seen_after_clear.get());
 }
 
+TEST_F(CacheTest, ClearingDropsAComputedValueThatIsAboutToBeStored) {
+  auto cache = heap().root<Blobs>("cache", 1'000'000);
+  {
+    PauseGate filling("cache.filling");
+    const std::jthread reader(
+        [&] { EXPECT_EQ(cache.get_or_compute(1, [] { return "old"; }), "old"); });
+    filling.wait_until_reached();
+    cache.clear();
+    filling.release();
+  }
+  EXPECT_EQ(cache.get(1), std::nullopt);
+  EXPECT_EQ(cache.used_bytes(), 0U);
+}
+
 TEST_F(CacheTest, ClearingKeepsWhatIsStoredWhileItRuns) {
   auto cache = heap().root<Blobs>("cache", 1'000'000);
   for (std::uint64_t key = 0; key < 10; ++key) cache.put(key, "old");

@@ -1,9 +1,8 @@
 // A call on many elements whose pool fails it does all of its work, or throws and does none.
-#include <gtest/gtest-spi.h>
-
 #include <future>
 
 #include "base/pause_point.hpp"
+#include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
 #include "farheap/unique_ptr.hpp"
@@ -116,20 +115,66 @@ TEST_F(CutOffPop, OfAnotherHeapsObjectHoldsUpNoWriteOfALocalElement) {
   stage().heal();
 }
 
-// Expected to fail: journal/bugs/outage-leaves-owning-map-part-cleared.md.
-TEST_F(CutOffChange, KnownBugAMapOfOwnersIsClearedWholeOrNotAtAll) {
-  constexpr int kEntries = 1000;
-  auto map = heap().root<HashMap<int, Field>>("map");
-  for (int key = 0; key < kEntries; ++key) map.put(key, Field());
-  for (int key = 0; key < kEntries; ++key) map.ref(key).evict();
-  {
+class CutOffMapOfOwners : public CutOffChange {
+ protected:
+  static constexpr int kEntries = 200;
+
+  HashMap<int, Field> remote_map() {
+    auto map = heap().root<HashMap<int, Field>>("map");
+    for (int key = 0; key < kEntries; ++key) map.put(key, Field(make_unique<int>(heap(), key)));
+    for (int key = 0; key < kEntries; ++key) map.ref(key).evict();
+    return map;
+  }
+  void clear_until_cut_off(HashMap<int, Field>& map) {
     const PauseAction outage("owners.cleared_batch", [&] {
       for (const std::size_t index : {0, 1}) stage().pause(server(index));
     });
-    EXPECT_THROW(map.clear(), Unavailable);
+    map.clear();
   }
+};
+
+TEST_F(CutOffMapOfOwners, IsNotClearedAtAllIfItThrows) {
+  auto map = remote_map();
+  cut_off();
+  EXPECT_THROW(map.clear(), Unavailable);
   heal();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map.size(), kEntries), "map.size()");
+  EXPECT_EQ(map.size(), kEntries);
+}
+
+TEST_F(CutOffMapOfOwners, IsClearedWholeOnceAnEntryHasGone) {
+  auto map = remote_map();
+  const Ref<Field> entry = map.ref(0);
+  PauseGate background("owners.finishing_clear");
+  clear_until_cut_off(map);
+  stage().heal();
+  background.wait_until_reached();
+  EXPECT_THROW(entry.exists(), Unavailable);
+  {
+    const UniquePtr<int> other = make_unique<int>(heap(), 0);
+    const auto guard = other.read();  // A flush then waits for no free.
+    EXPECT_THROW(heap().flush(), Unavailable);
+  }
+  background.release();
+  insist([&] { map.put(1, Field()); });
+  expect_all_freed();
+  EXPECT_EQ(map.size(), 1U);
+}
+
+TEST_F(CutOffChange, ACacheIsClearedWholeAndFreedLater) {
+  const auto cache = [&] { return heap().root<Cache<int, Field>>("cache", kMiB); };
+  for (int key = 0; key < 100; ++key) cache().put(key, Field(make_unique<int>(heap(), key)));
+  open({.timeout = kShortDeadline});
+  ASSERT_TRUE(cache().get(99));
+  cut_off();
+  cache().clear();
+  EXPECT_FALSE(cache().get(99));
+  EXPECT_FALSE(cache().contains(99));
+  stage().heal();
+  insist([&] { cache().put(0, Field()); });
+  expect_all_freed();
+  open();
+  EXPECT_EQ(cache().size(), 1U);
+  EXPECT_TRUE(cache().contains(0));
 }
 
 }  // namespace

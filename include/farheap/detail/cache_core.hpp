@@ -55,7 +55,9 @@ class CacheCore {
                    Replacement* replacement) = 0;
   virtual bool erase(std::string_view key) = 0;
   virtual void erase_expired() = 0;
-  virtual void clear() = 0;
+  virtual void clear(const ObjectSpace& handle) = 0;
+  /// For a cache that is about to go, so nothing may be left to the background.
+  virtual void drop_all() = 0;
 
   virtual bool empty() = 0;
   virtual std::uint64_t size() = 0;

@@ -118,6 +118,16 @@ inline constexpr std::size_t kDropsPerBatch = 64;
 
 /// Erases every object of a container whose objects are its values, and ends their claims.
 void erase_each_owner(const ObjectSpace& space, ListClaims list);
+/// The same, but once it has erased one it does not throw, and leaves the rest to the background.
+void clear_owners(const ObjectSpace& space, ListClaims list);
+void await_clear_of_owners(const ObjectSpace& space);
+
+/// Every use of such a container goes through this, so that none sees a part of a clear.
+template <class T>
+const ObjectSpace& once_cleared(const ObjectSpace& space) {
+  if constexpr (HoldsClaims<T>) await_clear_of_owners(space);
+  return space;  // NOLINT(bugprone-return-const-ref-from-parameter)
+}
 
 /// Calls `lend(take)`, and starts to move the claims of each value whose bytes that passes to
 /// `take`. The last is left in `value`. `lend` holds what others may want to read, so it is left,

@@ -25,15 +25,16 @@ struct DefaultRuntime {
 };
 
 // Frees may be waiting for something that saves do not need, so the writes are sent all the same.
-void await_frees(OpenHeap& heap, void (runtime::Catalog::*await)()) try {
-  (heap.catalog().*await)();
+void await_frees(OpenHeap& heap, FunctionRef<void()> await) try {
+  await();
 } catch (const Unavailable&) {
   heap.barrier().flush_unguarded(Duration::zero());
   throw;
 }
 
 void save_writes_and_frees(OpenHeap& heap) {
-  await_frees(heap, &runtime::Catalog::await_pending_frees);
+  await_frees(heap, [&] { heap.catalog().unfinished_clears().await_all(); });
+  await_frees(heap, [&] { heap.catalog().await_pending_frees(); });
   heap.check_owned();
   heap.flush();
 }
@@ -140,7 +141,7 @@ void Heap::close() {
   check_no_guards(opened());
   runtime::Barrier::check_may_flush();
   try {
-    await_frees(owned(), &runtime::Catalog::finish);
+    await_frees(owned(), [&] { owned().catalog().finish(); });
     save_writes_and_frees(owned());
   } catch (const Fenced&) {
     end(heap_, OpenHeap::Ending::kKeep);

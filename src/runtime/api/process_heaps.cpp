@@ -138,6 +138,7 @@ bool flush_or_report(OpenHeap& heap) noexcept {
       report_loss(heap, "the program exited while it was changing an object under a write guard");
       return false;
     }
+    heap.catalog().unfinished_clears().await_all();
     heap.flush();
     return true;
   } catch (const Fenced&) {

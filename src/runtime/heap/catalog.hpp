@@ -24,6 +24,7 @@
 #include "runtime/heap/name_locks.hpp"
 #include "runtime/heap/pending_frees.hpp"
 #include "runtime/heap/recycler.hpp"
+#include "runtime/heap/unfinished_clears.hpp"
 #include "runtime/types/root_layouts.hpp"
 
 namespace farheap::runtime {
@@ -54,10 +55,13 @@ class Catalog {
   bool is_stopped() const { return stopped_; }
   /// Runs it in the background. Closing waits for it.
   void spawn_chore(std::function<void()> chore);
+  /// Repeats background work for as long as it throws `Unavailable`, and the heap is open.
+  void outlast_outages(FunctionRef<void()> work) const;
   bool is_idle() const { return chores_ == 0; }
   PendingFrees& pending_frees() { return pending_frees_; }
   /// Waits for the frees that are pending now, unless the caller's guard could be in their way.
   void await_pending_frees();
+  UnfinishedClears& unfinished_clears() { return unfinished_clears_; }
 
   /// What the heap's pointers hold: its own ID, or if it was imported, what they held before.
   std::uint64_t pointer_id() const { return pointer_id_; }
@@ -169,8 +173,6 @@ class Catalog {
   /// Leaves the objects in the pool, and has the next flush say so.
   void leak_owned(std::uint64_t id, std::string_view cause);
   void forget_owned(std::uint64_t id);
-  /// Repeats background work for as long as it throws `Unavailable`, and the heap is open.
-  void outlast_outages(FunctionRef<void()> work) const;
 
   // In catalog_mirrors.cpp.
   /// Needs the name's lock. Whoever may write to a root's container must have it from here.
@@ -216,6 +218,7 @@ class Catalog {
                      [this](Space& temporary) { disown_temporary(temporary); },
                      [this](Space& temporary) { empty_temporary(temporary); }};
   PendingFrees pending_frees_{*this};
+  UnfinishedClears unfinished_clears_{heap_};
   Collector collector_;
 };
 
