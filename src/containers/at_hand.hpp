@@ -1,8 +1,12 @@
 // Tells whether a change to an object could be made without waiting for the pool.
 #pragma once
 
+#include <cstdint>
+#include <mutex>
+#include <optional>
 #include <string_view>
 
+#include "containers/bytes_of.hpp"
 #include "runtime/heap/open_heap.hpp"
 
 namespace farheap::containers {
@@ -13,6 +17,25 @@ inline bool is_resident(runtime::Space& space, std::string_view key) {
 
 inline bool can_erase_at_once(runtime::Space& space, std::string_view key) {
   return !space.is_pool_behind() || is_resident(space, key);
+}
+
+/// Takes a container's lock, but waits without it for the numbered object that the caller will
+/// need, if any. So a miss at one end holds up no call at the other.
+inline std::unique_lock<Mutex> lock_with_resident(
+    const ObjectSpace& space, FunctionRef<std::unique_lock<Mutex>()> take_lock,
+    FunctionRef<std::optional<std::uint64_t>()> needed) {
+  for (std::optional<std::uint64_t> fetched;;) {
+    std::unique_lock lock = take_lock();
+    const std::optional<std::uint64_t> number = needed();
+    if (!number || number == fetched || is_resident(unwrap(space), bytes_of(*number))) return lock;
+    lock.unlock();
+    fetched = number;
+    try {
+      space.read(bytes_of(*number));
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+      // The caller meets it again, if it still needs that object.
+    }
+  }
 }
 
 }  // namespace farheap::containers

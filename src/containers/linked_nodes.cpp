@@ -20,12 +20,14 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <initializer_list>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/spin_lock.hpp"
+#include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/checkpoint.hpp"
 #include "containers/deadlines.hpp"
@@ -52,6 +54,8 @@ using Side = LinkedNodes::Side;
 
 constexpr Id kFirstEndId = Id{1} << 61;
 constexpr Id kFirstMiddleId = Id{1} << 62;
+// Large nodes may keep pushing each other out. Waiting under the lock is then better than starving.
+constexpr int kMostFetchesWithoutLock = 16;
 
 struct Links {
   Id next = LinkedNodes::kEnd;
@@ -231,7 +235,7 @@ class Ring final : public LinkedNodes, public SharedState {
     const Checkpoint::Change change(checkpoint_);
     for (containers::Deposit deposit(space());; deposit.wait()) {
       unwrap(space()).wait_for_outbox();
-      const auto lock = containers::lock_with_deadline(space(), mutex_);
+      const auto lock = lock_with_nodes(id, {side});
       Links links;
       links.on(opposite(side)) = id;
       links.on(side) = links_of(pin(id, Access::kNormal).bytes()).on(side);
@@ -256,7 +260,7 @@ class Ring final : public LinkedNodes, public SharedState {
   bool pop(Side side, Take take) override {
     if (size() == 0) return false;
     const Checkpoint::Change change(checkpoint_);
-    const auto lock = containers::lock_with_deadline(space(), mutex_);
+    const auto lock = lock_with_nodes(kEnd, {side, side});
     const Id id = neighbour(kEnd, side, Access::kNormal);
     if (id != kEnd) unlink(id, std::nullopt, take);
     return id != kEnd;
@@ -318,6 +322,24 @@ class Ring final : public LinkedNodes, public SharedState {
     return runtime::first_sound_id(unwrap(space()), [&] { return is_front ? next-- : next++; });
   }
 
+  // Takes the lock, but waits without it for the nodes that are on this path.
+  std::unique_lock<Mutex> lock_with_nodes(Id start, std::initializer_list<Side> path) {
+    int fetches = 0;
+    return containers::lock_with_resident(
+        space(), [this] { return containers::lock_with_deadline(space(), mutex_); },
+        [&] {
+          return ++fetches > kMostFetchesWithoutLock ? std::nullopt : first_remote(start, path);
+        });
+  }
+  std::optional<Id> first_remote(Id id, std::initializer_list<Side> path) const {
+    for (const Side* side = path.begin();; ++side) {
+      const std::optional<ReadPin> node = unwrap(space()).read_if_resident(bytes_of(id));
+      if (!node) return id;
+      if (!*node || is_cleared(id) || side == path.end()) return std::nullopt;
+      id = links_of(node->bytes()).on(*side);
+    }
+  }
+
   ReadPin pin(Id id, Access access) const {
     ReadPin node = try_pin(id, access);
     if (!node) throw_erased();
@@ -349,7 +371,7 @@ class Ring final : public LinkedNodes, public SharedState {
   // Returns the first of the nodes.
   Id cut_out_all() {
     const Checkpoint::Change change(checkpoint_);
-    const auto lock = containers::lock_with_deadline(space(), mutex_);
+    const auto lock = lock_with_nodes(kEnd, {});
     WritePin end = pin_for_write(kEnd);
     const Id first = std::exchange(change_links(end), {}).next;
     cleared_ends_begin_ = summary_.end_ids.begin;
@@ -373,7 +395,7 @@ class Ring final : public LinkedNodes, public SharedState {
     require_whole();
     const Checkpoint::Change change(checkpoint_);
     std::size_t value_bytes = 0;
-    std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
+    std::unique_lock lock = lock_with_nodes(id, {Side::kNext, Side::kPrevious, Side::kPrevious});
     const std::optional<Id> next = unlink(id, expected, [&](std::string_view value) {
       value_bytes = value.size();
       take(value);

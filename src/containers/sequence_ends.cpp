@@ -29,28 +29,6 @@ std::string_view empty_chunk(Packing packing) {
   return {zeros.data(), packing.chunk_bytes()};
 }
 
-// Takes a sequence's lock, but waits without it for the chunk that the caller will need, if any. So
-// a miss at one end holds up no call at the other.
-std::unique_lock<Mutex> lock_with_chunk(const ObjectSpace& space,
-                                        FunctionRef<std::unique_lock<Mutex>()> take_lock,
-                                        FunctionRef<std::optional<std::uint64_t>()> needed_chunk) {
-  for (std::optional<std::uint64_t> fetched;;) {
-    std::unique_lock lock = take_lock();
-    const std::optional<std::uint64_t> chunk = needed_chunk();
-    if (!chunk || chunk == fetched ||
-        containers::is_resident(unwrap(space), containers::bytes_of(*chunk))) {
-      return lock;
-    }
-    lock.unlock();
-    fetched = chunk;
-    try {
-      space.read(containers::bytes_of(*chunk));
-    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
-      // The caller meets it again, if it still needs that chunk.
-    }
-  }
-}
-
 }  // namespace
 
 ChunkedSequence::ChunkedSequence(const ObjectSpace& space, Packing packing, std::uint64_t origin)
@@ -268,7 +246,7 @@ void ChunkedSequence::append(std::string_view elements) {
     return is_begun && ledger_->holds(chunk) ? std::optional(chunk) : std::nullopt;
   };
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = lock_with_chunk(space(), take_lock, last_chunk);
+    const auto lock = containers::lock_with_resident(space(), take_lock, last_chunk);
     if (packing_.packed() && (elements.empty() || try_stage(elements))) return;
     if (try_cover(deposit, end(), elements)) return append_covered(deposit, elements);
   }
@@ -300,7 +278,7 @@ void ChunkedSequence::push_front(std::string_view element) {
     return is_stored ? std::optional(chunk) : std::nullopt;
   };
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = lock_with_chunk(space(), take_lock, first_chunk);
+    const auto lock = containers::lock_with_resident(space(), take_lock, first_chunk);
     const std::uint64_t position = begin() - 1;
     for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
       intact->begin = std::max(intact->begin, begin());
@@ -325,7 +303,7 @@ bool ChunkedSequence::pop(End side, Take take) {
     return packing_.chunk_of(outermost());
   };
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
-    const auto lock = lock_with_chunk(space(), take_lock, its_chunk);
+    const auto lock = containers::lock_with_resident(space(), take_lock, its_chunk);
     if (begin() == end()) return false;
     trim_if_much_is_dead();
     const std::uint64_t position = outermost();

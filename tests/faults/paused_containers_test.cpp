@@ -5,6 +5,7 @@
 #include <future>
 #include <numeric>
 
+#include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/cache_entry.hpp"
 #include "faults/fault_test.hpp"
@@ -125,25 +126,41 @@ TEST_F(PausedPool, AGroupOfManyObjectsKeepsNoReaderWaitingThroughItsMiss) {
   EXPECT_EQ(counts.get(1), 11);
 }
 
-// It shows an open bug, and is expected to fail.
-using KnownBugOfPausedPool = PausedPool;
-
-TEST_F(KnownBugOfPausedPool, AListsLocalEndWaitsBehindAMissAtTheOther) {
+TEST_F(PausedPool, AListsLocalEndIsPoppedBesideCallsThatMissAtTheOther) {
   auto list = heap().root<List<int>>("list");
   const auto first = list.push_back(0);
-  for (int i = 1; i < 5; ++i) list.push_back(i);
+  const auto second = list.push_back(1);
+  for (int i = 2; i < 5; ++i) list.push_back(i);
   (*first).evict();
   pause_the_pool();
   TaskGroup tasks;
   tasks.spawn([&] { EXPECT_THROW(list.pop_front(), Unavailable); });
-  bool went_first = false;
-  try {
-    went_first = list.pop_back() == 4 && tasks.running() == 1;
-  } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch)
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(went_first), "went_first");
+  tasks.spawn([&] { EXPECT_THROW(list.erase(second), Unavailable); });
+  tasks.spawn([&] { EXPECT_THROW(list.push_front(-1), Unavailable); });
+  EXPECT_EQ(list.pop_back(), 4);
+  EXPECT_EQ(tasks.running(), 3U);
   tasks.wait();
   stage().heal();
+}
+
+// Expected to fail: journal/bugs/local-object-waits-behind-anothers-miss.md.
+TEST_F(PausedPool, KnownBugALocalElementIsPoppedBesideAPushThatWaitsForRoom) {
+  auto words = heap().root<Queue<std::string>>("words");
+  words.push_back("local");
+  const std::size_t budget_bytes = words.space().local_budget_bytes();
+  std::vector<std::shared_ptr<void>> taken(3);
+  for (auto& quarter : taken) quarter = words.space().reserve_local(budget_bytes / 4);
+  PauseGate no_room("room.needed");
+  auto push =
+      std::async(std::launch::async, [&] { words.push_back(std::string(budget_bytes / 4, 'x')); });
+  no_room.wait_until_reached();
+  TaskGroup tasks;
+  tasks.spawn([&] { insist([&] { words.pop_front(); }); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tasks.running(), 0U), "running");
+  taken.clear();
+  no_room.release();
+  tasks.wait();
+  push.get();
 }
 
 TEST_F(PausedPool, AListsNodesAreReadBesideAnErasureThatWaits) {

@@ -142,6 +142,7 @@ void Space::pace(std::size_t new_bytes) {
 
 Entry* Space::allocate(const Allocation& wanted) {
   if (Entry* entry = engine_.try_allocate(wanted)) return entry;
+  pause_point("room.needed");
   const PacedTime paced(*this);
   const Outbox& outbox = heap_.outbox();
   GuardedWait guarded;
