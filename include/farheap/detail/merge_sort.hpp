@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "farheap/detail/chunk_scan.hpp"
+#include "farheap/detail/sort_share.hpp"
 #include "farheap/detail/undo_copy.hpp"
 
 namespace farheap::detail {
@@ -170,7 +171,8 @@ class MergeSort {
   UndoCopy& copy_;
   const ObjectSpace& space_;
   Compare less_;
-  const std::size_t memory_bytes_ = space_.local_budget_bytes() / 8;
+  const SortShare share_{space_.local_budget_bytes()};
+  const std::size_t memory_bytes_ = share_.bytes();
   std::vector<std::shared_ptr<void>> room_;
   std::size_t largest_part_bytes_ = 1;
   std::string scratch_;
