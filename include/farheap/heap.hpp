@@ -92,7 +92,7 @@ class Heap {
   /// An unnamed container, which is freed with its last handle, or after a crash.
   template <Container C, class... Arguments>
   C temporary(Arguments&&... arguments) {
-    return C(detail::for_container<C>(temporary_space()), std::forward<Arguments>(arguments)...);
+    return detail::new_container<C>(temporary_space(), std::forward<Arguments>(arguments)...);
   }
   std::vector<std::string> root_names() const;
   /// Frees a root, its entries and what their owning fields own. Its handles then throw. For a

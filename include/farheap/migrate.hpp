@@ -44,7 +44,7 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
       [&](ObjectSpace old_space, ObjectSpace new_space) {
         if constexpr (detail::OwningContainer<Old>) succession.emplace(heap.objects(), &new_space);
         Old old(detail::for_container<Old>(std::move(old_space)), arguments...);
-        New fresh(detail::for_container<New>(std::move(new_space)), arguments...);
+        New fresh = detail::new_container<New>(std::move(new_space), arguments...);
         convert(old, fresh);
       });
 }

@@ -56,6 +56,12 @@ TEST_F(ContainersInFullPoolTest, ARootWhoseRemovalACrashCutShortIsFreed) {
   EXPECT_EQ(unwrap(heap().objects()).heap().spaces().open(id, "").count(), 0U);
 }
 
+TEST_F(ContainersInFullPoolTest, ATemporaryThatIsRefusedLeavesNothingToFree) {
+  const PauseAction full("credit.needed", [] { throw PoolFull("injected"); });
+  EXPECT_THROW(heap().temporary<List<SharedField<int>>>(), PoolFull);
+  EXPECT_NO_THROW(heap().flush());
+}
+
 TEST_F(ContainersInFullPoolTest, KeepWhatTheyAcceptedAndCanBeEmptied) {
   using Row = std::array<std::uint64_t, 64>;
   using Rows = Cache<std::uint64_t, Row>;

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "farheap/detail/claims.hpp"
 #include "farheap/object_space.hpp"
@@ -29,6 +30,18 @@ template <class C>
 ObjectSpace for_container(ObjectSpace space) {
   if constexpr (OwningContainer<C>) drop_values_when_freed(space, &C::drop_values);
   return space;
+}
+
+/// For a space that is empty. If the constructor throws, there are no values to drop.
+template <class C, class... Arguments>
+C new_container(ObjectSpace space, Arguments&&... arguments) {
+  if constexpr (OwningContainer<C>) {
+    C container(space, std::forward<Arguments>(arguments)...);
+    for_container<C>(std::move(space));
+    return container;
+  } else {
+    return C(std::move(space), std::forward<Arguments>(arguments)...);
+  }
 }
 
 /// It is listed for as long as it lasts.
