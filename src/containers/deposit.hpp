@@ -10,6 +10,7 @@
 
 #include <cstdint>
 
+#include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/prefetcher.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -25,6 +26,7 @@ class Deposit {
 
   /// The objects are keyed by their numbers.
   bool try_cover(ItemRange numbers, std::size_t value_bytes) {
+    pause_point("credit.needed");
     const std::uint64_t cost = protocol::footprint(sizeof(std::uint64_t), value_bytes);
     if (numbers != wanted_ || cost != cost_) {
       // Others added theirs meanwhile. Waiting under the lock is better than starving.

@@ -1,14 +1,18 @@
 // Makes two calls at once, and tells whether some order of their steps in a model ends the same.
+// It also makes one call fail at a chosen step.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <thread>
+#include <utility>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
 #include "support/small_heap.hpp"
@@ -117,6 +121,48 @@ class Partner {
   Answers answers_;
   std::jthread thread_{[this](const std::stop_token& stop) { serve(stop); }};
 };
+
+/// Says, while it lasts, whether this thread's steps may fail.
+class MayFail {
+ public:
+  explicit MayFail(bool may) : before_(std::exchange(now, may)) {}
+  MayFail(const MayFail&) = delete;
+  MayFail& operator=(const MayFail&) = delete;
+  ~MayFail() { now = before_; }
+
+  static inline thread_local bool now = false;
+
+ private:
+  const bool before_;
+};
+
+struct FailedCall {
+  /// Nothing if it threw.
+  std::optional<Answer> answer;
+  bool has_reached_step = false;
+};
+
+/// Makes the call, and throws a `Failure` in it when it has passed `point` for `step` times.
+template <class Failure>
+FailedCall fail_at(const char* point, int step, FunctionRef<Answer()> call) {
+  const auto left = std::make_shared<int>(step);
+  const PauseAction fail(point, [left] {
+    if (MayFail::now && (*left)-- == 0) throw Failure("injected");
+  });
+  const MayFail armed(true);
+  try {
+    return {call(), *left < 0};
+  } catch (const Failure&) {
+    return {std::nullopt, *left < 0};
+  }
+}
+
+template <class Model>
+Answer run_to_end(const Step<Model>& step, Model& model) {
+  for (std::int64_t cursor = kNotStarted;;) {
+    if (const std::optional<Answer> answer = step(model, cursor)) return *answer;
+  }
+}
 
 /// Calls `check(a, b)` for every pair, round after round for a second.
 template <class Call, class Check>

@@ -1,5 +1,6 @@
 // Two threads make a pair of calls on one container at once. Their answers, and the elements that
-// are left, must be what some order of the calls' steps gives in a model.
+// are left, must be what some order of the calls' steps gives in a model. And each call, with each
+// of its steps failing in turn, must do all that the model does, or throw and do nothing.
 #include <fmt/ranges.h>
 
 #include <deque>
@@ -112,12 +113,27 @@ class CallPairsTest : public SmallHeapTest {
   void check_all_pairs() {
     Partner partner;
     for_each_pair(calls_, [&](const Call& a, const Call& b) { check_pair(partner, a, b); });
-    far_->clear();
-    heap().for_each_object([](ObjectId, std::string_view) { ADD_FAILURE() << "a payload leaked"; });
+    expect_nothing_leaked();
+  }
+  template <class Failure>
+  void check_failures(const char* point) {
+    int failures = 0;
+    for (const Call& call : calls_) {
+      for (int step = 0; !HasFailure() && check_failure<Failure>(call, point, step);) {
+        ++step, ++failures;
+      }
+    }
+    EXPECT_GT(failures, 0);
+    expect_nothing_leaked();
   }
 
  private:
+  void expect_nothing_leaked() {
+    far_->clear();
+    heap().for_each_object([](ObjectId, std::string_view) { ADD_FAILURE() << "a payload leaked"; });
+  }
   T make(std::int64_t number) {
+    const MayFail setting_up(false);
     T element;
     element.number = number;
     if constexpr (!detail::Packed<T>) element.text = pattern(number, number % 50);
@@ -126,6 +142,7 @@ class CallPairsTest : public SmallHeapTest {
   }
   // For an element that no other thread can reach.
   static Answer checked(const T& element) {
+    const MayFail checking(false);
     if constexpr (!detail::Packed<T>) {
       EXPECT_EQ(element.text, pattern(element.number, element.number % 50));
     }
@@ -178,18 +195,16 @@ class CallPairsTest : public SmallHeapTest {
     }
     if constexpr (!kList && detail::Packed<T>) {
       add(
-          "append", Kind::kWrite, [this] { far_->append(std::array{make(103), make(104)}); },
+          "append", Kind::kWrite,
+          [this] {
+            const Owned<std::array<T, 2>> both(std::array{make(103), make(104)});
+            far_->append(*both);
+          },
           [](Model& model) { return model.push_back(103), model.push_back(104); });
     }
-    // Elements that own objects, and those of a list, go one at a time.
     add(
         "clear", Kind::kWrite, [this] { far_->clear(); },
-        [](Model& model) -> std::optional<Answer> {
-          if (!kList && !kOwns) model.elements.clear();
-          if (model.elements.empty()) return kDone;
-          model.remove(kList ? 0 : model.elements.size() - 1);
-          return std::nullopt;
-        });
+        [](Model& model) { return model.elements.clear(), kDone; });
   }
 
   void add_element_writes() {
@@ -280,10 +295,10 @@ class CallPairsTest : public SmallHeapTest {
   }
 
   // The elements may be staged, resident or remote.
-  Model refill() {
+  Model refill(std::uint64_t size) {
     far_->clear();
     Model model;
-    for (std::uint64_t size = 1 + dice_.below(4); model.elements.size() < size;) {
+    while (model.elements.size() < size) {
       const auto number = static_cast<std::int64_t>(1 + dice_.below(99));
       model.push_back(number);
       far_->push_back(make(number));
@@ -310,18 +325,52 @@ class CallPairsTest : public SmallHeapTest {
     }
   }
 
+  Numbers contents() {
+    Numbers all;
+    for (const T& element : far_->scan()) all.push_back(checked(element));
+    EXPECT_EQ(far_->size(), all.size());
+    return all;
+  }
+
+  // False if the call has fewer steps than that.
+  template <class Failure>
+  bool check_failure(const Call& call, const char* point, int step) {
+    far_->clear();
+    far_ = heap().template root<Far>(std::to_string(++roots_));
+    Model model = refill(4);
+    heap().flush();
+    for (const ObjectSpace& space : {far_->space(), heap().objects()}) {
+      for (ObjectScan scan = space.scan(/*keys_only=*/true); scan.next();) space.evict(scan.key());
+    }
+    const FailedCall failed = fail_at<Failure>(point, step, [&] { return answer_of(call); });
+    SCOPED_TRACE(fmt::format("{} on {}, at step {}", call.name, model.numbers(), step));
+    Numbers found = contents();
+    if (failed.answer) {
+      EXPECT_EQ(failed.answer, run_to_end(call.step, model));
+    } else if (std::string_view(call.name) == "remove_if") {  // It is a loop of erasures.
+      for (std::int64_t cursor = kNotStarted;
+           model.numbers() != found && !call.step(model, cursor);) {
+      }
+    }
+    Numbers expected = model.numbers();
+    if (!failed.answer && std::string_view(call.name) == "sort") {  // It may leave any order.
+      for (Numbers* numbers : {&found, &expected}) std::ranges::sort(*numbers);
+    }
+    EXPECT_EQ(found, expected) << (failed.answer ? "it returned" : "it threw");
+    return failed.has_reached_step;
+  }
+
   void check_pair(Partner& partner, const Call& a, const Call& b) {
     if (std::minmax(a.kind, b.kind).first == Kind::kRead &&
         std::max(a.kind, b.kind) == Kind::kRearrange) {
       return;
     }
-    Progress<Model> start{refill()};
+    Progress<Model> start{refill(1 + dice_.below(4))};
     const auto began = std::chrono::steady_clock::now();
     const Answers answers =
         partner.call_both(dice_, [&](std::size_t i) { return answer_of(i == 0 ? a : b); });
 
-    Outcome outcome{answers};
-    for (const T& element : far_->scan()) outcome.numbers.push_back(checked(element));
+    const Outcome outcome{answers, contents()};
     for (const std::size_t i : {0, 1}) {
       // A span whose thread has lost its core for this long is overtaken, and changes nothing.
       if (answers[i] == kConflict && std::chrono::steady_clock::now() - began >= 250ms) {
@@ -339,6 +388,7 @@ class CallPairsTest : public SmallHeapTest {
   std::optional<typename Far::reference> last_;
   typename Far::iterator last_position_;
   std::vector<Call> calls_;
+  int roots_ = 0;
 };
 
 using Paired = ::testing::Types<Vector<Plain>, Vector<Owner>, Vector<TextOwner>, Queue<Plain>,
@@ -346,6 +396,18 @@ using Paired = ::testing::Types<Vector<Plain>, Vector<Owner>, Vector<TextOwner>,
 TYPED_TEST_SUITE(CallPairsTest, Paired);
 
 TYPED_TEST(CallPairsTest, ActAsIfOneStepCameAtATime) { this->check_all_pairs(); }
+
+TYPED_TEST(CallPairsTest, ACallThatFindsThePoolFullChangesNothing) {
+  this->template check_failures<PoolFull>("credit.needed");
+}
+
+TYPED_TEST(CallPairsTest, ACallThatCannotFetchChangesNothing) {
+  this->template check_failures<Unavailable>("object.missed");
+}
+
+TYPED_TEST(CallPairsTest, ACallThatMeetsALossChangesNothing) {
+  this->template check_failures<DataLost>("object.missed");
+}
 
 }  // namespace
 }  // namespace farheap::testing::call_pairs

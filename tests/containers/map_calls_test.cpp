@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "base/pause_point.hpp"
 #include "containers/call_pairs.hpp"
 #include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
@@ -65,7 +64,7 @@ class MapCallsTest : public SmallHeapTest {
   static constexpr bool kCache = std::is_same_v<Far, Cache<int, V>>;
   static constexpr bool kHashed = std::is_same_v<Far, HashMap<int, V>>;
 
-  /// A count may see a `clear` half done, and so may whoever follows one that failed.
+  /// A count may see a `clear` half done.
   enum class Kind : std::uint8_t { kOneKey, kCount, kClear };
   struct Call {
     std::string name;
@@ -127,7 +126,7 @@ class MapCallsTest : public SmallHeapTest {
     return pattern(number, number * 397 % kLongestText);
   }
   V make(std::int64_t number) {
-    const bool was_armed = std::exchange(armed(), false);
+    const call_pairs::MayFail setting_up(false);
     V value;
     value.number = number;
     if constexpr (!Flat<V>) value.text = text_of(number);
@@ -135,7 +134,6 @@ class MapCallsTest : public SmallHeapTest {
       value.payload.reset(make_unique<std::int64_t>(heap(), number));
       value.common.reset(common_);
     }
-    armed() = was_armed;
     return value;
   }
   static Answer number_of(const auto& value) { return value ? value->number : kNoElement; }
@@ -180,11 +178,6 @@ class MapCallsTest : public SmallHeapTest {
     heap().for_each_object([](ObjectId, std::string_view) { ADD_FAILURE() << "an object leaked"; });
   }
 
-  /// Whether the caller's steps may fail.
-  static bool& armed() {
-    static thread_local bool is_armed = false;
-    return is_armed;
-  }
   // False if the call has fewer steps than that.
   template <class Failure>
   bool check_failure(const Call& call, const char* point, int step) {
@@ -193,38 +186,22 @@ class MapCallsTest : public SmallHeapTest {
     open(kTightCapacityBytes);
     Model model = refill();
     evict_all();
-    std::optional<Answer> answer;
-    const auto left = std::make_shared<int>(step);
-    {
-      const PauseAction fail(point, [left] {
-        if (armed() && (*left)-- == 0) throw Failure("injected");
-      });
-      armed() = true;
-      try {
-        answer = call.real();
-      } catch (const Failure&) {
-        ++failures_;
-      }
-      armed() = false;
-    }
+    const auto [answer, has_reached_step] = call_pairs::fail_at<Failure>(point, step, call.real);
+    if (!answer) ++failures_;
     SCOPED_TRACE(fmt::format("{} on {}, at step {}", call.name, model.entries, step));
     if (answer) {
-      std::optional<Answer> expected;
-      for (std::int64_t cursor = call_pairs::kNotStarted; !expected;) {
-        expected = call.step(model, cursor);
-      }
-      EXPECT_EQ(answer, expected);
+      EXPECT_EQ(answer, call_pairs::run_to_end(call.step, model));
     }
     // A store that the pool has no room for must not even drop other entries.
     const bool may_drop = call.kind == Kind::kClear
-                              ? !answer
+                              ? kCache && std::is_same_v<Failure, DataLost>
                               : kCache && (answer || !std::is_same_v<Failure, PoolFull>);
     const Numbers found = contents();
     for (int key = 0; key < kKeys; ++key) {
       if (may_drop && found[key] == kNoElement) model.entries[key] = kNoElement;
     }
     EXPECT_EQ(found, model.entries) << (answer ? "it returned" : "it threw");
-    return *left < 0;
+    return has_reached_step;
   }
 
   template <class Real, class Modelled>
