@@ -30,22 +30,28 @@ void CarriedClaims::start_here(const ObjectSpace& objects, const runtime::Space*
   ++migrations_;
 }
 
-void CarriedClaims::end(const runtime::Space* successor) {
-  const std::lock_guard extending(extending_mutex_);
-  own_successors_.erase(own_successors_.find(successor));
+void CarriedClaims::end(std::uint64_t heap, const runtime::Space* successor) {
+  end_after_frees(heap, &CarriedClaims::end_with_extensions, successor);
+}
+
+void CarriedClaims::end_after_frees(std::uint64_t heap, End how, const runtime::Space* successor) {
   const auto attempt = [](FunctionRef<void()> step) {
     try {
       step();
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
       // What is left can only leak.
     }
   };
-  // The old root's claims on them end in their own heap's background.
-  for (const auto& other : std::exchange(extended_to_, {})) {
-    attempt(
-        [&] { unwrap(detail::objects_of(other.first)).heap().catalog().await_pending_frees(); });
-    attempt([&] { OwnerMarks::of_heap(other.first).carried().end_here(other.second); });
-  }
+  // A copy that is dropped only after the end would leave its object in doubt.
+  attempt([&] { unwrap(detail::objects_of(heap)).heap().catalog().await_pending_frees(); });
+  attempt([&] { (OwnerMarks::of_heap(heap).carried().*how)(successor); });
+}
+
+void CarriedClaims::end_with_extensions(const runtime::Space* successor) {
+  const std::lock_guard extending(extending_mutex_);
+  own_successors_.erase(own_successors_.find(successor));
+  for (const auto& [heap, started_with] : std::exchange(extended_to_, {}))
+    end_after_frees(heap, &CarriedClaims::end_here, started_with);
   end_here(successor);
 }
 

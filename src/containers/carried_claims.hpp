@@ -26,9 +26,9 @@ class CarriedClaims {
 
   /// Migrations may overlap, and then share the list. A single object has no `successor`.
   void start(const ObjectSpace& objects, const runtime::Space* successor);
-  /// The last to end puts in doubt each object that neither owner gave up. If that throws, the
+  /// The last to end puts in doubt each object that neither owner gave up. If that fails, the
   /// migration has ended all the same, and the list stays in force until the next one starts.
-  void end(const runtime::Space* successor);
+  static void end(std::uint64_t heap, const runtime::Space* successor);
 
   /// If a root of this heap is being migrated, that heap takes part until it ends.
   void extend_to(std::uint64_t heap);
@@ -43,12 +43,16 @@ class CarriedClaims {
   }
 
  private:
+  using End = void (CarriedClaims::*)(const runtime::Space* successor);
+
   std::optional<ObjectSpace> list();
   bool try_take_listed(ObjectId id);
   void mark_if_exposed(ObjectId id, const runtime::Space* holder);
   bool outlasts_crash(const runtime::Space* holder);
   void settle_list();
   void start_here(const ObjectSpace& objects, const runtime::Space* successor);
+  static void end_after_frees(std::uint64_t heap, End how, const runtime::Space* successor);
+  void end_with_extensions(const runtime::Space* successor);
   void end_here(const runtime::Space* successor);
 
   OwnerMarks& marks_;

@@ -261,16 +261,7 @@ Succession::Succession(const ObjectSpace& objects, const ObjectSpace* successor)
 
 Succession::~Succession() {
   const runtime::ErrorsUnheard by_the_caller;
-  const auto attempt = [](FunctionRef<void()> step) {
-    try {
-      step();
-    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-      // What is left can only leak.
-    }
-  };
-  // A copy that is dropped only after the end would leave its object in doubt.
-  attempt([&] { unwrap(objects_of(heap_)).heap().catalog().await_pending_frees(); });
-  attempt([&] { OwnerMarks::of_heap(heap_).carried().end(successor_); });
+  containers::CarriedClaims::end(heap_, successor_);
 }
 
 ValueChange::ValueChange() : value_(std::make_unique<OpenValue>()) {}
