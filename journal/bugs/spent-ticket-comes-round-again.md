@@ -24,3 +24,13 @@ ticket. `SpentTicketsTest.KnownBugResettingACopyFreesNothingWhenTheSerialNumbers
 be used twice. The bytes that name the heap cannot hold more of it, since a class that the library cannot see into is stored with its
 tickets, and other processes must read those. Never freeing an object whose serial numbers have wrapped needs a counter for each
 object, and would leak whatever goes round a queue for long.
+
+## Why it stays open
+
+The library sees only a field's 16 bytes, and copying them runs none of its code. A program may keep a copy of each ticket that one
+object has had, so after enough pops of that object a spent copy and the live one have the same bytes. Storing the live one must
+work, or a queue could not pass its elements round for ever, so storing the spent one works too. For `reset()` the only other choice is
+to free nothing once the tickets have been used up. That would leak, in every long-running program, what it pops and resets.
+
+More bits would put the repeat out of reach, but there are none. The number's 48 are in use, and release 0.3 and `Heap::collect` find a
+pointer by all 64 bits of its heap, also in a field that was stored with its ticket inside a class that the library cannot see into.
