@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "runtime/heap/space.hpp"
 #include "support/one_of_each.hpp"
 #include "support/small_heap.hpp"
 
@@ -123,6 +124,18 @@ TEST_F(ForkTest, GuardsThatWereHeldAcrossItStillReadAndCanBeReleased) {
             }),
             0);
   EXPECT_EQ(*writer, 5);
+}
+
+TEST_F(ForkTest, AnInheritedWriteGuardOnALargeValueSavesNothing) {
+  const Ptr<std::string> text = heap().make<std::string>("");
+  text.store(pattern(1, 8000));
+  WriteGuard<std::string> writer = text.write();
+  const runtime::Space& objects = unwrap(heap().objects());
+  EXPECT_EQ(run_in_child([&] {
+              const std::uint64_t before = objects.stats().write_backs;
+              return (*writer).size() == 8000 && objects.stats().write_backs == before;
+            }),
+            0);
 }
 
 TEST_F(ForkTest, TasksThatWereWaitingGoOnOnlyInTheParent) {

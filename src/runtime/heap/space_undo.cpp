@@ -16,7 +16,7 @@ constexpr PinTable::Pin kMostSpareValues = 16;
 void Space::keep_old_size(WritePin& pin) {
   pin.kept_ = WritePin::Kept::kSize;
   PinTable& pins = *pin.table_;
-  if (pin.changed_ || pins.is_abandoned()) return;
+  if (pin.changed_ || pins.is_abandoned() || heap_.is_inherited()) return;
   OldValue& old = pins.make_old_value(pin.slot_);
   old.exists = pin.exists_;
   old.size_bytes = pin.bytes_.size();
@@ -24,6 +24,8 @@ void Space::keep_old_size(WritePin& pin) {
 }
 
 void Space::keep_old_value(WritePin& pin) {
+  // The child of a fork saves nothing, and its parent's threads may have left any lock held.
+  if (heap_.is_inherited()) return;
   if (pin.kept_ == WritePin::Kept::kNothing) keep_old_size(pin);
   OldValue* const old = pin.table_->old_value(pin.slot_);
   if (old != nullptr && old->exists && !try_copy_old_value(pin, *old)) {
@@ -58,6 +60,7 @@ void Space::forget_old_value(WritePin& pin) {
 
 // It cannot wait, so it takes what room and credit it needs, whether or not they are to be had.
 bool Space::try_restore(PinTable& pins, PinTable::Pin slot) {
+  if (heap_.is_inherited()) return false;
   const OldValue& old = *pins.old_value(slot);
   Entry& entry = pins.entry(slot);
   WritePin pin = make_write_pin(pins, {&entry, slot});
