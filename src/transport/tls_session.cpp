@@ -117,6 +117,10 @@ struct TlsSession::Callbacks {
         SSL_CTX_set1_groups_list(context, "X25519") != 1) {
       throw Error("OpenSSL offers no TLS 1.3 with X25519 and AES-128-GCM: check its configuration");
     }
+    // The host's settings for TLS at large must not change a handshake that has no certificates.
+    SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_3);
+    SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
+    SSL_CTX_set_block_padding(context, 0);
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
     SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);

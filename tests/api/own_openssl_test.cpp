@@ -34,7 +34,7 @@ const VictimRole kChoosing("choosing", [](Progress& /*progress*/, std::uint64_t 
 const VictimRole kLimited("limited", [](Progress& /*progress*/, std::uint64_t /*argument*/) {
   constexpr std::string_view kSettings =
       "openssl_conf = all\n[all]\nssl_conf = tls\n[tls]\nsystem_default = limits\n"
-      "[limits]\nMaxProtocol = TLSv1.2\n";
+      "[limits]\nMaxProtocol = TLSv1.2\nProtocol = ALL,-TLSv1.3\nRecordPadding = 4096\n";
   CONF* settings = NCONF_new(nullptr);
   NCONF_load_bio(settings, BIO_new_mem_buf(kSettings.data(), kSettings.size()), nullptr);
   OPENSSL_init_ssl(0, nullptr);
