@@ -63,8 +63,9 @@ void add_pool(Series& series, const PoolStatus& status) {
 void add_server(Series& series, const ServerStatus& server) {
   const Labels labels{{"server", server.address}, {"id", server.id}};
   series.add("farheap_pool_server_up", "Whether the server answers.", server.state == "up", labels);
-  series.add("farheap_pool_server_draining", "Whether it is being emptied.", server.draining,
-             labels);
+  // A clean stop may begin and end between two scrapes.
+  series.add("farheap_pool_server_draining", "Whether it is being emptied, or has stopped cleanly.",
+             server.draining || server.let_go, labels);
   series.add("farheap_pool_server_avoided", "Whether it has lately been slow or flapping.",
              server.avoided, labels);
   series.add("farheap_pool_server_shards", "Copies of shards on it.", server.shards, labels);
@@ -122,7 +123,8 @@ MetricsEndpoint::MetricsEndpoint(const std::string& address,
   try {
     exposer_ = std::make_unique<prometheus::Exposer>(transport::metrics_port_options(endpoint));
   } catch (const std::exception&) {
-    throw InvalidArgument(fmt::format("cannot serve metrics at {}; is the port in use?", address));
+    throw InvalidArgument(fmt::format("cannot serve metrics at {}; {}", address,
+                                      transport::metrics_port_hint(endpoint)));
   }
   exposer_->RegisterCollectable(collector_);
 }

@@ -26,6 +26,7 @@ ServerStatus describe(const Server& server, const Pool& pool) {
                       .failure_domain = server.about.failure_domain,
                       .state = state_of(server, pool),
                       .draining = server.assigned.draining,
+                      .let_go = server.assigned.let_go,
                       .avoided = pool.now < server.avoided_until,
                       .workers = server.about.workers,
                       .capacity_bytes = server.about.capacity_bytes,

@@ -17,6 +17,7 @@ struct ServerStatus {
   std::string failure_domain;
   std::string state;  // "up", "silent", "down" or "gone".
   bool draining = false;
+  bool let_go = false;   // It asked to stop, and was told that it may.
   bool avoided = false;  // It has lately been slow or flapping.
   std::uint32_t workers = 0;
   std::uint64_t capacity_bytes = 0;

@@ -14,4 +14,11 @@ inline std::vector<std::string> metrics_port_options(const Endpoint& endpoint) {
       "listening_ports", endpoint.to_string(), "num_threads", "8", "request_timeout_ms", "2000"};
 }
 
+/// Why that server may have failed to start, since it does not say.
+inline const char* metrics_port_hint(const Endpoint& endpoint) {
+  return endpoint.family() == AF_INET6
+             ? "the HTTP library may have been built without IPv6, so try an IPv4 address"
+             : "is the port in use?";
+}
+
 }  // namespace farheap::transport

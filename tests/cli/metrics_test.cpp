@@ -58,6 +58,12 @@ TEST_F(Metrics, PrometheusScrapesEverySeriesThatTheAlertsUse) {
     ASSERT_TRUE(!word.starts_with("farheap_") || finds(word)) << word;
   }
 
+  // However short the drain was, it keeps the alert for a stopped server from firing.
+  pool().ask_to_stop(NodeKind::kServer, 2);
+  ASSERT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 2).has_value(); }));
+  ASSERT_TRUE(finds("farheap_pool_server_up == 0"));
+  EXPECT_TRUE(finds("farheap_pool_server_up == 0 and farheap_pool_server_draining == 1"));
+
   close_heap();
   pool().kill(NodeKind::kServer, 0);
   pool().kill(NodeKind::kServer, 1);

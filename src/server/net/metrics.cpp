@@ -134,7 +134,8 @@ Metrics::Metrics(const std::string& listen, Holdings& holdings, const ControlLin
   try {
     exposer_ = std::make_unique<prometheus::Exposer>(transport::metrics_port_options(endpoint));
   } catch (const std::exception& error) {
-    throw InvalidArgument(fmt::format("cannot serve metrics at {}: {}", listen, error.what()));
+    throw InvalidArgument(fmt::format("cannot serve metrics at {}: {}; {}", listen, error.what(),
+                                      transport::metrics_port_hint(endpoint)));
   }
   exposer_->RegisterCollectable(collector_);
   address_ = endpoint.with_port(static_cast<std::uint16_t>(exposer_->GetListeningPorts().at(0)))
