@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/units.hpp"
 #include "client/soundness.hpp"
 #include "protocol/container_drop.hpp"
 #include "protocol/returned_copy.hpp"
@@ -16,6 +17,8 @@ using protocol::ShardIndex;
 
 constexpr Duration kTailRetryPause = 10ms;
 constexpr Duration kSetAsideRetryPause = 100ms;
+constexpr std::size_t kMostKeptBytes = 4 * kMiB;
+constexpr std::size_t kMostBusyBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -37,6 +40,16 @@ std::shared_ptr<Leveller::Survey> Leveller::begin_survey(ShardIndex shard) const
 }
 
 void Leveller::advance() {
+  busy_bytes_ = 0;
+  for (const auto& [shard, survey] : surveys_) {
+    if (survey->busy_bytes == 0) continue;
+    const auto is_asked = [](const auto& entry) { return entry.second.asked; };
+    if (replicator_.stream(shard).levelling_saved() &&
+        std::ranges::none_of(survey->pages, is_asked)) {
+      survey->busy_bytes = 0;
+    }
+    if (can_save(*survey)) busy_bytes_ += survey->busy_bytes;
+  }
   for (auto entry = surveys_.begin(); entry != surveys_.end();) {
     entry = pursue(entry->first, entry->second) ? surveys_.erase(entry) : std::next(entry);
   }
@@ -75,7 +88,8 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
     replicator_.start(shard);
     return true;
   }
-  if (survey->provisional != must_set_aside(shard)) survey = begin_survey(shard);
+  if (survey->outdated || survey->provisional != must_set_aside(shard))
+    survey = begin_survey(shard);
   const protocol::Shard& copies = context_.record.shards[shard];
   // The leader could set nothing aside. The repair will bring the ousted copy's tail to the
   // members.
@@ -87,14 +101,15 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
   for (Tail& tail : survey->tails) {
     if (!tail.cursor) continue;
     done = false;
-    if (!tail.asked && links_.ready(tail.server) && context_.due(tail.ask_at)) {
+    if (!tail.asked && links_.ready(tail.server) && context_.due(tail.ask_at) &&
+        is_turn_of(tail.server)) {
       ask(shard, survey, tail);
     }
   }
-  if (!done || !settle_doubts(shard, survey) || std::exchange(survey->rewritten, true))
-    return false;
-  replicator_.level(shard, rewrite(shard, *survey));
-  survey->objects.clear();
+  if (!done || !settle_doubts(shard, survey) || survey->rewritten) return false;
+  if (!std::exchange(survey->sifted, true)) replicator_.level(shard, sift(shard, *survey));
+  if (!rewrite_the_rest(shard, survey)) return false;
+  survey->rewritten = true;
   if (survey->provisional) return false;
   const bool is_filling = !std::ranges::all_of(copies.members, &protocol::Member::complete);
   if (has_doubtful_copy(shard) || (is_filling && has_returned_copies(copies))) {
@@ -104,13 +119,22 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
   return true;
 }
 
+// Each link may be taking in a page with the largest of values.
+bool Leveller::is_turn_of(protocol::ServerId server) const {
+  return std::ranges::all_of(tails_owed_, [&](const auto& entry) {
+    return entry.first == server || links_.unreachable(entry.first);
+  });
+}
+
 void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail) {
   tail.asked = true;
+  ++tails_owed_[tail.server];
   links_.request(tail.server, protocol::ReadTail{shard, survey->epoch, tail.cursor.value_or(0)},
                  [this, survey, &tail](const protocol::DataReply::Body* reply) {
                    tail.asked = false;
+                   if (--tails_owed_[tail.server] == 0) tails_owed_.erase(tail.server);
                    if (const auto* page = answer_in<protocol::ObjectPage>(reply)) {
-                     merge(*survey, tail.server, *page);
+                     merge(*survey, {tail.server, *tail.cursor}, *page);
                      tail.cursor = page->next;
                    } else {
                      if (reply != nullptr) links_.note_behind(tail.server);
@@ -119,21 +143,25 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
                  });
 }
 
-void Leveller::merge(Survey& survey, protocol::ServerId server,
-                     const protocol::ObjectPage& page) const {
+void Leveller::merge(Survey& survey, PageName source, const protocol::ObjectPage& page) {
   survey.saved = std::max(survey.saved, page.saved);
   for (const protocol::StoredObject& object : page.objects) {
+    survey.pages[source].bytes += object.key.size() + object.value.size();
     Name name(object.container, object.key);
     if (!object.erased && !is_sound(context_.record.heap, object)) {
       Doubt& doubt = survey.doubts[std::move(name)];
       doubt.version = std::max(doubt.version, object.version);
-      doubt.corrupt_at.insert(server);
+      doubt.corrupt_at.insert(source.first);
       continue;
     }
     Newest& newest = survey.objects[std::move(name)];
-    if (object.version > newest.version) {
-      newest = {object.version, object.erased, std::string(object.value)};
+    if (object.version <= newest.version) continue;
+    if (kept_bytes_ + object.value.size() > kMostKeptBytes) {
+      newest = {.version = object.version, .left_in = source};
+      continue;
     }
+    kept_bytes_ += object.value.size();
+    newest = {object.version, object.erased, std::string(object.value)};
   }
 }
 
@@ -188,7 +216,7 @@ void Leveller::hear(Survey& survey, const Name& name, protocol::ServerId server,
   survey.doubts.erase(name);
 }
 
-WriteBatch Leveller::rewrite(ShardIndex shard, const Survey& survey) const {
+WriteBatch Leveller::sift(ShardIndex shard, Survey& survey) const {
   WriteBatch batch(context_.record.heap, context_.shard_count());
   // A rewrite would bring back what a drop has erased on the other copy.
   std::map<protocol::ContainerId, protocol::Version> dropped_through;
@@ -197,16 +225,67 @@ WriteBatch Leveller::rewrite(ShardIndex shard, const Survey& survey) const {
       dropped_through[drop->container] = std::max(dropped_through[drop->container], drop->through);
     }
   }
+  std::map<Name, Newest> rest;
   for (const auto& [name, newest] : survey.objects) {
     if (!protocol::needs_levelling(newest.version, survey.saved)) continue;
     if (newest.version <= dropped_through[name.first]) continue;
-    if (newest.erased) {
+    if (newest.left_in) {
+      ++survey.pages.at(*newest.left_in).wanted;
+      rest.emplace_hint(rest.end(), name, newest);
+    } else if (newest.erased) {
       batch.erase(shard, name.first, name.second);
     } else {
       batch.put(shard, name.first, name.second, newest.value, 0);
     }
   }
+  survey.objects = std::move(rest);
+  std::erase_if(survey.pages, [](const auto& entry) { return entry.second.wanted == 0; });
   return batch;
+}
+
+// A shard that waits for a server must not keep the others waiting.
+bool Leveller::can_save(const Survey& survey) const {
+  return std::ranges::all_of(survey.tails, [this](const Tail& tail) {
+    return links_.ready(tail.server) && !links_.unreachable(tail.server);
+  });
+}
+
+bool Leveller::rewrite_the_rest(ShardIndex shard, const std::shared_ptr<Survey>& survey) {
+  if (survey->pages.empty()) return survey->busy_bytes == 0;
+  if (!can_save(*survey)) return false;
+  for (auto& [name, page] : survey->pages) {
+    if (page.asked) continue;
+    if (busy_bytes_ > 0 && busy_bytes_ + page.bytes > kMostBusyBytes) break;
+    page.asked = true;
+    busy_bytes_ += page.bytes;
+    survey->busy_bytes += page.bytes;
+    links_.request(name.first, protocol::ReadTail{shard, survey->epoch, name.second},
+                   [this, shard, survey, name](const protocol::DataReply::Body* reply) {
+                     const auto current = surveys_.find(shard);
+                     if (current == surveys_.end() || current->second != survey) return;
+                     rewrite_page(shard, *survey, name, answer_in<protocol::ObjectPage>(reply));
+                   });
+  }
+  return false;
+}
+
+void Leveller::rewrite_page(ShardIndex shard, Survey& survey, PageName name,
+                            const protocol::ObjectPage* page) {
+  std::size_t wanted = survey.pages.extract(name).mapped().wanted;
+  WriteBatch batch(context_.record.heap, context_.shard_count());
+  for (std::size_t index = 0; page != nullptr && index < page->objects.size(); ++index) {
+    const protocol::StoredObject& object = page->objects[index];
+    const auto found = survey.objects.find({object.container, std::string(object.key)});
+    if (found == survey.objects.end() || found->second.left_in != name ||
+        found->second.version != object.version || !is_sound(context_.record.heap, object)) {
+      continue;
+    }
+    batch.put(shard, object.container, object.key, object.value, 0);
+    survey.objects.erase(found);
+    --wanted;
+  }
+  survey.outdated = survey.outdated || wanted > 0;
+  replicator_.level(shard, std::move(batch));
 }
 
 }  // namespace farheap::client

@@ -10,6 +10,9 @@
 // leader then sets it aside to take back whatever they lacked. That changes the shard's epoch, and
 // levelling starts over. After a clean close there is nothing to level at all.
 //
+// Tails can outgrow the program's memory. So they are read from one server at a time, and only a
+// few MiB of values are kept. The pages that have the others are read again, a few at a time.
+//
 // A lost shard has no watermark to go back to. If its copies return, the repair makes the members
 // equal, and nothing is read until it has ended.
 #pragma once
@@ -37,10 +40,20 @@ class Leveller {
   void advance();
 
  private:
+  /// A page of a tail: its server and cursor.
+  using PageName = std::pair<protocol::ServerId, std::uint64_t>;
+
   struct Newest {
     protocol::Version version;
     bool erased = false;
     std::string value;
+    std::optional<PageName> left_in;  // Where the value is, unless it was kept.
+  };
+
+  struct Page {
+    std::size_t bytes = 0;
+    std::size_t wanted = 0;  // The objects that are still to be rewritten from it.
+    bool asked = false;
   };
 
   struct Tail {
@@ -64,7 +77,12 @@ class Leveller {
     protocol::Epoch epoch = 0;
     /// It began while an ousted copy could hold unsaved writes, and so cannot start the stream.
     bool provisional = false;
+    bool sifted = false;  // Of `objects`, only those that were left in `pages` remain.
     bool rewritten = false;
+    bool outdated = false;  // A page no longer has what it had.
+    /// Of the pages that are being read again, or whose rewrites may be unsaved.
+    std::size_t busy_bytes = 0;
+    std::map<PageName, Page> pages;
     std::vector<Tail> tails;
     protocol::Version saved;
     std::map<Name, Newest> objects;
@@ -78,18 +96,28 @@ class Leveller {
   /// Returns whether the shard's stream has started.
   bool pursue(protocol::ShardIndex shard, std::shared_ptr<Survey>& survey);
   void ask(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail);
-  void merge(Survey& survey, protocol::ServerId server, const protocol::ObjectPage& page) const;
+  bool is_turn_of(protocol::ServerId server) const;
+  void merge(Survey& survey, PageName source, const protocol::ObjectPage& page);
   /// Returns whether none is left.
   bool settle_doubts(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey);
   void hear(Survey& survey, const Name& name, protocol::ServerId server,
             const protocol::ReadResult* result) const;
-  WriteBatch rewrite(protocol::ShardIndex shard, const Survey& survey) const;
+  /// Returns the rewrite of the objects whose values were kept.
+  WriteBatch sift(protocol::ShardIndex shard, Survey& survey) const;
+  bool can_save(const Survey& survey) const;
+  /// Returns whether all of them are saved.
+  bool rewrite_the_rest(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey);
+  void rewrite_page(protocol::ShardIndex shard, Survey& survey, PageName name,
+                    const protocol::ObjectPage* page);
 
   SessionContext& context_;
   ServerLinks& links_;
   CoordinatorLink& coordinator_;
   Replicator& replicator_;
   Instant set_aside_at_;  // The maximum while an answer is awaited.
+  std::map<protocol::ServerId, std::size_t> tails_owed_;
+  std::size_t kept_bytes_ = 0;
+  std::size_t busy_bytes_ = 0;
   /// The shards whose streams have not started. Replies keep a replaced survey alive.
   std::map<protocol::ShardIndex, std::shared_ptr<Survey>> surveys_;
 };
