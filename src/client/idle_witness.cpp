@@ -25,9 +25,9 @@ void IdleWitness::follow_record() {
     };
     const bool asked = members == last_members;
     const bool never_written = idle.since == 1 && !shard.settled();
-    if (asked || never_written || std::ranges::any_of(shard.ousted, would_grow)) {
-      untold_.push_back(idle);
-    }
+    const bool is_news = never_written || std::ranges::any_of(shard.ousted, would_grow);
+    if (asked || is_news) untold_.push_back(idle);
+    if (is_news) context_.untold_shards.insert(index);
   }
 }
 
@@ -42,6 +42,7 @@ void IdleWitness::tell_if_offered(const protocol::HeapReply& watching) {
   const auto finish = [this, told = std::ssize(untold_)](const protocol::HeapReply& reply) {
     const bool heard = reply.verdict == protocol::Verdict::kOk;
     if (heard) untold_.erase(untold_.begin(), untold_.begin() + told);
+    if (untold_.empty()) context_.untold_shards.clear();
     tell_at_ = context_.now + (heard ? Duration{} : kRetellPause);
   };
   // An older leader has no use for the word, and a later one asks for it.

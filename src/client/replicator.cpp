@@ -72,7 +72,8 @@ protocol::Version Replicator::watermark(ShardIndex shard) const {
 
 void Replicator::follow_record() {
   streams_.resize(context_.shard_count());
-  idle_since_.resize(context_.shard_count(), context_.record.epoch);
+  idle_since_.resize(context_.shard_count(),
+                     context_.record.owner_epoch == 1 ? 1 : context_.record.epoch);
   targets_.clear();
   for (ShardIndex shard = 0; shard < streams_.size(); ++shard) {
     streams_[shard].follow(context_.record.shards[shard]);
@@ -126,7 +127,7 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
     ++passed;
     ShardStream& stream = streams_[shard];
     ShardStream::Copy* copy = stream.find_copy(server);
-    if (copy == nullptr) continue;
+    if (copy == nullptr || context_.disputes_loss(shard)) continue;
     const Run* run = stream.next_run(*copy);
     const protocol::Version saved = watermark(shard);
     // Even before any write, it frees what the members keep for the last owner.

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <exception>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -71,6 +72,11 @@ struct SessionContext {
 
   std::uint32_t shard_count() const { return static_cast<std::uint32_t>(record.shards.size()); }
 
+  /// Whether the record calls the shard lost, and the leader may be about to take that back.
+  bool disputes_loss(protocol::ShardIndex shard) const {
+    return record.shards[shard].lost && untold_shards.contains(shard);
+  }
+
   static constexpr Duration kMostLateness = std::chrono::milliseconds(250);
 
   SessionIo& io;
@@ -82,6 +88,8 @@ struct SessionContext {
 
   /// Empty until the heap is ours. Its owner epoch is this session's.
   protocol::HeapRecord record;
+  /// Shards of which the leader has yet to hear something that may show them to be whole.
+  std::set<protocol::ShardIndex> untold_shards;
   /// One that a server has just handed over, for the session to adopt.
   std::optional<protocol::HeapRecord> handed_record;
   /// All that earlier owners, and this one, are known to have saved.

@@ -76,6 +76,7 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     return;
   }
 
+  if (context_.disputes_loss(request.shard)) return;
   const protocol::Shard& shard = record.shards[request.shard];
   const auto is_shunned = [&](ServerId copy) { return contains(request.shunned, copy); };
   if (progress->awaits_mend) {

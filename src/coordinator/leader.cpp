@@ -251,14 +251,15 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::SetAs
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::SavedNothing& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
-  HeapReply reply{.request = request.request};
-  if (pool_.confirmed(*heap)) {
-    for (const protocol::IdleEpochs& idle : request.shards) repairer_.note_idle(*heap, idle);
-  } else {
-    reply.verdict = Verdict::kRetry;
-    reply.message = "the heap's record is being checked against its servers";
+  if (!pool_.confirmed(*heap)) {
+    return pool_.actions.send(link,
+                              HeapReply{request.request, Verdict::kRetry,
+                                        "the heap's record is being checked against its servers"});
   }
-  pool_.actions.send(link, std::move(reply));
+  for (const protocol::IdleEpochs& idle : request.shards) repairer_.note_idle(*heap, idle);
+  // The owner believes in a loss once it has this answer, so the record that follows goes first.
+  pool_.catalog.when_stored(
+      [this, link, id = request.request] { pool_.actions.send(link, HeapReply{.request = id}); });
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request) {

@@ -141,6 +141,38 @@ TEST_F(LastCopy, ThatIsRecalledDoesNotMakeWayOnTheWordOfAMemberThatHasDiedToo) {
   expect_everything_back();
 }
 
+TEST_F(LastCopy, IsNoLossToAnOwnerThatSleptThroughTheLeadersQuestion) {
+  start({.servers = 5, .shards = 1});
+  const std::size_t sleeper = oust_first_member();
+  const auto wake = owner->pause();
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  ASSERT_TRUE(eventually([&] { return only_shard().lost; }));
+  world.run_for(1s);
+  wake();
+  ASSERT_TRUE(eventually([&] { return owner->record().shards[0].lost; }));
+  const Ticket write = owner->write({{1, 100}});
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kOk);
+  EXPECT_EQ(await(write), Outcome::kOk);
+  EXPECT_EQ(owner->runs_to_lost_shards(), 0U);
+}
+
+TEST_F(LastCopy, OfAHeapWhoseFirstOpenHasNotEndedIsNoLoss) {
+  sim.start({.servers = 5, .shards = 1});
+  world.run_for(1s);
+  owner = &sim.start_owner();
+  ASSERT_TRUE(eventually([&] { return !sim.record().shards.empty(); }));
+  const auto wake = owner->pause();
+  world.run_for(100ms);
+  sim.network.reset_streams(owner->address());
+  kill_members();
+  world.run_for(5s);
+  wake();
+  ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
+  EXPECT_EQ(get(0), std::nullopt);
+}
+
 // Expected to fail: journal/bugs/whole-copy-is-not-used-after-its-owner-ends.md.
 TEST_F(LastCopy, KnownBugIsNotUsedIfTheOwnerDiesWithBothMembers) {
   start({.servers = 5, .shards = 1});

@@ -53,6 +53,7 @@ class Owner final : public SessionNode {
   protocol::ShardIndex shard_of(Key key) const;
   std::uint64_t credit_waits() const { return credit_waits_; }
   std::size_t pending_calls() const { return pending_calls_; }
+  std::uint64_t runs_to_lost_shards() { return core().runs_to_lost_shards(); }
 
  private:
   struct Purchase {
