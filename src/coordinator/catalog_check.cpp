@@ -83,7 +83,9 @@ std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
                            unheard);
     }
   }
-  bool vouched = !etcd_went_back() || (!witnesses.present.empty() && catalog_matches());
+  // Records with no witnesses may be what an earlier leader had begun to rebuild.
+  bool vouched = witnesses.present.empty() ? !etcd_went_back() && pool.catalog.digest() == 0
+                                           : !etcd_went_back() || catalog_matches();
   for (const ServerList* group : {&witnesses.present, &witnesses.former}) {
     keep_watching(pool, *group);
     const Poll poll(pool.roster, *group,

@@ -179,5 +179,32 @@ TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
   audit(sim);
 }
 
+TEST_F(Hazard, RecordsThatWereRebuiltAndNeverWitnessedAreNotTrustedByTheNextLeader) {
+  start({.servers = 3, .shards = 1});
+  const std::size_t stale = holder(0, 0);
+  sim.network.block("*", server_address(stale));
+  put(0);
+  crash_owner();
+  for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+    if (server != stale) sim.network.reject(server_address(server));
+  }
+  sim.coordinators[0] = nullptr;
+  sim.network.reset_streams(server_address(stale));
+  sim.network.unblock("*", server_address(stale));
+  sim.restore_etcd({});
+  sim.start_coordinator(0);
+  world.run_for(3s);
+  ASSERT_TRUE(sim.coordinators[0]->stands_still());
+  ASSERT_FALSE(sim.etcd.entries.empty());
+
+  sim.network.reject(server_address(stale));
+  sim.start_coordinator(0);
+  world.run_for(5s);
+  EXPECT_TRUE(sim.coordinators[0]->stands_still());
+  for (const auto& server : sim.servers) sim.network.end_rejection(server->address());
+  reopen();
+  read_all();
+}
+
 }  // namespace
 }  // namespace farheap::sim
