@@ -16,3 +16,8 @@ copy's state of the key, in one step. Before a stop, the leader changes the shar
 
 **Tried and failed.** Judging by the range of versions that the new member had taken was ruled out on reading. The ousted copy may then lack a
 saved write to the same key, which would give a stale value.
+
+**Left open.** The key is still lost if the new member has taken another write, or if the paused server is itself admitted
+again and pulls the corrupt write over its own value. The ousted copy is then not known to be whole, and taking its value could be a wrong answer.
+Going back to the value that the member keeps for undo might close the gap, and has not been tried.
+`CorruptTail.KnownBugCostsTheKeyIfTheNewMemberHasTakenAWrite` is expected to fail.

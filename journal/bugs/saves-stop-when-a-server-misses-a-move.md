@@ -10,4 +10,7 @@ ends until a coordinator leads again. Nothing is lost.
 **Fix.** None yet, and none has been tried. The owner has the record, but a server cannot take one on a tenant's word. Servers
 would have to pass records to each other, which needs a new request, and the rule that a deposed leader's records are ignored.
 
+The owner could ask a current server to pass its record on, with the generation of the leader that sent it. But `Review::idle_since` assumes that
+a server which is gone hears of no later epoch. It would have to wait for proof of that server's death, or a stale copy could pass for whole.
+
 **Test.** `tests/known_bugs/saves-stop-when-a-server-misses-a-move`, which is expected to fail.

@@ -71,7 +71,7 @@ class Auditor {
     std::vector<Change> changes;
     for (const auto& [key, read] : reads) {
       if (read->outcome == Outcome::kUnavailable) world_.violate("a healthy pool was unavailable");
-      if (simulation_.model.excused(key)) {
+      if (simulation_.model.excused(key) || simulation_.was_corrupted(key)) {
         changes.push_back({key});
         values_[key] = std::nullopt;
       } else {

@@ -53,7 +53,7 @@ void Simulation::start(const Shape& shape) {
 }
 
 void Simulation::watch_limit() {
-  // Credit that was granted before a member fell out of reach is spent without that member's.
+  // The margin is for a known bug: journal/bugs/claimed-credit-passes-the-limit.md.
   if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 64)) {
     world.violate(fmt::format("the heap takes {} bytes, and the pool's limit is {}", heap_bytes(),
                               limit_bytes()));
@@ -175,15 +175,46 @@ protocol::HeapRecord Simulation::without_erased_copies(protocol::HeapRecord reco
   return record;
 }
 
-bool Simulation::can_lose(protocol::ServerId victim) const {
-  // A stopping server's permission to leave may be on its way.
-  return std::ranges::all_of(record_.shards, [&](protocol::Shard shard) {
-    // So may the order to erase a released copy, which needs no more than two answers.
-    std::erase_if(shard.ousted, protocol::may_be_erased);
-    return coordinator::covered(shard, [&](protocol::ServerId id) {
-      return id != victim && find_server(id) != nullptr && !find_server(id)->stopping();
-    });
+bool Simulation::is_covered_without(protocol::Shard shard,
+                                    const protocol::ServerTest& is_left_out) const {
+  // The order to erase a released copy may be on its way, and needs no more than two answers.
+  std::erase_if(shard.ousted, protocol::may_be_erased);
+  // So may a stopping server's permission to leave.
+  return coordinator::covered(shard, [&](protocol::ServerId id) {
+    return find_server(id) != nullptr && !find_server(id)->stopping() && !is_left_out(id);
   });
+}
+
+bool Simulation::can_lose(protocol::ServerId victim) const {
+  return std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
+    return is_covered_without(shard, [&](protocol::ServerId id) { return id == victim; });
+  });
+}
+
+bool Simulation::corrupt(std::size_t server, Key key) {
+  if (!servers[server]->corrupt(record_.heap, key)) return false;
+  corrupted_[key].insert(servers[server]->id());
+  excuse_if_ruined(key);
+  return true;
+}
+
+void Simulation::kill(std::size_t server) {
+  servers[server] = nullptr;
+  for (const auto& [key, holders] : corrupted_) excuse_if_ruined(key);
+}
+
+void Simulation::excuse_if_ruined(Key key) {
+  const std::set<protocol::ServerId>& struck = corrupted_.at(key);
+  // One that has a later value may yet roll back to the corrupt one.
+  const auto is_unsound = [&](protocol::ServerId id) {
+    return struck.contains(id) || find_server(id)->has_corrupt(record_.heap, key);
+  };
+  const auto index = protocol::shard_of(hash_of(record_.heap, key), shape_.shards);
+  if (struck.size() > 1 || record_.shards.empty() ||
+      !is_covered_without(record_.shards[index], is_unsound)) {
+    world.trace("key {} may have no sound copy", key);
+    model.excuse_loss(key);
+  }
 }
 
 protocol::Balance Simulation::balance() const {

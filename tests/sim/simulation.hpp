@@ -1,7 +1,9 @@
 // A whole simulated deployment: etcd, coordinators, servers, and the successive owners of one heap.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +40,11 @@ class Simulation {
   Owner& start_owner(const OpenOptions& options = {});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
+  /// Both excuse the loss of a corrupted key only if they leave it no sound copy. False if the
+  /// server has no value to corrupt.
+  bool corrupt(std::size_t server, Key key);
+  void kill(std::size_t server);
+  bool was_corrupted(Key key) const { return corrupted_.contains(key); }
   void forget(protocol::ServerId server);
   void restore_etcd(const testing::MemoryStore& backup);
   /// Whether enough servers are left to show that etcd had gone back to this.
@@ -76,6 +83,8 @@ class Simulation {
  private:
   void call(const std::string& command, const std::string& arguments);
   void watch_limit();
+  bool is_covered_without(protocol::Shard shard, const protocol::ServerTest& is_left_out) const;
+  void excuse_if_ruined(Key key);
   std::uint64_t newest_roll() const;
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
   protocol::HeapRecord without_erased_copies(protocol::HeapRecord record) const;
@@ -84,6 +93,7 @@ class Simulation {
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::uint64_t> capacities_;
   std::vector<protocol::ServerId> servers_started_;
+  std::map<Key, std::set<protocol::ServerId>> corrupted_;
   bool restored_ = false;
   std::size_t owners_started_ = 0;
   protocol::HeapRecord record_;

@@ -1,4 +1,6 @@
 // A crashed owner's write that is still in a tail, and corrupt there.
+#include <gtest/gtest-spi.h>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -68,6 +70,25 @@ TEST_F(CorruptTail, GivesWayToAnOustedCopyThatANewOwnerWaitsFor) {
   world.after(8s, sim.servers[behind]->pause());
   reopen();
   expect_the_saved_values();
+}
+
+// Expected to fail: journal/bugs/corrupt-unsaved-write-costs-the-saved-value.md.
+TEST_F(CorruptTail, KnownBugCostsTheKeyIfTheNewMemberHasTakenAWrite) {
+  start({.shards = 1});
+  hold_repairs();
+  const std::size_t sleeper = holder(0, 1);
+  sim.servers[sleeper]->pause();
+  put(1);
+  strike();
+  sim.network.reset_streams(server_address(behind));
+  world.run_for(1s);
+  sim.servers[sleeper]->resume();
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  reopen();
+  sim.model.excuse_loss(0);
+  const Outcome outcome = await(owner->read_by_stream(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
 }
 
 TEST_F(CorruptTail, HoldsUpNoStopOfTheOtherServer) {

@@ -182,6 +182,11 @@ bool ServerNode::has_tombstone(protocol::HeapId heap, Key key) {
   return object != nullptr && object->erased();
 }
 
+bool ServerNode::has_corrupt(protocol::HeapId heap, Key key) {
+  const server::Object* object = find(heap, key);
+  return object != nullptr && !is_sound(hash_of(heap, key), *object);
+}
+
 bool ServerNode::corrupt(protocol::HeapId heap, Key key) {
   const server::Object* object = find(heap, key);
   if (object == nullptr || object->erased()) return false;

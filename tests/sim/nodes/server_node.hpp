@@ -35,6 +35,7 @@ class ServerNode final : public Process, private server::Outputs {
   protocol::Version version(protocol::HeapId heap, Key key);
   /// Changes a byte of the stored value. False if there is none.
   bool corrupt(protocol::HeapId heap, Key key);
+  bool has_corrupt(protocol::HeapId heap, Key key);
   bool has_tombstone(protocol::HeapId heap, Key key);
   /// Puts off scans, agent calls and other long requests.
   void keep_busy(Duration duration) { busy_until_ = world().now() + duration; }

@@ -73,7 +73,7 @@ void Nemesis::kill(std::size_t index) {
   world_.trace("FAULT: {} dies", server->address());
   // A host that loses power closes no connection.
   if (world_.one_in(4)) block(server->address(), "*");
-  server = nullptr;
+  simulation_.kill(index);
   if (world_.one_in(4)) {
     simulation_.start_server(index);
   } else {
@@ -204,12 +204,10 @@ void Nemesis::drain_server() {
 }
 
 void Nemesis::corrupt_object() {
-  const auto& server = world_.pick(simulation_.servers);
+  const std::size_t index = world_.below(simulation_.servers.size());
   const Key key = workload_.random_key();
-  if (!server || !server->corrupt(simulation_.record().heap, key)) return;
-  world_.trace("FAULT: key {} is corrupted on {}", key, server->address());
-  // The sound copy may go next. The answer must then be an error, and never the bad bytes.
-  simulation_.model.excuse_loss(key);
+  if (!simulation_.servers[index] || !simulation_.corrupt(index, key)) return;
+  world_.trace("FAULT: key {} is corrupted on {}", key, server_address(index));
 }
 
 void Nemesis::crash_owner() {
