@@ -202,6 +202,16 @@ TEST_F(ExitUnderGuardTest, SavesAValueThatIsTooLargeToCopyBeforeItChanges) {
               std::string(kTooLargeToCopyBytes, 'a'));
 }
 
+TEST_F(ExitUnderGuardTest, TheCopyOfAnOldValueGivesWayToItsHoldersOtherObjects) {
+  Heap heap = Heap::open("exit", {.runtime = Runtime({.budget_bytes = 32 << 20})});
+  const auto canvas = heap.make<std::string>(7 << 20, 'a');
+  const auto source = heap.make<std::string>(12 << 20, 'b');
+  source.evict();
+  auto guard = canvas.write();
+  (*guard)[0] = 'c';
+  EXPECT_EQ((*source.read())[0], 'b');
+}
+
 TEST_F(ExitUnderGuardTest, SavesEveryFinishedWriteAndNoOther) {
   for (std::uint64_t place = 0; static_cast<ExitPlace>(place) != ExitPlace::kHalfWritten; ++place) {
     SCOPED_TRACE(place);

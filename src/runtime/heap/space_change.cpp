@@ -151,7 +151,12 @@ Entry* Space::allocate(const Allocation& wanted) {
       heap_.spaces().retire_idle();
       return outbox.has_failed() || guarded.must_end();
     };
-    if (Entry* entry = engine_.allocate(wanted, heap_.timeout(), give_up)) return entry;
+    try {
+      if (Entry* entry = engine_.allocate(wanted, heap_.timeout(), give_up)) return entry;
+    } catch (const BudgetExceeded&) {
+      if (Scheduler::pins().try_drop_lent_values()) continue;
+      throw;
+    }
     if (outbox.has_failed()) std::rethrow_exception(outbox.failure());
     if (Entry* entry = engine_.try_overdraw(wanted)) {
       guarded.resume_later([heap = heap_.shared_from_this()] {

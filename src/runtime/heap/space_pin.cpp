@@ -296,7 +296,12 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
     watch_.note_miss();
     check_open();
     pause_point("object.missed");
-    heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
+    try {
+      heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
+    } catch (const BudgetExceeded&) {
+      if (!pins.try_drop_lent_values()) throw;
+      patience.reset();
+    }
     if (engine_.paces_writes()) pace(0);
   }
 }

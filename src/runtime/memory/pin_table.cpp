@@ -115,6 +115,16 @@ std::size_t PinTable::read_pins() const {
   return pins;
 }
 
+bool PinTable::try_drop_lent_values() {
+  bool dropped = false;
+  for (OldValue& old : old_values_) {
+    if (!old.lent) continue;
+    old.clear();
+    dropped = true;
+  }
+  return dropped;
+}
+
 bool PinTable::try_undo(Pin pin) {
   OldValue* const old = old_value(pin);
   if (held_[pin].changed && (old == nullptr || !old->try_restore())) return false;

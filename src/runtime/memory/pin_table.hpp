@@ -78,6 +78,8 @@ class PinTable {
   OldValue* old_value(Pin pin) {
     return pin < old_values_.size() && old_values_[pin].try_restore ? &old_values_[pin] : nullptr;
   }
+  /// Gives up the old values that take room in the budget. False if there are none.
+  bool try_drop_lent_values();
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
     forget(pin);
