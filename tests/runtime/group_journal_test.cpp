@@ -75,6 +75,13 @@ TEST(GroupJournalTest, AfterAnOwnerOfAnEarlierReleaseOnlyWhatItCouldSeeCounts) {
   }
 }
 
+TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsNoRoomOnShares) {
+  client::WriteBatch copies(kHeap, kShards);
+  copies.put(0, 1, "key", "value", 0);
+  GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto) { return std::nullopt; }});
+  EXPECT_TRUE(journal.write_shares(copies.take_runs()).empty());
+}
+
 // It shows an open bug, and is expected to fail. What is not written to a lost shard now is
 // missing if that shard returns.
 TEST(KnownBugOfGroupJournal, LostShardsAreLeftUnfinishedIfAPieceIsLostWithItsTwin) {

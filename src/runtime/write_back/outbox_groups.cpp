@@ -111,9 +111,12 @@ bool Outbox::send_behind_journal(Batch& batch) {
         write_journal(groups.journal.write(batch.grouped));
         return false;
       }
-      write_journal(groups.journal.write_shares(batch.grouped));
       groups.stage = Groups::Stage::kShared;
-      return false;
+      if (client::WriteBatch shares = groups.journal.write_shares(batch.grouped); !shares.empty()) {
+        write_journal(std::move(shares));
+        return false;
+      }
+      [[fallthrough]];
     case Groups::Stage::kShared:
       pause_point("groups.journaled");
       ++group_steps_;
