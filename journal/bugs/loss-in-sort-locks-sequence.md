@@ -10,10 +10,15 @@ part of a chunk is written by reading it first.
 **Fix.** Each block of the armed copy has a twin on other servers. The copy is written back a chunk at a time, and a lost chunk is
 written whole, so it is right if its shard returns. The undo record has [mirrors](lost-record-hides-sound-container.md).
 
-**Test.** `*LossInRearrange.*`.
+A block still has no twin if the pool is too full for it, and both can be lost with three or more servers. The other blocks are then written
+back, and the sequence opens and gives their elements. The copy stays armed, so nothing is given up: if forgotten servers return, the rest follows.
 
-**Cost.** A sort reads and writes its copy once more, and takes that much more room if the pool has it.
+**Test.** `*LossInRearrange.*` and `LossOfUndoBlocks.*`.
 
-**Tried and failed.** A block still has no twin if the pool is too full for it, and both can be lost with three or more servers (`KnownBugOfRearrange.*`).
-Writing back only the sound blocks was rejected: it would make the loss final though forgotten servers may return, and a stream of
-elements cannot be read past a gap.
+**Cost.** A sort reads and writes its copy once more, and takes that much more room if the pool has it. While a block is lost, each opening writes the rest back again.
+
+**Tried and failed.** Finishing the undo without the lost blocks was rejected: it would make the loss final though forgotten servers may return.
+
+**Still open.** While a block is lost, the sequence cannot be changed, because the armed copy would undo the change. Elements that vary in
+size form one stream, which is not read past the gap (`LossOfUndoBlocks.KnownBug*`). That would need a record beside each block of where its first
+element starts, which was not tried.

@@ -18,3 +18,13 @@ searched, read and changed in place. This needs no record, so it also helps a tr
 - Such a leaf cannot split or join a group, nor be found first under a write guard. Making its parent anew would cut off the lost leaves if their servers returned.
   Mirroring every inner node would make a `clear` and an upgrade read the whole tree.
 - A `List` cannot be followed past a lost node. The order of what lies between two lost nodes and the rest was only in their links.
+
+A split that left the parent alone was not built. Releases up to this one would read a parent that returns as a corrupt tree.
+
+## Why it stays open
+
+For a `List`, the sound shards do not hold the answer. Let the digits be lost nodes, and `b` and `c` be inserted in the middle.
+Then `a 1 2 b 3 4 c 5 6 d` and `a 1 4 c 5 2 b 3 6 d` have the same sound nodes, links included.
+Nor does a sound node show that it is an element. An insertion saves its node before any link to it, so after a crash a node between two lost
+neighbours may never have joined the list. A walk that went on would give a wrong order, or an element that was never there.
+More links in each node would only raise the number of losses that it takes.

@@ -61,8 +61,8 @@ void ChunkedSequence::open() {
   // An opening that failed may have left the undo half done, with its record already erased.
   if (!undo_) undo_ = UndoCopy::left_in(*this);
   undo_pending_ = undo_ != nullptr;
-  resume_undo();
-  ledger_->finish_opening();
+  resume_undo_to_read({});
+  if (!undo_pending_) ledger_->finish_opening();  // It would free the copy.
   opened_.store(true, std::memory_order_release);
 }
 

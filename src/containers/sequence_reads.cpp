@@ -50,7 +50,7 @@ void ChunkedSequence::throw_removed() {
 
 void ChunkedSequence::require_elements_slowly(ItemRange positions) {
   require_open();
-  if (elements_scrambled_) resume_undo();
+  if (elements_scrambled_) resume_undo_to_read(positions);
   const ItemRange all = this->positions();
   if (positions.begin >= all.begin && !positions.empty() && positions.end <= all.end) {
     // A loop that pushes and then uses the last element does best to leave it in the stage.
@@ -148,9 +148,9 @@ std::uint64_t ChunkedSequence::position_of(End side, std::uint64_t index) const 
 void ChunkedSequence::read_nth(End side, std::uint64_t index, Take take) {
   while (true) {
     require_open();
-    if (elements_scrambled_) resume_undo();
     const std::uint64_t removals = removals_.load(std::memory_order_acquire);
     const std::uint64_t likely = position_of(side, index);
+    if (elements_scrambled_) resume_undo_to_read({likely, likely + 1});
     if (likely + 1 < end() && likely >= stored_end()) drain_if_local();
     if (likely >= stored_end()) {
       const auto stage = lock_stage();

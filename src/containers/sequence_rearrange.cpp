@@ -1,7 +1,9 @@
 // Rearranging a sequence so that neither a crash nor an exception loses an element.
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <exception>
+#include <mutex>
 #include <utility>
 
 #include "containers/chunk_ledger.hpp"
@@ -101,6 +103,32 @@ void ChunkedSequence::resume_undo() {
   if (const std::unique_lock alone = lock_if_undo_pending()) finish_undo();
 }
 
+bool ChunkedSequence::is_restored(ItemRange positions) const {
+  const std::lock_guard lock(undo_gaps_mutex_);
+  const auto gap = std::ranges::upper_bound(undo_gaps_, positions.begin, {}, &ItemRange::end);
+  return !undo_gaps_.empty() && (gap == undo_gaps_.end() || gap->begin >= positions.end);
+}
+
+void ChunkedSequence::resume_undo_to_read(ItemRange positions) {
+  if (is_restored(positions)) return;
+  try {
+    resume_undo();
+  } catch (const DataLost&) {
+    if (!is_restored(positions)) throw;
+  }
+}
+
+void ChunkedSequence::write_back_undo() {
+  const auto set_gaps = [this](const std::vector<ItemRange>& gaps) {
+    const std::lock_guard lock(undo_gaps_mutex_);
+    undo_gaps_ = gaps;
+  };
+  undo_->check_lost_block();
+  set_gaps({});
+  const absl::Cleanup publish = [&] { set_gaps(undo_->gaps()); };
+  undo_->write_back();
+}
+
 // Makes a restart see what readers will. A copy that cannot be written back thus fails no flush.
 void ChunkedSequence::secure_undo() {
   const std::unique_lock alone = lock_if_undo_pending();
@@ -118,7 +146,7 @@ void ChunkedSequence::leave_undo_pending() {
 void ChunkedSequence::finish_undo() {
   if (!undo_) return;
   leave_undo_pending();
-  if (undo_->is_armed()) undo_->write_back();
+  if (undo_->is_armed()) write_back_undo();
   elements_scrambled_ = false;
   undo_->finish();
   undo_.reset();

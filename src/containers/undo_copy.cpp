@@ -335,14 +335,45 @@ void UndoCopy::commit() {
   armed_ = false;
 }
 
+// A stream cannot be read past a block that it lacks.
+ItemRange UndoCopy::gap_at(std::uint64_t part) const {
+  const Packing& packing = sequence_.packing_;
+  const ItemRange own = positions_of(part);
+  const std::uint64_t last = (streamed_ ? record_.positions.end : own.end) - 1;
+  return {packing.chunk_of(own.begin) << packing.chunk_shift, last + packing.rest_of_chunk(last)};
+}
+
+// It visits all the parts that it can before it throws for a lost block.
 void UndoCopy::for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit) {
   const bool blocks_are_small = streamed_ || sequence_.packing_.packed();
-  Reader reader(*this, static_cast<Area>(record_.area),
-                {0, streamed_ ? record_.stream_blocks : parts()},
-                blocks_are_small ? kBlocksAhead : 1);
-  std::uint64_t part = 0;
-  while (reader.next([&](std::string_view bytes) { visit(part++, bytes); })) {
+  std::vector<ItemRange> gaps;
+  std::exception_ptr loss;
+  for (std::uint64_t part = 0; part < parts() && !(streamed_ && loss); ++part) {
+    Reader reader(*this, static_cast<Area>(record_.area),
+                  {part, streamed_ ? record_.stream_blocks : parts()},
+                  blocks_are_small ? kBlocksAhead : 1);
+    bool is_visiting = false;
+    try {
+      while (reader.next([&](std::string_view bytes) {
+        is_visiting = true;
+        visit(part++, bytes);
+        is_visiting = false;
+      })) {
+      }
+      break;
+    } catch (const DataLost&) {
+      if (is_visiting) throw;
+      loss = std::current_exception();
+    }
+    gaps.push_back(gap_at(part));
+    lost_block_ = reader.next_block();
   }
+  gaps_ = std::move(gaps);
+  if (loss) std::rethrow_exception(loss);
+}
+
+void UndoCopy::check_lost_block() const {
+  if (!gaps_.empty()) read_block(static_cast<Area>(record_.area), lost_block_);
 }
 
 // A lost chunk is written too, and at one stroke, for its shard may come back.
@@ -359,7 +390,9 @@ void UndoCopy::write_back_packed() {
     }
     space_.put(bytes_of(packing.chunk_of(filled.begin)), chunk);
   };
-  for_each_part([&](std::uint64_t, std::string_view part) {
+  for_each_part([&](std::uint64_t number, std::string_view part) {
+    const std::uint64_t first = positions_of(number).begin;
+    if (filled.end != first) filled = {first, first};  // After a gap.
     while (!part.empty()) {
       const std::uint64_t room = packing.rest_of_chunk(filled.end);
       const std::size_t bytes =
@@ -391,6 +424,7 @@ void UndoCopy::secure_record() {
 }
 
 void UndoCopy::write_back() {
+  gaps_.clear();
   secure_record();
   try {
     sequence_.packing_.packed()

@@ -125,24 +125,77 @@ TEST_P(LossInRearrange, TakesOnlyTheLostElementsOfOtherKinds) {
 
 INSTANTIATE_TEST_SUITE_P(WithACrash, LossInRearrange, ::testing::Bool());
 
-// It shows an open bug, and is expected to fail.
-using KnownBugOfRearrange = LostShardsTest;
+/// Crashes in a rearrangement whose blocks have no twins, as if those were lost too.
+class LossOfUndoBlocks : public LostShardsTest {
+ protected:
+  template <class Sequence>
+  Sequence crash_in_reversal(Sequence far, FunctionRef<void()> lose) {
+    constexpr std::size_t kTwinKeyBytes = 24;
+    std::optional<Heap> crashed;
+    const auto change = [&] {
+      std::ranges::reverse(far);
+      for (ObjectScan scan = far.space().scan(/*keys_only=*/true); scan.next();) {
+        if (scan.key().size() == kTwinKeyBytes) far.space().erase(scan.key());
+      }
+      own_heap().flush();
+      lose();
+      crashed = take_over();
+    };
+    EXPECT_THROW(far.rearrange(change), Fenced);
+    return own_heap().root<Sequence>("sequence");
+  }
+  Vector<std::string> crash_with_texts() {
+    auto texts = own_heap().root<Vector<std::string>>("sequence");
+    for (int i = 0; i < kTexts; ++i) texts.push_back(text(i));
+    return crash_in_reversal(texts, [this] { lose_shards(); });
+  }
+  static std::string text(int number) { return std::to_string(number) + std::string(10'000, '.'); }
 
-TEST_F(KnownBugOfRearrange, ABlockThatIsLostWithNoTwinKeepsTheSequenceFromOpening) {
-  constexpr std::size_t kTwinKeyBytes = 24;
-  auto ints = own_heap().root<Ints>("ints");
-  ints.resize(60 * Ints::kChunkElements);
-  std::optional<Heap> crashed;
-  const auto change = [&] {
-    for (ObjectScan scan = ints.space().scan(/*keys_only=*/true); scan.next();) {
-      if (scan.key().size() == kTwinKeyBytes) ints.space().erase(scan.key());
-    }
-    own_heap().flush();
-    lose_shards();
-    crashed = take_over();
-  };
-  EXPECT_THROW(ints.rearrange(change), Fenced);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(own_heap().root<Ints>("ints")), "DataLost");
+  static constexpr int kTexts = 400;
+};
+
+TEST_F(LossOfUndoBlocks, TheOtherElementsAreReadAndAllComeBackWithTheServers) {
+  constexpr int kChunks = 120;
+  constexpr int kPopped = 3;  // So that each block has parts of two chunks.
+  constexpr int kInChunk = Ints::kChunkElements;
+  std::vector<int> model(std::size_t{kChunks} * kInChunk);
+  std::iota(model.begin(), model.end(), 0);
+  auto queue = own_heap().root<Queue<int>>("sequence");
+  for (const int element : model) queue.push_back(element);
+  for (int i = 0; i < kPopped; ++i) queue.pop_front();
+  model.erase(model.begin(), model.begin() + kPopped);
+  queue = crash_in_reversal(queue, [this] { forget_two_servers(); });
+
+  ASSERT_EQ(queue.size(), model.size());
+  int read = 0;
+  int refused = 0;
+  for (std::size_t at = 0; at < model.size(); at += kInChunk / 4) {
+    ++(meets_loss([&] { EXPECT_EQ(queue.at(at), model[at]); }) ? refused : read);
+  }
+  EXPECT_GT(read, kChunks / 4);
+  EXPECT_GT(refused, 0);
+  EXPECT_THROW(queue.pop_front(), DataLost);
+  meets_loss([&] { own_heap().flush(); });
+
+  stage().heal();
+  wait_until_whole();
+  queue.push_back(-1);
+  model.push_back(-1);
+  EXPECT_TRUE(std::ranges::equal(queue.scan(), model));
+}
+
+TEST_F(LossOfUndoBlocks, NoElementOfAStreamIsReadWrongly) {
+  const Vector<std::string> texts = crash_with_texts();
+  ASSERT_EQ(texts.size(), kTexts);
+  for (int i = 0; i < kTexts; ++i) meets_loss([&] { EXPECT_EQ(texts.at(i), text(i)); });
+}
+
+// It shows an open bug, and is expected to fail.
+TEST_F(LossOfUndoBlocks, KnownBugAStreamIsReadPastALostBlock) {
+  const Vector<std::string> texts = crash_with_texts();
+  int read = 0;
+  for (int i = kTexts / 2; i < kTexts; ++i) read += meets_loss([&] { static_cast<void>(texts.at(i)); }) ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(read, 0), "read");
 }
 
 }  // namespace

@@ -304,7 +304,7 @@ class ChunkedSequence final : public SharedState {
   }
   /// Whether the position has an element, and that is what its chunk holds.
   bool is_stored(std::uint64_t position) const {
-    return position >= begin() && position < stored_end() && !elements_scrambled_;
+    return position >= begin() && position < stored_end() && (!elements_scrambled_ || is_restored({position, position + 1}));
   }
   std::uint64_t stored_end() const { return stored_end_.load(std::memory_order_acquire); }
   std::atomic<std::uint64_t>& version(std::uint64_t line) const {
@@ -421,6 +421,10 @@ class ChunkedSequence final : public SharedState {
   void rearrange(std::optional<ItemRange> part, FunctionRef<void(UndoCopy&)> change);
   std::unique_lock<Mutex> lock_if_undo_pending();
   void resume_undo();
+  /// Whether an undo that has met a loss has written these back.
+  bool is_restored(ItemRange positions) const;
+  void resume_undo_to_read(ItemRange positions);
+  void write_back_undo();
   void secure_undo();
   void leave_undo_pending();
   void finish_undo();
@@ -436,6 +440,9 @@ class ChunkedSequence final : public SharedState {
   /// An undo is unfinished, so writers finish it first. Readers do too while the second is set.
   std::atomic<bool> undo_pending_{false};
   std::atomic<bool> elements_scrambled_{false};
+  /// In order. If there are any, the undo has written back all the other positions.
+  std::vector<ItemRange> undo_gaps_;
+  mutable std::mutex undo_gaps_mutex_;
   /// Whether an element has ever been written in place. It is set under the stage's lock.
   std::atomic<bool> has_had_writer_{false};
   std::unique_ptr<containers::RangeLeases> leases_;

@@ -8,7 +8,8 @@
 // erased after every change is saved. Whoever finds the record writes the copy back.
 //
 // The blocks of that area have twins on other servers, if the pool has room. So the copy outlasts a
-// lost shard, which then takes only the elements of its own chunks.
+// lost shard, which then takes only the elements of its own chunks. If a block is lost all the
+// same, the rest is written back and the copy stays armed, since the shard may return.
 // Not thread-safe.
 #pragma once
 
@@ -55,6 +56,7 @@ class UndoCopy {
 
     /// Lends the next part, or returns false at the end. It then keeps about a block at most.
     bool next(Take visit);
+    std::uint64_t next_block() const { return unread_.begin; }
 
    private:
     void append_block();
@@ -92,6 +94,10 @@ class UndoCopy {
   void secure_record();
   /// Disarms it by putting the copy in the sequence. If it throws, call it again before any use.
   void write_back();
+  /// Throws `DataLost` if a block that the last `write_back` lacked is still lost.
+  void check_lost_block() const;
+  /// If that threw only for lost blocks, the chunks' positions that it could not restore, in order.
+  const std::vector<ItemRange>& gaps() const { return gaps_; }
   /// Once disarmed, saves the sequence and frees the copy. If it throws, call it again before any
   /// write.
   void finish();
@@ -107,6 +113,7 @@ class UndoCopy {
   };
 
   ItemRange positions_of(std::uint64_t part) const;
+  ItemRange gap_at(std::uint64_t part) const;
   void require_sound_shards(Area area) const;
   std::string_view record_bytes() const;
   void save_record();
@@ -136,6 +143,8 @@ class UndoCopy {
   std::array<std::uint64_t, 2> blocks_made_{};
   /// The shard of each block's twin.
   std::vector<std::uint32_t> twin_shards_;
+  std::vector<ItemRange> gaps_;
+  std::uint64_t lost_block_ = 0;
   std::string buffer_;
 };
 
