@@ -11,13 +11,11 @@ of a cache, puts that dropped its entries, and temporaries were each enough.
 heap's bookkeeping, checkpoints, a cache's line, undo copies, and the erasures of dead chunks, nodes and row groups. A run
 with no other record does not count. A cache neither marks nor drops an entry that it knows to lie in a lost shard.
 
-**Still open.** A cache entry that was marked or dropped before the owner heard of the loss is reported once. Its record is
-the same as that of a put or an erasure, and neither it nor the resident entry has a bit to spare. To leave such records out
-would hide the program's own.
+A cache's marks and drops have the same records as its puts and erasures. So all of its records count as the library's, and its calls note
+which shards the program has written to (`written_shards.hpp`). A barrier that ends with one of those lost reports it.
 
-**Test.** `OwnWritesToLostShards.*` and `LostCache.ReadingAndDroppingResidentEntriesFailsNoFlush`.
-`KnownBugOfLostCache.AReadJustBeforeTheLossFailsTheNextFlush` is expected to fail.
+**Test.** `OwnWritesToLostShards.*`, `LostCache.Read*Flush` and `*LostCacheWrite.*`.
 
-**Cost.** One indirect call for each record that is copied out, other than a hash map's or an object's.
+**Cost.** One indirect call for each record that is copied out, other than a hash map's or an object's. A cache's put hashes its key once more.
 
 **Tried and failed.** A second value of the "used" mark, for an entry that was only read. The mark is one bit.

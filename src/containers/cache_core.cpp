@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <vector>
 #include <atomic>
 #include <functional>
 
@@ -116,7 +117,9 @@ class OpenCache final : public CacheCore,
     const EntryKey key(user_key);
     recovered();
     pending_.settle(key);
-    return entries_.erase(key, [&] { flights_.supersede(key); });
+    const bool was_live = entries_.erase(key, [&] { flights_.supersede(key); });
+    if (was_live) note_written(key);
+    return was_live;
   }
   void erase_expired() override { settled().erase_expired(); }
   void clear(const ObjectSpace& handle) override {
@@ -183,12 +186,26 @@ class OpenCache final : public CacheCore,
   void drop_cut_off() {
     recovered();
     pending_.settle_all();
+    // It reports the shards that are lost already.
+    runtime::OpenHeap& heap = unwrap(space()).heap();
+    std::vector<protocol::ShardIndex> sound;
+    for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
+      if (!heap.lost_shards().contains(shard)) sound.push_back(shard);
+    }
     try {
       entries_.drop_cut_off();
     } catch (const DataLost&) {
       clear_met_loss_ = true;
       throw;
     }
+    if (!unwrap(space()).is_flushed()) return;
+    for (const protocol::ShardIndex shard : sound) heap.written_shards().note(shard);
+  }
+  // An entry's record looks the same if the cache has only marked or dropped it.
+  void note_written(std::string_view key) const {
+    runtime::Space& objects = unwrap(space());
+    if (!objects.is_flushed()) return;
+    objects.heap().written_shards().note(objects.heap().shard_of(objects.hash(key)));
   }
 
   // Readies the cache for a store of this entry, or throws.
@@ -238,6 +255,8 @@ class OpenCache final : public CacheCore,
     } else if (std::optional<WritePin> entry = space().write_if_local(key)) {
       if (!entries_.try_overwrite(*entry, value)) return false;
       supersede();
+      entry.reset();
+      note_written(key);
       return true;
     }
     // Only a put that waits can be told that the line has no room in the pool, or its key is lost.
@@ -249,15 +268,18 @@ class OpenCache final : public CacheCore,
     unwrap(space()).heap().lost_shards().any() ? pending_.settle_all() : pending_.settle(key);
     runtime::Headroom headroom(unwrap(space()), key, sizeof(EntryHeader) + value_bytes);
     entries_.store(key, headroom, how);
+    note_written(key);
   }
   // A lost shard may come back, with the value that the put has replaced.
   void apply(std::string_view key, runtime::Headroom& headroom) {
     try {
-      return store_or_erase(key, headroom);
+      store_or_erase(key, headroom);
+      return note_written(key);
     } catch (const DataLost&) {
       entries_.erase_unread(key);
     }
     store_or_erase(key, headroom);
+    note_written(key);
   }
   // If the value cannot be kept after all, the one that it replaces must not show again.
   void store_or_erase(std::string_view key, runtime::Headroom& headroom) {

@@ -56,7 +56,7 @@ std::string_view value_in(const WritePin& entry) {
 }
 
 void mark_used(WritePin& entry, std::string_view key, std::uint64_t ticket) {
-  if (runtime::is_in_lost_shard(unwrap(entry), key)) return;  // A flush would report the write.
+  if (runtime::is_in_lost_shard(unwrap(entry), key)) return;
   if (entry.exists() && EntryHeader::of(entry.view()).ticket == ticket) {
     EntryHeader::in(entry).used = 1;
   }
@@ -76,7 +76,7 @@ SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_cla
     : space_(space),
       list_claims_(list_claims),
       checkpoint_(space, kShortSummaryBytes,
-                  [](const auto& record) { return !EntryKey::is_entry(record.key); }),
+                  runtime::is_any_write),
       recount_(space, last_ticket_),
       relisting_(space, last_ticket_),
       shards_with_unread_(unwrap(space).heap().shard_count()),
@@ -472,7 +472,7 @@ bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
   if (!entry.exists()) return false;
   const EntryHeader header = EntryHeader::of(entry.view());
   if (header.ticket != record.ticket) return false;
-  // It counts as lost though it is still resident, or a flush would report what happens to it here.
+  // It counts as lost though it is still resident, since nothing that happens to it can be read back.
   if (!is_cleared(header.ticket) && runtime::is_in_lost_shard(unwrap(space_), record.key)) {
     has_lost_victims_ = true;
     return false;

@@ -1,5 +1,4 @@
 // A cache goes on working in the sound shards of a heap that has lost others.
-#include <gtest/gtest-spi.h>
 
 #include <vector>
 
@@ -96,15 +95,49 @@ TEST_F(LostCache, ReadingAndDroppingResidentEntriesFailsNoFlush) {
   EXPECT_NO_THROW(own_heap().flush());
 }
 
-// It shows an open bug, and is expected to fail.
-using KnownBugOfLostCache = LostCache;
-
-TEST_F(KnownBugOfLostCache, AReadJustBeforeTheLossFailsTheNextFlush) {
+TEST_F(LostCache, ReadsJustBeforeTheLossFailNoFlush) {
   fill();
   for (int number = 0; number < kCapacityEntries; ++number) cache().get(key(number));
   lose_shards();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(own_heap().flush()), "DataLost");
+  EXPECT_NO_THROW(own_heap().flush());
 }
+
+TEST_F(LostCache, PutsThatDropEntriesJustBeforeTheLossAreReportedOnlyForTheirOwnShard) {
+  fill();
+  std::vector<int> fresh;
+  const auto& heap = unwrap(objects()).heap();
+  const auto shard_of = [&](int number) {
+    return heap.shard_of(unwrap(objects()).hash(containers::EntryKey(key(number))));
+  };
+  for (int number = kCapacityEntries; fresh.size() < 20; ++number) {
+    if (shard_of(number) == 0) fresh.push_back(number);
+  }
+  for (const int number : fresh) cache().put(key(number), number);
+  ASSERT_EQ(cache().size(), kCapacityEntries);
+  lose_shards();
+  EXPECT_EQ(meets_loss([&] { own_heap().flush(); }), is_lost_entry(fresh[0]));
+  EXPECT_NO_THROW(own_heap().flush());
+}
+
+class LostCacheWrite : public LostCache, public ::testing::WithParamInterface<int> {};
+
+TEST_P(LostCacheWrite, JustBeforeTheLossIsReportedOnce) {
+  enum : std::uint8_t { kOverwrite, kWaitingPut, kCompute, kErase, kClear };
+  fill();
+  for (int number = 0; number < 100; ++number) {
+    const int fresh = kCapacityEntries + number;
+    if (GetParam() == kOverwrite && cache().get(key(number))) cache().put(key(number), -1);
+    if (GetParam() == kWaitingPut) cache().put(key(fresh), -1);
+    if (GetParam() == kCompute) cache().get_or_compute(key(fresh), [] { return -1; });
+    if (GetParam() == kErase) cache().erase(key(number));
+  }
+  if (GetParam() == kClear) cache().clear();
+  lose_shards();
+  EXPECT_THROW(own_heap().flush(), DataLost);
+  EXPECT_NO_THROW(own_heap().flush());
+}
+
+INSTANTIATE_TEST_SUITE_P(OfEachKind, LostCacheWrite, ::testing::Range(0, 5));
 
 TEST_F(LostCache, AWaitingPutIsStoredBeforeALaterOneThatIsMadeAtOnce) {
   fill_and_lose_shards();

@@ -276,7 +276,9 @@ void OpenHeap::around_saving(FunctionRef<void()> save) {
     if (!deposits.empty()) session_->settle(deposits);
   };
   for (const auto& space : spaces_.all()) space->note_barrier_began();
+  written_shards_.begin_barrier();
   save();
+  if (written_shards_.end_barrier(lost_shards_)) note_lost_write();
   for (const auto& space : spaces_.all()) space->note_barrier_ended();
 }
 

@@ -20,6 +20,7 @@
 #include "runtime/heap/lost_shards.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/space_table.hpp"
+#include "runtime/heap/written_shards.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/write_back/barrier.hpp"
 #include "runtime/write_back/outbox.hpp"
@@ -100,6 +101,7 @@ class OpenHeap final : public Job,
   void flush();
   /// A write that has returned cannot be saved, since what it changes is lost. A flush will say so.
   void note_lost_write() { ++lost_writes_; }
+  WrittenShards& written_shards() { return written_shards_; }
   /// Those, and the runs of writes that have gone to lost shards.
   std::uint64_t lost_writes() const { return session_->stats().runs_to_lost_shards + lost_writes_; }
   /// While this stays the same, all that is written and flushed lies in sound shards.
@@ -166,6 +168,7 @@ class OpenHeap final : public Job,
   std::shared_ptr<client::HeapSession> session_;
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;
+  WrittenShards written_shards_{shard_count_};
   std::atomic<bool> may_regain_credit_{false};
   TableDeposits table_deposits_{shard_count_};
   Outbox outbox_;

@@ -8,7 +8,8 @@ namespace farheap::runtime {
 
 using IsOwnWrite = bool (*)(const protocol::WriteRecord&);
 
-/// For the heap's bookkeeping, and for a temporary, which no flush covers.
+/// For the heap's bookkeeping, for a temporary, which no flush covers, and for a container that
+/// notes the program's writes in `WrittenShards`.
 inline bool is_any_write(const protocol::WriteRecord& /*record*/) { return true; }
 
 }  // namespace farheap::runtime
