@@ -6,9 +6,9 @@
 #include <fmt/core.h>
 
 #include <array>
-#include <vector>
 #include <atomic>
 #include <functional>
+#include <vector>
 
 #include "containers/cache_entry.hpp"
 #include "containers/flights.hpp"

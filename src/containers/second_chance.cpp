@@ -75,8 +75,7 @@ void fill_entry(WritePin& entry, const SecondChance::Value& value, bool added) {
 SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_claims)
     : space_(space),
       list_claims_(list_claims),
-      checkpoint_(space, kShortSummaryBytes,
-                  runtime::is_any_write),
+      checkpoint_(space, kShortSummaryBytes, runtime::is_any_write),
       recount_(space, last_ticket_),
       relisting_(space, last_ticket_),
       shards_with_unread_(unwrap(space).heap().shard_count()),
@@ -472,7 +471,8 @@ bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
   if (!entry.exists()) return false;
   const EntryHeader header = EntryHeader::of(entry.view());
   if (header.ticket != record.ticket) return false;
-  // It counts as lost though it is still resident, since nothing that happens to it can be read back.
+  // It counts as lost though it is still resident, since nothing that happens to it can be read
+  // back.
   if (!is_cleared(header.ticket) && runtime::is_in_lost_shard(unwrap(space_), record.key)) {
     has_lost_victims_ = true;
     return false;

@@ -194,7 +194,8 @@ TEST_F(LossOfUndoBlocks, NoElementOfAStreamIsReadWrongly) {
 TEST_F(LossOfUndoBlocks, KnownBugAStreamIsReadPastALostBlock) {
   const Vector<std::string> texts = crash_with_texts();
   int read = 0;
-  for (int i = kTexts / 2; i < kTexts; ++i) read += meets_loss([&] { static_cast<void>(texts.at(i)); }) ? 0 : 1;
+  for (int i = kTexts / 2; i < kTexts; ++i)
+    read += meets_loss([&] { static_cast<void>(texts.at(i)); }) ? 0 : 1;
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(read, 0), "read");
 }
 

@@ -304,7 +304,8 @@ class ChunkedSequence final : public SharedState {
   }
   /// Whether the position has an element, and that is what its chunk holds.
   bool is_stored(std::uint64_t position) const {
-    return position >= begin() && position < stored_end() && (!elements_scrambled_ || is_restored({position, position + 1}));
+    return position >= begin() && position < stored_end() &&
+           (!elements_scrambled_ || is_restored({position, position + 1}));
   }
   std::uint64_t stored_end() const { return stored_end_.load(std::memory_order_acquire); }
   std::atomic<std::uint64_t>& version(std::uint64_t line) const {

@@ -139,7 +139,9 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
 client::WriteBatch GroupJournal::write_shares(std::span<const client::RecordRun> runs) {
   std::map<protocol::ShardIndex, RunList> shares;
   // If every shard is on the same servers, none is lost alone.
-  const auto has_others = [this](const auto& run) { return detours_.twin_of(run.shard).has_value(); };
+  const auto has_others = [this](const auto& run) {
+    return detours_.twin_of(run.shard).has_value();
+  };
   if (detours_.twin_of && std::ranges::none_of(runs, has_others)) runs = {};
   std::string shard_bits(shard_bits_bytes(shard_count_), '\0');
   for (const client::RecordRun& run : runs) {

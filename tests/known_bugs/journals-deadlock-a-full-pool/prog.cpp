@@ -1,4 +1,5 @@
-// "fill" fills the pool. Any other name stores 8 MB, and once "go" exists overwrites it in groups of 2 MB.
+// "fill" fills the pool. Any other name stores 8 MB, and once "go" exists overwrites it in groups
+// of 2 MB.
 #include <unistd.h>
 
 #include <chrono>
@@ -28,11 +29,13 @@ int main(int, char** argv) {
     for (int round = 0; round < 5; ++round) {
       for (int first = 0; first < kKeys; first += kKeysInGroup) {
         if (std::getenv("CONTROL") != nullptr) {
-          for (int key = first; key < first + kKeysInGroup; ++key) map.update(key, [](auto& v) { ++v[0]; });
+          for (int key = first; key < first + kKeysInGroup; ++key)
+            map.update(key, [](auto& v) { ++v[0]; });
           continue;
         }
         heap.atomically([&](farheap::Group& group) {
-          for (int key = first; key < first + kKeysInGroup; ++key) group.update(map, key, [](auto& v) { ++v[0]; });
+          for (int key = first; key < first + kKeysInGroup; ++key)
+            group.update(map, key, [](auto& v) { ++v[0]; });
         });
       }
       heap.flush();
