@@ -47,9 +47,10 @@ std::uint64_t bytes_of_mirrored_settings(const Heap& opened) {
   const runtime::MirrorFormat::Record record{0, "format", "4"};
   const std::uint64_t mirror = protocol::footprint(format.keys_of(record).front().size(),
                                                    runtime::MirrorFormat::encode(record)->size());
+  // An epoch, a count, and the shards.
   const std::uint64_t mark =
       protocol::footprint(std::string_view("mark").size() + sizeof(std::uint64_t),
-                          format.count() * sizeof(protocol::ShardIndex));
+                          (2 + format.count()) * sizeof(std::uint32_t));
   return 2 * ((format.count() * mirror) + (heap.shard_count() * mark) +
               protocol::footprint(sizeof(protocol::ContainerId), 0));
 }
