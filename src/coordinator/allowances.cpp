@@ -169,9 +169,16 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
   if (!pool_.catalog_checked) return {};
   // It is refusing writes that were paid for elsewhere, which must be saved however full the pool.
   if (server.latest.used_bytes > server.about.capacity_bytes) balancer_.relieve(server);
+  // The other copy's credit may have been granted already, and is then no longer spare.
+  const auto has_granted = [&](const protocol::ServerAddress& named) {
+    const Server* other = pool_.roster.find(named.server);
+    const protocol::HeapReport* report = other != nullptr ? other->report_on(heap.id()) : nullptr;
+    return named.server != server.id() && report != nullptr && report->credit_bytes >= bytes;
+  };
+  const std::uint64_t copies = std::ranges::any_of(heap.record.servers, has_granted) ? 1 : 2;
   // Under 1% of the budget counts as none, since each small grant would take a round trip.
   const auto exhausted = [&](const Ration& ration, std::uint64_t budget) {
-    return ration.spare_bytes() / 2 < std::max(bytes, budget / 256);
+    return ration.spare_bytes() / copies < bytes || ration.spare_bytes() / 2 < budget / 256;
   };
   const std::uint64_t own_credit = pool_.heap_credit(heap);
   const std::string& tenant = heap.record.tenant;

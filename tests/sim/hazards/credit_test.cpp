@@ -92,6 +92,17 @@ TEST_F(Credit, ForAMemberThatIsOutOfReachIsHeldOnTheOtherWhileNoLeaderCountsIt) 
   EXPECT_GE(sim.servers[0]->balance().credit_bytes, 2 * kLargeBytes);
 }
 
+TEST_F(Credit, ThatOneMemberHasGrantedIsNotAskedOfTheQuotaAgain) {
+  start({.servers = 2, .shards = 1});
+  set_quota(5 * kMiB);
+  world.run_for(2s);
+  // One member's allowance is late, so the other's grant has been counted by then.
+  sim.network.block(coordinator_address(0), server_address(1));
+  world.after(700ms, [&] { heal(); });
+  EXPECT_EQ(await(owner->write({{kKeys, 2 * kMiB}}, 2s)), Outcome::kOk);
+  EXPECT_EQ(await(owner->write({{kKeys + 1, kMiB / 2}})), Outcome::kPoolFull);
+}
+
 TEST_F(Credit, ADeposedLeadersAllowanceIsIgnored) {
   start({.servers = 4, .coordinators = 2, .shards = 64, .page_bytes = 64 * kKiB});
   const std::size_t first = sim.coordinators[0]->leads() ? 0 : 1;
