@@ -5,6 +5,8 @@
 #include <future>
 
 #include "base/pause_point.hpp"
+#include "containers/bytes_of.hpp"
+#include "containers/tree/node.hpp"
 #include "farheap/ordered_map.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -36,6 +38,16 @@ class OrderedMapRaceTest : public SmallHeapTest {
     Victim(role, argument).kill_when([](const Progress& now) { return now.flushed != 0; });
   }
 };
+
+// These are a removal's steps, as a lookup that began before it meets them.
+TEST_F(OrderedMapRaceTest, ALookupThatARemovalOvertakesReportsNoLoss) {
+  Numbers map = filled(heap());
+  for (ObjectScan scan = map.space().scan(/*keys_only=*/true); scan.next();) {
+    if (scan.key() != containers::bytes_of(containers::kRootNode)) map.space().erase(scan.key());
+  }
+  const PauseAction removal("tree.descending_again", [&] { unwrap(map.space()).detach(); });
+  EXPECT_THROW(map.get(1), UsageError);
+}
 
 TEST_F(OrderedMapRaceTest, AClearLeavesNoOldKeyBesideSplits) {
   constexpr std::uint64_t kStep = 16;

@@ -4,9 +4,11 @@
 #include <optional>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/tree/node.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/space.hpp"
 
 namespace farheap::containers {
 
@@ -15,7 +17,8 @@ namespace farheap::containers {
 /// `look(id, visit)` shows `visit` a node's bytes, and returns whether it exists.
 /// False if the tree has no such level.
 template <class Look, class Use>
-bool descend(const detail::TreeShape& shape, TreePlace place, unsigned level, Look look, Use use) {
+bool descend(const ObjectSpace& space, const detail::TreeShape& shape, TreePlace place,
+             unsigned level, Look look, Use use) {
   // A split or a merge changes the parent too, so a sound tree leads elsewhere the next time.
   constexpr int kMostRepeats = 100;
   NodeId last_wrong = kRootNode;
@@ -34,7 +37,10 @@ bool descend(const detail::TreeShape& shape, TreePlace place, unsigned level, Lo
     while (exists && reached > level) exists = look(NodeId{id}, step);
     if (exists && use(id)) return true;
     repeats = std::exchange(last_wrong, id) == id ? repeats + 1 : 0;
+    pause_point("tree.descending_again");
   }
+  // A removal detaches the tree, and may then erase its nodes one by one.
+  if (unwrap(space).attachment() == nullptr) throw UsageError("this ordered map has been removed");
   throw DataLost("an ordered map's nodes contradict each other, so a part of it has been lost");
 }
 

@@ -57,7 +57,7 @@ class LeafFinder {
       return exists;
     };
     try {
-      return {descend(shape_, place, level, watched_look, use)};
+      return {descend(space_, shape_, place, level, watched_look, use)};
     } catch (const DataLost&) {
       if (!looking_at) throw;
       return {false, std::current_exception(), *looking_at};

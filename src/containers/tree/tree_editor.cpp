@@ -29,7 +29,7 @@ std::optional<TreeEditor::Held> TreeEditor::hold(TreePlace place, unsigned level
     if (root) visit(*root);
     return root.has_value();
   };
-  descend(shape_, place, level, look, [&](NodeId id) {
+  descend(space_, shape_, place, level, look, [&](NodeId id) {
     const auto bytes = group_.read_bytes(space_, bytes_of(id));
     if (const auto node = node_covering(bytes.value_or(""), shape_, place, level))
       held = {id, *node};
