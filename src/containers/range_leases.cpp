@@ -4,6 +4,7 @@
 #include <chrono>
 #include <mutex>
 
+#include "base/pause_point.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -39,6 +40,7 @@ void RangeLeases::Lease::End::operator()() const {
 
 void RangeLeases::Removal::wait(const ObjectSpace& space) {
   turn_.emplace(leases_, wanted_, Kind::kTurn);
+  pause_point("sequence.removal_waits");
   leases_.wait(wanted_, Intent::kRemove, space);
 }
 

@@ -56,9 +56,15 @@ TEST_F(ContainersInFullPoolTest, ARootWhoseRemovalACrashCutShortIsFreed) {
   EXPECT_EQ(unwrap(heap().objects()).heap().spaces().open(id, "").count(), 0U);
 }
 
+// Like a list of owners that finds no room for its first record.
+struct NeverMade {
+  explicit NeverMade(const ObjectSpace& /*space*/) { throw PoolFull("injected"); }
+  static void drop_values(const ObjectSpace& space) { const NeverMade again(space); }
+  static std::string type_tag() { return "NeverMade"; }
+};
+
 TEST_F(ContainersInFullPoolTest, ATemporaryThatIsRefusedLeavesNothingToFree) {
-  const PauseAction full("credit.needed", [] { throw PoolFull("injected"); });
-  EXPECT_THROW(heap().temporary<List<SharedField<int>>>(), PoolFull);
+  EXPECT_THROW(heap().temporary<NeverMade>(), PoolFull);
   EXPECT_NO_THROW(heap().flush());
 }
 

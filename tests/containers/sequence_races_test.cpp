@@ -210,6 +210,22 @@ TEST_F(SequenceRaceTest, APopIsNotStarvedByALoopOfSpans) {
   }
 }
 
+// The pop never takes its turn here, so the next span waits for as long as a turn can last.
+TEST_F(SequenceRaceTest, ANewSpanLetsAWaitingPopGoFirst) {
+  auto numbers = heap().temporary<Numbers>();
+  numbers.resize(1000, 0);
+  PauseGate waiting("sequence.removal_waits");
+  std::jthread popper;
+  numbers.update_chunks([&](std::span<std::uint64_t>) {
+    popper = std::jthread([&] { numbers.pop_back(); });
+    waiting.wait_until_reached();
+  });
+  const auto began = std::chrono::steady_clock::now();
+  numbers.update_chunks([](std::span<std::uint64_t>) {});
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 200ms);
+  waiting.release();
+}
+
 TEST_F(SequenceRaceTest, AWriteOfARunBesidePopsIsWholeOrNothing) {
   auto numbers = heap().temporary<Numbers>();
   const std::uint64_t size = 2 * Numbers::kChunkElements + 10;

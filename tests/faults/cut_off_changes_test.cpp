@@ -144,17 +144,17 @@ TEST_F(CutOffMapOfOwners, IsNotClearedAtAllIfItThrows) {
 TEST_F(CutOffMapOfOwners, IsClearedWholeOnceAnEntryHasGone) {
   auto map = remote_map();
   const Ref<Field> entry = map.ref(0);
-  PauseGate background("owners.finishing_clear");
+  std::optional<PauseAction> unfinished;
+  unfinished.emplace("owners.finishing_clear", [] { throw Unavailable("not yet"); });
   clear_until_cut_off(map);
   stage().heal();
-  background.wait_until_reached();
   EXPECT_THROW(entry.exists(), Unavailable);
   {
     const UniquePtr<int> other = make_unique<int>(heap(), 0);
     const auto guard = other.read();  // A flush then waits for no free.
     EXPECT_THROW(heap().flush(), Unavailable);
   }
-  background.release();
+  unfinished.reset();
   insist([&] { map.put(1, Field()); });
   expect_all_freed();
   EXPECT_EQ(map.size(), 1U);
