@@ -41,6 +41,11 @@ class FullPool : public FaultTest {
     }
     roomy_->flush();
   }
+  /// A new server can take longer to help than a short timeout allows the close.
+  void make_room_to_close() {
+    pool().add_server();
+    insist([&] { roomy_->flush(); });
+  }
   void TearDown() override {
     roomy_.reset();
     FaultTest::TearDown();
@@ -100,7 +105,7 @@ TEST_F(FullPool, TakesTheLargestGroupsOneAfterAnother) {
 TEST_F(FullPool, KnownBugTakesTheLargestGroupsOnTheSmallestServers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(overwrite_in_large_groups(16 * kMiB, kShortDeadline)),
                           "Unavailable");
-  pool().add_server();  // So that the heap can close.
+  make_room_to_close();
 }
 
 TEST_F(FullPool, RefusesNewObjectsAndStillDoesEverythingElse) {
