@@ -186,6 +186,49 @@ TEST_F(Damaged, ARepairWithNoSoundCopyCarriesTheDamage) {
   EXPECT_EQ(verdict(3, "key10"), "absent");
 }
 
+/// Server 3 is filled from server 2 alone, and then set aside.
+class DamagedAndUnsaved : public Damaged {
+ protected:
+  void write_unsaved(const Change& change) {
+    ASSERT_EQ(owner_at(2).write(kKeys + 1, {change}, kKeys), DataStatus::kOk);
+  }
+  Rollback fill_and_set_aside() {
+    set_members({{2}, filling(3, 2)});
+    publish();
+    run_for(2s);
+    EXPECT_EQ(fill_state(3), FillState::kDone);
+    set_members({{2}, {3}});
+    publish();
+    shard().ousted = {{3, 0, record.epoch + 1}};
+    shard().ousted[0].state = protocol::OustedCopy::State::kSetAside;
+    shard().ousted[0].cutoff = {1, kKeys};
+    set_members({{2}, {4}});
+    publish();
+    const Rollback rollback = server(3).holdings.find(kHeap)->shard(0).rollback();
+    shard().ousted.clear();
+    set_members({{3}, {4}});
+    publish({3});
+    return rollback;
+  }
+};
+
+TEST_F(DamagedAndUnsaved, AWriteWithACorruptKeyCanBeTakenBackByTheCopyThatPulledIt) {
+  write_unsaved({"key7", "unsaved"});
+  spoil_key(2, "key7");
+  EXPECT_EQ(fill_and_set_aside(), Rollback::kWhole);
+  EXPECT_EQ(verdict(3, "key7"), "value");
+  EXPECT_EQ(listed(3), kKeys);
+}
+
+TEST_F(DamagedAndUnsaved, SoCanADropOfAnObjectWithACorruptKey) {
+  spoil_key(2, "key7");
+  protocol::ContainerDrop drop{kContainer, {1, kKeys}};
+  write_unsaved({drop.key_in(kHeap, 0, 1), std::nullopt, protocol::kDropsContainer});
+  EXPECT_EQ(fill_and_set_aside(), Rollback::kWhole);
+  EXPECT_EQ(verdict(3, "key7"), "value");
+  EXPECT_EQ(listed(3), kKeys);
+}
+
 TEST(Strays, AreFoundAfterTheIndexHasGrownByALevel) {
   TestTable stored;
   Table& table = *stored.table;

@@ -2,6 +2,7 @@
 #include <climits>
 #include <map>
 
+#include "server/replica/table_map.hpp"
 #include "server/store_fixture.hpp"
 
 namespace farheap::server {
@@ -66,6 +67,49 @@ TEST_F(FlippedBit, BetweenTheValuesPiecesIsCorrected) {
   with_each_bit_flipped(&object.pieces()->size, sizeof(std::uint32_t), check);
   with_each_bit_flipped(&object.pieces()->next, sizeof(void*), check);
   with_each_bit_flipped(&object + 1, sizeof(void*), check);
+}
+
+/// Flips a bit in the first word of `record` that holds `word`.
+template <class Record>
+[[gnu::no_sanitize_address]] void flip_bit_of(Record& record, std::uint64_t word, int bit) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  auto* const words = reinterpret_cast<volatile std::uint64_t*>(&record);
+  for (std::size_t i = 0; i < sizeof record / sizeof word; ++i) {
+    if (words[i] != word) continue;
+    words[i] = word ^ (std::uint64_t{1} << bit);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return;
+  }
+  ADD_FAILURE() << "no such word";
+}
+
+using FlippedBitDeathTest = FlippedBit;
+
+TEST_F(FlippedBitDeathTest, InATablesRangeEndsTheServerBeforeAKeyReadsAsAbsent) {
+  const auto read = [] {
+    TestTable own;  // A child process has none of its parent's store.
+    own.put("key", "value");
+    flip_bit_of(*own.table, 0, 63);
+    own.get("key");
+  };
+  EXPECT_DEATH(read(), "is_intact");
+}
+
+TEST_F(FlippedBitDeathTest, InAContainersNameEndsTheServerBeforeItReadsAsEmpty) {
+  constexpr protocol::ContainerId kName = 0x1234'5678'9abc;
+  TableMap tables(stored_.store.metadata());
+  tables.add(stored_.lane(), kName, Table::make(stored_.store, 1, {}));
+  const auto read = [&] {
+    flip_bit_of(tables, kName, 3);
+    tables.find(kName);
+  };
+  EXPECT_DEATH(read(), "mark_of");
+}
+
+TEST_F(FlippedBit, InATablesCountIsCorrected) {
+  for (int key = 0; key < 37; ++key) put(std::to_string(key), "");
+  flip_bit_of(table(), Hamming<std::uint64_t>::encode(37), 5);
+  EXPECT_EQ(table().live_count(), 37U);
 }
 
 /// An index of its own, whose memory the test can find.

@@ -130,6 +130,8 @@ class ShardCopy {
   /// The same for what the source keeps to undo unsaved writes. It changes no current object.
   Applied fill_kept(Lane& lane, std::uint64_t generation, const ContainerWrite& older,
                     const Room& room);
+  /// Gives a stray that is not saved the key that the tail has for it. Otherwise it returns the stray.
+  HashedObject restore_unsaved_key(Lane& lane, Table& table, const HashedObject& stray);
   /// Whether it holds that version corrupt.
   bool holds_corrupt(const Damage& damage);
   /// Replaces that version, if it is still held corrupt, with another copy's.
@@ -238,6 +240,7 @@ class ShardCopy {
 
   // In shard_damage.cpp.
   std::vector<HashedObject> list_objects(protocol::ContainerId container, HashRange hashes) const;
+  void keep_dropped_stray(Lane& lane, const ContainerWrite& stray, Applied& applied);
   std::optional<HashedObject> find_corrupt(const Damage& damage) const;
   Applied remove_object(Lane& lane, protocol::ContainerId container, const HashedObject& found);
 
@@ -264,6 +267,7 @@ class ShardCopy {
                        Merging& merging);
   /// The unsaved drop that has erased this write, if any.
   DroppedTable* find_drop_of(const ContainerWrite& change);
+  Table& table_of(DroppedTable& dropped);
   /// Merges a write that has arrived after its container's drop into the table that the drop took.
   void keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging);
   bool can_pass_on_undo(bool with_drops) const;

@@ -12,10 +12,10 @@ namespace farheap::server {
 
 using protocol::DataStatus;
 
-std::vector<HashedObject> ShardCopy::list_objects(protocol::ContainerId container,
-                                                  HashRange hashes) const {
+namespace {
+
+std::vector<HashedObject> list_within(const Table* table, HashRange hashes) {
   std::vector<HashedObject> within;
-  const Table* table = tables_ ? tables_->find(container) : nullptr;
   if (table == nullptr) return within;
   std::vector<HashedObject> listed;
   for (std::optional next = hashes.first; next && *next <= hashes.last;) {
@@ -25,6 +25,41 @@ std::vector<HashedObject> ShardCopy::list_objects(protocol::ContainerId containe
     }
   }
   return within;
+}
+
+}  // namespace
+
+std::vector<HashedObject> ShardCopy::list_objects(protocol::ContainerId container,
+                                                  HashRange hashes) const {
+  return list_within(tables_ ? tables_->find(container) : nullptr, hashes);
+}
+
+HashedObject ShardCopy::restore_unsaved_key(Lane& lane, Table& table, const HashedObject& stray) {
+  const std::lock_guard hold(lock_);
+  const protocol::Version version = stray.object->version();
+  HashedObject restored = stray;
+  if (version <= saved_) return restored;
+  tail_.read_from(0, [&](const KeyLog::Entry& entry) {
+    if (entry.version != version) return true;
+    const std::uint64_t hash = table.hash_of(entry.key);
+    if (range_.contains(hash) && table.restore_key(lane, hash, entry.key, version))
+      restored = {hash, table.find(hash, entry.key)};
+    return false;
+  });
+  return restored;
+}
+
+void ShardCopy::keep_dropped_stray(Lane& lane, const ContainerWrite& stray, Applied& applied) {
+  DroppedTable* dropped = find_drop_of(stray);
+  if (dropped == nullptr) return;
+  Table& table = table_of(*dropped);
+  const Write& write = stray.write;
+  for (const HashedObject& found : list_within(&table, range_.cell(range_.cell_of(write.hash)))) {
+    if (found.object->version() == write.version) return;
+  }
+  const Table::Change made = table.add_stray(lane, write);
+  if (made.outcome != Table::Outcome::kApplied) applied.status = DataStatus::kBadRequest;
+  store_.count_as_discarded(made.footprint_bytes);
 }
 
 std::optional<HashedObject> ShardCopy::find_corrupt(const Damage& damage) const {
@@ -112,7 +147,7 @@ Applied ShardCopy::fill_stray(Lane& lane, std::uint64_t generation, ContainerWri
   // A tombstone is kept too, so that another copy is asked for its key.
   Applied& applied = merging.applied;
   if (was_dropped(stray)) {
-    pulled_unsaved_through_ = std::max(pulled_unsaved_through_, newest_);
+    keep_dropped_stray(lane, stray, applied);
     return applied;
   }
   const Table::Change made = table_for(lane, stray.container, applied).add_stray(lane, write);

@@ -121,13 +121,16 @@ ShardCopy::DroppedTable* ShardCopy::find_drop_of(const ContainerWrite& change) {
   return found != dropped_tables_.end() ? &*found : nullptr;
 }
 
+Table& ShardCopy::table_of(DroppedTable& dropped) {
+  if (!dropped.table)
+    dropped.table = Table::make(store_, protocol::container_seed(heap_, dropped.container), range_);
+  return *dropped.table;
+}
+
 void ShardCopy::keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging) {
   DroppedTable* dropped = find_drop_of(change);
   if (dropped == nullptr) return;
-  if (!dropped->table) {
-    dropped->table = Table::make(store_, protocol::container_seed(heap_, change.container), range_);
-  }
-  const Table::Change made = Table::Writer(*dropped->table).merge(lane, change.write, false);
+  const Table::Change made = Table::Writer(table_of(*dropped)).merge(lane, change.write, false);
   store_.count_as_discarded(made.footprint_bytes);
   follow_change(lane, change, made, merging);
 }

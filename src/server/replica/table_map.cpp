@@ -53,12 +53,12 @@ std::optional<protocol::ContainerId> TableMap::first_from(protocol::ContainerId 
 
 void TableMap::Cells::set(protocol::ContainerId container, Table* table) {
   std::size_t at = home(container);
-  while (cells[at].taken && cells[at].container != container) at = (at + 1) & (cells.size() - 1);
+  while (cells[at].mark.load() != 0 && cells[at].container != container) at = (at + 1) & (cells.size() - 1);
   Cell& cell = cells[at];
-  cell.table.store(table, std::memory_order_release);
-  if (cell.taken) return;
+  cell.table.store(table);
+  if (cell.mark.load() != 0) return;
   cell.container = container;
-  cell.taken.store(true, std::memory_order_release);
+  cell.mark.store(mark_of(container));
   ++taken;
 }
 

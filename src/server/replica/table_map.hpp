@@ -20,9 +20,7 @@ class TableMap {
       : first_cells_(kFirstCells, memory), tables_(&memory) {}
 
   Table* find(protocol::ContainerId container) const {
-    return cells_.load(std::memory_order_acquire)
-        ->cell_for(container)
-        .table.load(std::memory_order_acquire);
+    return cells_.load(std::memory_order_acquire)->cell_for(container).table.load();
   }
 
   // The rest is for the writer.
@@ -40,9 +38,10 @@ class TableMap {
 
   /// A cell keeps its container for good, so a reader never finds another one's table in it.
   struct Cell {
-    std::atomic<bool> taken{false};
+    /// Zero until it is taken. It shows a flipped bit in the name, which ends the server.
+    Corrected<std::uint32_t> mark;
     protocol::ContainerId container = 0;
-    std::atomic<Table*> table{nullptr};
+    CorrectedPointer<Table> table;
   };
 
   struct Cells {
@@ -51,7 +50,9 @@ class TableMap {
     /// The container's cell, or else `kNone`.
     const Cell& cell_for(protocol::ContainerId container) const {
       for (std::size_t at = home(container);; at = (at + 1) & (cells.size() - 1)) {
-        if (!cells[at].taken.load(std::memory_order_acquire)) return kNone;
+        const std::uint32_t mark = cells[at].mark.load();
+        if (mark == 0) return kNone;
+        FARHEAP_CHECK(mark == mark_of(cells[at].container));
         if (cells[at].container == container) return cells[at];
       }
     }
@@ -65,6 +66,8 @@ class TableMap {
   };
 
   static const Cell kNone;
+
+  static std::uint32_t mark_of(protocol::ContainerId name) { return has_odd_parity(name) ? 1 : 2; }
 
   void rebuild(Lane& lane);
 

@@ -109,7 +109,8 @@ class ShardWalk {
     Table* table = tables.find(container_);
     drop_ = table == nullptr && whole_ ? shard_.find_unsaved_drop(container_)
                                        : ShardCopy::UnsavedDrop{};
-    walk_.step(table != nullptr ? table : drop_.table, take);
+    table_ = table != nullptr ? table : drop_.table;
+    walk_.step(table_, take);
     if (!walk_.ended()) return true;
     const auto next =
         container_ == last_container_ ? std::nullopt : shard_.first_container_from(container_ + 1);
@@ -119,6 +120,10 @@ class ShardWalk {
     return true;
   }
 
+  /// For what is being offered.
+  HashedObject with_known_key(const HashedObject& found) {
+    return found.stray ? shard_.restore_unsaved_key(lane_, *table_, found) : found;
+  }
   protocol::ContainerId container() const { return container_; }
   /// A repair's pull also gets the objects that an unsaved drop has erased, to take it back with.
   const ShardCopy::UnsavedDrop& drop() const { return drop_; }
@@ -132,6 +137,7 @@ class ShardWalk {
   Walk walk_;
   bool whole_ = false;
   ShardCopy::UnsavedDrop drop_;
+  Table* table_ = nullptr;  // Within a step.
 };
 
 class PullJob final : public Job {
@@ -153,7 +159,8 @@ class PullJob final : public Job {
     if (tables == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
-    const bool more = walk_.step(*tables, [this](const HashedObject& found) {
+    const bool more = walk_.step(*tables, [this](const HashedObject& offered) {
+      const HashedObject found = walk_.with_known_key(offered);
       const Object& object = *found.object;
       if (walk_.drop().table != nullptr) add_drop(walk_.drop());
       if (found.stray) {

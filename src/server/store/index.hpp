@@ -47,6 +47,8 @@ class Index {
   /// The last call. It leaves the leaves alone.
   void free_nodes(std::pmr::memory_resource& memory) { free_node(memory, root_.load()); }
 
+  const char* base() const { return base_; }
+
   Place place_of(std::uint64_t position) const {
     int level_start = 0;
     return descend(position, level_start);

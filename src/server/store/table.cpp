@@ -28,6 +28,7 @@ Table::Table(Store& store, std::uint64_t seed, HashRange range)
       index_(id_, store.pages().base()),
       seed_(seed),
       store_(store) {
+  parity_ = parity() ? 1 : 0;  // NOLINT(*-prefer-member-initializer): it needs the later members.
   store_.add_table(id_, *this);
 }
 
@@ -120,6 +121,7 @@ void Table::remove_locked(Lane& lane, std::uint64_t hash, Found found) {
 
 std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
                                          std::vector<HashedObject>& out) const {
+  FARHEAP_CHECK(is_intact());
   out.clear();
   if (from_hash > range_.last) return std::nullopt;
   from_hash = std::max(from_hash, range_.first);
@@ -151,11 +153,9 @@ void Table::note_version(protocol::Version version) {
 }
 
 void Table::count(const Object& object, std::int64_t sign) {
-  const auto add = [](std::atomic<std::uint64_t>& guarded, std::uint64_t amount) {
-    guarded.store(guarded.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
-  };
-  add(object.erased() ? tombstones_ : live_, sign);
-  add(footprint_, sign * object.footprint());
+  Corrected<std::uint64_t>& objects = object.erased() ? tombstones_ : live_;
+  objects.store(objects.load() + sign);
+  footprint_.store(footprint() + (sign * object.footprint()), std::memory_order_relaxed);
 }
 
 std::size_t Table::move(Lane& lane, Slot* slot) {

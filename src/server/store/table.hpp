@@ -17,6 +17,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/check.hpp"
+#include "server/store/corrected.hpp"
 #include "server/store/index.hpp"
 #include "server/store/store.hpp"
 
@@ -133,8 +135,8 @@ class Table {
   std::optional<std::uint64_t> scan(std::uint64_t from_hash, std::vector<HashedObject>& out) const;
 
   std::uint64_t hash_of(std::string_view key) const { return protocol::key_hash(seed_, key); }
-  std::uint64_t live_count() const { return live_.load(std::memory_order_relaxed); }
-  std::uint64_t tombstone_count() const { return tombstones_.load(std::memory_order_relaxed); }
+  std::uint64_t live_count() const { return live_.load(); }
+  std::uint64_t tombstone_count() const { return tombstones_.load(); }
   bool empty() const { return live_count() + tombstone_count() == 0; }
   /// Of all that it has ever taken. For the one thread that merges.
   protocol::Version newest() const { return {newest_epoch_, newest_number_}; }
@@ -153,12 +155,20 @@ class Table {
   Table(Store& store, std::uint64_t seed, HashRange range);
 
   std::uint64_t position_of(std::uint64_t hash) const { return (hash - range_.first) << stretch_; }
+  /// Of all that leads from a key to its object, beside the index.
+  bool parity() const {
+    return has_odd_parity(range_.first ^ range_.last ^ stretch_ ^ seed_ ^
+                          std::bit_cast<std::uintptr_t>(index_.base()));
+  }
+  /// If not, no key may be taken for absent. The server ends, and is replaced.
+  bool is_intact() const { return parity() == (parity_ != 0); }
   Found search(const Index::Place& place, std::string_view key) const {
     Object* match = nullptr;
     Leaf::Entry* entry = index_.probe(place, [&](Object* object) {
       match = object;
       return object->key() == key;
     });
+    FARHEAP_CHECK(entry != nullptr || is_intact());
     return entry != nullptr ? Found{entry, match} : Found{.near_miss = match != nullptr};
   }
   std::optional<Index::Place> make_room(Lane& lane, std::uint64_t position);
@@ -192,6 +202,7 @@ class Table {
   const HashRange range_;
   const std::uint8_t stretch_;
   std::atomic<bool> has_had_strays_{false};
+  std::uint8_t parity_ = 0;
   const TableId id_;
   Index index_;
   const std::uint64_t seed_;
@@ -204,8 +215,8 @@ class Table {
   std::uint64_t newest_number_ = 0;
   Store& store_;
   std::uint64_t dismantled_to_ = 0;
-  std::atomic<std::uint64_t> live_{0};
-  std::atomic<std::uint64_t> tombstones_{0};
+  Corrected<std::uint64_t> live_;
+  Corrected<std::uint64_t> tombstones_;
   std::atomic<std::uint64_t> footprint_{0};
 };
 
