@@ -7,8 +7,8 @@
 **Cause.** A worker, which also serves reads, waited up to 10 s for each answer of its plug-in process.
 
 **Fix.** A job waits 0.2 ms for an answer, and then gives way. Each instance has a process to itself, and plug-in jobs have a queue of their
-own, so scans and other heaps' calls go on. After a hang, the heap's requests that were waiting are refused, so that those of the failed
-call end at their deadline.
+own, so scans and other heaps' calls go on. After a hang, the heap's requests that were waiting are refused, and sent again only if their
+call is still running.
 
 **Test.** `AgentCallTest.APlugInThatHangsHoldsUpNoOtherRequest`.
 

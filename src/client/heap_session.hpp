@@ -5,6 +5,7 @@
 // never does, and is resent until it is saved or the heap is fenced.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <exception>
 #include <functional>
@@ -80,6 +81,8 @@ struct AgentRequest {
   bool may_hand_back = false;
   /// It was handed back, and the caller could not do it after all.
   bool was_handed_back = false;
+  /// Once that is true, nobody wants the answer, and the request is not sent again.
+  std::shared_ptr<const std::atomic<bool>> abandoned;
 };
 
 struct AgentPage {

@@ -69,6 +69,10 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     fail(*progress, links_.unavailable("cannot read from heap '" + record.name + "'"));
     return;
   }
+  if (request.abandoned && *request.abandoned) {
+    fail(*progress, make_error<Unavailable>("the call has ended"));
+    return;
+  }
   if (std::ranges::any_of(progress->asked, responsive)) return;
   const bool is_call = std::holds_alternative<protocol::CallAgent>(request.body);
   if (!progress->asked.empty() &&

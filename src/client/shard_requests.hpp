@@ -13,6 +13,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
@@ -44,6 +45,8 @@ struct ShardRequest {
   bool awaits_repair = false;
   /// Called when the shunned servers are to be asked again, since they may have been mended.
   std::function<void()> forgive;
+  /// As in `AgentRequest`.
+  std::shared_ptr<const std::atomic<bool>> abandoned;
 };
 
 class ShardRequests {

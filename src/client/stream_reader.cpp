@@ -181,7 +181,8 @@ void StreamReader::call_agent(const std::shared_ptr<const AgentRequest>& request
                     .on_answer = expecting<protocol::AgentResult>(std::move(on_result)),
                     .on_error = failing(reply),
                     .hand_back = std::move(hand_back),
-                    .awaits_repair = request->was_handed_back});
+                    .awaits_repair = request->was_handed_back,
+                    .abandoned = request->abandoned});
 }
 
 }  // namespace farheap::client

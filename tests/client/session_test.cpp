@@ -196,5 +196,18 @@ TEST_F(Session, AnOpenThatCannotSucceedSaysWhy) {
   EXPECT_THAT([&] { open(wrong); }, ThrowsMessage<Unavailable>(HasSubstr(wrong.pool)));
 }
 
+TEST_F(Session, DoesNotSendAnAgentCallThatNobodyWaitsFor) {
+  session_ = open(options());
+  const auto abandoned = std::make_shared<std::atomic<bool>>(false);
+  const auto call = [&] {
+    wait_for<AgentPage>([&](const auto& reply) {
+      session_->call_agent({.agent = "unknown", .abandoned = abandoned}, reply);
+    });
+  };
+  EXPECT_THROW(call(), InvalidArgument);
+  *abandoned = true;
+  EXPECT_THROW(call(), Unavailable);
+}
+
 }  // namespace
 }  // namespace farheap::client

@@ -1,8 +1,10 @@
 #include "runtime/heap/agent_calls.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -85,6 +87,10 @@ class AgentCalls {
     space.heap().catalog().collector().stop_pass();
   }
 
+  AgentCalls(const AgentCalls&) = delete;
+  AgentCalls& operator=(const AgentCalls&) = delete;
+  ~AgentCalls() { *abandoned_ = true; }
+
   /// From now on results come in pages, and as many are asked for at once as have proved to fit.
   void pace_by(ReplyMemory memory) { memory_.emplace(memory); }
 
@@ -126,7 +132,8 @@ class AgentCalls {
          .keys = call.work.keys,
          .from_hash = pages_keys ? agents::kPageResultBytes : call.work.from_hash,
          .may_hand_back = local_ != nullptr && !call.work.was_handed_back,
-         .was_handed_back = call.work.was_handed_back},
+         .was_handed_back = call.work.was_handed_back,
+         .abandoned = abandoned_},
         call.page.callback());
   }
 
@@ -204,6 +211,7 @@ class AgentCalls {
   std::size_t in_flight_;
   std::optional<ReplyMemory> memory_;
   std::size_t largest_bytes_ = 0;
+  std::shared_ptr<std::atomic<bool>> abandoned_ = std::make_shared<std::atomic<bool>>(false);
   std::deque<Call> calls_;
   std::deque<Work> waiting_;  // Later pages, for which there is no room yet.
 };

@@ -130,7 +130,8 @@ class ShardCopy {
   /// The same for what the source keeps to undo unsaved writes. It changes no current object.
   Applied fill_kept(Lane& lane, std::uint64_t generation, const ContainerWrite& older,
                     const Room& room);
-  /// Gives a stray that is not saved the key that the tail has for it. Otherwise it returns the stray.
+  /// Gives a stray that is not saved the key that the tail has for it. Otherwise it returns the
+  /// stray.
   HashedObject restore_unsaved_key(Lane& lane, Table& table, const HashedObject& stray);
   /// Whether it holds that version corrupt.
   bool holds_corrupt(const Damage& damage);
