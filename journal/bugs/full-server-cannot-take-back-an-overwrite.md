@@ -22,3 +22,8 @@ them looks each key up twice. A program or server of 0.3 behaves as before: it c
 **Tried and failed.** Refusing the overwrite until there is room for both. On full servers with no fault, no large value could
 be overwritten again: all three programs of `ServerBound.AFullServerOverwritesAndReadsLargeObjectsForSeveralPrograms` timed out
 with their writes unsaved.
+
+## Why it stays open
+
+Only for a program of 0.3 or older, as `Bound.KnownBugAFullServerCannotTakeBackAnOldProgramsOverwrite` shows. Such a program never says what the other
+members have seen, and refusing its overwrite failed as above. Not tried: the members could ask each other, at the cost of a link between each pair.

@@ -1,4 +1,6 @@
 // A server's memory against its bound, whatever owners and repairs ask of it.
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -174,6 +176,22 @@ TEST_F(Bound, AFullServerOverwritesALargeObjectButDoesNotGrowIt) {
   EXPECT_EQ(owner.write(3, {{"k", patterned(3, 5 * kMiB)}}), DataStatus::kNoSpace);
   EXPECT_EQ(owner.write(3, {{"other", patterned(3, kMiB)}}), DataStatus::kNoSpace);
   EXPECT_TRUE(owner.read("k") == patterned(2, 4 * kMiB));
+}
+
+// Like a program of 0.3, this owner sends no notes.
+TEST_F(Bound, KnownBugAFullServerCannotTakeBackAnOldProgramsOverwrite) {
+  TestOwner owner = owner_at(1);
+  owner.write(1, {{"k", patterned(1, 4 * kMiB)}});
+  const MemoryBudget::Charge rest = leave_room(kMiB / 2);
+  ASSERT_EQ(owner.write(2, {{"k", patterned(2, 4 * kMiB)}}, 1), DataStatus::kOk);
+  shard().ousted = {{1, 0, record.epoch + 1}};
+  shard().ousted[0].state = protocol::OustedCopy::State::kSetAside;
+  shard().ousted[0].cutoff = {1, 1};
+  set_members({{2}, filling(3, 2)});
+  publish({1});
+  const Rollback rollback = server(1).holdings.find(kHeap)->shard(0).rollback();
+  ASSERT_NE(rollback, Rollback::kNone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback, Rollback::kWhole), "rollback");
 }
 
 TEST_F(Bound, ARefusedWriteCountsAsUsedUntilItIsTakenOrItsOwnerGoes) {
