@@ -119,6 +119,18 @@ TEST_F(AgentCallTest, APlugInThatHangsHoldsUpNoOtherRequest) {
   EXPECT_EQ(hung.get(), keys.size());
 }
 
+TEST_F(AgentCallTest, APlugInsPageHasFewObjectsHoweverSmallTheyAre) {
+  cluster::ClusterOptions options = pool_options();
+  options.coordinator_flags = {"--shards=1"};
+  start_pool(options);
+  const ObjectSpace space = heap().temporary_space();
+  for (int key = 0; key < 5000; ++key) space.put(std::to_string(key), "v");
+  std::vector<std::size_t> sizes;
+  call_agent(space, {"echo", ""}, [&](std::string_view result) { sizes.push_back(result.size()); });
+  EXPECT_EQ(total(sizes), 5000U);
+  EXPECT_THAT(sizes, ::testing::Each(::testing::Le(2100U)));
+}
+
 TEST_F(AgentCallTest, APlugInsProcessIsTheFirstToBeEndedForMemory) {
   store(1);
   std::set<std::string> scores;

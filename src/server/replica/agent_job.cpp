@@ -22,6 +22,8 @@ using protocol::DataStatus;
 
 constexpr std::size_t kSliceBytes = std::size_t{16} << 10;
 constexpr std::size_t kBytesPerObject = 256;
+/// A round trip to a plug-in's process counts for this. A request waits for the pages before it.
+constexpr std::size_t kBytesPerRoundTrip = std::size_t{16} << 10;
 // A page ends after this much input, so that the client hears of progress and can fail over.
 constexpr std::uint64_t kPageInputBytes = std::uint64_t{32} << 20;
 /// How many of a call's objects are looked up together, so that their cache misses overlap.
@@ -129,6 +131,7 @@ class AgentJob final : public Job {
     short_of_memory_ = !may_hold(0);
     if (short_of_memory_) return;
     agent_ = agents_.start(name_, arguments_);
+    is_launched_ = agents_.is_launched(name_);
     // NOLINTNEXTLINE(*-static-cast-downcast): a plug-in may have no type information.
     if (agents_.is_selective(name_))
       selective_ = static_cast<agents::SelectiveAgent*>(agent_.get());
@@ -288,7 +291,7 @@ class AgentJob final : public Job {
       corrupt_key_ = object.key();
       return false;
     }
-    fed_bytes_ += value_.size() + kBytesPerObject;
+    fed_bytes_ += value_.size() + (is_launched_ ? kBytesPerRoundTrip : kBytesPerObject);
     if (short_of_memory_ || is_busy()) return false;
     return !short_of_memory_;
   }
@@ -333,6 +336,7 @@ class AgentJob final : public Job {
   agents::StoredValue value_;
   std::size_t joined_bytes_ = 0;  // `value_` may keep a copy of that size.
   bool short_of_memory_ = false;
+  bool is_launched_ = false;
   bool is_finishing_ = false;
   bool met_stray_ = false;
   std::optional<std::string> corrupt_key_;
