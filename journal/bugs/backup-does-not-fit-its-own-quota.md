@@ -1,0 +1,11 @@
+# A backup does not fit the quota that its heap filled
+
+**Found by** a model-run check of filled quotas.
+
+**How it showed.** A heap fills a quota of 32 MiB, and is exported and removed. Its import is refused under that quota, and works under one of 40 MiB. Nothing is lost. Heaps that stopped 0.1 MiB or more short of the quota were imported.
+
+**Cause.** An imported heap has a few more records than its original, and lies on the servers differently.
+
+**Fix.** None yet. [The docs](../../docs/cli.md#backups) say to raise the quota.
+
+**Test.** `tests/known_bugs/backup-does-not-fit-its-own-quota`, which is expected to fail.
