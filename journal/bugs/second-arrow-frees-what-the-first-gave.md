@@ -10,6 +10,6 @@
 
 **Test.** `ElementRefTest.WhatAnArrowGaveOutlastsTheNextArrow`.
 
-**Cost.** For a type that is not flat, one more allocation for each copy. A named stand-in holds each version that it has shown, twice over.
+**Cost.** For a type that is not flat, one more allocation for each copy. A named stand-in [can hold each version](stand-in-keeps-each-changed-string.md) that it has shown, twice over.
 
 **Tried and failed.** Nothing.

@@ -9,6 +9,7 @@
 
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
+#include "farheap/unique_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 
@@ -21,6 +22,10 @@ struct Order {
   std::string name;
   std::vector<std::int64_t> items;
   std::int64_t total = 0;
+};
+
+struct Slot {
+  UniqueField<std::string> order;
 };
 
 class ElementRefTest : public SmallHeapTest {
@@ -101,6 +106,43 @@ TEST_F(ElementRefTest, AnExchangeGivesTheOldValue) {
   const std::optional<Vector<std::int64_t>::reference> kept(numbers[0]);
   numbers[0] = 5;
   EXPECT_EQ(kept->load(), 5);
+}
+
+TEST_F(ElementRefTest, AQualifiedSwapMovesWhatElementsOwn) {
+  const auto swap_ends = [&](auto slots) {
+    slots.push_back(Slot{make_unique<std::string>(heap(), "order")});
+    slots.push_back(Slot{});
+    std::swap(slots.front(), slots.back());
+    EXPECT_FALSE(slots.front()->order);
+    EXPECT_EQ(slots.back()->order.load(), "order");
+  };
+  swap_ends(heap().temporary<Vector<Slot>>());
+  swap_ends(heap().temporary<List<Slot>>());
+}
+
+TEST_F(ElementRefTest, AnExchangeOfAnOwnerIsRefusedAndFreesNothing) {
+  auto slots = heap().temporary<Vector<Slot>>();
+  slots.push_back(Slot{make_unique<std::string>(heap(), "order")});
+  slots.push_back(Slot{});
+  EXPECT_THROW(std::exchange(slots[0], Slot{}), UsageError);
+  EXPECT_EQ(slots.at(0).order.load(), "order");
+  slots.rearrange([&] { slots[1] = std::exchange(slots[0], Slot{}); });
+  EXPECT_EQ(slots.at(1).order.load(), "order");
+}
+
+TEST_F(ElementRefTest, AnArrowKeepsOneCopyWhileOnlyFlatFieldsChange) {
+  const std::string name(40, 'a');
+  auto orders = holding<Vector<Order>>({{name, {1, 2}}});
+  auto&& order = orders[0];
+  const Order& first = *order;
+  for (int total = 1; total <= 3; ++total) {
+    order.update([](Order& stored) { ++stored.total; });
+    EXPECT_EQ(order->total, total);
+    EXPECT_EQ(&*order, &first);
+  }
+  order.update([](Order& stored) { stored.name = "other"; });
+  EXPECT_EQ(order->name, "other");
+  EXPECT_EQ(first.name, name);
 }
 
 TEST_F(ElementRefTest, WhatAnArrowGaveOutlastsTheNextArrow) {

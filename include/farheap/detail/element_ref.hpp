@@ -80,6 +80,13 @@ class ElementRef : public ElementRefBase {
     return asked_ ? place_.load_or_find(*asked_) : place_.load();
   }
   void store(const T& value) const {
+    if constexpr (HoldsClaims<T>) {
+      // The move took no claims, so this write would free what the moved value points to.
+      if (moved_to_ && !place_.is_rearranging()) {
+        throw UsageError(
+            "an element with owning fields cannot be moved out, as std::exchange does. Use swap");
+      }
+    }
     place_.store(value);
     note_write();
   }
@@ -331,3 +338,16 @@ class ElementRef : public ElementRefBase {
 };
 
 }  // namespace farheap::detail
+
+// NOLINTBEGIN(cert-dcl58-cpp,*-noexcept-swap,bugprone-exception-escape)
+namespace std {
+
+/// A constant stand-in binds to the `T&` of the general `std::swap`, which would make three moves.
+template <class Ref>
+  requires is_const_v<Ref> && derived_from<Ref, farheap::detail::ElementRefBase>
+void swap(Ref& a, Ref& b) {
+  swap(a, b);  // The stand-in's own, which is no template and so is preferred.
+}
+
+}  // namespace std
+// NOLINTEND(cert-dcl58-cpp,*-noexcept-swap,bugprone-exception-escape)
