@@ -49,6 +49,26 @@ TEST_F(OrderedMapRaceTest, ALookupThatARemovalOvertakesReportsNoLoss) {
   EXPECT_THROW(map.get(1), UsageError);
 }
 
+TEST_F(OrderedMapRaceTest, AMergeThatARemovalOvertakesThrows) {
+  Numbers map = filled(heap());
+  constexpr std::uint64_t kFirstValue = 0x0123'4567'89ab'cdef;
+  map.put(0, kFirstValue);
+  const auto erase_all = [&](Group& group) {
+    for (std::uint64_t key = 0; key < kKeys; ++key) group.erase(map, key);
+  };
+  // The removal has reached every leaf but the first.
+  std::vector<std::string> others;
+  for (ObjectScan scan = map.space().scan(); scan.next();) {
+    const bool is_first =
+        scan.value().find(containers::bytes_of(kFirstValue)) != std::string_view::npos;
+    if (!is_first && scan.key() != containers::bytes_of(containers::kRootNode))
+      others.emplace_back(scan.key());
+  }
+  for (const std::string& key : others) map.space().erase(key);
+  unwrap(map.space()).detach();
+  EXPECT_THROW(heap().atomically(erase_all), UsageError);
+}
+
 TEST_F(OrderedMapRaceTest, AClearLeavesNoOldKeyBesideSplits) {
   constexpr std::uint64_t kStep = 16;
   for (int round = 0; round < 20; ++round) {

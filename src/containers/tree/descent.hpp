@@ -12,6 +12,12 @@
 
 namespace farheap::containers {
 
+[[noreturn]] inline void throw_for_broken_tree(const ObjectSpace& space) {
+  // A removal detaches the tree, and may then erase its nodes one by one.
+  if (unwrap(space).attachment() == nullptr) throw UsageError("this ordered map has been removed");
+  throw DataLost("an ordered map's nodes contradict each other, so a part of it has been lost");
+}
+
 /// Goes from the root to the node at `level` that should cover the place, and calls `use(id)`. If
 /// that finds the node gone or changed, it returns false, and the search starts again.
 /// `look(id, visit)` shows `visit` a node's bytes, and returns whether it exists.
@@ -39,9 +45,7 @@ bool descend(const ObjectSpace& space, const detail::TreeShape& shape, TreePlace
     repeats = std::exchange(last_wrong, id) == id ? repeats + 1 : 0;
     pause_point("tree.descending_again");
   }
-  // A removal detaches the tree, and may then erase its nodes one by one.
-  if (unwrap(space).attachment() == nullptr) throw UsageError("this ordered map has been removed");
-  throw DataLost("an ordered map's nodes contradict each other, so a part of it has been lost");
+  throw_for_broken_tree(space);
 }
 
 /// The node, if these bytes are of one that is at this level and covers the place.

@@ -1,6 +1,5 @@
 #include "containers/tree/tree_editor.hpp"
 
-#include "base/check.hpp"
 #include "containers/tree/descent.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/heap/lost_keys.hpp"
@@ -42,6 +41,20 @@ std::optional<TreeEditor::Held> TreeEditor::hold_copy(TreePlace place, unsigned 
   const std::optional<Held> held = hold(place, level);
   if (!held) return std::nullopt;
   return Held{held->id, Node(keep(held->node.bytes()), shape_)};
+}
+
+TreeEditor::Held TreeEditor::hold_parent(NodeId child, TreePlace place, unsigned level) {
+  const std::optional<Held> parent = hold_copy(place, level + 1);
+  if (!parent || parent->node.child(parent->node.child_index(place)) != child) {
+    throw_for_broken_tree(space_);
+  }
+  return *parent;
+}
+
+std::string_view TreeEditor::read_node(NodeId id) {
+  const auto bytes = group_.read_bytes(space_, bytes_of(id));
+  if (!bytes) throw_for_broken_tree(space_);
+  return *bytes;
 }
 
 std::optional<std::string_view> TreeEditor::get(std::string_view key) {
@@ -108,15 +121,13 @@ void TreeEditor::store(NodeId id, const NodeDraft& draft, Growth growth) {
   write(id, nodes.front().encode(shape_));
   if (nodes.size() == 1) return;
   const TreePlace place = TreePlace::at(*nodes[1].low);
-  const std::optional<Held> parent = hold_copy(place, draft.level + 1);
-  FARHEAP_CHECK(parent.has_value());
-  const std::size_t index = parent->node.child_index(place);
-  FARHEAP_CHECK(parent->node.child(index) == id);
-  NodeDraft above = NodeDraft::of(parent->node);
+  const Held parent = hold_parent(id, place, draft.level);
+  const std::size_t index = parent.node.child_index(place);
+  NodeDraft above = NodeDraft::of(parent.node);
   for (std::size_t i = 1; i < nodes.size(); ++i) {
     above.entries.insert(entry_at(above, index + i), add_node(nodes[i]));
   }
-  store(parent->id, above, growth);
+  store(parent.id, above, growth);
 }
 
 bool TreeEditor::has_become_small(const Node& node, std::size_t entry_bytes_before) {
@@ -136,14 +147,14 @@ void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   const std::size_t usual_bytes = small->node.usual_entry_bytes();
   const bool must_go = is_useless(small->node);
   if (!must_go && small->node.entry_bytes() >= usual_bytes / 4) return;
-  const std::optional<Held> parent = hold_copy(place, level + 1);
-  FARHEAP_CHECK(parent.has_value() && parent->node.count() > 1);
-  if (!must_go && parent->id != kRootNode && parent->node.count() == 2) return;
-  const std::size_t index = parent->node.child_index(place);
+  const Held parent = hold_parent(small->id, place, level);
+  if (parent.node.count() < 2) throw_for_broken_tree(space_);
+  if (!must_go && parent.id != kRootNode && parent.node.count() == 2) return;
+  const std::size_t index = parent.node.child_index(place);
   const std::size_t other_index = index == 0 ? 1 : index - 1;
-  const NodeId other_id = parent->node.child(other_index);
+  const NodeId other_id = parent.node.child(other_index);
   if (!must_go && !space_.is_local(bytes_of(other_id))) return;
-  const Node other(keep(*group_.read_bytes(space_, bytes_of(other_id))), shape_);
+  const Node other(keep(read_node(other_id)), shape_);
   if (!must_go && small->node.entry_bytes() + other.entry_bytes() > usual_bytes * 3 / 4) return;
 
   const std::size_t right_index = std::max(index, other_index);
@@ -151,7 +162,7 @@ void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   const NodeDraft right = NodeDraft::of(index == 0 ? other : small->node);
   joined.entries.insert(joined.entries.end(), right.entries.begin(), right.entries.end());
   joined.high = right.high;
-  NodeDraft above = NodeDraft::of(parent->node);
+  NodeDraft above = NodeDraft::of(parent.node);
   is_merging_ = true;
   NodeId kept = small->id;
   NodeId erased = other_id;
@@ -161,17 +172,17 @@ void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   above.entries.erase(entry_at(above, right_index));
   entry_at(above, right_index - 1)->value = keep(bytes_of(kept));
   group_.erase_bytes(space_, bytes_of(erased));
-  store(parent->id, above, Growth::kAnywhere);
+  store(parent.id, above, Growth::kAnywhere);
   store(kept, joined, Growth::kAnywhere);
-  parent->id == kRootNode ? shorten() : merge_if_small(place, level + 1);
+  parent.id == kRootNode ? shorten() : merge_if_small(place, level + 1);
 }
 
 // A root with one child takes its place.
 void TreeEditor::shorten() {
-  const Node root(*group_.read_bytes(space_, bytes_of(kRootNode)), shape_);
+  const Node root(read_node(kRootNode), shape_);
   if (root.level() == 0 || root.count() > 1) return;
   const NodeId child = root.child(0);
-  write(kRootNode, keep(*group_.read_bytes(space_, bytes_of(child))));
+  write(kRootNode, keep(read_node(child)));
   group_.erase_bytes(space_, bytes_of(child));
 }
 

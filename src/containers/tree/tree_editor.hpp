@@ -40,6 +40,10 @@ class TreeEditor {
   std::optional<Held> hold(TreePlace place, unsigned level);
   /// The same, but they last as long as the editor.
   std::optional<Held> hold_copy(TreePlace place, unsigned level);
+  /// A copy of the node above `child`, which covers the place at that level.
+  Held hold_parent(NodeId child, TreePlace place, unsigned level);
+  /// A node that the tree must have. The bytes last until the group's next call.
+  std::string_view read_node(NodeId id);
   std::string_view keep(std::string_view bytes) { return kept_.emplace_front(bytes); }
   /// Writes the node, in several if it is too large, and tells its parent of those.
   void store(NodeId id, const NodeDraft& draft, NodeDraft::Growth growth);
