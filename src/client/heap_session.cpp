@@ -3,6 +3,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -15,6 +16,12 @@
 namespace farheap::client {
 namespace {
 
+Succession succession_in(const protocol::HeapRecord& record) {
+  protocol::Epoch last_move = 0;
+  for (const protocol::Shard& shard : record.shards) last_move = std::max(last_move, shard.epoch);
+  return {record.owner_epoch, protocol::kept_since(record), record.epoch, last_move};
+}
+
 using protocol::ContainerId;
 using protocol::ServerId;
 using protocol::ShardIndex;
@@ -26,8 +33,7 @@ class PostingSession final : public HeapSession {
         purse_(driver_->core().purse()),
         heap_(driver_->core().record().heap),
         shard_count_(static_cast<std::uint32_t>(driver_->core().record().shards.size())),
-        succession_{driver_->core().record().owner_epoch,
-                    protocol::kept_since(driver_->core().record())} {}
+        succession_(succession_in(driver_->core().record())) {}
   PostingSession(const PostingSession&) = delete;
   PostingSession& operator=(const PostingSession&) = delete;
   ~PostingSession() override {

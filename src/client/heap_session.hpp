@@ -107,6 +107,9 @@ struct Succession {
   std::uint64_t own_epoch = 0;
   /// Every owner from this one on has been a keeper.
   std::uint64_t kept_since = 0;
+  /// The record's epoch at this opening, and when any shard's members had last changed.
+  std::uint64_t opened_at = 0;
+  std::uint64_t last_move = 0;
 
   /// Whether only keepers have had the heap after the owner with that epoch.
   bool is_kept_after(std::uint64_t epoch) const { return epoch + 1 >= kept_since; }

@@ -7,6 +7,8 @@
 #include <map>
 #include <set>
 
+#include "protocol/wire.hpp"
+
 namespace farheap::runtime::group_journal {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr protocol::HeapId kHeap = 9;
 constexpr std::uint32_t kShards = 4;
 
 constexpr std::uint64_t kOwner = 7;
+constexpr std::uint64_t kOpenedAt = 30;
 constexpr int kKeys = 20;
 
 protocol::ShardIndex shard_of_key(const std::string& key) {
@@ -23,14 +26,16 @@ protocol::ShardIndex shard_of_key(const std::string& key) {
 using Shards = std::set<protocol::ShardIndex>;
 
 /// The shards that a restart writes to. Owners after `kOwner` are keepers from `kept_since` on.
-Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1) {
+Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1,
+                        std::uint64_t last_move = kOpenedAt) {
   client::WriteBatch copies(kHeap, kShards);
   for (int number = 0; number < kKeys; ++number) {
     const std::string key = std::to_string(number);
     copies.put(shard_of_key(key), 1, key, std::string(20'000, 'v'), 0);
   }
   const std::vector<client::RecordRun> runs = copies.take_runs();
-  GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto shard) { return shard ^ 1U; }});
+  GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto shard) { return shard ^ 1U; }},
+                       kOpenedAt);
   std::map<std::string, std::string, std::less<>> pieces;
   const auto store = [&](client::WriteBatch batch) {
     for (const client::RecordRun& run : batch.take_runs()) {
@@ -51,7 +56,7 @@ Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1) {
   };
   client::WriteBatch redone =
       journal.redo({read_piece, [&](protocol::ShardIndex shard) { return lost.contains(shard); },
-                    [&](std::uint64_t owner) { return owner + 1 >= kept_since; }});
+                    [&](std::uint64_t owner) { return owner + 1 >= kept_since; }, last_move});
   Shards finished;
   for (const client::RecordRun& run : redone.take_runs()) finished.insert(run.shard);
   return finished;
@@ -75,6 +80,32 @@ TEST(GroupJournalTest, AfterAnOwnerOfAnEarlierReleaseOnlyWhatItCouldSeeCounts) {
   }
 }
 
+TEST(GroupJournalTest, AJournalThatALossMayHaveHiddenFromAnEarlierReleaseIsVoid) {
+  EXPECT_EQ(finished_without({}, kOwner + 2, kOpenedAt + 1).size(), 0);
+  EXPECT_EQ(finished_without({}, kOwner + 1, kOpenedAt + 1).size(), kShards);
+}
+
+/// Whether a restart finishes a journal as release 0.3 writes it, after other such owners and
+/// moves.
+bool finishes_journal_of_earlier_release() {
+  client::WriteBatch copies(kHeap, kShards);
+  copies.put(0, 1, "key", "value", 0);
+  std::string piece(2 * sizeof(std::uint64_t), '\0');
+  protocol::store(protocol::store(piece.data(), std::uint64_t{1}), std::uint64_t{1});
+  for (const client::RecordRun& run : copies.take_runs()) {
+    for (const transport::SharedBytes& part : run.pieces) piece += part.bytes;
+  }
+  const auto read_piece = [&](std::string_view key) {
+    return key == std::string(sizeof(std::uint64_t), '\0') ? std::optional(piece) : std::nullopt;
+  };
+  const auto never = [](auto) { return false; };
+  return !GroupJournal(kHeap, kShards, 0).redo({read_piece, never, never, kOpenedAt}).empty();
+}
+
+TEST(GroupJournalTest, AJournalOfAnEarlierReleaseIsFinished) {
+  EXPECT_TRUE(finishes_journal_of_earlier_release());
+}
+
 TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsNoRoomOnShares) {
   client::WriteBatch copies(kHeap, kShards);
   copies.put(0, 1, "key", "value", 0);
@@ -86,6 +117,19 @@ TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsNoRoomOnShares) {
 // missing if that shard returns.
 TEST(KnownBugOfGroupJournal, LostShardsAreLeftUnfinishedIfAPieceIsLostWithItsTwin) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished_without({0, 1}).size(), kShards), "finished_without");
+}
+
+// The same. A shard only moved, and the owner of release 0.3 died before it had finished the group.
+TEST(KnownBugOfGroupJournal, AMoveAndAFailedOpenOfAnEarlierReleaseLeaveAGroupUnfinished) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(finished_without({}, kOwner + 2, kOpenedAt + 1).size(), kShards),
+      "finished_without");
+}
+
+// The same. Such a journal has no stamp, so it is finished even if a loss hid it from a later
+// writer.
+TEST(KnownBugOfGroupJournal, AJournalOfAnEarlierReleaseUndoesThatReleasesLaterWrites) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(finishes_journal_of_earlier_release()), "finishes_journal");
 }
 
 }  // namespace

@@ -45,9 +45,10 @@ void HeapGroups::redo_journal() {
     return std::nullopt;
   };
   const GroupJournal journal(heap_.id(), heap_.shard_count(), 0);
+  const client::Succession succession = heap_.session().succession();
   client::WriteBatch writes = journal.redo(
       {read_piece, [&](protocol::ShardIndex shard) { return lost.contains(shard); },
-       [&](std::uint64_t owner) { return heap_.session().succession().is_kept_after(owner); }});
+       [&](std::uint64_t owner) { return succession.is_kept_after(owner); }, succession.last_move});
   if (!writes.empty()) {
     const Pending<> saved;
     writes.is_meant_for_lost_shards = true;  // They are an earlier owner's writes.
@@ -75,9 +76,10 @@ void HeapGroups::start() {
       .avoids = [&lost = heap_.lost_shards()](
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
       .twin_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
-  const std::uint64_t owner = heap_.session().succession().own_epoch;
+  const client::Succession succession = heap_.session().succession();
   heap_.outbox().allow_groups(heap_.engine().store().arena,
-                              GroupJournal(heap_.id(), heap_.shard_count(), owner, detours));
+                              GroupJournal(heap_.id(), heap_.shard_count(), succession.own_epoch,
+                                           detours, succession.opened_at));
   started_.store(true, std::memory_order_release);
 }
 

@@ -82,6 +82,17 @@ std::optional<std::string> read_matching(const GroupJournal::Remains& remains, s
   return piece;
 }
 
+/// A journal's first record erases a key that never exists, and that holds its `opened_at`.
+/// Release 0.3 applies that harmlessly, and writes none.
+std::string stamp_key(std::uint64_t opened_at) { return "o" + piece_key(opened_at); }
+
+bool is_stamped_before(std::string_view records, std::uint64_t epoch) {
+  protocol::WriteRecord first;
+  return first.decode_from(records) && first.container == GroupJournal::kContainer &&
+         first.key.size() == stamp_key(0).size() &&
+         protocol::load<std::uint64_t>(first.key.data() + 1) < epoch;
+}
+
 /// A share starts with a bit for each shard.
 std::size_t shard_bits_bytes(std::uint32_t shard_count) { return (shard_count + 7) / 8; }
 
@@ -117,7 +128,10 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
   batch.is_meant_for_lost_shards = true;  // It would be written again.
   last_keys_ = 0;
   ++journals_;
-  RunList all;
+  client::WriteBatch stamp(heap_, shard_count_);
+  stamp.erase(0, kContainer, stamp_key(opened_at_));
+  const std::vector<client::RecordRun> stamp_runs = stamp.take_runs();
+  RunList all{&stamp_runs.front()};
   for (const client::RecordRun& run : runs) all.push_back(&run);
   cut_into_pieces(serial(), {}, all, [&](std::uint64_t index, std::string_view piece) {
     const auto put_piece = [&](std::uint32_t step) {
@@ -190,7 +204,8 @@ std::optional<std::string> GroupJournal::read_journal(const Remains& remains) co
   for (std::uint32_t first_step = 0; first_step < shard_count_; ++first_step) {
     const std::optional<std::string> first = read_matching(remains, key_of(0, first_step));
     if (!first) continue;
-    const std::uint32_t steps = remains.is_kept_after(owner_in(*first)) ? shard_count_ : 1;
+    const bool is_kept = remains.is_kept_after(owner_in(*first));
+    const std::uint32_t steps = is_kept ? shard_count_ : 1;
     if (first_step >= steps) continue;
     const auto find = [&](std::uint64_t index, std::string_view header) {
       std::optional<std::string> piece;
@@ -199,7 +214,8 @@ std::optional<std::string> GroupJournal::read_journal(const Remains& remains) co
       }
       return piece;
     };
-    if (std::optional<std::string> records = join_pieces(*first, find)) return records;
+    std::optional<std::string> records = join_pieces(*first, find);
+    if (records && (is_kept || !is_stamped_before(*records, remains.last_move))) return records;
   }
   return std::nullopt;
 }
@@ -245,6 +261,7 @@ client::WriteBatch GroupJournal::redo(const Remains& remains) const {
     protocol::WriteRecord record;
     if (!record.decode_from(rest))
       throw InvalidArgument("the heap's journal of groups is malformed");
+    if (record.container == kContainer) continue;  // The stamp.
     const protocol::ShardIndex shard = shard_of(record.container, record.key);
     // The checksum is made afresh, since it covers the heap's ID and the heap may be a copy.
     record.erased ? batch.erase(shard, record.container, record.key)

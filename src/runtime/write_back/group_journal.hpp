@@ -11,6 +11,7 @@
 // Once that is saved, each shard that the batch writes to gets its *share*: its own copies, and the
 // list of those shards. So however many are lost, the rest can be finished. An owner of release 0.3
 // sees and cancels only the pieces' own keys, so nothing else counts once it has opened the heap.
+// Nor do those, if a shard may have been lost meanwhile and hidden them from it.
 #pragma once
 
 #include <cstdint>
@@ -39,10 +40,14 @@ class GroupJournal {
     std::function<std::optional<protocol::ShardIndex>(protocol::ShardIndex)> twin_of;
   };
 
-  /// `owner` is the epoch of the one that writes.
+  /// `owner` is the epoch of the one that writes, and `opened_at` that of its first record.
   GroupJournal(protocol::HeapId heap, std::uint32_t shard_count, std::uint64_t owner,
-               Detours detours = {})
-      : heap_(heap), shard_count_(shard_count), owner_(owner), detours_(std::move(detours)) {}
+               Detours detours = {}, std::uint64_t opened_at = 0)
+      : heap_(heap),
+        shard_count_(shard_count),
+        owner_(owner),
+        opened_at_(opened_at),
+        detours_(std::move(detours)) {}
 
   /// The writes that store a journal of these runs.
   client::WriteBatch write(std::span<const client::RecordRun> runs);
@@ -63,6 +68,8 @@ class GroupJournal {
     FunctionRef<bool(protocol::ShardIndex)> is_lost;
     /// Whether every later owner than this one would have cancelled its journal before saving.
     FunctionRef<bool(std::uint64_t owner)> is_kept_after;
+    /// The record's epoch when any shard's members last changed, as they do when it is lost.
+    std::uint64_t last_move = 0;
   };
   /// The writes that the stored journal holds, or else its shares in the sound shards. Empty unless
   /// all of either is there.
@@ -83,6 +90,7 @@ class GroupJournal {
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
   std::uint64_t owner_;
+  std::uint64_t opened_at_;
   std::uint32_t journals_ = 0;
   Detours detours_;
   std::vector<std::string> written_keys_;
