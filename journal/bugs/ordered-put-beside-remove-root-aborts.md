@@ -10,7 +10,7 @@ way took its parent and neighbour for granted. [The earlier fix](ordered-map-bes
 **Fix.** A split or merge that lacks a node throws as a descent does: `UsageError` if the map has been removed, and otherwise `DataLost`.
 Its group changes nothing.
 
-**Test.** `OrderedMapRaceTest.AMergeThatARemovalOvertakesThrows`.
+**Test.** `OrderedMapRaceTest.ASplitThatARemovalOvertakesThrows`.
 
 **Cost.** None.
 

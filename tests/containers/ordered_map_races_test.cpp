@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <future>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
@@ -49,24 +50,21 @@ TEST_F(OrderedMapRaceTest, ALookupThatARemovalOvertakesReportsNoLoss) {
   EXPECT_THROW(map.get(1), UsageError);
 }
 
-TEST_F(OrderedMapRaceTest, AMergeThatARemovalOvertakesThrows) {
+TEST_F(OrderedMapRaceTest, ASplitThatARemovalOvertakesThrows) {
   Numbers map = filled(heap());
-  constexpr std::uint64_t kFirstValue = 0x0123'4567'89ab'cdef;
-  map.put(0, kFirstValue);
-  const auto erase_all = [&](Group& group) {
-    for (std::uint64_t key = 0; key < kKeys; ++key) group.erase(map, key);
+  bool is_removed = false;
+  const PauseAction removal("tree.finding_parent", [&] {
+    if (std::exchange(is_removed, true)) return;
+    std::async(std::launch::async, [&] {
+      unwrap(map.space()).detach();
+      map.space().erase(containers::bytes_of(containers::kRootNode));
+    }).get();
+  });
+  const auto grow = [&] {
+    for (std::uint64_t key = kKeys; !is_removed && key < 2 * kKeys; ++key) map.put(key, key);
   };
-  // The removal has reached every leaf but the first.
-  std::vector<std::string> others;
-  for (ObjectScan scan = map.space().scan(); scan.next();) {
-    const bool is_first =
-        scan.value().find(containers::bytes_of(kFirstValue)) != std::string_view::npos;
-    if (!is_first && scan.key() != containers::bytes_of(containers::kRootNode))
-      others.emplace_back(scan.key());
-  }
-  for (const std::string& key : others) map.space().erase(key);
-  unwrap(map.space()).detach();
-  EXPECT_THROW(heap().atomically(erase_all), UsageError);
+  EXPECT_THROW(grow(), UsageError);
+  EXPECT_TRUE(is_removed);
 }
 
 TEST_F(OrderedMapRaceTest, AClearLeavesNoOldKeyBesideSplits) {

@@ -1,5 +1,6 @@
 #include "containers/tree/tree_editor.hpp"
 
+#include "base/pause_point.hpp"
 #include "containers/tree/descent.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/heap/lost_keys.hpp"
@@ -44,6 +45,7 @@ std::optional<TreeEditor::Held> TreeEditor::hold_copy(TreePlace place, unsigned 
 }
 
 TreeEditor::Held TreeEditor::hold_parent(NodeId child, TreePlace place, unsigned level) {
+  pause_point("tree.finding_parent");
   const std::optional<Held> parent = hold_copy(place, level + 1);
   if (!parent || parent->node.child(parent->node.child_index(place)) != child) {
     throw_for_broken_tree(space_);
