@@ -9,6 +9,7 @@
 #include "agents/slice_agent.hpp"
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/seen_note.hpp"
 #include "server/machine_memory.hpp"
 #include "server/replica_fixture.hpp"
 #include "server/store_fixture.hpp"
@@ -71,6 +72,44 @@ TEST_F(Bound, ATailThatIsNeverSavedStopsItsWriterAndNoOther) {
   EXPECT_EQ(owner_at(1).write(1, {{"k", "v"}}), DataStatus::kOk);
   EXPECT_EQ(owner.write(end, {{long_key(0), "w"}}, end - 1), DataStatus::kOk);
   EXPECT_LT(used_bytes(1), kMiB);
+}
+
+class CrowdedServer : public Bound {
+ protected:
+  void SetUp() override {
+    server(1).replica.on_control(protocol::Allowance{kKiB});
+    overhead =
+        budget().charge_lasting(((budget().plan().held_bytes - kCapacityBytes) / 2) + (2 * kMiB));
+  }
+
+  std::optional<MemoryBudget::Charge> overhead;
+  const std::vector<Change> run = std::vector<Change>(1000, {long_key(0), "v"});
+};
+
+TEST_F(CrowdedServer, TakesTheWholeOfTheFirstUnsavedRunAndNoMore) {
+  TestOwner owner = owner_at(1);
+  EXPECT_EQ(owner.write(1, run), DataStatus::kOk);
+  EXPECT_EQ(owner.write(1001, run), DataStatus::kNoSpace);
+  EXPECT_EQ(owner.write(1001, run, 1000), DataStatus::kOk);
+}
+
+TEST_F(CrowdedServer, TakesTheRunThatAHoldingMemberWaitsFor) {
+  TestOwner owner = owner_at(1);
+  owner.write(1, run);
+  owner.write(protocol::seen_note(999), {});
+  EXPECT_EQ(owner.write(1001, run), DataStatus::kNoSpace);
+  owner.write(protocol::seen_note(1000), {});
+  EXPECT_EQ(owner.write(1001, run), DataStatus::kOk);
+  EXPECT_EQ(owner.write(2001, run), DataStatus::kNoSpace);
+}
+
+TEST_F(CrowdedServer, ThatIsTheOnlyMemberTakesNoMoreForHavingSeenItAll) {
+  set_members({{1}});
+  publish({1});
+  TestOwner owner = owner_at(1);
+  owner.write(1, run);
+  owner.write(protocol::seen_note(1000), {});
+  EXPECT_EQ(owner.write(1001, run), DataStatus::kNoSpace);
 }
 
 TEST_F(Bound, TombstonesDuringARepairStopShortOfTheRoomThatIsKeptForIt) {

@@ -81,6 +81,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   epochs_ = {.owner = record.removed ? 0 : record.owner_epoch, .shard = shard.epoch};
   settled_ = member && (shard.settled() || is_lost_for_good(shard));
   lost_ = shard.lost;
+  can_save_ = shard.members.size() > 1 && !shard.lost;
   choked_ = false;
   held_.store(tables_.get(), std::memory_order_release);
   const bool serves = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
@@ -139,14 +140,18 @@ DataStatus ShardCopy::check(Epochs epochs) const {
 
 Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
                          std::span<const ContainerWrite> writes, const Room& room,
-                         bool is_holding) {
+                         std::uint64_t run_start, bool is_holding) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return {status};
   if (!writes.empty()) idle_since_ = unwritten_since_ = 0;
   raise_watermark(lane, saved);
   set_has_owner(true);
+  // Only a watermark shortens the tail. It can wait for the run after those that all have seen.
+  protocol::Version passed = std::max<protocol::Version>(saved_, {epochs.owner, 0});
+  if (can_save_) passed = std::max(passed, seen_by_all_);
+  const std::size_t tail_bytes = run_start <= passed.number + 1 ? 0 : tail_.bytes();
   const bool has_long_logs =
-      !room.for_long_logs && tail_.bytes() + saved_tombstones_.bytes() > usual_log_bytes_;
+      !room.for_long_logs && tail_bytes + saved_tombstones_.bytes() > usual_log_bytes_;
   const bool keeps_many_tombstones = !settled_ && saved_tombstones_.bytes() > kUsualLogBytes;
   // A new owner must be able to level the shard, or the heap could not be opened.
   const bool closed_to_erasures =

@@ -47,7 +47,8 @@ struct Applied {
 struct Room {
   /// A write that would grow the footprint by more than this is refused.
   std::int64_t growth_bytes = INT64_MAX;
-  /// False refuses all writes to a shard with a long tail or many tombstones.
+  /// False refuses writes to a shard with many tombstones, or with a long tail unless the next
+  /// watermark may need them.
   bool for_long_logs = true;
   /// False refuses every write. Watermarks still rise, and so free memory.
   bool for_any = true;
@@ -113,7 +114,8 @@ class ShardCopy {
   /// Applies part of the owner's stream. It stops at a write that there is no room for. From one
   /// that it could not take back, or from the start if it `is_holding`, it only holds them.
   Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
-                std::span<const ContainerWrite> writes, const Room& room, bool is_holding = false);
+                std::span<const ContainerWrite> writes, const Room& room, std::uint64_t run_start,
+                bool is_holding);
   /// For protocol/seen_note.hpp.
   void note_seen(Epochs epochs, std::uint64_t number);
   /// No refused write will come again, and no watermark will free what is kept.
@@ -293,6 +295,7 @@ class ShardCopy {
   alignas(kCacheLineBytes) SpinLock lock_;
   bool settled_ = false;
   bool lost_ = false;
+  bool can_save_ = false;
   std::atomic<bool> choked_{false};
   bool in_upkeep_ = false;  // Offered or claimed.
   std::atomic<bool> upkeep_due_{false};

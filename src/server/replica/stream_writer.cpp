@@ -101,7 +101,7 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     const protocol::WriteSection& part = write.sections[section];
     const Applied applied = owner.heap->shard(part.shard)
                                 .write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
-                                       writes.subspan(first, end - first), room,
+                                       writes.subspan(first, end - first), room, part.first_number,
                                        written_.sections[section] == DataStatus::kHeld);
     if (applied.owner_sends_notes) freed_bytes_[section] -= applied.growth_bytes;
     growth_bytes_ += applied.growth_bytes;
