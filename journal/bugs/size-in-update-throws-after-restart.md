@@ -1,17 +1,20 @@
-# `size()` in another map's update threw after a restart
+# `size()` in another map's update throws after a restart
 
-**Found by** an independent, model-run test of the client library. 0.3.0 has it too.
+**Open.** **Found by** an independent, model-run test of the client library. 0.3.0 has it too.
 
-**How it showed.** `stats.update(key, [&](auto& n) { n = users.size(); })` worked while `users` was wholly resident, and then threw `UsageError`.
+**How it shows.** `stats.update(key, [&](auto& n) { n = users.size(); })` works while `users` is wholly resident or has nothing unsaved.
+Otherwise it throws `UsageError`, and nothing is lost. So do `empty()`, loops, and the `clear()` of a map with owning fields. Taking the
+size before the update avoids it.
 
-**Cause.** Saving one container refused any caller with a write guard, as a flush of the heap must.
+**Cause.** Saving one container refuses any caller with a write guard, as a flush of the heap must.
 
-**Fix.** It refuses only a write guard on that container. Under any other, it finds the dirty keys by itself, since the barrier's task may be
-waiting for the caller.
+**Test.** `tests/known_bugs/size-in-update-throws-after-restart`, which is expected to fail.
 
-**Test.** `CountsUnderGuardsTest.AMapThatIsNotResidentIsCountedInAnothersUpdate`.
+**Tried and failed.** Refusing only a write guard on that container. Under any other, the caller listed the dirty keys by itself, since
+the barrier's task may be waiting for its guard. That [deadlocked with a flush](size-in-element-update-deadlocks-with-flush.md) and
+[outgrew a memory cap](size-in-update-lists-every-key-and-kills.md). Both are worse than the error, so it was undone.
 
-**Cost.** After many writes, the first such call walks the whole index. Two threads that each count the map that the other is
-writing can wait for each other until the timeout, as with guards that are taken in opposite orders.
+## Why it stays open
 
-**Tried and failed.** Nothing.
+The one attempt failed, and no second was made. A fix may well exist. It must save the map in bounded memory, and never wait for a
+lock or a round that is queued behind a flush.

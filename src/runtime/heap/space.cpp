@@ -186,30 +186,10 @@ void Space::save_all() {
     mark_unsaved();
   });
   std::optional<std::string> keys = dirty_keys_.take();
-  if (const PinTable& pins = Scheduler::pins(); pins.write_pins() != 0) {
-    const auto is_own_write = [&](const Entry& entry) {
-      return &store_.owner_of(entry) == this && pins.is_writing(entry);
-    };
-    if (pins.holds_any_of(is_own_write)) Barrier::check_may_flush();
-    if (!keys) keys = find_dirty_keys();  // The barrier's task may be waiting for the caller.
-  }
   // A held erasure must follow the whole heap's earlier writes.
   has_held_erasures() ? heap_.barrier().flush()
                       : heap_.barrier().flush_container(*this, std::move(keys));
   undo.cancel();
-}
-
-std::string Space::find_dirty_keys() {
-  std::string keys;
-  for (std::size_t partition = 0; partition < store_.index.partitions(); ++partition)
-    for_each_dirty(partition, [&](std::string_view key) { DirtyKeys::append(keys, key); });
-  return keys;
-}
-
-void Space::for_each_dirty(std::size_t partition, FunctionRef<void(std::string_view)> visit) {
-  store_.index.for_each(partition, [&](const Entry& entry) {
-    if (entry.space() == index() && entry.has(State::kDirty)) visit(entry.key());
-  });
 }
 
 void Space::note_barrier_began() {

@@ -272,9 +272,6 @@ class Space final : public SavedContainer {
   /// Nothing if the number keeps changing.
   std::optional<std::uint64_t> resident_objects() const;
   std::uint64_t count_in_pool();
-  /// As `DirtyKeys` lists them.
-  std::string find_dirty_keys();
-  void for_each_dirty(std::size_t partition, FunctionRef<void(std::string_view key)> visit);
   void count_copies(std::span<const Outbox::Copy> copies);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
   static void check_outside_group(const PinTable& pins) {

@@ -105,7 +105,9 @@ void Space::erase_unsaved() {
   if (stats().dirty_bytes < store_.index.slots() * kDirtyBytesPerSlotWorthSearching) return;
   std::vector<std::string> keys;
   for (std::size_t partition = 0; partition < store_.index.partitions(); ++partition) {
-    for_each_dirty(partition, [&](std::string_view key) { keys.emplace_back(key); });
+    store_.index.for_each(partition, [&](const Entry& entry) {
+      if (entry.space() == index() && entry.has(State::kDirty)) keys.emplace_back(entry.key());
+    });
     for (const std::string& key : keys) overwrite(key, std::nullopt, Access::kOnce).erase();
     keys.clear();
     yield();

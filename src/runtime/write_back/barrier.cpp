@@ -60,8 +60,8 @@ void Barrier::enqueue_locked(std::shared_ptr<Round> round) {
 void Barrier::check_may_flush() {
   if (Scheduler::pins().write_pins() != 0) {
     throw UsageError(
-        "a flush cannot start while the caller holds a write guard, and neither can "
-        "remove_root(), or size() or iteration of the guard's own map; release the guard first");
+        "a flush cannot start while the caller holds a write guard, and neither can size(), "
+        "iteration or remove_root(), which flush; release the guard first");
   }
 }
 
@@ -72,6 +72,7 @@ void Barrier::flush() {
 }
 
 void Barrier::flush_container(SavedContainer& container, std::optional<std::string> keys) {
+  check_may_flush();
   const auto round = std::make_shared<Round>(listed_);
   if (keys) {
     for (std::string_view left = *keys; !left.empty();) {

@@ -23,7 +23,8 @@ std::atomic<std::size_t> dirty_key_bytes_in_process{0};
 void DirtyKeys::record(std::string_view key) {
   const std::lock_guard lock(lock_);
   if (!is_complete_) return;
-  append(keys_, key);
+  const auto length = static_cast<DirtyKeyLength>(key.size());
+  keys_.append(reinterpret_cast<const char*>(&length), sizeof length).append(key);
   if (keys_.capacity() == charged_bytes_) return;
   charge_locked(keys_.capacity());
   if (keys_.capacity() > kMostDirtyKeyBytes ||
@@ -37,11 +38,6 @@ std::optional<std::string> DirtyKeys::take() {
   const std::lock_guard lock(lock_);
   if (!is_complete_.exchange(true)) return std::nullopt;
   return clear_locked();
-}
-
-void DirtyKeys::append(std::string& keys, std::string_view key) {
-  const auto length = static_cast<DirtyKeyLength>(key.size());
-  keys.append(reinterpret_cast<const char*>(&length), sizeof length).append(key);
 }
 
 std::string_view DirtyKeys::next(std::string_view& keys) {

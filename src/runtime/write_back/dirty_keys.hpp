@@ -27,8 +27,6 @@ class DirtyKeys {
   }
   /// All keys since the last call, some perhaps twice, or nothing if it gave up. It starts afresh.
   std::optional<std::string> take();
-  /// Adds a key to such a list.
-  static void append(std::string& keys, std::string_view key);
   /// Takes the next key off a result of `take`.
   static std::string_view next(std::string_view& keys);
   void give_up();
