@@ -57,6 +57,12 @@ void erase_each_owner(const ObjectSpace& space, ListClaims list) {
 }
 
 void clear_owners(const ObjectSpace& space, ListClaims list) {
+  // The guard would stop it half way, and then hold up the task that the caller must wait for.
+  if (unwrap(space).heap().is_guarded_by_caller(&unwrap(space))) {
+    throw UsageError(
+        "a map whose values have owning fields cannot be cleared while the caller holds a guard on "
+        "one of its entries; release the guard first");
+  }
   bool has_erased = false;
   try {
     return erase_each(space, list, has_erased);

@@ -76,6 +76,29 @@ TEST_P(ClearAtAnySizeTest, WorksUnderTheCallersOwnGuards) {
   EXPECT_EQ(reopened().size(), 0);
 }
 
+using ClearOfOwnersTest = SmallHeapTest;
+
+TEST_F(ClearOfOwnersTest, IsRefusedWholeUnderTheCallersOwnGuard) {
+  constexpr int kEntries = 20;
+  auto map = heap().root<HashMap<int, UniqueField<int>>>("map");
+  for (int key = 0; key < kEntries; ++key) map.put(key, make_unique<int>(heap(), key));
+  for (const int key : {3, 7}) {  // At most one is the first to be visited.
+    {
+      const auto reading = map.find(key);
+      ASSERT_THROW(map.clear(), UsageError);
+      EXPECT_EQ(map.size(), kEntries);
+    }
+    const auto writing = map.find_for_write(key);
+    ASSERT_THROW(map.clear(), UsageError);
+  }
+  EXPECT_EQ(map.size(), kEntries);
+
+  const UniquePtr<int> other = make_unique<int>(heap(), 0);
+  const auto elsewhere = other.read();
+  map.clear();
+  EXPECT_TRUE(map.empty());
+}
+
 TEST_P(ClearAtAnySizeTest, ManyUnderAGuardNeedNoPool) {
   start_pool({.servers = 2});
   Numbers map = filled();
