@@ -76,6 +76,26 @@ TEST_P(ClearAtAnySizeTest, WorksUnderTheCallersOwnGuards) {
   EXPECT_EQ(reopened().size(), 0);
 }
 
+using SizeUnderGuardTest = SmallHeapTest;
+
+TEST_F(SizeUnderGuardTest, DoesNotWaitForAnotherThreadsSave) {
+  heap().root<Numbers>("map").put(0, 0);
+  close_heap();
+  Numbers map = heap().root<Numbers>("map");
+  const auto count = heap().root<std::uint64_t>("count");
+  const auto record_size = [&] { count.update([&](std::uint64_t& size) { size = map.size(); }); };
+  map.put(1, 0);
+  {
+    PauseGate saving("container.saving");
+    const std::jthread other([&] { EXPECT_EQ(map.size(), 2); });
+    saving.wait_until_reached();
+    EXPECT_THROW(record_size(), UsageError);
+    saving.release();
+  }
+  record_size();
+  EXPECT_EQ(count.load(), 2);
+}
+
 using ClearOfOwnersTest = SmallHeapTest;
 
 TEST_F(ClearOfOwnersTest, IsRefusedWholeUnderTheCallersOwnGuard) {

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/groups/open_group.hpp"
@@ -179,17 +180,24 @@ void Space::rewrite(std::string_view key) {
 void Space::save_all() {
   check_open();
   if (OpenGroup* group = Scheduler::pins().group()) return group->step_out([this] { save_all(); });
+  if (writes_ == Writes::kSaved) return;
+  // Before the lock, whose holder may be behind a flush that is waiting for the caller's guard.
+  Barrier::check_may_flush();
   const auto lock = heap_.lock_in_line(save_all_mutex_);
-  if (writes_.exchange(Writes::kSaved) == Writes::kSaved) return;
+  if (writes_ == Writes::kSaved) return;
+  writes_.exchange(Writes::kSaving);
   CallCleanup undo([this] {
     dirty_keys_.give_up();
     mark_unsaved();
   });
+  pause_point("container.saving");
   std::optional<std::string> keys = dirty_keys_.take();
   // A held erasure must follow the whole heap's earlier writes.
   has_held_erasures() ? heap_.barrier().flush()
                       : heap_.barrier().flush_container(*this, std::move(keys));
   undo.cancel();
+  Writes covered = Writes::kSaving;
+  writes_.compare_exchange_strong(covered, Writes::kSaved);
 }
 
 void Space::note_barrier_began() {

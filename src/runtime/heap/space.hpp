@@ -297,7 +297,7 @@ class Space final : public SavedContainer {
   Store& store_;
   std::atomic<SpaceIndex> index_;
   std::atomic<bool> closed_{false};
-  enum class Writes : std::uint8_t { kSaved, kUnsaved, kInBarrier };
+  enum class Writes : std::uint8_t { kSaved, kUnsaved, kInBarrier, kSaving };
   std::atomic<Writes> writes_{Writes::kSaved};
   const bool temporary_;
   ObjectWatch watch_;
