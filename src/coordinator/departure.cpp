@@ -76,14 +76,15 @@ std::size_t count_unchecked_twins(Pool& pool, TwinChecks& checks, const Server& 
   for (const auto& [id, copies] : leaver.assigned.copies_by_heap) {
     const std::vector<protocol::Shard>& shards = pool.catalog.find(id)->record.shards;
     for (ShardIndex index = 0; index < shards.size(); ++index) {
-      const protocol::Member* own = shards[index].find_member(leaver.id());
-      if (own == nullptr || !own->complete() || shards[index].lost) continue;
+      const protocol::Shard shard = shards[index];  // A check may replace the record's own.
+      const protocol::Member* own = shard.find_member(leaver.id());
+      if (own == nullptr || !own->complete() || shard.lost) continue;
       const auto is_sound_twin = [&](const protocol::Member& member) {
         const Server& other = pool.roster.at(member.server);
         return &member != own && member.complete() && will_stay(pool, other, leaver) &&
                checks.has_passed(leaver, other, id, index);
       };
-      unchecked += std::ranges::any_of(shards[index].members, is_sound_twin) ? 0 : 1;
+      unchecked += std::ranges::any_of(shard.members, is_sound_twin) ? 0 : 1;
     }
   }
   return unchecked;
