@@ -50,7 +50,7 @@ std::uint64_t bytes_of_mirrored_settings(const Heap& opened) {
   // An epoch, a count, and the shards.
   const std::uint64_t mark =
       protocol::footprint(std::string_view("mark").size() + sizeof(std::uint64_t),
-                          (2 + format.count()) * sizeof(std::uint32_t));
+                          sizeof(std::uint64_t) + ((1 + format.count()) * sizeof(std::uint32_t)));
   return 2 * ((format.count() * mirror) + (heap.shard_count() * mark) +
               protocol::footprint(sizeof(protocol::ContainerId), 0));
 }
