@@ -56,6 +56,8 @@ void transfer(Heap& heap, Accounts& accounts, Ptr<std::uint64_t> count) {
 
 // Returns how many transfers show.
 std::uint64_t check_accounts(Heap& heap) {
+  // Noted frees end in the background, and spare an object that is fetched ahead meanwhile.
+  unwrap(heap.objects()).heap().catalog().collector().await_pass();
   const std::uint64_t count = heap.root<std::uint64_t>("count").load();
   std::vector<std::int64_t> balances(kAccounts);
   std::vector<std::uint64_t> receipts(kAccounts);
