@@ -17,12 +17,12 @@ using ::testing::ThrowsMessage;
 
 class Names : public FaultTest {
  protected:
-  /// The pool's own servers are stopped, so that those in this process, which use the mock, serve.
+  /// The only servers are in this process, and use the mock. Killed ones could still be witnesses
+  /// when the coordinator moves, and its successor would have to wait for them.
   void start_named() {
-    start_pool({.servers = 2, .before_launch = [this](cluster::Launch& launch) {
+    start_pool({.servers = 0, .before_launch = [this](cluster::Launch& launch) {
                   if (launch.kind == NodeKind::kCoordinator) coordinator_ = launch;
                 }});
-    for (const std::size_t index : {0, 1}) pool().kill(NodeKind::kServer, index);
     port_ = std::to_string(transport::Endpoint::parse(pool().pool()).port());
     transport::set_resolver_for_tests([host = host_](const std::string& name) {
       if (name != "coordinator.test") throw InvalidArgument("the mock has no such name");
