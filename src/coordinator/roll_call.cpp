@@ -24,6 +24,13 @@ std::uint64_t latest_generation_in(const Roll& roll) {
 
 bool has_had_heaps(const Roll& roll) { return (roll.number >> kGenerationShift) > 0; }
 
+bool all_up(Roster& roster, const ServerList& servers) {
+  return std::ranges::all_of(servers, [&](const protocol::ServerAddress& named) {
+    const Server* server = roster.find(named.server);
+    return server != nullptr && server->up();
+  });
+}
+
 void list_holders(Roster& roster, Roll& roll) {
   const ServerList witnesses = roll.servers;
   for (const auto& [id, server] : roster.servers()) {
@@ -140,7 +147,9 @@ ServerList RollCall::awaited(Pool& pool) const {
 bool RollCall::accepts_writes() const { return step_ != Step::kWitnessing; }
 
 std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
-  if (step_ == Step::kIdle && (std::exchange(choice_due_, false) || witnesses_.present.empty())) {
+  // A repair can end before the next tick, and a healthy pool must count on no dead witness.
+  if (step_ == Step::kIdle && (std::exchange(choice_due_, false) || witnesses_.present.empty() ||
+                               !all_up(pool.roster, witnesses_.present))) {
     choose(pool);
   }
   if (step_ == Step::kBallotDue) {

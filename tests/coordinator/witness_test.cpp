@@ -52,6 +52,20 @@ TEST_F(Witness, ANewLeaderDoesNotWaitForTheDead) {
   EXPECT_TRUE(record(heap).shards[0].lost);
 }
 
+TEST_F(Witness, OneThatDiesIsDroppedBeforeTheNextTick) {
+  start(4);
+  open("a");
+  run_for(1s);
+  kill(1);
+  call("status", nlohmann::json::object());  // Everything that needs no tick happens.
+  EXPECT_EQ(witnesses().present.size(), 3U);
+  EXPECT_TRUE(witnesses().former.empty());
+
+  kill(2);
+  elect_anew();  // It has no proof of either death.
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+}
+
 /// Three servers of five end together, behind proxies that leave no proof of it.
 class UnprovedEnds : public Witness {
  protected:
