@@ -51,5 +51,22 @@ other change as strict or stricter, except these:
 | `Drop`'s `repair_and_take_back` | A fill may take 60 simulated seconds, not 5. | As strict about results. |
 | `CacheRecountTest` | The twentieth for stores is checked only after the late crash. | As strict in each limit. |
 
-Not reviewed: `GroupCrashTest.OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut` expects format 4 in place of 3, a flush in
-`LostSettings.AGroupIsFinishedThough...` may no longer throw, and `tests/upgrade/run` matches an example's output across lines, as CTest does.
+## The changes after `9b0747c`
+
+Four independent, model-run reviews read the test changes after `9b0747c`, without running the unit tests. One also read three
+earlier edits, to `GroupCrashTest`, `LostSettings` and `tests/upgrade/run`, and found them as strict or stricter.
+The table lists the reversals and lost checks that have not been mended since.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `Waits.AFlushEndsAtTheTimeout...`, now `AFlushGoesOn...` | While saves go on, the flush must return, where it had to throw at the timeout. | **Reversed by design.** Nothing in it bounds a flush beside other saves, which [can now wait for ever](bugs/exit-beside-a-stuck-write-never-ends.md). |
+| `LostSettings.TheJournalOfGroupsKeepsOutOfLostShards` | Its check for format 4 is gone, as groups use format 3 again. | **Looser by one assertion.** It does not check that a heap with a lost shard reaches format 3, which keeps 0.2 from its journal. |
+| `LargeUnsavedWrite.OnAFullServerCostsNoOtherKey` | Two tests that expect the saved value replace it. | **A check is lost.** No simulator test checks that a stand-in costs no other key, which owners of 0.3 still rely on. |
+| `known_bugs/hung-plug-in-takes-two-servers-out` | Its successor ends the hang early. | **A check is lost.** No test waits out the 10 s, or checks for `InvalidArgument` and that no server is replaced. The removed case held when run. |
+| `OrderedMapRaceTest.AMergeThatARemovalOvertakesThrows` | A test of a split replaces it. | **Narrower.** No test reaches the merge's missing neighbour, which was the crash that was found. The script that found it held when run. |
+| The known-bug cases that drained a server of 0.2, and `journal-twin-undoes-writes-of-old-release` | Their successors imitate the old release. | **Narrower.** They no longer run the real one. The removed cases for the drain and the journal held when run. |
+| `ATemporaryThatIsRefused...` | A stub stands in for a `List`. | **Narrower.** It checks the fix, but on no real container. |
+| `KnownBugOfRearrange.ABlockThatIsLost...` | Three tests replace it. | Stricter, with a gap: `NoElementOfAStreamIsReadWrongly` would pass if every read threw. |
+| `KnownBugOfLostCache.AReadJust...` | It expects no error, and five kinds of write must be reported. | Stricter, with a gap: all five precede the loss, and [a later `clear` is not reported](bugs/cache-clear-hides-a-lost-shard.md). |
+| `MapCallsTest` | With an injected `DataLost`, a cache's `clear` may drop entries whether or not it threw. | A little looser in that case, and stricter for every other `clear` that throws. |
+| `Waits.AFlushThatWaitsForFrees...` | Its timeout is 1 s in place of 500 ms. | One review calls it a little looser, and two as strict. The assertions are the same. |
