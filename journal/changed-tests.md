@@ -70,3 +70,13 @@ The table lists the reversals and lost checks that have not been mended since.
 | `KnownBugOfLostCache.AReadJust...` | It expects no error, and five kinds of write must be reported. | Stricter, with a gap: all five precede the loss, and [a later `clear` is not reported](bugs/cache-clear-hides-a-lost-shard.md). |
 | `MapCallsTest` | With an injected `DataLost`, a cache's `clear` may drop entries whether or not it threw. | A little looser in that case, and stricter for every other `clear` that throws. |
 | `Waits.AFlushThatWaitsForFrees...` | Its timeout is 1 s in place of 500 ms. | One review calls it a little looser, and two as strict. The assertions are the same. |
+| `CountsUnderGuardsTest` | It went with [the fix that was undone](bugs/size-in-update-throws-after-restart.md). | **Looser, by design.** A known-bug case replaces it. |
+
+Three more changes followed failures on a loaded machine:
+
+- `GroupCrashTest`'s `check_accounts` waits for noted frees before it reads. Its exact count had raced that background pass. In 146 probed
+  openings, the count was high twice while the pass ran, and one or two objects stayed in nine, as docs/groups.md allows for an object that
+  is fetched meanwhile. That a prefetch fetched them is inferred. The accounts are no longer read beside the pass.
+- `Names.*` start with no servers, in place of two that they killed at once. Those could still be witnesses when the coordinator moved.
+  No assertion or limit changed.
+- The chaos check of an empty heap allows each mark of the mirrors 12 B more, for its epoch and count. That is its exact size.
