@@ -39,6 +39,8 @@ struct ReadRoutes {
   protocol::HeapId heap = 0;
   std::vector<ReadServer> servers;
   std::vector<ShardRoute> shards;
+  /// For each shard, the servers of its complete copies, whether or not they can be read yet.
+  std::vector<std::vector<protocol::ServerId>> holders;
 };
 
 }  // namespace farheap::client

@@ -7,6 +7,7 @@
 
 #include "base/system_error.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
 namespace {
@@ -152,7 +153,9 @@ void SessionDriver::publish(const RouteTable& table) {
   if (!on_routes_) return;
   ReadRoutes routes{.heap = table.heap, .shards = table.shards};
   for (std::size_t shard = 0; shard < routes.shards.size(); ++shard) {
-    routes.shards[shard].lost = core_->record().shards[shard].lost;
+    const protocol::Shard& recorded = core_->record().shards[shard];
+    routes.shards[shard].lost = recorded.lost;
+    routes.holders.push_back(protocol::readable_members(recorded));
   }
   for (const RouteTable::Server& server : table.servers) {
     Link& link = links_.at(server.link);

@@ -31,8 +31,9 @@ class LostShards {
       if (!lost_[shard].exchange(routes.shards[shard].lost) && lost_[shard]) ++losses_;
       const client::ShardRoute& route = routes.shards[shard];
       count += route.lost ? 1 : 0;
-      for (std::size_t copy = 0; copy < route.servers.size(); ++copy) {
-        holders_[shard][copy] = copy < route.count ? routes.servers[route.servers[copy]].id : 0;
+      const std::vector<protocol::ServerId>& holders = routes.holders[shard];
+      for (std::size_t copy = 0; copy < holders_[shard].size(); ++copy) {
+        holders_[shard][copy] = !route.lost && copy < holders.size() ? holders[copy] : 0;
       }
     }
     count_ = count;
