@@ -80,3 +80,6 @@ Three more changes followed failures on a loaded machine:
 - `Names.*` start with no servers, in place of two that they killed at once. Those could still be witnesses when the coordinator moved.
   No assertion or limit changed.
 - The chaos check of an empty heap allows each mark of the mirrors 12 B more, for its epoch and count. That is its exact size.
+
+Not reviewed: `HotServers.*` wait for the leader's log line, where they read the log once. The log is written by a thread of its own, and in
+the run that failed, the line was there a moment later.

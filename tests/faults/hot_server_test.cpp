@@ -10,8 +10,6 @@
 namespace farheap::faults {
 namespace {
 
-using ::testing::HasSubstr;
-
 /// Two servers hold every heap. The threshold is one that any machine can reach.
 class HotServers : public FaultTest {
  protected:
@@ -87,6 +85,10 @@ class HotServers : public FaultTest {
     text << std::ifstream(pool().log_file(NodeKind::kCoordinator, 0)).rdbuf();
     return text.str();
   }
+  /// A line is written by a thread of its own, so it can follow what it tells of.
+  bool leader_logs(std::string_view text) {
+    return eventually([&] { return leaders_log().find(text) != std::string::npos; });
+  }
 
  private:
   std::list<Client> clients_;
@@ -96,7 +98,7 @@ TEST_F(HotServers, SecondCopiesBecomeThePreferredOnes) {
   keep_only_heaps_that_prefer(0);
   const std::jthread reads = keep_reading();
   EXPECT_TRUE(eventually([&] { return takes_over_a_heap(1); }));
-  EXPECT_THAT(leaders_log(), HasSubstr("is hot, so some reads go to other copies"));
+  EXPECT_TRUE(leader_logs("is hot, so some reads go to other copies"));
 }
 
 TEST_F(HotServers, ShardsMoveToAnIdleServerWhenBothCopiesAreHot) {
@@ -104,7 +106,7 @@ TEST_F(HotServers, ShardsMoveToAnIdleServerWhenBothCopiesAreHot) {
   wait_for_servers(3);
   const std::jthread reads = keep_reading();
   EXPECT_TRUE(eventually([&] { return takes_over_a_heap(spare); }));
-  EXPECT_THAT(leaders_log(), HasSubstr("is hot, so some shards move off it"));
+  EXPECT_TRUE(leader_logs("is hot, so some shards move off it"));
 }
 
 }  // namespace
