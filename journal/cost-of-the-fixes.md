@@ -47,3 +47,15 @@ every run of it was slower than every run of 0.3.0. Which fix costs that was not
 
 Not measured: groups, sequences and owning fields, which each take another lock or atomic step; large values, whose copies are
 now mapped; opens, which read the mirrors; and plug-ins, which run in a process of their own.
+
+## With the last fixes
+
+The same comparison at 102512d, with `main-job --skip-check --rate max --seconds 10` and `transfers`. No answer was wrong.
+
+| Millions a second | 0.3.0 | With the fixes | Median |
+|---|---|---|---|
+| Accesses, flat out | 12.0, 12.6, 11.0 | 11.5, 9.2, 9.3 | 23% lower |
+| Plain transfers | 2.09, 2.16, 1.88 | 1.85, 1.69, 1.47 | 19% lower |
+| Grouped transfers | 1.17, 1.19, 1.13 | 1.20, 1.00, 1.00 | 14% lower |
+
+The ranges overlap, except for plain transfers. Which fixes cost this was not looked for, and `--rate 7e6` was not run again.
