@@ -67,6 +67,26 @@ TEST_F(OrderedMapRaceTest, ASplitThatARemovalOvertakesThrows) {
   EXPECT_TRUE(is_removed);
 }
 
+TEST_F(OrderedMapRaceTest, AMergeThatARemovalOvertakesThrows) {
+  Numbers map = filled(heap());
+  const std::string root(map.space().read(containers::bytes_of(containers::kRootNode)).bytes());
+  const detail::TreeShape shape{.key_bytes = 8, .value_bytes = 8};
+  const containers::Node parent(root, shape);
+  // The second leaf is full, so the first joins it only once it is empty.
+  const std::uint64_t first_leaf_end = Stored<std::uint64_t>::load(parent.key(1));
+  for (std::uint64_t key = 1; key < first_leaf_end; ++key) map.erase(key);
+  bool is_removed = false;
+  const PauseAction removal("tree.finding_parent", [&] {
+    std::async(std::launch::async, [&] {
+      unwrap(map.space()).detach();
+      map.space().erase(parent.value(1));
+    }).get();
+    is_removed = true;
+  });
+  EXPECT_THROW(heap().atomically([&](Group& group) { group.erase(map, 0); }), UsageError);
+  EXPECT_TRUE(is_removed);
+}
+
 TEST_F(OrderedMapRaceTest, AClearLeavesNoOldKeyBesideSplits) {
   constexpr std::uint64_t kStep = 16;
   for (int round = 0; round < 20; ++round) {
