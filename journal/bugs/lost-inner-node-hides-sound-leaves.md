@@ -9,17 +9,25 @@
 **Fix.** A descent that meets a loss scans the sound shards for the leaves that no descent reaches. Each leaf names its own range, so those can be
 searched, read and changed in place. This needs no record, so it also helps a tree whose root has no mirrors.
 
-**Test.** `LostRecords.LeavesBelowALostInnerNodeAreReadAndWritten`.
+A later change lets groups find those leaves, by a search that runs with the group's pins released. Such a leaf grows where another
+would split, up to the 64 KiB that a node's 16-bit numbers allow. Large leaves were always valid, so every release can split one once its
+parent is back. An erasure in a group also threw `DataLost` if it emptied a sound leaf whose merge needed a lost node. That leaf now stays.
 
-**Cost.** The first such call reads the whole map, and about 100 B of the budget stay taken for each leaf that it finds.
+**Test.** `LostRecords.LeavesBelowALostInnerNode*`, `LostRecords.Groups*` and `LostRecords.LeavesThatGrewBelowALostNodeSplitWhenItReturns`.
+
+**Cost.** The first such call reads the whole map, and about 100 B of the budget stay taken for each leaf that it finds. A put that
+changes the size of a grown leaf writes all of it, in a group.
 
 **Tried and failed.** Two gaps stay, with tests in `KnownBugOfLostRecords.*`.
 
-- Such a leaf cannot split or join a group, nor be found first under a write guard. Making its parent anew would cut off the lost leaves if their servers returned.
+- Such a leaf cannot pass 64 KiB, which is 16 or 32 times its usual size, nor be found first under a write guard. The call throws `DataLost` and changes nothing.
+  Making its parent anew would cut off the lost leaves if their servers returned.
   Mirroring every inner node would make a `clear` and an upgrade read the whole tree.
 - A `List` cannot be followed past a lost node. The order of what lies between two lost nodes and the rest was only in their links.
 
-A split that left the parent alone was not built. Releases up to this one would read a parent that returns as a corrupt tree.
+Two ways to split without the parent were worked out, and not built. One leaves the new leaf unnamed, and the other turns the leaf into the root of a
+subtree. Either needs a new format: if the parent returned, 0.3.0 would take the tree for corrupt, or merge across the unnamed leaf. Either also changes
+every descent and merge. So this gap is not shown to be beyond a fix.
 
 ## Why it stays open
 

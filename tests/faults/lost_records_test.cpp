@@ -1,6 +1,7 @@
 // The records that lead to a container's data outlast the shards that their keys lie in.
 #include <gtest/gtest-spi.h>
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "farheap/migrate.hpp"
 #include "faults/lost_shards_test.hpp"
 #include "protocol/wire.hpp"
+#include "support/small_heap.hpp"
 
 namespace farheap::faults::lost_records {
 
@@ -106,6 +108,14 @@ class LostRecords : public LostShardsTest {
     }
     lose_shards_and_restart();
     return own_heap().root<Tall>("tree");
+  }
+  static std::vector<int> readable_numbers(const Tall& tree) {
+    std::vector<int> numbers;
+    for (int number = 0; number < kTallEntries; ++number) {
+      if (!meets_loss([&] { EXPECT_TRUE(tree.contains(tall_key(number))); }))
+        numbers.push_back(number);
+    }
+    return numbers;
   }
   void make_vectors() {
     for_each_name([&](const std::string& name) {
@@ -216,6 +226,99 @@ TEST_F(LostRecords, LeavesBelowALostInnerNodeAreReadAndWritten) {
   reopen();
   tree = own_heap().root<Tall>("tree");
   for (const int number : sound) ASSERT_EQ(tree.get(tall_key(number)), tall_value(number + 1));
+}
+
+TEST_F(LostRecords, LeavesBelowALostInnerNodeGrow) {
+  Tall tree = make_tall_tree_and_lose_shards();
+  const auto large = [](int number) { return tall_value(number) + std::string(2000, 'v'); };
+  const std::vector<int> sound = readable_numbers(tree);
+  for (const int number : sound) {
+    tree.put(tall_key(number), large(number));
+    tree.put(tall_key(number) + "+", large(-number));
+  }
+  own_heap().flush();
+  reopen();
+  tree = own_heap().root<Tall>("tree");
+  for (const int number : sound) {
+    ASSERT_EQ(tree.get(tall_key(number)), large(number));
+    ASSERT_EQ(tree.get(tall_key(number) + "+"), large(-number));
+  }
+}
+
+TEST_F(LostRecords, GroupsFillAndEmptyEverySoundLeaf) {
+  const std::vector<int> sound = readable_numbers(make_tall_tree_and_lose_shards());
+  reopen();  // So that a group is the first to look for them.
+  Tall tree = own_heap().root<Tall>("tree");
+  const auto move_all = [&](const std::string& from, const std::string& to) {
+    for (const int number : sound) {
+      own_heap().atomically([&](Group& group) {
+        const std::optional<std::string> value = group.get(tree, tall_key(number) + from);
+        ASSERT_EQ(value, tall_value(number));
+        EXPECT_TRUE(group.erase(tree, tall_key(number) + from));
+        if (!to.empty()) group.put(tree, tall_key(number) + to, *value);
+      });
+    }
+  };
+  move_all("", "+");
+  move_all("+", "");
+  own_heap().flush();
+  reopen();
+  tree = own_heap().root<Tall>("tree");
+  for (const int number : sound) {
+    ASSERT_FALSE(tree.contains(tall_key(number)) || tree.contains(tall_key(number) + "+"));
+  }
+}
+
+TEST_F(LostRecords, GroupsThatHaveWrittenFindLeavesBesideEachOther) {
+  constexpr int kThreads = 4;
+  constexpr std::size_t kStep = 40;
+  const std::vector<int> sound = readable_numbers(make_tall_tree_and_lose_shards());
+  reopen();
+  Tall tree = own_heap().root<Tall>("tree");
+  Tall other = own_heap().root<Tall>("other");
+  testing::on_threads(kThreads, [&](unsigned thread) {
+    own_heap().atomically([&](Group& group) {
+      group.put(other, std::to_string(thread), "");
+      for (std::size_t i = 0; i < sound.size(); i += kStep) {
+        const std::string key = tall_key(sound[i]) + "+";
+        group.put(tree, key, group.get(tree, key).value_or("") + "x");
+      }
+    });
+  });
+  own_heap().flush();
+  for (std::size_t i = 0; i < sound.size(); i += kStep) {
+    ASSERT_EQ(tree.get(tall_key(sound[i]) + "+"), std::string(kThreads, 'x'));
+  }
+}
+
+TEST_F(LostRecords, LeavesThatGrewBelowALostNodeSplitWhenItReturns) {
+  std::map<std::string, std::string> model;
+  const auto put = [&](int number, const std::string& value) {
+    own_heap().root<Tall>("tree").put(tall_key(number), value);
+    model[tall_key(number)] = value;
+  };
+  for (int number = 0; number < kTallEntries; ++number) put(number, tall_value(number));
+  own_heap().flush();
+  forget_two_servers();
+  reopen();
+  learn_of_loss(own_heap());
+  for (const int number : readable_numbers(own_heap().root<Tall>("tree"))) {
+    put(number, std::string(2000, 'v'));
+  }
+  own_heap().flush();
+  stage().heal();
+  wait_until_whole();
+  reopen();
+  Tall tree = own_heap().root<Tall>("tree");
+  for (int number = 0; number < kTallEntries; ++number) {
+    if (number % 20 == 0) put(number, std::string(kMaxOrderedValueBytes, 'w'));
+    if (number % 20 <= 10) continue;
+    EXPECT_EQ(tree.erase(tall_key(number)), model.erase(tall_key(number)) != 0);
+  }
+  EXPECT_EQ(tree.size(), model.size());
+  std::map<std::string, std::string> found;
+  for (const auto& [key, value] : tree) found.emplace(key, value);
+  EXPECT_TRUE(found == model);
 }
 
 TEST_F(LostRecords, AChangedTypeIsRefused) {
@@ -406,12 +509,16 @@ TEST_F(KnownBugOfLostRecords, AHeapThatAnEarlierReleaseOpenedLastLosesRootsWithT
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(open_all()), "DataLost");
 }
 
-TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeCannotSplit) {
+TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeCannotPass64KiB) {
   Tall tree = make_tall_tree_and_lose_shards();
   int refused = 0;
   for (int number = 0; number < kTallEntries; number += 10) {
     if (meets_loss([&] { static_cast<void>(tree.get(tall_key(number))); })) continue;
-    refused += meets_loss([&] { tree.put(tall_key(number), std::string(5000, 'v')); });
+    const std::string largest(kMaxOrderedValueBytes, 'v');
+    tree.put(tall_key(number) + "+", largest);
+    refused += meets_loss([&] { tree.put(tall_key(number), largest); });
+    EXPECT_EQ(tree.get(tall_key(number) + "+"), largest);
+    tree.erase(tall_key(number) + "+");
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }

@@ -1,7 +1,7 @@
 // Finds a B+tree's leaves, also those that lie below a lost inner node.
 //
 // Such an *orphan* is found by a scan of the sound shards. Its range cannot change, since a split
-// or a merge needs a way down from the root. Thread-safe.
+// or a merge needs a way down from the root. So it grows instead. Thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -25,11 +25,17 @@ class LeafFinder {
   /// As `descend`, to level 0.
   template <class Look, class Use>
   bool find(TreePlace place, Look look, Use use) {
+    return find(place, look, use, [](auto search) { search(); });
+  }
+  /// The same, but `run(search)` is called to search for an orphan, which may scan the tree.
+  template <class Look, class Use, class Run>
+  bool find(TreePlace place, Look look, Use use, Run run) {
     while (true) {
       Descent descent = descend_until_lost(place, 0, look, use);
       if (!descent.loss) [[likely]]
         return descent.has_level;
-      const std::optional<NodeId> orphan = find_orphan(place, descent.lost_node);
+      std::optional<NodeId> orphan;
+      run([&] { orphan = find_orphan(place, descent.lost_node); });
       if (!orphan) std::rethrow_exception(descent.loss);
       if (use(*orphan)) return true;
     }

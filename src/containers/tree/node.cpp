@@ -199,7 +199,7 @@ std::string NodeDraft::encode(const TreeShape& shape) const {
   const std::size_t head_bytes =
       sizeof header + bound_bytes(header.low_bytes) + bound_bytes(header.high_bytes);
   const std::size_t bytes = entry_bytes(shape);
-  FARHEAP_CHECK(bytes < UINT16_MAX);
+  FARHEAP_CHECK(bytes <= kMostEntryBytes);
   std::string page(((head_bytes + kHeadStepBytes - 1) / kHeadStepBytes * kHeadStepBytes) +
                        std::max(bytes, usual_bytes(shape, level)),
                    '\0');

@@ -121,6 +121,9 @@ class Node {
 
 /// A node that is being built. It owns none of its bytes.
 struct NodeDraft {
+  /// The most that `encode` takes, since numbers in a node have 16 bits.
+  static constexpr std::size_t kMostEntryBytes = UINT16_MAX - 1;
+
   static NodeDraft of(const Node& node);
 
   std::size_t entry_bytes(const detail::TreeShape& shape) const;

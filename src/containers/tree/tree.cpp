@@ -133,7 +133,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   bool get(Group& group, std::string_view key, Take take) const override {
     require_open();
-    const auto value = TreeEditor(group, space(), shape_).get(key);
+    const auto value = TreeEditor(group, space(), shape_, finder_).get(key);
     if (value) take(*value);
     return value.has_value();
   }
@@ -145,7 +145,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     if (recount_.is_running()) unwrap(group).step_out([this] { recount_.give_way(); });
     try {
       note_changes_if_committed(group);
-      TreeEditor editor(group, space(), shape_);
+      TreeEditor editor(group, space(), shape_, finder_);
       const bool was_present = puts ? editor.put({key, edit.value}) : editor.erase(key);
       if (puts != was_present) count_if_committed(group, puts ? 1 : -1);
       return was_present;
@@ -298,7 +298,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   bool put_if_unchanged(NodeEntry entry, const Outcome& found) {
     return in_group([&](Group& group) {
-      const auto value = TreeEditor(group, space(), shape_).get(entry.key);
+      const auto value = TreeEditor(group, space(), shape_, finder_).get(entry.key);
       if (value.has_value() != found.was_present || value.value_or("") != found.old_value)
         return false;
       edit(group, entry.key, {TreeEdit::Kind::kPut, entry.value});
@@ -313,7 +313,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
       in_group([&](Group& group) {
         if (!may_wait && !unwrap(group).try_admit()) return;
         note_changes_if_committed(group);
-        TreeEditor(group, space(), shape_).merge_if_small(place, 0);
+        TreeEditor(group, space(), shape_, finder_).merge_if_small(place, 0);
       });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
       // A small leaf only wastes space.

@@ -13,6 +13,8 @@ using Growth = NodeDraft::Growth;
 // A leaf with no entry, or an inner node with one child.
 bool is_useless(const Node& node) { return node.count() == (node.level() == 0 ? 0 : 1); }
 
+std::size_t neighbour_of(std::size_t index) { return index == 0 ? 1 : index - 1; }
+
 auto entry_at(NodeDraft& draft, std::size_t index) {
   return draft.entries.begin() + static_cast<std::ptrdiff_t>(index);
 }
@@ -21,7 +23,9 @@ auto entry_at(NodeDraft& draft, std::size_t index) {
 
 std::optional<TreeEditor::Held> TreeEditor::hold(TreePlace place, unsigned level) {
   std::optional<Held> held;
+  bool is_orphan = false;
   const auto look = [&](NodeId id, auto visit) {
+    is_orphan = false;
     if (group_.peek_bytes(space_, bytes_of(id), visit)) return true;
     if (id != kRootNode) return false;
     // That the tree is empty is an answer too, and must stay true.
@@ -29,19 +33,25 @@ std::optional<TreeEditor::Held> TreeEditor::hold(TreePlace place, unsigned level
     if (root) visit(*root);
     return root.has_value();
   };
-  descend(space_, shape_, place, level, look, [&](NodeId id) {
+  const auto use = [&](NodeId id) {
     const auto bytes = group_.read_bytes(space_, bytes_of(id));
     if (const auto node = node_covering(bytes.value_or(""), shape_, place, level))
-      held = {id, *node};
+      held = {id, *node, is_orphan};
     return held.has_value();
-  });
+  };
+  const auto search_outside = [&](auto search) {
+    is_orphan = true;
+    unwrap(group_).step_out(search);
+  };
+  level == 0 ? finder_.find(place, look, use, search_outside)
+             : descend(space_, shape_, place, level, look, use);
   return held;
 }
 
 std::optional<TreeEditor::Held> TreeEditor::hold_copy(TreePlace place, unsigned level) {
   const std::optional<Held> held = hold(place, level);
   if (!held) return std::nullopt;
-  return Held{held->id, Node(keep(held->node.bytes()), shape_)};
+  return Held{held->id, Node(keep(held->node.bytes()), shape_), held->is_orphan};
 }
 
 TreeEditor::Held TreeEditor::hold_parent(NodeId child, TreePlace place, unsigned level) {
@@ -85,7 +95,7 @@ bool TreeEditor::put(NodeEntry entry) {
     if (!draft.high && slot.index == draft.entries.size()) growth = Growth::kAtBack;
     draft.entries.insert(entry_at(draft, slot.index), entry);
   }
-  store(leaf->id, draft, growth);
+  leaf->is_orphan ? store_orphan(leaf->id, draft) : store(leaf->id, draft, growth);
   return slot.value.has_value();
 }
 
@@ -132,6 +142,14 @@ void TreeEditor::store(NodeId id, const NodeDraft& draft, Growth growth) {
   store(parent.id, above, growth);
 }
 
+// Its parent may return, and must then still name every child.
+void TreeEditor::store_orphan(NodeId id, const NodeDraft& draft) {
+  if (draft.entry_bytes(shape_) > NodeDraft::kMostEntryBytes) {
+    throw DataLost("an ordered map's leaf is full, and cannot split since a node above it is lost");
+  }
+  write(id, draft.encode(shape_));
+}
+
 bool TreeEditor::has_become_small(const Node& node, std::size_t entry_bytes_before) {
   if (!node.low() && !node.high()) return false;
   const auto fell_below = [&](std::size_t divisor) {
@@ -141,19 +159,34 @@ bool TreeEditor::has_become_small(const Node& node, std::size_t entry_bytes_befo
   return is_useless(node) || fell_below(4) || fell_below(8);
 }
 
+// A parent that is left with one child must go too.
+bool TreeEditor::merge_needs_lost_node(NodeId leaf, TreePlace place) {
+  if (!unwrap(space_).heap().lost_shards().any()) return false;
+  NodeId id = leaf;
+  for (unsigned level = 0;; ++level) {
+    const Held parent = hold_parent(id, place, level);
+    if (parent.node.count() < 2) throw_for_broken_tree(space_);
+    const std::string_view other = parent.node.value(neighbour_of(parent.node.child_index(place)));
+    if (runtime::is_in_lost_shard(unwrap(space_), other) && !space_.is_local(other)) return true;
+    if (parent.id == kRootNode || parent.node.count() > 2) return false;
+    id = parent.id;
+  }
+}
+
 // Only a useless node is worth a miss, a merge that must be split again, or one that leaves the
 // parent useless.
 void TreeEditor::merge_if_small(TreePlace place, unsigned level) {
   const std::optional<Held> small = hold_copy(place, level);
-  if (!small || small->id == kRootNode) return;
+  if (!small || small->id == kRootNode || small->is_orphan) return;
   const std::size_t usual_bytes = small->node.usual_entry_bytes();
   const bool must_go = is_useless(small->node);
   if (!must_go && small->node.entry_bytes() >= usual_bytes / 4) return;
+  if (must_go && level == 0 && merge_needs_lost_node(small->id, place)) return;
   const Held parent = hold_parent(small->id, place, level);
   if (parent.node.count() < 2) throw_for_broken_tree(space_);
   if (!must_go && parent.id != kRootNode && parent.node.count() == 2) return;
   const std::size_t index = parent.node.child_index(place);
-  const std::size_t other_index = index == 0 ? 1 : index - 1;
+  const std::size_t other_index = neighbour_of(index);
   const NodeId other_id = parent.node.child(other_index);
   if (!must_go && !space_.is_local(bytes_of(other_id))) return;
   const Node other(keep(read_node(other_id)), shape_);

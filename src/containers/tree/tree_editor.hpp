@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "containers/tree/leaf_finder.hpp"
 #include "containers/tree/node.hpp"
 #include "farheap/group.hpp"
 
@@ -15,8 +16,9 @@ namespace farheap::containers {
 
 class TreeEditor {
  public:
-  TreeEditor(Group& group, const ObjectSpace& space, const detail::TreeShape& shape)
-      : group_(group), space_(space), shape_(shape) {}
+  TreeEditor(Group& group, const ObjectSpace& space, const detail::TreeShape& shape,
+             LeafFinder& finder)
+      : group_(group), space_(space), shape_(shape), finder_(finder) {}
 
   /// The bytes last until the group's next call.
   std::optional<std::string_view> get(std::string_view key);
@@ -34,6 +36,8 @@ class TreeEditor {
   struct Held {
     NodeId id;
     Node node;
+    /// A leaf below a lost node, which can neither split nor merge.
+    bool is_orphan = false;
   };
 
   /// The node's bytes last until the group's next call.
@@ -47,6 +51,9 @@ class TreeEditor {
   std::string_view keep(std::string_view bytes) { return kept_.emplace_front(bytes); }
   /// Writes the node, in several if it is too large, and tells its parent of those.
   void store(NodeId id, const NodeDraft& draft, NodeDraft::Growth growth);
+  void store_orphan(NodeId id, const NodeDraft& draft);
+  /// Whether to be rid of this useless leaf would take a node that is lost.
+  bool merge_needs_lost_node(NodeId leaf, TreePlace place);
   NodeEntry add_node(const NodeDraft& draft);
   void write(NodeId id, std::string_view bytes);
   void shorten();
@@ -54,6 +61,7 @@ class TreeEditor {
   Group& group_;
   const ObjectSpace& space_;
   const detail::TreeShape& shape_;
+  LeafFinder& finder_;
   std::forward_list<std::string> kept_;
   bool is_merging_ = false;
 };
