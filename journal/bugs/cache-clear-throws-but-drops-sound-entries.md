@@ -1,4 +1,4 @@
-# `Cache::clear` throws, but has dropped the sound entries
+# `Cache::clear` threw, but had dropped the sound entries
 
 **Found by** the model that made [a clear whole in an outage](failed-cache-clear-leaves-phantom-entries.md).
 
@@ -6,6 +6,13 @@
 
 **Cause.** It cuts off every entry first, and meets the lost shard while it drops them.
 
-**Fix.** None yet. [The docs](../../docs/containers.md) describe it.
+**Fix.** `clear` returns, and the next flush throws `DataLost` once, as after a `HashMap`'s. It is the same rule that
+[reports a clear of resident entries](cache-clear-hides-a-lost-shard.md).
 
-**Test.** `tests/known_bugs/cache-clear-throws-but-drops-sound-entries`, which is expected to fail.
+**Test.** `LostCache.ClearDropsAllThatIsSoundAndReportsTheRest`, and `MapCallsTest.ACallThatMeetsALossChangesNothing`,
+which no longer lets a `clear` that throws drop anything.
+
+**Cost.** A program learns of the loss from `flush()`, and not from `clear()`.
+
+**Tried and failed.** Nothing. To throw before the first change was not tried: corrupt entries show only when they are read,
+and a cache with a lost shard could never be cleared.

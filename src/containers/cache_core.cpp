@@ -8,7 +8,6 @@
 #include <array>
 #include <atomic>
 #include <functional>
-#include <vector>
 
 #include "containers/cache_entry.hpp"
 #include "containers/flights.hpp"
@@ -125,10 +124,10 @@ class OpenCache final : public CacheCore,
   void clear(const ObjectSpace& handle) override {
     cut_off();
     try {
-      return drop_cut_off();
+      return finish_clear();
     } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): no read finds them meanwhile.
     }
-    unfinished_clears().add(handle, [self = shared_from_this()] { self->drop_cut_off(); }, [] {});
+    unfinished_clears().add(handle, [self = shared_from_this()] { self->finish_clear(); }, [] {});
   }
   void drop_all() override {
     cut_off();
@@ -171,6 +170,7 @@ class OpenCache final : public CacheCore,
     if (!clear_met_loss_ || objects.heap().lost_shards().any()) return;
     try {
       drop_cut_off();
+      note_all_written();
     } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch): what is lost goes on counting.
     }
     clear_met_loss_ = false;
@@ -186,20 +186,24 @@ class OpenCache final : public CacheCore,
   void drop_cut_off() {
     recovered();
     pending_.settle_all();
-    // It reports the shards that are lost already.
-    runtime::OpenHeap& heap = unwrap(space()).heap();
-    std::vector<protocol::ShardIndex> sound;
-    for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
-      if (!heap.lost_shards().contains(shard)) sound.push_back(shard);
-    }
+    entries_.drop_cut_off();
+  }
+  // A clear is a write to every shard, as a map's is, so it is a flush that reports a loss.
+  void finish_clear() {
     try {
-      entries_.drop_cut_off();
+      drop_cut_off();
     } catch (const DataLost&) {
       clear_met_loss_ = true;
-      throw;
+      if (unwrap(space()).is_flushed()) unwrap(space()).heap().note_lost_write();
     }
+    note_all_written();
+  }
+  void note_all_written() const {
     if (!unwrap(space()).is_flushed()) return;
-    for (const protocol::ShardIndex shard : sound) heap.written_shards().note(shard);
+    runtime::OpenHeap& heap = unwrap(space()).heap();
+    for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
+      heap.written_shards().note(shard);
+    }
   }
   // An entry's record looks the same if the cache has only marked or dropped it.
   void note_written(std::string_view key) const {

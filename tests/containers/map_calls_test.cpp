@@ -192,10 +192,16 @@ class MapCallsTest : public SmallHeapTest {
     if (answer) {
       EXPECT_EQ(answer, call_pairs::run_to_end(call.step, model));
     }
+    if (kCache && std::is_same_v<Failure, DataLost> && call.kind == Kind::kClear) {
+      try {
+        heap().flush();
+      } catch (const DataLost&) {  // It reports what the clear met.
+        EXPECT_TRUE(answer && has_reached_step);
+      }
+    }
     // A store that the pool has no room for must not even drop other entries.
-    const bool may_drop = call.kind == Kind::kClear
-                              ? kCache && std::is_same_v<Failure, DataLost>
-                              : kCache && (answer || !std::is_same_v<Failure, PoolFull>);
+    const bool may_drop =
+        kCache && call.kind != Kind::kClear && (answer || !std::is_same_v<Failure, PoolFull>);
     const Numbers found = contents();
     for (int key = 0; key < kKeys; ++key) {
       if (may_drop && found[key] == kNoElement) model.entries[key] = kNoElement;

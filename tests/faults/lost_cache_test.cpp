@@ -55,6 +55,12 @@ class LostCache : public LostShardsTest {
     }
     meets_loss([&] { own_heap().flush(); });
   }
+  void clear_and_expect_one_report() {
+    meets_loss([&] { own_heap().flush(); });
+    EXPECT_NO_THROW(cache().clear());
+    EXPECT_THROW(own_heap().flush(), DataLost);
+    EXPECT_NO_THROW(own_heap().flush());
+  }
   int count_sound_entries(int begin, int end) {
     int found = 0;
     for (int number = begin; number < end; ++number) {
@@ -166,15 +172,28 @@ TEST_F(LostCache, ThreadsStoreFlushAndSweepWhileTheLineIsMended) {
       if (number % 500 == 0) cache().erase_expired();
     }
   });
-  EXPECT_THROW(cache().clear(), DataLost);
+  clear_and_expect_one_report();
   EXPECT_EQ(count_sound_entries(0, kEnd), 0);
 }
 
 TEST_F(LostCache, ClearDropsAllThatIsSoundAndReportsTheRest) {
   fill_and_lose_shards();
-  EXPECT_THROW(cache().clear(), DataLost);
+  clear_and_expect_one_report();
   EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
   EXPECT_FALSE(cache().empty());
+  restart();
+  EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
+}
+
+TEST_F(LostCache, AClearOfResidentEntriesIsReportedToo) {
+  // A few short keys keep the whole line local, so the clear fetches nothing.
+  Cache<int, int> small(space_of<Cache<int, int>>("small"), kMiB);
+  for (int number = 0; number < 100; ++number) small.put(number, number);
+  own_heap().flush();
+  lose_shards();
+  EXPECT_NO_THROW(small.clear());
+  EXPECT_THROW(own_heap().flush(), DataLost);
+  EXPECT_NO_THROW(own_heap().flush());
 }
 
 TEST_F(LostCache, WorksAfterARestartAndGivesNoShortCount) {

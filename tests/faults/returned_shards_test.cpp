@@ -107,7 +107,8 @@ TEST_F(ReturnedShards, ACacheClearsTheEntriesThatWereLost) {
   ASSERT_EQ(cache.size(), kEntries);
   forget_two_servers();
   learn_of_loss(own_heap());
-  EXPECT_THROW(cache.clear(), DataLost);
+  cache.clear();
+  EXPECT_THROW(own_heap().flush(), DataLost);
   bring_back();
   cache.clear();
   EXPECT_EQ(cache.size(), 0);
