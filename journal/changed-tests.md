@@ -63,12 +63,13 @@ The table lists the reversals and lost checks that have not been mended since.
 | `LostSettings.TheJournalOfGroupsKeepsOutOfLostShards` | Its check for format 4 is gone, as groups use format 3 again. | **Looser by one assertion.** It does not check that a heap with a lost shard reaches format 3, which keeps 0.2 from its journal. |
 | `LargeUnsavedWrite.OnAFullServerCostsNoOtherKey` | Two tests that expect the saved value replace it. | **A check is lost.** No simulator test checks that a stand-in costs no other key, which owners of 0.3 still rely on. |
 | `known_bugs/hung-plug-in-takes-two-servers-out` | Its successor ends the hang early. | **A check is lost.** No test waits out the 10 s, or checks for `InvalidArgument` and that no server is replaced. The removed case held when run. |
-| `OrderedMapRaceTest.AMergeThatARemovalOvertakesThrows` | A test of a split replaces it. | **Narrower.** No test reaches the merge's missing neighbour, which was the crash that was found. The script that found it held when run. |
+| `OrderedMapRaceTest.AMergeThatARemovalOvertakesThrows` | A test of a split replaced it for a time. | Restored. It aborts if the merge's check for a missing neighbour is made to abort. |
 | The known-bug cases that drained a server of 0.2, and `journal-twin-undoes-writes-of-old-release` | Their successors imitate the old release. | **Narrower.** They no longer run the real one. The removed cases for the drain and the journal held when run. |
 | `ATemporaryThatIsRefused...` | A stub stands in for a `List`. | **Narrower.** It checks the fix, but on no real container. |
 | `KnownBugOfRearrange.ABlockThatIsLost...` | Three tests replace it. | Stricter, with a gap: `NoElementOfAStreamIsReadWrongly` would pass if every read threw. |
-| `KnownBugOfLostCache.AReadJust...` | It expects no error, and five kinds of write must be reported. | Stricter, with a gap: all five precede the loss, and [a later `clear` is not reported](bugs/cache-clear-hides-a-lost-shard.md). |
-| `MapCallsTest` | With an injected `DataLost`, a cache's `clear` may drop entries whether or not it threw. | A little looser in that case, and stricter for every other `clear` that throws. |
+| `KnownBugOfLostCache.AReadJust...` | It expects no error, and five kinds of write must be reported. | Stricter. All five precede the loss, and `LostCache.AClearOfResidentEntriesIsReportedToo` covers a later `clear`. |
+| `MapCallsTest` | With an injected `DataLost`, the flush after a cache's `clear` may report it. | Stricter: no `clear` that throws may drop an entry. Not reviewed. |
+| Three tests of a cache's `clear` in `LostCache` and `ReturnedShards` | They expect `DataLost` from the next flush, [in place of the `clear`](bugs/cache-clear-throws-but-drops-sound-entries.md). | The other assertions are the same. Not reviewed. |
 | `Waits.AFlushThatWaitsForFrees...` | Its timeout is 1 s in place of 500 ms. | One review calls it a little looser, and two as strict. The assertions are the same. |
 | `CountsUnderGuardsTest` | It went with [the fix that was undone](bugs/size-in-update-throws-after-restart.md). | **Looser, by design.** A known-bug case replaces it. |
 
