@@ -4,8 +4,14 @@
 
 **How it showed.** A program with a timeout of 2 s puts 6 MB over a link of 16 Mbit/s and returns from `main`. Its connections are reset once. It dials again and sends at the full rate, but exits with status 74, and the value is not saved. 0.3.0 gives up even without the reset.
 
-**Cause.** From the code: `ShardStream::awaits_only` counts no progress while a copy has a backoff. A broken link sets one, and only the answer to the whole frame clears it.
+**Cause.** `ShardStream::awaits_only` counted no progress while a copy had a backoff. A broken link set one, as did a single
+refusal, and only the answer to the whole frame cleared it.
 
-**Fix.** None. No fix has been tried.
+**Fix.** A copy's bytes count as progress through four refusals or broken links in a row. Each sends the frame again from its
+start, so with no such bound a link that always breaks sooner would keep an exit waiting for ever.
 
-**Test.** `tests/known_bugs/slow-link-exit-gives-up-after-a-reset`, which is expected to fail.
+**Test.** `SlowSave.IsProgressAfterAResetButNotAfterEndlessOnes`. It fails with the old rule, and with no bound.
+
+**Cost.** A wait for a write that is always refused ends later, by the time that four more attempts take.
+
+**Tried and failed.** Nothing.

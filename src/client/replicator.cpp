@@ -184,6 +184,7 @@ void Replicator::on_written(ServerId server, const std::vector<SentSection>& sec
       streams_[section.shard].note_answer(*copy, status, section.position, section.last_number);
       copy->knows_saved = std::max(copy->knows_saved, section.watermark);
       copy->backoff = {};
+      if (section.last_number != 0) copy->setbacks = 0;
       report_saved(section.shard);
     } else {
       on_refused(section.shard, *copy, status);
@@ -198,6 +199,7 @@ void Replicator::on_refused(ShardIndex shard, ShardStream::Copy& copy, DataStatu
   streams_[shard].rewind(copy);
   copy.backoff = std::clamp(2 * copy.backoff, kFirstBackoff, kLongestBackoff);
   copy.resume_at = context_.now + copy.backoff;
+  if (streams_[shard].has_unsaved()) ++copy.setbacks;
   plan_watermarks();
 }
 

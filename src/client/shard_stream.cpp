@@ -7,6 +7,12 @@
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
+namespace {
+
+// Each has a frame sent again from its start, so past this many, moving bytes prove nothing.
+constexpr std::uint64_t kMostSetbacks = 4;
+
+}  // namespace
 
 void ShardStream::follow(const protocol::Shard& shard) {
   const bool lost_for_good = shard.lost && shard.ousted.empty();
@@ -59,7 +65,7 @@ bool ShardStream::awaits_only(FunctionRef<bool(protocol::ServerId)> matches) con
   const auto is_awaited = [this](const Copy& copy) { return copy.acknowledged <= saved_runs_; };
   const auto is_in_the_way = [&](const Copy& copy) {
     return is_awaited(copy) &&
-           (copy.backoff != Duration::zero() || copy.holds_through != 0 || !matches(copy.server));
+           (copy.setbacks > kMostSetbacks || copy.holds_through != 0 || !matches(copy.server));
   };
   return spent_ != runs_.size() && copies_.size() > 1 && std::ranges::any_of(copies_, is_awaited) &&
          std::ranges::none_of(copies_, is_in_the_way);

@@ -59,6 +59,8 @@ class ShardStream {
     std::uint64_t knows_saved = 0;
     Instant resume_at;
     Duration backoff{};
+    /// Refusals and broken links since it last took a run.
+    std::uint64_t setbacks = 0;
   };
 
   void follow(const protocol::Shard& shard);
@@ -76,7 +78,8 @@ class ShardStream {
   bool levelled() const { return flowing() && !uneven_; }
   bool all_saved() const { return levelled() && spent_ == runs_.size(); }
   bool has_unsaved() const { return spent_ != runs_.size() || !held_back_.empty(); }
-  /// Whether the first unsaved run needs only answers from such servers, and none has put it off.
+  /// Whether the first unsaved run needs only answers from such servers, and none keeps putting it
+  /// off.
   bool awaits_only(FunctionRef<bool(protocol::ServerId)> matches) const;
   bool earlier_epochs_saved() const { return levelled() && saved_runs_ >= earlier_epochs_runs_; }
   protocol::Epoch epoch() const { return epoch_; }

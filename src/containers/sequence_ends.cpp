@@ -77,6 +77,8 @@ void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
   if (undo_pending_) secure_undo();
   if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
+    // An update is awaited here, and not behind a push that awaits it, so that callers see why.
+    lock_stage().unlock();
     try {
       space().write(containers::bytes_of(packing_.chunk_of(first_staged)));  // Only to fetch it.
     } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)

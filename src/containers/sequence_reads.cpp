@@ -12,6 +12,7 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
+#include "runtime/guard_waits.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -63,9 +64,12 @@ void ChunkedSequence::require_elements_slowly(ItemRange positions) {
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_stage() {
-  if (stage_writer_.load(std::memory_order_relaxed) == &runtime::Scheduler::pins()) {
+  const runtime::PinTable& pins = runtime::Scheduler::pins();
+  if (stage_writer_.load(std::memory_order_relaxed) == &pins) {
     throw UsageError("the callback of an element's update() must not use its own container");
   }
+  const runtime::GuardWaits::Wait shown(pins.guard_waits());
+  shown.note_still_held();
   return runtime::AbandonedCalls::lock(stage_mutex_);
 }
 

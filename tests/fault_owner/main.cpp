@@ -11,10 +11,14 @@
 //   static                      moves the `Heap` into a static variable
 //   leave BEGIN END VERSION     the first thread ends, and then another writes and ends
 //   exit-half-written           in the midst of a change that cannot be undone
+//   stick                       one thread stays in an update of "numbers", and another keeps
+//   saving
 #include <pthread.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <fstream>
+#include <future>
 #include <iostream>
 #include <optional>
 #include <sstream>
@@ -45,6 +49,25 @@ std::optional<Heap> static_heap;
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 }
 
+void stick_beside_saves(Heap& heap) {
+  std::promise<void> entered;
+  std::future<void> has_entered = entered.get_future();
+  std::thread([numbers = heap.root<Vector<std::uint32_t>>("numbers"),
+               entered = std::move(entered)]() mutable {
+    numbers.back().update([&](std::uint32_t& /*number*/) {
+      for (entered.set_value();;) pause();
+    });
+  }).detach();
+  has_entered.wait();
+  std::thread([busy = heap.root<HashMap<int, int>>("busy")]() mutable {
+    while (true) try {
+        busy.put(1, 1);
+        busy.ref(1).evict();
+      } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch)
+      }
+  }).detach();
+}
+
 void obey(const std::string& line, Heap& heap, Table& table) {
   std::string verb;
   Keys keys;
@@ -58,6 +81,7 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   if (verb == "leave") leave_to_writer(heap, keys, version);
   if (verb == "exit-half-written") exit_half_written(heap);
+  if (verb == "stick") stick_beside_saves(heap);
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {
     if (verb == "evict") table.map().ref(key).evict();
     if (verb == "read") table.map().get(key);

@@ -52,6 +52,21 @@ TEST_F(Exit, BesideAHalfWrittenObjectSavesAllElseHoweverLongThatTakes) {
   EXPECT_EQ(table().tally(kMany), all(kMany, 3));
 }
 
+class ExitBesideAStuckUpdate : public Exit, public ::testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Endings, ExitBesideAStuckUpdate,
+                         ::testing::Values("exit", "exit-half-written"), [](const auto& ending) {
+                           return ending.index == 0 ? "plain" : "half_written";
+                         });
+
+TEST_P(ExitBesideAStuckUpdate, EndsAndSavesAllElseThoughOtherSavesGoOn) {
+  owner().run({"push 1 2", "stick", "write 0 2000 2"});
+  network().delay("client-other", "server-*", 50ms);  // So one of those is always on its way.
+  expect_failure_from(GetParam());
+  open();
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+}
+
 /// The heap ends with its scope, as a static, or never.
 class AnyExit : public Exit, public ::testing::WithParamInterface<std::string> {
  protected:

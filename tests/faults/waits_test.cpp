@@ -2,6 +2,7 @@
 #include <atomic>
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "farheap/ordered_map.hpp"
 #include "faults/fault_test.hpp"
@@ -197,6 +198,60 @@ TEST_F(Waits, WritesAreSavedAroundAGuardThatAnEarlierFlushWaitsFor) {
   EXPECT_EQ(next.root<Vector<int>>("pushed").size(), 1);
   guard.reset();
   EXPECT_THROW(heap().flush(), Fenced);
+}
+
+class BesideOtherSaves : public Waits, public ::testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(HeldUp, BesideOtherSaves,
+                         ::testing::Values("flush", "count", "tail", "chunk", "free"),
+                         [](const auto& what) { return what.param; });
+
+TEST_P(BesideOtherSaves, AWaitForAnUpdateEndsAtTheTimeout) {
+  start(2);
+  open_with_roots({"guarded", "busy"});
+  Counts guarded = heap().root<Counts>("guarded");
+  Counts busy = heap().root<Counts>("busy");
+  auto numbers = heap().root<Vector<int>>("numbers");
+  const Ptr<int> object = heap().make<int>(1);
+  numbers.push_back(1);
+  insist([&] { heap().flush(); });
+  numbers.push_back(2);
+
+  std::latch entered(1);
+  std::latch may_leave(1);
+  const std::jthread stuck([&] {
+    const auto stay = [&](int& /*value*/) {
+      entered.count_down();
+      may_leave.wait();
+    };
+    if (GetParam() == "tail") return numbers[1].update(stay);
+    if (GetParam() == "chunk") return numbers[0].update(stay);
+    if (GetParam() == "free") return object.update(stay);
+    guarded.put(1, 2);
+    guarded.update(1, stay);
+  });
+  entered.wait();
+  if (GetParam() == "free") {
+    runtime::OpenHeap& open = unwrap(busy.space()).heap();
+    open.catalog().pending_frees().add_awaited(
+        [object] {
+          object.update([](int& /*value*/) {});
+          return std::vector<detail::Claim>();
+        },
+        open.engine().store().arena, [](auto&, const auto&) {});
+  }
+
+  const std::jthread writer([&](const std::stop_token& stop) {
+    // Should the wait not end, this does, and the test fails.
+    const Instant give_up = Clock::now() + 20 * kShortDeadline;
+    while (!stop.stop_requested()) {
+      ASSERT_LT(Clock::now(), give_up);
+      busy.put(1, 2);
+      insist([&] { busy.ref(1).evict(); });
+    }
+  });
+  EXPECT_THROW(GetParam() == "count" ? void(guarded.size()) : heap().flush(), Unavailable);
+  may_leave.count_down();
 }
 
 class AStoppedProgram : public Waits, public ::testing::WithParamInterface<std::string> {};

@@ -123,10 +123,11 @@ void unlist_open_heap(const OpenHeap& heap) {
 }
 
 void flush_unguarded(OpenHeap& heap) {
-  heap.barrier().flush_unguarded([&](FunctionRef<bool()> is_done) {
-    heap.wait_for_pool(is_done);
+  heap.barrier().queue_unguarded([&](FunctionRef<bool()> is_done) {
+    heap.wait_for_task(is_done, {&heap.barrier().guard_waits()});
     return true;
   });
+  heap.save_queued();
 }
 
 bool flush_or_report(OpenHeap& heap) noexcept {

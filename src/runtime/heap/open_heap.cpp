@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -251,12 +252,13 @@ bool OpenHeap::help(Instant now, Helper helper) {
          (calls_for(flush_pressure, helper) && pass.help());
 }
 
-void OpenHeap::wait_for_barrier(FunctionRef<bool()> is_done) {
+void OpenHeap::wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) {
   check_owned();
-  wait_for_pool([&] {
+  const auto revoke_and_look = [&] {
     revoke_abandoned(AbandonedPins::Kind::kWrites);
     return is_done();
-  });
+  };
+  wait_for_task(revoke_and_look, {&guard_waits});
   check_owned();
 }
 
@@ -292,6 +294,21 @@ std::uint64_t OpenHeap::flushable_bytes() {
 
 void OpenHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
   if (!ready()) wait_patiently(ready, backlog);
+}
+
+void OpenHeap::wait_for_task(FunctionRef<bool()> is_done,
+                             std::initializer_list<const GuardWaits*> guard_waits) {
+  if (is_done()) return;
+  absl::InlinedVector<GuardWaits::Watch, 2> watches;
+  for (const GuardWaits* waits : guard_waits) watches.emplace_back(*waits, timeout_);
+  bool done = false;
+  wait_patiently(
+      [&] {
+        done = done || is_done();
+        return done || std::ranges::any_of(watches, &GuardWaits::Watch::is_overdue);
+      },
+      nullptr);
+  if (!done) Barrier::throw_held_up_by_guard();
 }
 
 std::unique_lock<Mutex> OpenHeap::lock_in_line(Mutex& mutex) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <initializer_list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -92,6 +93,9 @@ class OpenHeap final : public Job,
   bool help(Instant now, Helper helper);
   /// Waits for as long as the pool keeps saving. Throws `Unavailable` or `Fenced`.
   void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog = nullptr);
+  /// The same for the work of a task, which also ends if one of these lasts for the timeout.
+  void wait_for_task(FunctionRef<bool()> is_done,
+                     std::initializer_list<const GuardWaits*> guard_waits);
   /// The same wait for a mutex whose holder may be waiting for the pool. Callers in line thus do
   /// not add up their timeouts. `exit` unlocks it.
   [[nodiscard]] std::unique_lock<Mutex> lock_in_line(Mutex& mutex);
@@ -140,15 +144,15 @@ class OpenHeap final : public Job,
   Progress step(Instant now) override;
   bool use_idle_time(Instant now) override { return fetcher_.reader().help(now); }
   bool use_spare_time(Instant now) override { return help(now, Helper::kIdle); }
-  void wait_for_barrier(FunctionRef<bool()> is_done) override;
+  void wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) override;
   void flush_attachments() override;
   void around_saving(FunctionRef<void()> save) override;
   std::uint64_t flushable_bytes() override;
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
-  /// Returns how long the pool had saved nothing by then.
   /// It changes while the pool is taking or saving writes.
   std::uint64_t saving_progress() const;
+  /// Returns how long the pool had saved nothing by then.
   Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
   void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
 

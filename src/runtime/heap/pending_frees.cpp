@@ -1,5 +1,6 @@
 #include "runtime/heap/pending_frees.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -126,6 +127,9 @@ void PendingFrees::await_claims(std::vector<detail::Claim>& batch, Arena& arena)
 }
 
 void PendingFrees::run(Arena& arena, EndClaims end) {
+  PinTable& pins = Scheduler::pins();
+  pins.set_guard_waits(&guard_waits_);
+  const absl::Cleanup leave = [&] { pins.set_guard_waits(nullptr); };
   for (std::ptrdiff_t count = 0;; yield()) {
     std::vector<detail::Claim> batch = next_batch(count);
     if (batch.empty()) return;
@@ -137,11 +141,13 @@ void PendingFrees::run(Arena& arena, EndClaims end) {
 }
 
 void Catalog::await_pending_frees() {
+  const GuardWaits* const of_barrier = &heap_.barrier().guard_waits();
   // These come first, since they add claims. They may flush, which would wait for a write pin.
   if (pending_frees_.has_temporaries() && !heap_.is_guarded_by_caller() &&
       Scheduler::pins().write_pins() == 0) {
     const std::uint64_t ended = pending_frees_.temporaries_added();
-    heap_.wait_for_pool([&] { return pending_frees_.has_removed_temporaries(ended); });
+    heap_.wait_for_task([&] { return pending_frees_.has_removed_temporaries(ended); },
+                        {of_barrier});
   }
   const std::uint64_t added = pending_frees_.added();
   if (pending_frees_.ended() >= added || heap_.is_guarded_by_caller()) return;
@@ -149,7 +155,8 @@ void Catalog::await_pending_frees() {
   if (Scheduler::pins().write_pins() != 0 && pending_frees_.has_awaited()) return;
   // Frees may go on for long with nothing to save.
   for (std::uint64_t ended = 0; (ended = pending_frees_.ended()) < added;) {
-    heap_.wait_for_pool([&] { return pending_frees_.ended() != ended; });
+    heap_.wait_for_task([&] { return pending_frees_.ended() != ended; },
+                        {of_barrier, &pending_frees_.guard_waits()});
   }
 }
 

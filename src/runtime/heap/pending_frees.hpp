@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "farheap/detail/claims.hpp"
+#include "runtime/guard_waits.hpp"
 
 namespace farheap::runtime {
 
@@ -39,6 +40,7 @@ class PendingFrees {
   /// Claims end in the order that they were added.
   std::uint64_t added() const { return added_; }
   std::uint64_t ended() const { return ended_; }
+  const GuardWaits& guard_waits() const { return guard_waits_; }
 
   /// A temporary whose values own objects has ended, or such values have been cut off a container.
   /// It counts until it has given them all up.
@@ -78,6 +80,7 @@ class PendingFrees {
   std::string first_failure_;
   std::atomic<std::uint64_t> added_{0};
   std::atomic<std::uint64_t> ended_{0};
+  GuardWaits guard_waits_;
 };
 
 }  // namespace farheap::runtime

@@ -5,6 +5,7 @@
 #include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/groups/open_group.hpp"
+#include "runtime/guard_waits.hpp"
 #include "runtime/heap/contended_keys.hpp"
 #include "runtime/heap/found_key.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -266,6 +267,8 @@ Space::Pinned Space::wait_for_pin(PinTable& pins, const Lookup& lookup) {
     if (entry != nullptr) stop_wanting(*entry);
   };
   const OnAbandon on_exit(withdraw);
+  const GuardWaits::Wait shown(pins.guard_waits());
+  shown.note_still_held();
   pins.group() != nullptr ? pins.group()->wait_for_holder(ready) : void(wait({ready}));
   return pinned;
 }

@@ -51,7 +51,7 @@ void UnfinishedClears::await(const Space& space) const {
 }
 
 void UnfinishedClears::await_all() const {
-  heap_.wait_for_pool([this] { return !has_any_; });
+  heap_.wait_for_task([this] { return !has_any_; }, {&heap_.barrier().guard_waits()});
 }
 
 }  // namespace farheap::runtime

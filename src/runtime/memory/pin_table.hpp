@@ -20,6 +20,7 @@
 
 namespace farheap::runtime {
 
+class GuardWaits;
 class OpenGroup;
 
 class PinTable {
@@ -109,6 +110,10 @@ class PinTable {
   OpenGroup* group() const { return group_; }
   void set_group(OpenGroup* group) { group_ = group; }
 
+  /// Where a task that callers wait for shows its waits for guards. Null for any other.
+  GuardWaits* guard_waits() const { return guard_waits_; }
+  void set_guard_waits(GuardWaits* waits) { guard_waits_ = waits; }
+
   Entry& entry(Pin pin) const { return *held_[pin].entry; }
   std::uint32_t write_pins() const { return write_pins_; }
   bool holds_any_of(FunctionRef<bool(const Entry&)> matches) const;
@@ -162,6 +167,7 @@ class PinTable {
   std::vector<std::function<void()>> last_after_writes_;
   Lookahead lookahead_;
   TimeInLine time_in_line_;
+  GuardWaits* guard_waits_ = nullptr;
 };
 
 /// Locks an entry for the runtime's own use, if no one at all holds it.

@@ -66,7 +66,7 @@ void Barrier::check_may_flush() {
 }
 
 void Barrier::flush() {
-  host_.wait_for_barrier([] { return true; });
+  host_.wait_for_barrier([] { return true; }, guard_waits_);
   check_may_flush();
   await(*request());
 }
@@ -93,7 +93,7 @@ void Barrier::flush_container(SavedContainer& container, std::optional<std::stri
 
 void Barrier::await(const Round& round) {
   try {
-    host_.wait_for_barrier([&] { return round.done.load(); });
+    host_.wait_for_barrier([&] { return round.done.load(); }, guard_waits_);
   } catch (const Unavailable&) {
     if (waiting_for_guard_) rethrow_after_guard_wait();
     throw;
@@ -103,13 +103,16 @@ void Barrier::await(const Round& round) {
 
 void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
   const Instant deadline = Clock::now() + patience;
-  flush_unguarded([&](FunctionRef<bool()> is_done) {
+  const auto wait_a_while = [&](FunctionRef<bool()> is_done) {
     wait({.ready = [&] { return is_done() || give_up(); }, .deadline = deadline});
     return !give_up() && Clock::now() < deadline;
-  });
+  };
+  queue_unguarded(wait_a_while);
+  const Ticket ticket = outbox_.seal();
+  wait_a_while([&] { return outbox_.is_saved(ticket); });
 }
 
-void Barrier::flush_unguarded(FunctionRef<bool(FunctionRef<bool()>)> wait_for) {
+void Barrier::queue_unguarded(FunctionRef<bool(FunctionRef<bool()>)> wait_for) {
   const std::shared_ptr<Round> round = request();
   if (wait_for([&] { return round->done || waiting_for_guard_; }) && !round->done) {
     // The round that waits may be an earlier one, which has not seen the latest writes.
@@ -121,12 +124,13 @@ void Barrier::flush_unguarded(FunctionRef<bool(FunctionRef<bool()>)> wait_for) {
     }
     wait_for([&] { return unguarded->done.load(); });
   }
-  const Ticket ticket = outbox_.seal();
-  wait_for([&] { return outbox_.is_saved(ticket); });
 }
 
 void Barrier::run_rounds() {
-  task_pins_ = &Scheduler::pins();
+  PinTable& pins = Scheduler::pins();
+  task_pins_ = &pins;
+  pins.set_guard_waits(&guard_waits_);
+  const absl::Cleanup leave = [&] { pins.set_guard_waits(nullptr); };
   while (true) {
     std::shared_ptr<Round> round;
     std::vector<std::shared_ptr<SavedContainer>> unused;
@@ -204,7 +208,7 @@ void Barrier::save_unguarded(ObjectList& unsaved) {
 }
 
 bool Barrier::try_save_objects_alone() try {
-  if (!outbox_.is_saved(outbox_.seal())) return false;
+  if (!guard_waits_.is_held_up() && !outbox_.is_saved(outbox_.seal())) return false;
   ObjectList unsaved(listed_);
   save_unguarded_objects(unsaved);
   wait_until_saved();
@@ -331,17 +335,25 @@ bool Barrier::try_save_listed(const ListedObject& object, std::uint32_t wanted_s
 
 // A barrier has no deadline, though its callers have. It ends early only if the heap is lost.
 void Barrier::wait_for(FunctionRef<bool()> ready) {
-  if (!is_in_own_task()) return host_.wait_for_barrier(ready);
+  if (!is_in_own_task()) return host_.wait_for_barrier(ready, GuardWaits());
   wait_until([&] { return outbox_.has_failed() || ready(); });
   if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
 }
 
-// The guard may last long, so rounds that wait for none go ahead meanwhile.
+// The guard may last long, so rounds that wait for none go ahead meanwhile. It is the only
+// thing in the way once all that was queued before is saved.
 void Barrier::wait_for_guard(FunctionRef<bool()> try_save) {
-  outbox_.seal();
+  const Ticket queued = outbox_.seal();
+  GuardWaits callers_own;
+  const GuardWaits::Wait shown(is_in_own_task() ? &guard_waits_ : &callers_own);
+  const auto try_or_show = [&] {
+    if (try_save()) return true;
+    if (outbox_.is_saved(queued)) shown.note_still_held();
+    return false;
+  };
   if (!is_in_own_task()) {
     try {
-      return wait_for(try_save);
+      return host_.wait_for_barrier(try_or_show, callers_own);
     } catch (const Unavailable&) {
       rethrow_after_guard_wait();
     }
@@ -350,8 +362,9 @@ void Barrier::wait_for_guard(FunctionRef<bool()> try_save) {
   const absl::Cleanup done_waiting = [this] { waiting_for_guard_ = false; };
   while (true) {
     std::shared_ptr<Round> other;
-    wait_for([&] { return other || try_save() || (other = take_round_that_may_pass()); });
+    wait_for([&] { return other || try_or_show() || (other = take_round_that_may_pass()); });
     if (!other) return;
+    shown.look_away();
     run(*other);
   }
 }
@@ -368,6 +381,10 @@ std::shared_ptr<Barrier::Round> Barrier::take_round_that_may_pass() {
 
 void Barrier::rethrow_after_guard_wait() {
   if (!outbox_.is_saved(outbox_.seal())) throw;
+  throw_held_up_by_guard();
+}
+
+void Barrier::throw_held_up_by_guard() {
   throw Unavailable(
       "saving has waited out the heap's timeout for a write guard or an update in another thread "
       "or task; the pool is not at fault, and nothing was lost");

@@ -18,6 +18,7 @@
 #include "base/clock.hpp"
 #include "base/fork.hpp"
 #include "runtime/background.hpp"
+#include "runtime/guard_waits.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/write_back/dirty_pass.hpp"
 #include "runtime/write_back/held_erasures.hpp"
@@ -33,8 +34,9 @@ class Barrier {
    public:
     virtual ~Host() = default;
 
-    /// Waits for as long as the pool keeps saving. Throws if it stops, or the heap is not ours.
-    virtual void wait_for_barrier(FunctionRef<bool()> is_done) = 0;
+    /// Waits for as long as the pool keeps saving. Throws if it stops, or the heap is not ours,
+    /// or one of `guard_waits` lasts for the timeout.
+    virtual void wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) = 0;
     /// Has each container write what it keeps outside its objects.
     virtual void flush_attachments() = 0;
     /// Runs `save`, which covers every write that has ended.
@@ -53,14 +55,15 @@ class Barrier {
   /// The same for one container's writes, but not its held erasures. `keys`, if given, are all its
   /// dirty ones, as `DirtyKeys` lists them.
   void flush_container(SavedContainer& container, std::optional<std::string> keys);
-  /// Saves whatever a barrier can without waiting for a write pin, such as the caller's. `wait_for`
-  /// does each wait, and returns false to give up.
-  void flush_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
-  /// The same, for a while.
+  /// Puts in the outbox whatever a barrier can without waiting for a write pin, such as the
+  /// caller's. `wait_for` does each wait, and returns false to give up.
+  void queue_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
+  /// Waits a while for that to be done and saved.
   void flush_unguarded(Duration patience, FunctionRef<bool()> give_up = [] { return false; });
   /// After a flush has timed out: saves the objects that no guard holds, though a container's
   /// attachment may be stuck. False if it is the pool that is stuck.
   bool try_save_objects_alone();
+  [[noreturn]] static void throw_held_up_by_guard();
   /// Throws `UsageError` if the caller holds a write guard.
   static void check_may_flush();
 
@@ -78,6 +81,7 @@ class Barrier {
   void save_by_key(SavedContainer& container, std::string_view key);
   /// Callers of those two should wait a little while this is false.
   bool has_room_to_list() const;
+  const GuardWaits& guard_waits() const { return guard_waits_; }
   DirtyPass& pass() { return pass_; }
   /// For a container that is being forgotten, which a running barrier may still have listed.
   void keep_through_round(std::shared_ptr<SavedContainer> container);
@@ -142,6 +146,7 @@ class Barrier {
   std::atomic<const PinTable*> own_pins_{nullptr};
   ObjectList* own_erasures_ = nullptr;
   std::atomic<bool> waiting_for_guard_{false};
+  GuardWaits guard_waits_;
   HeldErasures held_;
   const SavedContainer* released_last_ = nullptr;
   PlainWrites plain_writes_;
