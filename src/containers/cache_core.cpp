@@ -18,6 +18,8 @@
 #include "farheap/errors.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/oversize_object.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -123,11 +125,15 @@ class OpenCache final : public CacheCore,
   void erase_expired() override { settled().erase_expired(); }
   void clear(const ObjectSpace& handle) override {
     cut_off();
+    const auto finish_later = [&] {
+      unfinished_clears().add(handle, [self = shared_from_this()] { self->finish_clear(); }, [] {});
+    };
     try {
-      return finish_clear();
-    } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): no read finds them meanwhile.
+      const runtime::OnAbandon on_exit(finish_later);
+      finish_clear();
+    } catch (const Unavailable&) {
+      finish_later();  // No read finds them meanwhile.
     }
-    unfinished_clears().add(handle, [self = shared_from_this()] { self->finish_clear(); }, [] {});
   }
   void drop_all() override {
     cut_off();
@@ -195,6 +201,10 @@ class OpenCache final : public CacheCore,
     } catch (const DataLost&) {
       clear_met_loss_ = true;
       if (unwrap(space()).is_flushed()) unwrap(space()).heap().note_lost_write();
+    } catch (const runtime::OversizeObject&) {
+      throw;
+    } catch (const BudgetExceeded& error) {
+      throw Unavailable(error.what());  // Guards end, as an outage does.
     }
     note_all_written();
   }
@@ -281,6 +291,8 @@ class OpenCache final : public CacheCore,
       return note_written(key);
     } catch (const DataLost&) {
       entries_.erase_unread(key);
+    } catch (const runtime::OversizeObject&) {
+      entries_.erase_if_oversize(key);
     }
     store_or_erase(key, headroom);
     note_written(key);

@@ -8,6 +8,7 @@
 #include "containers/cache_entry.hpp"
 #include "containers/deadlines.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/oversize_object.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -63,7 +64,7 @@ void CacheRecount::note_added(std::uint64_t bytes) {
   if (running_) bytes_due_ += static_cast<std::int64_t>(bytes) * kBytesCountedPerByteAdded;
 }
 
-bool CacheRecount::step(Count count, Other other) {
+bool CacheRecount::step(Count count, Other other, EraseOversize erase_oversize) {
   if (!has_work()) return false;
   const auto lock = lock_with_deadline(space_, mutex_);
   if (!has_work()) return true;
@@ -75,7 +76,7 @@ bool CacheRecount::step(Count count, Other other) {
   for (std::size_t passed = 0; passed < keys && !rest_of_page_.empty(); ++passed) {
     std::size_t same = 1;
     while (same < rest_of_page_.size() && rest_of_page_[same].hash == rest_of_page_[0].hash) ++same;
-    pass(rest_of_page_.first(same), count, other);
+    pass(rest_of_page_.first(same), count, other, erase_oversize);
     rest_of_page_ = rest_of_page_.subspan(same);
   }
   if (is_first_round && rest_of_page_.empty() && !walk_->has_more()) {
@@ -124,7 +125,8 @@ void CacheRecount::prefetch(std::span<const Key> keys) const {
 }
 
 // All that can fail comes before the first entry is counted.
-void CacheRecount::pass(std::span<const Key> same_hash, Count count, Other other) {
+void CacheRecount::pass(std::span<const Key> same_hash, Count count, Other other,
+                        EraseOversize erase_oversize) {
   absl::InlinedVector<std::pair<std::string_view, ReadPin>, 1> entries;
   for (const Key& key : same_hash) {
     if (!EntryKey::is_entry(key.bytes)) {
@@ -137,6 +139,8 @@ void CacheRecount::pass(std::span<const Key> same_hash, Count count, Other other
       entries.emplace_back(key.bytes, std::move(entry));
     } catch (const DataLost&) {
       has_lost_entry_ = true;
+    } catch (const runtime::OversizeObject&) {
+      if (!erase_oversize(key.bytes)) throw;
     }
   }
   for (const auto& [key, entry] : entries) {

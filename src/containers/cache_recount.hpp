@@ -35,6 +35,8 @@ class CacheRecount {
   using Count = FunctionRef<void(std::string_view key, std::string_view entry)>;
   /// Deals with an object that is not an entry.
   using Other = FunctionRef<void(std::string_view key)>;
+  /// May erase an entry that is larger than the budget. If it returns false, the step throws.
+  using EraseOversize = FunctionRef<bool(std::string_view key)>;
 
   /// `last_ticket` is the cache's newest, and must outlive this.
   CacheRecount(ObjectSpace space, const std::atomic<std::uint64_t>& last_ticket);
@@ -57,7 +59,7 @@ class CacheRecount {
   void note_added(std::uint64_t bytes);
   bool is_behind() const { return running_ && bytes_due_ > 0; }
   /// Passes some dozens of objects. Returns false if it had no work.
-  bool step(Count count, Other other);
+  bool step(Count count, Other other, EraseOversize erase_oversize);
 
  private:
   using Key = runtime::KeyWalk::Key;
@@ -73,7 +75,7 @@ class CacheRecount {
   void turn_page();
   void turn_page_of_gap();
   void prefetch(std::span<const Key> keys) const;
-  void pass(std::span<const Key> same_hash, Count count, Other other);
+  void pass(std::span<const Key> same_hash, Count count, Other other, EraseOversize erase_oversize);
 
   ObjectSpace space_;
   const std::atomic<std::uint64_t>& last_ticket_;

@@ -6,6 +6,7 @@
 
 #include "base/pause_point.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -42,6 +43,17 @@ void erase_each(const ObjectSpace& space, ListClaims list, bool& has_erased) {
   if (loss) std::rethrow_exception(loss);
 }
 
+void finish_clear_later(const ObjectSpace& space, ListClaims list) {
+  const ObjectSpace unowned = unwrap(space).unowned_handle();
+  unwrap(space).heap().catalog().unfinished_clears().add(
+      space,
+      [=] {
+        pause_point("owners.finishing_clear");
+        erase_each_owner(unowned, list);
+      },
+      [=] { unowned.clear(); });
+}
+
 }  // namespace
 
 void erase_owner(WritePin& pin, std::string_view value, ListClaims list) {
@@ -64,19 +76,16 @@ void clear_owners(const ObjectSpace& space, ListClaims list) {
         "one of its entries; release the guard first");
   }
   bool has_erased = false;
+  const auto is_half_done = [&] { return has_erased && unwrap(space).is_open(); };
+  runtime::CallCleanup hand_over([&] {
+    if (is_half_done()) finish_clear_later(space, list);
+  });
   try {
-    return erase_each(space, list, has_erased);
-  } catch (const Error&) {
-    if (!has_erased || !unwrap(space).is_open()) throw;
+    erase_each(space, list, has_erased);
+    hand_over.cancel();
+  } catch (...) {
+    if (!is_half_done()) throw;
   }
-  const ObjectSpace unowned = unwrap(space).unowned_handle();
-  unwrap(space).heap().catalog().unfinished_clears().add(
-      space,
-      [=] {
-        pause_point("owners.finishing_clear");
-        erase_each_owner(unowned, list);
-      },
-      [=] { unowned.clear(); });
 }
 
 void await_clear_of_owners(const ObjectSpace& space) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -15,9 +16,11 @@
 #include "containers/bytes_of.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "runtime/errors_unheard.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/oversize_object.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -129,7 +132,8 @@ bool SecondChance::recount_some() {
   const auto erase_old_log = [&](std::string_view key) {
     if (!Checkpoint::owns(key) && !log_.owns(key)) space_.erase(key);
   };
-  recount_.step(count, erase_old_log);
+  recount_.step(count, erase_old_log,
+                std::bind_front(&SecondChance::erase_oversize_after_clear, this));
   make_room_in_log_unless_full();
   return true;
 }
@@ -184,7 +188,10 @@ bool SecondChance::relist_some() {
     const std::uint64_t ticket = EntryHeader::of(entry).ticket;
     if (recount_.is_counted(key, ticket)) log_.push(ticket, key);
   };
-  if (!relisting_.step(list, [](std::string_view) {})) return false;
+  if (!relisting_.step(
+          list, [](std::string_view) {},
+          std::bind_front(&SecondChance::erase_oversize_after_clear, this)))
+    return false;
   make_room_in_log_unless_full();
   return true;
 }
@@ -393,14 +400,57 @@ void SecondChance::erase_unread(std::string_view key) {
   has_erased_unread_ = true;
 }
 
+// The lock lets only one caller take it from the totals.
+bool SecondChance::erase_if_oversize(std::string_view key) {
+  const Checkpoint::Change change(checkpoint_);
+  const auto lock = lock_with_deadline(space_, oversize_mutex_);
+  try {
+    space_.read(key, Access::kOnce);
+    return false;
+  } catch (const runtime::OversizeObject& oversize) {
+    const WritePin erased = unwrap(space_).overwrite(key, std::nullopt, Access::kOnce);
+    if (erased.exists()) return false;  // The budget has just grown.
+    take_from_totals(entry_charge(key, oversize.value_bytes()), recount_.is_counted(key, 0));
+    if (list_claims_ != nullptr) note_leak();
+    return true;
+  }
+}
+
+bool SecondChance::erase_oversize_after_clear(std::string_view key) {
+  return first_ticket_since_clear_ != 0 && erase_if_oversize(key);
+}
+
 void SecondChance::drop(std::string_view key, WritePin& entry) {
   const std::uint64_t charge = entry_charge(key, entry.view().size());
   const bool counted = is_counted(key, entry);
   list_claims_ != nullptr ? detail::erase_owner(entry, value_in(entry), list_claims_)
                           : entry.erase();
+  take_from_totals(charge, counted);
+}
+
+// It must go even if its `Codec` cannot find what it owns, or a restart would bring it back.
+void SecondChance::drop_cleared(std::string_view key, WritePin& entry) try {
+  drop(key, entry);
+} catch (...) {
+  const std::uint64_t charge = entry_charge(key, entry.view().size());
+  const bool counted = is_counted(key, entry);
+  entry.erase();
+  take_from_totals(charge, counted);
+  note_leak();
+}
+
+void SecondChance::take_from_totals(std::uint64_t charge, bool counted) {
   if (!counted) return recount_.note_gone(charge);
   used_bytes_ -= charge;
   --entries_;
+}
+
+// Call it from a handler.
+void SecondChance::note_leak() const {
+  runtime::Catalog& catalog = unwrap(space_).heap().catalog();
+  catalog.pending_frees().note_failure(
+      {catalog.pointer_id(), unwrap(space_).id()},
+      "it is a cache whose dropped entry cannot be read: " + runtime::what_is_thrown());
 }
 
 // Whoever sweeps next drops the older entries, so none can slip past by going to the back.
@@ -467,18 +517,27 @@ SecondChance::Swept SecondChance::sweep(Sweep what, std::uint64_t end_serial) {
 }
 
 bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
-  WritePin entry = space_.write(record.key, Access::kOnce);
+  WritePin entry;
+  try {
+    entry = space_.write(record.key, Access::kOnce);
+  } catch (const runtime::OversizeObject&) {
+    if (!is_cleared(record.ticket)) throw;
+    return !erase_if_oversize(record.key) && lives_on(record, what);
+  }
   if (!entry.exists()) return false;
   const EntryHeader header = EntryHeader::of(entry.view());
   if (header.ticket != record.ticket) return false;
+  if (is_cleared(header.ticket)) {
+    drop_cleared(record.key, entry);
+    return false;
+  }
   // It counts as lost though it is still resident, since nothing that happens to it can be read
   // back.
-  if (!is_cleared(header.ticket) && runtime::is_in_lost_shard(unwrap(space_), record.key)) {
+  if (runtime::is_in_lost_shard(unwrap(space_), record.key)) {
     has_lost_victims_ = true;
     return false;
   }
-  if (what == Sweep::kAny || (what == Sweep::kUnused && header.used == 0) ||
-      is_cleared(header.ticket) || header.expired()) {
+  if (what == Sweep::kAny || (what == Sweep::kUnused && header.used == 0) || header.expired()) {
     drop(record.key, entry);
     return false;
   }

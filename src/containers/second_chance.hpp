@@ -70,6 +70,9 @@ class SecondChance {
   bool erase(std::string_view key, FunctionRef<void()> pinned);
   /// For an entry that is lost, and may come back. Nobody knows what it adds to the totals.
   void erase_unread(std::string_view key);
+  /// Erases the entry unread if the budget cannot hold it, and returns whether it did. What it
+  /// owns then stays allocated, and the next flush says so.
+  bool erase_if_oversize(std::string_view key);
   void erase_expired() { sweep_whole_line(); }
   /// These two clear the cache. The first picks the entries that exist now, and never waits. The
   /// second drops all of them that it can, and throws `DataLost` if that may leave some.
@@ -111,6 +114,10 @@ class SecondChance {
   bool try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
                 const Store& store);
   void drop(std::string_view key, WritePin& entry);
+  bool erase_oversize_after_clear(std::string_view key);
+  void drop_cleared(std::string_view key, WritePin& entry);
+  void take_from_totals(std::uint64_t charge, bool counted);
+  void note_leak() const;
 
   void sweep_whole_line();
   Swept sweep(Sweep what, std::uint64_t end_serial = UINT64_MAX);
@@ -130,6 +137,7 @@ class SecondChance {
   /// The same walk, but it only gives each entry a record.
   CacheRecount relisting_;
   Mutex relisting_mutex_;
+  Mutex oversize_mutex_;
   std::atomic<std::uint64_t> mended_losses_{0};
   std::atomic<bool> has_lost_victims_{false};
   std::atomic<std::uint64_t> victim_recalls_{0};

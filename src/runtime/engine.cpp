@@ -11,6 +11,7 @@
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/memory/state_room.hpp"
+#include "runtime/oversize_object.hpp"
 #include "runtime/patience.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -228,9 +229,10 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
       store_.log.block_bytes_for(Entry::bytes_for(wanted.key.size(), wanted.value_bytes));
   const bool large = block_bytes != store_.arena.segment_bytes();
   if (large && block_bytes > evictable_bytes()) {
-    throw BudgetExceeded(fmt::format("an object of {} does not fit in the local budget of {}",
-                                     format_bytes(wanted.value_bytes),
-                                     format_bytes(store_.arena.limit_bytes())));
+    throw OversizeObject(
+        fmt::format("an object of {} does not fit in the local budget of {}",
+                    format_bytes(wanted.value_bytes), format_bytes(store_.arena.limit_bytes())),
+        wanted.value_bytes);
   }
   const auto demand = static_cast<std::int64_t>(large ? block_bytes : 0);
   store_.log.add_demand(demand);
