@@ -104,6 +104,28 @@ TEST_F(CsvCellsTest, ANullWordIsNullAmongQuotedText) {
   EXPECT_EQ(rows("sex\nNA\nf\n", {.null_words_in_strings = true})[0], Row(1));
 }
 
+TEST_F(CsvCellsTest, QuotedTextMakesNullWordsNullHoweverLateItComes) {
+  const CsvReadOptions typed{.types = {{"n", ColumnType::kInt64}, {"sex", ColumnType::kString}}};
+  for (const int count : {1, 100'000}) {
+    const std::string words = "n,sex\n" + repeat("1,nan\n", count) + "2,\"f\"\n";
+    for (const CsvReadOptions& options : {CsvReadOptions{}, typed}) {
+      EXPECT_EQ(rows(words, options)[0], (Row{1, {}})) << count;
+      EXPECT_EQ(rows(words + "3,m\n", options)[0], (Row{1, "nan"})) << count;
+    }
+    EXPECT_EQ(rows("n,sex\n" + repeat("1,\n", count) + "2,nan\n3,\"f\"\n")[count], (Row{2, {}}));
+  }
+}
+
+TEST_F(CsvCellsTest, AStreamWithNoCopyRefusesANullWordThatOnlyLaterRowsMakeNull) {
+  CsvReadOptions typed{.types = {{"n", ColumnType::kInt64}, {"sex", ColumnType::kString}}};
+  const std::string start = "n,sex\n" + repeat("1,\n", 100'000) + "2,\"f\"\n";
+  EXPECT_EQ(rows(start, typed).back(), (Row{2, "f"}));
+  EXPECT_EQ(rows(start + "3,m\n4,nan\n", typed).back(), (Row{4, "nan"}));
+  EXPECT_THAT(fault(start + "3,nan\n", typed), ::testing::HasSubstr("line 100003"));
+  typed.null_words_in_strings = true;
+  EXPECT_EQ(rows(start + "3,nan\n", typed).back(), (Row{3, {}}));
+}
+
 TEST_F(CsvCellsTest, EachColumnOfDatesHasItsOwnOrder) {
   const Cell second = at(2023y / January / 2);
   const Cell later = at(2023y / January / 19);

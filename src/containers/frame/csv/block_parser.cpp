@@ -8,7 +8,7 @@ namespace farheap::frame {
 namespace {
 
 Readings readings_wanted(const CsvColumn& column) {
-  const Readings text = column.quotes_text ? set_of(Reading::kQuotedText) : 0;
+  const Readings text = set_of(Reading::kQuotedText);
   if (!column.type) return (kEveryReading & ~kTextReadings) | text;
   return column.type == ColumnType::kString ? text : readings_of(*column.type);
 }
@@ -71,6 +71,20 @@ inline CellValue BlockParser::classify(const Record& record, std::size_t cell) c
                          columns_[cell].time_format.get());
 }
 
+inline CellValue BlockParser::observe(const Record& record, std::size_t cell) {
+  Tally& tally = tallies_[cell];
+  if (!tally.allows_any(wanted_[cell])) return {};
+  const CellValue value = classify(record, cell);
+  const std::string_view text = record.cells[cell];
+  tally.observe(value.readings, record.line, text);
+  if (record.is_quoted(cell)) {
+    if (!tally.has_needless_quotes() && quotes_are_needless(text)) tally.note_needless_quotes();
+  } else if ((value.readings & set_of(Reading::kBlank)) != 0 && !trim(text).empty()) {
+    tally.note_null_word(record.line, text);
+  }
+  return value;
+}
+
 inline bool BlockParser::push(const Record& record, std::size_t cell, const CellValue& value,
                               Reading reading) {
   Column& column = rows_[columns_[cell].place];
@@ -86,6 +100,7 @@ inline bool BlockParser::push(const Record& record, std::size_t cell, const Cell
 CsvSummary BlockParser::convert(Block& block, const CsvFormat& format) {
   return for_each_row(block, &format, [&](const Record& record) {
     for (std::size_t i = 0; i < record.size(); ++i) {
+      if (format[i] == Reading::kText) observe(record, i);
       const bool is_text = (set_of(format[i]) & kTextReadings) != 0;
       if (!push(record, i, is_text ? CellValue() : classify(record, i), format[i])) {
         throw_misfit(record.line, record.cells[i], columns_[i], type_of(format[i]));
@@ -97,12 +112,9 @@ CsvSummary BlockParser::convert(Block& block, const CsvFormat& format) {
 CsvSummary BlockParser::survey(Block& block, const CsvFormat*& guess) {
   return for_each_row(block, guess, [&](const Record& record) {
     for (std::size_t i = 0; i < record.size(); ++i) {
-      Tally& tally = tallies_[i];
-      const bool open = tally.allows_any(wanted_[i]);
-      const CellValue value = open ? classify(record, i) : CellValue();
-      if (open) tally.observe(value.readings, record.line, record.cells[i]);
+      const CellValue value = observe(record, i);
       if (const std::optional<ColumnType> type = columns_[i].type;
-          !tally.allows_any(wanted_[i]) && type && type != ColumnType::kString) {
+          !tallies_[i].allows_any(wanted_[i]) && type && type != ColumnType::kString) {
         throw_misfit(record.line, record.cells[i], columns_[i], *type);
       }
       if (guess != nullptr && !push(record, i, value, (*guess)[i])) guess = nullptr;

@@ -17,7 +17,8 @@ class BlockParser {
   BlockParser(const CsvReadOptions& options, char delimiter, const CellParser& cells,
               const std::vector<CsvColumn>& columns);
 
-  /// Converts the block into `rows()`. A cell that does not fit is an error.
+  /// Converts the block into `rows()`. A cell that does not fit is an error. It tallies only the
+  /// columns that are read as `Reading::kText`.
   CsvSummary convert(Block& block, const CsvFormat& format);
   /// Adds the block's cells to `tallies()`. With a `guess` it converts them too, and clears the
   /// guess on meeting a cell that does not fit.
@@ -32,6 +33,8 @@ class BlockParser {
   template <class Visit>
   CsvSummary for_each_row(Block& block, const CsvFormat* format, Visit visit);
   CellValue classify(const Record& record, std::size_t cell) const;
+  /// Classifies the cell and tallies it, if that could still tell anything.
+  CellValue observe(const Record& record, std::size_t cell);
   /// Returns false, having added nothing, if the cell does not allow the reading.
   bool push(const Record& record, std::size_t cell, const CellValue& value, Reading reading);
 

@@ -66,21 +66,17 @@ std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
   return columns;
 }
 
-/// Notes the habits of whatever wrote the file.
+/// Notes a habit of whatever wrote the file.
 void study_first_rows(Block rows, char delimiter, const CsvReadOptions& options,
                       std::vector<CsvColumn>& columns) {
-  const bool has_quotes = rows.text.find('"') != std::string::npos;
   bool all_end_with_delimiter = true;
   try {
     Records records(rows, delimiter, options);
-    for (Record record; (has_quotes || all_end_with_delimiter) && records.next(record);) {
+    for (Record record; all_end_with_delimiter && records.next(record);) {
       if (is_empty_row(record)) continue;
-      all_end_with_delimiter = all_end_with_delimiter && record.size() == columns.size() + 1 &&
-                               record.is_null(columns.size());
+      all_end_with_delimiter =
+          record.size() == columns.size() + 1 && record.is_null(columns.size());
       columns.back().ends_with_delimiter = all_end_with_delimiter;
-      for (std::size_t i = 0; i < std::min(record.size(), columns.size()); ++i) {
-        columns[i].quotes_text = columns[i].quotes_text || is_quoted_needlessly(record, i);
-      }
     }
   } catch (const InvalidArgument&) {  // NOLINT(bugprone-empty-catch): the load reports it in turn.
   }

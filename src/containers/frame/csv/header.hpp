@@ -17,7 +17,7 @@ struct CsvColumn {
   std::size_t place = 0;
   std::optional<ColumnType> type;
   std::shared_ptr<const TimeFormat> time_format;
-  /// Its name or one of its first cells has quotes that it did not need, as R gives to all text.
+  /// Its name has quotes that it did not need, as R gives to all text.
   bool quotes_text = false;
   /// It is the last, and each of the first rows has a delimiter after it that the header lacks.
   bool ends_with_delimiter = false;

@@ -69,8 +69,7 @@ class ColumnJudge {
   }
 
   Reading text_reading() const {
-    return column_.quotes_text && tally_.allows(Reading::kQuotedText) ? Reading::kQuotedText
-                                                                      : Reading::kText;
+    return quotes_all_text(column_, tally_) ? Reading::kQuotedText : Reading::kText;
   }
 
   /// What the marks mean is settled first, so that a column of integers never takes 1.234 for 1234.
@@ -183,6 +182,10 @@ CsvFormat infer_format(std::span<const CsvColumn> columns, std::span<const Tally
   CsvFormat format;
   for (std::size_t i = 0; i < columns.size(); ++i) format.push_back(judge(i).choose(shown, notes));
   return format;
+}
+
+bool quotes_all_text(const CsvColumn& column, const Tally& tally) {
+  return (column.quotes_text || tally.has_needless_quotes()) && tally.allows(Reading::kQuotedText);
 }
 
 void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& column,

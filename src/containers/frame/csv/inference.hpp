@@ -24,6 +24,9 @@ CsvFormat infer_format(std::span<const CsvColumn> columns, std::span<const Tally
                        const CsvReadOptions& options, char delimiter,
                        std::vector<std::string>& notes);
 
+/// Whether a null word with no quotes would be null in this column, if it were text.
+bool quotes_all_text(const CsvColumn& column, const Tally& tally);
+
 [[noreturn]] void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& column,
                                ColumnType type);
 

@@ -54,14 +54,15 @@ class Loader {
         threads_(resources_.threads) {}
 
   CsvSummary run() {
-    const std::optional<CsvFormat> guess = guess_format();
+    BlockParser sample = make_parser();
+    const std::optional<CsvFormat> guess = guess_format(sample);
     const bool typed = std::ranges::all_of(columns_, [](auto& c) { return c.type.has_value(); });
-    // Any later text with no quotes would turn the null words above it into text.
-    const bool settled = guess && std::ranges::count(*guess, Reading::kQuotedText) == 0;
+    const bool settled = guess && !leaves_null_words_open(*guess, sample.tallies());
     if (typed && settled && source_.keeps_copy() && blocks_->delimiter() == ',') {
       // To spare the pool, the first rows settle the format, and a later one that differs fails.
       source_.keep_no_copy();
       convert(*guess);
+      check_null_words_are_text(*guess);
     } else if (const CsvFormat format = survey(guess); !out_) {
       source_.rewind();
       blocks_ = open_blocks();
@@ -100,9 +101,8 @@ class Loader {
     return schema;
   }
 
-  std::optional<CsvFormat> guess_format() const {
+  std::optional<CsvFormat> guess_format(BlockParser& parser) const {
     try {
-      BlockParser parser = make_parser();
       Block sample = first_;
       const CsvFormat* none = nullptr;
       parser.survey(sample, none);
@@ -111,6 +111,41 @@ class Loader {
     } catch (const InvalidArgument&) {
       return std::nullopt;  // The whole file may settle it, or will give the error again.
     }
+  }
+
+  /// Later text with no quotes would make them text, and later text with quotes may make them null.
+  bool leaves_null_words_open(const CsvFormat& guess, std::span<const Tally> tallies) const {
+    for (std::size_t i = 0; i < guess.size(); ++i) {
+      if (guess[i] == Reading::kQuotedText || may_be_null(guess[i], tallies[i])) return true;
+    }
+    return false;
+  }
+  /// Whether the column has null words that this reading takes for text, and another might not.
+  bool may_be_null(Reading reading, const Tally& tally) const {
+    return reading == Reading::kText && !options_.null_words_in_strings &&
+           tally.first_null_word() && tally.allows(Reading::kQuotedText);
+  }
+  void check_null_words_are_text(const CsvFormat& format) const {
+    const std::vector<Tally> tallies = merged_tallies();
+    for (std::size_t i = 0; i < format.size(); ++i) {
+      const std::optional<Tally::Witness>& word = tallies[i].first_null_word();
+      if (!word || !may_be_null(format[i], tallies[i]) || !quotes_all_text(columns_[i], tallies[i]))
+        continue;
+      throw_at_line(word->line,
+                    fmt::format("{:?} is null in the column {:?}, whose text has quotes, but the "
+                                "stream's first rows did not show that; set the option "
+                                "`null_words_in_strings`, or load a file",
+                                word->text, columns_[i].name));
+    }
+  }
+  std::vector<Tally> merged_tallies() const {
+    std::vector<Tally> tallies(columns_.size());
+    for (const std::unique_ptr<Thread>& thread : threads_) {
+      for (std::size_t i = 0; thread && i < tallies.size(); ++i) {
+        tallies[i].merge(thread->parser.tallies()[i]);
+      }
+    }
+    return tallies;
   }
 
   /// Gives the file's format. If the guess was right, it leaves the rows in `out_`.
@@ -124,13 +159,8 @@ class Loader {
       if (tried != nullptr) parsed.rows = pack_rows(thread.parser.rows(), thread.encoder);
       return parsed;
     });
-    std::vector<Tally> tallies(columns_.size());
-    for (const std::unique_ptr<Thread>& thread : threads_) {
-      for (std::size_t i = 0; thread && i < tallies.size(); ++i) {
-        tallies[i].merge(thread->parser.tallies()[i]);
-      }
-    }
-    CsvFormat format = infer_format(columns_, tallies, options_, blocks_->delimiter(), notes_);
+    CsvFormat format =
+        infer_format(columns_, merged_tallies(), options_, blocks_->delimiter(), notes_);
     if (format != guess) out_.reset();
     return format;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,11 @@ class Tally {
       witnesses_.push_back({readings, line, std::string(excerpt(text))});
     }
   }
+  void note_needless_quotes() { has_needless_quotes_ = true; }
+  /// One with no quotes.
+  void note_null_word(std::uint64_t line, std::string_view text) {
+    if (!first_null_word_) first_null_word_ = {.line = line, .text = std::string(excerpt(text))};
+  }
   /// Takes in the tally of other lines of the file.
   void merge(const Tally& other);
 
@@ -36,10 +42,15 @@ class Tally {
   bool allows(Reading reading) const { return allows_any(set_of(reading)); }
   /// The cell that ruled out the last of these. None of them may be open.
   const Witness& witness_against(Readings readings) const;
+  /// These two are exact while `Reading::kQuotedText` is open.
+  bool has_needless_quotes() const { return has_needless_quotes_; }
+  const std::optional<Witness>& first_null_word() const { return first_null_word_; }
 
  private:
   Readings open_ = kEveryReading;
   std::vector<Witness> witnesses_;
+  bool has_needless_quotes_ = false;
+  std::optional<Witness> first_null_word_;
 };
 
 }  // namespace farheap::frame
