@@ -1,10 +1,13 @@
 // Roots that are opened, or migrated, by a program whose types have changed.
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <unistd.h>
+#include <array>
 #include <regex>
 #include <stdexcept>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/pause_point.hpp"
@@ -40,6 +43,10 @@ template <class Element>
 struct Basket {
   farheap::Ptr<std::vector<Element>> items;
 };
+enum class Colour : std::uint8_t { kRed };
+struct Painted {
+  std::variant<int, Colour> colour;
+};
 
 }  // namespace shop
 
@@ -69,6 +76,12 @@ struct WithOldNames : New {
     return tag;
   }
 };
+
+// A container in a binary whose compiler has given the type `Local` another name.
+template <class Container, class Local>
+std::string tag_with_name(const std::string& mangled) {
+  return absl::StrReplaceAll(Container::type_tag(), {{typeid(Local).name(), mangled}});
+}
 
 void fill_orders(Heap& heap, std::int64_t count) {
   auto orders = heap.root<MapOf<Order>>("orders");
@@ -375,6 +388,33 @@ TEST_F(RootTypeTest, OrdinaryTypesSurviveEvictionAndARestartInEveryContainer) {
     }
     close_heap();
   }
+}
+
+// GCC and Clang gave these names to the same types in the same source.
+TEST_F(RootTypeTest, ATypeInALambdaIsKnownHoweverTheLambdaIsNamed) {
+  const std::array<std::pair<std::string, std::string>, 5> names{{
+      {"ZZ4mainENKUlvE0_clEvE5Order", "ZZ4mainENK3$_3clEvE5Order"},
+      {"1WIZZ4mainENKUlvE0_clEvE5OrderE", "1WIZZ4mainENK3$_3clEvE5OrderE"},
+      {"ZNK1gMUlvE_clEvE1G", "ZNK3$_1clEvE1G"},
+      {"ZZZ4mainENKUlvE0_clEvENKUlvE_clEvE1N", "ZZZ4mainENK3$_3clEvENKUlvE_clEvE1N"},
+      {"ZZ4mainENKUlT_E1_clIiEEDaS_E1A", "ZZ4mainENK3$_0clIiEEDaT_E1A"},
+  }};
+  const auto check = [&](const std::string& kind, auto tag_with) {
+    for (std::size_t i = 0; i < names.size(); ++i) {
+      const std::string root = kind + std::to_string(i);
+      heap().root_space(root, tag_with(names[i].first));
+      EXPECT_NO_THROW(heap().root_space(root, tag_with(names[i].second))) << root;
+      const std::string& other = names[(i + 1) % names.size()].second;
+      EXPECT_THROW(heap().root_space(root, tag_with(other)), TypeMismatch) << root;
+    }
+  };
+  check("struct", tag_with_name<MapOf<Order>, Order>);
+  check("enum", tag_with_name<MapOf<shop::Painted>, shop::Colour>);
+  EXPECT_THROW(
+      heap().root_space("struct0", tag_with_name<MapOf<Swapped>, Swapped>(names[0].second)),
+      TypeMismatch);
+  EXPECT_THROW(heap().root_space("struct0", tag_with_name<MapOf<Order>, Order>("5Order")),
+               TypeMismatch);
 }
 
 }  // namespace

@@ -37,7 +37,11 @@ void OwningRootType::open_if_listed(std::string_view type_name, Heap& heap, std:
   {
     const std::lock_guard lock(owning_root_types().mutex);
     for (const OwningRootType* type : owning_root_types().all) {
-      if (runtime::RootType::from_tag(type->tag_(), false).name == type_name) open = type->open_;
+      const std::string name = runtime::RootType::from_tag(type->tag_(), false).name;
+      if (name == type_name ||
+          (open == nullptr && runtime::is_same_root_name(name, std::string(type_name)))) {
+        open = type->open_;
+      }
     }
   }
   if (open != nullptr) open(heap, root);

@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "runtime/types/lambda_names.hpp"
 #include "runtime/types/layout.hpp"
 
 namespace farheap::runtime {
@@ -67,7 +68,8 @@ class LayoutComparison {
 
   // A type that is not seen in full is known mostly by its name.
   bool is_same_sort(const Type& old, const Type& now) const {
-    const bool same_name = old.name == now.name || renaming_ == Renaming::kAllowed;
+    const bool same_name = renaming_ == Renaming::kAllowed || old.name == now.name ||
+                           comparable_name(old.name) == comparable_name(now.name);
     if (old.kind == Kind::kIncomplete || now.kind == Kind::kIncomplete) return same_name;
     if (old.kind != now.kind) return is_class(old) && is_class(now) && same_name;
     switch (old.kind) {
@@ -115,8 +117,12 @@ class LayoutComparison {
   // Where parts have no names, those of their types tell them apart. A type may get a new name,
   // unless that is all that an alternative is known by, but may not change places with another.
   bool is_another_type(const Type& old, const Type& now, std::size_t index) const {
-    const auto was = [&](std::size_t i) { return stored_.spell(old.parts[i].type); };
-    const auto is = [&](std::size_t i) { return wanted_.spell(now.parts[i].type); };
+    const auto was = [&](std::size_t i) {
+      return without_lambda_scopes(stored_.spell(old.parts[i].type));
+    };
+    const auto is = [&](std::size_t i) {
+      return without_lambda_scopes(wanted_.spell(now.parts[i].type));
+    };
     if (was(index) == is(index)) return false;
     if (old.name == "variant" && renaming_ == Renaming::kRefused) return true;
     for (std::size_t i = 0; i < std::min(old.parts.size(), now.parts.size()); ++i) {

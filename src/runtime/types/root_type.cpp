@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "runtime/types/lambda_names.hpp"
+
 namespace farheap::runtime {
 namespace {
 
@@ -75,6 +77,11 @@ std::vector<std::string> RootType::types_with_codecs() const {
   return types;
 }
 
+bool is_same_root_name(const std::string& a, const std::string& b) {
+  return a == b ||
+         with_types_replaced(a, comparable_name) == with_types_replaced(b, comparable_name);
+}
+
 std::vector<std::string> split_layouts(const std::string& layouts) {
   return absl::StrSplit(layouts, "\n\n", absl::SkipEmpty());
 }
@@ -83,7 +90,7 @@ std::optional<std::string> find_difference(const RootType& stored, const RootTyp
                                            Renaming renaming) {
   const bool same_name = renaming == Renaming::kAllowed
                              ? without_class_names(stored.name) == without_class_names(wanted.name)
-                             : stored.name == wanted.name;
+                             : is_same_root_name(stored.name, wanted.name);
   std::optional<std::string> in_layout = find_layout_difference(stored, wanted, renaming);
   if (same_name && stored.is_object == wanted.is_object) return in_layout;
   return fmt::format("it holds {}, not {}{}", stored.spell(), wanted.spell(),

@@ -27,6 +27,9 @@ struct RootType {
   std::string layouts;
 };
 
+/// Whether two `RootType::name`s are those of one type.
+bool is_same_root_name(const std::string& a, const std::string& b);
+
 /// The text of each layout, without the blank lines.
 std::vector<std::string> split_layouts(const std::string& layouts);
 
