@@ -11,8 +11,6 @@
 `Codec` throws is erased as plain bytes. In both cases the next flush reports what it may have owned. While guards pin the budget, the background
 keeps trying, as in an outage.
 
-An accepted put over such a large entry could never be applied, and failed every flush. It now erases the entry in the same way.
-
 **Test.** `InterruptedClear.OfACache*`.
 
 **Cost.** The pool sends such an entry twice before it is erased.

@@ -35,7 +35,7 @@ class CacheRecount {
   using Count = FunctionRef<void(std::string_view key, std::string_view entry)>;
   /// Deals with an object that is not an entry.
   using Other = FunctionRef<void(std::string_view key)>;
-  /// May erase an entry that is larger than the budget. If it returns false, the step throws.
+  /// Erases an entry that the budget cannot hold. If it returns false, the step throws.
   using EraseOversize = FunctionRef<bool(std::string_view key)>;
 
   /// `last_ticket` is the cache's newest, and must outlive this.

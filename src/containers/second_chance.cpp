@@ -132,8 +132,7 @@ bool SecondChance::recount_some() {
   const auto erase_old_log = [&](std::string_view key) {
     if (!Checkpoint::owns(key) && !log_.owns(key)) space_.erase(key);
   };
-  recount_.step(count, erase_old_log,
-                std::bind_front(&SecondChance::erase_oversize_after_clear, this));
+  recount_.step(count, erase_old_log, std::bind_front(&SecondChance::erase_if_oversize, this));
   make_room_in_log_unless_full();
   return true;
 }
@@ -189,8 +188,7 @@ bool SecondChance::relist_some() {
     if (recount_.is_counted(key, ticket)) log_.push(ticket, key);
   };
   if (!relisting_.step(
-          list, [](std::string_view) {},
-          std::bind_front(&SecondChance::erase_oversize_after_clear, this)))
+          list, [](std::string_view) {}, std::bind_front(&SecondChance::erase_if_oversize, this)))
     return false;
   make_room_in_log_unless_full();
   return true;
@@ -416,10 +414,6 @@ bool SecondChance::erase_if_oversize(std::string_view key) {
   }
 }
 
-bool SecondChance::erase_oversize_after_clear(std::string_view key) {
-  return first_ticket_since_clear_ != 0 && erase_if_oversize(key);
-}
-
 void SecondChance::drop(std::string_view key, WritePin& entry) {
   const std::uint64_t charge = entry_charge(key, entry.view().size());
   const bool counted = is_counted(key, entry);
@@ -521,7 +515,7 @@ bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
   try {
     entry = space_.write(record.key, Access::kOnce);
   } catch (const runtime::OversizeObject&) {
-    if (!is_cleared(record.ticket)) throw;
+    if (what == Sweep::kNothingElse && !is_cleared(record.ticket)) return true;
     return !erase_if_oversize(record.key) && lives_on(record, what);
   }
   if (!entry.exists()) return false;

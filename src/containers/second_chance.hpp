@@ -114,7 +114,6 @@ class SecondChance {
   bool try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
                 const Store& store);
   void drop(std::string_view key, WritePin& entry);
-  bool erase_oversize_after_clear(std::string_view key);
   void drop_cleared(std::string_view key, WritePin& entry);
   void take_from_totals(std::uint64_t charge, bool counted);
   void note_leak() const;

@@ -160,6 +160,31 @@ TEST_F(InterruptedClear, OfACacheIsNotHeldUpByAPutThatReplacesSuchAnEntry) {
   clear_beside_large_entry();
 }
 
+using OversizeCacheEntry = InterruptedClear;
+
+TEST_F(OversizeCacheEntry, IsDroppedInItsTurnAndFailsNoFlush) {
+  static constexpr std::uint64_t kCapacity = (10 * kMiB) + (100 * kKiB);
+  const auto tight = [](Heap& open) {
+    return open.root<Cache<int, std::string>>("tight", kCapacity);
+  };
+  Heap large = open_large_heap();
+  tight(large).put(kLargeKey, std::string(10 * kMiB, 'x'));
+  large.close();
+  tight(heap()).erase_expired();
+  EXPECT_EQ(tight(heap()).size(), 1);
+  for (int key = 0; key < kEntries; ++key) tight(heap()).put(key, std::string(kKiB, 'v'));
+  heap().flush();
+  EXPECT_EQ(tight(heap()).size(), kEntries);
+  EXPECT_FALSE(tight(heap()).contains(kLargeKey));
+}
+
+TEST_F(OversizeCacheEntry, IsDroppedByTheCountAfterACrashAndFailsNoFlush) {
+  Victim(kLeavesNoSummary, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
+  for (int key = 0; key < 10 * kEntries; ++key) text_cache(heap()).put(key, "new");
+  heap().flush();
+  EXPECT_EQ(text_cache(heap()).size(), 10 * kEntries);
+}
+
 TEST_F(InterruptedClear, OfACacheGoesOnOnceGuardsLeaveRoom) {
   for (int key = 0; key < kEntries; ++key) text_cache(heap()).put(key, "stale");
   close_heap();
