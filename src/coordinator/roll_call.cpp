@@ -52,6 +52,10 @@ std::optional<ServerList> RollCall::take_servers_to_note() {
 
 void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
   stored_ = stamp.roll();
+  // Only the first release stored records before a ballot, so these are no half rebuilt catalog.
+  if (stored_.generation() == 0 && pool.catalog.digest() != 0) {
+    stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
+  }
   start_ballot(pool);
 }
 

@@ -135,18 +135,54 @@ TEST_F(Witness, ALeaderOutlivesTheLargerOfTwoDomains) {
   EXPECT_EQ(members(heap), (std::set<ServerId>{6, 7}));
 }
 
-TEST_F(Witness, APoolFromTheFirstReleaseGetsSome) {
-  start(3);
-  const HeapId heap = open("a");
-  store.claim = "c0 3 abc 12 5";
-  for (ModelServer& model : servers) {
-    model.rolls = {};
-    model.rolls.offer({.term = ~0ULL, .number = 5, .notes = {{Roll::Note{heap}, 1}}});
+class PoolOfTheFirstRelease : public Witness {
+ protected:
+  void SetUp() override {
+    start(3);
+    heap = open("a");
+    store.claim = "c0 3 abc 12 5";
+    noted_servers.clear();
+    for (ModelServer& model : servers) {
+      model.rolls = {};
+      model.rolls.offer({.term = ~0ULL, .number = 5, .notes = {{Roll::Note{heap}, 1}}});
+    }
   }
+
+  HeapId heap = 0;
+};
+
+TEST_F(PoolOfTheFirstRelease, GetsWitnesses) {
   elect_anew();
   EXPECT_EQ(open("a"), heap);
   EXPECT_EQ(record(heap).epoch, 2U);
   EXPECT_EQ(witnesses().present.size(), 3U);
+}
+
+TEST_F(PoolOfTheFirstRelease, IsUpgradedThoughOneServerDies) {
+  kill(1);
+  elect_anew();
+  ASSERT_EQ(open_another().verdict, Verdict::kOk);
+  run_for(2s);
+  EXPECT_FALSE(members(heap).contains(1));
+}
+
+TEST_F(PoolOfTheFirstRelease, WaitsForOneOfTwoSilentServers) {
+  pause({1, 2});
+  elect_anew();
+  EXPECT_EQ(open_another().verdict, Verdict::kRetry);
+  elect_anew();
+  server(2).state = State::kRunning;
+  EXPECT_EQ(open_another().verdict, Verdict::kOk);
+}
+
+TEST_F(PoolOfTheFirstRelease, WaitsForOneSilentServerIfEtcdHasGoneBack) {
+  store.claim = "c0 3 abc 12 4";
+  for (ModelServer& model : servers) {
+    model.rolls.offer({.term = ~0ULL, .number = 6, .servers = record(heap).servers});
+  }
+  pause({1});
+  elect_anew();
+  EXPECT_EQ(open_another().verdict, Verdict::kRetry);
 }
 
 TEST(RollKeeper, FollowsTheLatestLeaderAndKeepsTheNewestRoll) {
