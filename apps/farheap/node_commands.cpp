@@ -23,6 +23,9 @@ int run_coordinator(const coordinator::ServiceOptions& options) {
   if (options.policy.server_timeout < std::chrono::seconds(1)) {
     throw InvalidArgument("--server-timeout must be at least 1s, which is four heartbeats");
   }
+  if (options.policy.owner_timeout < std::chrono::milliseconds(250)) {
+    throw InvalidArgument("--owner-timeout must be at least 250ms, so that an owner can answer");
+  }
   const StopSignal stop;
   const NodeLog log;
   coordinator::Service(options).run(stop.fd());

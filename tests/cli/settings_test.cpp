@@ -69,6 +69,9 @@ TEST_F(Settings, MistakesAreRefusedByName) {
   expect_refused({"coordinator", "--config", file_with("etcd = 'http://127.0.0.1:1'"), "--listen",
                   pool().pool()},
                  pool().pool());
+  expect_refused(
+      {"coordinator", "--config", file_with("etcd = 'http://127.0.0.1:1'"), "--owner-timeout=0s"},
+      "--owner-timeout");
   expect_refused({"coordinator", "--lisen=127.0.0.1:1"}, "--lisen");
   expect_refused({"status", "--pool", "127.0.0.1"}, "127.0.0.1");
 }
