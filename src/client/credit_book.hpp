@@ -151,6 +151,7 @@ class CreditBook {
   std::list<Waiter> waiters_;
   Instant shrink_at_ = Instant::max();
   Instant thrifty_until_;
+  Instant counted_at_ = Instant::min();  // Of the leader's last answer, if it could count the room.
   // The last `PoolFull`, and whether the leader has said nothing better since.
   std::string full_because_;
   Instant full_at_;

@@ -3,7 +3,8 @@
 // `PoolFull` comes last: after the other shards' unspent credit has been called in, the server has
 // refused a fresh request, writes in flight have had time to return their overcharges, and the
 // coordinator has found no way to make room. A program that keeps asking gets the last answer at
-// once, while one of its requests goes through all of that again.
+// once, while one of its requests goes through all of that again. A wait that runs out while no
+// leader can count the pool's room ends in `Unavailable`.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -24,6 +25,7 @@ constexpr Duration kSettlingTime = 50ms;
 constexpr Duration kReportingTime = 600ms;
 constexpr Duration kFullFor = 1s;
 constexpr Duration kFullRememberedFor = 30s;
+constexpr Duration kCountStandsFor = 3s;
 constexpr Duration kTimeToRepeat = 100ms;
 constexpr Duration kTimeToConfirm = 50ms;
 constexpr Duration kRefusalStandsFor = 200ms;
@@ -130,6 +132,8 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
   }
   if (waiter.overdraws && waiter.done && overdraw_or_refuse(waiter)) return true;
   if (context_.has_passed(waiter.deadline)) {
+    if (counted_at_ < std::max(waiter.since, context_.now - kCountStandsFor))
+      waiter.refusal.clear();
     if (waiter.done) waiter.done(explain(waiter));
     return true;
   }
@@ -176,6 +180,8 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
   coordinator_.ask(report, [this, report, asked = context_.now](const protocol::HeapReply& reply) {
     budgets_[report.shard].reporting = false;
     if (reply.verdict != protocol::Verdict::kPoolFull) still_full_ = false;
+    const bool uncounted = reply.message == protocol::ReportFull::kUncounted;
+    counted_at_ = uncounted ? Instant::min() : context_.now;
     for (Waiter& waiter : waiters_) {
       if (waiter.shard != report.shard || waiter.since > asked || waiter.bytes < report.bytes) {
         continue;

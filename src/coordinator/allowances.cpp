@@ -109,6 +109,8 @@ void Allowances::divide_pool() {
   const std::uint64_t unsold = std::min(space_.credit_bytes, space_.limit_bytes() / 128);
   pool_ration_.divide(excess(space_.limit_bytes() + pending.outgoing, pending.incoming + unsold),
                       demands, pool_.now);
+  most_spare_bytes_ = excess(space_.limit_bytes() + pending.outgoing + pending.guessed,
+                             pending.incoming + unsold + space_.used_bytes + space_.credit_bytes);
 }
 
 void Allowances::divide_quotas() {
@@ -146,11 +148,12 @@ void Allowances::send_allowance(const Server& server) {
 }
 
 protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_t bytes) {
-  auto [reason, recalling] = obstacle(heap, server, bytes);
+  auto [reason, recalling, uncounted] = obstacle(heap, server, bytes);
   if (reason.empty()) {
     // Room for a small allocation says nothing of a larger one, which it may be queued behind.
     if (bytes >= heap.refused_bytes) heap.refusals = {};
-    return {.verdict = Verdict::kRetry, .message = "the pool is making room"};
+    return {.verdict = Verdict::kRetry,
+            .message = uncounted ? protocol::ReportFull::kUncounted : "the pool is making room"};
   }
   heap.refused_bytes =
       heap.refusals.active(pool_.now) ? std::min(heap.refused_bytes, bytes) : bytes;
@@ -166,7 +169,7 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
 }
 
 Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std::uint64_t bytes) {
-  if (!pool_.catalog_checked) return {};
+  if (!pool_.catalog_checked) return {.uncounted = true};
   // It is refusing writes that were paid for elsewhere, which must be saved however full the pool.
   if (server.latest.used_bytes > server.about.capacity_bytes) balancer_.relieve(server);
   // The other copy's credit may have been granted already, and is then no longer spare.
@@ -177,8 +180,8 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
   };
   const std::uint64_t copies = std::ranges::any_of(heap.record.servers, has_granted) ? 1 : 2;
   // Under 1% of the budget counts as none, since each small grant would take a round trip.
-  const auto exhausted = [&](const Ration& ration, std::uint64_t budget) {
-    return ration.spare_bytes() / copies < bytes || ration.spare_bytes() / 2 < budget / 256;
+  const auto exhausted = [&](std::uint64_t spare_bytes, std::uint64_t budget) {
+    return spare_bytes / copies < bytes || spare_bytes / 2 < budget / 256;
   };
   const std::uint64_t own_credit = pool_.heap_credit(heap);
   const std::string& tenant = heap.record.tenant;
@@ -186,7 +189,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
   if (quota != pool_.catalog.quotas().end()) {
     if (!tenant_rations_.contains(tenant)) divide_quotas();
     Ration& ration = tenant_rations_[tenant];
-    if (exhausted(ration, quota->second)) {
+    if (exhausted(ration.spare_bytes(), quota->second)) {
       const Usage usage = usage_of(tenant);
       if (worth_recalling(usage.credit_bytes, quota->second)) recall_.from_tenant(tenant);
       return {fmt::format("tenant '{}' has used {} of its quota of {} bytes, counting both copies; "
@@ -197,10 +200,11 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
     ration.want(server.id(), bytes, pool_.now);
   }
   const std::uint64_t budget = space_.limit_bytes();
-  if (exhausted(pool_ration_, budget)) {
-    if (std::ranges::any_of(pool_.roster.servers(), is_unheard)) return {};
+  if (exhausted(pool_ration_.spare_bytes(), budget)) {
+    if (std::ranges::any_of(pool_.roster.servers(), is_unheard)) return {.uncounted = true};
     if (undropped_bytes_ / 2 > std::max(bytes, budget / 256)) return {};
     if (worth_recalling(space_.credit_bytes, budget)) recall_.from_every_heap();
+    if (!exhausted(most_spare_bytes_, budget)) return {.uncounted = true};
     return {fmt::format("the pool has used {} of the {} bytes that it does not keep for repair; "
                         "free some objects, or add a server",
                         space_.used_bytes + space_.credit_bytes, budget),

@@ -51,6 +51,7 @@ class Allowances {
   struct Obstacle {
     std::string reason;      // Empty if room can be made.
     bool recalling = false;  // Credit that other heaps give back may yet remove it.
+    bool uncounted = false;  // There may be none, but too little is known to sell more.
   };
 
   struct Account {
@@ -71,6 +72,8 @@ class Allowances {
   std::map<ServerId, Account> accounts_;
   Recall recall_{pool_};
   Space space_;  // As of the last round.
+  /// What would be spare if the shards of unknown size were empty.
+  std::uint64_t most_spare_bytes_ = 0;
   /// Copies that still count as used, because the order to drop them is waiting for etcd.
   std::uint64_t undropped_bytes_ = 0;
   bool moving_ = false;  // Some credit is then held on three members, and will come back by itself.

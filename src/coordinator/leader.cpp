@@ -202,6 +202,11 @@ void Leader::serve(LinkId link, const std::string& tenant,
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request) {
+  if (!pool_.catalog_checked &&
+      check_owner(pool_, tenant, request.owner).verdict == Verdict::kRetry) {
+    return pool_.actions.send(
+        link, HeapReply{request.request, Verdict::kRetry, protocol::ReportFull::kUncounted});
+  }
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
   Server* server = holder_of(*heap, request.server);

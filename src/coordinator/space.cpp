@@ -57,10 +57,16 @@ std::uint64_t uncovered_bytes(Pool& pool, const std::vector<const Server*>& coun
   return bytes;
 }
 
+struct Estimate {
+  std::uint64_t known = 0;
+  std::uint64_t guessed = 0;
+};
+
 /// The shards of which the server is still a member, and the credit that will be claimed on its
 /// replacements. A new leader may have heard from no holder of a shard, and then goes by the heap's
-/// others, which are about as large. Empty if it has heard of none.
-std::optional<std::uint64_t> bytes_to_replace(Pool& pool, const Heap& heap, const Server& server) {
+/// others, which are about as large. If it has heard of none, it guesses `most_bytes`.
+Estimate bytes_to_replace(Pool& pool, const Heap& heap, const Server& server,
+                          std::uint64_t most_bytes) {
   const auto reported = [&](const protocol::Member& member) {
     return member.complete() && pool.roster.at(member.server).report_on(heap.id()) != nullptr;
   };
@@ -78,9 +84,9 @@ std::optional<std::uint64_t> bytes_to_replace(Pool& pool, const Heap& heap, cons
     bytes += size;
     unknown += known ? 0 : 1;
   }
-  if (members > 0 && !largest) return std::nullopt;
-  return bytes + (unknown * largest.value_or(0)) + credit_on(server, heap) +
-         uncovered_bytes(pool, heap, server);
+  if (members > 0 && !largest) return {.guessed = most_bytes};
+  return {.known = bytes + credit_on(server, heap) + uncovered_bytes(pool, heap, server),
+          .guessed = unknown * largest.value_or(0)};
 }
 
 }  // namespace
@@ -180,11 +186,17 @@ PendingBytes measure_pending(Pool& pool) {
       pending.outgoing += server.assigned.outgoing_bytes + server.assigned.ousted_bytes;
       continue;
     }
-    std::uint64_t bytes = 0;
+    Estimate sum;
     for (const auto& [heap, copies] : server.assigned.copies_by_heap) {
-      bytes += bytes_to_replace(pool, *pool.catalog.find(heap), server).value_or(largest_capacity);
+      const Estimate one =
+          bytes_to_replace(pool, *pool.catalog.find(heap), server, largest_capacity);
+      sum.known += one.known;
+      sum.guessed += one.guessed;
     }
-    pending.incoming += std::min(bytes, std::max(largest_capacity, server.about.capacity_bytes));
+    const std::uint64_t bytes =
+        std::min(sum.known + sum.guessed, std::max(largest_capacity, server.about.capacity_bytes));
+    pending.incoming += bytes;
+    pending.guessed += excess(bytes, sum.known);
   }
   return pending;
 }

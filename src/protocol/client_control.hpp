@@ -134,6 +134,10 @@ struct SavedNothing {
 /// room is being made, by a larger allowance or a move, so ask the shard's members again and report
 /// again if refused. `kPoolFull`: throw, with the reply's message. Also a `Watch`.
 struct ReportFull {
+  /// The message of a `kRetry` from a leader that cannot tell whether there is room.
+  static constexpr const char* kUncounted =
+      "the pool's room cannot be counted until more servers report";
+
   std::uint64_t request = 0;
   Ownership owner;
   ServerId server = 0;

@@ -103,6 +103,45 @@ TEST_F(Credit, ThatOneMemberHasGrantedIsNotAskedOfTheQuotaAgain) {
   EXPECT_EQ(await(owner->write({{kKeys + 1, kMiB / 2}})), Outcome::kPoolFull);
 }
 
+TEST_F(Credit, RoomThatANewLeaderCannotCountIsWaitedForAndNotCalledFull) {
+  start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 10s});
+  Owner& other = sim.start_owner({.heap = "other"});
+  ASSERT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
+  std::vector<std::size_t> sleepers;
+  for (const protocol::Member& member : other.record().shards[0].members) {
+    ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
+    sleepers.push_back(sim.index_of(member.server));
+  }
+  for (const std::size_t server : sleepers) sim.servers[server]->pause();
+  world.run_for(5s);
+  sim.start_coordinator(0);
+  world.run_for(5s);
+  ASSERT_FALSE(sim.coordinators[0]->stands_still());
+
+  EXPECT_EQ(await(owner->write({{next, kMiB}})), Outcome::kUnavailable);
+  const Ticket write = owner->write({{next, kMiB}});
+  world.run_for(5s);
+  for (const std::size_t server : sleepers) sim.servers[server]->resume();
+  EXPECT_EQ(await(write), Outcome::kOk);
+}
+
+TEST_F(Credit, AllowancesThatRunOutWhileNoLeaderActsAreNoFullPool) {
+  start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 5s});
+  world.run_for(2s);
+  sim.coordinators[0] = nullptr;
+  EXPECT_EQ(fill(), Outcome::kUnavailable);
+
+  for (const auto& server : sim.servers) {
+    if (shard(0).find_member(server->id()) == nullptr) server->pause();
+  }
+  sim.start_coordinator(0);
+  EXPECT_EQ(fill(), Outcome::kUnavailable);
+  ASSERT_TRUE(sim.coordinators[0]->stands_still());
+
+  for (const auto& server : sim.servers) server->resume();
+  EXPECT_EQ(fill(kMiB / 2), Outcome::kOk);
+}
+
 TEST_F(Credit, ADeposedLeadersAllowanceIsIgnored) {
   start({.servers = 4, .coordinators = 2, .shards = 64, .page_bytes = 64 * kKiB});
   const std::size_t first = sim.coordinators[0]->leads() ? 0 : 1;
