@@ -1,16 +1,19 @@
-# A tenant passes its quota with no fault
+# A tenant passed its quota with no fault
 
 **Found by** an independent, model-run test of the operator's tools.
 
-**How it shows.** Three programs of one tenant put values of 4 MB until `PoolFull`, under a quota of 60 MiB. Seven fit, and in 4 of about
-70 tries eight were stored, which take 64.9 MiB.
+**How it showed.** Three programs of one tenant put values of 4 MB until `PoolFull`, under a quota of 60 MiB. Seven fit, and in 4 of about
+70 tries eight were stored, which take 64.9 MiB. The same load in the simulator got an eighth value in 10 seeds of 2,000.
 
-**Cause.** Not established. It did not show in 82 tries before the fix of
-[large-value-needs-quota-for-three-copies](large-value-needs-quota-for-three-copies.md). The leader now refuses later, so it may start a move
-in place of a refusal, and a move gets room beyond the quota.
+**Cause.** Large values make the servers uneven, so shards move. When a move ended, the leader lowered the leaver's allowance for the
+pool, but not that for the tenant, so the leaver sold the dropped copy's room again. The fix of
+[large-value-needs-quota-for-three-copies](large-value-needs-quota-for-three-copies.md) keeps callers waiting for longer, and so may have made it likelier.
 
-**Fix.** None yet, for lack of time. That fix stays, since its bug refused a write with over half of the quota free, and did so often.
+**Fix.** The tenant's allowance falls too. For 2 s, a division of the quota takes the leaver's released copies to be gone, though
+its last report may still list them.
 
-**Test.** `tests/known_bugs/tenant-passes-its-quota`, which seldom shows it. `TRIES` raises the odds.
+**Test.** `Spaces.AQuotaIsNotSoldAgainWhereAMoveHasEnded`. That load then kept its quota in all of 8,000 seeds.
 
-**Tried and failed.** Nothing.
+**Cost.** Near its quota, a tenant's writes can wait up to 2 s for a leaver that is unable to erase a copy.
+
+**Tried and failed.** Lowering the allowance alone. The next division raised it again, from a report that still had the copy.

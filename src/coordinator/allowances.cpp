@@ -17,6 +17,8 @@ constexpr Duration kFullAfter = 300ms;
 /// Owners that are paused, or whose credit is spent on unsaved writes, give nothing back.
 constexpr Duration kRecallPatience = 3s;
 constexpr Duration kRecallTriedFor = 30s;
+/// A server that still reports a released copy after this is having to keep it.
+constexpr Duration kDroppedWithin = 2s;
 
 bool worth_recalling(std::uint64_t credit_bytes, std::uint64_t budget_bytes) {
   return credit_bytes > budget_bytes / 32;
@@ -70,11 +72,18 @@ void Allowances::run() {
 
 // Those bytes now lie on another server, so the leaver must not sell the room that they leave.
 void Allowances::follow_drops() {
-  for (const auto& [id, bytes] : std::exchange(pool_.dropping, {})) {
+  for (const auto& [id, by_tenant] : std::exchange(pool_.dropping, {})) {
+    std::uint64_t bytes = 0;
+    for (const auto& [tenant, tenants_bytes] : by_tenant) {
+      bytes += tenants_bytes;
+      const auto ration = tenant_rations_.find(tenant);
+      if (ration != tenant_rations_.end()) ration->second.lower(id, tenants_bytes);
+    }
     Server& leaver = pool_.roster.at(id);
     leaver.assigned.outgoing_bytes = excess(leaver.assigned.outgoing_bytes, bytes);
     leaver.assigned.ousted_bytes = excess(leaver.assigned.ousted_bytes, bytes);
     pool_ration_.lower(id, bytes);
+    if (leaver.up()) accounts_[id].dropping_until = pool_.now + kDroppedWithin;
     if (leaver.audible) send_allowance(leaver);
     undropped_bytes_ += bytes;
     pool_.catalog.when_stored([this, dropped = bytes] { undropped_bytes_ -= dropped; });
@@ -117,21 +126,29 @@ void Allowances::divide_quotas() {
   const auto& quotas = pool_.catalog.quotas();
   std::erase_if(tenant_rations_, [&](const auto& entry) { return !quotas.contains(entry.first); });
   std::map<std::string_view, PendingBytes> pending;
+  std::map<std::string_view, std::map<ServerId, std::uint64_t>> releases;
   for (const HeapId id : pool_.unsettled) {
     const Heap* heap = pool_.catalog.find(id);
     if (heap != nullptr && quotas.contains(heap->record.tenant)) {
       add_pending(pool_, *heap, pending[heap->record.tenant]);
+      add_released(pool_, *heap, releases[heap->record.tenant]);
     }
   }
   for (const auto& [tenant, quota] : quotas) {
     std::vector<Ration::Demand> demands;
+    std::uint64_t dropped = 0;
     for (const auto& [id, account] : accounts_) {
       const auto found = account.tenants.find(tenant);
       if (found == account.tenants.end()) continue;
-      demands.push_back({id, found->second.committed_bytes, quota});
+      // A limit that covered a copy which has gone since the last report would sell its room.
+      const std::uint64_t released = pool_.now < account.dropping_until ? releases[tenant][id] : 0;
+      const std::uint64_t kept = excess(found->second.committed_bytes, released);
+      dropped += found->second.committed_bytes - kept;
+      demands.push_back({id, kept, quota});
     }
     const std::uint64_t most = quota + std::min(pending[tenant].outgoing, UINT64_MAX - quota);
-    tenant_rations_[tenant].divide(excess(most, pending[tenant].incoming), demands, pool_.now);
+    tenant_rations_[tenant].divide(excess(most, pending[tenant].incoming + dropped), demands,
+                                   pool_.now);
   }
 }
 

@@ -59,6 +59,7 @@ class Allowances {
     std::map<std::string, Usage> tenants;
     std::optional<protocol::Allowance> sent;
     std::uint64_t left_bytes = 0;  // Of the allowance, at the last round.
+    Instant dropping_until;        // Till then, its released copies are taken to be gone.
   };
 
   void divide_pool();

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "coordinator/placement.hpp"
+#include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -141,7 +142,8 @@ Space measure_space(Roster& roster, const Server* leaver) {
 
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
   const auto is_whole = [&](const protocol::Member& member) {
-    return member.complete() && pool.roster.at(member.server).up() &&
+    const Server& server = pool.roster.at(member.server);
+    return member.complete() && server.up() && server.reported &&
            !heap.had_trouble_with(member.server, kComplaintsFreshFor, pool.now);
   };
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
@@ -160,6 +162,14 @@ void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
     }
     pending.outgoing += excess(total, 2 * largest);
     if (whole_copies < 2 && !shard.lost) pending.incoming += excess(2 * largest, total);
+  }
+}
+
+void add_released(Pool& pool, const Heap& heap, std::map<ServerId, std::uint64_t>& bytes) {
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    for (const protocol::OustedCopy& copy : heap.record.shards[index].ousted) {
+      if (protocol::is_released(copy)) bytes[copy.server] += pool.held_on(copy.server, heap, index);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "coordinator/pool.hpp"
@@ -43,5 +44,7 @@ PendingBytes measure_pending(Pool& pool);
 
 /// Adds what the heap lacks of two copies of each shard, and what it takes beyond them.
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending);
+/// Adds what each server last reported of the heap's released copies, with their share of credit.
+void add_released(Pool& pool, const Heap& heap, std::map<ServerId, std::uint64_t>& bytes);
 
 }  // namespace farheap::coordinator

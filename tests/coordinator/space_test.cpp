@@ -144,6 +144,42 @@ TEST_F(Spaces, AQuotaCountsTheCopiesThatARepairHasYetToMake) {
   EXPECT_EQ(insist(refusal).verdict, Verdict::kPoolFull);
 }
 
+TEST_F(Spaces, AQuotaCountsTheCopiesOnAServerThatANewLeaderHasYetToHear) {
+  start(3);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 128 * kMiB}});
+  open("a", kMiB);
+  run_for(1s);
+  server(1).state = ModelServer::State::kPaused;
+  restart_coordinator(0);
+  run_for(2s);
+  for (const ServerId id : {2, 3}) {
+    EXPECT_LE(server(id).allowance.tenants.at(0).limit_bytes, server(id).used_bytes(sizes));
+  }
+}
+
+TEST_F(Spaces, AQuotaIsNotSoldAgainWhereAMoveHasEnded) {
+  constexpr std::uint64_t kHeapBytes = 128 * kMiB;
+  constexpr std::uint64_t kQuotaBytes = kHeapBytes + kMiB;
+  start(3);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", kQuotaBytes}});
+  run_for(1s);
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  const ServerId added = add_server();
+  std::uint64_t most_for_sale = 0;
+  run_for(20s, [&] {
+    std::uint64_t for_sale = 0;
+    for (const ModelServer& model : servers) {
+      for (const auto& [tenant, limit] : model.allowance.tenants) {
+        for_sale += excess(limit, model.used_bytes(sizes));
+      }
+    }
+    most_for_sale = std::max(most_for_sale, for_sale);
+  });
+  ASSERT_TRUE(members(heap).contains(added));
+  EXPECT_LE(kHeapBytes + most_for_sale, kQuotaBytes);
+}
+
 TEST_F(Spaces, AQuotaBindsOneTenantAndOutlivesTheCoordinator) {
   start(4);
   call("tenant.quota", {{"tenant", "default"}, {"bytes", 128 * kMiB}});
