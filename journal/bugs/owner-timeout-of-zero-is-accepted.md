@@ -1,6 +1,6 @@
 # `--owner-timeout 0s` was accepted
 
-**Found by** an independent, model-run test of the operator's tools.
+**Found by** an earlier model-run check.
 
 **How it showed.** The coordinator started. With that setting, an open does not wait for an idle owner's answer before it takes the heap.
 
