@@ -19,7 +19,7 @@ namespace {
 Succession succession_in(const protocol::HeapRecord& record) {
   protocol::Epoch last_move = 0;
   for (const protocol::Shard& shard : record.shards) last_move = std::max(last_move, shard.epoch);
-  return {record.owner_epoch, protocol::kept_since(record), record.epoch, last_move};
+  return {record.owner_epoch, protocol::kept_since(record), last_move};
 }
 
 using protocol::ContainerId;
@@ -43,6 +43,7 @@ class PostingSession final : public HeapSession {
   protocol::HeapId heap_id() const override { return heap_; }
   std::uint32_t shard_count() const override { return shard_count_; }
   Succession succession() const override { return succession_; }
+  std::uint64_t record_epoch() const override { return driver_->core().record_epoch(); }
 
   bool try_charge(ShardIndex shard, std::uint64_t bytes) override {
     return purse_.try_spend(shard, bytes);

@@ -107,8 +107,7 @@ struct Succession {
   std::uint64_t own_epoch = 0;
   /// Every owner from this one on has been a keeper.
   std::uint64_t kept_since = 0;
-  /// The record's epoch at this opening, and when any shard's members had last changed.
-  std::uint64_t opened_at = 0;
+  /// The record's epoch when any shard's members had last changed, as of this opening.
   std::uint64_t last_move = 0;
 
   /// Whether only keepers have had the heap after the owner with that epoch.
@@ -126,6 +125,8 @@ class HeapSession {
   virtual protocol::HeapId heap_id() const = 0;
   virtual std::uint32_t shard_count() const = 0;
   virtual Succession succession() const = 0;
+  /// Of the newest record that this owner follows.
+  virtual std::uint64_t record_epoch() const = 0;
 
   /// Spends prepaid credit on every copy of the shard, without waiting. The charge is settled when
   /// the batch that names it is saved.

@@ -96,6 +96,8 @@ struct SessionContext {
   protocol::SaveNotice save_notice;
   /// Runs of writes that went to a shard that had lost every copy, and so can never be read.
   std::atomic<std::uint64_t> runs_to_lost_shards{0};
+  /// The epoch of `record`, once its routes are published. For any thread.
+  std::atomic<protocol::Epoch> record_epoch{0};
   /// Whether every server that has welcomed this owner can drop a container. For any thread.
   std::atomic<bool> can_drop{true};
   bool record_is_stale = false;

@@ -110,6 +110,7 @@ void SessionCore::adopt(const protocol::HeapRecord& record) {
   leveller_.follow_record();
   // At once: the next acknowledgement may save a write that a former member lacks.
   publish_routes();
+  context_.record_epoch = record.epoch;
 }
 
 void SessionCore::publish_routes() {

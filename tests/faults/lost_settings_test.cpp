@@ -151,6 +151,60 @@ TEST_F(LostSettings, TheJournalOfGroupsKeepsOutOfLostShards) {
   for (const std::uint64_t key : sound) ASSERT_EQ(recovered.get(key), value);
 }
 
+// Release 0.2 knows no journal, and must keep out.
+TEST_F(LostSettings, AFirstGroupBesideALostShardRaisesTheFormat) {
+  using Numbers = HashMap<std::uint64_t, int>;
+  std::vector<Heap> heaps;
+  std::vector<ObjectSpace> spaces;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap& heap = heaps.emplace_back(open_numbered(number));
+    spaces.push_back(heap.root_space("numbers", Numbers::type_tag()));
+    heap.flush();
+    ASSERT_EQ(settings_of(heap).read("format").bytes(), "2");
+  }
+  lose_shards();
+  int tried = 0;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap& heap = heaps[number];
+    learn_of_loss(heap);
+    if (is_lost(settings_of(heap), "format")) continue;
+    std::uint64_t key = 0;
+    while (is_lost(spaces[number], number_key(key))) ++key;
+    Numbers numbers(spaces[number]);
+    heap.atomically([&](Group& group) { group.put(numbers, key, 1); });
+    heap.flush();
+    EXPECT_EQ(settings_of(open_numbered(number)).read("format").bytes(), "3");
+    ++tried;
+  }
+  EXPECT_GT(tried, 0);
+}
+
+// The owner of release 0.3 ends before it has looked for a journal.
+TEST_F(LostSettings, AGroupThatFollowsARepairIsFinishedAfterAFailedOpenOfAnEarlierRelease) {
+  using Texts = HashMap<std::uint64_t, std::string>;
+  Heap heap = open_numbered(0);
+  const ObjectSpace space = heap.root_space("texts", Texts::type_tag());
+  Texts texts(space);
+  heap.atomically([&](Group& group) { group.put(texts, 0, "first"); });
+  heap.flush();
+  stage().kill(server(0));
+  wait_for_servers(2);
+  pool().wait_until_healthy();
+  // Writes to every shard bring this owner the new record.
+  for (std::uint64_t key = 1; key < 2000; ++key) texts.put(key, "");
+  heap.flush();
+  const protocol::ShardIndex other_shard = shard_of_value(heap, 0);
+
+  const PauseGate journaled("groups.journaled");
+  heap.atomically([&](Group& group) { group.put(texts, 0, "second"); });
+  unwrap(space).start_flush();
+  ASSERT_TRUE(eventually([&] { return journaled.reached(); }));
+  write_as_earlier_release(
+      "0", [&](client::WriteBatch& batch) { batch.erase(other_shard, kValues, number_key(0)); });
+  Heap next = open_heap({.take_over = true}, "0");
+  EXPECT_EQ(Texts(inside(next).spaces().open(unwrap(space).id(), "texts")).get(0), "second");
+}
+
 TEST_F(LostSettings, AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCrash) {
   using Texts = HashMap<std::uint64_t, std::string>;
   constexpr std::uint64_t kEntries = 100;

@@ -16,7 +16,7 @@ constexpr protocol::HeapId kHeap = 9;
 constexpr std::uint32_t kShards = 4;
 
 constexpr std::uint64_t kOwner = 7;
-constexpr std::uint64_t kOpenedAt = 30;
+constexpr std::uint64_t kWrittenAt = 30;
 constexpr int kKeys = 20;
 
 protocol::ShardIndex shard_of_key(const std::string& key) {
@@ -27,7 +27,7 @@ using Shards = std::set<protocol::ShardIndex>;
 
 /// The shards that a restart writes to. Owners after `kOwner` are keepers from `kept_since` on.
 Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1,
-                        std::uint64_t last_move = kOpenedAt) {
+                        std::uint64_t last_move = kWrittenAt) {
   client::WriteBatch copies(kHeap, kShards);
   for (int number = 0; number < kKeys; ++number) {
     const std::string key = std::to_string(number);
@@ -35,7 +35,7 @@ Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1,
   }
   const std::vector<client::RecordRun> runs = copies.take_runs();
   GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto shard) { return shard ^ 1U; }},
-                       kOpenedAt);
+                       [] { return kWrittenAt; });
   std::map<std::string, std::string, std::less<>> pieces;
   const auto store = [&](client::WriteBatch batch) {
     for (const client::RecordRun& run : batch.take_runs()) {
@@ -81,8 +81,8 @@ TEST(GroupJournalTest, AfterAnOwnerOfAnEarlierReleaseOnlyWhatItCouldSeeCounts) {
 }
 
 TEST(GroupJournalTest, AJournalThatALossMayHaveHiddenFromAnEarlierReleaseIsVoid) {
-  EXPECT_EQ(finished_without({}, kOwner + 2, kOpenedAt + 1).size(), 0);
-  EXPECT_EQ(finished_without({}, kOwner + 1, kOpenedAt + 1).size(), kShards);
+  EXPECT_EQ(finished_without({}, kOwner + 2, kWrittenAt + 1).size(), 0);
+  EXPECT_EQ(finished_without({}, kOwner + 1, kWrittenAt + 1).size(), kShards);
 }
 
 /// Whether a restart finishes a journal as release 0.3 writes it, after other such owners and
@@ -99,7 +99,7 @@ bool finishes_journal_of_earlier_release() {
     return key == std::string(sizeof(std::uint64_t), '\0') ? std::optional(piece) : std::nullopt;
   };
   const auto never = [](auto) { return false; };
-  return !GroupJournal(kHeap, kShards, 0).redo({read_piece, never, never, kOpenedAt}).empty();
+  return !GroupJournal(kHeap, kShards, 0).redo({read_piece, never, never, kWrittenAt}).empty();
 }
 
 TEST(GroupJournalTest, AJournalOfAnEarlierReleaseIsFinished) {
@@ -119,10 +119,11 @@ TEST(KnownBugOfGroupJournal, LostShardsAreLeftUnfinishedIfAPieceIsLostWithItsTwi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished_without({0, 1}).size(), kShards), "finished_without");
 }
 
-// The same. A shard only moved, and the owner of release 0.3 died before it had finished the group.
+// The same. A shard only moved after the journal was written, and the owner of release 0.3 died
+// before it had finished the group.
 TEST(KnownBugOfGroupJournal, AMoveAndAFailedOpenOfAnEarlierReleaseLeaveAGroupUnfinished) {
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(finished_without({}, kOwner + 2, kOpenedAt + 1).size(), kShards),
+      EXPECT_EQ(finished_without({}, kOwner + 2, kWrittenAt + 1).size(), kShards),
       "finished_without");
 }
 

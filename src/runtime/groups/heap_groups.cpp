@@ -76,10 +76,11 @@ void HeapGroups::start() {
       .avoids = [&lost = heap_.lost_shards()](
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
       .twin_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
-  const client::Succession succession = heap_.session().succession();
-  heap_.outbox().allow_groups(heap_.engine().store().arena,
-                              GroupJournal(heap_.id(), heap_.shard_count(), succession.own_epoch,
-                                           detours, succession.opened_at));
+  const client::HeapSession& session = heap_.session();
+  heap_.outbox().allow_groups(
+      heap_.engine().store().arena,
+      GroupJournal(heap_.id(), heap_.shard_count(), session.succession().own_epoch, detours,
+                   [&session] { return session.record_epoch(); }));
   started_.store(true, std::memory_order_release);
 }
 

@@ -82,9 +82,9 @@ std::optional<std::string> read_matching(const GroupJournal::Remains& remains, s
   return piece;
 }
 
-/// A journal's first record erases a key that never exists, and that holds its `opened_at`.
-/// Release 0.3 applies that harmlessly, and writes none.
-std::string stamp_key(std::uint64_t opened_at) { return "o" + piece_key(opened_at); }
+/// A journal's first record erases a key that never exists, and that holds the epoch of the
+/// heap's record. Release 0.3 applies that harmlessly, and writes none.
+std::string stamp_key(std::uint64_t epoch) { return "o" + piece_key(epoch); }
 
 bool is_stamped_before(std::string_view records, std::uint64_t epoch) {
   protocol::WriteRecord first;
@@ -129,7 +129,7 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
   last_keys_ = 0;
   ++journals_;
   client::WriteBatch stamp(heap_, shard_count_);
-  stamp.erase(0, kContainer, stamp_key(opened_at_));
+  stamp.erase(0, kContainer, stamp_key(record_epoch_ ? record_epoch_() : 0));
   const std::vector<client::RecordRun> stamp_runs = stamp.take_runs();
   RunList all{&stamp_runs.front()};
   for (const client::RecordRun& run : runs) all.push_back(&run);

@@ -11,7 +11,7 @@
 // Once that is saved, each shard that the batch writes to gets its *share*: its own copies, and the
 // list of those shards. So however many are lost, the rest can be finished. An owner of release 0.3
 // sees and cancels only the pieces' own keys, so nothing else counts once it has opened the heap.
-// Nor do those, if a shard may have been lost meanwhile and hidden them from it.
+// Nor do those, if a shard may have been lost since they were written, and hidden them from it.
 #pragma once
 
 #include <cstdint>
@@ -40,13 +40,14 @@ class GroupJournal {
     std::function<std::optional<protocol::ShardIndex>(protocol::ShardIndex)> twin_of;
   };
 
-  /// `owner` is the epoch of the one that writes, and `opened_at` that of its first record.
+  /// `owner` is the epoch of the one that writes, and `record_epoch` gives that of its present
+  /// record.
   GroupJournal(protocol::HeapId heap, std::uint32_t shard_count, std::uint64_t owner,
-               Detours detours = {}, std::uint64_t opened_at = 0)
+               Detours detours = {}, std::function<std::uint64_t()> record_epoch = {})
       : heap_(heap),
         shard_count_(shard_count),
         owner_(owner),
-        opened_at_(opened_at),
+        record_epoch_(std::move(record_epoch)),
         detours_(std::move(detours)) {}
 
   /// The writes that store a journal of these runs.
@@ -90,7 +91,7 @@ class GroupJournal {
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
   std::uint64_t owner_;
-  std::uint64_t opened_at_;
+  std::function<std::uint64_t()> record_epoch_;
   std::uint32_t journals_ = 0;
   Detours detours_;
   std::vector<std::string> written_keys_;
