@@ -60,8 +60,6 @@ The table lists the reversals and lost checks that have not been mended since.
 | Test | What changed | Verdict |
 | --- | --- | --- |
 | `Waits.AFlushEndsAtTheTimeout...`, now `AFlushGoesOn...` | While saves go on, the flush must return, where it had to throw at the timeout. | **Reversed by design.** Nothing in it bounds a flush beside other saves, which [can now wait for ever](bugs/exit-beside-a-stuck-write-never-ends.md). |
-| `LostSettings.TheJournalOfGroupsKeepsOutOfLostShards` | Its check for format 4 is gone, as groups use format 3 again. | **Looser by one assertion.** It does not check that a heap with a lost shard reaches format 3, which keeps 0.2 from its journal. |
-| `LargeUnsavedWrite.OnAFullServerCostsNoOtherKey` | Two tests that expect the saved value replace it. | **A check is lost.** No simulator test checks that a stand-in costs no other key, which owners of 0.3 still rely on. |
 | `known_bugs/hung-plug-in-takes-two-servers-out` | Its successor ends the hang early. | **A check is lost.** No test waits out the 10 s, or checks for `InvalidArgument` and that no server is replaced. The removed case held when run. |
 | `OrderedMapRaceTest.AMergeThatARemovalOvertakesThrows` | A test of a split replaced it for a time. | Restored. It aborts if the merge's check for a missing neighbour is made to abort. |
 | The known-bug cases that drained a server of 0.2, and `journal-twin-undoes-writes-of-old-release` | Their successors imitate the old release. | **Narrower.** They no longer run the real one. The removed cases for the drain and the journal held when run. |

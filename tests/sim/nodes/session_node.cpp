@@ -1,8 +1,22 @@
 #include "sim/nodes/session_node.hpp"
 
 #include "farheap/errors.hpp"
+#include "protocol/seen_note.hpp"
 
 namespace farheap::sim {
+namespace {
+
+std::string without_notes(const std::string& frame) {
+  auto request = protocol::decode<protocol::DataRequest>(frame);
+  auto* write = request ? std::get_if<protocol::Write>(&request->body) : nullptr;
+  if (write == nullptr) return frame;
+  for (protocol::WriteSection& section : write->sections) {
+    if (protocol::seen_through(section)) section.first_number = 0;
+  }
+  return protocol::encode(*request);
+}
+
+}  // namespace
 
 Outcome outcome_of(const std::exception_ptr& error) {
   if (!error) return Outcome::kOk;
@@ -104,6 +118,7 @@ void SessionNode::send(client::LinkId link, std::span<const transport::SharedByt
   for (const transport::SharedBytes& part : parts) frame += part.bytes;
   const auto report = control_message<protocol::ReportFull>(sockets_.at(link), frame);
   if (report && report->server == 0) heartbeat_ = report->request;
+  if (!sends_notes && sockets_.at(link) != control_socket_) frame = without_notes(frame);
   network().send(sockets_.at(link), std::move(frame));
 }
 
