@@ -14,10 +14,20 @@ copy's state of the key, in one step. Before a stop, the leader changes the shar
 
 **Cost.** Such a stop takes 3 s longer.
 
-**Tried and failed.** Judging by the range of versions that the new member had taken was ruled out on reading. The ousted copy may then lack a
+## During a repair that takes writes
+
+The key was still lost if the new member had taken another write, since the ousted copy is then not known to be whole.
+
+**Fix.** A stream is saved in order. So a member knows that a write is unsaved if it follows the newest that the owner has sent to that member.
+If a pull brings such a write corrupt, the member goes back to the value that it replaced, which came in the same page.
+
+**Test.** `CorruptTailInARepair.*`.
+
+**Tried and failed.** Taking the ousted copy's value on the same evidence was ruled out on reading. That copy may lack a
 saved write to the same key, which would give a stale value.
 
-**Left open.** The key is still lost if the new member has taken another write, or if the paused server is itself admitted
-again and pulls the corrupt write over its own value. The ousted copy is then not known to be whole, and taking its value could be a wrong answer.
-Going back to the value that the member keeps for undo might close the gap, and has not been tried.
-`CorruptTail.KnownBugCostsTheKeyIfTheNewMemberHasTakenAWrite` is expected to fail.
+**What no fix can reach.** If the write does not follow one that was sent to the new member, it may have been saved by that member's predecessor.
+While that one is gone, the older value could be a wrong answer, so the key throws `DataLost` (`IsNotTakenBackIfItMayHaveBeenSaved`).
+
+**Not covered.** Nothing is taken back if the source could not pass the older value in that page, as when the two together exceed a frame.
+A paused server that is admitted again, because its successor has died too, has been sent no write, and so still takes the corrupt one over its own value.

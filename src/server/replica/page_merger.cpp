@@ -61,7 +61,7 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
       } else {
         valid = valid && run_.add(*heap, shard, write_of(object));
         if (object.version > page.saved()) without_undo = std::max(without_undo, object.version);
-        if (valid && shortfall != nullptr && !is_sound(run_.last())) {
+        if (valid && !is_sound(run_.last())) {
           corrupt.push_back(
               {object.container, {run_.last().hash, run_.last().hash}, object.version});
         }
@@ -78,6 +78,11 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
     if (status != DataStatus::kOk) return status;
     lane_.quiesce();
     outputs_.serve_reads();
+  }
+  if (without_undo == protocol::Version{}) {
+    for (const Damage& each : corrupt) {
+      book(heap, shard, copy.take_back_corrupt(lane_, generation, each));
+    }
   }
   if (shortfall == nullptr) return DataStatus::kOk;
   shortfall->without_undo = without_undo;

@@ -72,6 +72,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   for (protocol::Epoch* since : {&idle_since_, &unwritten_since_}) {
     if (shard.epoch != epochs_.shard && (*since == 0 || !stayed)) *since = shard.epoch;
   }
+  if (!stayed) newest_sent_ = {};
   member_ = member;
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
@@ -143,7 +144,10 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
                          std::uint64_t run_start, bool is_holding) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return {status};
-  if (!writes.empty()) idle_since_ = unwritten_since_ = 0;
+  if (!writes.empty()) {
+    idle_since_ = unwritten_since_ = 0;
+    newest_sent_ = std::max(newest_sent_, writes.back().write.version);
+  }
   raise_watermark(lane, saved);
   set_has_owner(true);
   // Only a watermark shortens the tail. It can wait for the run after those that all have seen.

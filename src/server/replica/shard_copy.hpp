@@ -149,6 +149,9 @@ class ShardCopy {
   /// hash instead, or none, unless a write has come since `idle_epoch`.
   Applied give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
                           protocol::Epoch idle_epoch, const ContainerWrite* theirs);
+  /// Goes back to what a corrupt write replaced, if the owner's stream has yet to bring that write
+  /// here. The caller must have merged all that the source kept of that key.
+  Applied take_back_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
 
   /// Offers the tail's objects from `cursor` on until `take` returns false, and updates the cursor.
   /// One whose overwrite is held has that write's version, so that it is levelled.
@@ -246,6 +249,10 @@ class ShardCopy {
   void keep_dropped_stray(Lane& lane, const ContainerWrite& stray, Applied& applied);
   std::optional<HashedObject> find_corrupt(const Damage& damage) const;
   Applied remove_object(Lane& lane, protocol::ContainerId container, const HashedObject& found);
+  /// Puts an older state of its key, or none, in the place of `found`.
+  Applied put_back(Lane& lane, protocol::ContainerId container, const HashedObject& found,
+                   const ContainerWrite* older);
+  const Object* find_replaced(protocol::ContainerId container, const Object& newer) const;
 
   // In shard_drops.cpp.
   bool was_dropped(const ContainerWrite& change) const;
@@ -303,6 +310,8 @@ class ShardCopy {
   std::optional<protocol::Member> member_;
   protocol::Epoch idle_since_ = 0;  // Zero if the owner has used it under the present shard epoch.
   protocol::Epoch unwritten_since_ = 0;  // The same, for writes alone.
+  /// The newest write that an owner has sent here during this membership, or zero.
+  protocol::Version newest_sent_;
   std::uint64_t generation_ = 0;
   std::unique_ptr<TableMap> tables_;
   std::atomic<std::uint64_t> bytes_{0};
@@ -333,6 +342,10 @@ class ShardCopy {
   bool restored_stand_ins_ = false;
   std::atomic<Rollback> rollback_{Rollback::kNone};
 };
+
+/// The write that would store a kept object again. Its value may lie in `scratch`.
+Write write_again(std::uint64_t hash, std::string_view key, const Object& kept,
+                  std::string& scratch);
 
 /// The checksum of a stand-in: an object with no value that takes the place, and the version, of
 /// one that there was no room to keep. It never matches, so the key reads as lost until it is

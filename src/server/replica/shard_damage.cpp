@@ -4,6 +4,7 @@
 // another copy gives a sound one, or shows that the write was never saved.
 #include <algorithm>
 #include <mutex>
+#include <string>
 
 #include "protocol/checksum.hpp"
 #include "server/replica/shard_copy.hpp"
@@ -112,10 +113,47 @@ Applied ShardCopy::give_up_corrupt(Lane& lane, std::uint64_t generation, const D
   if (generation != generation_ || idle_epoch != unwritten_since_) return {DataStatus::kStale};
   const std::optional<HashedObject> found = find_corrupt(damage);
   if (!found || found->stray) return {};
-  if (theirs == nullptr) return remove_object(lane, damage.container, *found);
-  if (theirs->write.key != found->object->key()) return {};
+  if (theirs != nullptr && theirs->write.key != found->object->key()) return {};
+  return put_back(lane, damage.container, *found, theirs);
+}
+
+// A stream is saved in order. So a write that follows one which was sent to this member cannot be
+// saved unless it is sent here too.
+Applied ShardCopy::take_back_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_ || newest_sent_ == protocol::Version{} ||
+      damage.version <= std::max(newest_sent_, saved_)) {
+    return {};
+  }
+  const std::optional<HashedObject> found = find_corrupt(damage);
+  if (!found || found->stray) return {};
+  const Object* kept = find_replaced(damage.container, *found->object);
+  if (kept == nullptr) return put_back(lane, damage.container, *found, nullptr);
+  const std::string key(found->object->key());
+  std::string scratch;
+  const ContainerWrite older{damage.container, write_again(found->hash, key, *kept, scratch)};
+  if (!is_sound(older.write) || was_dropped(older)) return {};
+  return put_back(lane, damage.container, *found, &older);
+}
+
+const Object* ShardCopy::find_replaced(protocol::ContainerId container, const Object& newer) const {
+  const Object* newest = nullptr;
+  tail_.read_from(0, [&](const KeyLog::Entry& entry) {
+    if (entry.replaced == nullptr || entry.version <= saved_) return true;
+    if (entry.container != container || entry.key != newer.key()) return true;
+    const protocol::Version version = entry.replaced->version();
+    if (version < newer.version() && (newest == nullptr || version > newest->version()))
+      newest = entry.replaced;
+    return true;
+  });
+  return newest;
+}
+
+Applied ShardCopy::put_back(Lane& lane, protocol::ContainerId container, const HashedObject& found,
+                            const ContainerWrite* older) {
+  if (older == nullptr) return remove_object(lane, container, found);
   Merging merging{.force = true};
-  merge(lane, *theirs, merging);
+  merge(lane, *older, merging);
   offer_upkeep();
   return merging.applied;
 }

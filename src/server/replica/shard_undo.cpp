@@ -31,6 +31,16 @@ Object* make_stand_in(Lane& lane, std::uint64_t hash, std::string_view key,
 
 }  // namespace
 
+Write write_again(std::uint64_t hash, std::string_view key, const Object& kept,
+                  std::string& scratch) {
+  return {.hash = hash,
+          .key = key,
+          .value = kept.value(scratch),
+          .version = kept.version(),
+          .checksum = kept.checksum(),
+          .erased = kept.erased()};
+}
+
 std::uint32_t stand_in_checksum(std::uint64_t hash) { return ~protocol::object_checksum(hash, {}); }
 
 bool ShardCopy::may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging) {
@@ -214,7 +224,7 @@ bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeOb
   std::size_t bytes = 0;
   bool corrupt = false;
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
-    if (entry.replaced == nullptr) return true;
+    if (entry.replaced == nullptr || entry.version <= saved_) return true;
     const auto keys = names.find(entry.container);
     if (keys == names.end()) return true;
     const auto newest = keys->second.find(entry.key);
@@ -302,13 +312,7 @@ void ShardCopy::restore_objects(Lane& lane, protocol::Version cutoff, Applied& a
   Merging merging;
   std::string scratch;
   for (const auto& [container, key, object] : earlier) {
-    const Write write{.hash = hash_of(container, key),
-                      .key = key,
-                      .value = object->value(scratch),
-                      .version = object->version(),
-                      .checksum = object->checksum(),
-                      .erased = object->erased()};
-    merge(lane, {container, write}, merging);
+    merge(lane, {container, write_again(hash_of(container, key), key, *object, scratch)}, merging);
   }
   applied.growth_bytes += merging.applied.growth_bytes;
   merging.writer.reset();

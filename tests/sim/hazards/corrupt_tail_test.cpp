@@ -1,6 +1,4 @@
 // A crashed owner's write that is still in a tail, and corrupt there.
-#include <gtest/gtest-spi.h>
-
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -72,23 +70,54 @@ TEST_F(CorruptTail, GivesWayToAnOustedCopyThatANewOwnerWaitsFor) {
   expect_the_saved_values();
 }
 
-// Expected to fail: journal/bugs/corrupt-unsaved-write-costs-the-saved-value.md.
-TEST_F(CorruptTail, KnownBugCostsTheKeyIfTheNewMemberHasTakenAWrite) {
+/// The strike comes during a repair, and its new member has taken a write.
+class CorruptTailInARepair : public CorruptTail {
+ protected:
+  void strike_after_saving(Key key) {
+    start({.shards = 1});
+    hold_repairs();
+    const std::size_t sleeper = holder(0, 1);
+    sim.servers[sleeper]->pause();
+    put(key);
+    strike();
+    sim.network.reset_streams(server_address(behind));
+    world.run_for(1s);
+    sim.servers[sleeper]->resume();
+    heal();
+  }
+};
+
+TEST_F(CorruptTailInARepair, GivesWayToWhatItReplaced) {
+  strike_after_saving(1);
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTailInARepair, GivesWayToASavedWriteThatTheOustedCopyLacks) {
+  strike_after_saving(0);
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTailInARepair, GivesWayThoughANewOwnerComesFirst) {
+  strike_after_saving(1);
+  reopen();
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTailInARepair, IsNotTakenBackIfItMayHaveBeenSaved) {
   start({.shards = 1});
   hold_repairs();
-  const std::size_t sleeper = holder(0, 1);
-  sim.servers[sleeper]->pause();
-  put(1);
-  strike();
-  sim.network.reset_streams(server_address(behind));
-  world.run_for(1s);
-  sim.servers[sleeper]->resume();
+  ahead = holder(0, 0);
+  behind = holder(0, 1);
+  // No watermark follows the write, and the new member is sent nothing.
+  put(0);
+  crash_owner();
+  ASSERT_TRUE(sim.servers[ahead]->corrupt(sim.record().heap, 0));
+  sim.start_server(behind);
   heal();
-  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
-  reopen();
+  world.run_for(5s);
   sim.model.excuse_loss(0);
-  const Outcome outcome = await(owner->read_by_stream(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+  reopen();
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
 }
 
 TEST_F(CorruptTail, HoldsUpNoStopOfTheOtherServer) {
