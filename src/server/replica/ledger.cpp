@@ -147,6 +147,11 @@ std::int64_t Ledger::committed_bytes() const {
          refused_bytes_;
 }
 
+std::int64_t Ledger::overhead() const {
+  return std::max<std::int64_t>(
+      {-slack(), std::min(kept_for_silent_bytes_.load(), -firm_slack()), 0});
+}
+
 // Credit will be spent, so what it would absorb is not counted on.
 std::int64_t Ledger::slack() const {
   const std::int64_t unused = capacity_bytes_ - totals_.used_bytes - totals_.credit_bytes -

@@ -59,6 +59,10 @@ class Ledger {
   /// Counts memory that is not held yet, but could not be refused.
   void reserve(std::int64_t change_bytes) { expected_bytes_ -= change_bytes; }
 
+  /// What is kept for owners that have fallen silent may stay. So the unused capacity, which a
+  /// repair may need, absorbs none of it.
+  void set_kept_for_silent(std::int64_t bytes) { kept_for_silent_bytes_ = bytes; }
+
   /// The growth of writes that were refused and will be sent again. It counts as used, so that
   /// repairs leave the room, and the pool moves shards to make it.
   std::atomic<std::int64_t>& refused_bytes() { return refused_bytes_; }
@@ -85,7 +89,7 @@ class Ledger {
  private:
   void book(Account& account, std::int64_t used_change, std::int64_t credit);
   std::int64_t committed_bytes() const;
-  std::int64_t overhead() const { return std::max<std::int64_t>(-slack(), 0); }
+  std::int64_t overhead() const;
   /// How much more can be held beside the footprints before it counts as overhead.
   std::int64_t slack() const;
   /// The part of that which no sale or repair will take away.
@@ -95,6 +99,7 @@ class Ledger {
   const std::int64_t capacity_bytes_;
   std::atomic<std::int64_t> expected_bytes_{0};
   std::atomic<std::int64_t> refused_bytes_{0};
+  std::atomic<std::int64_t> kept_for_silent_bytes_{0};
   SpinLock lock_;
   Totals totals_;
   std::int64_t limit_bytes_;

@@ -42,8 +42,10 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
       reported_.erase(heap->id());
     } else {
       last.shard_notes.clear();
+      last.kept_for_silent_bytes = 0;
       const auto record = heap->record();
       for (const protocol::ShardUsage& usage : report.shards) {
+        if (!active) last.kept_for_silent_bytes += heap->shard(usage.shard).bytes_kept_for_owner();
         if (heap->shard(usage.shard).is_choked()) {
           last.shard_notes.push_back(
               {heap->id(), usage.shard, 0, 0, protocol::FillState::kStalled});
@@ -63,8 +65,15 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
       last.report = std::move(report);
     }
   }
+  count_kept_for_silent();
   add_notes(beat);
   return beat;
+}
+
+void Reporter::count_kept_for_silent() {
+  std::int64_t bytes = 0;
+  for (const auto& [heap, last] : reported_) bytes += last.kept_for_silent_bytes;
+  holdings_.ledger().set_kept_for_silent(bytes);
 }
 
 protocol::Heartbeat Reporter::full_heartbeat() const {

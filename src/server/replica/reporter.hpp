@@ -30,10 +30,12 @@ class Reporter {
     protocol::HeapReport report;
     std::optional<Instant> last_active;
     std::vector<protocol::FillReport> shard_notes;  // As of the report, or later.
+    std::int64_t kept_for_silent_bytes = 0;
   };
 
   protocol::Heartbeat totals() const;
   void add_notes(protocol::Heartbeat& beat) const;
+  void count_kept_for_silent();
   void measure_load(Instant now);
 
   Holdings& holdings_;

@@ -352,6 +352,11 @@ void ShardCopy::note_owner_gone() {
   note_refusal({}, 0);
 }
 
+std::int64_t ShardCopy::bytes_kept_for_owner() {
+  const std::lock_guard hold(lock_);
+  return has_owner_ ? kept_bytes_ : 0;
+}
+
 void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
   FARHEAP_CHECK(static_cast<std::int64_t>(this->bytes()) + bytes >= 0);
   applied.growth_bytes += bytes;

@@ -120,6 +120,8 @@ class ShardCopy {
   void note_seen(Epochs epochs, std::uint64_t number);
   /// No refused write will come again, and no watermark will free what is kept.
   void note_owner_gone();
+  /// What is kept until a connected owner's watermark frees it.
+  std::int64_t bytes_kept_for_owner();
   /// Merges what a fill has pulled, unless the generation has changed since the fill began.
   /// `kBehind` means that a drop is still being applied, so the page must be pulled again.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,

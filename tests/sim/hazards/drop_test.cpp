@@ -1,4 +1,5 @@
 // The space that a drop, an erasure or a smaller value frees, when its owner crashes.
+#include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -81,6 +82,32 @@ TEST_F(FreedSpace, CountsAsUsedFromACrashBeforeItIsSavedUntilTheNextOpen) {
   reopen({.take_over = true});
   world.run_for(1s);
   EXPECT_LT(used_after_crash(0), kLargeBytes);
+}
+
+using HungOwner = Hazard;
+
+TEST_F(HungOwner, WhatIsKeptForItTakesNoneOfTheUnusedCapacity) {
+  constexpr std::size_t kValueBytes = 13 * kMiB;
+  start({.shards = 1, .capacity_bytes = 128 * kMiB, .page_bytes = 65536});
+  std::vector<Change> erasures;
+  for (Key key = 0; key < 4; ++key) {
+    ASSERT_EQ(await(owner->write({{key, kValueBytes}})), Outcome::kOk);
+    erasures.push_back({key, std::nullopt, false});
+  }
+  ServerNode& erasing = *sim.servers[holder(0, 0)];
+  sim.network.block(owner->address(), server_address(holder(0, 1)));
+  const Ticket erased = owner->write(erasures);
+  ASSERT_EQ(await(erased, 10ms), Outcome::kPending);
+  const std::uint64_t before = erasing.balance().used_bytes;
+  owner->pause();
+  world.run_for(2s);
+  // An eighth of the unused capacity had absorbed more than this.
+  EXPECT_GT(erasing.balance().used_bytes, before + (8 * kMiB));
+  heal();
+  owner->resume();
+  ASSERT_EQ(await(erased), Outcome::kOk);
+  world.run_for(2s);
+  EXPECT_LT(erasing.balance().used_bytes, kMiB);
 }
 
 }  // namespace
