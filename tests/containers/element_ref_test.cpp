@@ -130,6 +130,31 @@ TEST_F(ElementRefTest, AnExchangeOfAnOwnerIsRefusedAndFreesNothing) {
   EXPECT_EQ(slots.at(1).order.load(), "order");
 }
 
+TEST_F(ElementRefTest, AssigningOneElementToAnotherFreesNothing) {
+  const auto owners_first = [](const Slot& a, const Slot& b) { return a.order && !b.order; };
+  auto slots = heap().temporary<Vector<Slot>>();
+  auto others = holding<List<Slot>>({Slot{}});
+  slots.push_back(Slot{});
+  slots.push_back(Slot{make_unique<std::string>(heap(), "order")});
+  EXPECT_THROW(std::sort(slots.begin(), slots.end(), owners_first), UsageError);
+  EXPECT_THROW(std::ranges::sort(slots, owners_first), UsageError);
+  EXPECT_THROW(slots[1] = slots[0], UsageError);
+  auto&& blank = slots[0];
+  EXPECT_THROW(slots[1] = blank, UsageError);
+  others.push_back(Slot{make_unique<std::string>(heap(), "other")});
+  EXPECT_THROW(others.back() = others.front(), UsageError);
+  slots[1] = slots[1];
+  slots[0] = slots[0];
+  ASSERT_TRUE(slots.at(1).order);
+  EXPECT_EQ(slots.at(1).order.load(), "order");
+
+  slots.rearrange([&] { std::sort(slots.begin(), slots.end(), owners_first); });
+  const Ptr<std::string> order = slots.at(0).order.get();
+  EXPECT_EQ(order.load(), "order");
+  slots[0] = slots.at(1);
+  EXPECT_FALSE(order.exists());
+}
+
 TEST_F(ElementRefTest, AnArrowKeepsOneCopyWhileOnlyFlatFieldsChange) {
   const std::string name(40, 'a');
   auto orders = holding<Vector<Order>>({{name, {1, 2}}});

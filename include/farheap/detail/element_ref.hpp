@@ -1,6 +1,7 @@
 // What `operator[]` and a mutable iterator give: a stand-in for `T&` that holds no pin.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <compare>
 #include <concepts>
@@ -9,6 +10,7 @@
 #include <string_view>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "farheap/detail/lent_copies.hpp"
 #include "farheap/detail/owning_writes.hpp"
@@ -80,13 +82,7 @@ class ElementRef : public ElementRefBase {
     return asked_ ? place_.load_or_find(*asked_) : place_.load();
   }
   void store(const T& value) const {
-    if constexpr (HoldsClaims<T>) {
-      // The move took no claims, so this write would free what the moved value points to.
-      if (moved_to_ && !place_.is_rearranging()) {
-        throw UsageError(
-            "an element with owning fields cannot be moved out, as std::exchange does. Use swap");
-      }
-    }
+    require_not_moved_out();
     place_.store(value);
     note_write();
   }
@@ -113,7 +109,13 @@ class ElementRef : public ElementRefBase {
   const T& operator*() const& { return is_replaced() ? moved_->value : copies_.lend_from(place_); }
   const T& operator*() const&& { return copies_.lend(std::move(*this).load()); }
   const T* operator->() const& { return std::addressof(**this); }
-  const T* operator->() const&& { return std::addressof(*std::move(*this)); }
+  const T* operator->() const&&
+#if __has_cpp_attribute(clang::lifetimebound)
+      [[clang::lifetimebound]]
+#endif
+  {
+    return std::addressof(*std::move(*this));
+  }
 
   // Ranges need a stand-in to be assignable when it is const.
   // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
@@ -128,12 +130,12 @@ class ElementRef : public ElementRefBase {
     return *this;
   }
   const ElementRef& operator=(const ElementRef& other) const& {
-    store(other.load());
+    store_element(other.load());
     return *this;
   }
   // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
   const ElementRef& operator=(const ElementRef&& other) const& {
-    store(std::move(other).load());
+    store_element(std::move(other).load());
     return *this;
   }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
@@ -296,6 +298,40 @@ class ElementRef : public ElementRefBase {
     } else {
       return update_by(std::forward<U>(operand).load(), change);
     }
+  }
+  // The move took no claims, so a write would free what the moved value points to.
+  void require_not_moved_out() const {
+    if constexpr (HoldsClaims<T>) {
+      if (moved_to_ && !place_.is_rearranging()) {
+        throw UsageError(
+            "an element with owning fields cannot be moved out, as std::exchange does. Use swap");
+      }
+    }
+  }
+  // An algorithm that shifts elements holds a copy of the one that it overwrites, to store later.
+  void store_element(const T& value) const {
+    if constexpr (HoldsClaims<T>) {
+      if (!place_.is_rearranging()) {
+        require_not_moved_out();
+        place_.update([&](T& stored) {
+          if (!std::ranges::includes(sorted_owned_ids(value), sorted_owned_ids(stored))) {
+            throw UsageError(
+                "assigning one element to another would free what that owns; move elements with "
+                "swap, sort() or inside rearrange(), or overwrite one with `v[i] = v.at(j)`");
+          }
+          stored = copy_of<T>(value);
+        });
+        return note_write();
+      }
+    }
+    store(value);
+  }
+  static std::vector<ObjectId> sorted_owned_ids(const T& value) {
+    std::vector<ObjectId> ids;
+    for_each_owning_field(value,
+                          [&](const AnyOwningField& field) { ids.push_back(field.claim.id); });
+    std::ranges::sort(ids);
+    return ids;
   }
   void note_write() const {
     if (moved_) is_written_ = true;

@@ -1,4 +1,4 @@
-// prog plain|rearrange: sorts two elements, of which one owns an object.
+// prog plain|rearrange: partitions three elements, of which one owns an object.
 #include <algorithm>
 #include <cstdio>
 #include <farheap/farheap.hpp>
@@ -14,18 +14,19 @@ int main(int, char** argv) {
   auto jobs = heap.root<farheap::Vector<Job>>("jobs");
   jobs.push_back(Job{2, {}});
   jobs.push_back(Job{1, farheap::make_unique<std::string>(heap, "done")});
+  jobs.push_back(Job{0, {}});
   heap.flush();
-  const auto sort = [&] {
-    std::sort(jobs.begin(), jobs.end(), [](const Job& a, const Job& b) { return a.id < b.id; });
+  const auto partition = [&] {
+    std::stable_partition(jobs.begin(), jobs.end(), [](const Job& job) { return job.id == 0; });
   };
   try {
-    std::string(argv[1]) == "plain" ? sort() : jobs.rearrange(sort);
+    std::string(argv[1]) == "plain" ? partition() : jobs.rearrange(partition);
   } catch (const farheap::UsageError&) {
     std::printf("UsageError; ");
   }
   heap.flush();
   int results = 0;
   for (const Job& job : std::as_const(jobs)) results += job.result && job.result.load() == "done";
-  std::printf("ids %d %d, with %d of 1 results\n", jobs.at(0).id, jobs.at(1).id, results);
+  std::printf("%d of 1 results are left\n", results);
   return results == 1 ? 0 : 10;
 }
