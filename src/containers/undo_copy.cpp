@@ -177,6 +177,17 @@ void UndoCopy::write_elements(std::uint64_t part, std::string_view bytes) {
   pause_point("undo.written");
 }
 
+void UndoCopy::write_all(FunctionRef<void(Take)> give) {
+  try {
+    std::uint64_t part = 0;
+    return give([&](std::string_view bytes) { write_elements(part++, bytes); });
+  } catch (const PoolFull&) {
+    if (sequence_.packing_.packed()) throw;
+  }
+  sequence_.leave_undo_pending();  // Readers wait, and so miss no element.
+  write_all_to_full_pool(give);
+}
+
 void UndoCopy::put(Area area, std::string_view block) {
   // Beside a lost record, a restart would take the block for a part of an armed copy.
   if (unwrap(space_).is_flushed()) require_sound_shard(space_, kRecordKey);
@@ -409,12 +420,15 @@ void UndoCopy::write_back_packed() {
 
 // Elements that vary in size can take more room halfway than at the start or the end. Once they are
 // all erased, the copy needs only the room that they had, though not on the same servers.
-void UndoCopy::write_back_to_full_pool() {
+void UndoCopy::write_all_to_full_pool(FunctionRef<void(Take)> give) {
   const ItemRange positions = record_.positions;
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.erase(bytes_of(at));
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.evict(bytes_of(at));
-  for_each_part([&](std::uint64_t part, std::string_view bytes) {
-    WritePin element = space_.write(bytes_of(positions.begin + part));
+  pause_point("undo.emptied");
+  std::uint64_t position = positions.begin;
+  give([&](std::string_view bytes) {
+    WritePin element = space_.write(bytes_of(position));
+    ++position;
     unwrap(space_).resize(element, bytes.size(), bytes, /*unpaid=*/true);
   });
 }
@@ -432,7 +446,9 @@ void UndoCopy::write_back() {
         : for_each_part([this](auto part, auto bytes) { write_elements(part, bytes); });
   } catch (const PoolFull&) {
     if (sequence_.packing_.packed()) throw;
-    write_back_to_full_pool();
+    write_all_to_full_pool([this](Take write) {
+      for_each_part([&](std::uint64_t /*part*/, std::string_view bytes) { write(bytes); });
+    });
   }
   armed_ = false;
 }

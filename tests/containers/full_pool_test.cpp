@@ -150,6 +150,74 @@ TEST_F(ContainersInFullPoolTest, ASortWithNoRoomForItsCopyChangesNothing) {
   EXPECT_EQ(numbers.back(), 0U);
 }
 
+void fill_pool(Heap& heap) {
+  fill([&](std::uint64_t) { heap.make<std::string>(16'000, 'x'); });
+  for (int shards = 0; shards < 20; ++shards) fill([&](std::uint64_t) { heap.make<char>(); });
+}
+
+class SortInFillingPoolTest : public ContainersInFullPoolTest {
+ protected:
+  template <class T>
+  void sort_while_the_pool_fills(const std::vector<T>& values) {
+    auto far = heap().root<Vector<T>>("far");
+    far.append(values);
+    const PauseAction full("undo.recorded", [&] { fill_pool(heap()); });
+    EXPECT_NO_THROW(far.sort());
+  }
+  template <class T>
+  void expect_sorted(std::vector<T> model) {
+    std::ranges::sort(model);
+    EXPECT_TRUE(std::ranges::equal(heap().root<Vector<T>>("far").scan(), model));
+    close_heap();
+    EXPECT_TRUE(std::ranges::equal(heap().root<Vector<T>>("far").scan(), model));
+  }
+};
+
+std::vector<std::string> texts_in_reverse() {
+  std::vector<std::string> texts;
+  for (std::size_t i = 0; i < 400; ++i) {
+    texts.push_back(std::to_string(999 - i) + pattern(i, i < 200 ? 10 : 20'000));
+  }
+  return texts;
+}
+
+TEST_F(SortInFillingPoolTest, EndsOnceItHasItsCopyOfElementsThatVaryInSize) {
+  const auto texts = heap().root<Vector<std::string>>("far");
+  std::jthread reader;
+  const PauseAction read("undo.emptied", [&] {
+    reader = std::jthread([&] { EXPECT_EQ(texts.at(0).substr(0, 3), "600"); });
+  });
+  sort_while_the_pool_fills(texts_in_reverse());
+  ASSERT_TRUE(reader.joinable());
+  reader.join();
+  expect_sorted(texts_in_reverse());
+}
+
+const VictimRole kSorter("sorter", [](Progress& progress, std::uint64_t) {
+  Heap heap = open_small_heap();
+  auto texts = heap.root<Vector<std::string>>("far");
+  texts.append(texts_in_reverse());
+  const PauseAction full("undo.recorded", [&] { fill_pool(heap); });
+  const PauseAction stop("undo.emptied", [&] {
+    progress.flushed = 1;
+    while (true) pause();
+  });
+  texts.sort();
+});
+
+TEST_F(SortInFillingPoolTest, KeepsEveryElementThroughACrash) {
+  Victim(kSorter, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
+  const auto far = heap().root<Vector<std::string>>("far");
+  EXPECT_TRUE(std::ranges::is_permutation(std::vector(far.begin(), far.end()), texts_in_reverse()));
+}
+
+TEST_F(SortInFillingPoolTest, EndsOnceItHasItsCopyOfPackedElements) {
+  std::vector<std::uint64_t> numbers(500'000);
+  std::ranges::generate(numbers, Dice(1));
+  sort_while_the_pool_fills(numbers);
+  expect_sorted(numbers);
+}
+
 TEST_F(ContainersInFullPoolTest, ARearrangementIsUndoneThoughThePoolFilledMeanwhile) {
   auto texts = heap().root<Vector<std::string>>("texts");
   std::vector<std::string> model;

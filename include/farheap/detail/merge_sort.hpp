@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "farheap/detail/chunk_scan.hpp"
+#include "farheap/detail/held_bytes.hpp"
 #include "farheap/detail/sort_share.hpp"
 #include "farheap/detail/undo_copy.hpp"
 
@@ -33,8 +34,7 @@ class MergeSort {
     UndoCopy::Area area = 0;
     for (; runs.size() > most; area ^= 1) runs = merge_groups(area, runs, most);
     copy_.arm(area);
-    std::uint64_t part = 0;
-    merge(area, runs, [&](std::string_view bytes) { copy_.write_elements(part++, bytes); });
+    copy_.write_all([&](Write write) { merge(area, runs, write); });
   }
 
  private:
@@ -67,7 +67,7 @@ class MergeSort {
       return part.size();
     } else {
       items.push_back({Stored<T>::load(part)});
-      return part.size() + 2 * sizeof(Item);
+      return std::max(part.size(), held_bytes(items.back().value)) + 2 * sizeof(Item);
     }
   }
   std::string_view encode(std::span<const Item> part) {

@@ -79,7 +79,9 @@ class UndoCopy {
   std::uint64_t parts() const;
   /// These two reach the sequence itself.
   void read_elements(std::uint64_t part, Take take);
-  void write_elements(std::uint64_t part, std::string_view bytes);
+  /// Of an armed copy. `give` passes on all its parts, in their new order, and may be called twice.
+  /// A full pool does not stop it.
+  void write_all(FunctionRef<void(Take)> give);
 
   void erase(Area area, ItemRange blocks) const;
 
@@ -126,7 +128,8 @@ class UndoCopy {
   void prefetch(Area area, ItemRange blocks) const;
   void for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit);
   void write_back_packed();
-  void write_back_to_full_pool();
+  void write_elements(std::uint64_t part, std::string_view bytes);
+  void write_all_to_full_pool(FunctionRef<void(Take)> give);
 
   ChunkedSequence& sequence_;
   const ObjectSpace& space_;
