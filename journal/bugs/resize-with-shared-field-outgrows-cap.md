@@ -6,6 +6,11 @@
 
 **Cause.** So that it can be undone, the call keeps one change open, which lists a claim and a mark for each copy.
 
-**Fix.** None yet, and none was tried.
+**Fix.** Open writes mark an object once for its count, however often that changes. Past 1,024 claims, a change counts the copies of
+each shared field and no longer lists them. If it is undone, the background takes them off the count in one step.
 
-**Test.** `tests/known_bugs/resize-with-shared-field-outgrows-cap`, which is expected to fail.
+**Test.** `SequenceMemoryTest.AResizeKeepsNoRecordOfEachSharedField` and `AResizeThatThrowsLeavesASharedObjectItsOldOwners`.
+
+**Cost.** One more lookup in a hash set for each change of a count.
+
+**Tried and failed.** Ending the copies' claims one by one when the change is undone. In an outage, each could wait for a timeout of its own.

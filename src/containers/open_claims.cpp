@@ -81,12 +81,16 @@ OpenClaims& OpenClaims::find_or_add() {
 
 void OpenClaims::mark(ObjectId id, Change change) {
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
+  const bool is_move = change != Change::kCount;
+  if (const OpenClaims* open = find();
+      !is_move && open && open->counted_.contains({id.heap, id.number}))
+    return;
   change == Change::kMoveInPlace ? open_change_in_place(marks, id.number)
                                  : marks.open_change(id.number);
-  const bool is_move = change != Change::kCount;
   if (is_move) marks.unsettled().open_move(id.number);
   OpenClaims& open = find_or_add();
   open.marked_.push_back({id, is_move});
+  if (!is_move) open.counted_.insert({id.heap, id.number});
   open.has_moves_ |= is_move;
   open.finish_unless_open();
 }
@@ -158,6 +162,7 @@ void OpenClaims::finish() noexcept {
   pins_ = nullptr;
   finishing_ = true;
   has_moves_ = false;
+  counted_.clear();
   for (const detail::Claim& claim : doubled_) {
     // An object that was taken and then dropped in a write that was undone is back as it was.
     if (!cancel_release(claim)) try_add_extra_owner(claim);

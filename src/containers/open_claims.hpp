@@ -8,6 +8,8 @@
 // that waits too until the value's heap has been flushed.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 #include <utility>
 #include <vector>
@@ -102,6 +104,8 @@ class OpenClaims {
   std::vector<OpenValue*> values_;
   std::vector<Holder> holders_;
   std::vector<Marked> marked_;
+  /// Those that are marked for their counts, which takes one mark however often they change.
+  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> counted_;
   std::set<ObjectId> saved_to_move_;
   /// These stay open until the releases have been made, since those may end the extra owners.
   std::vector<Marked> marked_for_extras_;

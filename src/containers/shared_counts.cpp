@@ -6,6 +6,7 @@
 #include "containers/local_owners.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
+#include "containers/ownership.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/errors_unheard.hpp"
@@ -78,6 +79,17 @@ bool try_count_extra_owner(ObjectId id) try {
   return false;
 }
 
+// False if the pool is out of reach. After another error the count stays too high.
+bool try_lower_count(ObjectId id, std::uint64_t by) try {
+  Count count(id);
+  if (count.owners() > by) count.set(count.owners() - by);
+  return true;
+} catch (const Unavailable&) {
+  return false;
+} catch (const std::exception&) {
+  return true;
+}
+
 }  // namespace
 
 DropOutlook foresee_drop(ObjectId id) {
@@ -98,6 +110,17 @@ void count_extra_owner_later(ObjectId id) {
   catalog.spawn_chore([&catalog, id] {
     while (!catalog.is_stopped() && !try_count_extra_owner(id)) yield();
   });
+}
+
+// One claim ends in the usual way, since it may be the last.
+void drop_owners_later(const detail::Claim& claim, std::uint64_t owners) noexcept try {
+  runtime::OpenHeap& heap = unwrap(objects_of(claim.id.heap)).heap();
+  end_claims_after(heap, [&catalog = heap.catalog(), claim, owners] {
+    while (!catalog.is_stopped() && !try_lower_count(claim.id, owners - 1)) yield();
+    return std::vector{claim};
+  });
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+  // The heap has closed, and the object stays.
 }
 
 void drop_owner(const detail::Claim& claim, FunctionRef<void()> free) {

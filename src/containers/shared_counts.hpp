@@ -21,6 +21,8 @@ enum class DropOutlook : std::uint8_t { kDoneAtOnce, kFreesObject, kNeedsPool };
 DropOutlook foresee_drop(ObjectId id);
 /// Counts one owner less, and calls `free` if that was the last. If it throws, the owner remains.
 void drop_owner(const detail::Claim& claim, FunctionRef<void()> free);
+/// Has the background end that many of the caller's claims, which no stored value has held.
+void drop_owners_later(const detail::Claim& claim, std::uint64_t owners) noexcept;
 /// Has the count take over one of the object's extra owners, once the pool can be reached.
 void count_extra_owner_later(ObjectId id);
 

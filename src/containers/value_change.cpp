@@ -1,5 +1,6 @@
 // How claims pass into and out of stored values.
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -8,6 +9,7 @@
 #include "containers/loose_claims.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
+#include "containers/shared_counts.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
@@ -21,6 +23,8 @@ using detail::Claim;
 using detail::Sharing;
 
 namespace {
+
+constexpr std::size_t kMostListedCopies = 1024;
 
 // For a claim that is about to end, where nothing may wait. If the ticket may have been spilled,
 // the claim carries it, and ending the claim redeems it. False if the ticket is void.
@@ -88,7 +92,14 @@ class OpenValue {
     OwnerMarks::of_heap(id.heap).carried().note_holder(id, space_);
     open_.save_for_other_heaps(id);
   }
-  void note_gain(const Claim& claim) { gained_.push_back({claim, std::nullopt}); }
+  /// For a copy. One value may be stored any number of times, so past a few they are only counted.
+  void note_gain(const Claim& claim) {
+    if (claim.sharing == Sharing::kShared && gained_.size() >= kMostListedCopies) {
+      ++repeats_.try_emplace(claim.id, Repeats{claim}).first->second.count;
+    } else {
+      gained_.push_back({claim, std::nullopt});
+    }
+  }
   void discard(const AnyOwningField& field) {
     if (!was_made_here(*field.content)) return;
     Claim claim = field.claim;
@@ -100,6 +111,7 @@ class OpenValue {
     }
     old_.clear();
     gained_.clear();
+    repeats_.clear();
   }
 
   /// The value that the caller is changing and that has such a claim to spare, or null.
@@ -126,6 +138,11 @@ class OpenValue {
     std::optional<ObjectId> ticket;
   };
 
+  struct Repeats {
+    Claim claim;
+    std::uint64_t count = 0;
+  };
+
   Fate* undecided(const Claim& claim) {
     const auto same = std::ranges::equal_range(old_, claim_key(claim), {}, claim_key);
     const auto first = fates_.begin() + (same.begin() - old_.begin());
@@ -141,6 +158,7 @@ class OpenValue {
     return std::ranges::binary_search(made_loose_, field);
   }
   void undo() {
+    for (const auto& [id, repeats] : repeats_) drop_owners_later(repeats.claim, repeats.count);
     for (const auto& [claim, ticket] : gained_) {
       if (ticket && !was_made_here(*ticket)) {
         restore_ticket(*ticket);
@@ -160,6 +178,7 @@ class OpenValue {
   std::vector<Claim> old_;
   std::vector<Fate> fates_;
   std::vector<Gain> gained_;
+  std::map<ObjectId, Repeats> repeats_;
   std::vector<ObjectId> made_loose_;
   std::size_t sorted_ = 0;
 };
@@ -289,7 +308,9 @@ void ValueChange::adopt(const AnyOwningField& field) {
     if (!try_claim_for_copy(field)) throw_copy();
     value_->note_gain(field.claim);
   }
-  if (value_->has_gained(field.claim.id)) value_->prepare_to_hold(field.claim.id);
+  if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
+    value_->prepare_to_hold(field.claim.id);
+  }
   *field.content = field.claim.id;
 }
 
