@@ -6,6 +6,11 @@
 
 **Cause.** `append` treats a temporary range like a named one, whose caller can still store or reset its elements.
 
-**Fix.** None yet, and none was tried.
+**Fix.** If `append` throws, it frees what the unstored elements of a temporary container own. A view, a span or a list in braces may stand for
+values that the caller still has, so those are left alone.
 
-**Test.** `tests/known_bugs/refused-append-leaks-what-its-range-owns`, which is expected to fail.
+**Test.** `UnstoredFieldsTest.AnAppendFreesWhatItRefusesOfATemporaryContainer`.
+
+**Cost.** A program that tries again after `append(std::move(batch))` has thrown must pass `batch` by name, as it must for `push_back`.
+
+**Tried and failed.** Nothing.

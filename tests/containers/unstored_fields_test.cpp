@@ -1,12 +1,15 @@
 // Fields that the library never sees stored take bounded memory, and still own their objects.
+#include <absl/types/span.h>
 #include <malloc.h>
 
 #include <algorithm>
+#include <list>
 #include <vector>
 
 #include "base/units.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/shared_ptr.hpp"
+#include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::unstored_fields {
@@ -54,6 +57,27 @@ TEST_F(UnstoredFieldsTest, ThoseInAClassThatCannotBeSeenIntoDoNotGrowTheProcess)
   const std::size_t before = allocated_after(100'000);
   EXPECT_LT(allocated_after(500'000), before + 4 * kMiB);
   EXPECT_EQ(map.get(7)->load(), 7);
+}
+
+TEST_F(UnstoredFieldsTest, AnAppendFreesWhatItRefusesOfATemporaryContainer) {
+  using Field = UniqueField<int>;
+  const auto fresh = [&] { return Field(make_unique<int>(heap(), 1)); };
+  auto fields = heap().root<Vector<Field>>("fields");
+  fields.push_back(fresh());
+  const Field copy = fields.at(0);
+  EXPECT_THROW(fields.append(std::vector{fresh(), copy, fresh()}), UsageError);
+  EXPECT_EQ(objects(), 1U);
+  EXPECT_THROW(fields.append(std::list{fresh(), copy, fresh()}), UsageError);
+  EXPECT_EQ(fields.size(), 2U);
+  EXPECT_EQ(objects(), 2U);
+
+  std::vector named{copy, fresh()};
+  EXPECT_THROW(fields.append(named), UsageError);
+  EXPECT_THROW(fields.append(std::span(named)), UsageError);
+  EXPECT_THROW(fields.append(absl::MakeSpan(named)), UsageError);
+  EXPECT_THROW(fields.append(named | std::views::take(2)), UsageError);
+  fields.append(std::vector{named[1]});
+  EXPECT_EQ(objects(), 3U);
 }
 
 TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {

@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <concepts>
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <initializer_list>
 #include <iterator>
@@ -13,6 +15,7 @@
 #include <ranges>
 #include <span>
 #include <string>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -21,6 +24,13 @@
 #include "farheap/detail/merge_sort.hpp"
 
 namespace farheap::detail {
+
+/// Unlike a view or a span, it has its own elements, so they are constant when it is.
+template <class Range, class T>
+concept TemporaryContainerOf =
+    !std::is_reference_v<Range> && std::ranges::forward_range<Range> && !std::ranges::view<Range> &&
+    std::same_as<std::ranges::range_reference_t<Range>, T&> &&
+    std::same_as<std::ranges::range_reference_t<const Range>, const T&>;
 
 /// A handle is cheap to copy. Every call is thread-safe, and one on a single element is atomic.
 /// An index that is out of range throws `std::out_of_range`.
@@ -91,19 +101,22 @@ class Indexed {
   void emplace_back(Arguments&&... arguments) {
     push_back(T(std::forward<Arguments>(arguments)...));
   }
-  /// An array of packed elements goes in whole or not at all. Other ranges go one at a time.
+  /// An array of packed elements goes in whole or not at all. Other ranges go one at a time. If it
+  /// throws, it frees what a temporary container's other elements own.
   template <std::ranges::input_range Range>
   void append(Range&& values) {
-    if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
-                  std::same_as<std::ranges::range_value_t<Range>, T>) {
-      if constexpr (HoldsClaims<T>) {
-        add_value<std::vector<T>>(space_, values,
-                                  [&](std::string_view all) { sequence_->append(all); });
-      } else {
-        sequence_->append(as_chars<T>(values));
+    if constexpr (HoldsClaims<T> && TemporaryContainerOf<Range, T>) {
+      size_type stored = 0;
+      std::exception_ptr error;  // A task must not yield while an exception is in flight.
+      try {
+        return append_each(values, [&] { ++stored; });
+      } catch (...) {
+        error = std::current_exception();
       }
+      for (const T& value : values | std::views::drop(stored)) drop_loose_claims(value);
+      std::rethrow_exception(error);
     } else {
-      for (auto&& value : values) push_back(static_cast<const T&>(value));
+      append_each(values, [] {});
     }
   }
   void append(std::initializer_list<T> values) { append(std::span(values)); }
@@ -174,6 +187,23 @@ class Indexed {
   }
 
  private:
+  template <class Range>
+  void append_each(Range& values, [[maybe_unused]] auto pushed) {
+    if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
+                  std::same_as<std::ranges::range_value_t<Range>, T>) {
+      if constexpr (HoldsClaims<T>) {
+        add_value<std::vector<T>>(space_, values,
+                                  [&](std::string_view all) { sequence_->append(all); });
+      } else {
+        sequence_->append(as_chars<T>(values));
+      }
+    } else {
+      for (auto&& value : values) {
+        push_back(static_cast<const T&>(value));
+        pushed();
+      }
+    }
+  }
   // It tells which objects the elements own, in whatever order.
   std::uint64_t sum_of_owned() const {
     std::uint64_t sum = 0;
