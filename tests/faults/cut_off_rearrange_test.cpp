@@ -187,7 +187,31 @@ TEST_F(LossOfUndoBlocks, TheOtherElementsAreReadAndAllComeBackWithTheServers) {
 TEST_F(LossOfUndoBlocks, NoElementOfAStreamIsReadWrongly) {
   const Vector<std::string> texts = crash_with_texts();
   ASSERT_EQ(texts.size(), kTexts);
-  for (int i = 0; i < kTexts; ++i) meets_loss([&] { EXPECT_EQ(texts.at(i), text(i)); });
+  learn_of_loss(own_heap());
+  std::uint64_t sound_blocks = 0;
+  while (!is_lost(texts.space(), '\0' + number_key(sound_blocks))) ++sound_blocks;
+  std::size_t streamed_bytes = 0;
+  for (int i = 0; i < kTexts; ++i) {
+    streamed_bytes += sizeof(std::uint32_t) + text(i).size();
+    const bool is_sound =
+        streamed_bytes <= sound_blocks * kMaxChunkBytes && !is_lost(texts.space(), number_key(i));
+    EXPECT_FALSE(meets_loss([&] { EXPECT_EQ(texts.at(i), text(i)); }) && is_sound) << i;
+  }
+}
+
+TEST_F(LossOfUndoBlocks, EveryElementOfAStreamComesBackWithTheServers) {
+  auto texts = own_heap().root<Vector<std::string>>("sequence");
+  for (int i = 0; i < kTexts; ++i) texts.push_back(text(i));
+  texts = crash_in_reversal(texts, [this] { forget_two_servers(); });
+  int refused = 0;
+  for (int i = 0; i < kTexts; ++i) {
+    refused += meets_loss([&] { EXPECT_EQ(texts.at(i), text(i)); }) ? 1 : 0;
+  }
+  EXPECT_GT(refused, 0);
+
+  stage().heal();
+  wait_until_whole();
+  for (int i = 0; i < kTexts; ++i) ASSERT_EQ(texts.at(i), text(i));
 }
 
 // It shows an open bug, and is expected to fail.
