@@ -25,12 +25,23 @@ be used twice. The bytes that name the heap cannot hold more of it, since a clas
 tickets, and other processes must read those. Never freeing an object whose serial numbers have wrapped needs a counter for each
 object, and would leak whatever goes round a queue for long.
 
-## Why it stays open
+## Why no fix exists
 
-The library sees only a field's 16 bytes, and copying them runs none of its code. A program may keep a copy of each ticket that one
-object has had, so after enough pops of that object a spent copy and the live one have the same bytes. Storing the live one must
-work, or a queue could not pass its elements round for ever, so storing the spent one works too. For `reset()` the only other choice is
-to free nothing once the tickets have been used up. That would leak, in every long-running program, what it pops and resets.
+0.3.0 documents four things, and a fix would have to keep them all:
 
-More bits would put the repeat out of reach, but there are none. The number's 48 are in use, and release 0.3 and `Heap::collect` find a
-pointer by all 64 bits of its heap, also in a field that was stored with its ticket inside a class that the library cannot see into.
+1. A field is 16 trivially copyable bytes.
+2. `reset()` frees the object of a field that has been popped and not stored.
+3. `reset()` on any other copy frees nothing.
+4. A queue can pop and push one value any number of times.
+
+Take a program that passes one value round a queue n times, and copies the popped field into `seen[i]` each time. It does not store
+the last. Let n be one more than the number of byte patterns that can name the object. It need keep only the copies, so it can stop at
+the first pop whose bytes equal an earlier one's, and there must be such a pop. Call the two copies `spent` and `live`.
+
+By 1, the program can put either in a variable `x` without running any of the library's code. It then calls `x.reset()`. The two runs
+have made the same calls, and `x` has the same address and bytes, so the library does the same in both. By 2 it must free the object in
+one, and by 3 it must not in the other. By 4 it cannot have refused a pop. The test asserts that the two copies have the same bytes.
+
+That holds for any encoding, so more bits could only make n large. They cannot make it much larger than it is. A popped field may be
+put in a class that the library cannot see into, and is then stored with its ticket. A program of 0.3.0 that shares the heap must
+still find the object, and it masks only the top 16 bits of the number. That leaves 16,385 patterns with a ticket for each object, of which 16,384 are used.

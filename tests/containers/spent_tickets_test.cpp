@@ -80,6 +80,7 @@ TEST_F(SpentTicketsTest, KnownBugResettingACopyFreesNothingWhenTheSerialNumbersW
   Field spent = *queue.pop_front();
   queue.push_back(spent);
   const Field live = pop_again(queue, kSerialNumbers);
+  ASSERT_EQ(containers::bytes_of(spent), containers::bytes_of(live));
   spent.reset();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(live.exists()), "live.exists()");
 }
