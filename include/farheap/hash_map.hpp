@@ -101,8 +101,9 @@ class HashMap {
     return expiring.note_stored(insert(key, *expiring));
   }
   /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result.
-  /// If anything throws, the entry is as it was. It works on a copy, so a large value is changed
-  /// faster by `append` or `find_for_write`.
+  /// If anything throws, the entry is as it was. It copies the whole value, as a write guard does
+  /// once. So a large value is changed faster by `append`, or through one guard that is kept for
+  /// many changes.
   template <class Change>
   auto update(Key key, Change&& change) {
     static_assert(std::is_default_constructible_v<V>, "use ref(key).update() for this type");

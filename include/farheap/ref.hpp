@@ -54,7 +54,8 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
     store(*detail::Expiring(value));
   }
   /// Calls `change(T&)` atomically, and returns its result. The value may change size.
-  /// It works on a copy, so a large value is changed faster by `append` or `write`.
+  /// It copies the whole value, as a write guard does once. So a large value is changed faster by
+  /// `append`, or through one guard that is kept for many changes.
   template <class Change>
   auto update(Change&& change) const {
     WritePin pin = pin_existing(Access::kNormal);

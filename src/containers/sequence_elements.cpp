@@ -2,6 +2,7 @@
 // chunk or in the stage, and then raises the version of its line.
 #include <fmt/core.h>
 
+#include <chrono>
 #include <optional>
 #include <stdexcept>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -25,6 +27,18 @@ using containers::RangeLeases;
       "update_chunks() changed element {} in its span while another call wrote or removed it, so "
       "the span was not written back; change each element one way at a time",
       index));
+}
+
+// Neither a pin nor the stage's lock is fair, and a flush would miss the gaps in a loop of updates.
+// It may be waiting for another's guard instead, so the gaps take only a tenth of a thread's time.
+void leave_gap_for_flush(const ObjectSpace& space, const std::atomic<bool>& flush_runs) {
+  constexpr Duration kGap = std::chrono::milliseconds(2);
+  thread_local Instant next_gap;
+  if (!unwrap(space).heap().barrier().guard_waits().is_held_up()) return;
+  const Instant now = Clock::now();
+  if (now < next_gap) return;
+  next_gap = now + 10 * kGap;
+  runtime::wait({.ready = [&] { return !flush_runs; }, .deadline = now + kGap});
 }
 
 }  // namespace
@@ -155,6 +169,8 @@ void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view el
 void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
   require_outside_group();
+  if (flush_runs_.load(std::memory_order_relaxed)) [[unlikely]]
+    leave_gap_for_flush(space(), flush_runs_);
   require_elements({position, position + 1});
   WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
   const std::string_view element = change(run.view());

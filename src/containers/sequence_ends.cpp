@@ -2,6 +2,8 @@
 //
 // A chunk is made at its full size before anything is staged for it, so `PoolFull` goes to the
 // caller that adds an element and never to a flush.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <optional>
 #include <stdexcept>
@@ -76,6 +78,8 @@ void ChunkedSequence::refuse_calls() noexcept {
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
   if (undo_pending_) secure_undo();
+  flush_runs_ = true;
+  const absl::Cleanup done = [this] { flush_runs_ = false; };
   if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
     // An update is awaited here, and not behind a push that awaits it, so that callers see why.
     lock_stage().unlock();

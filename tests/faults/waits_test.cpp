@@ -254,6 +254,51 @@ TEST_P(BesideOtherSaves, AWaitForAnUpdateEndsAtTheTimeout) {
   may_leave.count_down();
 }
 
+class ALoopOfUpdates : public Waits, public ::testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Of, ALoopOfUpdates, ::testing::Values("key", "tail", "chunk"),
+                         [](const auto& what) { return what.param; });
+
+TEST_P(ALoopOfUpdates, DoesNotStarveAFlush) {
+  start(2);
+  open_with_roots({"counts"}, 10s);
+  auto numbers = heap().root<Vector<int>>("numbers");
+  numbers.push_back(0);
+  heap().flush();
+  numbers.push_back(0);
+  Counts counts = heap().root<Counts>("counts");
+  const std::size_t index = GetParam() == "tail" ? 1 : 0;
+
+  std::atomic<int> ended{0};
+  std::jthread writer([&](const std::stop_token& stop) {
+    const auto count_slowly = [](int& count) {
+      std::this_thread::sleep_for(100ms);
+      return ++count;
+    };
+    try {
+      while (!stop.stop_requested()) {
+        ended = GetParam() == "key" ? counts.update(1, count_slowly)
+                                    : numbers[index].update(count_slowly);
+      }
+    } catch (const Fenced&) {  // NOLINT(bugprone-empty-catch)
+    }
+  });
+  int flushed = 0;
+  for (int round = 0; round < 3; ++round) {
+    const int before = ended;
+    ASSERT_TRUE(eventually([&] { return (flushed = ended) != before; }));
+    heap().flush();
+  }
+
+  Heap next = open_heap({.take_over = true});
+  EXPECT_GE(GetParam() == "key" ? next.root<Counts>("counts").get(1).value_or(0)
+                                : next.root<Vector<int>>("numbers").at(index),
+            flushed);
+  writer.request_stop();
+  writer.join();
+  EXPECT_THROW(heap().flush(), Fenced);
+}
+
 class AStoppedProgram : public Waits, public ::testing::WithParamInterface<std::string> {};
 
 INSTANTIATE_TEST_SUITE_P(Calls, AStoppedProgram, ::testing::Values("flush", "read", "count"),

@@ -463,6 +463,8 @@ class ChunkedSequence final : public SharedState {
   /// Zero, or the end of the positions whose chunks a resize needs. It is set under the main lock.
   std::atomic<std::uint64_t> kept_end_{0};
   std::atomic<bool> flush_waits_{false};
+  /// A flush is at the sequence, and may need the stage or a new chunk.
+  std::atomic<bool> flush_runs_{false};
   /// Since the last snapshot.
   bool has_noted_removal_ = false;
   /// Positions below this fit the stage, and their chunk exists.

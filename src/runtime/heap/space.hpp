@@ -261,6 +261,7 @@ class Space final : public SavedContainer {
   /// Waits briefly if a barrier's lists are long.
   void wait_to_list();
   void cancel_hold(Entry& entry);
+  void save_if_requested(Entry& entry);
   /// `fresh` is null if the new size fits in place.
   void apply_resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, Entry* fresh,
                     bool is_charged);

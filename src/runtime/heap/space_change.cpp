@@ -365,8 +365,18 @@ void Space::end_write(WritePin& pin) noexcept {
   PinTable& pins = *std::exchange(pin.table_, nullptr);
   Entry& entry = pins.entry(pin.slot_);
   if (pin.changed_ && !entry.has(State::kDirty)) mark_dirty(pins, entry);
+  if (save_requests().has_any()) [[unlikely]]
+    save_if_requested(entry);
   entry.change_locked(0, State::kWriter);
   pins.end_write(pin.slot_);
+}
+
+// The barrier that asks has waited for room.
+[[gnu::noinline]] void Space::save_if_requested(Entry& entry) {
+  const std::string_view key = entry.key();
+  if (heap_.is_inherited() || !entry.has(State::kDirty) || !save_requests().asks_for(key)) return;
+  save(entry, hash(key), Saver::kBarrier, true);
+  save_requests().note_saved(key, [&] { return !is_stale(entry); });
 }
 
 void Space::count_new_object(const PinTable& pins, const Resident& resident) {

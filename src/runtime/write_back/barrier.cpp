@@ -95,7 +95,7 @@ void Barrier::await(const Round& round) {
   try {
     host_.wait_for_barrier([&] { return round.done.load(); }, guard_waits_);
   } catch (const Unavailable&) {
-    if (waiting_for_guard_) rethrow_after_guard_wait();
+    if (waiting_for_guard_ || guard_waits_.is_held_up()) rethrow_after_guard_wait();
     throw;
   }
   if (round.error) std::rethrow_exception(round.error);
@@ -303,7 +303,9 @@ void Barrier::save_listed(ObjectList& list, std::uint32_t wanted_state, ObjectLi
     }
     wait_for_room();
     if (busy == list.objects().size()) {
-      wait_for_guard(try_first);
+      const ListedObject& first = list.objects().front();
+      const SaveRequests::Request request(first.container->save_requests(), first.key);
+      wait_for_guard([&] { return request.is_met() || try_first(); });
     } else if (!try_first()) {
       list.push(list.pop());
       ++busy;

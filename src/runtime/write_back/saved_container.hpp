@@ -7,6 +7,7 @@
 
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
+#include "runtime/write_back/save_requests.hpp"
 
 namespace farheap::runtime {
 
@@ -28,6 +29,11 @@ class SavedContainer : public EntryOwner {
   virtual void mark_unsaved() = 0;
   /// One of its held erasures has been copied to the outbox, or was cancelled.
   virtual void on_erasure_released() = 0;
+
+  SaveRequests& save_requests() { return save_requests_; }
+
+ private:
+  SaveRequests save_requests_;
 };
 
 }  // namespace farheap::runtime
