@@ -119,8 +119,10 @@ void SessionCore::publish_routes() {
   routes.shards.resize(context_.shard_count());
   for (protocol::ShardIndex index = 0; index < routes.shards.size(); ++index) {
     const protocol::Shard& shard = context_.record.shards[index];
-    if (shard.lost || !replicator_.stream(index).levelled()) continue;
     ShardRoute& route = routes.shards[index];
+    const auto is_ready = [this](const protocol::Member& one) { return links_.ready(one.server); };
+    route.can_save = shard.members.size() > 1 && std::ranges::all_of(shard.members, is_ready);
+    if (shard.lost || !replicator_.stream(index).levelled()) continue;
     for (const protocol::ServerId server : protocol::readable_members(shard)) {
       const auto found = std::ranges::find(routes.servers, server, &RouteTable::Server::id);
       if (found == routes.servers.end() || route.count == route.servers.size()) continue;

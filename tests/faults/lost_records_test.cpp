@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <map>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <vector>
 
@@ -75,6 +76,14 @@ class LostRecords : public LostShardsTest {
   void write_header_only(const std::string& name, ItemRange positions) {
     write_own_only(space_of<Longs>(name), "h",
                    number_key(positions.begin) + number_key(positions.end));
+  }
+  /// The next owner finds the mirrors as if all had been moved to that shard's servers.
+  void mark_as_only_mirror(protocol::ShardIndex only) {
+    for (ObjectScan scan = mirrors().scan(); scan.next();) {
+      if (!scan.key().starts_with("mark")) continue;
+      mirrors().put(scan.key(), number_key(inside().session().succession().own_epoch) +
+                                    protocol::encode(std::vector{only}));
+    }
   }
   /// As release 0.3 does when it opens a heap.
   void free_all_garbage() {
@@ -452,12 +461,7 @@ TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreMoved) {
   make_vectors();
   own_heap().flush();
   const std::uint64_t before = mirrors().count();
-  const protocol::ShardIndex only = inside().catalog().mirrors().format().shards().front();
-  for (ObjectScan scan = mirrors().scan(); scan.next();) {
-    if (!scan.key().starts_with("mark")) continue;
-    mirrors().put(scan.key(), number_key(inside().session().succession().own_epoch) +
-                                  protocol::encode(std::vector{only}));
-  }
+  mark_as_only_mirror(inside().catalog().mirrors().format().shards().front());
   for (int opening = 0; opening < 2; ++opening) {
     own_heap().close();
     reopen();
@@ -467,6 +471,37 @@ TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreMoved) {
   EXPECT_EQ(mirrors().count(), before);
   lose_shards_and_restart();
   expect_vectors_of(2);
+}
+
+TEST(MirrorShards, StayOnEveryServerWhenThePoolEvensOutInRuns) {
+  constexpr std::size_t kShards = 64;
+  const auto routes_with = [](FunctionRef<protocol::ServerId(std::size_t shard)> pair_of) {
+    client::ReadRoutes routes{.shards = std::vector<client::ShardRoute>(kShards)};
+    for (std::size_t shard = 0; shard < kShards; ++shard) {
+      routes.holders.push_back({1 + pair_of(shard), 1 + ((pair_of(shard) + 1) % 3)});
+    }
+    return routes;
+  };
+  runtime::LostShards places;
+  places.follow(routes_with([](std::size_t shard) { return shard % 3; }));
+  const std::vector shards = places.choose_scattered(MirrorFormat::kMostMirrors);
+  places.follow(routes_with([](std::size_t shard) { return shard * 3 / kShards; }));
+  EXPECT_EQ(places.count_servers(shards), 3);
+}
+
+TEST_F(LostRecords, AReaderOfAHeapWithoutMirrorsClosesInAPoolThatCannotSave) {
+  make_vectors();
+  free_all_garbage();
+  close_own_heap();
+  stage().kill(server(0));
+  pool().wait_until([](const auto& status) { return status.servers_up == 2 && status.healthy; });
+  stage().kill(server(1));
+  wait_for_servers(1);
+  for (int opening = 0; opening < 2; ++opening) {
+    Heap reader = open_heap({.timeout = 15s});
+    EXPECT_EQ(reader.root<Longs>("7").at(1), 7);
+    EXPECT_NO_THROW(reader.close());
+  }
 }
 
 TEST_F(LostRecords, WithoutMirrorsALostRecordIsNeitherAbsentNorIgnored) {
@@ -521,6 +556,23 @@ TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeCannotPass64KiB) {
     tree.erase(tall_key(number) + "+");
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
+TEST_F(KnownBugOfLostRecords, MirrorsThatHaveComeToShareTheirServersAreLostTogether) {
+  make_vectors();
+  own_heap().flush();
+  const std::string survivor = summary_of(2).address;
+  const auto shards =
+      nlohmann::json::parse(pool().call("heap.show", R"({"heap": "test"})")).at("shards");
+  protocol::ShardIndex doomed = 0;
+  while (shards.at(doomed).dump().find('"' + survivor + '"') != std::string::npos) ++doomed;
+  mark_as_only_mirror(doomed);
+  lose_shards_and_restart();
+  ASSERT_TRUE(inside().lost_shards().contains(doomed));
+  const auto open_all = [&] {
+    for_each_name([&](const auto& name) { own_heap().root<Longs>(name); });
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(open_all()), "DataLost");
 }
 
 TEST_F(KnownBugOfLostRecords, AListEndsAtItsFirstLostNode) {

@@ -42,6 +42,7 @@ class LostShardsTest : public FaultTest {
   }
 
   Heap& own_heap() { return *own_heap_; }
+  void close_own_heap() { std::exchange(own_heap_, std::nullopt).value().close(); }
   /// As after a crash: nothing more is saved.
   void reopen() { take_over(); }
   /// The same, and it returns the old owner.

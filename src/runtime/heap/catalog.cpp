@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <chrono>
 #include <iterator>
 #include <utility>
 
@@ -77,7 +78,7 @@ void Catalog::start() {
     collector_.start_pass();
   }
   if (!mirrors_.are_complete() && !heap_.lost_shards().any()) {
-    spawn_chore([this] { mirror_everything(); });
+    spawn_if_pool_saves([this] { mirror_everything(); });
   }
   spawn_chore([this] { outlast_outages([this] { free_leftovers(); }); });
 }
@@ -120,7 +121,7 @@ void Catalog::read_pointer_id() {
   if (is_lost) stored = SpareCopies(heap_, kPointerIdKey, kEveryShard).read_largest();
   if (!stored) return;
   pointer_id_ = *stored;
-  spawn_chore([this] {
+  spawn_if_pool_saves([this] {
     const SpareCopies copies(heap_, kPointerIdKey, kEveryShard);
     if (!copies.are_complete()) copies.write(pointer_id_);
   });
@@ -369,6 +370,17 @@ void Catalog::free_leftovers() {
     if (!scan.value().empty()) layouts_.erase(id);
     unmark(id);
   }
+}
+
+// An owner that only reads must be able to close in a pool that cannot save.
+void Catalog::spawn_if_pool_saves(std::function<void()> chore) {
+  static constexpr Duration kTimeToConnect = std::chrono::seconds(3);
+  spawn_chore([this, chore = std::move(chore)] {
+    const LostShards& shards = heap_.lost_shards();
+    wait({.ready = [&] { return shards.can_others_save() || stopped_; },
+          .deadline = Clock::now() + kTimeToConnect});
+    if (shards.can_others_save()) chore();
+  });
 }
 
 void Catalog::spawn_chore(std::function<void()> chore) {

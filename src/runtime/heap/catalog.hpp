@@ -174,6 +174,9 @@ class Catalog {
   void leak_owned(std::uint64_t id, std::string_view cause);
   void forget_owned(std::uint64_t id);
 
+  /// For writes that the next owner can make as well.
+  void spawn_if_pool_saves(std::function<void()> chore);
+
   // In catalog_mirrors.cpp.
   /// Needs the name's lock. Whoever may write to a root's container must have it from here.
   ObjectSpace open_container(std::string_view name, const Root& root);

@@ -37,9 +37,14 @@ class LostShards {
       }
     }
     count_ = count;
+    can_others_save_ = std::ranges::all_of(routes.shards, [](const client::ShardRoute& route) {
+      return route.lost || route.can_save;
+    });
   }
 
   bool any() const { return count_.load(std::memory_order_relaxed) != 0; }
+  /// Whether the owner is connected to every member of the other shards.
+  bool can_others_save() const { return can_others_save_; }
   /// How often a shard has become lost.
   std::uint64_t losses() const { return losses_; }
   bool contains(protocol::ShardIndex shard) const { return lost_[shard]; }
@@ -70,12 +75,15 @@ class LostShards {
     return servers.size() - servers.count(0);
   }
   /// Up to `count` shards that are on as many servers as can be, and else on different pairs.
+  /// Among equals they lie far apart, since a pool evens out by moving runs of neighbours.
   std::vector<protocol::ShardIndex> choose_scattered(std::size_t count) const {
     std::vector<protocol::ShardIndex> chosen;
     while (chosen.size() < std::min(count, holders_.size())) {
       std::optional<std::pair<std::size_t, std::size_t>> best;
       protocol::ShardIndex best_shard = 0;
-      for (protocol::ShardIndex shard = 0; shard < holders_.size(); ++shard) {
+      const std::size_t first = chosen.size() * holders_.size() / count;
+      for (std::size_t step = 0; step < holders_.size(); ++step) {
+        const auto shard = static_cast<protocol::ShardIndex>((first + step) % holders_.size());
         if (std::ranges::count(chosen, shard) != 0) continue;
         std::size_t distance = 0;
         for (const auto other : chosen) distance += count_servers(std::array{shard, other});
@@ -97,6 +105,7 @@ class LostShards {
   std::vector<std::atomic<bool>> lost_;
   std::atomic<std::size_t> count_{0};
   std::atomic<std::uint64_t> losses_{0};
+  std::atomic<bool> can_others_save_{false};
 };
 
 }  // namespace farheap::runtime
