@@ -54,10 +54,8 @@ void transfer(Heap& heap, Accounts& accounts, Ptr<std::uint64_t> count) {
   });
 }
 
-// Returns how many transfers show.
-std::uint64_t check_accounts(Heap& heap) {
-  // Noted frees end in the background, and spare an object that is fetched ahead meanwhile.
-  unwrap(heap.objects()).heap().catalog().collector().await_pass();
+// Returns how many objects the accounts lead to, with the count.
+std::uint64_t check_balances(Heap& heap) {
   const std::uint64_t count = heap.root<std::uint64_t>("count").load();
   std::vector<std::int64_t> balances(kAccounts);
   std::vector<std::uint64_t> receipts(kAccounts);
@@ -75,11 +73,19 @@ std::uint64_t check_accounts(Heap& heap) {
     EXPECT_EQ(account.receipt ? account.receipt.load() : 0, receipts[key]) << key;
     objects += account.receipt ? 1 : 0;
   }
+  return objects;
+}
+
+// Returns how many transfers show.
+std::uint64_t check_accounts(Heap& heap) {
+  // Noted frees end in the background, and spare an object that is fetched ahead meanwhile.
+  unwrap(heap.objects()).heap().catalog().collector().await_pass();
+  const std::uint64_t objects = check_balances(heap);
   EXPECT_EQ(heap.objects().count(), objects) << "a receipt has leaked";
   EXPECT_EQ(
       unwrap(heap.objects()).heap().spaces().open(runtime::GroupJournal::kContainer, "").count(),
       0);
-  return count;
+  return heap.root<std::uint64_t>("count").load();
 }
 
 const VictimRole kTeller("teller", [](Progress& progress, std::uint64_t) {
@@ -248,6 +254,14 @@ TEST_F(GroupCrashTest, AFreeThatWaitedForPlainWritesIsFinishedAfterACrash) {
   close_heap();
   EXPECT_EQ(objects(), 2);
   EXPECT_EQ(notes(), 0U);
+}
+
+TEST_F(GroupCrashTest, ShowsWholeGroupsWhileNotedFreesAreBeingFinished) {
+  for (std::uint64_t round = 0; round < kRounds && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    crash(kTeller, round, kFlushPeriod);
+    check_balances(heap());
+  }
 }
 
 TEST_F(GroupCrashTest, KeepsAPrefixOfWholeGroupsWithTheirMakesAndFrees) {
