@@ -59,3 +59,22 @@ The same comparison at 102512d, with `main-job --skip-check --rate max --seconds
 | Grouped transfers | 1.17, 1.19, 1.13 | 1.20, 1.00, 1.00 | 14% lower |
 
 The ranges overlap, except for plain transfers. Which fixes cost this was not looked for, and `--rate 7e6` was not run again.
+
+## The published figures
+
+The same comparison at 8a0e721. No answer was wrong.
+
+| Job | Figure | 0.3.0 | With the fixes |
+|---|---|---|---|
+| `--rate 7e6`, 60 s | Held | 3 of 3 | 3 of 3 |
+| | p99, µs | 153, 147, 151 | 154, 157, 156 |
+| | Bad seconds | 1, 1, 3 | 0, 1, 1 |
+| `--rate max --seconds 10` | M accesses a second | 13.8, 12.6, 13.5 | 13.3, 11.6, 11.8 |
+| | Longest flush, ms | 802, 889, 784 | 764, 1,259, 1,040 |
+| `failover --held-gb 30` | Repair, s | 23.9, 25.1, 25.6 | 28.5, 27.8, 29.1 |
+| | Saves resumed, ms | 136, 157, 164 | 156, 168, 162 |
+| | Longest query, ms | 4.1, 2.8, 2.5 | 7.1, 5.9, 2.3 |
+| | Seconds over the query budget | 2, 1, 1 | 2, 4, 2 |
+
+Flat out, the median is 13% lower, and each run was slower than the run of 0.3.0 before it. The two slow runs spent far longer
+pacing writes (117 and 121 s over all tasks, against 2 to 50 s), so saving is their limit. A repair takes 13% longer, and the ranges do not overlap.
