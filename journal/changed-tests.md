@@ -80,5 +80,8 @@ Three more changes followed failures on a loaded machine:
   No assertion or limit changed.
 - The chaos check of an empty heap allows each mark of the mirrors 12 B more, for its epoch and count. That is its exact size.
 
-Not reviewed: `HotServers.*` wait for the leader's log line, where they read the log once. The log is written by a thread of its own, and in
+`HotServers.*` wait for the leader's log line, where they read the log once. The log is written by a thread of its own, and in
 the run that failed, the line was there a moment later.
+
+An independent, model-run review read these last edits. It found the mark's size and `HotServers` as strict, and `check_accounts` a little looser,
+since nothing read the accounts beside the pass. `ShowsWholeGroupsWhileNotedFreesAreBeingFinished` does that again.
