@@ -23,10 +23,23 @@ If the owner and both members end before that word is stored, which takes under 
 the copy only stays on record. `LastCopy.KnownBugIsNotUsedIfTheOwnerDiesWithBothMembers` is expected to fail. It takes a paused server,
 two dead ones and a dead owner, and P1 promises to outlast one server.
 
-No fix is possible while two acknowledgements save a write. Take two runs that are the same up to the three nodes' last heartbeats. In
-one the owner then saves a write, and in the other it does not. That write involves only those three, so every survivor has seen the same
-in both runs. Using the copy in the second means using it in the first, where it gives a value older than a saved one.
+No protocol can close it, given three things that the pool promises:
 
-So some survivor would have to hear of a shard's first write before it is saved. The replaced server is silent, and a pool of three has
-no other, which leaves the leader. But open heaps must save with every coordinator down. A lease, after which the owner saves without
-asking, does not end the bug either: if the three lose power, nobody knows whether they outlived it.
+1. A read is never older than a saved write.
+2. Open heaps save while every coordinator is down, even if a server that has been replaced is still silent.
+3. A pool may have three servers, and a link may be cut for any length of time.
+
+Take three servers. The owner has seen the silent one replaced, and has saved nothing since. The owner and the two members now lose their
+links to everything else, and later their power, so that nobody learns when they ended. In run A the program writes and flushes in between.
+To those three nodes the cut looks just like dead coordinators and a silent server, so by 2 the write is saved. In run B the program
+writes nothing. No message leaves the three in either run, so every survivor sees the same in both, and must answer a read in the same way.
+By 1 it cannot use the old copy in A, and so it cannot in B, where that copy is whole.
+`LastCopy.IsNotUsedAfterAWriteThatOnlyTheDeadKnewOf` is run A, with spare servers that are cut off too.
+
+The proof does not say that every instance is beyond help. The known-bug test has five servers, a live leader and deaths that are proved at
+once, and either of two new protocols would save it. Neither was tried, since both put a new wait into the path of saving:
+
+| Protocol | It helps when | Cost |
+|---|---|---|
+| A shard's first write after a replacement waits for the leader to store that it is coming, or for a lease to end | All three deaths are proved within the lease | With no leader, that save waits out the lease |
+| That write waits for a fourth server, which the record names | The pool has one, and it survives | With no leader, one more silent server stops the shard's saves |

@@ -173,6 +173,32 @@ TEST_F(LastCopy, OfAHeapWhoseFirstOpenHasNotEndedIsNoLoss) {
   EXPECT_EQ(get(0), std::nullopt);
 }
 
+// To every survivor this is the run below, but here the sleeper's copy is stale.
+TEST_F(LastCopy, IsNotUsedAfterAWriteThatOnlyTheDeadKnewOf) {
+  start({.servers = 5, .shards = 1});
+  const std::size_t sleeper = oust_first_member();
+  const std::array<std::string, 3> writers{owner->address(), server_address(member(0)),
+                                           server_address(member(1))};
+  for (const std::string& writer : writers) {
+    sim.network.block(writer, coordinator_address(0));
+    for (const auto& server : sim.servers) {
+      if (only_shard().find_member(server->id()) == nullptr) {
+        sim.network.block(writer, server->address());
+      }
+    }
+  }
+  put(0);
+  crash_owner();
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  world.run_for(10s);
+  EXPECT_TRUE(only_shard().lost);
+  reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
 // Expected to fail: journal/bugs/whole-copy-is-not-used-after-its-owner-ends.md.
 TEST_F(LastCopy, KnownBugIsNotUsedIfTheOwnerDiesWithBothMembers) {
   start({.servers = 5, .shards = 1});
