@@ -180,6 +180,15 @@ Heap& Catalog::adopt(HeapRecord record, Instant now) {
   return heap;
 }
 
+std::vector<HeapRecord> Catalog::removals() const {
+  std::vector<HeapRecord> records;
+  for (const HeapId id : removed_) {
+    const std::optional<HeapRecord>& published = heaps_.at(id).published;
+    if (published && published->removed) records.push_back(*published);
+  }
+  return records;
+}
+
 Heap& Catalog::install(HeapRecord record, Instant now) {
   Heap& heap = heaps_[record.heap];
   const bool was_removed = heap.record.removed;

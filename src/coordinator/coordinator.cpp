@@ -160,14 +160,15 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
                                          election_.take_entries());
       actions_.events.push_back(
           fmt::format("leading, with {} heaps", leader_->pool().catalog.names().size()));
-      restore_settings();
+      restore_last_term();
       roll_call_.begin_term(leader_->pool(), election_.stamp());
       break;
     case Election::Outcome::kCommitted:
       roll_call_.stored(leader_->pool());
       break;
     case Election::Outcome::kDeposed:
-      last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll()};
+      last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll(),
+                    leader_->pool().catalog.removals()};
       leader_.reset();
       actions_.events.emplace_back("no longer leading: the claim in etcd has changed");
       // Closing their links sends clients and operators to look for the new leader.
@@ -178,7 +179,7 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
   }
 }
 
-void Coordinator::restore_settings() {
+void Coordinator::restore_last_term() {
   const std::optional<LastTerm> last = std::exchange(last_term_, std::nullopt);
   const protocol::Roll now = election_.stamp().roll();
   // Whoever has led since may have changed them.
@@ -187,7 +188,12 @@ void Coordinator::restore_settings() {
       std::pair(last->roll.generation(), last->roll.number)) {
     return;
   }
-  leader_->pool().catalog.restore(last->settings);
+  Catalog& catalog = leader_->pool().catalog;
+  catalog.restore(last->settings);
+  for (const HeapRecord& removal : last->removals) {
+    const Heap* known = catalog.find(removal.heap);
+    if (known == nullptr || !known->record.removed) catalog.adopt(removal, now_);
+  }
   leader_->review_servers();
 }
 

@@ -66,9 +66,11 @@ class Coordinator {
   struct LastTerm {
     Settings settings;
     protocol::Roll roll;
+    std::vector<HeapRecord> removals;
   };
 
-  void restore_settings();
+  /// Stores again what etcd has lost of the last term, and servers may not know.
+  void restore_last_term();
   void from_node(LinkId id, Link& link, protocol::ControlMessage message);
   void join(LinkId id, Link& link, const protocol::Join& join);
   void heartbeat(Server& server, protocol::Heartbeat heartbeat);

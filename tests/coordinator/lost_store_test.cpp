@@ -82,6 +82,46 @@ TEST_F(LostStore, BringsBackNoHeapWhoseRemovalNoServerRemembers) {
   EXPECT_TRUE(status().healthy());
 }
 
+class MissedRemoval : public LostStore {
+ protected:
+  /// Only etcd and the leader remember the removal, and a paused server has the heap.
+  void SetUp() override {
+    start(3);
+    heap = open("a", kMiB);
+    server(1).state = ModelServer::State::kPaused;
+    run_for(10s);
+    ASSERT_EQ(ask(CloseHeap{.owner = owner(heap), .destroy = true}).verdict, Verdict::kOk);
+    for (const ServerId id : {2, 3}) {
+      restart(id);
+      run_for(2s);
+    }
+  }
+
+  bool stays_removed() {
+    run_for(5s);
+    server(1).state = ModelServer::State::kRunning;
+    run_for(5s);
+    return record(heap).removed && server(1).used_bytes(sizes) == 0;
+  }
+
+  HeapId heap = 0;
+};
+
+TEST_F(MissedRemoval, IsStoredAgainByTheLeader) {
+  store = {};
+  run_for(5s);
+  restart_coordinator(0);
+  EXPECT_TRUE(stays_removed());
+}
+
+// Expected to fail: journal/bugs/removed-heap-returns-from-a-paused-server.md.
+TEST_F(MissedRemoval, KnownBugIsUndoneIfTheLeaderIsLostWithEtcd) {
+  store = {};
+  restart_coordinator(0);
+  const bool removed = stays_removed();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(removed), "removed");
+}
+
 TEST_F(LostStore, DoesNotTakeAHeapOnForgottenServersForARemovedOne) {
   start(2);
   const HeapId heap = open("a", kMiB);
