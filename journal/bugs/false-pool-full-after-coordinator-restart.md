@@ -1,6 +1,6 @@
 # A false `PoolFull` after the coordinator restarted
 
-**Found by** an independent, model-run check of a recorded history, once. The simulator then reproduced it.
+**Found by** an independent, model-run check of a recorded history, once. The simulator then reproduced it, and so did a real pool.
 
 **How it showed.** Two group calls threw "cannot allocate 394 B" with 4.6 of 251 MB used. Two servers of four were paused, and the
 coordinator had just restarted.

@@ -12,5 +12,6 @@ would have to pass records to each other, which needs a new request, and the rul
 
 The owner could ask a current server to pass its record on, with the generation of the leader that sent it. But `Review::idle_since` assumes that
 a server which is gone hears of no later epoch. It would have to wait for proof of that server's death, or a stale copy could pass for whole.
+A stall that ends with the next leader is the lesser harm.
 
 **Test.** `tests/known_bugs/saves-stop-when-a-server-misses-a-move`, which is expected to fail.
