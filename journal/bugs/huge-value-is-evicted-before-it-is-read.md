@@ -1,0 +1,15 @@
+# A huge value is evicted before it is read
+
+**Found by** an independent, model-run test of the real programs.
+
+**How it showed.** With a budget of 32 MiB and a timeout of 5 s, a task gets a value of 21 MiB, and its thread polls every 10 ms.
+One `get` made 84 to 120 fetches, and threw `Unavailable` in a healthy pool. On a plain thread such a read took up to 3 s, against
+0.03 s for 19 MiB. 0.3.0 does the same.
+
+**Cause.** From the code: nothing holds a fetched entry for its waiter in `Space::pin_fetched`. After a large allocation,
+`Evictor::slack_bytes` asks for up to a quarter of the budget more, and the new entry is the only victim.
+
+**Fix.** None, and none was tried. The evictor could spare a fresh entry that has a waiter. That needs a time limit, or a task that
+is not being run would keep most of the budget from other threads.
+
+**Test.** `tests/known_bugs/huge-value-is-evicted-before-it-is-read`, which is expected to fail.
