@@ -1,6 +1,7 @@
 #include "farheap/detail/owning_writes.hpp"
 
 #include <exception>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,19 @@ void finish_clear_later(const ObjectSpace& space, ListClaims list) {
 }
 
 }  // namespace
+
+OwningStore::OwningStore(const ObjectSpace& holder) : holder_(&unwrap(holder)) {}
+OwningStore::OwningStore(const WritePin& holder) : holder_(&unwrap(holder)) {}
+
+void OwningStore::begin() {
+  if (holder_ == nullptr || begun_) return;
+  holder_->check_open();  // In the child of a fork, the lock may be held for ever.
+  runtime::OwningStores& stores = holder_->heap().owning_stores();
+  const protocol::ContainerId container = holder_->id();
+  if (!stores.try_begin(container)) throw UsageError("this container has been removed");
+  const auto end = [&stores, container] { stores.end(container); };
+  begun_ = std::make_shared<runtime::CallCleanup<decltype(end)>>(end);
+}
 
 void erase_owner(WritePin& pin, std::string_view value, ListClaims list) {
   ValueChange change(pin);

@@ -14,7 +14,7 @@ namespace farheap::detail {
 template <class V>
 class OwningReplacement final : public CacheCore::Replacement {
  public:
-  explicit OwningReplacement(const ObjectSpace& holder) : holder_(holder) {}
+  explicit OwningReplacement(const ObjectSpace& holder) : holder_(holder), store_(holder) {}
 
   /// Returns the bytes to store.
   std::string prepare(typename Stored<V>::In value) {
@@ -25,6 +25,7 @@ class OwningReplacement final : public CacheCore::Replacement {
     return std::string(Stored<V>::bytes(stored, scratch));
   }
   void begin(std::optional<std::string_view> old_value) override {
+    store_.begin();
     if (!whole_store_) whole_store_.emplace(holder_);
     claims_.emplace();
     if (old_value) claims_->replaces(*old_value);
@@ -43,6 +44,7 @@ class OwningReplacement final : public CacheCore::Replacement {
   std::optional<ValueChange> whole_store_;
   std::optional<V> value_;
   std::optional<OwningChange<V>> claims_;
+  OwningStore store_;
   bool is_committed_ = false;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <exception>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,6 +14,23 @@
 #include "farheap/object_space.hpp"
 
 namespace farheap::detail {
+
+/// From `begin` until it ends, a removal of the container waits for it.
+class OwningStore {
+ public:
+  OwningStore() = default;
+  explicit OwningStore(const ObjectSpace& holder);
+  explicit OwningStore(const WritePin& holder);
+  /// A new object is in no container.
+  explicit OwningStore(runtime::OpenHeap& /*holder*/) {}
+
+  /// Throws `UsageError` if the container is being removed.
+  void begin();
+
+ private:
+  const runtime::Space* holder_ = nullptr;
+  std::shared_ptr<void> begun_;
+};
 
 /// What a `ValueChange` does, for all the fields of a `T`. For a type with none, it is nothing.
 template <class T, bool kOwns = HoldsClaims<T>>
@@ -31,10 +49,11 @@ template <class T>
 class OwningChange<T, true> {
  public:
   OwningChange() = default;
-  explicit OwningChange(auto& holder) : change_(holder) {}
+  explicit OwningChange(auto& holder) : change_(holder), store_(holder) {}
 
   void replaces(std::string_view old_value) { change_.replaces(old_value, &list_claims<T>); }
   void adopt(T& value) {
+    store_.begin();
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
   }
   void discard(const T& value) {
@@ -44,6 +63,7 @@ class OwningChange<T, true> {
 
  private:
   ValueChange change_;
+  OwningStore store_;
 };
 
 /// Calls `change(value)` and adopts the result, or else ends the claims that `change` put in it.

@@ -28,15 +28,20 @@ void reach_pool(OpenHeap& heap, const Space& space) try {
 }  // namespace
 
 void Catalog::free_container(Space& space) noexcept {
+  OwningStores& stores = heap_.owning_stores();
+  stores.set_refused(space.id(), true);
   const absl::Cleanup close = [&] {
     space.detach();
     space.close();
+    stores.set_refused(space.id(), false);
   };
   try {
     const ErrorsUnheard by_the_caller;
+    heap_.wait_for_pool([&] { return !stores.has_any(space.id()); });
     heap_.barrier().flush();
     pause_point("root.freeing");
     free_owned_or_leak(space.id(), space);
+    pause_point("root.freed_owned");
     space.detach();
     space.clear_for_good();
     layouts_.erase(space.id());

@@ -19,6 +19,7 @@
 #include "runtime/heap/catalog.hpp"
 #include "runtime/heap/fetcher.hpp"
 #include "runtime/heap/lost_shards.hpp"
+#include "runtime/heap/owning_stores.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/heap/written_shards.hpp"
@@ -106,6 +107,7 @@ class OpenHeap final : public Job,
   /// A write that has returned cannot be saved, since what it changes is lost. A flush will say so.
   void note_lost_write() { ++lost_writes_; }
   WrittenShards& written_shards() { return written_shards_; }
+  OwningStores& owning_stores() { return owning_stores_; }
   /// Those, and the runs of writes that have gone to lost shards.
   std::uint64_t lost_writes() const { return session_->stats().runs_to_lost_shards + lost_writes_; }
   /// While this stays the same, all that is written and flushed lies in sound shards.
@@ -173,6 +175,7 @@ class OpenHeap final : public Job,
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;
   WrittenShards written_shards_{shard_count_};
+  OwningStores owning_stores_;
   std::atomic<bool> may_regain_credit_{false};
   TableDeposits table_deposits_{shard_count_};
   Outbox outbox_;
