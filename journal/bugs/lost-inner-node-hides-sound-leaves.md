@@ -32,7 +32,12 @@ every descent and merge. So this gap is not shown to be beyond a fix.
 ## Why it stays open
 
 For a `List`, the sound shards do not hold the answer. Let the digits be lost nodes, and `b` and `c` be inserted in the middle.
-Then `a 1 2 b 3 4 c 5 6 d` and `a 1 4 c 5 2 b 3 6 d` have the same sound nodes, links included.
+Then `a 1 2 b 3 4 c 5 6 d` and `a 1 4 c 5 2 b 3 6 d` have the same sound nodes, links included, and the same summary.
+Both can be built, since a node's ID tells when it was inserted in the middle, and not where. Yet `b` comes first in one, and `c` in the other.
 Nor does a sound node show that it is an element. An insertion saves its node before any link to it, so after a crash a node between two lost
 neighbours may never have joined the list. A walk that went on would give a wrong order, or an element that was never there.
 More links in each node would only raise the number of losses that it takes.
+
+That rules out a fix for every list, but not for every gap. If the summary is exact, and a lost node has sound nodes on both sides, the next one names it,
+and a scan could find that. This was not built. With one shard of 64 lost, two lost nodes are neighbours once in about 4,000 elements, and a walk
+would still end there.

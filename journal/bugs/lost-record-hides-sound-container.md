@@ -37,9 +37,10 @@ different answers then have the same bytes in every sound shard.
 
 | Lost record | Two such heaps |
 |---|---|
-| A root's | Roots `a` and `b`, both in the lost shard, name containers 1 and 2 in one heap, and 2 and 1 in the other. |
-| A layout | The same bytes were stored as `{id, cents}` in one, and as `{cents, id}` in the other. |
-| A header | A vector's last chunk is the same after a `pop_back` as before it. |
-| `pointer-id` | Both hold pointers with heap IDs X and Y. One was imported from X and points into Y, and the other the reverse. A guess would read another heap's pointer as one of its own objects. |
+| A root's | The only root is `a` in one, and `b` in the other, and both names lie in the lost shard. `root("a")` must give the data in one, and an empty container in the other. No other lasting record has the name. |
+| A layout | The same bytes were stored as `{id, cents}` in one, and as `{cents, id}` in the other, under one type name. A program must read one, and be refused by the other. |
+| A header | One vector has had a `pop_back` that left its last chunk in use. That changes only the header, so the sizes differ and the chunks do not. |
+| `pointer-id` | Both hold pointers with heap IDs X and Y. One was imported from X and points into Y, and the other the reverse. An import tells the coordinator only the new name. A guess would read another heap's pointer as one of its own objects. |
 
-Opening the heap once with a later release, before any loss, closes both gaps.
+Each row needs the loss of only one record, and was checked against the code of 0.3.0. Opening the heap once with a later release, before any loss,
+closes both gaps. After the loss, only the export's file still has the `pointer-id`.
