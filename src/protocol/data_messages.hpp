@@ -276,6 +276,10 @@ struct ReadTail {
 /// A fill that has missed some ends by pulling `kKeptForUndo`, whose cursor is the source's own.
 /// That lists every such older version, with the same tombstone in each page. To release 0.3 it is
 /// an empty container.
+///
+/// A fill starts by pulling `kHeldWrites` in the same way. That lists the key and version of each
+/// write that the source has held (protocol/seen_note.hpp), as a tombstone that is not to be
+/// merged.
 struct Pull {
   HeapId heap = 0;
   ShardIndex shard = 0;
@@ -285,8 +289,9 @@ struct Pull {
   FARHEAP_FIELDS(heap, shard, shard_epoch, from_container, from_hash)
 };
 
-/// No container has this ID.
+/// No container has these IDs.
 inline constexpr ContainerId kKeptForUndo = (ContainerId{1} << 63) + 1;
+inline constexpr ContainerId kHeldWrites = kKeptForUndo + 1;
 
 /// What a filling member pulls to answer a read: one container's objects and tombstones with a hash
 /// below `until_hash`. The source must be at exactly the shard epoch. The last page's `next` is

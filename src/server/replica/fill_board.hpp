@@ -39,7 +39,7 @@ struct Fill {
   bool only_mends = false;
 
   // These belong to whoever has claimed it.
-  protocol::ContainerId next_container = 0;
+  protocol::ContainerId next_container = protocol::kHeldWrites;
   std::uint64_t next_hash = 0;
   std::optional<Instant> unanswered_since;
   Instant not_before;

@@ -187,6 +187,7 @@ bool Filler::on_close(ConnectionId connection) {
 
 void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   if (!fill->damage.empty()) return take_twins_page(std::move(fill), page);
+  if (fill->next_container == protocol::kHeldWrites) return take_held_page(std::move(fill), page);
   const bool is_kept = fill->next_container == protocol::kKeptForUndo;
   Shortfall shortfall;
   bool has_all = false;
@@ -209,6 +210,18 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   fill->pulled_all =
       fill->next_container == protocol::kKeptForUndo && fill->without_undo <= copy.progress().saved;
   choose_twins(*fill);
+  go_on(std::move(fill));
+}
+
+void Filler::take_held_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
+  std::optional<std::uint64_t> next_hash;
+  protocol::ContainerId next_container = 0;
+  if (merger_.merge_held(*fill, page) != protocol::DataStatus::kOk ||
+      !page.finish(next_hash, next_container)) {
+    return retry_later(std::move(fill));
+  }
+  if (!next_hash) fill->next_container = 0;
+  fill->next_hash = next_hash.value_or(0);
   go_on(std::move(fill));
 }
 

@@ -110,6 +110,20 @@ DataStatus PageMerger::merge_kept(const Fill& fill, PageDecoder& page, bool& has
   return status;
 }
 
+DataStatus PageMerger::merge_held(const Fill& fill, PageDecoder& page) {
+  DataStatus status = DataStatus::kOk;
+  while (status == DataStatus::kOk && page.has_objects()) {
+    protocol::StoredObject object;
+    if (!page.next(object) || !run_.add(*fill.heap, fill.shard, write_of(object)))
+      return DataStatus::kBadRequest;
+    const ContainerWrite& held = run_.prepare().front();
+    status = run_.room().for_any ? fill.heap->shard(fill.shard).fill_held(fill.generation, held)
+                                 : DataStatus::kNoSpace;
+    run_.clear();
+  }
+  return status;
+}
+
 // Any copy's sound object of that version is the same write. A complete member that has none, and
 // nothing corrupt there, has the saved state of those hashes.
 DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,

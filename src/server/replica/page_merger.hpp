@@ -31,6 +31,8 @@ class PageMerger {
                              Shortfall* shortfall = nullptr);
   /// The same for a page of `kKeptForUndo`. It sets `has_all` if the source vouches for it.
   protocol::DataStatus merge_kept(const Fill& fill, PageDecoder& page, bool& has_all);
+  /// The same for a page of `kHeldWrites`.
+  protocol::DataStatus merge_held(const Fill& fill, PageDecoder& page);
   /// Takes what mends the fill's first damage from a twin's page of those hashes. If they go on
   /// beyond the page, it sets `next_hash`.
   protocol::DataStatus mend(const Fill& fill, PageDecoder page,

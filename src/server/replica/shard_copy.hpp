@@ -134,6 +134,8 @@ class ShardCopy {
   /// The same for what the source keeps to undo unsaved writes. It changes no current object.
   Applied fill_kept(Lane& lane, std::uint64_t generation, const ContainerWrite& older,
                     const Room& room);
+  /// The same for a write that the source has held, so that the next owner levels its key.
+  protocol::DataStatus fill_held(std::uint64_t generation, const ContainerWrite& held);
   /// Gives a stray that is not saved the key that the tail has for it. Otherwise it returns the
   /// stray.
   HashedObject restore_unsaved_key(Lane& lane, Table& table, const HashedObject& stray);
@@ -172,6 +174,8 @@ class ShardCopy {
   /// False if some unsaved write has left nothing, not even a stand-in.
   using TakeKept = absl::FunctionRef<bool(const KeyLog::Entry&)>;
   bool read_kept(std::optional<std::uint64_t>& cursor, TakeKept take);
+  /// The same for the unsaved writes that it has held.
+  void read_held(std::optional<std::uint64_t>& cursor, TakeKept take);
   /// What an unsaved drop took out of use. The table lasts until the lane quiesces.
   struct UnsavedDrop {
     Table* table = nullptr;

@@ -71,6 +71,21 @@ void ShardCopy::hold_write(const ContainerWrite& change) {
     tail_.push({change.write.version, change.container, false, change.write.key});
 }
 
+protocol::DataStatus ShardCopy::fill_held(std::uint64_t generation, const ContainerWrite& held) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return protocol::DataStatus::kStale;
+  if (held.write.version > saved_) hold_write(held);
+  return protocol::DataStatus::kOk;
+}
+
+void ShardCopy::read_held(std::optional<std::uint64_t>& cursor, TakeKept take) {
+  const std::lock_guard hold(lock_);
+  if (held_writes_.empty()) return cursor.reset();
+  cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
+    return !held_writes_.contains(entry.version) || take(entry);
+  });
+}
+
 void ShardCopy::note_seen(Epochs epochs, std::uint64_t number) {
   const std::lock_guard hold(lock_);
   seen_by_all_ = std::max<protocol::Version>(

@@ -247,16 +247,32 @@ class KeptJob final : public Job {
     PageEncoder page =
         PageEncoder::object_page(heap_->store().pages(), id_, shard.progress().saved);
     std::optional<std::uint64_t> cursor = request_.from_hash;
+    request_.from_container == protocol::kHeldWrites ? add_held(shard, cursor, page)
+                                                     : add_kept(shard, cursor, page);
+    return page.finish(cursor, request_.from_container);
+  }
+
+ private:
+  void add_kept(ShardCopy& shard, std::optional<std::uint64_t>& cursor, PageEncoder& page) const {
     const bool has_all = shard.read_kept(cursor, [&](const KeyLog::Entry& entry) {
       if (page.holds(page_bytes_)) return false;
       page.add_stored(entry.container, entry.key, *entry.replaced);
       return true;
     });
     if (has_all) page.add_stored({.erased = true});
-    return page.finish(cursor, protocol::kKeptForUndo);
   }
 
- private:
+  void add_held(ShardCopy& shard, std::optional<std::uint64_t>& cursor, PageEncoder& page) const {
+    shard.read_held(cursor, [&](const KeyLog::Entry& entry) {
+      if (page.holds(page_bytes_)) return false;
+      page.add_stored({.container = entry.container,
+                       .version = entry.version,
+                       .erased = true,
+                       .key = entry.key});
+      return true;
+    });
+  }
+
   std::uint64_t id_;
   std::size_t page_bytes_;
   std::shared_ptr<HeapCopy> heap_;
@@ -327,7 +343,8 @@ std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
 
 std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::Pull& request, std::size_t page_bytes) {
-  if (request.from_container == protocol::kKeptForUndo) {
+  if (request.from_container == protocol::kKeptForUndo ||
+      request.from_container == protocol::kHeldWrites) {
     return std::make_unique<KeptJob>(id, std::move(heap), request, page_bytes);
   }
   ShardWalk walk(lane, heap->shard(request.shard), request);

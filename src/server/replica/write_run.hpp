@@ -41,7 +41,8 @@ class WriteRun {
     if (protocol::shard_of(write.hash, heap.shard_count()) != shard || !is_within_limits(write)) {
       return false;
     }
-    if (change.container == protocol::kKeptForUndo) return false;
+    if (change.container == protocol::kKeptForUndo || change.container == protocol::kHeldWrites)
+      return false;
     if (change.container == protocol::kDropsContainer) {
       const auto drop = protocol::ContainerDrop::of(change.container, write.key);
       if (!drop || !write.erased || write.version <= drop->through) return false;

@@ -374,6 +374,11 @@ TEST_F(UnevenCopies, LeaveEqualMembersThoughOneDiesInTheRepair) {
 class LargeUnsavedWrite : public LastCopy {
  protected:
   void overwrite_and_reattach(std::size_t large_values, std::optional<std::size_t> new_bytes = 10) {
+    overwrite(large_values, new_bytes);
+    reattach();
+  }
+
+  void overwrite(std::size_t large_values, std::optional<std::size_t> new_bytes = 10) {
     start({.shards = 1, .capacity_bytes = 64 * kMiB, .page_bytes = 65536});
     if (is_of_release_03) {
       crash_owner();
@@ -398,9 +403,12 @@ class LargeUnsavedWrite : public LastCopy {
       const Key last = shrinks.back().key;
       ASSERT_TRUE(stored(sleeper, last) != stored(survivor, last));
     }
+  }
+
+  void reattach() {
     hold_repairs();
     sim.servers[sleeper]->pause();
-    crash_owner();
+    if (owner != nullptr) crash_owner();
     reopen();
     sim.servers[sleeper]->resume();
     world.run_for(1s);
@@ -433,6 +441,23 @@ TEST_F(LargeUnsavedWrite, IsNotAppliedByAFullServerUntilTheOtherHasSeenIt) {
 TEST_F(LargeUnsavedWrite, ThatAFullServerHasAppliedCostsNothingIfTheSurvivorDies) {
   survivor_sees_it = true;
   overwrite_and_reattach(4);
+  const Value saved = get(kKeys + 3);
+  sim.start_server(survivor);
+  heal();
+  EXPECT_TRUE(get(kKeys + 3) == saved);
+  expect_everything_back();
+}
+
+TEST_F(LargeUnsavedWrite, ThatTheSurvivorOnlyHoldsCostsNothingAfterAMove) {
+  survivor_sees_it = true;
+  overwrite(4);
+  crash_owner();
+  const protocol::ServerId leaver = sim.servers[survivor]->id();
+  sim.drain(survivor, true);
+  ASSERT_TRUE(eventually([&] { return !only_shard().holds(leaver); }));
+  sim.drain(survivor, false);
+  survivor = member(member(0) == sleeper ? 1 : 0);
+  reattach();
   const Value saved = get(kKeys + 3);
   sim.start_server(survivor);
   heal();
