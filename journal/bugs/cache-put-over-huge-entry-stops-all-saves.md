@@ -12,6 +12,8 @@ entry was next to be dropped, or next to be counted after a crash.
 
 **Test.** `InterruptedClear.OfACacheIsNotHeldUpByAPutThatReplacesSuchAnEntry` and `OversizeCacheEntry.*`.
 
-**Cost.** Such an entry gets no second chance, and a count after a crash drops it.
+**Cost.** Such an entry gets no second chance, and a store that meets it while counting after a crash drops it.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** An independent, model-run test found two faults in the first fix. It probed the entry with a read, which succeeds at some sizes
+where a write fails, such as 6,000 KiB in 8 MiB. `clear` then recursed until it crashed, and the put still failed. It also let `size()` erase the entry
+after a crash. The probe is now a write, and `size()` throws `BudgetExceeded` as before.

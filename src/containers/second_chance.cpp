@@ -121,7 +121,7 @@ void SecondChance::before_flush() {
 }
 
 // Returns false if there was nothing left to count.
-bool SecondChance::recount_some() {
+bool SecondChance::recount_some(Caller caller) {
   if (!recount_.has_work()) return false;
   const Checkpoint::Change change(checkpoint_);
   const auto count = [&](std::string_view key, std::string_view entry) {
@@ -132,13 +132,14 @@ bool SecondChance::recount_some() {
   const auto erase_old_log = [&](std::string_view key) {
     if (!Checkpoint::owns(key) && !log_.owns(key)) space_.erase(key);
   };
-  recount_.step(count, erase_old_log, std::bind_front(&SecondChance::erase_if_oversize, this));
+  recount_.step(count, erase_old_log,
+                std::bind_front(&SecondChance::erase_oversize_for, this, caller));
   make_room_in_log_unless_full();
   return true;
 }
 
 void SecondChance::recount_all() {
-  while (recount_some()) {
+  while (recount_some(Caller::kOther)) {
   }
 }
 
@@ -182,20 +183,21 @@ void SecondChance::start_relisting() {
 }
 
 // Returns false if there was nothing left to list.
-bool SecondChance::relist_some() {
+bool SecondChance::relist_some(Caller caller) {
   const auto list = [&](std::string_view key, std::string_view entry) {
     const std::uint64_t ticket = EntryHeader::of(entry).ticket;
     if (recount_.is_counted(key, ticket)) log_.push(ticket, key);
   };
   if (!relisting_.step(
-          list, [](std::string_view) {}, std::bind_front(&SecondChance::erase_if_oversize, this)))
+          list, [](std::string_view) {},
+          std::bind_front(&SecondChance::erase_oversize_for, this, caller)))
     return false;
   make_room_in_log_unless_full();
   return true;
 }
 
 bool SecondChance::empty() {
-  while (entries_ == 0 && recount_some()) {
+  while (entries_ == 0 && recount_some(Caller::kOther)) {
   }
   if (entries_ != 0 && !may_count_erased()) return false;
   require_full_count();
@@ -229,6 +231,8 @@ void SecondChance::record_uses() {
       mark_used(entry, use->key, use->ticket);
     } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
       // The next read of that key reports it.
+    } catch (const runtime::OversizeObject&) {  // NOLINT(bugprone-empty-catch)
+      // It gets no second chance.
     }
   }
 }
@@ -314,8 +318,10 @@ bool SecondChance::has_many_dead_records() const {
 // Each store that adds bytes does a little of the cache's upkeep.
 void SecondChance::tidy() {
   for (int i = 0; i < 2 && has_many_dead_records(); ++i) sweep(Sweep::kNothingElse);
-  for (int i = 0; i < kMostRecountStepsPerStore && recount_.is_behind(); ++i) recount_some();
-  for (int i = 0; i < kMostRecountStepsPerStore && relisting_.is_behind(); ++i) relist_some();
+  for (int i = 0; i < kMostRecountStepsPerStore && recount_.is_behind(); ++i)
+    recount_some(Caller::kStore);
+  for (int i = 0; i < kMostRecountStepsPerStore && relisting_.is_behind(); ++i)
+    relist_some(Caller::kStore);
 }
 
 bool SecondChance::has_room(std::uint64_t used, std::uint64_t bytes) const {
@@ -347,7 +353,8 @@ void SecondChance::drop_until_room_for(std::uint64_t bytes) {
   for (int spared = 0; !has_room(used_bytes_, bytes) && bytes <= capacity_bytes_;) {
     const Swept swept = sweep(spared < kMostSparedInARow ? Sweep::kUnused : Sweep::kAny);
     spared = swept == Swept::kKept ? spared + 1 : 0;
-    if (swept != Swept::kNoRecord || recount_some() || relist_some()) continue;
+    if (swept != Swept::kNoRecord || recount_some(Caller::kStore) || relist_some(Caller::kStore))
+      continue;
     // The bytes are those of lost entries, or else other callers hold them or their records.
     if (has_met_loss() && log_.size() == 0) written_off_bytes_ = used_bytes_.load();
     yield();
@@ -403,15 +410,23 @@ bool SecondChance::erase_if_oversize(std::string_view key) {
   const Checkpoint::Change change(checkpoint_);
   const auto lock = lock_with_deadline(space_, oversize_mutex_);
   try {
-    space_.read(key, Access::kOnce);
+    space_.write(key, Access::kOnce);
     return false;
   } catch (const runtime::OversizeObject& oversize) {
-    const WritePin erased = unwrap(space_).overwrite(key, std::nullopt, Access::kOnce);
-    if (erased.exists()) return false;  // The budget has just grown.
+    WritePin entry = unwrap(space_).overwrite(key, std::nullopt, Access::kOnce);
+    if (entry.exists()) {  // It fits the reserve, where it can only be read or erased.
+      drop_cleared(key, entry);
+      return true;
+    }
     take_from_totals(entry_charge(key, oversize.value_bytes()), recount_.is_counted(key, 0));
     if (list_claims_ != nullptr) note_leak();
     return true;
   }
+}
+
+// A store may have been accepted and a clear has taken effect, so neither can fail as a count can.
+bool SecondChance::erase_oversize_for(Caller caller, std::string_view key) {
+  return (caller == Caller::kStore || first_ticket_since_clear_ != 0) && erase_if_oversize(key);
 }
 
 void SecondChance::drop(std::string_view key, WritePin& entry) {
@@ -473,7 +488,7 @@ void SecondChance::sweep_whole_line() {
     failed = failed_sweeps_;
     losses = line_losses();
     start_relisting();
-    while (relist_some()) {
+    while (relist_some(Caller::kOther)) {
     }
     log_.wait_for_popped();
     const std::uint64_t end = log_.end_serial();
@@ -516,7 +531,8 @@ bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
     entry = space_.write(record.key, Access::kOnce);
   } catch (const runtime::OversizeObject&) {
     if (what == Sweep::kNothingElse && !is_cleared(record.ticket)) return true;
-    return !erase_if_oversize(record.key) && lives_on(record, what);
+    if (erase_if_oversize(record.key)) return false;
+    entry = space_.write(record.key, Access::kOnce);
   }
   if (!entry.exists()) return false;
   const EntryHeader header = EntryHeader::of(entry.view());

@@ -89,9 +89,10 @@ class SecondChance {
   /// What a sweep drops, besides entries that have expired or been cleared.
   enum class Sweep : std::uint8_t { kNothingElse, kUnused, kAny };
   enum class Swept : std::uint8_t { kNoRecord, kKept, kGone };
+  enum class Caller : std::uint8_t { kStore, kOther };
 
   void restore(Checkpoint::State state, std::string_view bytes);
-  bool recount_some();
+  bool recount_some(Caller caller);
   void recount_all();
   void require_full_count() const;
   bool may_count_erased() const;
@@ -99,7 +100,7 @@ class SecondChance {
   bool line_has_gap() const { return mended_losses_ != line_losses(); }
   void recall_lost_victims();
   void start_relisting();
-  bool relist_some();
+  bool relist_some(Caller caller);
   bool has_met_loss() const;
   void record_uses();
 
@@ -114,6 +115,7 @@ class SecondChance {
   bool try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
                 const Store& store);
   void drop(std::string_view key, WritePin& entry);
+  bool erase_oversize_for(Caller caller, std::string_view key);
   void drop_cleared(std::string_view key, WritePin& entry);
   void take_from_totals(std::uint64_t charge, bool counted);
   void note_leak() const;

@@ -185,6 +185,37 @@ TEST_F(OversizeCacheEntry, IsDroppedByTheCountAfterACrashAndFailsNoFlush) {
   EXPECT_EQ(text_cache(heap()).size(), 10 * kEntries);
 }
 
+TEST_F(OversizeCacheEntry, OutlastsACountThatNoStoreNeeds) {
+  Victim(kLeavesNoSummary, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
+  EXPECT_THROW(static_cast<void>(text_cache(heap()).size()), BudgetExceeded);
+  close_heap();
+  Heap large = open_large_heap();
+  EXPECT_TRUE(text_cache(large).contains(kLargeKey));
+}
+
+// At some of these sizes the budget can read the entry, but not write it.
+TEST_F(OversizeCacheEntry, IsClearedOrReplacedAtAnySize) {
+  for (std::size_t kib = 5700; kib <= 6300; kib += 300) {
+    for (const bool clears : {true, false}) {
+      Heap large = open_large_heap();
+      text_cache(large).put(kLargeKey, std::string(kib * kKiB, 'x'));
+      large.close();
+      if (clears) text_cache(heap()).clear();
+      try {
+        if (!clears) text_cache(heap()).put(kLargeKey, "small");
+      } catch (const BudgetExceeded&) {  // With no credit at hand, it was not accepted.
+        close_heap();
+        continue;
+      }
+      EXPECT_EQ(text_cache(heap()).size(), clears ? 0 : 1);
+      EXPECT_LT(text_cache(heap()).used_bytes(), kKiB);
+      close_heap();
+      EXPECT_EQ(text_cache(heap()).get(kLargeKey).value_or("none"), clears ? "none" : "small");
+      close_heap();
+    }
+  }
+}
+
 TEST_F(InterruptedClear, OfACacheGoesOnOnceGuardsLeaveRoom) {
   for (int key = 0; key < kEntries; ++key) text_cache(heap()).put(key, "stale");
   close_heap();
