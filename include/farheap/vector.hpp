@@ -34,27 +34,13 @@ class Vector : public detail::Indexed<T> {
   static std::string type_tag() { return "Vector<" + farheap::type_tag<T>() + ">"; }
 
   /// If it throws, the vector is as it was.
-  void resize(std::uint64_t size, const T& value = T{}) {
-    if (this->truncate(size)) return;
-    detail::OwningChange<T> claims(this->space());
-    std::string run;
-    std::string scratch;
-    this->sequence().grow(size, [&](std::uint64_t count) -> std::string_view {
-      if constexpr (detail::HoldsClaims<T>) {
-        for (run.clear(); count != 0; --count) {
-          T stored = detail::copy_of<T>(value);
-          claims.adopt(stored);
-          run.append(Stored<T>::bytes(stored, scratch));
-        }
-        return run;
-      } else {
-        const std::string_view element = Stored<T>::bytes(value, scratch);
-        if (count == 1) return element;
-        while (run.size() < count * element.size()) run.append(element);
-        return {run.data(), count * element.size()};
-      }
-    });
-    claims.commit();
+  void resize(std::uint64_t size, const T& value = T{}) { resize_with(size, value); }
+  /// If it adds no element, it frees what `value` owns.
+  void resize(std::uint64_t size, T&& value)
+    requires detail::HoldsClaims<T>
+  {
+    detail::Expiring expiring(value);
+    expiring.note_stored(resize_with(size, *expiring));
   }
 
   /// These copy a run of existing elements out or in. Other threads may see it a chunk at a time.
@@ -117,6 +103,32 @@ class Vector : public detail::Indexed<T> {
   std::uint64_t settled_size() const { return this->sequence().settle(); }
 
  private:
+  // Returns whether it stored the value.
+  bool resize_with(std::uint64_t size, const T& value) {
+    if (this->truncate(size)) return false;
+    bool has_grown = false;
+    detail::OwningChange<T> claims(this->space());
+    std::string run;
+    std::string scratch;
+    this->sequence().grow(size, [&](std::uint64_t count) -> std::string_view {
+      has_grown = true;
+      if constexpr (detail::HoldsClaims<T>) {
+        for (run.clear(); count != 0; --count) {
+          T stored = detail::copy_of<T>(value);
+          claims.adopt(stored);
+          run.append(Stored<T>::bytes(stored, scratch));
+        }
+        return run;
+      } else {
+        const std::string_view element = Stored<T>::bytes(value, scratch);
+        if (count == 1) return element;
+        while (run.size() < count * element.size()) run.append(element);
+        return {run.data(), count * element.size()};
+      }
+    });
+    claims.commit();
+    return has_grown;
+  }
   // Each chunk is a value of its own, so that a claim which moves between two is marked.
   void write_owners(std::uint64_t first, std::span<const T> values, Access access) {
     std::vector<T> stored(values.begin(), values.end());

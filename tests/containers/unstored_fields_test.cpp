@@ -80,6 +80,23 @@ TEST_F(UnstoredFieldsTest, AnAppendFreesWhatItRefusesOfATemporaryContainer) {
   EXPECT_EQ(objects(), 3U);
 }
 
+TEST_F(UnstoredFieldsTest, AResizeFreesATemporaryThatItDoesNotStore) {
+  using Field = UniqueField<int>;
+  const auto fresh = [&] { return Field(make_unique<int>(heap(), 1)); };
+  auto fields = heap().root<Vector<Field>>("fields");
+  fields.resize(1, fresh());
+  EXPECT_EQ(objects(), 1U);
+  EXPECT_THROW(fields.resize(3, fresh()), UsageError);
+  EXPECT_EQ(objects(), 1U);
+  fields.resize(1, fresh());
+  EXPECT_EQ(objects(), 1U);
+
+  const Field named = fresh();
+  fields.resize(1, named);
+  fields.resize(2, named);
+  EXPECT_EQ(objects(), 2U);
+}
+
 TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
   constexpr int kPairs = 60'000;
   auto map = heap().root<HashMap<int, Pair>>("map");
