@@ -17,4 +17,4 @@ even if no leader had answered, as when allowances ran out with half of the pool
 **Cost.** With no leader, a full pool throws `Unavailable`, unless the program has had a `PoolFull` in the last 30 s. A program of 0.3
 waits too, but still throws `PoolFull` at its timeout.
 
-**Tried and failed.** Nothing. An overdraft of over 256 KiB cannot wait, and still throws `PoolFull` on a server's refusal alone.
+**Tried and failed.** Nothing.

@@ -47,18 +47,23 @@ void CreditBook::follow_record() {
   }
 }
 
-void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name) {
-  // Only a plea that is being repeated backs off.
+void CreditBook::plead_soon(ShardIndex shard) {
   for (const auto& [server, account] : budgets_[shard].accounts) {
     account->plead_at = std::min(account->plead_at, account->answered_at + kPauseWhenRefused);
   }
+}
+
+void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name) {
+  plead_soon(shard);  // Only a plea that is being repeated backs off.
   waiters_.push_back(
       {shard, bytes, std::move(done), context_.now, context_.deadline(), context_.now});
   waiters_.back().name = name;
 }
 
 void CreditBook::overdraw(ChargeName name) {
-  for (Waiter& waiter : waiters_) waiter.overdraws = waiter.overdraws || waiter.name == name;
+  for (Waiter& waiter : waiters_) {
+    if (waiter.name == name && !waiter.overdraws()) waiter.overdraws_since = context_.now;
+  }
 }
 
 void CreditBook::settle(ShardIndex shard, std::uint64_t charged_bytes) {
@@ -124,6 +129,8 @@ void CreditBook::tally() {
     }
   }
   for (auto& [server, account] : accounts_) {
+    account.overdrawn =
+        std::min(account.overdrawn, account.issued - std::min(account.issued, account.balance));
     if (account.claim_due || account.claiming) continue;
     account.unlanded_share =
         account.balance >= account.issued

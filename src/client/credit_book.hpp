@@ -68,6 +68,7 @@ class CreditBook {
     /// Until then, a `PoolFull` for this many bytes stands for later waiters too.
     Instant full_until;
     std::uint64_t full_for_bytes = 0;
+    std::uint64_t overdrawn = 0;  // Overdrafts that are neither covered nor saved yet.
 
     // Worked out afresh in each `advance()`.
     bool waived = false;
@@ -106,10 +107,14 @@ class CreditBook {
     std::string refusal;  // Why the pool has no room yet, if a server has said so.
     bool hopeless = false;
     ChargeName name = nullptr;
-    bool overdraws = false;
+    Instant overdraws_since = Instant::max();
+
+    bool overdraws() const { return overdraws_since != Instant::max(); }
   };
 
   void tally();
+  /// Undoes the backing off of pleas to the shard's servers.
+  void plead_soon(protocol::ShardIndex shard);
   /// The credit that it takes on each member within reach to issue so many bytes.
   static std::uint64_t price(const Budget& budget, std::uint64_t bytes);
   std::uint64_t price(const Waiter& waiter) const {
@@ -135,9 +140,12 @@ class CreditBook {
   bool refuse_again(Waiter& waiter);
   void refuse(const Waiter& waiter);
   bool leader_is_late(const Waiter& waiter);
+  bool may_overdraw(const Waiter& waiter) const;
   bool overdraw_or_refuse(Waiter& waiter);
   bool try_finish(Waiter& waiter, bool settled);
-  void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
+  /// `overdrawn` is what the server must grant before any of `bytes`.
+  void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes,
+                   std::uint64_t overdrawn = 0);
   std::exception_ptr explain(const Waiter& waiter) const;
 
   SessionContext& context_;

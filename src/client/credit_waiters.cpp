@@ -32,6 +32,10 @@ constexpr Duration kRefusalStandsFor = 200ms;
 // A program that is refused, makes room and tries again gets a fresh answer.
 constexpr int kRefusalsBeforeRepeating = 8;
 constexpr std::uint64_t kLargestOverdraftOfFullServer = 256 * kKiB;
+// A write that its server cannot hold would stop its shard's saves for good.
+constexpr std::uint64_t kMostOverdrawnBytes = 4 * kMiB;
+// For a write that may not overdraw. It is long enough for the leader to find a pool full.
+constexpr Duration kLongestWaitOfOthers = 450ms;
 
 }  // namespace
 
@@ -91,9 +95,16 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
   return context_.due(waiter.fresh_from + (fresh ? kTimeToRepeat : kFullFor));
 }
 
+bool CreditBook::may_overdraw(const Waiter& waiter) const {
+  if (!waiter.refusal.empty() && waiter.bytes > kLargestOverdraftOfFullServer) return false;
+  return std::ranges::all_of(budgets_[waiter.shard].accounts, [&](const auto& entry) {
+    return entry.second->overdrawn + waiter.bytes <= kMostOverdrawnBytes;
+  });
+}
+
 // An overdraft comes out of the pool's headroom for repairs, so a full pool allows none, and a full
 // server only a small one. An old verdict of "full" counts only if a server has just refused too.
-// Returns false while that answer is awaited.
+// Returns false while that answer is awaited, or the credit for a write that may not overdraw.
 bool CreditBook::overdraw_or_refuse(Waiter& waiter) {
   const bool was_full = still_full_ && context_.now < full_at_ + kFullRememberedFor;
   const bool is_confirmed = context_.now < full_at_ + kRefusalStandsFor ||
@@ -104,14 +115,24 @@ bool CreditBook::overdraw_or_refuse(Waiter& waiter) {
                                          entry.second->refused_ask >= waiter.since;
                                 });
   if (was_full && !is_confirmed && !context_.due(waiter.since + kTimeToConfirm)) return false;
-  const bool pool_is_full = was_full && is_confirmed;
-  if (pool_is_full) waiter.refusal = full_because_;
-  if (pool_is_full || (!waiter.refusal.empty() && waiter.bytes > kLargestOverdraftOfFullServer)) {
+  if (was_full && is_confirmed) {
+    waiter.refusal = full_because_;
     refuse(waiter);
     return true;
   }
-  issue(budgets_[waiter.shard], waiter.bytes);
-  waiter.done(nullptr);
+  if (may_overdraw(waiter)) {
+    Budget& budget = budgets_[waiter.shard];
+    issue(budget, waiter.bytes);
+    for (const auto& [server, account] : budget.accounts) account->overdrawn += waiter.bytes;
+    waiter.done(nullptr);
+    return true;
+  }
+  plead_soon(waiter.shard);
+  if (!context_.due(waiter.overdraws_since + kLongestWaitOfOthers)) return false;
+  waiter.done(make_error<Unavailable>(fmt::format(
+      "cannot allocate {} in heap '{}': the pool has not granted it yet, and others are waiting "
+      "for the caller's write guard; check `farheap status` and try again",
+      format_bytes(waiter.bytes), context_.record.name)));
   return true;
 }
 
@@ -130,7 +151,7 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     refuse(waiter);
     return true;
   }
-  if (waiter.overdraws && waiter.done && overdraw_or_refuse(waiter)) return true;
+  if (waiter.overdraws() && waiter.done && overdraw_or_refuse(waiter)) return true;
   if (context_.has_passed(waiter.deadline)) {
     if (counted_at_ < std::max(waiter.since, context_.now - kCountStandsFor))
       waiter.refusal.clear();
@@ -148,8 +169,8 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     account->awaited += price(waiter);
     if (account->refused_ask < waiter.fresh_from) continue;
     if (waiter.refusal.empty()) waiter.refusal = "a server is full, and no coordinator answers";
-    if (settled || context_.due(waiter.since + kSettlingTime)) {
-      report_full(server, waiter.shard, waiter.bytes);
+    if (settled || waiter.overdraws() || context_.due(waiter.since + kSettlingTime)) {
+      report_full(server, waiter.shard, waiter.bytes, account->overdrawn);
     }
     if (leader_is_late(waiter)) {
       full_at_ = context_.now;
@@ -173,35 +194,39 @@ void CreditBook::on_no_space(ServerId server, ShardIndex shard) {
   report_full(server, shard, budgets_[shard].issued);
 }
 
-void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t bytes) {
+void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t bytes,
+                             std::uint64_t overdrawn) {
   if (std::exchange(budgets_[shard].reporting, true)) return;
-  const protocol::ReportFull report{
-      .owner = coordinator_.ownership(), .server = server, .shard = shard, .bytes = bytes};
-  coordinator_.ask(report, [this, report, asked = context_.now](const protocol::HeapReply& reply) {
-    budgets_[report.shard].reporting = false;
-    if (reply.verdict != protocol::Verdict::kPoolFull) still_full_ = false;
-    const bool uncounted = reply.message == protocol::ReportFull::kUncounted;
-    counted_at_ = uncounted ? Instant::min() : context_.now;
-    for (Waiter& waiter : waiters_) {
-      if (waiter.shard != report.shard || waiter.since > asked || waiter.bytes < report.bytes) {
-        continue;
-      }
-      // The leader may not yet have heard of what was freed since it last refused.
-      const bool hasty = pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
-                         asked < waiter.since + kReportingTime;
-      waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull && !hasty;
-      still_full_ = waiter.hopeless;
-      if (waiter.hopeless) {
-        full_at_ = context_.now;
-        refused_at_bytes_ = pool_bytes();
-        full_because_ = reply.message;
-      }
-      waiter.refusal = waiter.hopeless ? reply.message
-                                       : "a server is full, and the pool did not make room in "
-                                         "time; free some objects, or add a server";
-      waiter.fresh_from = context_.now;
-    }
-  });
+  const protocol::ReportFull report{.owner = coordinator_.ownership(),
+                                    .server = server,
+                                    .shard = shard,
+                                    .bytes = bytes + overdrawn};
+  coordinator_.ask(
+      report, [this, report, bytes, asked = context_.now](const protocol::HeapReply& reply) {
+        budgets_[report.shard].reporting = false;
+        if (reply.verdict != protocol::Verdict::kPoolFull) still_full_ = false;
+        const bool uncounted = reply.message == protocol::ReportFull::kUncounted;
+        counted_at_ = uncounted ? Instant::min() : context_.now;
+        for (Waiter& waiter : waiters_) {
+          if (waiter.shard != report.shard || waiter.since > asked || waiter.bytes < bytes) {
+            continue;
+          }
+          // The leader may not yet have heard of what was freed since it last refused.
+          const bool hasty = pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
+                             asked < waiter.since + kReportingTime;
+          waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull && !hasty;
+          still_full_ = waiter.hopeless;
+          if (waiter.hopeless) {
+            full_at_ = context_.now;
+            refused_at_bytes_ = pool_bytes();
+            full_because_ = reply.message;
+          }
+          waiter.refusal = waiter.hopeless ? reply.message
+                                           : "a server is full, and the pool did not make room in "
+                                             "time; free some objects, or add a server";
+          waiter.fresh_from = context_.now;
+        }
+      });
 }
 
 }  // namespace farheap::client

@@ -386,5 +386,103 @@ TEST_F(WaitingWrite, LetsNoFlushSaveWhatItHasHalfWritten) {
   EXPECT_EQ(table().read(0), 3);
 }
 
+/// A second heap, with the budget for large values. It has not heard that the pool is full.
+class LargeOverdraft : public WaitingWrite {
+ protected:
+  static Heap open_roomy() {
+    return Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 256 * kMiB})});
+  }
+  static Heap make_roomy() {
+    Heap roomy = open_roomy();
+    roomy.root<Map>("map").put(0, "small");
+    roomy.make<int>(0);
+    roomy.flush();
+    return roomy;
+  }
+  /// Runs `change` on key 0. A reader comes once it is waiting, and must get in before the pool
+  /// is back.
+  void update_until_a_reader_comes(Map& values, const std::function<void(std::string&)>& change) {
+    std::promise<void> began;
+    auto write = in_background([&] {
+      values.update(0, [&](std::string& value) {
+        began.set_value();
+        change(value);
+      });
+    });
+    EXPECT_TRUE(ends(began.get_future()));
+    EXPECT_TRUE(is_waiting(write));
+    auto read = in_background([&] { return values.contains(0); });
+    EXPECT_TRUE(ends(read));
+    stage().heal();
+    EXPECT_TRUE(ends(write));
+    write.get();
+  }
+  /// It tries again if the pool was too slow for the reader.
+  static void grow_beside_a_reader(Map& values, std::size_t bytes) {
+    const std::jthread reader = repeat_in_background([&] { (void)values.contains(0); });
+    insist([&] {
+      values.update(0, [&](std::string& value) {
+        std::this_thread::sleep_for(50ms);  // For the reader to arrive.
+        value.resize(bytes);
+      });
+    });
+  }
+};
+
+TEST_F(LargeOverdraft, IsNotGivenForWhatTheServersCannotHold) {
+  start(2, 32 * kMiB);
+  Heap roomy = make_roomy();
+  Map values = roomy.root<Map>("map");
+  open();
+  table().fill_pool(1);
+  pause_the_pool();
+  const auto grow = [](std::string& value) { value.resize(16 * kMiB); };
+  ASSERT_THROW(update_until_a_reader_comes(values, grow), Unavailable);
+  EXPECT_THROW(grow_beside_a_reader(values, 16 * kMiB), PoolFull);
+  roomy.flush();
+  EXPECT_TRUE(values.get(0) == "small");
+}
+
+TEST_F(LargeOverdraft, IsNotGivenInParts) {
+  start(2);
+  Heap roomy = make_roomy();
+  Map values = roomy.root<Map>("map");
+  pause_the_pool();
+  const auto make_many = [&](std::string& /*value*/) {
+    for (int i = 0; i < 16; ++i) roomy.make<std::string>(kMiB, 'm');
+  };
+  EXPECT_THROW(update_until_a_reader_comes(values, make_many), Unavailable);
+}
+
+TEST_F(LargeOverdraft, IsNotRefusedAsIfAnEmptyPoolWereFull) {
+  start(3, 64 * kMiB);
+  make_roomy().close();
+  Heap roomy = open_roomy();  // An owner that has written would ask again after a refusal.
+  Map values = roomy.root<Map>("map");
+  ASSERT_TRUE(values.get(0) == "small");
+  std::string large(24 * kMiB, 'x');
+  stage().pause(kCoordinator);
+  const auto grow = [&](std::string& value) { value.swap(large); };
+  EXPECT_THROW(update_until_a_reader_comes(values, grow), Unavailable);
+  grow_beside_a_reader(values, 24 * kMiB);
+  roomy.flush();
+  EXPECT_EQ(values.find(0)->size(), 24 * kMiB);
+}
+
+TEST_F(LargeOverdraft, PastAServersAllowanceHasItRaised) {
+  start(2, 32 * kMiB);
+  Heap roomy = make_roomy();
+  Map values = roomy.root<Map>("map");
+  open();
+  const Keys filled = table().fill_pool(1);
+  // An allowance is half of what is spare, so the value fits in the pool but in no allowance.
+  table().write({0, filled.end / 6}, kAbsent);
+  heap().flush();
+  std::this_thread::sleep_for(1s);  // For the allowances to follow.
+  pause_the_pool();
+  update_until_a_reader_comes(values, [](std::string& value) { value.resize(3 * kMiB); });
+  roomy.flush();
+}
+
 }  // namespace
 }  // namespace farheap::faults
