@@ -1,4 +1,6 @@
 // A write that needs credit or room while the pool is down, and the others who want its key.
+#include <gtest/gtest-spi.h>
+
 #include <future>
 
 #include "faults/fault_test.hpp"
@@ -389,8 +391,9 @@ TEST_F(WaitingWrite, LetsNoFlushSaveWhatItHasHalfWritten) {
 /// A second heap, with the budget for large values. It has not heard that the pool is full.
 class LargeOverdraft : public WaitingWrite {
  protected:
-  static Heap open_roomy() {
-    return Heap::open("roomy", {.runtime = Runtime({.budget_bytes = 256 * kMiB})});
+  static Heap open_roomy(HeapOptions options = {}) {
+    options.runtime = Runtime({.budget_bytes = 256 * kMiB});
+    return Heap::open("roomy", options);
   }
   static Heap make_roomy() {
     Heap roomy = open_roomy();
@@ -441,6 +444,21 @@ TEST_F(LargeOverdraft, IsNotGivenForWhatTheServersCannotHold) {
   EXPECT_THROW(grow_beside_a_reader(values, 16 * kMiB), PoolFull);
   roomy.flush();
   EXPECT_TRUE(values.get(0) == "small");
+}
+
+// Expected to fail: journal/bugs/update-beside-a-reader-overfills-the-pool-and-saving-stops.md.
+TEST_F(LargeOverdraft, KnownBugOverfillsASmallServer) {
+  start(2, 12 * kMiB);
+  make_roomy().close();
+  Heap roomy = open_roomy({.timeout = kShortDeadline});
+  Map values = roomy.root<Map>("map");
+  ASSERT_TRUE(values.get(0) == "small");
+  open();
+  table().fill_pool(1);
+  pause_the_pool();
+  update_until_a_reader_comes(values, [](std::string& value) { value.resize(7 * kMiB / 2); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(roomy.flush()), "Unavailable");
+  roomy.destroy();
 }
 
 TEST_F(LargeOverdraft, IsNotGivenInParts) {

@@ -1,4 +1,6 @@
 // One corrupt copy costs nothing beside a stop, a pause or an owner's crash.
+#include <gtest/gtest-spi.h>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -33,6 +35,21 @@ TEST_F(CorruptCopy, OnBothServersHoldsNoStopUpAndCostsNoOtherKey) {
   restart_gently(1);
   put(0);
   read_all();
+}
+
+// Expected to fail: journal/bugs/stop-waits-for-a-twin-that-cannot-mend.md.
+TEST_F(CorruptCopy, KnownBugHoldsUpTheStopOfAServerWithAnUnsavedOverwrite) {
+  start({.servers = 2, .shards = 1});
+  for (const std::size_t server : {0, 1}) corrupt(server, 0);
+  sim.network.block(owner->address(), server_address(0));
+  ASSERT_EQ(await(owner->write({{0, 100}}), 10ms), Outcome::kPending);
+  crash_owner();
+  sim.stop_server(1);
+  const auto has_left = [&] { return sim.servers[1] == nullptr; };
+  const bool left = world.run_until(has_left, 120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(left), "left");
+  reopen();
+  EXPECT_TRUE(eventually(has_left));
 }
 
 TEST_F(CorruptCopy, IsNoLossWhileTheSoundOneIsPausedAndOusted) {

@@ -1,4 +1,7 @@
 // A crashed owner's write that is still in a tail, and corrupt there.
+#include <gtest/gtest-spi.h>
+
+#include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -85,6 +88,13 @@ class CorruptTailInARepair : public CorruptTail {
     sim.servers[sleeper]->resume();
     heal();
   }
+
+  Outcome read_the_struck_key() {
+    EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+    sim.model.excuse_loss(0);
+    reopen();
+    return await(owner->read_by_stream(0));
+  }
 };
 
 TEST_F(CorruptTailInARepair, GivesWayToWhatItReplaced) {
@@ -118,6 +128,41 @@ TEST_F(CorruptTailInARepair, IsNotTakenBackIfItMayHaveBeenSaved) {
   sim.model.excuse_loss(0);
   reopen();
   EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
+// Expected to fail: journal/bugs/corrupt-unsaved-write-costs-the-saved-value.md.
+TEST_F(CorruptTailInARepair, KnownBugCostsTheKeyIfBothValuesExceedAFrame) {
+  constexpr std::size_t kLargeBytes = 33 * kMiB;
+  start({.shards = 1, .capacity_bytes = kGiB});
+  ASSERT_EQ(await(owner->write({{0, kLargeBytes}})), Outcome::kOk);
+  hold_repairs();
+  const std::size_t sleeper = holder(0, 1);
+  sim.servers[sleeper]->pause();
+  put(1);
+  ahead = holder(0, 0);
+  behind = holder(0, 1);
+  const protocol::Version saved = sim.servers[ahead]->version(sim.record().heap, 0);
+  const Ticket write = owner->write({{0, kLargeBytes}}, 100ms);
+  ASSERT_TRUE(eventually([&] { return write->paid; }));
+  sim.network.block(owner->address(), server_address(behind));
+  ASSERT_TRUE(
+      eventually([&] { return sim.servers[ahead]->version(sim.record().heap, 0) > saved; }));
+  crash_owner();
+  ASSERT_TRUE(sim.servers[ahead]->corrupt(sim.record().heap, 0));
+  sim.network.reset_streams(server_address(behind));
+  world.run_for(1s);
+  sim.servers[sleeper]->resume();
+  heal();
+  const Outcome outcome = read_the_struck_key();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+}
+
+// Expected to fail: journal/bugs/corrupt-unsaved-write-costs-the-saved-value.md.
+TEST_F(CorruptTailInARepair, KnownBugCostsTheKeyIfTheNewMemberDies) {
+  strike_after_saving(1);
+  sim.servers[behind] = nullptr;
+  const Outcome outcome = read_the_struck_key();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
 }
 
 TEST_F(CorruptTail, HoldsUpNoStopOfTheOtherServer) {

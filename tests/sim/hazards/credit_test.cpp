@@ -125,6 +125,29 @@ TEST_F(Credit, RoomThatANewLeaderCannotCountIsWaitedForAndNotCalledFull) {
   EXPECT_EQ(await(write), Outcome::kOk);
 }
 
+// Expected to fail: journal/bugs/quota-leaves-out-a-shard-on-two-silent-servers.md.
+TEST_F(Credit, KnownBugAQuotaLeavesOutAShardWhoseServersAreBothSilent) {
+  constexpr std::uint64_t kQuotaBytes = 8 * kMiB;
+  start({.servers = 6, .shards = 1});
+  set_quota(kQuotaBytes);
+  Owner& other = sim.start_owner({.heap = "other"});
+  ASSERT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
+  // The model knows of one heap, so this key is kept apart from its own.
+  ASSERT_EQ(await(other.write({{1'000'000, 2 * kMiB}})), Outcome::kOk);
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  ASSERT_LE(sim.balance().used_bytes, kQuotaBytes);
+  for (const protocol::Member& member : other.record().shards[0].members) {
+    ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
+    sim.servers[sim.index_of(member.server)]->pause();
+  }
+  world.run_for(10s);
+  fill();
+  for (const auto& server : sim.servers) server->resume();
+  world.run_for(5s);
+  ASSERT_TRUE(sim.healthy());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sim.balance().used_bytes, kQuotaBytes * 5 / 4), "used_bytes");
+}
+
 TEST_F(Credit, AllowancesThatRunOutWhileNoLeaderActsAreNoFullPool) {
   start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 5s});
   world.run_for(2s);
