@@ -10,7 +10,7 @@
 still comes out of a loop. A collection of parts that take no bytes, which could be stored but not read, now
 decodes too.
 
-**Test.** `StorableTest.AnEmptyPartIsAlwaysAZero`.
+**Test.** `StorableTest.AnyOtherEmptyPartIsAZero`.
 
 **Cost.** None.
 

@@ -18,7 +18,8 @@ looked whole, and the leader adopts any heap that it lacks.
 
 ## Why it stays open
 
-If the leader restarts too, or another coordinator takes over, no node remembers the removal.
+If the leader restarts too, or another coordinator takes over, no node remembers the removal. With three coordinators and none stopped,
+an independent, model-run test saw a standby win the empty etcd in three runs of three, so the fix seldom helps a pool that has standbys.
 `MissedRemoval.KnownBugIsUndoneIfTheLeaderIsLostWithEtcd` is expected to fail.
 
 A leader whose catalog matches the roll could take any unknown heap for a removed one. That was not tried, since a wrong guess erases a
