@@ -36,6 +36,8 @@ constexpr std::uint64_t kLargestOverdraftOfFullServer = 256 * kKiB;
 constexpr std::uint64_t kMostOverdrawnBytes = 4 * kMiB;
 // For a write that may not overdraw. It is long enough for the leader to find a pool full.
 constexpr Duration kLongestWaitOfOthers = 450ms;
+// It replaces `kReportingTime` for such a write, and is still over a heartbeat.
+constexpr Duration kShortReportingTime = 350ms;
 
 }  // namespace
 
@@ -212,8 +214,9 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
             continue;
           }
           // The leader may not yet have heard of what was freed since it last refused.
-          const bool hasty = pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
-                             asked < waiter.since + kReportingTime;
+          const bool hasty =
+              pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
+              asked < waiter.since + (waiter.overdraws() ? kShortReportingTime : kReportingTime);
           waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull && !hasty;
           still_full_ = waiter.hopeless;
           if (waiter.hopeless) {

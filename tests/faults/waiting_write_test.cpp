@@ -446,6 +446,20 @@ TEST_F(LargeOverdraft, IsNotGivenForWhatTheServersCannotHold) {
   EXPECT_TRUE(values.get(0) == "small");
 }
 
+TEST_F(LargeOverdraft, ThatCannotFitGetsPoolFullAfterAFreeToo) {
+  start(2, 32 * kMiB);
+  Heap roomy = make_roomy();
+  Map values = roomy.root<Map>("map");
+  std::uint32_t end = 1;
+  const auto fill = [&] {
+    for (;; ++end) values.put(end, std::string(50'000, 'f'));
+  };
+  ASSERT_THROW(fill(), PoolFull);
+  for (std::uint32_t key = end - (end / 10); key < end; ++key) values.erase(key);
+  roomy.flush();
+  EXPECT_THROW(grow_beside_a_reader(values, 16 * kMiB), PoolFull);
+}
+
 // Expected to fail: journal/bugs/update-beside-a-reader-overfills-the-pool-and-saving-stops.md.
 TEST_F(LargeOverdraft, KnownBugOverfillsASmallServer) {
   start(2, 12 * kMiB);
