@@ -8,11 +8,11 @@ A program that only reads the heap cannot close it, and nothing can then open it
 **Cause.** The open began to make the missing mirrors, though the pool could not save. The export and `close()` wait for that work, and its unsaved
 writes kept the next owner from levelling.
 
-**Fix.** The mirrors, and the spare copies of an import's pointer ID, are made only if the owner is connected to every member within 3 s.
-Otherwise the next owner makes them.
+**Fix.** The mirrors, and the spare copies of an import's pointer ID, are made only once the owner is connected to every member.
+If it closes first, the next owner makes them.
 
 **Test.** `LostRecords.AReaderOfAHeapWithoutMirrorsClosesInAPoolThatCannotSave`.
 
-**Cost.** Such a `close()` waits for up to 3 s. A heap that is opened during a longer outage has no mirrors until its next open.
+**Cost.** Such a `close()` waits for up to 3 s.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Giving up after 3 s [left a long-lived owner with no mirrors](open-in-an-outage-leaves-no-mirrors.md).

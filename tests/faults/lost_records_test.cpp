@@ -504,6 +504,20 @@ TEST_F(LostRecords, AReaderOfAHeapWithoutMirrorsClosesInAPoolThatCannotSave) {
   }
 }
 
+TEST_F(LostRecords, AnOwnerThatOpensInAnOutageMakesTheMirrorsAfterIt) {
+  make_vectors();
+  free_all_garbage();
+  close_own_heap();
+  stage().kill(server(0));
+  pool().wait_until([](const auto& status) { return status.servers_up == 2 && status.healthy; });
+  stage().kill(server(1));
+  wait_for_servers(1);
+  reopen();
+  std::this_thread::sleep_for(4s);  // Longer than a close would wait for the servers.
+  stage().heal();
+  EXPECT_TRUE(eventually([&] { return inside().catalog().mirrors().are_complete(); }));
+}
+
 TEST_F(LostRecords, WithoutMirrorsALostRecordIsNeitherAbsentNorIgnored) {
   for_each_name([&](const std::string& name) { own_heap().root<Orders>(name); });
   free_all_garbage();

@@ -377,8 +377,11 @@ void Catalog::spawn_if_pool_saves(std::function<void()> chore) {
   static constexpr Duration kTimeToConnect = std::chrono::seconds(3);
   spawn_chore([this, chore = std::move(chore)] {
     const LostShards& shards = heap_.lost_shards();
-    wait({.ready = [&] { return shards.can_others_save() || stopped_; },
-          .deadline = Clock::now() + kTimeToConnect});
+    const Instant connected_by = Clock::now() + kTimeToConnect;
+    wait_until([&] {
+      return shards.can_others_save() || stopped_ ||
+             (is_finishing_ && Clock::now() >= connected_by);
+    });
     if (shards.can_others_save()) chore();
   });
 }

@@ -216,6 +216,7 @@ class Catalog {
   std::map<std::uint64_t, FreeOwned> owned_freers_;
   std::atomic<int> chores_{0};
   std::atomic<bool> stopped_{false};
+  std::atomic<bool> is_finishing_{false};
   HeapGroups groups_{heap_};
   Recycler recycler_{[this](std::function<void()> work) { spawn_chore(std::move(work)); },
                      [this](Space& temporary) { disown_temporary(temporary); },

@@ -158,6 +158,7 @@ std::vector<std::shared_ptr<Space>> Catalog::live_owning_temporaries() {
 
 void Catalog::finish() {
   collector_.stop_pass();
+  is_finishing_ = true;
   heap_.wait_for_pool([this] { return is_idle(); });
   for (const Space* space : recycler_.take_all()) {
     garbage_.erase(ObjectId{pointer_id_, space->id()}.key());
