@@ -27,12 +27,14 @@ constexpr Duration kLongestBackoff = 100ms;
 /// `batch` must not be empty.
 std::vector<Run> runs_of(WriteBatch batch, Done saved) {
   std::vector<RecordRun> records = batch.take_runs();
-  const auto pending =
-      std::make_shared<PendingBatch>(PendingBatch{std::move(batch.on_run_saved), std::move(saved),
-                                                  records.size(), batch.is_meant_for_lost_shards});
+  const auto pending = std::make_shared<PendingBatch>(
+      PendingBatch{std::move(batch.on_run_saved), std::move(saved), records.size()});
   std::vector<Run> runs;
   runs.reserve(records.size());
-  for (RecordRun& each : records) runs.push_back({std::move(each), pending});
+  for (RecordRun& each : records) {
+    each.is_redundant = each.is_redundant || batch.is_meant_for_lost_shards;
+    runs.push_back({std::move(each), pending});
+  }
   return runs;
 }
 
@@ -207,8 +209,7 @@ void Replicator::report_saved(ShardIndex shard) {
   streams_[shard].take_saved(just_saved_);
   if (!just_saved_.empty()) idle_since_[shard] = context_.record.epoch + 1;
   for (Run& run : just_saved_) {
-    if (context_.record.shards[shard].lost && !run.is_redundant &&
-        !run.batch->is_meant_for_lost_shards) {
+    if (context_.record.shards[shard].lost && !run.is_redundant) {
       ++context_.runs_to_lost_shards;
     }
     credit_.settle(shard, run.charged_bytes);

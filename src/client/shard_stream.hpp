@@ -27,7 +27,6 @@ struct PendingBatch {
   std::function<void(protocol::ShardIndex)> on_run_saved;
   Done saved;
   std::size_t unsaved_runs = 0;
-  bool is_meant_for_lost_shards = false;
 };
 
 struct Run : RecordRun {
