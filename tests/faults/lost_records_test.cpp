@@ -131,6 +131,15 @@ class LostRecords : public LostShardsTest {
       own_heap().root<Longs>(name).append({0, std::stoi(name)});
     });
   }
+  void leave_vectors_without_mirrors_on_one_server() {
+    make_vectors();
+    free_all_garbage();
+    close_own_heap();
+    stage().kill(server(0));
+    pool().wait_until([](const auto& status) { return status.servers_up == 2 && status.healthy; });
+    stage().kill(server(1));
+    wait_for_servers(1);
+  }
 };
 
 TEST_F(LostRecords, EveryVectorIsListedOpenedAndGrown) {
@@ -490,13 +499,7 @@ TEST(MirrorShards, StayOnEveryServerWhenThePoolEvensOutInRuns) {
 }
 
 TEST_F(LostRecords, AReaderOfAHeapWithoutMirrorsClosesInAPoolThatCannotSave) {
-  make_vectors();
-  free_all_garbage();
-  close_own_heap();
-  stage().kill(server(0));
-  pool().wait_until([](const auto& status) { return status.servers_up == 2 && status.healthy; });
-  stage().kill(server(1));
-  wait_for_servers(1);
+  leave_vectors_without_mirrors_on_one_server();
   for (int opening = 0; opening < 2; ++opening) {
     Heap reader = open_heap({.timeout = 15s});
     EXPECT_EQ(reader.root<Longs>("7").at(1), 7);
@@ -505,13 +508,7 @@ TEST_F(LostRecords, AReaderOfAHeapWithoutMirrorsClosesInAPoolThatCannotSave) {
 }
 
 TEST_F(LostRecords, AnOwnerThatOpensInAnOutageMakesTheMirrorsAfterIt) {
-  make_vectors();
-  free_all_garbage();
-  close_own_heap();
-  stage().kill(server(0));
-  pool().wait_until([](const auto& status) { return status.servers_up == 2 && status.healthy; });
-  stage().kill(server(1));
-  wait_for_servers(1);
+  leave_vectors_without_mirrors_on_one_server();
   reopen();
   std::this_thread::sleep_for(4s);  // Longer than a close would wait for the servers.
   stage().heal();
