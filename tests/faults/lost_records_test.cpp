@@ -569,6 +569,22 @@ TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeCannotPass64KiB) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
+TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeIsNotFoundUnderAWriteGuard) {
+  const std::vector<int> sound = readable_numbers(make_tall_tree_and_lose_shards());
+  reopen();
+  const auto tree = [&] { return own_heap().root<Tall>("tree"); };
+  const Ptr<int> other = own_heap().make<int>(0);
+  int refused = 0;
+  {
+    const WriteGuard<int> guard = other.write();
+    for (const int number : sound) {
+      refused += meets_loss([&] { static_cast<void>(tree().get(tall_key(number))); });
+    }
+  }
+  EXPECT_EQ(readable_numbers(tree()), sound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
 TEST_F(KnownBugOfLostRecords, MirrorsThatHaveComeToShareTheirServersAreLostTogether) {
   make_vectors();
   own_heap().flush();
