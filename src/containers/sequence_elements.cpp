@@ -31,10 +31,12 @@ using containers::RangeLeases;
 
 // Neither a pin nor the stage's lock is fair, and a flush would miss the gaps in a loop of updates.
 // It may be waiting for another's guard instead, so the gaps take only a tenth of a thread's time.
-void leave_gap_for_flush(const ObjectSpace& space, const std::atomic<bool>& flush_runs) {
+// One that awaits the sequence's lock may be behind a push that awaits such a gap.
+void leave_gap_for_flush(const ObjectSpace& space, const std::atomic<bool>& flush_runs,
+                         bool awaits_lock) {
   constexpr Duration kGap = std::chrono::milliseconds(2);
   thread_local Instant next_gap;
-  if (!unwrap(space).heap().barrier().guard_waits().is_held_up()) return;
+  if (!awaits_lock && !unwrap(space).heap().barrier().guard_waits().is_held_up()) return;
   const Instant now = Clock::now();
   if (now < next_gap) return;
   next_gap = now + 10 * kGap;
@@ -170,7 +172,7 @@ void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
   require_outside_group();
   if (flush_runs_.load(std::memory_order_relaxed)) [[unlikely]]
-    leave_gap_for_flush(space(), flush_runs_);
+    leave_gap_for_flush(space(), flush_runs_, flush_waits_);
   require_elements({position, position + 1});
   WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
   const std::string_view element = change(run.view());

@@ -299,6 +299,32 @@ TEST_P(ALoopOfUpdates, DoesNotStarveAFlush) {
   EXPECT_THROW(heap().flush(), Fenced);
 }
 
+// The push awaits the last chunk under the sequence's lock, so the flush awaits only that lock.
+TEST_F(Waits, ALoopOfUpdatesDoesNotStarveAFlushBehindAPush) {
+  start(2);
+  open_with_roots({"counts"}, 10s);
+  auto numbers = heap().root<Vector<int>>("numbers");
+  numbers.push_back(0);
+  heap().flush();  // The next push needs the chunk, and not only the stage.
+
+  std::atomic<int> updates{0};
+  std::jthread pusher;
+  const std::jthread updater([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      numbers[0].update([&](int& count) {
+        updates = ++count;
+        std::this_thread::sleep_for(20ms);
+      });
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return updates > 0; }));
+  pusher = std::jthread([&] { numbers.push_back(0); });
+  const int before = updates;
+  ASSERT_TRUE(eventually([&] { return updates > before + 10; }));
+
+  EXPECT_NO_THROW(heap().flush());
+}
+
 class AStoppedProgram : public Waits, public ::testing::WithParamInterface<std::string> {};
 
 INSTANTIATE_TEST_SUITE_P(Calls, AStoppedProgram, ::testing::Values("flush", "read", "count"),
