@@ -133,6 +133,9 @@ class OpenCache final : public CacheCore,
       finish_clear();
     } catch (const Unavailable&) {
       finish_later();  // No read finds them meanwhile.
+    } catch (const UsageError&) {
+      if (!unwrap(space()).is_open()) throw;
+      finish_later();  // Beside a lost shard it must save, and the caller holds a write guard.
     }
   }
   void drop_all() override {

@@ -185,6 +185,23 @@ TEST_F(LostCache, ClearDropsAllThatIsSoundAndReportsTheRest) {
   EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
 }
 
+TEST_F(LostCache, AClearInAnotherContainersUpdateOutlastsARestart) {
+  fill();
+  ObjectSpace other = space_of<HashMap<int, int>>("other");
+  lose_shards();
+  int number = 0;
+  while (is_lost(other, key(number))) ++number;
+  other.put(key(number), "value");
+  {
+    const WritePin guard = other.write(key(number));
+    EXPECT_NO_THROW(cache().clear());
+  }
+  other = {};
+  EXPECT_THROW(own_heap().flush(), DataLost);
+  restart();
+  EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
+}
+
 TEST_F(LostCache, AClearOfResidentEntriesIsReportedToo) {
   // A few short keys keep the whole line local, so the clear fetches nothing.
   Cache<int, int> small(space_of<Cache<int, int>>("small"), kMiB);
