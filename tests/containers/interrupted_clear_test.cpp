@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <stdexcept>
 #include <string>
+#include <thread>
 
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
@@ -91,6 +92,29 @@ const VictimRole kExitsInClear("exits-in-clear", [](Progress&, std::uint64_t is_
   TaskGroup tasks;
   tasks.spawn([&] { is_cache != 0 ? owning_cache(heap).clear() : owning_map(heap).clear(); });
   while (!has_begun) tasks.poll();
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+const VictimRole kExitsBesideGuard("exits-in-clear-beside-guard", [](Progress&, std::uint64_t) {
+  static Heap heap = Heap::open("test", {.timeout = std::chrono::seconds(5)});
+  static std::atomic<bool> has_begun = false;
+  static std::atomic<bool> is_guarded = false;
+  static const PauseAction midway("owners.cleared_batch", [] {
+    if (!has_begun.exchange(true)) sleep_for(std::chrono::hours(1));
+  });
+  TaskGroup tasks;
+  tasks.spawn([] { owning_map(heap).clear(); });
+  while (!has_begun) tasks.poll();
+  std::thread([] {
+    const auto map = owning_map(heap);
+    int key = 0;
+    while (!map.contains(key)) ++key;
+    const auto guard = map.find(key);
+    is_guarded = true;
+    std::this_thread::sleep_for(std::chrono::hours(1));
+  }).detach();
+  while (!is_guarded) tasks.poll();
+  for (int number = 0; number < 2; ++number) heap.root<Vector<int>>("numbers").push_back(number);
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 });
 
@@ -239,6 +263,13 @@ TEST_F(InterruptedClear, OfAMapIsFinishedAtTheExit) {
   close_heap();
   EXPECT_EQ(Victim(kExitsInClear, 0).wait(), 0);
   expect_cleared(owning_map(heap()));
+}
+
+TEST_F(InterruptedClear, ThatAGuardHoldsUpFailsTheExitButLosesNoOtherWrite) {
+  fill(heap(), owning_map(heap()));
+  close_heap();
+  EXPECT_EQ(Victim(kExitsBesideGuard, 0).wait(), 74);
+  EXPECT_EQ(heap().root<Vector<int>>("numbers").size(), 2);
 }
 
 TEST_F(InterruptedClear, OfACacheIsFinishedAtTheExit) {

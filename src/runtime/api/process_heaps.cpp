@@ -105,6 +105,14 @@ void report_loss(const OpenHeap& heap, const char* cause) {
   lost_writes_unheard = true;
 }
 
+// A guard that holds up a clear need not hold up the other writes.
+void await_clears(OpenHeap& heap) try {
+  heap.catalog().unfinished_clears().await_all();
+} catch (const Unavailable&) {
+  if (heap.catalog().unfinished_clears().is_held_up()) heap.flush();
+  throw;
+}
+
 }  // namespace
 
 void list_open_heap(std::shared_ptr<OpenHeap> heap) {
@@ -139,7 +147,7 @@ bool flush_or_report(OpenHeap& heap) noexcept {
       report_loss(heap, "the program exited while it was changing an object under a write guard");
       return false;
     }
-    heap.catalog().unfinished_clears().await_all();
+    await_clears(heap);
     heap.flush();
     return true;
   } catch (const Fenced&) {

@@ -254,9 +254,13 @@ Space::Pinned Space::try_pin_once(PinTable& pins, const Lookup& lookup) {
 Space::Pinned Space::wait_for_pin(PinTable& pins, const Lookup& lookup) {
   Pinned pinned{};
   const auto is_wanted = [&](const Entry& entry) { return &entry == pinned.entry; };
+  // A heap that closes waits for the library's tasks, and the guard may never end.
+  const auto must_end = [&] {
+    return pins.guard_waits() != nullptr && heap_.is_closed() && !is_open();
+  };
   const auto ready = [&] {
     pinned = try_pin(pins, lookup, true);
-    if (pinned.pin != PinTable::kBusy) return true;
+    if (pinned.pin != PinTable::kBusy || must_end()) return true;
     AbandonedPins::revoke(AbandonedPins::Kind::kAll, is_wanted);
     if (AbandonedPins::has_own(is_wanted)) pinned.pin = PinTable::kDeadlock;
     return pinned.pin != PinTable::kBusy;
@@ -270,6 +274,10 @@ Space::Pinned Space::wait_for_pin(PinTable& pins, const Lookup& lookup) {
   const GuardWaits::Wait shown(pins.guard_waits());
   shown.note_still_held();
   pins.group() != nullptr ? pins.group()->wait_for_holder(ready) : void(wait({ready}));
+  if (pinned.pin == PinTable::kBusy && must_end()) {
+    withdraw();
+    check_open();
+  }
   return pinned;
 }
 

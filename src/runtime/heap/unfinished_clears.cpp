@@ -1,10 +1,14 @@
 #include "runtime/heap/unfinished_clears.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <memory>
 #include <utility>
 
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 
@@ -12,17 +16,22 @@ void UnfinishedClears::add(const ObjectSpace& handle, std::function<void()> fini
                            std::function<void()> give_up) {
   Catalog& catalog = heap_.catalog();
   const Space& space = unwrap(handle);
+  const auto clear = std::make_shared<Clear>();
+  clear->space = &space;
   {
     const std::lock_guard lock(mutex_);
-    spaces_.insert(&space);
+    clears_.push_back(clear);
     has_any_ = true;
   }
   catalog.pending_frees().add_temporary(space);
   // It ends the listing even if the task never runs, and keeps a temporary alive until then.
-  std::shared_ptr<void> listed(nullptr, [this, handle](void*) { remove(unwrap(handle)); });
-  catalog.spawn_chore([&catalog, &space, listed = std::move(listed), finish = std::move(finish),
-                       give_up = std::move(give_up)]() mutable {
+  std::shared_ptr<void> listed(nullptr, [this, handle, clear](void*) { remove(clear); });
+  catalog.spawn_chore([&catalog, &space, clear, listed = std::move(listed),
+                       finish = std::move(finish), give_up = std::move(give_up)]() mutable {
     const std::shared_ptr<void> until_done = std::move(listed);
+    PinTable& pins = Scheduler::pins();
+    pins.set_guard_waits(&clear->guard_waits);
+    const absl::Cleanup leave = [&] { pins.set_guard_waits(nullptr); };
     try {
       return catalog.outlast_outages(finish);
     } catch (...) {
@@ -35,23 +44,37 @@ void UnfinishedClears::add(const ObjectSpace& handle, std::function<void()> fini
   });
 }
 
-void UnfinishedClears::remove(const Space& space) {
-  heap_.catalog().pending_frees().remove_temporary(space);
+void UnfinishedClears::remove(const std::shared_ptr<Clear>& clear) {
+  heap_.catalog().pending_frees().remove_temporary(*clear->space);
   const std::lock_guard lock(mutex_);
-  spaces_.erase(spaces_.find(&space));
-  has_any_ = !spaces_.empty();
+  std::erase(clears_, clear);
+  has_any_ = !clears_.empty();
+}
+
+std::shared_ptr<const UnfinishedClears::Clear> UnfinishedClears::oldest() const {
+  if (!has_any_) return nullptr;
+  const std::lock_guard lock(mutex_);
+  return clears_.empty() ? nullptr : clears_.front();
 }
 
 void UnfinishedClears::await(const Space& space) const {
   if (!has_any_) return;
   heap_.wait_for_pool([&] {
     const std::lock_guard lock(mutex_);
-    return !spaces_.contains(&space);
+    return std::ranges::none_of(clears_, [&](const auto& clear) { return clear->space == &space; });
   });
 }
 
 void UnfinishedClears::await_all() const {
-  heap_.wait_for_task([this] { return !has_any_; }, {&heap_.barrier().guard_waits()});
+  const GuardWaits* const of_barrier = &heap_.barrier().guard_waits();
+  while (const auto clear = oldest()) {
+    heap_.wait_for_task([&] { return oldest() != clear; }, {of_barrier, &clear->guard_waits});
+  }
+}
+
+bool UnfinishedClears::is_held_up() const {
+  const auto clear = oldest();
+  return clear && clear->guard_waits.is_held_up();
 }
 
 }  // namespace farheap::runtime

@@ -6,10 +6,12 @@
 
 #include <atomic>
 #include <functional>
+#include <memory>
 #include <mutex>
-#include <set>
+#include <vector>
 
 #include "farheap/object_space.hpp"
+#include "runtime/guard_waits.hpp"
 
 namespace farheap::runtime {
 
@@ -26,13 +28,21 @@ class UnfinishedClears {
   /// These throw `Unavailable` at the heap's timeout.
   void await(const Space& space) const;
   void await_all() const;
+  /// Whether the oldest is waiting for a guard of the program's.
+  bool is_held_up() const;
 
  private:
-  void remove(const Space& space);
+  struct Clear {
+    const Space* space = nullptr;
+    GuardWaits guard_waits;
+  };
+
+  void remove(const std::shared_ptr<Clear>& clear);
+  std::shared_ptr<const Clear> oldest() const;
 
   OpenHeap& heap_;
   mutable std::mutex mutex_;
-  std::multiset<const Space*> spaces_;
+  std::vector<std::shared_ptr<Clear>> clears_;
   std::atomic<bool> has_any_{false};
 };
 
