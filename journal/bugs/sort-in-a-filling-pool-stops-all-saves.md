@@ -1,0 +1,16 @@
+# A sort in a filling pool stops all saves
+
+**Found by** an independent, model-run test of the real programs. 0.3.0 has it too, through the sort's undo.
+
+**How it showed.** On two servers of 64 MiB, one program sorts 20 MB of strings, while another fills the pool and tries again after `PoolFull`.
+The pool reaches 109% of its limit. Neither heap saves, and a new process cannot read the vector, though `farheap status` says healthy.
+The sort throws `Unavailable`, or stays in its undo: once for 180 s, with a timeout of 5 s. Six servers and 60 MB reached 125%.
+Removing the other heap makes the vector readable again.
+
+**Cause.** `UndoCopy::write_all_to_full_pool` erases and evicts every element, so the pool sells their room, and then writes them all
+unpaid. Only the repair headroom covers that. Why the undo outlasts the timeout is not known.
+
+**Fix.** None, and none was tried. The heap could keep the erased elements' credit until they are rewritten, or rewrite them in batches
+that fit the headroom.
+
+**Test.** `tests/known_bugs/sort-in-a-filling-pool-stops-all-saves`, which is expected to fail.
