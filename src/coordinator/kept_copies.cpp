@@ -69,10 +69,8 @@ bool KeptCopies::is_current(ServerId id) const {
 }
 
 const protocol::FillReport* KeptCopies::report_from(ServerId id, ServerId source) const {
-  const auto& fills = server(id).latest.fills;
-  const auto found = std::ranges::find_if(fills, [&](const protocol::FillReport& fill) {
-    return fill.heap == heap_.id() && fill.shard == index_ && fill.source == source;
-  });
+  const auto fills = server(id).fills_of(heap_.id(), index_);
+  const auto found = std::ranges::find(fills, source, &protocol::FillReport::source);
   return found == fills.end() ? nullptr : &*found;
 }
 

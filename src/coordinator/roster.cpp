@@ -27,6 +27,10 @@ constexpr Duration kSteadyFor = 4 * kHeartbeatInterval;
 /// More servers than one cut-off owner has, and more than a rack.
 constexpr std::size_t kLeastOverloadedServers = 24;
 
+std::pair<HeapId, protocol::ShardIndex> shard_named_in(const protocol::FillReport& fill) {
+  return {fill.heap, fill.shard};
+}
+
 /// Averages over about a second, however often heartbeats come.
 void blend(double& rate, std::uint64_t before, std::uint64_t after, double elapsed_s) {
   const double gained = after > before ? static_cast<double>(after - before) : 0;
@@ -54,6 +58,11 @@ bool Server::shares_domain(const Server& other) const {
 const protocol::HeapReport* Server::report_on(HeapId heap) const {
   const auto found = heaps.find(heap);
   return found == heaps.end() ? nullptr : &found->second;
+}
+
+std::span<const protocol::FillReport> Server::fills_of(HeapId heap,
+                                                       protocol::ShardIndex shard) const {
+  return std::ranges::equal_range(fills_by_shard, std::pair(heap, shard), {}, shard_named_in);
 }
 
 std::uint64_t Server::credit_per_shard(HeapId heap) const {
@@ -108,6 +117,8 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
     }
   }
   server.latest = std::move(heartbeat);
+  server.fills_by_shard = server.latest.fills;
+  std::ranges::stable_sort(server.fills_by_shard, {}, shard_named_in);
   if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;
   server.forgotten = server.holds_up_erasures = server.written_off = server.outlived = false;

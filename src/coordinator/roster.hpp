@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -90,7 +91,8 @@ struct Server {
   Duration avoided_for{};  // The last time.
   Duration silence{};
   ShownRoll shown_roll;
-  protocol::Heartbeat latest;  // Less its heaps.
+  protocol::Heartbeat latest;                        // Less its heaps.
+  std::vector<protocol::FillReport> fills_by_shard;  // Those of `latest`, sorted.
   std::unordered_map<HeapId, protocol::HeapReport> heaps;
   std::map<HeapId, BadPath> bad_paths;  // Each is forgotten 3 s after its last report.
   Rates rates;
@@ -110,6 +112,7 @@ struct Server {
   bool steadily_heard_since(Instant since) const;
   bool shares_domain(const Server& other) const;
   const protocol::HeapReport* report_on(HeapId heap) const;
+  std::span<const protocol::FillReport> fills_of(HeapId heap, protocol::ShardIndex shard) const;
   std::uint64_t credit_per_shard(HeapId heap) const;
   std::uint64_t bytes_in(HeapId heap, protocol::ShardIndex shard) const;
 };

@@ -162,8 +162,7 @@ class Review {
   void accept_last_fills(Shard& shard, ShardIndex index) const {
     for (const Member& member : heap_.record.shards[index].members) {
       if (member.source == 0 || server(member.source).up()) continue;
-      for (const protocol::FillReport& fill : server(member.server).latest.fills) {
-        if (fill.heap != heap_.id() || fill.shard != index) continue;
+      for (const protocol::FillReport& fill : server(member.server).fills_of(heap_.id(), index)) {
         if (fill.state != protocol::FillState::kDone) continue;
         finish_fill(shard, member.server, fill.since, fill.source, heap_.next_epoch());
       }
