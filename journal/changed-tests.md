@@ -85,3 +85,15 @@ the run that failed, the line was there a moment later.
 
 An independent, model-run review read these last edits. It found the mark's size and `HotServers` as strict, and `check_accounts` a little looser,
 since nothing read the accounts beside the pass. `ShowsWholeGroupsWhileNotedFreesAreBeingFinished` does that again.
+
+## The changes after `8a0e721`
+
+Four independent, model-run reviews read the test changes up to `3366993`, without running the unit tests. They found none that was eased to hide a
+failure. The checks of a stand-in's cost, of format 3 and of the merge's missing neighbour are restored. These differ:
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| Two `LostCache` tests, one of `ReturnedShards`, and `MapCallsTest` | `DataLost` comes from the flush after a cache's `clear`, and not from the `clear`. | Stricter about entries. `MapCallsTest` allows that flush to throw, but does not require it. |
+| `KnownBugOfLostRecords.ALeafBelow...` | It expects the refusal at 64 KiB, in place of 5,000 B. | The bug is narrower. It now reads the value back too. |
+| The successors of the known-bug cases for a hung owner, a quota, the upgrade from 0.1 and a slow link | They use model servers or mock I/O. | **Narrower.** They run no real programs, and `HungOwner` does not check that a repair ends. The removed cases held when run. |
+| The successors of those for `resize` and `sort` under a cap | They read `mallinfo2`, in place of a memory cap. | **Narrower.** They check nothing under the sanitizers. |
