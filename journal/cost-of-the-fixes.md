@@ -78,3 +78,18 @@ The same comparison at 8a0e721. No answer was wrong.
 
 Flat out, the median is 13% lower, and each run was slower than the run of 0.3.0 before it. The two slow runs spent far longer
 pacing writes (117 and 121 s over all tasks, against 2 to 50 s), so saving is their limit. A repair takes 13% longer, and the ranges do not overlap.
+
+## The final code
+
+The same comparison at 4710a67, on another machine, which was slow for the first run of each. No answer was wrong.
+
+| Job | Figure | 0.3.0 | With the fixes |
+|---|---|---|---|
+| `--rate 7e6`, 60 s | Held | 2 of 3 | 1 of 3 |
+| | p99, µs | 669, 162, 150 | 165,328, 168, 154 |
+| | Bad seconds | 55, 2, 0 | 59, 2, 4 |
+| `--rate max --seconds 10` | M accesses a second | 10.1, 11.8, 12.4 | 10.4, 12.0, 12.0 |
+| | Longest flush, ms | 756, 770, 763 | 978, 907, 1,094 |
+
+Here the flat-out rates are alike, so the 13% and 23% above are in part the machines' noise. But the flat-out flushes are longer in every run, and
+the slow minute overloaded only the newer code, which suggests that saving has less to spare. `failover` was not run again, and a fill now takes one more round trip.
