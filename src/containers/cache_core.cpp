@@ -230,7 +230,7 @@ class OpenCache final : public CacheCore,
     recovered().require_fit(key, sizeof(EntryHeader) + value.size());
     if (!EntryKey::is_long(key)) return;
     runtime::Space::check_sizes(user_key, 0);
-    unwrap(space()).heap().catalog().allow_latest_records();
+    unwrap(space()).heap().catalog().allow_format_4_records();
   }
 
   bool look_up(std::string_view key, Take take) {

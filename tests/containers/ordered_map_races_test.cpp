@@ -232,7 +232,7 @@ TEST_F(OrderedMapRaceTest, AClearGoesInALaterBatchThanTheGroupsBeforeIt) {
   Numbers map = filled(heap());
   const Ptr<int> other = heap().make<int>(0);
   runtime::OpenHeap& open = unwrap(map.space()).heap();
-  open.catalog().allow_latest_records();
+  open.catalog().allow_format_4_records();
   heap().flush();
   PauseGate closes_no_batch("outbox.send");
   heap().make<int>(1);

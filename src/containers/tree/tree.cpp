@@ -327,7 +327,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     if (!root.exists()) return true;
     if (Node(root.view(), shape_).level() == 0) return false;
     // After a crash, release 0.3 would count the leaves that the drop has not reached.
-    if (nodes.is_flushed()) nodes.heap().catalog().allow_latest_records();
+    if (nodes.is_flushed()) nodes.heap().catalog().allow_format_4_records();
     checkpoint_.drop_with([&] {
       nodes.drop([&] {
         root.erase();

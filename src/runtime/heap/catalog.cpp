@@ -32,7 +32,7 @@ constexpr int kUsualFormat = 2;
 constexpr int kImportedFormat = 3;
 /// It may hold a journal of groups, which an open must finish.
 constexpr int kGroupFormat = 3;
-constexpr int kLatestFormat = 4;
+constexpr int kLatestFormat = 5;
 constexpr std::string_view kPointerIdKey = "pointer-id";
 constexpr std::uint32_t kEveryShard = UINT32_MAX;
 
@@ -95,7 +95,9 @@ void Catalog::raise_format(int format) {
 
 void Catalog::allow_format_3_records() { raise_format(kGroupFormat); }
 
-void Catalog::allow_latest_records() { raise_format(kLatestFormat); }
+void Catalog::allow_format_4_records() { raise_format(4); }
+
+void Catalog::allow_format_5_records() { raise_format(5); }
 
 // A crash of the first owner may have saved its block of IDs, and not the format.
 int Catalog::read_format() const {

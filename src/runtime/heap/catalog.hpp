@@ -41,7 +41,9 @@ class Catalog {
   /// before any ordinary write that ends later.
   void allow_format_3_records();
   /// The same for records that release 0.3 would misread, which then refuses the heap.
-  void allow_latest_records();
+  void allow_format_4_records();
+  /// The same for release 0.4.
+  void allow_format_5_records();
   HeapGroups& groups() { return groups_; }
   const Mirrors& mirrors() const { return mirrors_; }
   Collector& collector() { return collector_; }
