@@ -8,8 +8,9 @@
 
 #include "harness/sanitizers.hpp"
 
-// A clone's resolver runs before a sanitizer's runtime has started.
-#if defined(__x86_64__) && !defined(FARHEAP_BENCH_SANITIZED)
+// A clone's resolver runs before a sanitizer's runtime has started, and Clang 19 does not emit a
+// constructor that only clones call.
+#if defined(__x86_64__) && !defined(FARHEAP_BENCH_SANITIZED) && !defined(__clang__)
 #define FARHEAP_WIDEST_VECTORS __attribute__((target_clones("avx2", "default")))
 #else
 #define FARHEAP_WIDEST_VECTORS
