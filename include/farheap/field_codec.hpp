@@ -169,7 +169,7 @@ class PartReader {
       T value{};
       for (auto& element : value) take_into(element);
       return value;
-    } else if constexpr (kFormOf<T> == Form::kTuple || kBuiltFromFields<T>) {
+    } else if constexpr (kFormOf<T> == Form::kTuple || kBuiltFromFields<T, TypeList<Types...>>) {
       return T{take<std::remove_const_t<Types>>()...};
     } else {
       T value = T();

@@ -16,6 +16,10 @@
 //     static constexpr bool kShowsPointers = true;
 #pragma once
 
+#ifndef __cpp_rtti
+#error "farheap names stored types with RTTI: compile this file without -fno-rtti"
+#endif
+
 #include <concepts>
 #include <string>
 #include <string_view>

@@ -36,7 +36,7 @@ bool LeafWalk::next(std::string_view& key, std::string_view& value) {
 
 void LeafWalk::drop_rest_of_leaf() {
   const std::string_view last_given = leaf_->key(rest_.reversed ? end_ : first_ - 1);
-  (rest_.reversed ? rest_.high : rest_.low) = {std::string(last_given), false};
+  (rest_.reversed ? rest_.high : rest_.low) = detail::TreeBound{std::string(last_given), false};
   has_rest_ = true;
   first_ = end_ = 0;
 }
