@@ -8,7 +8,7 @@
 #include <cstdint>
 
 #include "base/clock.hpp"
-#include "runtime/patience.hpp"
+#include "runtime/memory/patience.hpp"
 
 namespace farheap::runtime {
 

@@ -16,7 +16,7 @@
 #include "runtime/memory/hazards.hpp"
 #include "runtime/memory/lookahead.hpp"
 #include "runtime/memory/old_value.hpp"
-#include "runtime/patience.hpp"
+#include "runtime/memory/patience.hpp"
 
 namespace farheap::runtime {
 
